@@ -11,7 +11,13 @@ mod source;
 mod tests;
 mod watcher;
 
-use std::{cell::RefCell, fmt, path::Path, sync::Arc, time::Duration};
+use std::{
+    cell::{Cell, RefCell},
+    fmt,
+    path::Path,
+    sync::Arc,
+    time::Duration,
+};
 
 use arc_swap::{ArcSwap, Guard};
 
@@ -43,6 +49,8 @@ use crate::{
 pub const STALE_TIMEOUT: Duration = Duration::from_secs(5);
 /// [`Reader::lookup`] keeps its thread's buffer unless an answer had more instances than this.
 const MAX_RETAINED_INSTANCES: usize = 256;
+
+thread_local!(static RETRY_COUNT: Cell<u64> = const { Cell::new(0) });
 
 /// A read-only view of a route table. It is `Send` and `Sync`, and clones share one mapping.
 ///
@@ -198,6 +206,12 @@ impl Reader {
         self.load_current().1
     }
 
+    /// Returns how often the calling thread has repeated a read of any table, because the writer had reused the memory
+    /// or grown the file. It is for diagnosing slow lookups.
+    pub fn get_thread_retry_count() -> u64 {
+        RETRY_COUNT.get()
+    }
+
     /// Repeats `attempt` until the writer has not reused anything that it read.
     #[inline]
     fn read<T>(&self, mut attempt: impl FnMut(&Snapshot<'_>) -> ReadResult<T>) -> Result<T, LookupError<T>> {
@@ -216,6 +230,7 @@ impl Reader {
             } else if memory.refresh_length().is_err() || memory.get_words().len() == words.len() {
                 return Err(LookupError::Corrupt);
             }
+            RETRY_COUNT.set(RETRY_COUNT.get() + 1);
         }
     }
 

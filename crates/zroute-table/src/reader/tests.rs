@@ -58,10 +58,12 @@ fn pick_with_interference(
 #[test]
 fn read_is_repeated_only_if_memory_was_reused() {
     for (last_version, expected_attempt_count) in [(1000, 1), (100_000, 2)] {
+        let initial_retry_count = Reader::get_thread_retry_count();
         let (route, attempt_count) = pick_with_interference(true, |writer, owner| {
             (2..=last_version).for_each(|version| write_row(writer, owner, version));
         });
         assert_eq!((route.unwrap().version, attempt_count), (last_version, expected_attempt_count));
+        assert_eq!(Reader::get_thread_retry_count() - initial_retry_count, attempt_count as u64 - 1);
     }
 }
 

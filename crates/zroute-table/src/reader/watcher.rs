@@ -41,7 +41,9 @@ fn run_watcher(source: &Weak<PathSource>, current: &ArcSwap<Memory>, mut tables:
         hold_table(&mut tables, current.load_full());
         match staged {
             Some(staged) => hold_table(&mut tables, staged),
-            None => source.staged.store(None),
+            // A store visits every thread that has made a lookup.
+            None if source.staged.load().is_some() => source.staged.store(None),
+            None => {}
         }
         tables.retain(|table| Arc::strong_count(&table.memory) > 1);
     }
