@@ -15,10 +15,11 @@ use serde::{Deserialize, Serialize};
 use crate::arrivals::Segment;
 use crate::distribution::Distribution;
 use crate::plan::{Experiment, Plan};
+use crate::sections::SectionStatistics;
 use crate::time::Micros;
 
 /// Names the format and its version.
-const FILE_HEADER: &[u8] = b"zroute-lab result 1\n";
+const FILE_HEADER: &[u8] = b"zroute-lab result 2\n";
 const MAX_EXAMPLE_COUNT: usize = 5;
 
 /// A count of violations, with the first few described.
@@ -131,10 +132,9 @@ pub(crate) struct LookupStatistics {
     pub(crate) generator_lateness: Distribution,
     /// Answers over 5 ms after their scheduled time.
     pub(crate) late_count: u64,
-    /// Calls that took over 5 ms, not counting the time that the thread had no core.
-    pub(crate) stalled_count: u64,
-    /// The stalled calls in whose tick the thread blocked. In the others it was counted as running.
-    pub(crate) blocked_count: u64,
+    pub(crate) calls: SectionStatistics,
+    /// One section for each call, on the same thread, that uses no code or memory of the route table.
+    pub(crate) control: SectionStatistics,
     /// Lookups that the generator left out because it was over a second behind.
     pub(crate) skipped_count: u64,
 }
@@ -185,8 +185,8 @@ impl LookupLog {
             window.service_time.merge(&other.service_time);
             window.generator_lateness.merge(&other.generator_lateness);
             window.late_count += other.late_count;
-            window.stalled_count += other.stalled_count;
-            window.blocked_count += other.blocked_count;
+            window.calls.merge(&other.calls);
+            window.control.merge(&other.control);
             window.skipped_count += other.skipped_count;
         }
         self.answers.merge(&other.answers);

@@ -12,6 +12,7 @@ mod history;
 mod plan;
 mod report;
 mod run;
+mod sections;
 mod time;
 mod workload;
 

@@ -114,8 +114,8 @@ fn check_propagation(run: &Run, report: &Report) -> Check {
 /// P4: no lookup takes over 5 ms. One that is late only because its thread had no core neither passes nor fails.
 fn check_lookups(report: &Report) -> Check {
     let mut violations = Violations::default();
-    for window in report.windows.iter().filter(|window| window.lookups.stalled_count > 0) {
-        violations.record(|| format!("{}: {} calls took over 5 ms", window.label, window.lookups.stalled_count));
+    for window in report.windows.iter().filter(|window| window.lookups.calls.stalled_count > 0) {
+        violations.record(|| format!("{}: {} calls took over 5 ms", window.label, window.lookups.calls.stalled_count));
     }
     let lookups = || report.windows.iter().map(|window| &window.lookups);
     let mut check = Check::new("P4 lookups", lookups().map(|figures| figures.count).sum(), "lookups", violations);

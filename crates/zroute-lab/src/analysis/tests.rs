@@ -131,10 +131,19 @@ fn p3_fails_when_a_change_is_slow_or_never_arrives() {
 
 #[test]
 fn p4_fails_on_a_stalled_call_and_does_not_pass_on_a_late_one() {
-    assert_eq!(list_failures(|history, _| history.lookups.windows[1].stalled_count = 1), ["P4 lookups"]);
+    assert_eq!(list_failures(|history, _| history.lookups.windows[1].calls.stalled_count = 1), ["P4 lookups"]);
     let mut history = build_history(get_timely_arrival);
     history.lookups.windows[0].late_count = 1;
     assert_eq!(Report::build(vec![history]).unwrap().checks[3].verdict, Verdict::Inconclusive);
+}
+
+#[test]
+fn a_stalled_control_excuses_no_stalled_call() {
+    let failures = list_failures(|history, _| {
+        let window = &mut history.lookups.windows[1];
+        (window.calls.stalled_count, window.control.stalled_count) = (1, 100);
+    });
+    assert_eq!(failures, ["P4 lookups"]);
 }
 
 #[test]

@@ -6,6 +6,7 @@ use super::Run;
 use super::propagation::Propagation;
 use crate::distribution::Distribution;
 use crate::history::{NodeUsage, WindowUsage};
+use crate::sections::SectionStatistics;
 use crate::time::{SECOND, convert_to_seconds};
 
 /// Quantiles in microseconds.
@@ -31,9 +32,8 @@ pub(crate) struct LookupFigures {
     pub(crate) from_schedule: Quantiles,
     pub(crate) service_time: Quantiles,
     pub(crate) over_5ms_count: u64,
-    /// Calls over 5 ms that waiting for a core does not explain.
-    pub(crate) stalled_count: u64,
-    pub(crate) blocked_count: u64,
+    pub(crate) calls: SectionStatistics,
+    pub(crate) control: SectionStatistics,
     pub(crate) skipped_count: u64,
 }
 
@@ -111,8 +111,8 @@ pub(super) fn summarize_window(run: &Run, index: usize, propagation: &[Propagati
             from_schedule: Quantiles::compute(&lookups.latency, 1000.0),
             service_time: Quantiles::compute(&lookups.service_time, 1000.0),
             over_5ms_count: lookups.late_count,
-            stalled_count: lookups.stalled_count,
-            blocked_count: lookups.blocked_count,
+            calls: lookups.calls.clone(),
+            control: lookups.control.clone(),
             skipped_count: lookups.skipped_count,
         },
         cost: CostFigures {

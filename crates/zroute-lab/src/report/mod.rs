@@ -1,6 +1,7 @@
 //! The forms of a report: tables, JSON and a plot.
 
 mod plot;
+mod stalls;
 mod text;
 
 use std::fs;

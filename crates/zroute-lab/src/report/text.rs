@@ -16,6 +16,8 @@ impl Report {
             self.format_summary(),
             self.format_propagation(),
             self.format_lookups(),
+            self.format_slow_sections(),
+            self.format_longest_stalls(),
             self.format_cost(),
             self.format_load(),
             self.faults.iter().map(format_fault).collect(),
@@ -84,8 +86,7 @@ impl Report {
     }
 
     fn format_lookups(&self) -> String {
-        let header =
-            "Lookups (µs)|count|p50|p99.99|max|over 5 ms|service p50|service p99.99|service max|stalled|blocked";
+        let header = "Lookups (µs)|count|p50|p99.99|max|over 5 ms|service p50|service p99.99|service max";
         self.format_windows(header, |WindowFigures { lookups, .. }| {
             vec![
                 lookups.count.to_string(),
@@ -96,8 +97,6 @@ impl Report {
                 format!("{:.3}", lookups.service_time.p50_us),
                 format!("{:.1}", lookups.service_time.p9999_us),
                 format!("{:.0}", lookups.service_time.max_us),
-                lookups.stalled_count.to_string(),
-                lookups.blocked_count.to_string(),
             ]
         })
     }
@@ -174,7 +173,7 @@ pub(super) fn format_group_label(window: &WindowFigures, group: &Propagation) ->
 }
 
 /// Formats `rows` under the column names in `header`, which `|` separates.
-fn format_table(header: &str, rows: impl Iterator<Item = Vec<String>>) -> String {
+pub(super) fn format_table(header: &str, rows: impl Iterator<Item = Vec<String>>) -> String {
     let mut table = Table::new();
     table.load_preset(presets::NOTHING).set_header(header.split('|')).add_rows(rows);
     for (index, column) in table.column_iter_mut().enumerate() {

@@ -22,6 +22,9 @@ pub(crate) struct Answer<'a> {
     pub(crate) version: u64,
 }
 
+/// The reader reported a corrupt table.
+pub(crate) struct LookupFailure;
+
 /// Checks the answers of several nodes, across their restarts. A `table` is an index into its nodes.
 pub(crate) struct AnswerChecker {
     dataset: Arc<Dataset>,
@@ -36,6 +39,28 @@ impl AnswerChecker {
         // Filling with 1, which is below every version, faults the pages in now; zeroed ones would fault during lookups.
         let seen_versions = vec![1; dataset.get_row_count() * nodes.len()];
         Self { dataset, nodes, seen_versions, log: AnswerLog::default() }
+    }
+
+    /// Loads what the checks of `answers` read. The loads are independent, so their cache misses overlap.
+    pub(crate) fn prefetch_rows<'a>(&self, answers: impl Iterator<Item = &'a Answer<'a>>) {
+        let rows = answers.filter_map(|answer| self.dataset.split_address(answer.address)).map(|(row, _)| row);
+        let load_row = |row| self.seen_versions[row as usize * self.nodes.len()] ^ self.dataset.get_owner(row) as u64;
+        std::hint::black_box(rows.fold(0, |bits, row| bits ^ load_row(row)));
+    }
+
+    pub(crate) fn check_result(
+        &mut self,
+        table: usize,
+        app: &App,
+        result: Result<Option<Answer<'_>>, LookupFailure>,
+        is_fleet_whole: bool,
+    ) {
+        match result {
+            Ok(answer) => self.check_pick(table, app, answer, is_fleet_whole),
+            Err(LookupFailure) => {
+                self.log.corrupt.record(|| format!("a lookup of {} found a corrupt table", app.get_name()))
+            }
+        }
     }
 
     /// Checks a pick for `app`. If `is_fleet_whole`, no fault can have made a running instance unroutable.

@@ -1,6 +1,8 @@
 //! The open-loop lookup load. Each thread serves several tables, and issues the lookups of each 1 ms tick together.
 //!
 //! All of a thread's tables get the same apps in a tick, so that checking the answers misses the cache only once.
+//!
+//! Checking an answer uses no code or memory of the route table, so each check is timed as the control for its lookup.
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
@@ -12,11 +14,12 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use zroute_table::{LookupError, Reader, Route};
 
-use super::answers::{Answer, AnswerChecker};
-use super::scheduler::ThreadClock;
+use super::answers::{Answer, AnswerChecker, LookupFailure};
+use super::thread_clock::ThreadClock;
 use super::{RunOptions, Share, spawn_thread};
 use crate::arrivals::Arrivals;
 use crate::history::{LookupLog, LookupStatistics};
+use crate::sections::LATENCY_LIMIT;
 use crate::time::{Clock, MILLISECOND, Micros, SECOND};
 use crate::workload::dataset::{App, PROBE_COUNT, mix_bits};
 
@@ -25,7 +28,8 @@ const APP_SEQUENCE_LENGTH: usize = 1 << 22;
 /// Leaves a thread idle for part of each tick even when every lookup misses the cache.
 const LOOKUP_RATE_PER_THREAD: usize = 200_000;
 const TICK: Micros = MILLISECOND;
-const LATENCY_LIMIT: Duration = Duration::from_millis(5);
+/// A padded control section lasts at most this long, so that it does not copy a stall of its lookup.
+const MAX_PADDED_DURATION: Duration = Duration::from_micros(20);
 /// A thread skips the ticks that it is this far behind, so that an overload does not spill into later phases.
 const MAX_LATENESS: Duration = Duration::from_secs(1);
 /// Each table keeps looking up the apps of the last stops that its node was seen to have.
@@ -64,6 +68,7 @@ pub(super) struct LookupWorker {
     app_sequence: Arc<[u32]>,
     /// Threads start their ticks in turn, so that they do not all compete with the agents at once.
     stagger: Micros,
+    pads_control: bool,
     log: LookupLog,
     probes: Vec<ProbeObservation>,
 }
@@ -105,6 +110,7 @@ impl LookupWorker {
                 checker: AnswerChecker::new(share.dataset.clone(), nodes),
                 app_sequence: app_sequence.clone(),
                 stagger: TICK * number as Micros / thread_count as Micros,
+                pads_control: options.pad_control,
                 log: LookupLog::create(&share.experiment),
                 probes: Vec::new(),
             }
@@ -158,7 +164,7 @@ impl LookupWorker {
         let origin = clock.convert_to_instant(self.stagger);
         let mut position = mix_bits(share.fleet.get_agents()[self.tables[0].offset].index as u64) as usize >> 1;
         let mut lead_in = LookupStatistics::default();
-        let (mut apps, mut results, mut long_calls) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut apps, mut batch) = (Vec::new(), Batch::default());
         let (mut window, mut is_fleet_whole) = (None, true);
         for tick in 0..schedule.end / TICK {
             let time = tick * TICK;
@@ -182,37 +188,16 @@ impl LookupWorker {
                 continue;
             }
 
-            let earlier_times = thread_clock.read_times()?;
-            results.clear();
-            for table in &self.tables {
-                // One clock read ends a call and starts the next, so a service time includes storing the previous result.
-                let mut called = Instant::now();
-                for (app, random) in apps.iter().zip(position as u64..) {
-                    let result = table.reader.pick(app.get_name(), random);
-                    let answered = Instant::now();
-                    results.push((result, answered - called, answered - scheduled));
-                    called = answered;
-                }
-            }
-            for (index, (result, service_time, latency)) in results.iter().enumerate() {
+            let initial_counters = thread_clock.read_counters()?;
+            batch.run_lookups(&self.tables, &apps, position as u64, scheduled);
+            let middle_counters = thread_clock.read_counters()?;
+            batch.check_answers(&mut self.checker, &apps, is_fleet_whole, self.pads_control);
+            statistics.control.record_batch(&batch.check_times, thread_clock.read_counters()? - middle_counters);
+            statistics.calls.record_batch(&batch.service_times, middle_counters - initial_counters);
+            for (service_time, latency) in batch.service_times.iter().zip(&batch.latencies) {
                 statistics.service_time.record(service_time.as_nanos() as u64);
                 statistics.latency.record(latency.as_nanos() as u64);
                 statistics.late_count += u64::from(*latency > LATENCY_LIMIT);
-                long_calls.extend((*service_time > LATENCY_LIMIT).then_some(*service_time));
-                check_result(
-                    &mut self.checker,
-                    index / lookup_count,
-                    &apps[index % lookup_count],
-                    result,
-                    is_fleet_whole,
-                );
-            }
-            if !long_calls.is_empty() {
-                let times = thread_clock.read_times()?;
-                let is_stalled = |&call: &Duration| times.bound_own_time(earlier_times, call) > LATENCY_LIMIT;
-                let stalled_count = long_calls.drain(..).filter(is_stalled).count() as u64;
-                statistics.stalled_count += stalled_count;
-                statistics.blocked_count += if times.has_blocked(earlier_times) { stalled_count } else { 0 };
             }
 
             let is_healthy = window.is_some_and(|window| schedule.windows[window].is_healthy) && is_fleet_whole;
@@ -225,16 +210,57 @@ impl LookupWorker {
     }
 }
 
-/// Checks stale answers too: their routes are the last known ones.
-fn check_result(checker: &mut AnswerChecker, table: usize, app: &App, result: &PickResult, is_fleet_whole: bool) {
-    let (Ok(route) | Err(LookupError::Stale(route))) = result else {
-        return checker.log.corrupt.record(|| format!("a lookup of {} failed: {result:?}", app.get_name()));
-    };
-    let answer = route.as_ref().map(|route| {
+/// One tick's lookups, by table and then by app.
+#[derive(Default)]
+struct Batch {
+    results: Vec<PickResult>,
+    service_times: Vec<Duration>,
+    latencies: Vec<Duration>,
+    check_times: Vec<Duration>,
+}
+
+impl Batch {
+    fn run_lookups(&mut self, tables: &[Table], apps: &[App], first_random: u64, scheduled: Instant) {
+        self.results.clear();
+        self.service_times.clear();
+        self.latencies.clear();
+        let names: Vec<_> = apps.iter().map(App::get_name).collect();
+        // One clock read ends a call and starts the next, so a service time includes storing the result.
+        let mut called = scheduled.elapsed();
+        for table in tables {
+            for (name, random) in names.iter().zip(first_random..) {
+                self.results.push(table.reader.pick(name, random));
+                let answered = scheduled.elapsed();
+                self.service_times.push(answered - std::mem::replace(&mut called, answered));
+                self.latencies.push(answered);
+            }
+        }
+    }
+
+    fn check_answers(&mut self, checker: &mut AnswerChecker, apps: &[App], is_fleet_whole: bool, is_padded: bool) {
+        self.check_times.clear();
+        let answers: Vec<_> = self.results.iter().map(convert_result).collect();
+        checker.prefetch_rows(answers.iter().flatten().flatten());
+        let lookups = (0..).flat_map(|table| apps.iter().map(move |app| (table, app)));
+        let (origin, mut started) = (Instant::now(), Duration::ZERO);
+        for ((answer, service_time), (table, app)) in answers.into_iter().zip(&self.service_times).zip(lookups) {
+            checker.check_result(table, app, answer, is_fleet_whole);
+            let mut ended = origin.elapsed();
+            while is_padded && ended - started < MAX_PADDED_DURATION.min(*service_time) {
+                ended = origin.elapsed();
+            }
+            self.check_times.push(ended - std::mem::replace(&mut started, ended));
+        }
+    }
+}
+
+/// Stale answers are checked too: their routes are the last known ones.
+fn convert_result(result: &PickResult) -> Result<Option<Answer<'_>>, LookupFailure> {
+    let (Ok(route) | Err(LookupError::Stale(route))) = result else { return Err(LookupFailure) };
+    Ok(route.as_ref().map(|route| {
         let Route { address, weight, version, .. } = *route;
         Answer { id: route.id(), node: route.node(), region: route.region(), address, weight, version }
-    });
-    checker.check_pick(table, app, answer, is_fleet_whole);
+    }))
 }
 
 impl Table {
@@ -247,7 +273,7 @@ impl Table {
             self.watched_stops.push_front(share.dataset.find_app(row).clone());
         }
         if let Some(app) = self.watched_stops.get(if row.is_some() { 0 } else { tick % WATCHED_STOP_COUNT }) {
-            check_result(checker, index, app, &self.reader.pick(app.get_name(), tick as u64), false);
+            checker.check_result(index, app, convert_result(&self.reader.pick(app.get_name(), tick as u64)), false);
         }
     }
 

@@ -5,9 +5,9 @@ mod echo;
 mod faults;
 mod lookups;
 mod routability;
-mod scheduler;
 mod setup;
 mod tables;
+mod thread_clock;
 mod traces;
 mod usage;
 mod writer;
@@ -60,6 +60,11 @@ pub struct RunOptions {
     /// The nice value of the lookup threads; a negative one needs privileges and shields them from other processes
     #[arg(long, value_name = "VALUE", allow_hyphen_values = true, value_parser = clap::value_parser!(i32).range(-20..20))]
     pub lookup_nice: Option<i32>,
+    // Off by default because it nearly doubles the lookup threads' CPU time. It gives the control as many stalls as the
+    // lookups, so turn it on where the host has spare cores. See `journal/lookup-stalls.md`.
+    /// Make each control section as long as its lookup
+    #[arg(long)]
+    pub pad_control: bool,
 }
 
 /// What all tasks and threads of a share read.

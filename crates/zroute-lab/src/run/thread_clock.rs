@@ -1,4 +1,4 @@
-//! Tells a slow call from a thread that had no core.
+//! Reads the kernel's and the route table's counters for one thread.
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
@@ -7,33 +7,13 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use nix::sys::resource::{UsageWho, getrusage};
 use rustix::time::{ClockId, clock_gettime};
+use zroute_table::Reader;
+
+use crate::sections::ThreadCounters;
 
 const STATISTICS_PATH: &str = "/proc/thread-self/schedstat";
 
-/// The scheduler's totals for one thread.
-#[derive(Clone, Copy, Debug, Default)]
-pub(super) struct ThreadTimes {
-    /// Excludes the time that a hypervisor reports as stolen.
-    running: Duration,
-    /// Runnable, but without a core.
-    waiting: Duration,
-    /// The number of times that the thread blocked.
-    block_count: i64,
-}
-
-impl ThreadTimes {
-    pub(super) fn has_blocked(self, earlier: Self) -> bool {
-        self.block_count != earlier.block_count
-    }
-
-    /// Returns how much of `call_time`, a call made since `earlier`, the thread can have spent running or blocked.
-    pub(super) fn bound_own_time(self, earlier: Self, call_time: Duration) -> Duration {
-        let own_time = call_time.saturating_sub(self.waiting - earlier.waiting);
-        if self.has_blocked(earlier) { own_time } else { own_time.min(self.running - earlier.running) }
-    }
-}
-
-/// Reads the times of the thread that opened it.
+/// Reads the counters of the thread that opened it.
 pub(super) struct ThreadClock(File);
 
 impl ThreadClock {
@@ -41,15 +21,22 @@ impl ThreadClock {
         Ok(Self(File::open(STATISTICS_PATH).with_context(|| format!("cannot open {STATISTICS_PATH}"))?))
     }
 
-    pub(super) fn read_times(&self) -> Result<ThreadTimes> {
+    pub(super) fn read_counters(&self) -> Result<ThreadCounters> {
         let mut buffer = [0; 64];
         let length = self.0.read_at(&mut buffer, 0)?;
         let Some(waiting) = str::from_utf8(&buffer[..length])?.split_whitespace().nth(1) else {
             bail!("{STATISTICS_PATH} is too short")
         };
-        let running = clock_gettime(ClockId::ThreadCPUTime).try_into()?;
-        let block_count = getrusage(UsageWho::RUSAGE_THREAD)?.voluntary_context_switches();
-        Ok(ThreadTimes { running, waiting: Duration::from_nanos(waiting.parse()?), block_count })
+        let running_time = clock_gettime(ClockId::ThreadCPUTime).try_into()?;
+        let usage = getrusage(UsageWho::RUSAGE_THREAD)?;
+        Ok(ThreadCounters {
+            running_time,
+            waiting_time: Duration::from_nanos(waiting.parse()?),
+            voluntary_switch_count: usage.voluntary_context_switches() as u64,
+            involuntary_switch_count: usage.involuntary_context_switches() as u64,
+            page_fault_count: (usage.minor_page_faults() + usage.major_page_faults()) as u64,
+            retry_count: Reader::get_thread_retry_count(),
+        })
     }
 }
 
@@ -58,17 +45,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn running_and_blocking_count_but_waiting_and_stolen_time_do_not() {
-        let bound_call_of_9_ms = |running, waiting, block_count| {
-            let [running, waiting] = [running, waiting].map(Duration::from_millis);
-            ThreadTimes { running, waiting, block_count }
-                .bound_own_time(ThreadTimes::default(), Duration::from_millis(9))
-                .as_millis()
-        };
-        assert_eq!(bound_call_of_9_ms(9, 0, 0), 9, "running");
-        assert_eq!(bound_call_of_9_ms(0, 0, 1), 9, "blocked");
-        assert_eq!(bound_call_of_9_ms(1, 8, 0), 1, "waiting for a core");
-        assert_eq!(bound_call_of_9_ms(1, 2, 0), 1, "waiting and stolen");
-        assert_eq!(bound_call_of_9_ms(1, 0, 0), 1, "stolen");
+    fn counters_show_a_sleep_and_a_page_fault() {
+        let clock = ThreadClock::open().unwrap();
+        let earlier = clock.read_counters().unwrap();
+        std::thread::sleep(Duration::from_millis(20));
+        std::hint::black_box(vec![1_u8; 64 << 20]);
+        let change = clock.read_counters().unwrap() - earlier;
+        assert!(change.voluntary_switch_count > 0 && change.page_fault_count > 0, "{change:?}");
     }
 }

@@ -171,10 +171,14 @@ impl Dataset {
 
     /// Returns the row and generation that `address` belongs to, if any.
     pub(crate) fn decode_address(&self, address: SocketAddr) -> Option<(u32, u32)> {
+        self.split_address(address).filter(|&(row, generation)| self.build_address(row, generation) == address)
+    }
+
+    /// Returns the row and generation that `address` names if the row exists, and ignores its other bits.
+    pub(crate) fn split_address(&self, address: SocketAddr) -> Option<(u32, u32)> {
         let IpAddr::V6(ip) = address.ip() else { return None };
         let (row, generation) = ((ip.to_bits() >> 32) as u32, ip.to_bits() as u32);
-        ((row as usize) < self.owners.len() && self.build_address(row, generation) == address)
-            .then_some((row, generation))
+        ((row as usize) < self.owners.len()).then_some((row, generation))
     }
 
     /// Returns the write that brings `row` to `generation`.
