@@ -16,6 +16,8 @@ pub const MAX_OWNER_ROWS: usize = 250_000;
 pub const MAX_OWNER_BYTES: usize = 300 << 20;
 /// Changes of a transaction up to this size are applied in one commit. Larger ones are applied in slices of this size.
 pub const MAX_ATOMIC_CHANGES: usize = 1000;
+/// A transaction whose encoding is longer than this travels in parts of this size.
+pub const PART_BYTES: usize = 32 << 10;
 /// Versions stay below this value, so that they are exact as JSON numbers.
 pub const VERSION_LIMIT: u64 = 1 << 53;
 

@@ -183,6 +183,8 @@ impl Node {
                 replies.into_iter().for_each(|(owner, nonce, head)| self.handle_head_answer(owner, nonce, head))
             }
             Ok(Message::Routed(messages)) => self.handle_routed(connection, messages),
+            Ok(Message::BulkOffer(items)) => self.handle_offer(connection, &items),
+            Ok(Message::BulkRequest(items)) => self.handle_bulk_request(connection, &items),
             Ok(Message::MessageRejected) => self.repeat_requests(connection),
             Err(error) => {
                 // The channel is reliable, so neither end would repeat a request or reply before a long timeout.
@@ -218,6 +220,9 @@ impl Node {
         self.run_if_due(Timer::Surveys, Self::answer_surveys);
         self.run_if_due(Timer::Validation, Self::validate_next_slice);
         self.run_if_due(Timer::Bulk, |node| node.send_bulk_transactions(network));
+        self.run_if_due(Timer::BulkOffers, Self::send_offers);
+        self.run_if_due(Timer::BulkRequests, Self::request_offered_items);
+        self.run_if_due(Timer::BulkExpiry, Self::remove_expired_bulk_items);
         self.run_if_due(Timer::Staged, Self::apply_staged_slice);
         self.run_if_due(Timer::Serve, |node| node.serve_fetch_requests(network));
         self.run_if_due(Timer::Owner, Self::advance_owner);

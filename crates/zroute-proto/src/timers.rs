@@ -32,6 +32,9 @@ pub(crate) enum Timer {
     Owner,
     Validation,
     Bulk,
+    BulkOffers,
+    BulkRequests,
+    BulkExpiry,
     Staged,
     Serve,
 }

@@ -2,6 +2,7 @@
 //!
 //! Values are postcard-encoded, so the order of fields and variants is part of [`PROTOCOL_VERSION`].
 
+mod part;
 mod validation;
 
 use std::net::SocketAddr;
@@ -10,6 +11,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+pub(crate) use self::part::PART_KIND;
+pub use self::part::Part;
 use crate::data::compression::{append_block, read_block};
 use crate::data::label::NodeId;
 use crate::data::snapshot::{Epoch, Snapshot};
@@ -66,6 +69,8 @@ pub struct Hello<'a> {
     pub next_sequence: u64,
     /// The sender subscribes to all flooded items, starting this many milliseconds in the past.
     pub subscription_ms: Option<u32>,
+    /// The sender subscribes to the bulk class too. It does so on one uplink only.
+    pub needs_bulk: bool,
     /// The sender holds the receiver's subscription.
     pub is_forwarding: bool,
     /// The sender has checked that its name is free, so the link may enter link records.
@@ -149,7 +154,7 @@ pub enum Notice {
         /// The new epoch.
         epoch: Epoch,
     },
-    /// An owner has sent transactions in the bulk class, which has no redundant path.
+    /// An owner has sent transactions in the bulk class, which has no second copy.
     BulkSent {
         /// The owner.
         owner: NodeId,
@@ -286,7 +291,11 @@ pub struct Routed {
     pub payload: Payload,
 }
 
-/// A message on the control or sync channel. The bulk channel carries bare transactions.
+/// The checksum that a flooded item ends with.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ItemId(#[serde(with = "postcard::fixint::le")] pub u64);
+
+/// A message on the control or sync channel. The bulk channel carries bare transactions and [`Part`]s.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message {
     /// Starts a round of anti-entropy. Members are assigned to buckets by id.
@@ -325,6 +334,10 @@ pub enum Message {
     Routed(Vec<Routed>),
     /// The sender has rejected a message on this link, so the receiver's outstanding requests may have no reply.
     MessageRejected,
+    /// The sender holds these bulk items, and has not sent them on this link.
+    BulkOffer(Vec<ItemId>),
+    /// Asks for offered items on the bulk channel.
+    BulkRequest(Vec<ItemId>),
 }
 
 impl<'a> Datagram<'a> {

@@ -3,7 +3,7 @@
 use std::fmt::Display;
 
 use bytes::Bytes;
-use zroute_proto::wire::{Datagram, Message, Notice};
+use zroute_proto::wire::{Datagram, Message, Notice, Part};
 use zroute_proto::{Channel, NodeId, SealedTransaction};
 
 use crate::fleet::START_TIME;
@@ -41,6 +41,9 @@ fn describe_input(input: &Input) -> String {
             }
             datagram => format!("{datagram:?}"),
         },
+        Input::Message(_, Channel::Bulk, bytes) if let Ok(part) = Part::decode(bytes) => {
+            format!("Part {} of {} {:?}", part.position, part.part_count, part.header)
+        }
         Input::Message(_, Channel::Bulk, bytes) => format!("Bulk {}", describe_item(bytes)),
         Input::Message(_, channel, bytes) => format!("{:?}", Message::decode(bytes, *channel)),
     }

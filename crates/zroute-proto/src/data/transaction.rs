@@ -43,6 +43,14 @@ impl TransactionHeader {
         start..start.saturating_add(self.change_count.into())
     }
 
+    pub(crate) fn validate(&self) -> Result<(), InputError> {
+        let versions = self.get_versions();
+        if self.epoch == 0 || versions.is_empty() || versions.end > VERSION_LIMIT {
+            return Err(RejectionReason::Malformed.with_detail(format!("invalid transaction header {self:?}")));
+        }
+        Ok(())
+    }
+
     /// Encodes a transaction from encoded changes, without validating them.
     pub fn encode(&self, changes: &[u8]) -> Bytes {
         self.finish_encoding(changes, BlockWriter::default())
@@ -69,10 +77,10 @@ impl SealedTransaction {
     pub fn decode(encoded: Bytes) -> Result<Self, InputError> {
         let ((kind, header), block): ((u8, TransactionHeader), _) =
             postcard::take_from_bytes(verify_checksum(&encoded)?)?;
-        let versions = header.get_versions();
-        if kind != TRANSACTION_KIND || header.epoch == 0 || versions.is_empty() || versions.end > VERSION_LIMIT {
-            return Err(RejectionReason::Malformed.with_detail(format!("invalid transaction header {header:?}")));
+        if kind != TRANSACTION_KIND {
+            return Err(RejectionReason::Malformed.with_detail(format!("a transaction has the item kind {kind}")));
         }
+        header.validate()?;
         let block_end = encoded.len() - CHECKSUM_BYTES;
         Ok(Self { header, block: block_end - block.len()..block_end, encoded })
     }

@@ -1,19 +1,25 @@
-//! Per-link queues of the bulk class, served in turns between owners.
+//! Forwarding in the bulk class, through per-link queues that serve owners in turns.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use bytes::Bytes;
 use zroute_table::OwnerIndex;
 
-use crate::encoding::HashMap;
-use crate::network::{Channel, Network};
+use super::Class;
+use super::offers::OFFER_DELAY;
+use super::path::{Path, Role};
+use crate::encoding::{HashMap, get_checksum};
+use crate::network::{Channel, ConnectionId, Network};
 use crate::node::Node;
 use crate::timers::{Timer, millis};
+use crate::wire::ItemId;
 
-/// Bytes of one owner, and of all, beyond which a link's queue drops transactions and leaves them to sync.
-/// A queue below these limits takes a transaction of any size.
+/// Bytes of one owner, and of all, beyond which a link's queue takes no further transaction.
 const MAX_OWNER_QUEUE_BYTES: usize = 8 << 20;
 const MAX_QUEUE_BYTES: usize = 32 << 20;
+/// Interval between a hub's batches of whole transactions. Each batch costs every node below it a wake-up and a commit.
+const HUB_BATCH_INTERVAL: Duration = millis(15);
 /// The transport's queue is first in, first out, so it is refilled only up to this size.
 const TRANSPORT_QUEUE_BYTES: usize = 256 << 10;
 
@@ -23,14 +29,18 @@ pub(crate) struct BulkQueue {
     queues: HashMap<Option<OwnerIndex>, (VecDeque<Bytes>, usize)>,
     turns: VecDeque<Option<OwnerIndex>>,
     total_bytes: usize,
+    /// Items that the next offer on this link lists.
+    pub(super) offers: Vec<ItemId>,
 }
 
 impl BulkQueue {
-    /// Queues `item`, and returns the number of transactions dropped.
-    pub(super) fn push(&mut self, owner: Option<OwnerIndex>, item: Bytes) -> u64 {
+    /// Returns whether `item` was queued. The limits rise by `transaction_bytes`, so that all parts of one fit.
+    pub(super) fn push(&mut self, owner: Option<OwnerIndex>, item: &Bytes, transaction_bytes: usize) -> bool {
         let owner_bytes = self.queues.get(&owner).map_or(0, |(_, bytes)| *bytes);
-        if owner_bytes >= MAX_OWNER_QUEUE_BYTES || self.total_bytes >= MAX_QUEUE_BYTES {
-            return 1;
+        if owner_bytes >= MAX_OWNER_QUEUE_BYTES + transaction_bytes
+            || self.total_bytes >= MAX_QUEUE_BYTES + transaction_bytes
+        {
+            return false;
         }
         if owner_bytes == 0 {
             self.turns.push_back(owner);
@@ -38,8 +48,8 @@ impl BulkQueue {
         let (queue, bytes) = self.queues.entry(owner).or_default();
         *bytes += item.len();
         self.total_bytes += item.len();
-        queue.push_back(item);
-        0
+        queue.push_back(item.clone());
+        true
     }
 
     fn pop(&mut self) -> Option<Bytes> {
@@ -51,7 +61,7 @@ impl BulkQueue {
         if !queue.is_empty() {
             self.turns.push_back(owner);
         } else if self.turns.is_empty() {
-            *self = Self::default();
+            (self.queues, self.turns) = Default::default();
         } else {
             self.queues.remove(&owner);
         }
@@ -60,6 +70,44 @@ impl BulkQueue {
 }
 
 impl Node {
+    /// Queues a transaction, or a part of one of `transaction_bytes`, on its primary links and offers it on the others.
+    pub(super) fn forward_bulk_item(
+        &mut self,
+        item: &Bytes,
+        origin: Option<OwnerIndex>,
+        source: Option<ConnectionId>,
+        transaction_bytes: usize,
+    ) {
+        self.flooding.seen.insert(self.now, item);
+        let path = Path::new(self, Class::Bulk, origin, source);
+        let (mut is_queued, mut is_offered) = (false, false);
+        for (&connection, link) in &mut self.links {
+            let Some(role) = path.find_role(connection, link) else { continue };
+            if role == Role::Primary && link.bulk_queue.push(origin, item, transaction_bytes) {
+                is_queued = true;
+            } else if role == Role::Primary {
+                self.counters.dropped_bulk_transactions += 1;
+            } else if link.is_working {
+                link.bulk_queue.offers.push(ItemId(get_checksum(item)));
+                is_offered = true;
+            }
+        }
+        if is_queued {
+            let is_batched = self.peering.is_hub && transaction_bytes == 0;
+            self.timers.schedule_throttled(Timer::Bulk, if is_batched { HUB_BATCH_INTERVAL } else { Duration::ZERO });
+        }
+        if is_offered {
+            self.flooding.offers.retain_item(self.now, item, origin);
+            self.timers.schedule(Timer::BulkOffers, self.now + OFFER_DELAY);
+        }
+    }
+
+    pub(crate) fn remove_expired_bulk_items(&mut self) {
+        let deadline =
+            self.flooding.offers.remove_expired(self.now).min(self.flooding.partial.remove_expired(self.now));
+        self.timers.schedule(Timer::BulkExpiry, deadline);
+    }
+
     pub(crate) fn send_bulk_transactions(&mut self, network: &mut dyn Network) {
         for (&connection, link) in self.links.iter_mut().filter(|(_, link)| !link.bulk_queue.turns.is_empty()) {
             while network.get_queued_bytes(connection, Channel::Bulk) < TRANSPORT_QUEUE_BYTES

@@ -1,4 +1,4 @@
-//! Which links get an item, and when their batches are sent.
+//! Forwarding in the live class, and the times at which its batches are sent.
 
 use std::time::Duration;
 
@@ -6,6 +6,7 @@ use bytes::Bytes;
 use zroute_table::OwnerIndex;
 
 use super::Class;
+use super::path::{Path, Role};
 use crate::config::{FloodingTopology, FlushPolicy};
 use crate::data::label::NodeId;
 use crate::data::transaction::TRANSACTION_KIND;
@@ -17,8 +18,6 @@ use crate::rate_limiter::Rate;
 use crate::timers::{Timer, millis};
 use crate::wire::{Message, Notice};
 
-/// Number of uplinks that get a live item, so that one stalled uplink delays nothing.
-const UPLINK_COPIES: usize = 2;
 /// Batch interval toward the hubs for the region's own items, which the whole fleet waits for.
 const UP_FLUSH_INTERVAL: Duration = millis(1);
 /// A link with this many full datagrams is flushed at once, which keeps bursts within a socket buffer.
@@ -30,8 +29,8 @@ const CROSS_TAIL_DELAY: Duration = millis(100);
 const REPLAY_WINDOW: Duration = millis(1000);
 const MAX_REPLAY_ITEMS: usize = 4096;
 const REPLAY_WORK_PER_ITEM: usize = 8;
-/// The live class has no congestion control. Beyond this many bytes, a node forwards larger transactions as bulk.
-const FLEET_LIVE_RATE: Rate = Rate { per_second: 512 << 10, burst: 256 << 10 };
+/// The live class has no congestion control. Beyond this many bytes of larger transactions, a node forwards them as bulk.
+const FLEET_LIVE_RATE: Rate = Rate { per_second: 128 << 10, burst: 64 << 10 };
 /// Transactions up to this size, a few rows, always stay in the live class.
 const MAX_SMALL_TRANSACTION_BYTES: usize = 400;
 
@@ -59,75 +58,39 @@ impl Node {
         origin: Option<OwnerIndex>,
         source: Option<ConnectionId>,
     ) {
-        let (now, root, tuning) = (self.now, self.monitor.root, self.config.tuning);
-        self.flooding.seen.insert(now, item);
-        let is_excess =
-            class == Class::Live && self.flooding.live_limiter.admit(now, FLEET_LIVE_RATE, item.len()).is_err();
+        let (now, tuning) = (self.now, self.config.tuning);
         let is_large_transaction = item.len() > MAX_SMALL_TRANSACTION_BYTES && item[0] == TRANSACTION_KIND;
-        let class = if is_excess && is_large_transaction { Class::Bulk } else { class };
-        let is_regional = origin.is_some_and(|origin| self.members[origin].region == self.get_own_member().region);
-        let origin_segment = origin.and_then(|origin| self.graph.get_known_segment(origin));
-        let source_peer = source.and_then(|source| self.links.get(&source)?.peer);
-        let is_from_above = source_peer.is_some_and(|peer| peer.direction == Direction::Up && peer.root == root);
-        let uplink_count = match class {
-            _ if is_from_above => 0,
-            Class::Bulk => 1,
-            Class::Live | Class::Control => UPLINK_COPIES,
-        };
-        let uplinks = &self.monitor.uplinks[..uplink_count.min(self.monitor.uplinks.len())];
-        let lead_time = origin.map(|origin| self.regions.get_lead_time(self.members[origin].region));
-        let max_tree_interval = tuning.get_max_tree_interval();
-        let tree_interval = Duration::from_micros(tuning.tree_flush_us.into()) + lead_time.unwrap_or_default() / 2;
+        if class == Class::Bulk
+            || (is_large_transaction && self.flooding.live_limiter.admit(now, FLEET_LIVE_RATE, item.len()).is_err())
+        {
+            return self.forward_bulk_item(item, origin, source, 0);
+        }
+        self.flooding.seen.insert(now, item);
+        let path = Path::new(self, class, origin, source);
         let cross_interval = Duration::from_micros(tuning.cross_flush_us.into());
-        let is_tree = tuning.topology == FloodingTopology::Tree;
+        let down_interval = self.get_down_interval(&path, origin);
         let (mut control_links, mut has_downlink) = (Vec::new(), false);
         for (&connection, link) in &mut self.links {
-            let Some(peer) = link.peer else { continue };
-            has_downlink |= peer.direction == Direction::Down;
-            let is_flooding_link = match (peer.direction, tuning.topology) {
-                (_, FloodingTopology::Uniform) => true,
-                (Direction::Across, _) if link.is_spare => false,
-                (Direction::Across, _) => {
-                    let is_relayed = |segment| link.relayed_segments.binary_search(&segment).is_ok();
-                    (is_regional || origin_segment.is_some_and(is_relayed))
-                        && (class != Class::Bulk || link.carries_bulk)
-                }
-                (_, FloodingTopology::Regional) if class != Class::Bulk => true,
-                // A link between two trees of one region carries everything in both directions.
-                _ if peer.root != root && link.is_working => true,
-                (Direction::Up, _) => uplinks.contains(&connection),
-                (Direction::Down, _) => peer.is_subscribed,
-            };
-            if !is_flooding_link || !peer.is_joined || source == Some(connection) {
+            let Some(direction) = link.get_direction() else { continue };
+            has_downlink |= direction == Direction::Down;
+            if path.find_role(connection, link) != Some(Role::Primary) {
                 continue;
             }
-            match class {
-                Class::Control => control_links.push(connection),
-                Class::Bulk => {
-                    self.counters.dropped_bulk_transactions += link.bulk_queue.push(origin, item.clone());
-                    self.timers.schedule(Timer::Bulk, now);
-                }
-                Class::Live => {
-                    link.sender.push_item(now, item);
-                    let interval = match peer.direction {
-                        _ if link.sender.count_waiting_datagrams() >= MAX_WAITING_DATAGRAMS => Duration::ZERO,
-                        _ if !is_tree => cross_interval,
-                        Direction::Up if is_regional => UP_FLUSH_INTERVAL,
-                        Direction::Up | Direction::Across => cross_interval,
-                        // The hub has batched these items, so no later hop delays them again.
-                        Direction::Down if is_from_above => Duration::ZERO,
-                        // An item that has reached the hub early waits longer, and is still not the last to arrive.
-                        Direction::Down if self.peering.is_hub => tree_interval.min(max_tree_interval),
-                        // The item normally leaves with the next batch from above.
-                        Direction::Down => max_tree_interval + cross_interval,
-                    };
-                    match tuning.flush {
-                        FlushPolicy::Adaptive => {
-                            self.timers.schedule_throttled(get_flush_timer(peer.direction), interval)
-                        }
-                        FlushPolicy::Fixed => self.timers.schedule(get_flush_timer(peer.direction), now + interval),
-                    }
-                }
+            if class == Class::Control {
+                control_links.push(connection);
+                continue;
+            }
+            link.sender.push_item(now, item);
+            let interval = match direction {
+                _ if link.sender.count_waiting_datagrams() >= MAX_WAITING_DATAGRAMS => Duration::ZERO,
+                _ if tuning.topology != FloodingTopology::Tree => cross_interval,
+                Direction::Up if path.is_regional => UP_FLUSH_INTERVAL,
+                Direction::Up | Direction::Across => cross_interval,
+                Direction::Down => down_interval,
+            };
+            match tuning.flush {
+                FlushPolicy::Adaptive => self.timers.schedule_throttled(get_flush_timer(direction), interval),
+                FlushPolicy::Fixed => self.timers.schedule(get_flush_timer(direction), now + interval),
             }
         }
         for connection in control_links {
@@ -140,6 +103,23 @@ impl Node {
             }
             recent.push_back((now, item.clone()));
         }
+    }
+
+    /// Returns the interval between batches toward the children that an item allows.
+    fn get_down_interval(&self, path: &Path, origin: Option<OwnerIndex>) -> Duration {
+        let tuning = &self.config.tuning;
+        if path.is_from_above {
+            // The hub has batched these items, so no later hop delays them again.
+            return Duration::ZERO;
+        }
+        if !self.peering.is_hub {
+            // The item normally leaves with the next batch from above.
+            return tuning.get_max_tree_interval() + Duration::from_micros(tuning.cross_flush_us.into());
+        }
+        // An item that has reached the hub early waits longer, and is still not the last to arrive.
+        let lead_time = origin.map(|origin| self.regions.get_lead_time(self.members[origin].region));
+        let interval = Duration::from_micros(tuning.tree_flush_us.into()) + lead_time.unwrap_or_default() / 2;
+        interval.min(tuning.get_max_tree_interval())
     }
 
     /// Sends a new subscriber the live items of the last `window`.

@@ -1,11 +1,14 @@
 //! Flooding of transactions and notices.
 //!
 //! An item goes up from its origin to the region's hubs, across to the other regions' hubs, and down their trees.
-//! Each node validates it, forwards it once, and then applies it.
+//! Each node validates it, forwards it once, and then applies it. A large transaction is forwarded in parts.
 
 mod apply;
 pub(crate) mod bulk;
 mod forward;
+mod offers;
+mod parts;
+mod path;
 mod receive;
 mod validation;
 
@@ -16,6 +19,8 @@ use bytes::Bytes;
 use zroute_table::OwnerIndex;
 
 use self::apply::StagedTransaction;
+use self::offers::Offers;
+use self::parts::PartialTransactions;
 use self::validation::UnvalidatedTransaction;
 use crate::budgets::MemberBudgets;
 use crate::data::transaction::Transaction;
@@ -31,7 +36,7 @@ pub(crate) const OWNER_LIVE_RATE: Rate = Rate { per_second: 512 << 10, burst: 25
 pub(crate) enum Class {
     /// In datagrams, over redundant paths.
     Live,
-    /// On the bulk channel, over one path.
+    /// On the bulk channel, over one path, with offers on the others.
     Bulk,
     /// On the control channel, over the paths of the live class: a notice that does not fit in a datagram.
     Control,
@@ -42,6 +47,8 @@ pub(crate) struct Flooding {
     seen: SeenItems,
     /// Recent live items, for a neighbor that subscribes because its parent has stalled.
     recent: VecDeque<(Time, Bytes)>,
+    offers: Offers,
+    partial: PartialTransactions,
     unvalidated: VecDeque<UnvalidatedTransaction>,
     /// Validated small transactions, applied in the next call of `advance`.
     live: Vec<(OwnerIndex, Transaction)>,
@@ -53,7 +60,7 @@ pub(crate) struct Flooding {
     /// Moving average of the share of cross-region datagrams that were lost.
     cross_region_loss: f32,
     is_lossy: bool,
-    /// Measures the live items of all owners.
+    /// Measures the larger live transactions of all owners.
     live_limiter: RateLimiter,
     /// Arrival of the last transaction on a bulk channel.
     pub bulk_received_at: Option<Time>,
@@ -74,9 +81,8 @@ impl SeenItems {
     const GENERATION_TIME: Duration = millis(2500);
     const GENERATION_SIZE: usize = 200_000;
 
-    fn contains(&self, item: &[u8]) -> bool {
-        let key = get_checksum(item);
-        self.current.contains(&key) || self.previous.contains(&key)
+    fn contains(&self, checksum: u64) -> bool {
+        self.current.contains(&checksum) || self.previous.contains(&checksum)
     }
 
     fn insert(&mut self, now: Time, item: &[u8]) {

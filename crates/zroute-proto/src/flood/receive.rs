@@ -1,12 +1,14 @@
 //! Reception of flooded items: loss detection, validation, budgets and quarantine.
 
 use bytes::Bytes;
+use zroute_table::OwnerIndex;
 
 use super::validation::UnvalidatedTransaction;
 use super::{Class, OWNER_LIVE_RATE};
 use crate::config::Redundancy;
 use crate::data::transaction::{SealedTransaction, TRANSACTION_KIND, TransactionHeader};
 use crate::data::version_set::{Coverage, VersionSet};
+use crate::encoding::get_checksum;
 use crate::limits::{MAX_ATOMIC_CHANGES, MAX_LIVE_ITEM_BYTES, VERSION_LIMIT};
 use crate::link::Direction;
 use crate::link::fragments::FRAGMENT_KIND;
@@ -15,7 +17,7 @@ use crate::node::Node;
 use crate::rate_limiter::Rate;
 use crate::rejection::{InputError, RejectionReason};
 use crate::timers::{Timer, millis};
-use crate::wire::Notice;
+use crate::wire::{Notice, PART_KIND};
 
 /// Live bytes that a receiver takes from one owner. It leaves room for stops, which owners exempt, and for replays.
 const RECEIVER_LIVE_RATE: Rate = Rate { per_second: 4 * OWNER_LIVE_RATE.per_second, burst: 16 * OWNER_LIVE_RATE.burst };
@@ -108,40 +110,59 @@ impl Node {
 
     /// Handles one item, which arrived on `channel` or in a datagram.
     pub(crate) fn handle_item(&mut self, connection: ConnectionId, item: Bytes, channel: Option<Channel>) {
-        if self.flooding.seen.contains(&item) {
+        if self.flooding.seen.contains(get_checksum(&item)) {
             self.counters.duplicate_items += 1;
             return;
         }
+        if channel == Some(Channel::Bulk) {
+            self.flooding.offers.observe_item(self.now, get_checksum(&item));
+        }
         let is_live = channel.is_none() && item.len() <= MAX_LIVE_ITEM_BYTES;
-        let result = if item.first() == Some(&TRANSACTION_KIND) {
-            self.handle_transaction(connection, &item, if is_live { Class::Live } else { Class::Bulk })
-        } else {
-            self.handle_notice(connection, &item, if is_live { Class::Live } else { Class::Control })
+        let result = match item.first() {
+            Some(&TRANSACTION_KIND) => {
+                self.handle_transaction(connection, &item, if is_live { Class::Live } else { Class::Bulk }, false)
+            }
+            Some(&PART_KIND) if channel == Some(Channel::Bulk) => self.handle_part(connection, &item),
+            _ => self.handle_notice(connection, &item, if is_live { Class::Live } else { Class::Control }),
         };
         if let Err(error) = result {
             self.reject_from_link(connection, error, &item);
         }
     }
 
-    fn handle_transaction(&mut self, connection: ConnectionId, item: &Bytes, class: Class) -> Result<(), InputError> {
-        let sealed = SealedTransaction::decode(item.clone())?;
-        let (header, staged_bytes) = (sealed.header, sealed.get_staged_bytes());
+    /// Returns the owner of a transaction or part with a good checksum, unless the node has no use for `item`.
+    pub(super) fn find_interested_replica(&mut self, header: &TransactionHeader, item: &[u8]) -> Option<OwnerIndex> {
         // A transaction of an unknown owner has overtaken the link record. The first confirmation fetches it.
-        let Some(index) = self.members.get_index(header.owner) else { return Ok(()) };
-        let member = &mut self.members[index];
+        let index = self.members.get_index(header.owner)?;
+        let member = &self.members[index];
         let is_quarantined = member.quarantined.as_ref().is_some_and(|quarantined| {
             quarantined.epoch == header.epoch && quarantined.versions.intersects(&header.get_versions().into())
         });
         if is_quarantined || index == self.own_index {
-            return Ok(());
+            return None;
         }
         // Queues can hold a transaction for longer than `seen` remembers it, and it would then circulate. One that sync
         // delivered first has been announced to the same neighbors. One of an earlier epoch ends after its validation.
         if header.epoch >= member.replica.epoch.start && member.replica.versions.contains_range(&header.get_versions())
         {
             self.counters.duplicate_items += 1;
-            return Ok(());
+            self.flooding.seen.insert(self.now, item);
+            return None;
         }
+        Some(index)
+    }
+
+    pub(super) fn handle_transaction(
+        &mut self,
+        connection: ConnectionId,
+        item: &Bytes,
+        class: Class,
+        is_forwarded: bool,
+    ) -> Result<(), InputError> {
+        let sealed = SealedTransaction::decode(item.clone())?;
+        let (header, staged_bytes) = (sealed.header, sealed.get_staged_bytes());
+        let Some(index) = self.find_interested_replica(&header, item) else { return Ok(()) };
+        let member = &mut self.members[index];
         let is_staged = class != Class::Live
             || header.change_count as usize > MAX_ATOMIC_CHANGES
             || staged_bytes > MAX_UNSTAGED_BYTES;
@@ -163,6 +184,7 @@ impl Node {
                     source,
                     item,
                     class,
+                    is_forwarded,
                     staged_bytes,
                     validation,
                 });

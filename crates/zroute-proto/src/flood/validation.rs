@@ -16,6 +16,8 @@ pub(super) struct UnvalidatedTransaction {
     pub source: ConnectionId,
     pub item: Bytes,
     pub class: Class,
+    /// Its parts have been forwarded as they arrived.
+    pub is_forwarded: bool,
     pub staged_bytes: usize,
     pub validation: Validation,
 }
@@ -29,7 +31,10 @@ impl Node {
                 self.counters.duplicate_items += 1;
             }
             Ok(Some(transaction)) => {
-                self.forward_item(&pending.item, pending.class, Some(pending.index), Some(pending.source));
+                if !pending.is_forwarded {
+                    let source = Some(pending.source);
+                    self.forward_transaction(&transaction.header, &pending.item, pending.class, pending.index, source);
+                }
                 self.queue_transaction(pending.index, transaction, pending.class);
             }
             Ok(None) => {

@@ -37,6 +37,7 @@ impl Node {
             subscription_ms: link
                 .subscription
                 .map(|subscription| since(subscription.replay_from).as_millis().min(10_000) as u32),
+            needs_bulk: link.is_bulk_parent,
             is_forwarding: link.peer.is_some_and(|peer| peer.is_subscribed),
             is_joined: self.lifecycle.is_joined,
             // Across a one-way cut, the peer would close a silent link and withdraw this node at once.
@@ -68,6 +69,7 @@ impl Node {
             nonce: hello.nonce,
             root: hello.root,
             is_subscribed: hello.subscription_ms.is_some(),
+            needs_bulk: hello.needs_bulk,
             is_forwarding: hello.is_forwarding,
             is_joined: hello.is_joined,
             needs_link: hello.needs_link,

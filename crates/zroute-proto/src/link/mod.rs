@@ -45,6 +45,7 @@ pub(crate) struct Peer {
     pub nonce: u32,
     pub root: NodeId,
     pub is_subscribed: bool,
+    pub needs_bulk: bool,
     pub is_forwarding: bool,
     pub is_joined: bool,
     pub needs_link: bool,
@@ -95,6 +96,8 @@ pub(crate) struct Link {
     pub receiver: LiveReceiver,
     pub reassembly: Reassembly,
     pub subscription: Option<Subscription>,
+    /// This is the one uplink from which the node receives the bulk class.
+    pub is_bulk_parent: bool,
     /// Last datagram of any kind.
     pub last_heard_at: Time,
     /// When the datagram that must follow the last `Data` or subscription is overdue.
@@ -169,6 +172,7 @@ impl Node {
             receiver: LiveReceiver::default(),
             reassembly: Reassembly::default(),
             subscription: None,
+            is_bulk_parent: false,
             last_heard_at: self.now,
             overdue_at: None,
             relayed_segments: Vec::new(),

@@ -48,7 +48,7 @@ impl Node {
                     let preference = self.graph.uplink_candidates.iter().position(|id| *id == peer.id);
                     uplinks.push((peer.root.min(peer.id), preference.unwrap_or(usize::MAX), connection));
                 }
-                _ => link.subscription = None,
+                _ => (link.subscription, link.is_bulk_parent) = (None, false),
             }
         }
         uplinks.sort_unstable();
@@ -61,6 +61,10 @@ impl Node {
         let (mut deadline, mut has_parent) = (NEVER, false);
         for (position, (.., connection)) in uplinks.iter().enumerate() {
             let link = self.links.get_mut(connection).expect("the connection was just listed");
+            // A late parent is usually busy, and a second copy of the bulk class would add to the load. Offers cover it.
+            if std::mem::replace(&mut link.is_bulk_parent, position == 0) != link.is_bulk_parent {
+                link.request_hello(Duration::ZERO);
+            }
             if !has_parent && link.subscription.is_none() {
                 let replay_from = replay_from.saturating_sub(REPLAY_MARGIN);
                 link.subscription = Some(Subscription { replay_from, keep_until: now + MIN_SUBSCRIPTION_TIME });

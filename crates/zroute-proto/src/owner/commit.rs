@@ -166,7 +166,7 @@ impl Node {
             owner.log.unannounced.1 += encoded.len();
         }
         let class = if is_live { Class::Live } else { Class::Bulk };
-        self.forward_item(&encoded, class, Some(self.own_index), None);
+        self.forward_transaction(&transaction.header, &encoded, class, self.own_index, None);
         self.queue_transaction(self.own_index, transaction, class);
     }
 

@@ -194,6 +194,7 @@ impl Fixture {
             root: NAMES[..3].iter().map(|name| NodeId::from_name(name)).min().unwrap(),
             next_sequence: self.next_sequences[peer],
             subscription_ms: is_subscribed.then_some(1000),
+            needs_bulk: true,
             is_forwarding: true,
             is_joined: true,
             needs_link: true,

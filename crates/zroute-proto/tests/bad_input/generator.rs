@@ -15,7 +15,7 @@ use crate::inputs::{create_snapshot, encode_changes};
 
 pub(crate) const DATAGRAM_KINDS: u8 = 4;
 pub(crate) const NOTICE_KINDS: u8 = 3;
-pub(crate) const MESSAGE_KINDS: u8 = 12;
+pub(crate) const MESSAGE_KINDS: u8 = 14;
 pub(crate) const PAYLOAD_KINDS: u8 = 11;
 pub(crate) const REPLY_KINDS: u8 = 4;
 const ROW_IDS: [&str; 6] = ["a", "b", "c", "d", "e", "f"];
@@ -190,6 +190,7 @@ impl<'a> Generator<'a> {
                 root: self.draw_id(),
                 next_sequence: self.draw_number(),
                 subscription_ms: self.draw(),
+                needs_bulk: self.draw(),
                 is_forwarding: self.draw(),
                 is_joined: self.draw(),
                 needs_link: self.draw(),
@@ -223,6 +224,17 @@ impl<'a> Generator<'a> {
                 header.encode(&changes)
             }
         }
+    }
+
+    /// Returns one of the two halves of a transaction, or a part with arbitrary positions.
+    pub(crate) fn draw_part(&mut self) -> Part {
+        let (header, changes) = self.draw_transaction();
+        let transaction = header.encode(&changes);
+        let part = Part::split(&header, &transaction).next().unwrap();
+        let (position, middle) = (self.draw_below(2).into(), transaction.len() / 2);
+        let content = if position == 0 { transaction.slice(..middle) } else { transaction.slice(middle..) };
+        let part_count = if self.draw_is_invalid() { self.choose(&[0, 1, 3, u32::MAX]) } else { 2 };
+        Part { position, part_count, content, ..part }
     }
 
     fn draw_reply(&mut self, kind: u8) -> (NodeId, FetchReply) {
@@ -303,7 +315,9 @@ impl<'a> Generator<'a> {
                 self.draw_list(|generator| (generator.draw_id(), generator.draw_nonce(), generator.draw_owner_head())),
             ),
             10 => Message::Routed(self.draw_kinds(PAYLOAD_KINDS).map(|kind| self.draw_routed(kind)).collect()),
-            _ => Message::MessageRejected,
+            11 => Message::MessageRejected,
+            12 => Message::BulkOffer(self.draw_list(|generator| ItemId(generator.draw_number()))),
+            _ => Message::BulkRequest(self.draw_list(|generator| ItemId(generator.draw_number()))),
         }
     }
 }

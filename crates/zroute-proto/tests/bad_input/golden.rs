@@ -8,7 +8,7 @@ use std::{env, fs};
 use bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_64;
 use zroute_proto::log::FORMAT_VERSION;
-use zroute_proto::wire::{Datagram, FetchReply, Message, Notice, Payload};
+use zroute_proto::wire::{Datagram, FetchReply, Message, Notice, Part, Payload};
 use zroute_proto::{Channel, PROTOCOL_VERSION, SealedTransaction};
 
 use crate::fixture::{FAULTY, create_transaction};
@@ -40,6 +40,7 @@ fn describe_record(type_name: &str, bytes: &Bytes) -> String {
     let (description, encoded) = match type_name {
         "datagram" => Datagram::decode(bytes).map(|datagram| (format!("{datagram:?}"), datagram.encode().into())),
         "notice" => Notice::decode(bytes).map(|notice| (format!("{notice:?}"), notice.encode())),
+        "part" => Part::decode(bytes).map(|part| (format!("{part:?}"), part.encode())),
         "message" => Message::decode(bytes, Channel::Sync).map(|message| {
             if let Message::FetchReplies(replies) = &message
                 && let (_, FetchReply::Snapshot(snapshot)) = &replies[0]
@@ -95,11 +96,12 @@ fn wire_format_is_unchanged() {
             let (header, changes) = generator.draw_transaction();
             header.encode(&changes)
         });
+        let part = select_longest(|generator| generator.draw_part().encode());
         let compressed = create_transaction(FAULTY, 7, &create_upserts(&create_ids("i", 80)));
         datagrams
             .chain(notices)
             .chain(messages)
-            .chain([("transaction", transaction), ("compressed", compressed)])
+            .chain([("transaction", transaction), ("compressed", compressed), ("part", part)])
             .collect()
     });
 }

@@ -1,7 +1,7 @@
 //! Feeds a node arbitrary sequences of well-formed input. A fuzz target runs the same function.
 
 use zroute_proto::log::{Damage, replay};
-use zroute_proto::wire::{FetchReply, Message, Notice, Payload};
+use zroute_proto::wire::{FetchReply, Message, Notice, Part, Payload};
 use zroute_proto::{Channel, ConnectionId, MAX_DATAGRAM_BYTES, SealedTransaction};
 
 use crate::fixture::{Fixture, NAMES, NEIGHBORS};
@@ -10,7 +10,7 @@ use crate::generator::{DATAGRAM_KINDS, Generator, MESSAGE_KINDS};
 fn run_step(fixture: &mut Fixture, generator: &mut Generator<'_>) {
     let peer = generator.choose(&NEIGHBORS);
     let (now, connection) = (fixture.now, ConnectionId(peer as u64));
-    match generator.draw_below(24) {
+    match generator.draw_below(26) {
         0..6 => fixture.send_item(peer, &generator.draw_item()),
         6 => fixture.send_bytes(peer, Channel::Bulk, generator.draw_item()),
         7..15 => {
@@ -26,6 +26,7 @@ fn run_step(fixture: &mut Fixture, generator: &mut Generator<'_>) {
             fixture.node.handle_connected(now, connection);
         }
         18 => fixture.write_rows(&[generator.choose(&["a", "b", "c"]).into()]),
+        24 | 25 => fixture.send_bytes(peer, Channel::Bulk, generator.draw_part().encode()),
         19 => fixture.node.set_muted(generator.choose(&NAMES), generator.draw()),
         20 => drop(fixture.node.remove_member(now, generator.choose(&NAMES))),
         _ => fixture.run_for(generator.choose(&[0, 20, 600, 3500])),
@@ -40,6 +41,7 @@ pub(crate) fn check_output(fixture: &mut Fixture) {
             0 => drop(SealedTransaction::decode(item).unwrap().validate().unwrap()),
             // A fragment does not decode by itself.
             2 => {}
+            3 => drop(Part::decode(&item).unwrap()),
             _ => drop(Notice::decode(&item).unwrap()),
         }
     }

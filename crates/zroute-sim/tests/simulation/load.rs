@@ -67,6 +67,26 @@ fn change_of_100_000_rows_across_all_owners_arrives_in_two_seconds_and_delays_no
 }
 
 #[test]
+fn large_transaction_arrives_in_two_seconds_whichever_node_is_paused() -> TestResult {
+    const ROW_COUNT: usize = 15_000;
+    run_scenario(&[("ams", 5), ("syd", 3)], |simulation| {
+        let hosts = simulation.list_hosts();
+        for (&paused, state) in hosts[1..].iter().zip([State::Running, State::Stopped].into_iter().cycle()) {
+            simulation.apply_action(Action::Pause(paused))?;
+            let version = simulation.commit_write(0, ClientWrite::set_state(0..ROW_COUNT, state))?;
+            simulation.wait_until(seconds(2.0), |simulation| {
+                let has_row =
+                    |host| simulation.find_row(host, 0, ROW_COUNT - 1).is_some_and(|row| row.version >= version);
+                hosts.iter().all(|&host| host == paused || has_row(host))
+            })?;
+            simulation.apply_action(Action::Resume(paused))?;
+            simulation.run_until_converged()?;
+        }
+        Ok(())
+    })
+}
+
+#[test]
 fn missed_rows_cross_into_a_region_about_once_after_a_ten_minute_cut() -> TestResult {
     const ROWS_PER_OWNER: usize = 8000;
     run_configured_scenario(&[("ams", 4), ("syd", 14), ("akl", 1)], 1, cap_bandwidth, |simulation| {

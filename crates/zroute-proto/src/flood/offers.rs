@@ -1,0 +1,149 @@
+//! The backup paths of the bulk class.
+//!
+//! A bulk item is sent over one path, and its checksum over the links that could have carried it too. A node whose own
+//! path has been silent asks for the offered items, so a paused relay costs under half a second and no second copy.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use zroute_table::OwnerIndex;
+
+use crate::budgets::BYTES_PER_WORK_UNIT;
+use crate::encoding::{HashMap, HashSet, get_checksum};
+use crate::limits::MAX_TRANSACTION_BYTES;
+use crate::network::{Channel, ConnectionId};
+use crate::node::Node;
+use crate::timers::{NEVER, Time, Timer, millis};
+use crate::wire::{ItemId, Message};
+
+/// Offers are collected for this long.
+pub(super) const OFFER_DELAY: Duration = millis(100);
+/// An offered item is requested once the offer and the last new item on the node's own path are this old.
+const STALL_TIMEOUT: Duration = millis(350);
+/// An item is kept this long for requests. A receiver forgets an offer after the same time.
+const RETENTION_TIME: Duration = millis(2500);
+const MAX_RETAINED_BYTES: usize = MAX_TRANSACTION_BYTES + (8 << 20);
+/// Memory that a retained item takes besides its bytes.
+const RETAINED_OVERHEAD_BYTES: usize = 128;
+/// Offers that a node remembers, and that one message holds. Further items are left to sync.
+const MAX_OFFERS: usize = 65_536;
+
+#[derive(Debug)]
+struct RetainedItem {
+    item: Bytes,
+    origin: Option<OwnerIndex>,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Offers {
+    /// The items that this node has offered, by checksum, and the same in order of expiry.
+    retained: HashMap<u64, RetainedItem>,
+    expiries: VecDeque<(Time, u64)>,
+    retained_bytes: usize,
+    /// Offers of items that this node lacked, oldest first.
+    received: VecDeque<(Time, ConnectionId, u64)>,
+    requested: HashSet<u64>,
+    /// Arrival of the last new bulk item that was not requested.
+    progress_at: Time,
+}
+
+impl Offers {
+    pub(super) fn retain_item(&mut self, now: Time, item: &Bytes, origin: Option<OwnerIndex>) {
+        let checksum = get_checksum(item);
+        if self.retained.contains_key(&checksum) {
+            return;
+        }
+        self.retained.insert(checksum, RetainedItem { item: item.clone(), origin });
+        self.expiries.push_back((now + RETENTION_TIME, checksum));
+        self.retained_bytes += item.len() + RETAINED_OVERHEAD_BYTES;
+        self.remove_expired(now);
+    }
+
+    /// Drops the items that are too old or too many, and returns when to call again.
+    pub(super) fn remove_expired(&mut self, now: Time) -> Time {
+        while let Some((_, checksum)) =
+            self.expiries.pop_front_if(|(expires_at, _)| *expires_at <= now || self.retained_bytes > MAX_RETAINED_BYTES)
+        {
+            let removed = self.retained.remove(&checksum);
+            self.retained_bytes -= removed.map_or(0, |retained| retained.item.len() + RETAINED_OVERHEAD_BYTES);
+        }
+        if self.expiries.is_empty() {
+            (self.retained, self.expiries) = Default::default();
+            return NEVER;
+        }
+        now + RETENTION_TIME
+    }
+
+    /// Records the arrival of a new item on a bulk channel.
+    pub(super) fn observe_item(&mut self, now: Time, checksum: u64) {
+        if !self.requested.remove(&checksum) {
+            self.progress_at = now;
+        }
+    }
+}
+
+impl Node {
+    pub(crate) fn send_offers(&mut self) {
+        let offering = self.links.iter_mut().filter(|(_, link)| !link.bulk_queue.offers.is_empty());
+        let offers: Vec<_> = offering.map(|(id, link)| (*id, std::mem::take(&mut link.bulk_queue.offers))).collect();
+        for (connection, mut items) in offers {
+            items.truncate(MAX_OFFERS);
+            self.send_message(connection, Channel::Control, &Message::BulkOffer(items));
+        }
+        self.timers.schedule(Timer::BulkExpiry, self.now + RETENTION_TIME);
+    }
+
+    pub(crate) fn handle_offer(&mut self, connection: ConnectionId, items: &[ItemId]) {
+        let (now, flooding) = (self.now, &mut self.flooding);
+        let missing = items.iter().map(|item| item.0).filter(|checksum| !flooding.seen.contains(*checksum));
+        let room = MAX_OFFERS - flooding.offers.received.len();
+        flooding.offers.received.extend(missing.take(room).map(|checksum| (now, connection, checksum)));
+        if !flooding.offers.received.is_empty() {
+            self.timers.schedule(Timer::BulkRequests, now + STALL_TIMEOUT);
+        }
+    }
+
+    /// Asks for the offered items that have not arrived, unless the node's own path still delivers.
+    pub(crate) fn request_offered_items(&mut self) {
+        let (now, offers, seen) = (self.now, &mut self.flooding.offers, &self.flooding.seen);
+        let is_stalled = now >= offers.progress_at + STALL_TIMEOUT;
+        let mut requests = BTreeMap::<ConnectionId, Vec<ItemId>>::new();
+        offers.received.retain(|&(offered_at, connection, checksum)| {
+            if seen.contains(checksum) || now >= offered_at + RETENTION_TIME {
+                return false;
+            }
+            let is_due = is_stalled && now >= offered_at + STALL_TIMEOUT;
+            if is_due && offers.requested.len() < MAX_OFFERS && offers.requested.insert(checksum) {
+                requests.entry(connection).or_default().push(ItemId(checksum));
+            }
+            !is_due
+        });
+        if let Some((offered_at, ..)) = offers.received.front() {
+            let due_at = offers.progress_at.max(*offered_at) + STALL_TIMEOUT;
+            self.timers.schedule(Timer::BulkRequests, due_at.max(now + OFFER_DELAY / 2));
+        } else if requests.is_empty() {
+            (offers.received, offers.requested) = Default::default();
+        } else {
+            self.timers.schedule(Timer::BulkRequests, now + RETENTION_TIME);
+        }
+        for (connection, items) in requests {
+            self.counters.requested_bulk_items += items.len() as u64;
+            self.send_message(connection, Channel::Control, &Message::BulkRequest(items));
+        }
+    }
+
+    pub(crate) fn handle_bulk_request(&mut self, connection: ConnectionId, items: &[ItemId]) {
+        let retained = &self.flooding.offers.retained;
+        let byte_count: usize = items.iter().filter_map(|id| Some(retained.get(&id.0)?.item.len())).sum();
+        if !self.admit_work(connection, items.len() + byte_count / BYTES_PER_WORK_UNIT) {
+            return;
+        }
+        let Some(link) = self.links.get_mut(&connection) else { return };
+        for RetainedItem { item, origin } in items.iter().filter_map(|id| self.flooding.offers.retained.get(&id.0)) {
+            let is_queued = link.bulk_queue.push(*origin, item, byte_count.min(MAX_TRANSACTION_BYTES));
+            self.counters.dropped_bulk_transactions += u64::from(!is_queued);
+        }
+        self.timers.schedule(Timer::Bulk, self.now);
+    }
+}

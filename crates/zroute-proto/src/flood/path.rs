@@ -1,0 +1,75 @@
+//! Which links get an item.
+
+use smallvec::SmallVec;
+use zroute_table::OwnerIndex;
+
+use super::Class;
+use crate::config::FloodingTopology;
+use crate::data::label::NodeId;
+use crate::link::{Direction, Link};
+use crate::membership::segments::SegmentId;
+use crate::network::ConnectionId;
+use crate::node::Node;
+
+/// Number of uplinks that get a live item, so that one stalled uplink delays nothing.
+const UPLINK_COPIES: usize = 2;
+
+/// What a link does for one item.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Role {
+    /// It carries the item.
+    Primary,
+    /// It leads where the item must go, and would carry it if a primary link failed.
+    Backup,
+}
+
+/// Where an item has come from, and in which class it goes on.
+pub(super) struct Path {
+    /// The item's origin is in this node's region.
+    pub is_regional: bool,
+    pub is_from_above: bool,
+    class: Class,
+    source: Option<ConnectionId>,
+    origin_segment: Option<SegmentId>,
+    root: NodeId,
+    topology: FloodingTopology,
+    uplinks: SmallVec<[ConnectionId; UPLINK_COPIES]>,
+}
+
+impl Path {
+    pub(super) fn new(node: &Node, class: Class, origin: Option<OwnerIndex>, source: Option<ConnectionId>) -> Self {
+        let root = node.monitor.root;
+        let source_peer = source.and_then(|source| node.links.get(&source)?.peer);
+        let uplink_count = if class == Class::Bulk { 1 } else { UPLINK_COPIES };
+        Self {
+            is_regional: origin.is_some_and(|origin| node.members[origin].region == node.get_own_member().region),
+            is_from_above: source_peer.is_some_and(|peer| peer.direction == Direction::Up && peer.root == root),
+            class,
+            source,
+            origin_segment: origin.and_then(|origin| node.graph.get_known_segment(origin)),
+            root,
+            topology: node.config.tuning.topology,
+            uplinks: node.monitor.uplinks.iter().take(uplink_count).copied().collect(),
+        }
+    }
+
+    pub(super) fn find_role(&self, connection: ConnectionId, link: &Link) -> Option<Role> {
+        let peer = link.peer.filter(|peer| peer.is_joined && self.source != Some(connection))?;
+        let is_bulk = self.class == Class::Bulk;
+        let is_relayed = |segment| link.relayed_segments.binary_search(&segment).is_ok();
+        let is_primary = match (peer.direction, self.topology) {
+            (_, FloodingTopology::Uniform) => true,
+            (Direction::Across, _) if link.is_spare => return None,
+            (Direction::Across, _) if !self.is_regional && !self.origin_segment.is_some_and(is_relayed) => return None,
+            (Direction::Across, _) => !is_bulk || link.carries_bulk,
+            (_, FloodingTopology::Regional) if !is_bulk => true,
+            // A link between two trees of one region carries everything in both directions.
+            _ if peer.root != self.root && link.is_working => true,
+            (Direction::Up, _) if self.is_from_above => return None,
+            (Direction::Up, _) => self.uplinks.contains(&connection),
+            (Direction::Down, _) if is_bulk => peer.needs_bulk,
+            (Direction::Down, _) => peer.is_subscribed,
+        };
+        Some(if is_primary { Role::Primary } else { Role::Backup })
+    }
+}

@@ -1,0 +1,111 @@
+//! Large transactions that arrive in parts, and the offers that back them up.
+
+use bytes::Bytes;
+use xxhash_rust::xxh3::xxh3_64;
+use zroute_proto::limits::PART_BYTES;
+use zroute_proto::wire::{ItemId, Message, Part};
+use zroute_proto::{Channel, RejectionReason};
+use zroute_table::State;
+
+use crate::fixture::{FAULTY, Fixture, HEALTHY, NAMES, create_header, create_transaction};
+use crate::inputs::{create_upsert, create_upserts};
+
+const ROW_COUNT: usize = 10_000;
+
+/// Returns the encoded parts of a transaction of [`FAULTY`] whose last row has `last_weight`.
+fn create_parts(last_weight: u16) -> Vec<Bytes> {
+    let ids: Vec<_> = (0..ROW_COUNT).map(|index| format!("{:x}", xxh3_64(&index.to_le_bytes()))).collect();
+    let mut changes = create_upserts(&ids);
+    changes[ROW_COUNT - 1] = create_upsert("last", State::Running, last_weight);
+    let transaction = create_transaction(FAULTY, 0, &changes);
+    let parts: Vec<_> =
+        Part::split(&create_header(FAULTY, 0, ROW_COUNT), &transaction).map(|part| part.encode()).collect();
+    assert!(parts.len() > 2);
+    parts
+}
+
+fn send_parts(fixture: &mut Fixture, peer: usize, parts: &[Bytes]) {
+    parts.iter().for_each(|part| fixture.send_bytes(peer, Channel::Bulk, part.clone()));
+    fixture.run_for(20);
+}
+
+fn count_sent_parts(fixture: &Fixture, parts: &[Bytes]) -> usize {
+    let sent_items = fixture.list_sent_items();
+    parts.iter().filter(|part| sent_items.contains(part)).count()
+}
+
+fn list_item_ids(parts: &[Bytes]) -> Vec<ItemId> {
+    parts.iter().map(|part| ItemId(u64::from_le_bytes(*part.last_chunk().unwrap()))).collect()
+}
+
+fn take_requests(fixture: &mut Fixture) -> Vec<(usize, Message)> {
+    let mut messages = fixture.take_sent_messages();
+    messages.retain(|(_, message)| matches!(message, Message::BulkRequest(_)));
+    messages
+}
+
+#[test]
+fn parts_from_the_owner_are_forwarded_only_once_the_whole_transaction_is_valid() {
+    for (last_weight, is_valid) in [(1, true), (0, false)] {
+        let (mut fixture, parts) = (Fixture::start(), create_parts(last_weight));
+        send_parts(&mut fixture, FAULTY, &parts[1..]);
+        assert_eq!((count_sent_parts(&fixture, &parts), fixture.count_rows(FAULTY)), (0, 0));
+        send_parts(&mut fixture, FAULTY, &parts[..1]);
+        let expected = if is_valid { (parts.len(), ROW_COUNT) } else { (0, 0) };
+        assert_eq!((count_sent_parts(&fixture, &parts), fixture.count_rows(FAULTY)), expected);
+        let reasons: Vec<_> = fixture.rejections.iter().map(|rejection| rejection.reason).collect();
+        assert_eq!(reasons, if is_valid { vec![] } else { vec![RejectionReason::InvalidChange] });
+    }
+}
+
+#[test]
+fn relayed_parts_are_forwarded_at_once_and_applied_together() {
+    let (mut fixture, parts) = (Fixture::start(), create_parts(1));
+    send_parts(&mut fixture, HEALTHY, &parts[1..]);
+    assert_eq!((count_sent_parts(&fixture, &parts), fixture.count_rows(FAULTY)), (parts.len() - 1, 0));
+    send_parts(&mut fixture, HEALTHY, &parts);
+    assert_eq!(fixture.count_rows(FAULTY), ROW_COUNT);
+}
+
+#[test]
+fn corrupt_part_names_the_neighbor_and_is_not_forwarded() {
+    let (mut fixture, mut corrupt) = (Fixture::start(), create_parts(1)[0].to_vec());
+    corrupt[100] ^= 1;
+    let parts = [corrupt.into()];
+    send_parts(&mut fixture, HEALTHY, &parts);
+    assert_eq!(
+        (fixture.rejections[0].reason, &*fixture.rejections[0].source),
+        (RejectionReason::BadChecksum, NAMES[HEALTHY])
+    );
+    assert_eq!(count_sent_parts(&fixture, &parts), 0);
+}
+
+#[test]
+fn endless_incomplete_transactions_are_deferred_and_expire() {
+    let (mut fixture, parts) = (Fixture::start(), create_parts(1));
+    let part = Part::decode(&parts[0]).unwrap();
+    for transaction_checksum in 0..(80 << 20) / PART_BYTES as u64 {
+        fixture.send_bytes(FAULTY, Channel::Bulk, Part { transaction_checksum, ..part.clone() }.encode());
+    }
+    fixture.run_for(0);
+    assert_eq!(fixture.rejections[0].reason, RejectionReason::OverBudget);
+    fixture.run_for(5100);
+    send_parts(&mut fixture, FAULTY, &parts);
+    assert_eq!(fixture.count_rows(FAULTY), ROW_COUNT);
+}
+
+#[test]
+fn offered_parts_are_requested_once_and_only_after_the_primary_path_stalls() {
+    let (mut fixture, parts) = (Fixture::start(), create_parts(1));
+    for _ in 0..2 {
+        fixture.send_message(HEALTHY, &Message::BulkOffer(list_item_ids(&parts)));
+    }
+    for part in parts[..2].chunks(1) {
+        fixture.run_for(250);
+        send_parts(&mut fixture, 3, part);
+    }
+    fixture.run_for(250);
+    assert_eq!(take_requests(&mut fixture), []);
+    fixture.run_for(200);
+    assert_eq!(take_requests(&mut fixture), [(HEALTHY, Message::BulkRequest(list_item_ids(&parts[2..])))]);
+}
