@@ -24,7 +24,7 @@ use crate::rejection::{InputError, contain_panic};
 /// Version of the wire format and of the validation rules. The transport negotiates it.
 pub const PROTOCOL_VERSION: u32 = 1;
 /// First byte of a flooded item that is a [`Notice`].
-const NOTICE_KIND: u8 = 1;
+pub const NOTICE_KIND: u8 = 1;
 
 /// An unreliable packet between neighbors.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -10,6 +10,7 @@ use zroute_proto::Config;
 use crate::host::Host;
 use crate::network::{Input, VirtualNetwork};
 use crate::queue::EventQueue;
+use crate::scale::traffic::TrafficMeter;
 use crate::trace::Tracer;
 use crate::workload::format_node_name;
 use crate::{HostIndex, NetworkProfile, Random, Time, Topology};
@@ -53,6 +54,7 @@ pub(crate) struct Fleet {
     /// A hash of when each host ran and of every byte that it received.
     pub(crate) fingerprint: u64,
     pub(crate) tracer: Option<Tracer>,
+    pub(crate) meter: Option<TrafficMeter>,
     pub(crate) time_step: Option<Duration>,
     timers: EventQueue<HostIndex>,
 }
@@ -82,6 +84,7 @@ impl Fleet {
             stepped_hosts: Vec::new(),
             fingerprint: 0,
             tracer: options.is_tracing.then(|| Tracer::new(host_count)),
+            meter: None,
             time_step: options.time_step,
             timers: EventQueue::new(),
         }
@@ -158,10 +161,16 @@ impl Fleet {
     fn collect_due_hosts(&mut self) {
         let mut candidates = std::mem::take(&mut self.stepped_hosts);
         self.network.advance(self.now);
-        if let Some(tracer) = &self.tracer {
+        if self.tracer.is_some() || self.meter.is_some() {
             for (host, input) in &self.network.inputs {
                 let peer = input.get_connection().and_then(|connection| self.network.get_peer_host(connection));
-                tracer.print_input(self.now, *host, peer, input);
+                if let Some(tracer) = &self.tracer {
+                    tracer.print_input(self.now, *host, peer, input);
+                }
+                if let (Some(meter), Some(peer)) = (&mut self.meter, peer) {
+                    let topology = &self.network.topology;
+                    meter.record_input(topology.get_region(peer), topology.get_region(*host), input);
+                }
             }
         }
         for (host, input) in self.network.inputs.drain(..) {

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use clap::{Parser, Subcommand};
 use rayon::prelude::*;
-use zroute_sim::scale::{self, ScaleOptions};
+use zroute_sim::scale::{self, HealOptions, ScaleOptions};
 use zroute_sim::{RandomScenario, run_seed};
 
 /// Seeds between two progress lines.
@@ -52,6 +52,8 @@ enum Command {
     },
     /// Measures a large fleet on the reference topology. Exits with 1 if a promise is broken.
     Scale(ScaleOptions),
+    /// Measures the heal of a long cut of the largest region. Exits with 1 if a promise is broken.
+    Heal(HealOptions),
 }
 
 fn run_seeds(first_seed: u64, seed_count: u64, host_counts: RangeInclusive<usize>) -> anyhow::Result<()> {
@@ -114,6 +116,7 @@ fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     match arguments.command {
         Command::Run { first_seed, seeds, min_hosts, max_hosts } => run_seeds(first_seed, seeds, min_hosts..=max_hosts),
         Command::Replay { seed, trace } => replay_seed(seed, trace),
+        Command::Heal(options) => scale::measure_heal(&options, |line| println!("{line}")).map(drop),
         Command::Scale(options) => scale::measure_fleet(&options, |line| println!("{line}")).map(drop),
     }
 }

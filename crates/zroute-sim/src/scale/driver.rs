@@ -16,7 +16,7 @@ use crate::{HostIndex, Random, Time, Traffic};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
-const KEYS_PER_OWNER: usize = 2;
+pub(super) const KEYS_PER_OWNER: usize = 2;
 
 pub(super) struct Driver {
     pub(super) fleet: Fleet,
@@ -88,12 +88,16 @@ impl Driver {
     }
 
     pub(super) fn write_row(&mut self, owner: HostIndex, key: usize) -> anyhow::Result<()> {
-        self.write_count += 1;
         let mut builder = ChangeSetBuilder::default();
-        push_row(&mut builder, key, self.write_count, State::Running, (owner + key) % APP_NAMES.len())?;
-        self.fleet.hosts[owner].push_write(WriteId(self.write_count as u64), Write::Changes(builder.finish()?));
-        self.fleet.schedule_host(owner);
+        push_row(&mut builder, key, self.write_count + 1, State::Running, (owner + key) % APP_NAMES.len())?;
+        self.submit_write(owner, Write::Changes(builder.finish()?));
         Ok(())
+    }
+
+    pub(super) fn submit_write(&mut self, owner: HostIndex, write: Write) {
+        self.write_count += 1;
+        self.fleet.hosts[owner].push_write(WriteId(self.write_count as u64), write);
+        self.fleet.schedule_host(owner);
     }
 
     /// Writes single rows at exponentially distributed intervals. The first of `owners` make most changes.
@@ -127,13 +131,14 @@ impl Driver {
         let traffic = self.collect_traffic();
         let sum_traffic = |select: fn(&Traffic) -> u64| traffic.iter().map(select).sum::<u64>();
         format!(
-            "{:6.1} s: {} fresh, {} hubs, {} links, {} members alive on the mean node; \
+            "{:6.1} s: {} fresh, {} hubs, {} links, {} members alive and {} unconfirmed on the mean node; \
              totals: {} records, {} deaths, {} dials, {} packets, {} MB, {} MB across regions",
             (self.fleet.now - START_TIME).as_secs_f64(),
             sum_status(|status| status.is_fresh.into()),
             sum_status(|status| status.is_hub.into()),
             sum_status(|status| status.link_count) / 2,
             sum_status(|status| status.alive_count) / statuses.len().max(1),
+            sum_status(|status| status.unconfirmed_count) / statuses.len().max(1),
             sum_counter("issued_records"),
             sum_counter("member_deaths"),
             sum_traffic(|traffic| traffic.dial_count),

@@ -3,7 +3,9 @@
 //! All times are virtual. They include network delay, batching and timeouts, and no CPU time.
 
 mod driver;
+mod heal;
 mod propagation;
+pub(crate) mod traffic;
 
 use std::fmt;
 use std::time::{Duration, Instant};
@@ -14,6 +16,7 @@ use rand::seq::index::sample;
 use zroute_proto::{Node, NodeId, Tuning};
 
 use self::driver::Driver;
+pub use self::heal::{HealOptions, HealReport, measure_heal};
 pub use self::propagation::Propagation;
 use self::propagation::PropagationRecorder;
 use crate::fleet::Fleet;
@@ -208,7 +211,7 @@ pub fn measure_fleet(options: &ScaleOptions, mut report: impl FnMut(&str)) -> an
     let now = driver.fleet.now;
     wait_for_convergence(&mut driver, now, host_count)?;
     let propagation = driver.recorder.take().unwrap_or_default().summarize(&topology);
-    let Propagation { change_count, p50, p99, floor, maximum, worst_region: (region, region_p99) } = propagation;
+    let Propagation { change_count, p50, p99, floor, maximum, worst_region: (region, region_p99), .. } = propagation;
     report(format!("{change_count} changes: p50 {p50:.1?}, p99 {p99:.1?}, floor {floor:.1?}, maximum {maximum:.1?}"));
     report(format!("p99 / floor: {:.2}; worst region: {region}, {region_p99:.1?}", p99.div_duration_f64(floor)));
     report(format!("loaded: {loaded_traffic}"));

@@ -1,11 +1,13 @@
 //! Times each change from its owner's commit until the nodes have applied it.
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use zroute_proto::NodeId;
 
-use crate::{FixedMap, HostIndex, Time, Topology};
+use super::get_node_id;
+use crate::{HostIndex, Time, Topology};
 
 /// Propagation of the changes of one run. A change that never arrives counts as [`Duration::MAX`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -16,6 +18,8 @@ pub struct Propagation {
     pub p50: Duration,
     /// 99th percentile of that time.
     pub p99: Duration,
+    /// The same over the nodes on the owner's side of a cut around region 0.
+    pub side_p99: Duration,
     /// The same percentile for direct one-way delay.
     pub floor: Duration,
     /// The longest time until all nodes have applied a change.
@@ -29,6 +33,9 @@ struct Change {
     commit_time: Time,
     applied_count: usize,
     quantile_delay: Duration,
+    /// The same two for the nodes on the owner's side of a cut around region 0.
+    side_count: usize,
+    side_delay: Duration,
     /// For each region, the number of nodes that have applied the change, and the delay of the last one.
     regions: Vec<(usize, Duration)>,
 }
@@ -41,11 +48,14 @@ fn get_percentile(mut values: Vec<Duration>, percent: usize) -> Duration {
 
 #[derive(Default)]
 pub(super) struct PropagationRecorder {
-    changes: FixedMap<(NodeId, u64), Change>,
+    changes: BTreeMap<(NodeId, u64), Change>,
+    /// Number of hosts outside region 0, and in it.
+    side_sizes: Option<[usize; 2]>,
 }
 
 impl PropagationRecorder {
-    /// Records that `host` has applied `versions` of `owner`. The owner does so first, at its commit.
+    /// Records that `host` has applied `versions` of `owner`. The owner does so first, at its commit. Versions that
+    /// were committed before the recording began are ignored.
     pub(super) fn record(
         &mut self,
         now: Time,
@@ -54,21 +64,48 @@ impl PropagationRecorder {
         owner: NodeId,
         versions: RangeInclusive<u64>,
     ) {
-        for version in versions {
-            let change = self.changes.entry((owner, version)).or_insert_with(|| Change {
+        let is_inside = |host| topology.get_region(host) == 0;
+        let side_sizes = *self.side_sizes.get_or_insert_with(|| {
+            let inside_count = topology.get_region_hosts(0).len();
+            [topology.get_host_count() - inside_count, inside_count]
+        });
+        let keys = (owner, *versions.start())..=(owner, *versions.end());
+        if self.changes.range(keys.clone()).next().is_none() && get_node_id(host) == owner {
+            let create_change = || Change {
                 owner: host,
                 commit_time: now,
                 applied_count: 0,
                 quantile_delay: Duration::MAX,
+                side_count: 0,
+                side_delay: Duration::MAX,
                 regions: vec![(0, Duration::ZERO); topology.get_region_count()],
-            });
+            };
+            self.changes.extend(versions.map(|version| ((owner, version), create_change())));
+        }
+        for (_, change) in self.changes.range_mut(keys) {
             let (delay, region) = (now - change.commit_time, &mut change.regions[topology.get_region(host)]);
             *region = (region.0 + 1, delay);
             change.applied_count += 1;
             if change.applied_count == (topology.get_host_count() * 99).div_ceil(100) {
                 change.quantile_delay = delay;
             }
+            if is_inside(host) == is_inside(change.owner) {
+                change.side_count += 1;
+                if change.side_count == (side_sizes[usize::from(is_inside(host))] * 99).div_ceil(100) {
+                    change.side_delay = delay;
+                }
+            }
         }
+    }
+
+    /// Returns the 99th percentile for the changes of each `interval` from `start` on.
+    pub(super) fn list_tails(&self, start: Time, interval: Duration) -> Vec<Duration> {
+        let mut delays = BTreeMap::<u32, Vec<Duration>>::new();
+        for change in self.changes.values() {
+            let index = (change.commit_time - start).div_duration_f64(interval) as u32;
+            delays.entry(index).or_default().push(change.quantile_delay);
+        }
+        delays.into_values().map(|delays| get_percentile(delays, 99)).collect()
     }
 
     pub(super) fn summarize(&self, topology: &Topology) -> Propagation {
@@ -92,6 +129,7 @@ impl PropagationRecorder {
             change_count: self.changes.len(),
             p50: get_percentile(collect(&|change| change.quantile_delay), 50),
             p99: get_percentile(collect(&|change| change.quantile_delay), 99),
+            side_p99: get_percentile(collect(&|change| change.side_delay), 99),
             floor: get_percentile(collect(&|change| floors[topology.get_region(change.owner)]), 99),
             maximum: (0..regions.len()).map(|region| get_region_percentile(region, 100)).max().unwrap_or_default(),
             worst_region: region_tails.max_by_key(|(_, tail)| *tail).unwrap_or_default(),

@@ -1,0 +1,191 @@
+//! Measures the heal of a long cut of the largest region under load, and restarts of dead servers.
+//!
+//! The cut lasts only until both sides have stored their rows, since a heal's cost does not depend on the cut's length.
+
+use std::collections::BTreeMap;
+use std::net::{Ipv6Addr, SocketAddr};
+use std::time::{Duration, Instant};
+
+use anyhow::ensure;
+use rand::seq::index::sample;
+use rand::{RngExt, SeedableRng};
+use zroute_proto::{ChangeSetBuilder, Node, Write};
+use zroute_table::State;
+
+use super::driver::{Driver, KEYS_PER_OWNER};
+use super::propagation::{Propagation, PropagationRecorder};
+use super::traffic::TrafficMeter;
+use super::{
+    CONVERGENCE_LIMIT, DEATH_LIMIT, REGION_BITS_PER_SECOND, SETTLING_TIME, TIME_STEP, count_routable_members,
+    measure_start, wait_for_convergence,
+};
+use crate::fleet::Fleet;
+use crate::{FleetOptions, HostIndex, LinkEffect, LinkFault, REFERENCE_REGION_COUNT, Random, Topology};
+
+/// Interval at which the nodes are checked during the heal.
+const CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// Number of nodes that write fresh changes.
+const FRESH_OWNER_COUNT: usize = 200;
+/// Rows per second that the owners write during the cut.
+const CUT_ROWS_PER_SECOND: u32 = 50_000;
+
+/// Parameters of [`measure_heal`].
+#[derive(Clone, Debug, clap::Parser)]
+pub struct HealOptions {
+    /// Number of nodes.
+    #[arg(long, default_value_t = 500, value_parser = clap::value_parser!(u16).range(REFERENCE_REGION_COUNT as i64..=16_000))]
+    pub nodes: u16,
+    /// Rows that change during the cut, evenly over the nodes. Each takes about 120 bytes on every node.
+    #[arg(long, default_value_t = 200_000, value_parser = clap::value_parser!(u32).range(..=4_000_000))]
+    pub rows: u32,
+    /// Fresh changes per second from the heal on.
+    #[arg(long, default_value_t = 2000, value_parser = clap::value_parser!(u32).range(1..))]
+    pub rate: u32,
+    /// Seconds of fresh changes.
+    #[arg(long, default_value_t = 12, value_parser = clap::value_parser!(u64).range(1..3600))]
+    pub seconds: u64,
+    /// Servers that are killed after the heal, and restarted together once they are dead.
+    #[arg(long, default_value_t = 0)]
+    pub restarts: u16,
+    /// Seed of all random choices.
+    #[arg(long, default_value_t = 0)]
+    pub seed: u64,
+    /// Prints the fleet's state to standard error twice per virtual second.
+    #[arg(long)]
+    pub progress: bool,
+}
+
+/// The results of [`measure_heal`].
+#[derive(Clone, Debug, PartialEq)]
+pub struct HealReport {
+    /// From the end of the cut until every node has every missed row and routes to every member.
+    pub heal_time: Duration,
+    /// Propagation of the fresh changes.
+    pub propagation: Propagation,
+    /// Rows that entered the cut region for each row that it had missed, and the same for the other regions.
+    pub row_copies: [f64; 2],
+    /// The time that each restarted server took until it was ready, in ascending order.
+    pub restart_times: Vec<Duration>,
+}
+
+/// Returns new rows that are as large and as compressible as the lab's.
+fn create_rows(random: &mut Random, row_count: usize) -> anyhow::Result<Write> {
+    let mut builder = ChangeSetBuilder::default();
+    for _ in 0..row_count {
+        let (id, app) = (random.random::<u64>() >> 8, random.random_range(0..1000u32).wrapping_mul(0x9e37_79b1));
+        let ip = Ipv6Addr::from_bits(0xfdaa << 112 | u128::from(random.random::<u64>()) << 32 | 2);
+        let metadata = BTreeMap::from([("release".to_owned(), format!("v{}", random.random_range(0..10)))]);
+        let address = SocketAddr::new(ip.into(), 8080);
+        builder.push_upsert(
+            &format!("{id:014x}"),
+            &format!("app-{app:08x}"),
+            address,
+            State::Running,
+            100,
+            &metadata,
+        )?;
+    }
+    Ok(Write::Changes(builder.finish()?))
+}
+
+fn measure_restarts(driver: &mut Driver, restart_count: usize) -> anyhow::Result<Vec<Duration>> {
+    let host_count = driver.fleet.hosts.len();
+    let mut hosts = sample(&mut driver.random, host_count, restart_count).into_vec();
+    hosts.iter().for_each(|&host| driver.fleet.end_process(host, false));
+    driver.run_for(2 * SETTLING_TIME)?;
+    hosts.iter().try_for_each(|&host| driver.fleet.start_process(host))?;
+    let (start, mut times) = (driver.fleet.now, Vec::new());
+    while !hosts.is_empty() {
+        ensure!(driver.fleet.now < start + CONVERGENCE_LIMIT, "{hosts:?} are not ready after {CONVERGENCE_LIMIT:?}");
+        driver.run_for(CHECK_INTERVAL / 2)?;
+        hosts.retain(|&host| !driver.fleet.hosts[host].process.as_ref().is_some_and(|process| process.is_ready));
+        times.resize(restart_count - hosts.len(), driver.fleet.now - start);
+    }
+    Ok(times)
+}
+
+/// Cuts the largest region off, writes rows on both sides, and heals the cut under load. Passes lines of text to
+/// `report`. Fails if P8 is broken, or if a node declares a healthy member dead.
+pub fn measure_heal(options: &HealOptions, mut report: impl FnMut(&str)) -> anyhow::Result<HealReport> {
+    let (host_count, real_start) = (usize::from(options.nodes), Instant::now());
+    ensure!(options.restarts < options.nodes, "--restarts {} must be below --nodes {host_count}", options.restarts);
+    let mut report = |line: String| report(&format!("[{:5.0} s] {line}", real_start.elapsed().as_secs_f64()));
+    let topology = Topology::create_reference(host_count);
+    let fleet =
+        Fleet::new(&FleetOptions { time_step: Some(TIME_STEP), ..FleetOptions::new(options.seed, topology.clone()) });
+    let mut driver = Driver::new(fleet, Random::seed_from_u64(!options.seed), options.progress);
+    report(format!("{options:?}; all figures are simulated"));
+    report(format!("cold start: {:.1?}", measure_start(&mut driver, Duration::from_secs(1))?));
+    let owners = sample(&mut driver.random, host_count, host_count.min(FRESH_OWNER_COUNT)).into_vec();
+    for &owner in &owners {
+        (0..KEYS_PER_OWNER).try_for_each(|key| driver.write_row(owner, key))?;
+    }
+    driver.run_for(SETTLING_TIME)?;
+
+    let is_inside = |host: HostIndex| topology.get_region(host) == 0;
+    let (inside, outside): (Vec<_>, Vec<_>) = (0..host_count).partition(|&host| is_inside(host));
+    let count_side = |host| if is_inside(host) { inside.len() } else { outside.len() };
+    driver.fleet.network.faults.insert(0, LinkFault::new(&inside, &outside, LinkEffect::Cut), host_count);
+    let is_separated = |host, node: &Node| count_routable_members(node) == count_side(host);
+    driver.wait_for_all_nodes(driver.fleet.now, DEATH_LIMIT, "a cut region is unrouted", is_separated)?;
+    let owner_row_count = (options.rows as usize).div_ceil(host_count).max(1);
+    for owner in sample(&mut driver.random, host_count, host_count) {
+        let write = create_rows(&mut driver.random, owner_row_count)?;
+        driver.submit_write(owner, write);
+        driver.run_for(Duration::from_secs(1) * owner_row_count as u32 / CUT_ROWS_PER_SECOND)?;
+    }
+    let count_rows = |owner_count| owner_count * owner_row_count + owners.len() * KEYS_PER_OWNER;
+    let has_side_rows = |host, node: &Node| node.table().get_total_row_count() == count_rows(count_side(host));
+    driver.wait_for_all_nodes(driver.fleet.now, CONVERGENCE_LIMIT, "each side has its rows", has_side_rows)?;
+    let remainder = driver.random.random_range(Duration::ZERO..SETTLING_TIME);
+    driver.run_for(SETTLING_TIME + remainder)?;
+
+    driver.fleet.network.faults.remove(0);
+    driver.fleet.network.profile.region_bits_per_second = Some(REGION_BITS_PER_SECOND);
+    (driver.recorder, driver.fleet.meter) = (Some(PropagationRecorder::default()), Some(TrafficMeter::default()));
+    let (start, mut heal_times) = (driver.fleet.now, [None; 2]);
+    let deaths: Vec<u64> = (0..host_count).map(|host| driver.count_deaths(host)).collect();
+    let is_loaded = |now| now < start + Duration::from_secs(options.seconds);
+    while heal_times.contains(&None) || is_loaded(driver.fleet.now) {
+        ensure!(driver.fleet.now < start + CONVERGENCE_LIMIT, "no heal within {CONVERGENCE_LIMIT:?}");
+        match is_loaded(driver.fleet.now) {
+            true => driver.run_load(&owners, options.rate, CHECK_INTERVAL)?,
+            false => driver.run_for(CHECK_INTERVAL)?,
+        }
+        let is_healed = |node: &Node| {
+            node.table().get_total_row_count() == count_rows(host_count) && count_routable_members(node) == host_count
+        };
+        for (side, name) in ["the cut region", "the other regions"].into_iter().enumerate() {
+            if heal_times[side].is_none()
+                && driver.check_all_nodes(|host, node| is_inside(host) != (side == 0) || is_healed(node))
+            {
+                report(format!("heal of {name}: {:.1?}", heal_times[side].insert(driver.fleet.now - start)));
+            }
+        }
+    }
+    let meter = driver.fleet.meter.take().unwrap_or_default();
+    report(meter.to_string());
+    let missed_counts = [outside.len(), inside.len() * (topology.get_region_count() - 1)];
+    let row_copies =
+        [0, 1].map(|side| meter.entry_counts[side] as f64 / (missed_counts[side] * owner_row_count) as f64);
+    report(format!("copies of each missed row: {:.2} in, {:.2} out to each region", row_copies[0], row_copies[1]));
+    let now = driver.fleet.now;
+    wait_for_convergence(&mut driver, now, host_count)?;
+    driver.run_for(Duration::from_millis(500))?;
+    let recorder = driver.recorder.take().unwrap_or_default();
+    let propagation = recorder.summarize(&topology);
+    let Propagation { p99, side_p99, floor, maximum, .. } = propagation;
+    report(format!(
+        "fresh changes: p99 {p99:.0?}, to the owner's side {side_p99:.0?}, floor {floor:.0?}, maximum {maximum:.0?}"
+    ));
+    report(format!("p99 in each half second: {:.0?}", recorder.list_tails(start, Duration::from_millis(500))));
+    let false_count: u64 = (0..host_count).map(|host| driver.count_deaths(host) - deaths[host]).sum();
+    ensure!(false_count == 0, "healthy members were declared dead {false_count} times");
+
+    let restart_times = measure_restarts(&mut driver, options.restarts.into())?;
+    if !restart_times.is_empty() {
+        report(format!("restarts: {restart_times:.2?}"));
+    }
+    let heal_time = heal_times.into_iter().flatten().max().unwrap_or_default();
+    Ok(HealReport { heal_time, propagation, row_copies, restart_times })
+}

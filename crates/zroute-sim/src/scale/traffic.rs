@@ -1,0 +1,83 @@
+//! Counts delivered payload bytes by kind of message, and by their direction relative to region 0.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use zroute_proto::Channel;
+use zroute_proto::wire::{Datagram, FetchReply, Message, NOTICE_KIND};
+
+use crate::network::Input;
+
+/// Bytes into region 0, out of it, between other regions, and within regions.
+type ByteCounts = [u64; 4];
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct TrafficMeter {
+    byte_counts: BTreeMap<&'static str, ByteCounts>,
+    /// Rows and tombstones of the snapshots that entered region 0, and of those that left it.
+    pub(super) entry_counts: [u64; 2],
+}
+
+fn get_message_kind(message: &Message) -> &'static str {
+    match message {
+        Message::Digest { .. } | Message::Differences(_) => "anti-entropy",
+        Message::EntryRequest(_) | Message::Entries(_) | Message::Notice(_) => "link map sync",
+        Message::FetchRequests(_) => "fetch requests",
+        Message::FetchReplies(_) => "fetch replies",
+        Message::Merged(_) => "merge reports",
+        Message::HeadRequest { .. } | Message::HeadReplies(_) => "head requests",
+        Message::Routed(_) | Message::MessageRejected => "routed",
+    }
+}
+
+impl TrafficMeter {
+    /// Counts an input that came from `source_region` to `region`.
+    pub(crate) fn record_input(&mut self, source_region: usize, region: usize, input: &Input) {
+        let direction = match (source_region, region) {
+            _ if source_region == region => 3,
+            (_, 0) => 0,
+            (0, _) => 1,
+            _ => 2,
+        };
+        let mut add_bytes = |kind, count: usize| self.byte_counts.entry(kind).or_default()[direction] += count as u64;
+        match input {
+            Input::Datagram(_, bytes) => match Datagram::decode(bytes) {
+                Ok(Datagram::Data { mut items, .. }) => {
+                    while let Ok((item, rest)) = postcard::take_from_bytes::<&[u8]>(items) {
+                        add_bytes(
+                            if item.first() == Some(&NOTICE_KIND) { "notices" } else { "transactions" },
+                            item.len(),
+                        );
+                        items = rest;
+                    }
+                }
+                _ => add_bytes("hellos and repair", bytes.len()),
+            },
+            Input::Message(_, Channel::Bulk, bytes) => add_bytes("bulk", bytes.len()),
+            Input::Message(_, Channel::Sync, bytes) if direction == 3 => add_bytes("fetch replies", bytes.len()),
+            Input::Message(_, channel, bytes) => {
+                let Ok(message) = Message::decode(bytes, *channel) else { return };
+                add_bytes(get_message_kind(&message), bytes.len());
+                if let (Message::FetchReplies(replies), Some(count)) = (message, self.entry_counts.get_mut(direction)) {
+                    for (_, reply) in replies {
+                        *count +=
+                            if let FetchReply::Snapshot(snapshot) = reply { snapshot.sent.count_versions() } else { 0 };
+                    }
+                }
+            }
+            _ => {}
+        }
+    }
+}
+
+impl fmt::Display for TrafficMeter {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:18}{:>10}{:>10}{:>10}{:>10}", "payload MB", "in", "out", "others", "local")?;
+        let totals = std::array::from_fn(|direction| self.byte_counts.values().map(|counts| counts[direction]).sum());
+        for (kind, counts) in self.byte_counts.iter().chain([(&"total", &totals)]) {
+            write!(formatter, "\n{:10}{kind:18}", "")?;
+            counts.iter().try_for_each(|count| write!(formatter, "{:10.2}", *count as f64 / 1e6))?;
+        }
+        Ok(())
+    }
+}
