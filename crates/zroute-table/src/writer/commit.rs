@@ -24,6 +24,7 @@ impl Writer {
         normalize_toggles(&mut toggles);
         if !toggles.is_empty() {
             self.tries.commit_sequence += 1;
+            self.grow_directory(&toggles);
             self.apply_toggles(&mut toggles);
             self.heap.memory.publish(header::COMMIT_SEQUENCE, self.tries.commit_sequence);
         }
@@ -35,6 +36,20 @@ impl Writer {
         toggles.shrink_to(RETAINED_BUFFER_CAPACITY);
         self.rows.toggles = toggles;
         self.rows.replaced_records.shrink_to(RETAINED_BUFFER_CAPACITY);
+    }
+
+    /// Makes room for all new apps of `toggles` at once. They are inserted in the order of their hashes, so they would
+    /// otherwise overflow the first buckets of a small directory, in quadratic time.
+    fn grow_directory(&mut self, toggles: &[Toggle]) {
+        if self.directory.has_room(toggles.len()) {
+            return;
+        }
+        let (words, buckets) = (self.heap.memory.get_words(), self.directory.buckets);
+        let is_new_app = |group: &&[Toggle]| {
+            find_slot(words, buckets, group[0].app_hash, |_, _| Ok(Some(()))).expect(VALID_TABLE).is_none()
+        };
+        let app_count = toggles.chunk_by(|left, right| left.app_hash == right.app_hash).filter(is_new_app).count();
+        self.directory.make_room(&mut self.heap, app_count);
     }
 
     fn apply_toggles(&mut self, mut toggles: &mut [Toggle]) {

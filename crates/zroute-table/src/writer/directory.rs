@@ -37,11 +37,19 @@ impl Directory {
         word_count
     }
 
-    /// Publishes the slot of an app that has none.
-    pub(super) fn insert(&mut self, heap: &mut Heap, slot: u64) {
-        if self.app_count == self.buckets.count * MAX_APPS_PER_BUCKET {
+    pub(super) fn has_room(&self, app_count: usize) -> bool {
+        self.app_count + app_count <= self.buckets.count * MAX_APPS_PER_BUCKET
+    }
+
+    pub(super) fn make_room(&mut self, heap: &mut Heap, app_count: usize) {
+        while !self.has_room(app_count) {
             self.grow(heap);
         }
+    }
+
+    /// Publishes the slot of an app that has none.
+    pub(super) fn insert(&mut self, heap: &mut Heap, slot: u64) {
+        self.make_room(heap, 1);
         self.app_count += 1;
         insert_slot(heap, self.buckets, slot);
     }

@@ -84,3 +84,23 @@ fn table_is_valid_after_every_store() {
     }
     assert!(access_observer(|observer| observer.store_count) > 10_000);
 }
+
+#[test]
+fn commit_of_many_new_apps_takes_a_linear_number_of_stores() {
+    const APP_COUNT: usize = 4000;
+    let mut writer = Writer::create_anonymous().unwrap();
+    let region = writer.add_region("iad").unwrap();
+    let owner = writer.add_owner("iad-1", region).unwrap();
+    for index in 0..APP_COUNT {
+        let (address, state, app) = (([127, 0, 0, 1], 80).into(), State::Running, &format!("app-{index}"));
+        writer.upsert_row(
+            owner,
+            &Row { id: app, app, address, state, weight: 1, metadata: &[], version: 1, checksum: 0 },
+        );
+    }
+    let (visible, pending) = Default::default();
+    OBSERVER.set(Some(Observer { reader: writer.create_reader().unwrap(), visible, pending, store_count: 0 }));
+    writer.commit();
+    let store_count = access_observer(|observer| observer.store_count);
+    assert!(store_count < 20 * APP_COUNT, "{store_count} stores for {APP_COUNT} apps");
+}
