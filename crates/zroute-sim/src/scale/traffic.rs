@@ -26,7 +26,8 @@ fn get_message_kind(message: &Message) -> &'static str {
         Message::FetchReplies(_) => "fetch replies",
         Message::Merged(_) => "merge reports",
         Message::HeadRequest { .. } | Message::HeadReplies(_) => "head requests",
-        Message::Routed(_) | Message::MessageRejected => "routed",
+        Message::Routed(_) => "routed",
+        _ => "other messages",
     }
 }
 
