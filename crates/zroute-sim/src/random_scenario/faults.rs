@@ -9,7 +9,7 @@ use zroute_table::State;
 use super::{KEYS_PER_OWNER, RandomScenario};
 use crate::{Action, ClientWrite, DiskMode, DiskState, HostIndex, LinkEffect, LinkFault};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::VariantArray)]
 pub(super) enum FaultKind {
     Restart,
     MassRestart,
@@ -33,33 +33,6 @@ pub(super) enum FaultKind {
     StaleRecovery,
     OverlappingOutage,
 }
-
-pub(super) const FAULT_KINDS: [FaultKind; 21] = {
-    use FaultKind::*;
-    [
-        Restart,
-        MassRestart,
-        DiskLoss,
-        Reboot,
-        Death,
-        Pause,
-        Starvation,
-        DiskFault,
-        ClockStep,
-        Partition,
-        RegionPairCut,
-        RegionSplit,
-        FlappingUplink,
-        Loss,
-        Delay,
-        Corruption,
-        ConnectionReset,
-        InvalidTransaction,
-        Removal,
-        StaleRecovery,
-        OverlappingOutage,
-    ]
-};
 
 impl RandomScenario {
     /// Draws the duration of a fault: brief, near the dead interval, or long.

@@ -10,9 +10,10 @@ use std::time::Duration;
 
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
+use strum::VariantArray;
 use zroute_table::State;
 
-use self::faults::{FAULT_KINDS, FaultKind};
+use self::faults::FaultKind;
 use crate::{
     Action, ClientWrite, DiskState, FleetOptions, HostIndex, NetworkProfile, Promise, Random, Simulation, Topology,
     Violation,
@@ -100,8 +101,9 @@ impl RandomScenario {
         let mut random = Random::seed_from_u64(!seed);
         let mut options = FleetOptions::new(seed, draw_topology(&mut random));
         options.profile = draw_profile(&mut random);
-        let kind_count = *[1, 1, 2, 2, 3, 4, 6, FAULT_KINDS.len()].choose(&mut random).expect("the list is not empty");
-        let mut kinds: Vec<FaultKind> = FAULT_KINDS.sample(&mut random, kind_count).copied().collect();
+        let kind_count =
+            *[1, 1, 2, 2, 3, 4, 6, FaultKind::VARIANTS.len()].choose(&mut random).expect("the list is not empty");
+        let mut kinds: Vec<FaultKind> = FaultKind::VARIANTS.sample(&mut random, kind_count).copied().collect();
         if random.random_bool(0.2) {
             kinds.extend([FaultKind::DiskLoss, FaultKind::Partition]);
         }
