@@ -210,6 +210,7 @@ impl Node {
         self.run_link_timers(network);
         self.run_if_due(Timer::OwnRecord, Self::issue_own_record);
         self.run_if_due(Timer::Topology, Self::update_topology);
+        self.run_if_due(Timer::Liveness, Self::update_liveness);
         self.run_if_due(Timer::Peering, |node| node.update_peering(network));
         self.run_if_due(Timer::Startup, Self::advance_startup);
         self.run_if_due(Timer::Contacts, Self::save_contacts);
@@ -254,7 +255,7 @@ impl Node {
         let gap = now.saturating_sub(self.now);
         self.now += gap;
         self.monitor.observe_gap(self.now, gap);
-        self.check_long_pause(gap);
+        self.observe_startup_gap(gap);
     }
 
     /// Queues a message on `channel`, or on the sync channel if it is too large for `channel`.

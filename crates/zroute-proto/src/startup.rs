@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use crate::config::{Config, Contacts};
 use crate::event::Event;
-use crate::link::WITHDRAWAL_TIMEOUT;
+use crate::link::{PROBE_TIMEOUT, WITHDRAWAL_TIMEOUT};
 use crate::membership::member::Member;
 use crate::node::Node;
 use crate::sync::confirmation::Confirmation;
@@ -30,8 +30,8 @@ const SILENT_OWNER_TIMEOUT: Duration = millis(3000);
 const RESPONSIVE_OWNER_TIMEOUT: Duration = millis(8000);
 /// The same while a fetch is in flight, and the limit for a stream of progress that involves no awaited owner.
 const STALLED_TIMEOUT: Duration = millis(20_000);
-/// A restarted node also waits for the owners that its link map shows as alive within this time, since the first map
-/// can be incomplete, and a region's chains to the others may have led through this node's previous links.
+/// A node also waits for the owners that its link map shows as alive within this time, since the first map can be
+/// incomplete, and a region's chains to the others may have led through this node's previous links.
 const MAP_SETTLING_TIME: Duration = millis(3000);
 
 #[derive(Debug)]
@@ -44,6 +44,8 @@ pub(crate) struct Lifecycle {
     pub is_frozen: bool,
     pub is_fenced: bool,
     pub started_at: Time,
+    /// Total time for which the process has been descheduled, apart from short delays.
+    stalled_time: Duration,
     /// The start, or the end of the last long pause.
     pub resumed_at: Time,
     /// The address at which this node's name is alive, before it has joined.
@@ -52,11 +54,11 @@ pub(crate) struct Lifecycle {
     stored_alive_count: Option<usize>,
     /// The most advanced phase among the neighbors whose link map and heads this node has received.
     best_neighbor_phase: Option<Phase>,
-    /// The awaited owners of the current catch-up that remain, and when that number last fell.
-    awaited: Option<(usize, Time)>,
-    progress_at: Time,
-    /// When the current catch-up began.
-    catch_up_started_at: Time,
+    /// The awaited owners of the current catch-up that remain, and the run time at which that number last fell.
+    awaited: Option<(usize, Duration)>,
+    /// The run times of the last answer or merge, and of the beginning of the current catch-up.
+    progress_at: Duration,
+    catch_up_started_at: Duration,
     /// This node has asked for the entry of an unknown member, and no entries have arrived since.
     pub awaits_entries: bool,
 }
@@ -74,19 +76,25 @@ impl Lifecycle {
             is_frozen: false,
             is_fenced: false,
             started_at: now,
+            stalled_time: Duration::ZERO,
             resumed_at: now,
             name_conflict: None,
             stored_alive_count,
             best_neighbor_phase: None,
             awaited: None,
-            progress_at: now,
-            catch_up_started_at: now,
+            progress_at: Duration::ZERO,
+            catch_up_started_at: Duration::ZERO,
             awaits_entries: false,
         }
     }
 
+    /// Returns the clock of all timeouts of a start. A process that does not run cannot conclude that nobody answers.
+    pub(crate) fn get_run_time(&self, now: Time) -> Duration {
+        now - self.started_at - self.stalled_time
+    }
+
     pub(crate) fn record_progress(&mut self, now: Time) {
-        self.progress_at = now;
+        self.progress_at = self.get_run_time(now);
     }
 }
 
@@ -106,8 +114,11 @@ impl Node {
         self.events.push_back(Event::Fenced(format!("another live agent has the node name {node:?}, at {address}")));
     }
 
-    /// Starts a catch-up if the node did not run for so long that its neighbors have withdrawn it.
-    pub(crate) fn check_long_pause(&mut self, gap: Duration) {
+    /// Records the time between two calls into the node. Starts a catch-up if its neighbors have withdrawn it meanwhile.
+    pub(crate) fn observe_startup_gap(&mut self, gap: Duration) {
+        if gap > PROBE_TIMEOUT {
+            self.lifecycle.stalled_time += gap - PROBE_TIMEOUT;
+        }
         if gap < WITHDRAWAL_TIMEOUT || self.members.len() == 1 {
             return;
         }
@@ -139,7 +150,7 @@ impl Node {
     }
 
     fn advance_joining(&mut self) {
-        let (lifecycle, uptime) = (&self.lifecycle, self.now - self.lifecycle.started_at);
+        let (lifecycle, uptime) = (&self.lifecycle, self.lifecycle.get_run_time(self.now));
         if let Some(address) = lifecycle.name_conflict.filter(|_| !lifecycle.is_joined) {
             if uptime >= NAME_CONFLICT_TIMEOUT {
                 self.fence(address);
@@ -182,15 +193,16 @@ impl Node {
     /// Waits for the owners that are alive now. Apart from [`MAP_SETTLING_TIME`], later ones do not prolong the wait.
     fn begin_catch_up(&mut self) {
         self.members.iter_mut().for_each(|member| member.is_awaited = member.is_alive());
-        (self.lifecycle.awaited, self.lifecycle.progress_at) = (Some((usize::MAX, self.now)), self.now);
-        self.lifecycle.catch_up_started_at = self.now;
+        let (run_time, lifecycle) = (self.lifecycle.get_run_time(self.now), &mut self.lifecycle);
+        (lifecycle.progress_at, lifecycle.catch_up_started_at) = (run_time, run_time);
+        lifecycle.awaited = Some((usize::MAX, run_time));
     }
 
-    /// Adds the owners that a restarted node has found since its catch-up began. Returns whether it may find more.
+    /// Adds the owners that the node has found since its catch-up began. Returns whether it should wait for more.
     fn extend_catch_up(&mut self) -> bool {
         let (now, lifecycle) = (self.now, &self.lifecycle);
         let is_restart = lifecycle.stored_alive_count.is_some() || self.sync.holders.has_predecessor;
-        if !is_restart || now >= lifecycle.catch_up_started_at + MAP_SETTLING_TIME {
+        if lifecycle.get_run_time(now) >= lifecycle.catch_up_started_at + MAP_SETTLING_TIME {
             return false;
         }
         let mut is_unsettled = lifecycle.awaits_entries;
@@ -200,7 +212,8 @@ impl Node {
             is_unsettled |=
                 !member.is_awaited && member.get_dead_time(now).is_some_and(|time| time < MAP_SETTLING_TIME);
         }
-        is_unsettled
+        // In a cold start, every map is unsettled.
+        is_restart && is_unsettled
     }
 
     fn advance_catch_up(&mut self) {
@@ -212,22 +225,22 @@ impl Node {
             }
             self.begin_catch_up();
         }
-        let is_map_unsettled = self.extend_catch_up();
+        let (run_time, is_map_unsettled) = (self.lifecycle.get_run_time(self.now), self.extend_catch_up());
         let is_remaining = |member: &&Member| {
             member.is_awaited && member.is_alive() && !member.is_muted && member.confirmation != Confirmation::Confirmed
         };
         let remaining_count = self.members.iter().filter(is_remaining).count();
         let previous = self.lifecycle.awaited.filter(|(count, _)| *count <= remaining_count);
-        let (_, fell_at) = *self.lifecycle.awaited.insert(previous.unwrap_or((remaining_count, self.now)));
+        let (_, fell_at) = *self.lifecycle.awaited.insert(previous.unwrap_or((remaining_count, run_time)));
         let is_complete = remaining_count == 0 && !is_map_unsettled && self.regions.is_measured(&self.graph);
         let quiet_since = if remaining_count == 0 { fell_at } else { self.lifecycle.progress_at };
         let is_responsive =
             |member: &Member| member.record.is_established && self.graph.has_working_chain(member.index);
-        let is_silent = self.now >= quiet_since + SILENT_OWNER_TIMEOUT
+        let is_silent = run_time >= quiet_since + SILENT_OWNER_TIMEOUT
             && (remaining_count == 0 || !self.has_fetch_in_flight())
-            && (self.now >= quiet_since + RESPONSIVE_OWNER_TIMEOUT
+            && (run_time >= quiet_since + RESPONSIVE_OWNER_TIMEOUT
                 || !self.members.iter().filter(is_remaining).any(is_responsive));
-        if !is_complete && !is_silent && self.now < fell_at + STALLED_TIMEOUT {
+        if !is_complete && !is_silent && run_time < fell_at + STALLED_TIMEOUT {
             return;
         }
         (self.lifecycle.is_fresh, self.lifecycle.awaited) = (true, None);

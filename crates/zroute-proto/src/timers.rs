@@ -20,6 +20,7 @@ pub(crate) enum Timer {
     Links,
     OwnRecord,
     Topology,
+    Liveness,
     Peering,
     Startup,
     Contacts,

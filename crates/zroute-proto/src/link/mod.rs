@@ -13,7 +13,7 @@ use std::time::Duration;
 use rand::RngExt;
 
 use self::fragments::Reassembly;
-pub(crate) use self::monitor::{LinkMonitor, WITHDRAWAL_TIMEOUT};
+pub(crate) use self::monitor::{LinkMonitor, PROBE_TIMEOUT, WITHDRAWAL_TIMEOUT};
 use self::repair::{LiveReceiver, LiveSender};
 use crate::budgets::LinkBudgets;
 use crate::data::label::NodeId;

@@ -13,7 +13,7 @@ use crate::timers::{NEVER, Time, Timer, millis};
 
 pub(super) const HELLO_INTERVAL: Duration = millis(500);
 /// After this much silence, hellos ask for a reply and repeat quickly, so that loss is not mistaken for a failure.
-pub(super) const PROBE_TIMEOUT: Duration = millis(700);
+pub(crate) const PROBE_TIMEOUT: Duration = millis(700);
 const PROBE_INTERVAL: Duration = millis(100);
 /// After this much silence a link stops working, and the node looks for a replacement.
 pub(super) const SILENCE_TIMEOUT: Duration = millis(1500);
@@ -21,8 +21,6 @@ pub(super) const SILENCE_TIMEOUT: Duration = millis(1500);
 pub(crate) const WITHDRAWAL_TIMEOUT: Duration = millis(5000);
 /// After a stall of its own, a node gives its neighbors this long to be heard before it judges them.
 const STALL_GRACE: Duration = millis(600);
-/// Least time between two such grace periods, so that a starved witness still withdraws a dead neighbor.
-const STALL_GRACE_INTERVAL: Duration = millis(1500);
 /// Time after a stall in which input may come from the socket buffer.
 const BUFFER_READ_TIME: Duration = millis(100);
 
@@ -35,8 +33,6 @@ pub(crate) struct LinkMonitor {
     /// When a subscribed uplink was last heard.
     pub(super) parent_heard_at: Time,
     stall_ended_at: Option<Time>,
-    /// When a live datagram was last given up.
-    pub data_lost_at: Option<Time>,
     /// The last stall, whether or not a grace period followed it.
     last_stall: Range<Time>,
 }
@@ -48,7 +44,6 @@ impl LinkMonitor {
             uplinks: SmallVec::new(),
             parent_heard_at: Time::ZERO,
             stall_ended_at: None,
-            data_lost_at: None,
             last_stall: Range::default(),
         }
     }
@@ -59,7 +54,8 @@ impl LinkMonitor {
             return;
         }
         self.last_stall = now - gap..now;
-        if self.stall_ended_at.is_none_or(|ended_at| now > ended_at + STALL_GRACE_INTERVAL) {
+        // A grace period that a stall interrupts is not renewed, or a starved witness would never withdraw a dead neighbor.
+        if self.stall_ended_at.is_none_or(|ended_at| self.last_stall.start > ended_at + STALL_GRACE) {
             self.stall_ended_at = Some(now);
         }
     }
@@ -73,6 +69,11 @@ impl LinkMonitor {
             let interval = Duration::from_micros(sent_at_us.saturating_sub(previous_sent_at_us));
             previous_arrival.saturating_add(interval).clamp(self.last_stall.start, now)
         })
+    }
+
+    /// Returns the duration of the last stall if it ended after `time`, and otherwise zero.
+    pub(crate) fn get_stall_duration_since(&self, time: Time) -> Duration {
+        if self.last_stall.end > time { self.last_stall.end - self.last_stall.start } else { Duration::ZERO }
     }
 
     /// Returns when a timeout of `timeout` since `start` may be acted on.
@@ -137,7 +138,6 @@ impl Node {
             network.send_datagram(connection, &self.encode_hello(link, link.needs_reply(now)));
         }
         if let Some(connection) = lossy_link {
-            self.monitor.data_lost_at = Some(now);
             self.request_anti_entropy(connection);
         }
         self.timers.schedule(Timer::Links, deadline);

@@ -10,7 +10,6 @@ use super::member::Members;
 use super::segments::{SegmentId, Segments};
 use crate::data::label::NodeId;
 use crate::encoding::hash_pair;
-use crate::timers::Time;
 use crate::wire::RecordLink;
 
 /// Number of hubs, which form the first level of a region's tree.
@@ -51,10 +50,8 @@ pub(crate) struct Graph {
     pub uplink_candidates: Vec<NodeId>,
     /// Reachable members that have not yet opened an epoch.
     pub(super) joining_count: usize,
-    /// When the next link stops counting.
-    pub(super) next_link_expiry: Option<Time>,
     /// Indexed by owner index: whether a chain of working links leads to the member.
-    working_chains: OnceLock<Vec<bool>>,
+    working_chains: Vec<bool>,
     segments: OnceLock<Segments>,
     next_hops: OnceLock<Vec<Option<u16>>>,
 }
@@ -76,15 +73,7 @@ fn order_uplink_candidates(id: NodeId, lower_ranks: &[NodeId]) -> Vec<NodeId> {
 
 impl Graph {
     /// Follows link records from `source`. A link counts if the node nearer to `source` lists it.
-    ///
-    /// No link counts from `map_expires_at` on.
-    pub(crate) fn build(
-        members: &Members,
-        source: OwnerIndex,
-        region_count: usize,
-        now: Time,
-        map_expires_at: Time,
-    ) -> Self {
+    pub(crate) fn build(members: &Members, source: OwnerIndex, region_count: usize) -> Self {
         let mut graph = Self { source: source.0.into(), ..Self::default() };
         graph.vertices.resize(members.get_index_end(), None);
         graph.ranked_members.resize(region_count, Vec::new());
@@ -95,12 +84,6 @@ impl Graph {
             let (member, first_edge) = (&members[index], graph.edges.len() as u32);
             for &RecordLink { id, rtt_ms, is_working, is_selected } in &member.record.links {
                 let Some(target) = members.get_index(id) else { continue };
-                let link_expiry = if is_working { None } else { member.find_link_expiry(id) };
-                let expiry = link_expiry.map_or(map_expires_at, |expiry| expiry.min(map_expires_at));
-                if expiry <= now {
-                    continue;
-                }
-                graph.next_link_expiry = Some(expiry.min(graph.next_link_expiry.unwrap_or(expiry)));
                 graph.edges.push(Edge { target: target.0, rtt_ms, is_working, is_selected });
                 if !std::mem::replace(&mut is_listed[usize::from(target.0)], true) {
                     pending.push(target);
@@ -112,6 +95,7 @@ impl Graph {
             graph.ranked_members[usize::from(member.region.0)].push(member.id);
         }
         graph.edges.shrink_to_fit();
+        graph.working_chains = graph.find_working_chains();
         graph.ranked_members.iter_mut().for_each(|ids| ids.sort_unstable());
         let own = &members[source];
         let ranked = &graph.ranked_members[usize::from(own.region.0)];
@@ -123,18 +107,27 @@ impl Graph {
         matches!(self.vertices.get(usize::from(index.0)), Some(Some(_)))
     }
 
+    fn find_working_chains(&self) -> Vec<bool> {
+        let (mut has_chain, mut pending) = (vec![false; self.vertices.len()], vec![self.source]);
+        has_chain[self.source] = true;
+        while let Some(index) = pending.pop() {
+            let edges = self.get_edges(self.get_vertex(index)).iter().filter(|edge| edge.is_working);
+            let targets = edges.map(|edge| usize::from(edge.target));
+            pending.extend(targets.filter(|target| !std::mem::replace(&mut has_chain[*target], true)));
+        }
+        has_chain
+    }
+
     /// Returns whether a chain without a silent link leads to a member, so that it can be expected to answer.
     pub(crate) fn has_working_chain(&self, index: OwnerIndex) -> bool {
-        let find_chains = || {
-            let (mut has_chain, mut pending) = (vec![false; self.vertices.len()], vec![self.source]);
-            while let Some(index) = pending.pop() {
-                let edges = self.get_edges(self.get_vertex(index)).iter().filter(|edge| edge.is_working);
-                let targets = edges.map(|edge| usize::from(edge.target));
-                pending.extend(targets.filter(|target| !std::mem::replace(&mut has_chain[*target], true)));
-            }
-            has_chain
-        };
-        self.is_reachable(index) && self.working_chains.get_or_init(find_chains)[usize::from(index.0)]
+        self.working_chains.get(usize::from(index.0)) == Some(&true)
+    }
+
+    /// Returns whether there are live members in other regions, and only silent links lead to them.
+    pub(super) fn is_losing_other_regions(&self) -> bool {
+        let is_remote = |(_, vertex): &(usize, &Vertex)| vertex.region != self.get_vertex(self.source).region;
+        let mut chains = self.iter_vertices().filter(is_remote).map(|(index, _)| self.working_chains[index]).peekable();
+        chains.peek().is_some() && !chains.any(|has_chain| has_chain)
     }
 
     pub(crate) fn count_reachable(&self) -> usize {

@@ -8,12 +8,15 @@ use crate::data::label::{NodeId, is_label};
 use crate::limits::MAX_LINKS;
 use crate::node::Node;
 use crate::rejection::{InputError, RejectionReason};
-use crate::timers::{Time, Timer, millis};
+use crate::timers::{NEVER, Time, Timer, millis};
 use crate::wire::{MapEntry, Notice, Phase, RecordLink};
 
 /// Least time between two records, plus [`RECORD_INTERVAL_PER_LINK`] for each link, since large records cost more.
 const MIN_RECORD_INTERVAL: Duration = millis(60);
 const RECORD_INTERVAL_PER_LINK: Duration = millis(2);
+/// A link that is still listed as working after this much silence is published like a withdrawal, since a death takes
+/// 4 s from that record.
+const MAX_UNPUBLISHED_SILENCE: Duration = millis(2000);
 /// How far a node jumps above another process's record under its name. No late record of a process that has ended
 /// reaches that far, so a record above the jump proves that the other process is alive.
 const SEQUENCE_JUMP: u64 = 1 << 20;
@@ -57,11 +60,24 @@ impl Node {
         self.schedule_own_record();
     }
 
-    /// Returns whether an established neighbor would die, or stay dead, without this node's next record.
-    pub(super) fn has_unreachable_neighbor(&self) -> bool {
-        let is_unreachable = |member: &Member| member.record.is_established && !self.graph.is_reachable(member.index);
-        let mut neighbors = self.adjacencies.keys().filter(|id| self.find_working_link(**id).is_some());
-        neighbors.any(|id| self.members.get(*id).is_some_and(is_unreachable))
+    /// Returns whether a link works that the last record does not list so, to an established neighbor that has no
+    /// working chain without it. If every node publishes such links at once, pacing never hides a working chain.
+    pub(super) fn has_unpublished_chain(&self) -> bool {
+        let published = &self.get_own_member().record.links;
+        let is_published = |id: NodeId| published.iter().any(|link| link.id == id && link.is_working);
+        let lacks_chain = |member: &Member| member.record.is_established && !self.graph.has_working_chain(member.index);
+        let mut neighbors = self.adjacencies.keys().copied().filter(|id| self.find_working_link(*id).is_some());
+        neighbors.any(|id| self.members.get(id).is_some_and(lacks_chain) && !is_published(id))
+    }
+
+    /// Returns when the last record becomes overdue, because it lists a link as working that is silent or withdrawn.
+    fn find_overdue_time(&self) -> Time {
+        let get_overdue_time = |link: &RecordLink| match self.adjacencies.get(&link.id) {
+            None => Time::ZERO,
+            Some(_) if !link.is_working || self.find_working_link(link.id).is_some() => NEVER,
+            Some(adjacency) => adjacency.confirmed_at + MAX_UNPUBLISHED_SILENCE,
+        };
+        self.get_own_member().record.links.iter().map(get_overdue_time).min().unwrap_or(NEVER)
     }
 
     pub(crate) fn issue_own_record(&mut self) {
@@ -76,26 +92,24 @@ impl Node {
                 is_selected: adjacency.is_selected,
             })
             .collect();
-        let (member_count, is_rescue) = (self.members.len(), self.has_unreachable_neighbor());
+        let (member_count, is_rescue) = (self.members.len(), self.has_unpublished_chain());
+        let overdue_at = self.find_overdue_time();
         let member = &mut self.members[self.own_index];
         let OwnRecordState { is_outdated, pacing, .. } = &mut self.own_record;
         if !*is_outdated && links == member.record.links {
             return pacing.clear_change(None);
         }
         let is_ready = self.lifecycle.phase == Phase::Ready;
-        let is_withdrawn = |link: &RecordLink| !self.adjacencies.contains_key(&link.id);
-        let is_withdrawal = member.record.links.iter().any(is_withdrawn);
+        let is_withdrawal = self.now >= overdue_at;
         let change = RecordChange { is_ready, is_hub: self.peering.is_hub, is_withdrawal, member_count };
         if !(*is_outdated || is_rescue)
             && let Err(due_at) = pacing.admit_change(self.now, change)
         {
-            return self.timers.schedule(Timer::OwnRecord, due_at);
+            return self.timers.schedule(Timer::OwnRecord, if is_withdrawal { due_at } else { due_at.min(overdue_at) });
         }
         pacing.clear_change(Some(self.now));
         self.own_record.is_outdated = false;
         member.record.links = links;
-        // This node thus sees when others give up on a neighbor whose recovered link waits for a record.
-        member.update_silent_links(self.now);
         member.record.drain = member.drain;
         member.record.sequence += 1;
         self.counters.issued_records += 1;
@@ -127,7 +141,6 @@ impl Node {
                 }
                 member.drain = member.drain.max(entry.record.drain);
                 (member.record, member.is_removed) = (entry.record, entry.is_removed);
-                member.update_silent_links(self.now);
                 member.revise_death(self.now, entry.dead_for_ms.map(millis), self.config.retention);
                 if member.record.is_established && (is_new_process || !was_established) {
                     self.retry_confirmation(index);
@@ -154,7 +167,6 @@ impl Node {
             .map_err(|error| RejectionReason::OverBudget.with_detail(format!("member {:?}: {error}", record.node)))?;
         let mut member = Member::new(id, index, region, record, Some(Liveness::Dead { as_of: self.now, dead_for }));
         (member.is_removed, member.is_muted) = (entry.is_removed, self.muted.contains(&id));
-        member.update_silent_links(self.now);
         self.members.insert(member);
         self.report_member_change(index);
         self.schedule_topology();

@@ -5,22 +5,27 @@ use std::time::Duration;
 use zroute_table::OwnerIndex;
 
 use super::graph::Graph;
-use super::member::{Liveness, SILENT_LINK_TIMEOUT, Visibility};
+use super::member::{Liveness, Visibility};
 use crate::data::replica::Replica;
 use crate::event::Event;
 use crate::node::Node;
 use crate::sync::confirmation::Confirmation;
 use crate::timers::{NEVER, Time, Timer, millis};
 
-/// A member is dead after this long without a chain of link records. It covers records that are still in flight.
+/// A member is dead after this long without a chain of link records.
 const DEATH_DELAY: Duration = millis(1500);
-/// Further delay on a node that has given up a datagram this recently. Its map may lack the member's new links.
-const LOSSY_DEATH_DELAY: Duration = millis(3000);
+/// It must also have had no working chain for this long. A record that restores one is never paced, so this is the time
+/// that such a record has to arrive, whatever other records overtake it.
+const MIN_SUSPICION_TIME: Duration = millis(4000);
+/// Least time between two passes over the members that no update of the topology has caused.
+const MIN_LIVENESS_INTERVAL: Duration = millis(20);
 /// Least time between two updates of the topology, plus [`TOPOLOGY_INTERVAL_PER_MEMBER`] for each member.
 const MIN_TOPOLOGY_INTERVAL: Duration = millis(10);
 const TOPOLOGY_INTERVAL_PER_MEMBER: Duration = Duration::from_micros(25);
 /// An update visits the whole link map. While the map keeps changing, the time per member grows up to this many times.
 const MAX_TOPOLOGY_BACKOFF: u32 = 8;
+/// Least time between two updates of the stored addresses.
+const CONTACTS_INTERVAL: Duration = millis(1000);
 
 impl Node {
     fn get_topology_interval(&self, backoff: u32) -> Duration {
@@ -31,31 +36,13 @@ impl Node {
         self.timers.schedule_throttled(Timer::Topology, self.get_topology_interval(self.topology_backoff.0));
     }
 
-    /// Records that this node has no working link, so that its link map goes out of date.
-    pub(super) fn record_isolation(&mut self) {
-        if self.peering.map_expires_at.is_none() && self.graph.count_reachable() > 1 {
-            self.peering.map_expires_at = Some(self.now + SILENT_LINK_TIMEOUT);
-            self.timers.schedule(Timer::Topology, self.now + SILENT_LINK_TIMEOUT);
-        }
-    }
-
-    /// Records that the link map has everything that a neighbor's has.
-    pub(crate) fn record_current_map(&mut self) {
-        if self.peering.map_expires_at.take().is_some_and(|expires_at| expires_at <= self.now) {
-            self.schedule_topology();
-        }
-    }
-
     /// Recomputes everything that follows from the link map.
     pub(crate) fn update_topology(&mut self) {
         let (backoff, updated_at) = self.topology_backoff;
         let is_quiet = self.now > updated_at + self.get_topology_interval(2 * backoff + 1);
         self.topology_backoff = (if is_quiet { 1 } else { MAX_TOPOLOGY_BACKOFF.min(backoff + 1) }, self.now);
-        let map_expires_at = self.peering.map_expires_at.unwrap_or(NEVER);
-        let has_timed_out = self.graph.next_link_expiry.is_some_and(|expiry| expiry <= self.now);
-        self.graph = Graph::build(&self.members, self.own_index, self.regions.len(), self.now, map_expires_at);
-        let mut deadline =
-            self.regions.update_rtts(self.now, &self.graph).min(self.graph.next_link_expiry.unwrap_or(NEVER));
+        self.graph = Graph::build(&self.members, self.own_index, self.regions.len());
+        let deadline = self.regions.update_rtts(self.now, &self.graph);
         if !self.lifecycle.is_frozen
             && self.regions.update_order(&mut self.store.table)
             && self.store.captured.is_some()
@@ -66,56 +53,67 @@ impl Node {
         if self.peering.is_hub {
             self.regions.update_lead_times(&self.graph);
         }
-        self.peering.dead_members.clear();
-        let is_lossy = self.monitor.data_lost_at.is_some_and(|time| self.now < time + LOSSY_DEATH_DELAY);
-        // Under heavy churn, the records that list a member's new links are held back and queued.
-        let death_delay =
-            DEATH_DELAY + if is_lossy { LOSSY_DEATH_DELAY } else { self.own_record.pacing.get_churn_delay(self.now) };
-        for index in self.members.list_indexes() {
-            deadline = deadline.min(self.update_liveness(index, death_delay, has_timed_out));
-        }
+        self.update_liveness();
         self.withdrawal_received_at = None;
-        self.peering.dead_members.sort_unstable();
-        if self.has_unreachable_neighbor() {
+        if self.has_unpublished_chain() {
             self.schedule_own_record();
         }
         self.assign_cross_link_roles();
         self.timers.schedule(Timer::Topology, deadline);
         self.timers.schedule(Timer::Links, self.now);
         self.timers.schedule(Timer::Peering, self.now);
-        self.timers.schedule_throttled(Timer::Contacts, millis(1000));
+        self.timers.schedule_throttled(Timer::Contacts, CONTACTS_INTERVAL);
+    }
+
+    /// Applies the current graph and the time to every other member.
+    pub(crate) fn update_liveness(&mut self) {
+        self.timers.cancel(Timer::Liveness);
+        self.peering.dead_members.clear();
+        let mut deadline = NEVER;
+        for index in self.members.list_indexes() {
+            deadline = deadline.min(self.update_member_liveness(index));
+        }
+        self.peering.dead_members.sort_unstable();
+        self.timers.schedule(Timer::Liveness, deadline.max(self.now + MIN_LIVENESS_INTERVAL));
     }
 
     /// Returns when the member's state next changes if the link map does not.
-    fn update_liveness(&mut self, index: OwnerIndex, death_delay: Duration, has_timed_out: bool) -> Time {
+    fn update_member_liveness(&mut self, index: OwnerIndex) -> Time {
         let (now, member) = (self.now, &mut self.members[index]);
         match (member.liveness, self.graph.is_reachable(index)) {
             (Liveness::Dead { .. }, true) => {
                 (member.liveness, member.is_purged) = (Liveness::Reachable, false);
                 self.confirm_returned_owner(index);
+                self.update_visibility(index);
             }
-            (_, true) => {
-                member.liveness = Liveness::Reachable;
-                return NEVER;
-            }
+            (Liveness::Dead { .. }, false) => return self.update_dead_member(index),
+            (_, true) => member.liveness = Liveness::Reachable,
             (Liveness::Reachable, false) => {
                 // The delay counts from the withdrawal, however long this update has waited for its turn.
-                let since = self.withdrawal_received_at.unwrap_or(now);
-                member.liveness = Liveness::Unreachable { since, has_timed_out };
-                return since + DEATH_DELAY;
+                member.liveness = Liveness::Unreachable { since: self.withdrawal_received_at.unwrap_or(now) };
             }
-            (Liveness::Unreachable { since, has_timed_out }, false) => {
-                let dead_at = since + if has_timed_out { DEATH_DELAY } else { death_delay };
-                if now < dead_at {
-                    return dead_at;
-                }
-                member.liveness = Liveness::Dead { as_of: now, dead_for: Duration::ZERO };
-                member.confirmation = Confirmation::Needed;
-                self.counters.member_deaths += 1;
-            }
-            (Liveness::Dead { .. }, false) => {}
+            (Liveness::Unreachable { .. }, false) => {}
         }
+        let deadline = self.restore_lost_state(index).min(self.update_suspicion(index));
+        let member = &mut self.members[index];
+        let (Liveness::Unreachable { since }, Some(suspicion)) = (member.liveness, &member.suspicion) else {
+            return deadline;
+        };
+        let dead_at = (since + DEATH_DELAY).max(suspicion.chain_lost_at + MIN_SUSPICION_TIME);
+        if now < dead_at {
+            return deadline.min(dead_at);
+        }
+        member.liveness = Liveness::Dead { as_of: now, dead_for: Duration::ZERO };
+        (member.confirmation, member.suspicion) = (Confirmation::Needed, None);
+        self.counters.member_deaths += 1;
+        self.timers.schedule(Timer::Peering, now);
+        self.timers.schedule_throttled(Timer::Contacts, CONTACTS_INTERVAL);
+        self.update_dead_member(index)
+    }
+
+    fn update_dead_member(&mut self, index: OwnerIndex) -> Time {
         self.update_visibility(index);
+        self.save_lost_state(index);
         self.expire_dead_member(index)
     }
 
@@ -142,18 +140,24 @@ impl Node {
     }
 
     fn purge_rows(&mut self, index: OwnerIndex) {
+        let member = &mut self.members[index];
+        (member.is_purged, member.was_confirmed, member.confirmation) = (true, false, Confirmation::Needed);
+        (member.ahead_of_epoch, member.lost_state) = (None, None);
+        self.store.table.set_owner_routable(index, false);
+        self.clear_replica(index);
+        self.update_visibility(index);
+    }
+
+    /// Forgets the rows and versions of an owner that is not routed.
+    pub(super) fn clear_replica(&mut self, index: OwnerIndex) {
         self.discard_transactions(index);
         self.sync.fetches.remove(&index);
         let member = &mut self.members[index];
-        (member.is_purged, member.was_confirmed, member.ahead_of_epoch, member.quarantined) = (true, false, None, None);
-        member.confirmation = Confirmation::Needed;
-        self.store.table.set_owner_routable(index, false);
         member.replica.delete_rows_where(&mut self.store, |_| true);
         member.replica.enter_epoch(&mut self.store, Default::default());
-        member.replica = Replica::new(member.id, index);
+        (member.replica, member.quarantined) = (Replica::new(member.id, index), None);
         self.store.table.commit();
         self.report_applied(index, []);
-        self.update_visibility(index);
     }
 
     pub(super) fn forget_member(&mut self, index: OwnerIndex) {
@@ -170,7 +174,7 @@ impl Node {
         }
         let visibility = Visibility {
             is_alive: member.is_alive(),
-            is_readable: member.was_confirmed && !member.is_ahead() && member.accepts_rows(),
+            is_readable: member.was_confirmed && !member.is_recovery_pending() && member.accepts_rows(),
             is_routable: member.get_unroutable_reason().is_none(),
             is_purged: member.is_purged,
             min_routable_version: member.replica.epoch.min_routable_version,

@@ -5,21 +5,20 @@ use std::time::Duration;
 
 use zroute_table::{OwnerIndex, RegionIndex};
 
+use super::suspicion::Suspicion;
 use crate::data::label::NodeId;
 use crate::data::replica::Replica;
+use crate::data::snapshot::Snapshot;
 use crate::data::version_set::Coverage;
 use crate::encoding::HashMap;
 use crate::rate_limiter::RateLimiter;
 use crate::status::UnroutableReason;
 use crate::sync::confirmation::Confirmation;
-use crate::timers::{Time, millis};
+use crate::timers::Time;
 use crate::wire::{DrainState, LinkRecord, MapEntry};
 
 /// Quarantined ranges of one owner beyond which they are replaced by one range that spans them.
 const MAX_QUARANTINED_RANGES: usize = 32;
-/// A link that another node's record has listed as silent for this long no longer counts. That node has withdrawn it
-/// by then. Without this timeout, each witness that fails before its withdrawal arrives would add 5 s to a death.
-pub(super) const SILENT_LINK_TIMEOUT: Duration = millis(5500);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Liveness {
@@ -27,8 +26,6 @@ pub(crate) enum Liveness {
     /// No chain of link records has led to the member since `since`. It still counts as alive.
     Unreachable {
         since: Time,
-        /// The last chain ended by a timeout and not by a withdrawal, which is late already.
-        has_timed_out: bool,
     },
     /// The member had been dead for `dead_for` at `as_of`.
     Dead {
@@ -64,6 +61,8 @@ pub(crate) struct Member {
     pub was_confirmed: bool,
     /// A later epoch of the owner that lacks versions which the replica holds.
     pub ahead_of_epoch: Option<u64>,
+    /// That epoch and the replica's state, while they are kept outside the table because the owner is dead.
+    pub lost_state: Option<Box<(u64, Snapshot)>>,
     pub is_muted: bool,
     /// The rows were forgotten. The record remains for a while, so that the member can return and sync cannot.
     pub is_purged: bool,
@@ -75,8 +74,8 @@ pub(crate) struct Member {
     /// The latest of the drain states in the record and in the owner's answers.
     pub drain: DrainState,
     pub record: LinkRecord,
-    /// The links that `record` lists as silent, each with the time at which it stops counting for liveness.
-    silent_links: Box<[(NodeId, Time)]>,
+    /// Set while a live member has no working chain, or has only just regained one.
+    pub(super) suspicion: Option<Box<Suspicion>>,
 }
 
 impl Member {
@@ -99,6 +98,7 @@ impl Member {
             quarantined: None,
             was_confirmed: false,
             ahead_of_epoch: None,
+            lost_state: None,
             is_muted: false,
             is_purged: false,
             is_removed: false,
@@ -107,21 +107,8 @@ impl Member {
             visibility: Visibility::default(),
             drain: record.drain,
             record,
-            silent_links: Box::default(),
+            suspicion: None,
         }
-    }
-
-    /// Starts the timeout of each link that `record` newly lists as silent.
-    pub(super) fn update_silent_links(&mut self, now: Time) {
-        let silent_ids = self.record.links.iter().filter(|link| !link.is_working).map(|link| link.id);
-        self.silent_links =
-            silent_ids.map(|id| (id, self.find_link_expiry(id).unwrap_or(now + SILENT_LINK_TIMEOUT))).collect();
-    }
-
-    /// Returns when the link to `neighbor` stops counting, if it is silent.
-    pub(super) fn find_link_expiry(&self, neighbor: NodeId) -> Option<Time> {
-        let position = self.silent_links.binary_search_by_key(&neighbor, |(id, _)| *id).ok()?;
-        Some(self.silent_links[position].1)
     }
 
     pub(crate) fn is_alive(&self) -> bool {
@@ -150,6 +137,11 @@ impl Member {
         self.ahead_of_epoch.is_some()
     }
 
+    /// Returns whether the owner has yet to recover versions that this node holds, in the table or outside it.
+    pub(super) fn is_recovery_pending(&self) -> bool {
+        self.is_ahead() || self.lost_state.is_some()
+    }
+
     pub(crate) fn accepts_rows(&self) -> bool {
         !self.is_muted && !self.is_purged
     }
@@ -170,7 +162,7 @@ impl Member {
             Some(UnroutableReason::Dead)
         } else if self.is_muted {
             Some(UnroutableReason::Muted)
-        } else if self.is_ahead() {
+        } else if self.is_recovery_pending() {
             Some(UnroutableReason::OwnerRecovering)
         } else if !self.was_confirmed {
             Some(UnroutableReason::Masked)

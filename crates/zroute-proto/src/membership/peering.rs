@@ -31,7 +31,8 @@ const CROSS_DIAL_WAIT: Duration = millis(1000);
 const MAX_CROSS_CANDIDATES: usize = 8;
 /// Most additional dials at once for a node that is short of uplinks.
 const MAX_EXTRA_DIALS: usize = 8;
-/// Time for which a node with no uplink looks for one before it becomes a hub. It is well within the withdrawal timeout.
+/// Time for which a node with no uplink, or no working chain out of its region, looks for uplinks before it becomes a
+/// hub. It is well within the withdrawal timeout.
 const ORPHAN_HUB_DELAY: Duration = millis(700);
 /// The same for a node that is still connected, or has no routes to lose. Overload looks like missing uplinks, and
 /// more hubs would add to it.
@@ -65,9 +66,6 @@ pub(crate) struct Peering {
     pub(super) searched_at: Option<Time>,
     /// Since when no link has worked.
     pub(super) unlinked_since: Option<Time>,
-    /// When the link map stops counting, if the node has been without a link and has not compared its map since.
-    /// A flapping uplink can pass a hello now and then, and no news of a death.
-    pub(super) map_expires_at: Option<Time>,
     probed_at: Time,
     /// Since when the node has had fewer uplinks than there are hubs.
     short_since: Option<Time>,
@@ -89,7 +87,6 @@ impl Peering {
             purged_addresses: Vec::new(),
             searched_at: None,
             unlinked_since: None,
-            map_expires_at: None,
             probed_at: Time::ZERO,
             short_since: None,
             has_had_uplinks: false,
@@ -110,9 +107,6 @@ impl Node {
     pub(crate) fn update_peering(&mut self, network: &mut dyn Network) {
         self.expire_dials();
         self.dial_contacts(network);
-        if self.peering.unlinked_since.is_some() {
-            self.record_isolation();
-        }
         self.peering.has_had_peers |= self.graph.count_reachable() > 1;
         let mut selected = Vec::new();
         if self.peering.has_had_peers && self.config.tuning.topology == FloodingTopology::Uniform {
@@ -186,6 +180,7 @@ impl Node {
                 (true, false) if working.is_empty() && !is_dialing => Duration::ZERO,
                 (true, false) if working.is_empty() => ORPHAN_HUB_DELAY,
                 (true, false) if !is_dialing && candidates.len() <= 2 * HUB_COUNT => ORPHAN_HUB_DELAY,
+                (_, false) if self.graph.is_losing_other_regions() => ORPHAN_HUB_DELAY,
                 (_, false) => SPARE_HUB_DELAY,
             };
             if self.now >= *peering.short_since.get_or_insert(self.now) + delay {

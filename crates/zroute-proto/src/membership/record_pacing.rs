@@ -16,8 +16,8 @@ const INTERVAL_RANGE: (Duration, Duration) = (millis(600), millis(6000));
 const HUB_RATE_FACTOR: u32 = 4;
 /// Records that a node may issue at once.
 const BURST: u64 = 3;
-/// The same for withdrawals. After a cut, a hub's links expire over half a second.
-const WITHDRAWAL_BURST: u64 = 6;
+/// The same for withdrawals. After a cut, a hub's links fall silent over half a second, and expire over another.
+const WITHDRAWAL_BURST: u64 = 8;
 /// Each flooded record adds this much to a backlog that drains in real time, so the fleet may issue 400 a second.
 const BACKLOG_PER_RECORD: Duration = Duration::from_micros(2500);
 /// The backlog that delays nothing. It covers the records that follow the death of 1% of 3,000 nodes.
@@ -32,6 +32,7 @@ const INTERVAL_PER_JOINER: Duration = Duration::from_micros(1500);
 pub(super) struct RecordChange {
     pub is_ready: bool,
     pub is_hub: bool,
+    /// The record drops a link, or is late in listing one as silent.
     pub is_withdrawal: bool,
     pub member_count: usize,
 }

@@ -215,9 +215,7 @@ impl Node {
         if missing.iter().any(|id| self.members.get(*id).is_none()) {
             self.lifecycle.awaits_entries = true;
         }
-        if missing.is_empty() {
-            self.record_current_map();
-        } else {
+        if !missing.is_empty() {
             self.send_message(connection, Channel::Control, &Message::EntryRequest(missing));
         }
         heads.iter().flatten().for_each(|head| self.compare_head(connection, head));
@@ -261,7 +259,6 @@ impl Node {
     pub(crate) fn handle_requested_entries(&mut self, connection: ConnectionId, entries: Vec<MapEntry>) {
         self.handle_entries(connection, entries);
         self.lifecycle.awaits_entries = false;
-        self.record_current_map();
     }
 
     /// Stores entries from sync, and floods the new ones unless this node is only catching up with its neighbors.

@@ -63,6 +63,12 @@ impl Node {
         self.require_confirmation(index, valid_from);
     }
 
+    /// Asks an owner for an answer that it gives after `valid_from`, and keeps routing to it meanwhile.
+    pub(crate) fn probe_owner(&mut self, index: OwnerIndex, valid_from: Time) {
+        self.sync.head_requests.request_answer(self.now, self.members[index].id, valid_from);
+        self.schedule_head_queries();
+    }
+
     pub(super) fn schedule_head_queries(&mut self) {
         self.timers.schedule(Timer::HeadQueries, self.sync.next_head_query_at);
     }
@@ -126,8 +132,9 @@ impl Node {
     }
 
     pub(crate) fn handle_head_answer(&mut self, owner: NodeId, nonce: u64, head: OwnerHead) {
-        if let Some(given_after) = self.record_head_answer(owner, nonce, &head)
-            && let Some(member) = self.members.get(owner)
+        let Some(given_after) = self.record_head_answer(owner, nonce, &head) else { return };
+        self.record_answer_time(owner, given_after);
+        if let Some(member) = self.members.get(owner)
             && matches!(member.confirmation, Confirmation::Asking { valid_from, .. } if valid_from <= given_after)
         {
             self.accept_owner_head(member.index, head);

@@ -31,8 +31,8 @@ pub(crate) struct Holders {
     pub has_predecessor: bool,
     /// A peer has held versions that the disk lacks.
     pub is_disk_behind: bool,
-    /// When the first query was sent.
-    asked_at: Option<Time>,
+    /// The process's run time at the first query.
+    asked_at: Option<Duration>,
     /// When each member is asked next, which is never once it has answered with nothing that this node lacks.
     query_times: BTreeMap<NodeId, Time>,
 }
@@ -65,9 +65,11 @@ impl Node {
 
     /// Sends the queries that are due. Returns whether the node may open its first epoch.
     pub(crate) fn check_holders(&mut self) -> bool {
-        if !self.sync.holders.has_predecessor && self.get_own_member().replica.epoch.start == 0 {
+        let Holders { has_predecessor, is_disk_behind, .. } = self.sync.holders;
+        if !has_predecessor && !is_disk_behind && self.get_own_member().replica.epoch.start == 0 {
             return true;
         }
+        let run_time = self.lifecycle.get_run_time(self.now);
         let (now, mut destinations, mut is_waiting) = (self.now, Vec::new(), false);
         for id in self.list_possible_holders() {
             let query_time = self.sync.holders.query_times.entry(id).or_insert(now);
@@ -78,26 +80,24 @@ impl Node {
             }
         }
         if !destinations.is_empty() {
-            self.sync.holders.asked_at.get_or_insert(now);
+            self.sync.holders.asked_at.get_or_insert(run_time);
             self.send_routed(&destinations, Payload::HolderQuery(self.get_own_member().record.incarnation));
         }
         let holders = &self.sync.holders;
         let may_return = |member: &Member| !member.is_alive() && !member.is_purged;
-        if holders.is_disk_behind
-            && now < self.lifecycle.started_at + DEAD_MEMBER_WAIT
-            && self.members.iter().any(may_return)
-        {
+        if holders.is_disk_behind && run_time < DEAD_MEMBER_WAIT && self.members.iter().any(may_return) {
             return false;
         }
-        if now < self.lifecycle.started_at + CONTACT_WAIT && !self.has_met_most_contacts() {
+        if run_time < CONTACT_WAIT && !self.has_met_most_contacts() {
             return false;
         }
-        !is_waiting || holders.asked_at.is_some_and(|asked_at| now >= asked_at + ANSWER_TIMEOUT)
+        !is_waiting || holders.asked_at.is_some_and(|asked_at| run_time >= asked_at + ANSWER_TIMEOUT)
     }
 
     pub(crate) fn handle_holder_query(&mut self, owner: NodeId, incarnation: u64) {
         // After a long pause this node cannot speak for its region until it has caught up. The owner asks again.
-        if self.lifecycle.is_frozen {
+        // State that it has saved outside the table is restored as soon as it sees the owner alive.
+        if self.lifecycle.is_frozen || self.members.get(owner).is_some_and(|member| member.lost_state.is_some()) {
             return;
         }
         let member = self.members.get(owner).filter(|member| member.accepts_rows());

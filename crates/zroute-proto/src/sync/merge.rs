@@ -164,6 +164,9 @@ impl Node {
             self.send_routed(&[owner], Payload::Ahead(coverage));
             self.update_visibility(index);
         }
+        if !self.members[index].is_alive() {
+            self.timers.schedule_throttled(Timer::Liveness, millis(100));
+        }
     }
 
     /// Reports a new quarantine to its owner soon.

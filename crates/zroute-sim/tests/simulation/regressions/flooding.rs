@@ -1,0 +1,49 @@
+//! Changes that arrived late or never.
+
+use zroute_sim::{Action, ClientWrite};
+use zroute_table::State;
+
+use crate::support::{Scenario, THREE_REGIONS, TestResult, run_scenario, seconds};
+
+#[test]
+fn invalid_transactions_of_several_owners_are_all_reported_and_voided() -> TestResult {
+    run_scenario(THREE_REGIONS, |simulation| {
+        let owners = [0, 1, 2, 3];
+        simulation.apply_to_hosts(&owners, Action::InvalidateNextTransaction)?;
+        simulation
+            .apply_to_hosts(&owners, |host| Action::Write(host, ClientWrite::set_state([2, 3], State::Running)))?;
+        simulation.wait_until(seconds(1.5), |simulation| {
+            owners.iter().all(|&owner| simulation.is_routed_everywhere(owner, &[0, 1, 2, 3]))
+        })?;
+        for owner in owners {
+            let is_rejecter = |host| {
+                let mut rejections = simulation.get_rejections().iter();
+                rejections.any(|(rejecter, rejection)| *rejecter == host && rejection.source == format!("n{owner}"))
+            };
+            let rejecters: Vec<_> = simulation.list_hosts().into_iter().filter(|&host| is_rejecter(host)).collect();
+            // The transaction travels no further than the owner's neighbors.
+            assert!(
+                !rejecters.is_empty() && rejecters.iter().all(|host| simulation.get_neighbors(owner).contains(host))
+            );
+        }
+        Ok(())
+    })
+}
+
+#[test]
+fn last_change_that_is_lost_with_its_connections_reaches_the_other_regions_promptly() -> TestResult {
+    let regions = [("jnb", 4), ("bog", 2), ("scl", 2), ("ams", 2), ("waw", 2), ("nrt", 2), ("syd", 2)];
+    for owner in 0..4 {
+        run_scenario(&regions, |simulation| {
+            simulation.isolate_hosts(0, &[owner])?;
+            simulation.start_instance(owner, 2)?;
+            simulation.run_for(seconds(0.02))?;
+            simulation.apply_action(Action::ResetConnections(owner))?;
+            simulation.apply_action(Action::RemoveLinkFault(0))?;
+            simulation
+                .wait_until(seconds(3.0), |simulation| simulation.is_routed_everywhere(owner, &[0, 1, 2]))
+                .map(drop)
+        })?;
+    }
+    Ok(())
+}

@@ -1,0 +1,9 @@
+//! Counterexamples that random seeds found, as scripts. `journal/simulation.md` has their causes.
+//!
+//! A seed's history changes with every change to the protocol, so a seed is no lasting regression test.
+
+mod deaths;
+mod flooding;
+mod peering;
+mod recovery;
+mod starts;

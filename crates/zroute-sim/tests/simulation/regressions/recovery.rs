@@ -1,0 +1,174 @@
+//! Failed log writes, and recovery after an old or empty disk.
+
+use zroute_sim::{Action, ClientWrite, DiskMode, DiskState, FleetOptions, Simulation, WriteOutcome};
+use zroute_table::State;
+
+use crate::support::{INITIAL_KEYS, Scenario, TestResult, run_configured_scenario, run_scenario, seconds};
+
+/// Makes the disk of host 1 fail, and submits a write that fails with it.
+fn fail_write(simulation: &mut Simulation, write: ClientWrite) -> TestResult {
+    simulation.apply_action(Action::SetDiskMode(1, DiskMode::Failing))?;
+    let outcome = simulation.send_write(1, write)?;
+    assert!(matches!(outcome, WriteOutcome::Failed(_)), "{outcome:?}");
+    Ok(())
+}
+
+#[test]
+fn backup_that_holds_a_failed_write_reuses_no_version_and_loses_no_row() -> TestResult {
+    // The failed write reaches the file in about a quarter of the seeds.
+    let scenario = |simulation: &mut Simulation| {
+        fail_write(simulation, ClientWrite::set_state([0], State::Running))?;
+        simulation.apply_action(Action::BackUpDisk(1))?;
+        simulation.apply_action(Action::SetDiskMode(1, DiskMode::Healthy))?;
+        simulation.start_instance(1, 2)?;
+        simulation.commit_write(1, ClientWrite::delete(1))?;
+        simulation.run_until_converged()?;
+        simulation.restart_agent(1, DiskState::Old)?;
+        simulation.run_until_converged()?;
+        assert!(simulation.is_routed_everywhere(1, &[0, 2]));
+        Ok(())
+    };
+    run_configured_scenario(&[("nrt", 3)], 24, |_| {}, scenario)
+}
+
+#[test]
+fn repeated_write_is_not_acknowledged_while_the_log_may_hold_a_failed_write() -> TestResult {
+    run_scenario(&[("nrt", 2)], |simulation| {
+        fail_write(simulation, ClientWrite::delete(0))?;
+        fail_write(simulation, ClientWrite::Repeat(vec![1]))
+    })
+}
+
+#[test]
+fn drain_that_the_disk_lost_returns_from_peers_across_a_partition() -> TestResult {
+    run_scenario(&[("nrt", 2), ("syd", 2)], |simulation| {
+        simulation.apply_action(Action::BackUpDisk(1))?;
+        simulation.commit_write(1, ClientWrite::Drain(true))?;
+        simulation.run_until_converged()?;
+        simulation.isolate_hosts(0, &[0, 1])?;
+        simulation.restart_agent(0, DiskState::Current)?;
+        simulation.restart_agent(1, DiskState::Old)?;
+        simulation.run_until_converged()?;
+        assert_eq!(simulation.get_routed_keys(0, 1), INITIAL_KEYS);
+
+        simulation.heal_paths(0)?;
+        assert!(simulation.is_routed_everywhere(1, &[]));
+        Ok(())
+    })
+}
+
+#[test]
+fn rows_of_a_disk_from_before_a_reboot_stay_unroutable_although_peers_hold_an_epoch_of_this_boot() -> TestResult {
+    run_scenario(&[("nrt", 2)], |simulation| {
+        simulation.apply_action(Action::BackUpDisk(0))?;
+        simulation.apply_action(Action::Reboot(0))?;
+        simulation.restart_agent(1, DiskState::Current)?;
+        simulation.apply_action(Action::Start(0, DiskState::Empty))?;
+        simulation.run_until_converged()?;
+        simulation.start_instance(0, 2)?;
+        simulation.run_until_converged()?;
+
+        simulation.restart_agent(0, DiskState::Old)?;
+        simulation.run_until_converged()?;
+        assert_eq!(simulation.get_held_keys(1, 0), [0, 1, 2]);
+        assert!(simulation.is_routed_everywhere(0, &[2]));
+        Ok(())
+    })
+}
+
+#[test]
+fn rows_of_this_boot_are_routable_when_they_are_recovered_after_a_heal() -> TestResult {
+    run_scenario(&[("nrt", 2), ("syd", 2)], |simulation| {
+        simulation.apply_action(Action::BackUpDisk(0))?;
+        simulation.apply_action(Action::Reboot(0))?;
+        simulation.apply_action(Action::Start(0, DiskState::Current))?;
+        simulation.run_until_converged()?;
+        simulation.start_instance(0, 2)?;
+        simulation.run_until_converged()?;
+        simulation.isolate_hosts(0, &[0, 1])?;
+        simulation.restart_agent(1, DiskState::Current)?;
+        simulation.restart_agent(0, DiskState::Old)?;
+        simulation.run_until_converged()?;
+
+        simulation.heal_paths(0)?;
+        assert!(simulation.is_routed_everywhere(0, &[2]));
+        Ok(())
+    })
+}
+
+#[test]
+fn empty_disk_does_not_settle_for_the_rows_of_a_seed_that_has_just_returned() -> TestResult {
+    run_scenario(&[("iad", 3), ("fra", 5), ("nrt", 2)], |simulation| {
+        let (stale_hosts, owner) = ([0, 1, 2], 5);
+        simulation.get_config_mut(owner).seeds = vec![simulation.get_config_mut(0).advertise_address];
+        simulation.isolate_hosts(0, &stale_hosts)?;
+        simulation.commit_write(owner, ClientWrite::Changes(vec![(0, None), (2, Some(State::Running))]))?;
+        simulation.run_for(seconds(20.0))?;
+        simulation.apply_action(Action::Kill(owner))?;
+        // The owner reaches the seed's side a second before the other nodes do.
+        simulation.cut_paths(1, &stale_hosts, &simulation.get_topology().get_other_hosts(&[0, 1, 2, owner]))?;
+        simulation.cut_paths(2, &[owner], &simulation.get_topology().get_other_hosts(&[0, 1, 2, owner]))?;
+        simulation.apply_action(Action::RemoveLinkFault(0))?;
+        simulation.apply_action(Action::Start(owner, DiskState::Empty))?;
+        [1, 2].into_iter().for_each(|id| simulation.schedule(seconds(1.0), Action::RemoveLinkFault(id)));
+
+        simulation.wait_until(seconds(10.0), |simulation| simulation.is_fresh(owner))?;
+        assert_eq!(simulation.get_routed_keys(owner, owner), [1, 2]);
+        Ok(())
+    })
+}
+
+#[test]
+fn old_disk_does_not_settle_for_a_first_neighbor_that_knows_no_live_member() -> TestResult {
+    run_scenario(&[("bos", 2), ("icn", 4)], |simulation| {
+        simulation.apply_action(Action::BackUpDisk(1))?;
+        simulation.isolate_hosts(0, &[0])?;
+        simulation.start_instance(1, 2)?;
+        simulation.run_for(seconds(10.0))?;
+        simulation.apply_action(Action::Kill(1))?;
+        simulation.apply_action(Action::RemoveLinkFault(0))?;
+        simulation.apply_action(Action::Start(1, DiskState::Old))?;
+        simulation.wait_until(seconds(10.0), |simulation| simulation.is_fresh(1))?;
+        assert_eq!(simulation.get_held_keys(1, 1), [0, 1, 2]);
+        Ok(())
+    })
+}
+
+#[test]
+fn start_recovers_rows_although_its_query_overtakes_a_hello() -> TestResult {
+    let reorder_datagrams = |options: &mut FleetOptions| options.profile.reordering = 0.4;
+    run_configured_scenario(&[("nrt", 3)], 40, reorder_datagrams, |simulation| {
+        simulation.apply_action(Action::Kill(1))?;
+        simulation.run_for(seconds(8.0))?;
+        simulation.apply_action(Action::Start(1, DiskState::Empty))?;
+        simulation.wait_until(seconds(2.0), |simulation| simulation.is_fresh(1))?;
+        assert_eq!(simulation.get_held_keys(1, 1), INITIAL_KEYS);
+        Ok(())
+    })
+}
+
+#[test]
+fn survivors_agree_on_an_owner_that_died_before_it_recovered_and_it_recovers_on_its_return() -> TestResult {
+    run_scenario(&[("nrt", 3), ("syd", 2)], |simulation| {
+        let (owner, holder) = (1, 4);
+        simulation.apply_action(Action::BackUpDisk(owner))?;
+        simulation.isolate_hosts(0, &[owner, holder])?;
+        simulation.commit_write(owner, ClientWrite::Changes(vec![(0, None), (2, Some(State::Running))]))?;
+        simulation.wait_until(seconds(10.0), |simulation| simulation.get_held_keys(holder, owner) == [1, 2])?;
+        simulation.apply_action(Action::Kill(owner))?;
+        simulation.isolate_hosts(1, &[holder])?;
+        simulation.apply_action(Action::RemoveLinkFault(0))?;
+        simulation.apply_action(Action::Start(owner, DiskState::Old))?;
+        simulation.wait_until(seconds(20.0), |simulation| simulation.is_fresh(owner))?;
+        simulation.start_instance(owner, 3)?;
+        simulation.run_for(seconds(1.0))?;
+        simulation.apply_action(Action::Kill(owner))?;
+        simulation.run_for(seconds(8.0))?;
+        assert!(simulation.heal_paths(1)? < seconds(10.0));
+
+        simulation.apply_action(Action::Start(owner, DiskState::Current))?;
+        simulation.run_until_converged()?;
+        assert!(simulation.is_routed_everywhere(owner, &[1, 2, 3]));
+        Ok(())
+    })
+}

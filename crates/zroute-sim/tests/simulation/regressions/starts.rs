@@ -1,0 +1,106 @@
+//! First tables that were incomplete or late.
+
+use zroute_sim::{Action, DiskState, FleetOptions, LinkEffect, LinkFault, Simulation, Topology};
+
+use crate::support::{INITIAL_KEYS, Scenario, TestResult, run_configured_scenario, run_scenario, seconds};
+
+#[test]
+fn restarted_hubs_publish_the_regions_to_which_only_their_own_links_lead() -> TestResult {
+    run_scenario(&[("jnb", 5), ("icn", 3), ("yyz", 2)], |simulation| {
+        let hubs: Vec<_> = (0..5).filter(|&host| simulation.get_node(host).unwrap().get_status().is_hub).collect();
+        simulation.apply_to_hosts(&hubs, Action::Kill)?;
+        for hub in hubs {
+            simulation.run_for(seconds(0.03))?;
+            simulation.apply_action(Action::Start(hub, DiskState::Current))?;
+        }
+        // The checker of healthy routes judges each first table.
+        simulation.run_until_converged().map(drop)
+    })
+}
+
+#[test]
+fn restarted_node_confirms_every_owner_although_many_messages_are_corrupted() -> TestResult {
+    run_configured_scenario(
+        &[("nrt", 16)],
+        12,
+        |_| {},
+        |simulation| {
+            let hosts = simulation.list_hosts();
+            simulation
+                .apply_action(Action::AddLinkFault(0, LinkFault::new(&hosts, &hosts, LinkEffect::Corruption(0.15))))?;
+            simulation.restart_agent(9, DiskState::Current)?;
+            let routes_to_all = |simulation: &Simulation| {
+                hosts.iter().all(|&owner| simulation.get_routed_keys(9, owner) == INITIAL_KEYS)
+            };
+            simulation.wait_until(seconds(8.0), routes_to_all).map(drop)
+        },
+    )
+}
+
+#[test]
+fn node_that_is_paused_during_its_start_confirms_the_owners_again() -> TestResult {
+    run_scenario(&[("nrt", 5)], |simulation| {
+        // With an empty disk and a dead member, the first phase of the start takes 5 s.
+        simulation.apply_action(Action::Kill(4))?;
+        simulation.run_for(seconds(8.0))?;
+        simulation.restart_agent(3, DiskState::Empty)?;
+        simulation.run_for(seconds(1.0))?;
+        simulation.apply_action(Action::Pause(3))?;
+        simulation.apply_action(Action::Kill(2))?;
+        simulation.run_for(seconds(16.0))?;
+        simulation.apply_action(Action::Resume(3))?;
+        simulation.wait_until(seconds(10.0), |simulation| simulation.is_fresh(3))?;
+        assert_eq!(simulation.get_routed_keys(3, 2), []);
+        Ok(())
+    })
+}
+
+#[test]
+fn restarted_nodes_find_a_member_with_an_empty_disk_while_the_seeds_are_down() -> TestResult {
+    run_scenario(&[("nrt", 8)], |simulation| {
+        let seed_addresses = simulation.get_config_mut(0).seeds.clone();
+        let mut hosts = simulation.list_hosts();
+        hosts.retain(|&host| !seed_addresses.contains(&simulation.get_config_mut(host).advertise_address));
+        let (survivors, joiner) = (&hosts[..2], hosts[2]);
+        simulation.apply_action(Action::Kill(joiner))?;
+        simulation.run_for(seconds(10.0))?;
+        simulation.apply_to_hosts(&simulation.list_hosts(), Action::Kill)?;
+        simulation.apply_to_hosts(survivors, |host| Action::Start(host, DiskState::Current))?;
+        simulation.run_until_converged()?;
+        simulation.apply_action(Action::Start(joiner, DiskState::Empty))?;
+        simulation.wait_until(seconds(20.0), |simulation| simulation.is_fresh(joiner)).map(drop)
+    })
+}
+
+#[test]
+fn pause_during_a_start_does_not_count_as_waiting_for_the_fleet() -> TestResult {
+    run_scenario(&[("phx", 3), ("cdg", 4)], |simulation| {
+        let (others, paused_hosts) = ([0, 1, 2], [3, 4, 5, 6]);
+        simulation.apply_to_hosts(&simulation.list_hosts(), Action::Kill)?;
+        simulation.apply_to_hosts(&paused_hosts, |host| Action::Start(host, DiskState::Current))?;
+        simulation.run_for(seconds(0.09))?;
+        simulation.apply_to_hosts(&paused_hosts, Action::Pause)?;
+        simulation.apply_to_hosts(&others, |host| Action::Start(host, DiskState::Current))?;
+        simulation.run_for(seconds(35.0))?;
+        simulation.apply_to_hosts(&paused_hosts, Action::Resume)?;
+        // The checker of healthy routes judges each first table.
+        simulation.run_until_converged().map(drop)
+    })
+}
+
+#[test]
+fn new_node_waits_for_an_owner_that_it_finds_during_its_catch_up() -> TestResult {
+    for delay_index in 0..60 {
+        let mut simulation =
+            Simulation::new(&FleetOptions::new(0, Topology::new(&[("syd", 1), ("ams", 1), ("gru", 1)])));
+        simulation.form_fleet(&[0, 1])?;
+        simulation.isolate_hosts(0, &[1])?;
+        simulation.run_for(seconds(10.0))?;
+        simulation.apply_action(Action::RemoveLinkFault(0))?;
+        simulation.schedule(seconds(0.05) * delay_index, Action::Start(2, DiskState::Empty));
+        simulation.wait_until(seconds(10.0), |simulation| simulation.is_fresh(2))?;
+        let member = simulation.find_member(2, 1);
+        assert!(member.is_none_or(|member| member.is_readable || !member.is_alive), "{member:?}");
+    }
+    Ok(())
+}
