@@ -20,11 +20,10 @@ mod fleet;
 mod layout;
 mod ports;
 mod reaper;
-mod topology;
 
 pub use agent::{Agent, Disk};
 pub use fleet::{Cut, Fleet, FleetOptions};
 pub use layout::{Layout, NodeSpec};
 pub use ports::{PortReservation, get_bind_address};
 pub use rustix::process::Signal;
-pub use topology::{Region, Topology};
+pub use zroute_topology::{Region, Topology};

@@ -1,12 +1,12 @@
 //! Regions, the hosts in them and the delays between them.
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use crate::HostIndex;
 
-const REGIONS_CSV: &str = include_str!("../../../data/regions.csv");
-const RTT_CSV: &str = include_str!("../../../data/rtt_ms.csv");
+static REFERENCE: LazyLock<zroute_topology::Topology> = LazyLock::new(zroute_topology::Topology::load_reference);
 const FIRST_HOST_ADDRESS: u32 = Ipv4Addr::new(10, 0, 0, 0).to_bits();
 const GOSSIP_PORT: u16 = 7946;
 
@@ -21,31 +21,18 @@ pub struct Topology {
     host_regions: Vec<usize>,
 }
 
-fn iter_records(csv: &'static str) -> impl Iterator<Item = Vec<&'static str>> {
-    csv.lines().skip(1).map(|line| line.split(',').collect())
-}
-
 impl Topology {
     /// Places hosts by a list of region names from `data/regions.csv` and host counts.
     ///
     /// # Panics
     /// Panics if a name is not in `data/regions.csv`.
     pub fn new(host_counts: &[(&str, usize)]) -> Self {
-        let records: Vec<_> = iter_records(RTT_CSV).collect();
-        let find_record = |name: &str| {
-            records.iter().position(|record| record[0] == name).unwrap_or_else(|| panic!("unknown region {name:?}"))
-        };
-        let indexes: Vec<usize> = host_counts.iter().map(|(name, _)| find_record(name)).collect();
-        let get_delay = |source: usize, destination: usize| {
-            let rtt_ms: f64 = records[source][destination + 1].parse().expect("rtt_ms.csv holds numbers");
-            Duration::from_secs_f64(rtt_ms / 2000.0)
-        };
+        let find_region = |name| REFERENCE.find_region(name).unwrap_or_else(|error| panic!("{error}"));
+        let indexes: Vec<usize> = host_counts.iter().map(|&(name, _)| find_region(name)).collect();
+        let list_delays = |&from: &usize| indexes.iter().map(|&to| REFERENCE.get_one_way_delay(from, to)).collect();
         Self {
-            region_names: indexes.iter().map(|&index| records[index][0]).collect(),
-            one_way_delays: indexes
-                .iter()
-                .map(|&from| indexes.iter().map(|&to| get_delay(from, to)).collect())
-                .collect(),
+            region_names: indexes.iter().map(|&index| REFERENCE.get_regions()[index].name.as_str()).collect(),
+            one_way_delays: indexes.iter().map(list_delays).collect(),
             host_regions: host_counts
                 .iter()
                 .enumerate()
@@ -56,21 +43,16 @@ impl Topology {
 
     /// Scales the reference topology to `host_count` hosts, with at least one in each region.
     pub fn create_reference(host_count: usize) -> Self {
-        let weights: Vec<(&str, f64)> = iter_records(REGIONS_CSV)
-            .map(|record| (record[0], record[5].parse().expect("server_count is a number")))
-            .collect();
-        let mut host_counts: Vec<(&str, usize)> = weights.iter().map(|&(name, _)| (name, 1)).collect();
-        for _ in weights.len()..host_count {
-            let get_quotient = |index: usize| weights[index].1 / (host_counts[index].1 as f64 + 0.5);
-            let region = (0..weights.len()).max_by(|&left, &right| get_quotient(left).total_cmp(&get_quotient(right)));
-            host_counts[region.expect("regions.csv has records")].1 += 1;
-        }
-        Self::new(&host_counts)
+        // In reverse order, the later of two regions with equal claims gets a host. Recorded seeds depend on that.
+        let names: Vec<_> = Self::get_reference_region_names().into_iter().rev().collect();
+        let reversed = REFERENCE.select_regions(&names).expect("the regions exist");
+        let counts = reversed.distribute_nodes(host_count.max(names.len())).expect("each region has a host");
+        Self::new(&names.into_iter().zip(counts).rev().collect::<Vec<_>>())
     }
 
     /// Returns the region names of the reference topology.
     pub fn get_reference_region_names() -> Vec<&'static str> {
-        iter_records(REGIONS_CSV).map(|record| record[0]).collect()
+        REFERENCE.get_regions().iter().map(|region| region.name.as_str()).collect()
     }
 
     /// Returns the number of hosts.
@@ -127,8 +109,8 @@ mod tests {
     fn reference_topology_of_3000_hosts_has_the_server_counts_of_the_data() {
         let topology = Topology::create_reference(3000);
         assert_eq!(topology.get_region_count(), REFERENCE_REGION_COUNT);
-        for (region, record) in iter_records(REGIONS_CSV).enumerate() {
-            assert_eq!(topology.get_region_hosts(region).len().to_string(), record[5], "region {}", record[0]);
+        for (index, region) in REFERENCE.get_regions().iter().enumerate() {
+            assert_eq!(topology.get_region_hosts(index).len(), region.server_count, "region {}", region.name);
         }
     }
 }

@@ -9,7 +9,6 @@ use zroute_transport::TransportEvent;
 
 use crate::network::{Node, Prober, Topology, format_percentiles, measure_extra_delay};
 
-const RTT_MATRIX: &str = include_str!("../../../../data/rtt_ms.csv");
 /// Peers keep receiving for this long after the transfer, so that no probe is in flight at the end.
 const DRAIN_TIME: Duration = Duration::from_millis(400);
 
@@ -121,8 +120,9 @@ impl Run {
 }
 
 fn read_rtts(region: &str) -> Vec<Duration> {
-    let index = RTT_MATRIX.lines().position(|line| line.split(',').next() == Some(region)).expect("unknown region");
-    let fields = RTT_MATRIX.lines().nth(index).unwrap().split(',').enumerate();
-    let other_regions = fields.filter(|&(column, _)| column != 0 && column != index);
-    other_regions.map(|(_, field)| Duration::from_secs_f64(field.parse::<f64>().unwrap() / 1e3)).collect()
+    let reference = zroute_topology::Topology::load_reference();
+    let index = reference.find_region(region).unwrap();
+    let mut rtts = reference.get_round_trip_times()[index].clone();
+    rtts.remove(index);
+    rtts
 }

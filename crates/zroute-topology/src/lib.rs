@@ -1,5 +1,7 @@
 //! Regions, the delays between them, and the distribution of nodes over them.
 
+#![forbid(unsafe_code)]
+
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -79,6 +81,7 @@ impl Topology {
     }
 
     /// Returns the number of nodes in each region: in proportion to `server_count`, and at least one.
+    /// Of two regions with equal claims, the earlier one gets a node.
     pub fn distribute_nodes(&self, node_count: usize) -> Result<Vec<usize>> {
         let region_count = self.regions.len();
         anyhow::ensure!(node_count >= region_count, "{node_count} nodes are too few for {region_count} regions");
