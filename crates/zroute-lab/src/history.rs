@@ -19,7 +19,7 @@ use crate::sections::SectionStatistics;
 use crate::time::Micros;
 
 /// Names the format and its version.
-const FILE_HEADER: &[u8] = b"zroute-lab result 2\n";
+const FILE_HEADER: &[u8] = b"zroute-lab result 3\n";
 const MAX_EXAMPLE_COUNT: usize = 5;
 
 /// A count of violations, with the first few described.
@@ -74,6 +74,8 @@ pub(crate) struct WriteStatistics {
     pub(crate) change_count: u64,
     /// Requests that failed and were sent again.
     pub(crate) retry_count: u64,
+    /// The changes of the requests that the owner's admission limit refused, counted for each attempt.
+    pub(crate) refused_change_count: u64,
     /// Microseconds from sending a request to its acknowledgement.
     pub(crate) service_time: Distribution,
     /// Microseconds from the later of a write's scheduled time and its owner's previous answer to its request.
@@ -108,6 +110,7 @@ impl WriteLog {
         for (window, other) in self.windows.iter_mut().zip(&other.windows) {
             window.change_count += other.change_count;
             window.retry_count += other.retry_count;
+            window.refused_change_count += other.refused_change_count;
             window.service_time.merge(&other.service_time);
             window.generator_lateness.merge(&other.generator_lateness);
             window.changed_bytes.iter_mut().zip(&other.changed_bytes).for_each(|(sum, bytes)| *sum += bytes);

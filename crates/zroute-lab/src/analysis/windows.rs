@@ -57,6 +57,7 @@ pub(crate) struct CostFigures {
 #[derive(Clone, Debug, Serialize)]
 pub(crate) struct LoadFigures {
     pub(crate) changes_per_second: f64,
+    pub(crate) refused_changes_per_second: f64,
     pub(crate) retry_count: u64,
     pub(crate) write_time: Quantiles,
     pub(crate) write_lateness: Quantiles,
@@ -128,6 +129,7 @@ pub(super) fn summarize_window(run: &Run, index: usize, propagation: &[Propagati
         },
         load: LoadFigures {
             changes_per_second: writes.change_count as f64 / seconds,
+            refused_changes_per_second: writes.refused_change_count as f64 / seconds,
             retry_count: writes.retry_count,
             write_time: Quantiles::compute(&writes.service_time, 1.0),
             write_lateness: Quantiles::compute(&writes.generator_lateness, 1.0),

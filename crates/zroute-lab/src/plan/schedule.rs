@@ -154,7 +154,7 @@ impl Schedule {
         }
         let row_count = phase.row_count.unwrap_or(match phase.kind {
             Kind::Burst => 100,
-            Kind::Flood => 10,
+            Kind::Flood => 100,
             _ => DEFAULT_BULK_ROW_COUNT.min(scenario.row_count / 4),
         });
         let change_rate = phase.change_rate.unwrap_or(scenario.change_rate);

@@ -118,10 +118,11 @@ impl Report {
     }
 
     fn format_load(&self) -> String {
-        let header = "Host and generator|changes/s|retries|write p99 ms|write lateness p99 ms|lookup lateness p99 ms|busy %|steal %|lab cores|UDP drops|emulator late %";
+        let header = "Host and generator|changes/s|refused/s|retries|write p99 ms|write lateness p99 ms|lookup lateness p99 ms|busy %|steal %|lab cores|UDP drops|emulator late %";
         self.format_windows(header, |WindowFigures { load, .. }| {
             vec![
                 format!("{:.0}", load.changes_per_second),
+                format!("{:.0}", load.refused_changes_per_second),
                 load.retry_count.to_string(),
                 format!("{:.1}", load.write_time.p99_us / 1000.0),
                 format!("{:.1}", load.write_lateness.p99_us / 1000.0),

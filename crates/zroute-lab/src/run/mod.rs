@@ -4,6 +4,7 @@ pub(crate) mod answers;
 mod echo;
 mod faults;
 mod lookups;
+mod request;
 mod routability;
 mod setup;
 mod tables;

@@ -1,19 +1,22 @@
 //! One owner's client.
 //!
-//! It has one request in flight, so the order of its writes and their versions are known. The load stays open loop:
+//! Except in a flood it has one request in flight, so the order of its writes and their versions are known. The load stays open loop:
 //! changes that become due meanwhile go into the next transaction, and are timed from their schedule.
 
 use std::collections::{HashSet, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, Result};
+use bytes::Bytes;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 use tokio::sync::mpsc::Sender;
+use tokio::task::JoinSet;
 use zroute_client::{Change, InstanceFilter, Row, State, Transaction};
 use zroute_fleet::Agent;
 
+use super::request::{Acknowledgement, WriteRequest};
 use super::{Share, tables};
 use crate::arrivals::get_sample_range;
 use crate::history::{WriteClass, WriteLog, WriteRecord};
@@ -23,7 +26,6 @@ use crate::workload::dataset::mix_bits;
 use crate::workload::malformed::{CANARY_APP, build_malformed_body};
 use crate::workload::model::OwnerModel;
 
-const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_COALESCED_CHANGES: usize = 100;
 /// A larger transaction is encoded off the runtime's threads, so that other owners' writes stay on schedule.
 const MAX_INLINE_CHANGES: usize = 1000;
@@ -75,10 +77,8 @@ impl Writer {
             share,
         };
         let body = encode_changes(writer.list_rows().into_iter().map(Change::Upsert));
-        writer
-            .send_until_acknowledged(body)
-            .await
-            .with_context(|| format!("cannot load {}", writer.get_agent().name))?;
+        let result = writer.create_request(body).send_until_acknowledged().await;
+        writer.note_acknowledgement(&result.with_context(|| format!("cannot load {}", writer.get_agent().name))?);
         Ok(writer)
     }
 
@@ -115,10 +115,6 @@ impl Writer {
         let ordinary = find_index(dataset.ordinary_rows.start)..find_index(dataset.ordinary_rows.end);
         let (is_any, is_running) = (|_| true, |state| state == Some(State::Running));
         let schedule_now = |index| PendingChange { index, scheduled: time };
-        // Consecutive rows from a random one, without repetition.
-        let choose_indexes = |random: &mut Xoshiro256PlusPlus, count: usize| {
-            ordinary.clone().cycle().skip(random.random_range(0..ordinary.len())).take(count.min(ordinary.len()))
-        };
         match action {
             Action::Change => {
                 let now = self.clock.get_time();
@@ -126,7 +122,7 @@ impl Writer {
                 let due_count =
                     later_actions.iter().take(limit).take_while(|next| next.0 <= now && next.1 == action).count();
                 let times = [time].into_iter().chain(later_actions.drain(..due_count).map(|(time, _)| time));
-                let indexes = choose_indexes(&mut self.random, due_count + 1);
+                let indexes = choose_indexes(&mut self.random, ordinary, due_count + 1);
                 let changes: Vec<_> =
                     indexes.zip(times).map(|(index, scheduled)| PendingChange { index, scheduled }).collect();
                 self.commit_changes(WriteClass::Ordinary, &changes, is_any).await?;
@@ -153,18 +149,12 @@ impl Writer {
                 self.commit_changes(WriteClass::Bulk, &changes, is_running).await
             }
             Action::Burst(row_count) => {
-                let changes: Vec<_> = choose_indexes(&mut self.random, row_count as usize).map(schedule_now).collect();
+                let changes: Vec<_> =
+                    choose_indexes(&mut self.random, ordinary, row_count as usize).map(schedule_now).collect();
                 self.commit_changes(WriteClass::Burst, &changes, is_any).await
             }
-            Action::Flood { row_count, end } => {
-                while let scheduled = self.clock.get_time()
-                    && scheduled < end
-                {
-                    let indexes = choose_indexes(&mut self.random, row_count as usize);
-                    let changes: Vec<_> = indexes.map(|index| PendingChange { index, scheduled }).collect();
-                    self.commit_changes(WriteClass::Flood, &changes, is_any).await?;
-                }
-                Ok(())
+            Action::Flood { row_count, connection_count, end } => {
+                self.run_flood(ordinary, row_count as usize, connection_count as usize, end).await
             }
             Action::Repeat => self.repeat_rows().await,
             Action::Malformed => self.send_malformed().await,
@@ -181,6 +171,37 @@ impl Writer {
         }
     }
 
+    /// Gives each connection its own part of the rows at `indexes`, so that each row's writes have a known order.
+    async fn run_flood(
+        &mut self,
+        indexes: Range<usize>,
+        row_count: usize,
+        connection_count: usize,
+        end: Micros,
+    ) -> Result<()> {
+        let connection_count = connection_count.min(indexes.len());
+        let (mut idle_connections, mut requests) = (Vec::from_iter(0..connection_count), JoinSet::new());
+        loop {
+            let scheduled = self.clock.get_time();
+            for connection in idle_connections.drain(..).filter(|_| scheduled < end) {
+                let own_indexes = (indexes.start + connection..indexes.end).step_by(connection_count);
+                let changes: Vec<_> = choose_indexes(&mut self.random, own_indexes, row_count)
+                    .map(|index| PendingChange { index, scheduled })
+                    .collect();
+                let body = self.advance_rows(&changes, |_| true);
+                let request = WriteRequest { tight_loop_end: end, ..self.create_request(body) };
+                requests.spawn(async move { (connection, changes, request.send_until_acknowledged().await) });
+            }
+            let Some(result) = requests.join_next().await else { return Ok(()) };
+            let (connection, changes, acknowledgement) = result?;
+            let previous_version = self.last_version;
+            self.record_write(WriteClass::Flood, &changes, &acknowledgement?);
+            // Acknowledgements on different connections arrive in any order.
+            self.last_version = self.last_version.max(previous_version);
+            idle_connections.push(connection);
+        }
+    }
+
     /// Advances each row to its next generation whose state `is_accepted`, and commits them as one transaction.
     async fn commit_changes(
         &mut self,
@@ -188,11 +209,22 @@ impl Writer {
         changes: &[PendingChange],
         is_accepted: impl Fn(Option<State>) -> bool,
     ) -> Result<()> {
-        let Some(&PendingChange { scheduled, .. }) = changes.first() else { return Ok(()) };
-        let (share, owner) = (self.share.clone(), self.get_agent().index);
-        let (dataset, schedule) = (&share.dataset, &share.experiment.schedule);
-        let window = schedule.find_window(scheduled);
-        let lateness = self.clock.get_time() - scheduled.max(self.idle_since);
+        if !changes.is_empty() {
+            let body = self.advance_rows(changes, is_accepted);
+            let acknowledgement = self.create_request(body).send_until_acknowledged().await?;
+            self.record_write(class, changes, &acknowledgement);
+        }
+        Ok(())
+    }
+
+    /// Advances the rows of `changes`, which is not empty, and returns the encoded transaction.
+    fn advance_rows(&mut self, changes: &[PendingChange], is_accepted: impl Fn(Option<State>) -> bool) -> Bytes {
+        let (scheduled, owner, dataset) = (changes[0].scheduled, self.get_agent().index, &self.share.dataset);
+        let window = self.share.experiment.schedule.find_window(scheduled);
+        if let Some(window) = window {
+            let lateness = self.clock.get_time() - scheduled.max(self.idle_since);
+            self.log.windows[window].generator_lateness.record(lateness.max(0) as u64);
+        }
         let mut build_body = || {
             encode_changes(changes.iter().map(|pending| {
                 let (row, generation) = &mut self.model.rows[pending.index];
@@ -205,23 +237,27 @@ impl Writer {
                 change
             }))
         };
-        let body =
-            if changes.len() > MAX_INLINE_CHANGES { tokio::task::block_in_place(build_body) } else { build_body() };
-        let sent = self.clock.get_time();
-        let retry_count = self.send_until_acknowledged(body).await?;
-        if let Some(statistics) = window.map(|window| &mut self.log.windows[window]) {
+        if changes.len() > MAX_INLINE_CHANGES { tokio::task::block_in_place(build_body) } else { build_body() }
+    }
+
+    fn record_write(&mut self, class: WriteClass, changes: &[PendingChange], acknowledgement: &Acknowledgement) {
+        let &Acknowledgement { version, sent, acknowledged, retry_count, refusal_count } = acknowledgement;
+        self.note_acknowledgement(acknowledgement);
+        let (owner, schedule) = (self.get_agent().index, &self.share.experiment.schedule);
+        if let Some(statistics) = schedule.find_window(changes[0].scheduled).map(|window| &mut self.log.windows[window])
+        {
             statistics.change_count += changes.len() as u64;
             statistics.retry_count += retry_count;
-            statistics.service_time.record((self.idle_since - sent).max(0) as u64);
-            statistics.generator_lateness.record(lateness.max(0) as u64);
+            statistics.refused_change_count += refusal_count * changes.len() as u64;
+            statistics.service_time.record((acknowledged - sent).max(0) as u64);
         }
         // Coalesced changes are separate samples; any other transaction is one.
         let part_length = if class == WriteClass::Ordinary { 1 } else { changes.len() };
-        let first_version = (self.last_version + 1).saturating_sub(changes.len() as u64);
+        let first_version = (version + 1).saturating_sub(changes.len() as u64);
         for (part, first_version) in changes.chunks(part_length).zip(first_version..) {
             let last_version = first_version + part.len() as u64 - 1;
             if !get_sample_range(first_version, last_version, schedule.get_stride(owner)).is_empty() {
-                let (scheduled, acknowledged) = (part[0].scheduled, self.idle_since);
+                let scheduled = part[0].scheduled;
                 self.log.records.push(WriteRecord {
                     owner,
                     class,
@@ -232,13 +268,13 @@ impl Writer {
                 });
             }
         }
-        Ok(())
     }
 
     async fn repeat_rows(&mut self) -> Result<()> {
         let previous_version = self.last_version;
         let body = tokio::task::block_in_place(|| encode_changes(self.list_rows().into_iter().map(Change::Upsert)));
-        self.send_until_acknowledged(body).await?;
+        let acknowledgement = self.create_request(body).send_until_acknowledged().await?;
+        self.note_acknowledgement(&acknowledgement);
         self.log.repeat_count += 1;
         if std::mem::replace(&mut self.is_rewritten, true) && self.last_version != previous_version {
             let (name, version) = (self.get_agent().name.clone(), self.last_version);
@@ -268,26 +304,13 @@ impl Writer {
         Ok(())
     }
 
-    /// Repeats the request until it is acknowledged, so that no write's outcome stays unknown. Returns the retry count.
-    async fn send_until_acknowledged(&mut self, body: bytes::Bytes) -> Result<u64> {
-        let mut retry_count = 0;
-        loop {
-            let client = self.get_agent().client.clone().with_timeout(self.clock.get_remaining(self.deadline));
-            match client.commit_json(body.clone()).await {
-                Ok(version) => {
-                    (self.last_version, self.idle_since) = (version, self.clock.get_time());
-                    return Ok(retry_count);
-                }
-                Err(error)
-                    if error.get_status() == Some(400)
-                        || self.clock.get_remaining(self.deadline) <= 2 * RETRY_INTERVAL =>
-                {
-                    return Err(error.into());
-                }
-                Err(_) => retry_count += 1,
-            }
-            tokio::time::sleep(RETRY_INTERVAL).await;
-        }
+    fn create_request(&self, body: Bytes) -> WriteRequest {
+        let client = self.get_agent().client.clone();
+        WriteRequest { client, body, clock: self.clock, deadline: self.deadline, tight_loop_end: Micros::MIN }
+    }
+
+    fn note_acknowledgement(&mut self, acknowledgement: &Acknowledgement) {
+        (self.last_version, self.idle_since) = (acknowledgement.version, acknowledgement.acknowledged);
     }
 
     fn list_rows(&self) -> Vec<Row> {
@@ -300,7 +323,16 @@ impl Writer {
     }
 }
 
-fn encode_changes(changes: impl Iterator<Item = Change>) -> bytes::Bytes {
+/// Returns up to `count` consecutive `indexes` from a random one, without repetition.
+fn choose_indexes<I>(random: &mut Xoshiro256PlusPlus, indexes: I, count: usize) -> impl Iterator<Item = usize> + use<I>
+where
+    I: ExactSizeIterator<Item = usize> + Clone,
+{
+    let length = indexes.len();
+    indexes.cycle().skip(random.random_range(0..length)).take(count.min(length))
+}
+
+fn encode_changes(changes: impl Iterator<Item = Change>) -> Bytes {
     serde_json::to_vec(&Transaction { changes: changes.collect() }).expect("rows are serializable").into()
 }
 

@@ -13,7 +13,6 @@ use crate::time::{MILLISECOND, Micros, SECOND};
 /// The exponent of the Zipf distribution of changes over owners: a tenth of them make about three quarters.
 const OWNER_SKEW: f64 = 1.1;
 const PROBE_INTERVAL: Micros = 200 * MILLISECOND;
-const REPEAT_INTERVAL: Micros = 2 * SECOND;
 const MALFORMED_RATE: f64 = 100.0;
 /// A write that has reached no peer cannot survive the loss of its disk, so writes stop this long before one.
 const DISK_LOSS_MARGIN: Micros = 2 * SECOND;
@@ -32,9 +31,10 @@ pub(crate) enum Action {
     BulkSpread(u32),
     /// Changes this many rows in one transaction.
     Burst(u32),
-    /// Changes `row_count` rows per transaction, without a pause, until `end`.
+    /// Changes `row_count` rows per transaction on each connection, without a pause, until `end`.
     Flood {
         row_count: u32,
+        connection_count: u32,
         end: Micros,
     },
     /// Writes all rows again, unchanged.
@@ -85,11 +85,13 @@ pub(crate) fn generate_actions(
         Kind::BulkSpread => actions.push((active.start, Action::BulkSpread(entry.row_count))),
         Kind::Flood if owner == schedule.get_flood_owner() => {
             actions.retain(|(time, _)| !active.contains(time));
-            actions.push((active.start, Action::Flood { row_count: entry.row_count, end: active.end }));
+            let (row_count, connection_count) = (entry.row_count, entry.phase.connection_count);
+            actions.push((active.start, Action::Flood { row_count, connection_count, end: active.end }));
         }
         Kind::Repeat => {
-            let first = active.start + (mix_bits(seed) % REPEAT_INTERVAL as u64) as Micros;
-            actions.extend((first..active.end).step_by(REPEAT_INTERVAL as usize).map(|time| (time, Action::Repeat)));
+            let interval = Micros::from(entry.phase.interval_ms) * MILLISECOND;
+            let first = active.start + (mix_bits(seed) % interval as u64) as Micros;
+            actions.extend((first..active.end).step_by(interval as usize).map(|time| (time, Action::Repeat)));
         }
         _ => {}
     }
