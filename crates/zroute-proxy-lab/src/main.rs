@@ -30,6 +30,8 @@ enum Command {
     Traffic(traffic::Arguments),
     /// Measure the throughput and latency of HTTP and DNS lookups
     Lookups(lookups::Arguments),
+    /// Measure whether writes, watches and listings on an agent delay its HTTP and DNS lookups
+    Isolation(lookups::isolation::Arguments),
     /// Measure the delay and the cost of xDS and watch streams
     Pushes(pushes::Arguments),
 }
@@ -41,6 +43,7 @@ async fn main() -> anyhow::Result<()> {
         Command::Failover(arguments) => failover::run_test(&arguments).await,
         Command::Traffic(arguments) => traffic::run_test(&arguments).await,
         Command::Lookups(arguments) => lookups::run_benchmark(&arguments).await,
+        Command::Isolation(arguments) => lookups::isolation::run_benchmark(&arguments).await,
         Command::Pushes(arguments) => pushes::run_benchmark(&arguments).await,
     }
 }
