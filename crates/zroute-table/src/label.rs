@@ -4,7 +4,7 @@ use std::fmt;
 
 use crate::{
     error::ReadResult,
-    shared_memory::{WORD_BYTES, Words},
+    shared_memory::{WORD_BYTES, Words, decode_utf8},
 };
 
 pub(crate) const MAX_LABEL_BYTES: usize = 63;
@@ -93,7 +93,7 @@ pub(crate) fn fold_case<'a>(name: &'a str, buffer: &'a mut Option<Label>) -> &'a
 /// The writer stores only valid UTF-8, so the empty string appears only for a corrupt file.
 #[inline]
 pub(crate) fn decode_text(bytes: &[u8]) -> &str {
-    str::from_utf8(bytes).unwrap_or_default()
+    decode_utf8(bytes).unwrap_or_default()
 }
 
 /// Packs bytes into words, padding the last with zeros.

@@ -55,6 +55,19 @@ impl Deref for SharedWords {
     }
 }
 
+/// Like [`str::from_utf8`], which takes several times as long for the short ASCII strings of a row.
+#[inline(always)]
+pub fn decode_utf8(bytes: &[u8]) -> Option<&str> {
+    let is_ascii = match (bytes.first_chunk(), bytes.last_chunk()) {
+        (Some(&first), Some(&last)) if bytes.len() <= 2 * WORD_BYTES => {
+            (u64::from_ne_bytes(first) | u64::from_ne_bytes(last)) & u64::from_ne_bytes([0x80; WORD_BYTES]) == 0
+        }
+        _ => bytes.is_ascii(),
+    };
+    // SAFETY: ASCII is valid UTF-8. The two words above cover all of the bytes.
+    if is_ascii { Some(unsafe { str::from_utf8_unchecked(bytes) }) } else { str::from_utf8(bytes).ok() }
+}
+
 /// Allocates the file's blocks now, so that a full file system gives an error here and no `SIGBUS` later.
 fn allocate_words(file: &File, range: Range<usize>) -> io::Result<()> {
     let (offset, length) = (range.start * WORD_BYTES, range.len().saturating_mul(WORD_BYTES));

@@ -2,18 +2,24 @@
 
 use std::net::{IpAddr, SocketAddr};
 
+use hashbrown::HashTable;
+use hashbrown::hash_table::Entry;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128};
+use smallvec::SmallVec;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use zroute_table::{Row, State};
 
+use super::decoder::Decoder;
 use super::label::{InvalidLabel, NodeId, is_label};
-use crate::encoding::{HashSet, encode_into, hash_pair, serialize_bytes};
+use crate::encoding::{encode_into, hash_pair, serialize_bytes};
 use crate::limits::MAX_METADATA_BYTES;
 use crate::rejection::{InputError, RejectionReason};
 
 const STATES: [State; 4] = [State::Starting, State::Running, State::Draining, State::Stopped];
 /// Longest value that an error message quotes.
 const MAX_QUOTED_CHARACTERS: usize = 80;
+/// Ids that are inserted in one short loop, in which their cache misses overlap.
+const ID_BATCH_CHANGES: usize = 128;
 
 /// An upsert, or a delete if `content` is `None`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -118,17 +124,18 @@ impl<'a> Change<'a> {
     pub(crate) fn hash_content(&self) -> u64 {
         let id_hash = xxh3_64(self.id.as_bytes());
         let Some(content) = self.content else { return id_hash };
+        let octets = match content.address.ip() {
+            IpAddr::V4(ip) => u32::from_le_bytes(ip.octets()).into(),
+            IpAddr::V6(ip) => u128::from_le_bytes(ip.octets()),
+        };
         let mut fixed_fields = [0; 22];
-        match content.address.ip() {
-            IpAddr::V4(ip) => fixed_fields[..4].copy_from_slice(&ip.octets()),
-            IpAddr::V6(ip) => fixed_fields[..16].copy_from_slice(&ip.octets()),
-        }
+        fixed_fields[..16].copy_from_slice(&octets.to_le_bytes());
         fixed_fields[16..18].copy_from_slice(&content.address.port().to_le_bytes());
         fixed_fields[18..20].copy_from_slice(&content.weight.to_le_bytes());
         fixed_fields[20..].copy_from_slice(&[content.state, content.address.is_ipv6().into()]);
-        [content.app.as_bytes(), &fixed_fields, content.metadata]
-            .iter()
-            .fold(id_hash, |hash, field| xxh3_64_with_seed(field, hash))
+        // The constant length keeps `fixed_fields` in registers. Loading it would wait for all earlier stores.
+        let hash = xxh3_64_with_seed(&fixed_fields, xxh3_64_with_seed(content.app.as_bytes(), id_hash));
+        xxh3_64_with_seed(content.metadata, hash)
     }
 
     /// Returns the checksum that is stored with the row and verified when sync delivers it.
@@ -173,17 +180,16 @@ fn measure_metadata(encoded: &[u8]) -> Option<usize> {
     if encoded.is_empty() {
         return Some(0);
     }
-    let (entry_count, mut rest) = postcard::take_from_bytes::<usize>(encoded).ok()?;
-    let (mut size, mut previous_key) = (0, None);
+    let mut decoder = Decoder(encoded);
+    let (entry_count, mut size, mut previous_key) = (decoder.take_length()?, 0, None);
     for _ in 0..entry_count {
-        let (key, value): (&str, &str);
-        ((key, value), rest) = postcard::take_from_bytes(rest).ok()?;
+        let (key, value) = (decoder.take_text()?, decoder.take_text()?);
         previous_key.replace(key).is_none_or(|previous_key| previous_key < key).then_some(())?;
         size += key.len() + value.len();
     }
     // Length prefixes with redundant bytes are the only way to exceed this size within the limit on the content.
     let is_compact = size > MAX_METADATA_BYTES || encoded.len() <= 4 * MAX_METADATA_BYTES;
-    (rest.is_empty() && entry_count > 0 && is_compact).then_some(size)
+    (decoder.0.is_empty() && entry_count > 0 && is_compact).then_some(size)
 }
 
 /// Iterates over encoded changes that [`validate_changes`] has accepted.
@@ -192,9 +198,11 @@ pub(crate) struct ChangeIter<'a>(pub &'a [u8]);
 impl<'a> Iterator for ChangeIter<'a> {
     type Item = Change<'a>;
 
+    #[inline(always)]
     fn next(&mut self) -> Option<Change<'a>> {
-        let change;
-        (change, self.0) = postcard::take_from_bytes(self.0).ok()?;
+        let mut decoder = Decoder(self.0);
+        let change = decoder.take_change()?;
+        self.0 = decoder.0;
         Some(change)
     }
 }
@@ -207,12 +215,13 @@ pub(crate) struct ChangeValidator {
     change_count: usize,
     next_index: usize,
     next_offset: usize,
-    id_hashes: HashSet<u128>,
+    /// The offsets of the checked changes, by the hash of their id.
+    offsets: HashTable<u32>,
 }
 
 impl ChangeValidator {
     pub(crate) fn new(change_count: usize) -> Self {
-        Self { change_count, next_index: 0, next_offset: 0, id_hashes: HashSet::default() }
+        Self { change_count, next_index: 0, next_offset: 0, offsets: HashTable::new() }
     }
 
     /// Checks the next `max_count` changes of `encoded`. Returns whether all have been checked.
@@ -220,15 +229,24 @@ impl ChangeValidator {
         const MIN_CHANGE_BYTES: usize = 3;
         let change_count = self.change_count;
         if self.next_index == 0 && change_count > 1 {
-            self.id_hashes.reserve(change_count.min(encoded.len() / MIN_CHANGE_BYTES));
+            self.offsets = HashTable::with_capacity(change_count.min(encoded.len() / MIN_CHANGE_BYTES));
         }
         let (mut changes, end) = (ChangeIter(&encoded[self.next_offset..]), self.next_index.saturating_add(max_count));
-        for index in self.next_index..change_count.min(end) {
-            let change = changes.next().ok_or_else(|| InvalidChange::new(index, "encoding", "", "does not decode"))?;
-            change.validate(index)?;
-            if change_count > 1 && !self.id_hashes.insert(xxh3_128(change.id.as_bytes())) {
-                return Err(InvalidChange::new(index, "id", change.id, "an earlier change has the same id"));
-            }
+        let mut batch = SmallVec::<[(u64, u32); ID_BATCH_CHANGES]>::new();
+        for first_index in (self.next_index..change_count.min(end)).step_by(ID_BATCH_CHANGES) {
+            let result = (first_index..change_count.min(end)).take(ID_BATCH_CHANGES).try_for_each(|index| {
+                let offset = (encoded.len() - changes.0.len()) as u32;
+                let change =
+                    changes.next().ok_or_else(|| InvalidChange::new(index, "encoding", "", "does not decode"))?;
+                change.validate(index)?;
+                if change_count > 1 {
+                    batch.push((xxh3_64(change.id.as_bytes()), offset));
+                }
+                Ok(())
+            });
+            // The batch ends before an invalid change, so the first error is the one that is reported.
+            self.insert_ids(encoded, first_index, &batch).and(result)?;
+            batch.clear();
         }
         (self.next_index, self.next_offset) = (end, encoded.len() - changes.0.len());
         match changes.0.len() {
@@ -238,6 +256,21 @@ impl ChangeValidator {
                 Err(InvalidChange::new(change_count, "encoding", format!("{length} bytes"), "expected no more data"))
             }
         }
+    }
+
+    /// Adds the changes from `first_index` on, given by the hash of their id and their offset in `encoded`.
+    fn insert_ids(&mut self, encoded: &[u8], first_index: usize, batch: &[(u64, u32)]) -> Result<(), InvalidChange> {
+        let get_id = |offset: u32| Decoder(&encoded[offset as usize..]).take_text().unwrap_or_default();
+        let rehash = |&offset: &u32| xxh3_64(get_id(offset).as_bytes());
+        for (index, &(hash, offset)) in (first_index..).zip(batch) {
+            match self.offsets.entry(hash, |&other| get_id(other) == get_id(offset), rehash) {
+                Entry::Vacant(entry) => _ = entry.insert(offset),
+                Entry::Occupied(_) => {
+                    return Err(InvalidChange::new(index, "id", get_id(offset), "an earlier change has the same id"));
+                }
+            }
+        }
+        Ok(())
     }
 }
 

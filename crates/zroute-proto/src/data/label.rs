@@ -20,8 +20,17 @@ pub enum InvalidLabel {
 
 /// Returns whether `text` is a label in its stored, lower-case form.
 pub(crate) fn is_label(text: &str) -> bool {
+    // A table, because a branch between letters and digits is mispredicted for half of a random id's bytes.
+    static IS_LABEL_BYTE: [bool; 256] = {
+        let (mut table, mut byte) = ([false; 256], 0);
+        while byte < table.len() {
+            table[byte] = matches!(byte as u8, b'a'..=b'z' | b'0'..=b'9' | b'-');
+            byte += 1;
+        }
+        table
+    };
     (1..=MAX_LABEL_BYTES).contains(&text.len())
-        && text.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'-'))
+        && text.bytes().fold(true, |is_valid, byte| is_valid & IS_LABEL_BYTE[usize::from(byte)])
 }
 
 /// Folds `text` to lower case and checks that it is a DNS label.
