@@ -30,7 +30,7 @@ pub(crate) const MIXED_OWNERS: u16 = u16::MAX;
 
 /// A row's path in its app's trie.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Key(u64);
+pub(crate) struct Key(pub(crate) u64);
 
 impl Key {
     #[inline]

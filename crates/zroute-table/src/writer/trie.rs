@@ -10,7 +10,7 @@ use crate::layout::trie::{
 pub(super) const VALID_TABLE: &str = "the writer reads only structures that it wrote";
 
 /// Removes `entry` from the app's trie if it is there, and inserts it otherwise.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy)]
 pub(super) struct Toggle {
     pub(super) app_hash: u32,
     pub(super) key: Key,
@@ -20,13 +20,24 @@ pub(super) struct Toggle {
     pub(super) is_discarded: bool,
 }
 
+impl Toggle {
+    /// One integer, which a sort compares without a branch.
+    fn get_sort_key(&self) -> u128 {
+        let record = (self.entry.get_offset() as u128) << 1 | u128::from(self.is_discarded);
+        u128::from(self.app_hash) << 96 | u128::from(self.key.0) << 32 | record
+    }
+}
+
 /// The state of all tries that outlasts one update.
 #[derive(Default)]
 pub(super) struct Tries {
     /// The words of all lists and branches.
     pub(super) word_count: usize,
     pub(super) commit_sequence: u64,
+    /// The rows of the list that is being written, of the one that it replaces, and of the toggles between them.
     entries: Vec<Entry>,
+    old_entries: Vec<Entry>,
+    toggled_entries: Vec<Entry>,
     /// A stack of the children, with their digits, of the branches that are being written.
     children: Vec<(u16, Subtree)>,
 }
@@ -45,19 +56,24 @@ fn get_list_limit(owner: u16) -> usize {
     if owner == MIXED_OWNERS { MAX_MIXED_LIST_ENTRIES } else { MAX_LIST_ENTRIES }
 }
 
-/// Applies `toggles` to sorted `entries`. A second call undoes the first.
-fn toggle_entries(entries: &mut Vec<Entry>, toggles: &[Toggle]) {
-    for toggle in toggles {
-        match entries.binary_search(&toggle.entry) {
-            Ok(index) => drop(entries.remove(index)),
-            Err(index) => entries.insert(index, toggle.entry),
-        }
+/// Replaces `output` with the entries that are in exactly one of the sorted `left` and `right`.
+fn compute_symmetric_difference(left: &[Entry], right: &[Entry], output: &mut Vec<Entry>) {
+    output.clear();
+    output.resize(left.len() + right.len(), Entry(0));
+    let (mut left_index, mut right_index, mut length) = (0, 0, 0);
+    while let (Some(&left), Some(&right)) = (left.get(left_index), right.get(right_index)) {
+        output[length] = left.min(right);
+        length += usize::from(left != right);
+        left_index += usize::from(left <= right);
+        right_index += usize::from(right <= left);
     }
+    output.truncate(length);
+    output.extend_from_slice(if left_index < left.len() { &left[left_index..] } else { &right[right_index..] });
 }
 
 /// Sorts toggles and removes pairs for one record, such as one that was written and replaced within one commit.
 pub(super) fn normalize_toggles(toggles: &mut Vec<Toggle>) {
-    toggles.sort_unstable();
+    toggles.sort_unstable_by_key(Toggle::get_sort_key);
     let mut length = 0;
     for index in 0..toggles.len() {
         if length > 0 && toggles[length - 1].entry == toggles[index].entry {
@@ -81,16 +97,20 @@ impl TrieUpdate<'_> {
         if let Some(old) = old {
             self.take_entries(old, level);
         }
-        let entries = &mut self.tries.entries;
+        let Tries { entries, old_entries, toggled_entries, .. } = &mut *self.tries;
+        std::mem::swap(entries, old_entries);
         // With this many toggles the result cannot be a list, so sorting them into one would be wasted.
-        if toggles.len() <= entries.len() + MAX_LIST_ENTRIES || level == LEVEL_COUNT {
-            toggle_entries(entries, toggles);
+        if toggles.len() <= old_entries.len() + MAX_LIST_ENTRIES || level == LEVEL_COUNT {
+            toggled_entries.clear();
+            toggled_entries.extend(toggles.iter().map(|toggle| toggle.entry));
+            toggled_entries.sort_unstable();
+            compute_symmetric_difference(old_entries, toggled_entries, entries);
             let owner = merge_owners(entries.first().into_iter().chain(entries.last()).map(|entry| entry.get_owner()));
             if entries.len() <= get_list_limit(owner) || level == LEVEL_COUNT {
                 return self.write_list();
             }
-            toggle_entries(entries, toggles);
         }
+        let entries = &self.tries.old_entries;
         // The list bursts: its rows and the toggles together build a branch from nothing.
         entries.iter().for_each(|entry| prefetch_record(self.heap.memory.get_words(), entry.get_offset()));
         if entries.is_empty() {
