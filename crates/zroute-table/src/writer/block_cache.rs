@@ -10,8 +10,8 @@ use crate::shared_memory::Words;
 const MAX_BLOCK_WORDS: usize = 128;
 /// Holds what two commits of 1,000 rows replace.
 const MAX_CACHED_WORDS: usize = 64 * 1024;
-/// The most blocks that one call prefetches.
-pub(super) const PREFETCH_BATCH_BLOCKS: usize = 256;
+/// The blocks whose cache misses are overlapped.
+const PREFETCH_BATCH_BLOCKS: usize = 128;
 
 /// How many of the next blocks of each size have been prefetched.
 pub(super) struct PrefetchCounts([u16; MAX_BLOCK_WORDS + 1]);
@@ -59,16 +59,18 @@ impl BlockCache {
 
     /// Prefetches the blocks that [`Self::take`] will return for `sizes`, after those in `counts`.
     pub(super) fn prefetch(&self, words: Words<'_>, sizes: &[usize], counts: &mut PrefetchCounts) {
-        let mut blocks = ArrayVec::<_, PREFETCH_BATCH_BLOCKS>::new();
-        for &size in sizes.iter().take(PREFETCH_BATCH_BLOCKS) {
-            let Some(offsets) = self.offsets_by_size.get(size) else { continue };
-            if let Some(&offset) = offsets.iter().nth_back(usize::from(counts.0[size])) {
-                counts.0[size] += 1;
-                blocks.push((offset as usize, size));
+        for sizes in sizes.chunks(PREFETCH_BATCH_BLOCKS) {
+            let mut blocks = ArrayVec::<_, PREFETCH_BATCH_BLOCKS>::new();
+            for &size in sizes {
+                let Some(offsets) = self.offsets_by_size.get(size) else { continue };
+                if let Some(&offset) = offsets.iter().nth_back(usize::from(counts.0[size])) {
+                    counts.0[size] += 1;
+                    blocks.push((offset as usize, size));
+                }
             }
+            blocks.iter().for_each(|&(offset, _)| words.prefetch(offset));
+            blocks.iter().for_each(|&(offset, size)| words.prefetch_range(offset, size));
         }
-        blocks.iter().for_each(|&(offset, _)| words.prefetch(offset));
-        blocks.iter().for_each(|&(offset, size)| words.prefetch_range(offset, size));
     }
 
     /// Removes up to `limit` blocks, and returns their offsets and sizes.

@@ -2,8 +2,6 @@
 
 use super::{
     Writer,
-    block_cache::PrefetchCounts,
-    prefetch::PREFETCH_BATCH_TOGGLES,
     rows::get_app,
     trie::{Toggle, TrieUpdate, VALID_TABLE, normalize_toggles},
 };
@@ -14,6 +12,10 @@ use crate::layout::{
     trie::{Link, Subtree},
 };
 
+/// The toggles whose cache misses are overlapped. A batch is extended to the end of its last app.
+const PREFETCH_BATCH_TOGGLES: usize = 128;
+/// More toggles than this would evict their own nodes from the cache, so only the first are prefetched.
+const MAX_PREFETCHED_TOGGLES: usize = 4096;
 /// The buffers of uncommitted changes keep this capacity after a larger commit.
 const RETAINED_BUFFER_CAPACITY: usize = 4096;
 
@@ -56,10 +58,7 @@ impl Writer {
         while !toggles.is_empty() {
             let last_hash = toggles[toggles.len().min(PREFETCH_BATCH_TOGGLES) - 1].app_hash;
             let (batch, rest) = toggles.split_at_mut(toggles.partition_point(|toggle| toggle.app_hash <= last_hash));
-            let mut counts = PrefetchCounts::default();
-            for chunk in batch.chunks(PREFETCH_BATCH_TOGGLES) {
-                self.prefetch_paths(chunk, &mut counts).expect(VALID_TABLE);
-            }
+            self.prefetch_paths(&batch[..batch.len().min(MAX_PREFETCHED_TOGGLES)]).expect(VALID_TABLE);
             for group in batch.chunk_by_mut(|left, right| left.app_hash == right.app_hash) {
                 self.update_apps(group);
             }

@@ -21,7 +21,7 @@ use std::{
     time::Instant,
 };
 
-use self::{directory::Directory, heap::Heap, rows::RowStore, topology::Topology, trie::Tries};
+use self::{directory::Directory, heap::Heap, prefetch::PathScratch, rows::RowStore, topology::Topology, trie::Tries};
 use crate::{
     CapacityError, MAX_ROWS, OwnerIndex, Reader, RegionIndex, Row,
     layout::{header, record::MAX_FIXED_WORDS},
@@ -50,6 +50,7 @@ pub struct Writer {
     tries: Tries,
     directory: Directory,
     topology: Topology,
+    path_scratch: PathScratch,
     /// Where [`Self::publish`] will put the file.
     unpublished_path: Option<PathBuf>,
 }
@@ -76,8 +77,8 @@ impl Writer {
         heap.memory.store(header::MAGIC, u64::from_le_bytes(header::MAGIC_BYTES));
         heap.memory.store(header::VERSION, header::FORMAT_VERSION);
         heap.memory.store(header::SEED, seed);
-        let (tries, directory, topology) = Default::default();
-        Ok(Self { heap, rows: RowStore::new(seed), tries, directory, topology, unpublished_path })
+        let (tries, directory, topology, path_scratch) = Default::default();
+        Ok(Self { heap, rows: RowStore::new(seed), tries, directory, topology, path_scratch, unpublished_path })
     }
 
     /// Atomically replaces the previous table at the path; open readers follow. Later calls do nothing.

@@ -3,94 +3,95 @@
 //! The processor retires nothing past a TLB miss, not even past that of a prefetch. So misses overlap only if they are
 //! issued from a short loop, and each step below is such a loop over all paths. See `journal/route-table.md`.
 
-use arrayvec::ArrayVec;
+use std::ops::Range;
 
-use super::{
-    Writer,
-    block_cache::{PREFETCH_BATCH_BLOCKS, PrefetchCounts},
-    trie::Toggle,
-};
+use super::{Writer, trie::Toggle};
 use crate::{
     error::ReadResult,
     layout::{
         directory::{find_slot, get_home_bucket},
         record::prefetch_record,
-        trie::{Branch, Key, Kind, LEVEL_COUNT, Link, load_node_length},
+        trie::{Branch, Kind, LEVEL_COUNT, Link, load_node_length},
     },
-    shared_memory::Words,
 };
 
-/// The toggles whose cache misses are overlapped.
-pub(super) const PREFETCH_BATCH_TOGGLES: usize = 64;
+/// A node that a commit replaces, and the indexes of the toggles below it.
+type Cursor = (Link, Range<u32>);
 
-/// A position on the path to one row.
-#[derive(Clone, Copy)]
-struct Cursor {
-    key: Key,
-    link: Link,
-    /// The rows that the commit adds at `key`, which is negative for a removal.
-    added_row_count: i32,
+/// Buffers that keep their capacity between commits.
+#[derive(Default)]
+pub(super) struct PathScratch {
+    cursors: Vec<Cursor>,
+    next_cursors: Vec<Cursor>,
+    compared_roots: Vec<Link>,
+    sizes: Vec<usize>,
 }
 
-impl Cursor {
-    /// Moves to the child on the path, if there is one.
-    fn descend(&mut self, words: Words<'_>, level: usize) -> Option<()> {
-        if self.link.get_kind() != Kind::Branch {
-            return None;
-        }
-        let branch = Branch::load(words, self.link, level).ok()?;
-        self.link = branch.load_child(branch.find_by_digit(self.key.get_digit(level))?).ok()?.link;
-        Some(())
-    }
+/// Splits the toggles in `range` into runs with equal values of `get_value`.
+fn split_range<'a, T: PartialEq>(
+    toggles: &'a [Toggle],
+    range: Range<u32>,
+    get_value: impl Fn(&Toggle) -> T + 'a,
+) -> impl Iterator<Item = (&'a [Toggle], Range<u32>)> {
+    let runs = toggles[range.start as usize..range.end as usize]
+        .chunk_by(move |left, right| get_value(left) == get_value(right));
+    runs.scan(range.start, |start, run| {
+        let end = *start + run.len() as u32;
+        Some((run, std::mem::replace(start, end)..end))
+    })
 }
 
 impl Writer {
     /// Prefetches the nodes that `toggles` replace, and the blocks that their copies will probably get.
-    pub(super) fn prefetch_paths(&self, toggles: &[Toggle], counts: &mut PrefetchCounts) -> ReadResult<()> {
+    pub(super) fn prefetch_paths(&mut self, toggles: &[Toggle]) -> ReadResult<()> {
         let (words, buckets) = (self.heap.memory.get_words(), self.directory.buckets);
+        let PathScratch { cursors, next_cursors, compared_roots, sizes } = &mut self.path_scratch;
 
         toggles.iter().for_each(|toggle| words.prefetch(get_home_bucket(buckets, toggle.app_hash)));
-        let mut cursors = ArrayVec::<Cursor, PREFETCH_BATCH_TOGGLES>::new();
-        let mut compared_roots = ArrayVec::<Link, PREFETCH_BATCH_TOGGLES>::new();
-        for app in toggles.chunk_by(|left, right| left.app_hash == right.app_hash) {
+        for (app, range) in split_range(toggles, 0..toggles.len() as u32, |toggle| toggle.app_hash) {
             let Some(link) = find_slot(words, buckets, app[0].app_hash, |_, root| Ok(Some(root)))? else { continue };
-            for path in app.chunk_by(|left, right| left.key == right.key) {
-                let added_row_count = path.iter().map(|toggle| if toggle.is_discarded { -1 } else { 1 }).sum();
-                cursors.push(Cursor { key: path[0].key, link, added_row_count });
-            }
+            cursors.push((link, range));
             compared_roots.extend((!app.iter().any(|toggle| toggle.is_discarded)).then_some(link));
         }
-        let mut sizes = ArrayVec::<usize, PREFETCH_BATCH_BLOCKS>::new();
+        sizes.clear();
         for level in 0..=LEVEL_COUNT {
-            cursors.iter().for_each(|cursor| words.prefetch(cursor.link.get_offset()));
+            cursors.iter().for_each(|(link, _)| words.prefetch(link.get_offset()));
 
-            for node in cursors.chunk_by(|left, right| left.link.0 == right.link.0) {
-                let (link, added_row_count) = (node[0].link, node.iter().map(|path| path.added_row_count).sum::<i32>());
+            for (link, range) in cursors.iter() {
+                let count_rows_after = |row_count: usize| {
+                    let below = &toggles[range.start as usize..range.end as usize];
+                    let removed_count = below.iter().filter(|toggle| toggle.is_discarded).count();
+                    (row_count + below.len()).saturating_sub(2 * removed_count)
+                };
                 let (old_size, new_size) = match link.get_kind() {
-                    Kind::Record => (0, 2 + added_row_count),
+                    Kind::Record => (0, 1 + count_rows_after(1)),
                     Kind::List => {
-                        load_node_length(words, link).map(|length| (1 + length, 1 + length as i32 + added_row_count))?
+                        load_node_length(words, *link).map(|length| (1 + length, 1 + count_rows_after(length)))?
                     }
-                    Kind::Branch => {
-                        load_node_length(words, link).map(|length| (1 + 2 * length, 1 + 2 * length as i32))?
-                    }
+                    Kind::Branch => load_node_length(words, *link).map(|length| (1 + 2 * length, 1 + 2 * length))?,
                 };
                 words.prefetch_range(link.get_offset(), old_size);
                 // A subtree of one row or none has no node.
-                if new_size > 2 && !sizes.is_full() {
-                    sizes.push(new_size as usize);
-                }
+                sizes.extend((new_size > 2).then_some(new_size));
             }
             for root in compared_roots.drain(..) {
                 // The app's name will be compared in this record.
                 prefetch_record(words, root.find_first_record(words)?);
             }
-            cursors.retain(|cursor| cursor.descend(words, level).is_some());
+            for (link, range) in cursors.drain(..).filter(|(link, _)| link.get_kind() == Kind::Branch) {
+                let branch = Branch::load(words, link, level)?;
+                for (run, range) in split_range(toggles, range, |toggle| toggle.key.get_digit(level)) {
+                    if let Some(index) = branch.find_by_digit(run[0].key.get_digit(level)) {
+                        next_cursors.push((branch.load_child(index)?.link, range));
+                    }
+                }
+            }
+            std::mem::swap(cursors, next_cursors);
             if cursors.is_empty() {
                 break;
             }
         }
-        self.heap.prefetch_allocations(&sizes, counts);
+        self.heap.prefetch_allocations(sizes, &mut Default::default());
         Ok(())
     }
 }
