@@ -51,7 +51,7 @@ enum Input {
 }
 
 fn create_node(table: Writer) -> anyhow::Result<Node> {
-    let mut config = Config::new("receiver", &format_region(0), ([127, 0, 0, 1], 1).into());
+    let mut config = Config::new("receiver", format_region(0), ([127, 0, 0, 1], 1).into());
     config.bootstrap = true;
     let startup = Startup { table, replay: None, contacts: None, unix_time_us: EPOCH, boot_id: 0, seed: 1 };
     let mut node = Node::new(config, startup, NOW)?;
@@ -62,8 +62,8 @@ fn create_node(table: Writer) -> anyhow::Result<Node> {
 /// Returns the notices that make `owner` a member with an open epoch.
 fn announce_owner(owner: usize) -> [Bytes; 2] {
     let record = LinkRecord {
-        node: format_node(owner).into(),
-        region: format_region(owner).into(),
+        node: format_node(owner),
+        region: format_region(owner),
         address: ([127, 0, 0, 1], 2 + owner as u16).into(),
         incarnation: 1,
         sequence: 1,
@@ -129,7 +129,8 @@ fn run_turns(nodes: &mut [Node], inputs: &[Input]) -> anyhow::Result<Duration> {
 }
 
 fn main() -> anyhow::Result<()> {
-    let receiver_count = std::env::args().nth(1).map_or(Ok(8), |text| text.parse::<std::num::NonZero<usize>>().map(usize::from))?;
+    let receiver_count =
+        std::env::args().nth(1).map_or(Ok(8), |text| text.parse::<std::num::NonZero<usize>>().map(usize::from))?;
     let directory = tempfile::tempdir_in("/dev/shm")?;
     let tables = (0..receiver_count).map(|index| Writer::create(directory.path().join(index.to_string())));
     let mut nodes = tables.map(|table| create_node(table?)).collect::<anyhow::Result<Vec<_>>>()?;
