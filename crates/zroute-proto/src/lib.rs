@@ -37,6 +37,7 @@ pub use data::store::{CapturedRow, RowChange};
 pub use data::transaction::{SealedTransaction, Transaction, TransactionHeader};
 pub use data::version_set::{Coverage, VersionSet};
 pub use event::{DiskError, Event, Rejection, Write, WriteError, WriteId};
+pub use membership::link_map::RecordInterner;
 pub use network::{Channel, ConnectionId, MAX_DATAGRAM_BYTES, Network};
 pub use node::Node;
 pub use rejection::{InputError, RejectionReason};

@@ -1,6 +1,7 @@
 //! The state of one node, the dispatch of its inputs, and the order of its tasks.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use rand::rngs::Xoshiro256PlusPlus;
@@ -17,7 +18,7 @@ use crate::event::{Event, Rejection};
 use crate::flood::Flooding;
 use crate::link::{Adjacency, Link, LinkMonitor};
 use crate::membership::graph::Graph;
-use crate::membership::link_map::OwnRecordState;
+use crate::membership::link_map::{OwnRecordState, RecordInterner};
 use crate::membership::member::{Member, Members};
 use crate::membership::peering::Peering;
 use crate::membership::regions::Regions;
@@ -66,6 +67,7 @@ pub struct Node {
     /// Arrival of the last record since that update that withdrew a silent link.
     pub(crate) withdrawal_received_at: Option<Time>,
     pub(crate) own_record: OwnRecordState,
+    pub(crate) record_interner: RecordInterner,
     pub(crate) links: BTreeMap<ConnectionId, Link>,
     pub(crate) adjacencies: BTreeMap<NodeId, Adjacency>,
     pub(crate) monitor: LinkMonitor,
@@ -102,7 +104,7 @@ impl Node {
             links: Vec::new(),
         };
         let mut members = Members::default();
-        members.insert(Member::new(id, own_index, region, record, None));
+        members.insert(Member::new(id, own_index, region, record.into(), None));
         let mut node = Self {
             id,
             own_index,
@@ -117,6 +119,7 @@ impl Node {
             topology_backoff: (1, now),
             withdrawal_received_at: None,
             own_record: OwnRecordState::default(),
+            record_interner: Box::new(Arc::new),
             links: BTreeMap::new(),
             adjacencies: BTreeMap::new(),
             monitor: LinkMonitor::new(id),

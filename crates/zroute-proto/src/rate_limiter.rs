@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use zroute_table::MAX_OWNERS;
-
 use crate::data::label::NodeId;
 use crate::encoding::HashMap;
 use crate::timers::Time;
+
+/// The least number of insertions between two passes over [`MemberLimiters`].
+const MIN_SPARE_LIMITERS: usize = 8;
 
 /// A sustained rate and the amount allowed at once above it, in any unit.
 #[derive(Clone, Copy, Debug)]
@@ -57,8 +58,11 @@ impl MemberLimiters {
     }
 
     fn get_limiter(&mut self, now: Time, member: Option<NodeId>) -> &mut RateLimiter {
-        if self.0.len() > 2 * MAX_OWNERS {
+        // A full bucket equals a new one, so only the members that were charged recently take memory.
+        if self.0.len() == self.0.capacity() {
             self.0.retain(|_, limiter| limiter.full_at > now);
+            self.0.shrink_to(2 * self.0.len());
+            self.0.reserve(self.0.len() + MIN_SPARE_LIMITERS);
         }
         self.0.entry(member).or_default()
     }

@@ -4,6 +4,7 @@
 //! that the name is free, recover own rows, open an epoch, catch up with every live owner, publish the table.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use crate::config::{Config, Contacts};
@@ -182,7 +183,7 @@ impl Node {
         };
         if (can_start_alone || (has_whole_map && reachable_count > 1)) && is_disk_checked {
             self.lifecycle.phase = Phase::CatchingUp;
-            self.members[self.own_index].record.is_established = true;
+            Arc::make_mut(&mut self.members[self.own_index].record).is_established = true;
             self.timers.schedule(Timer::OwnRecord, self.now);
             self.invalidate_own_record();
             self.open_epoch();

@@ -11,6 +11,10 @@ use rayon::prelude::*;
 use zroute_sim::scale::{self, HealOptions, ScaleOptions};
 use zroute_sim::{RandomScenario, run_seed};
 
+/// With glibc's allocator, blocks that one thread allocates and another frees took a fifth of a large fleet's time.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Seeds between two progress lines.
 const PROGRESS_INTERVAL: u64 = 10_000;
 

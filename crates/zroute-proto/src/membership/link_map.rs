@@ -1,5 +1,6 @@
 //! Link records: issuing this node's own, and accepting those of others.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use super::member::{Liveness, Member};
@@ -9,7 +10,7 @@ use crate::limits::MAX_LINKS;
 use crate::node::Node;
 use crate::rejection::{InputError, RejectionReason};
 use crate::timers::{NEVER, Time, Timer, millis};
-use crate::wire::{MapEntry, Notice, Phase, RecordLink};
+use crate::wire::{LinkRecord, MapEntry, Notice, Phase, RecordLink};
 
 /// Least time between two records, plus [`RECORD_INTERVAL_PER_LINK`] for each link, since large records cost more.
 const MIN_RECORD_INTERVAL: Duration = millis(60);
@@ -24,6 +25,9 @@ const SEQUENCE_JUMP: u64 = 1 << 20;
 pub(crate) const SEQUENCE_LIMIT: u64 = 1 << 62;
 /// A record can list adjacencies whose connections have closed, besides the open ones.
 const MAX_RECORD_LINKS: usize = 4 * MAX_LINKS;
+
+/// Moves a link record to the heap, or returns an equal one that is there already.
+pub type RecordInterner = Box<dyn Fn(LinkRecord) -> Arc<LinkRecord> + Send + Sync>;
 
 #[derive(Debug, Default)]
 pub(crate) struct OwnRecordState {
@@ -49,6 +53,11 @@ fn validate_entry(entry: &MapEntry) -> Result<(), InputError> {
 }
 
 impl Node {
+    /// Lets the nodes of one process, as in a large simulation, share the memory of their link maps.
+    pub fn set_record_interner(&mut self, interner: RecordInterner) {
+        self.record_interner = interner;
+    }
+
     pub(crate) fn schedule_own_record(&mut self) {
         let interval = MIN_RECORD_INTERVAL + RECORD_INTERVAL_PER_LINK * self.adjacencies.len() as u32;
         self.timers.schedule_throttled(Timer::OwnRecord, interval);
@@ -109,9 +118,9 @@ impl Node {
         }
         pacing.clear_change(Some(self.now));
         self.own_record.is_outdated = false;
-        member.record.links = links;
-        member.record.drain = member.drain;
-        member.record.sequence += 1;
+        let record = Arc::make_mut(&mut member.record);
+        (record.links, record.drain) = (links, member.drain);
+        record.sequence += 1;
         self.counters.issued_records += 1;
         let notice = Notice::Record { origin: self.id, entry: member.to_map_entry(self.now) };
         self.flood_notice(&notice, self.id, None);
@@ -140,7 +149,7 @@ impl Node {
                     self.withdrawal_received_at = Some(self.now);
                 }
                 member.drain = member.drain.max(entry.record.drain);
-                (member.record, member.is_removed) = (entry.record, entry.is_removed);
+                (member.record, member.is_removed) = ((self.record_interner)(entry.record), entry.is_removed);
                 member.revise_death(self.now, entry.dead_for_ms.map(millis), self.config.retention);
                 if member.record.is_established && (is_new_process || !was_established) {
                     self.retry_confirmation(index);
@@ -161,7 +170,7 @@ impl Node {
         if entry.dead_for_ms.is_some() && dead_for >= self.config.retention {
             return Ok(false);
         }
-        let (table, record) = (&mut self.store.table, entry.record);
+        let (table, record) = (&mut self.store.table, (self.record_interner)(entry.record));
         let (region, index) = (self.regions.add(table, &record.region))
             .and_then(|region| Ok((region, table.add_owner(&record.node, region)?)))
             .map_err(|error| RejectionReason::OverBudget.with_detail(format!("member {:?}: {error}", record.node)))?;
@@ -190,7 +199,7 @@ impl Node {
         if other.sequence < own.record.sequence || !(is_other_process || entry.is_removed) {
             return;
         }
-        own.record.sequence = other.sequence + SEQUENCE_JUMP;
+        Arc::make_mut(&mut own.record).sequence = other.sequence + SEQUENCE_JUMP;
         if is_other_process && self.lifecycle.is_joined {
             let previous = self.own_record.duplicate.replace((other.incarnation, self.now));
             let is_alive = previous.is_some_and(|(incarnation, _)| incarnation == other.incarnation);

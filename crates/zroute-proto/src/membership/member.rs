@@ -1,6 +1,7 @@
 //! What a node knows about each member of the fleet, itself included.
 
 use std::ops::{Index, IndexMut};
+use std::sync::Arc;
 use std::time::Duration;
 
 use zroute_table::{OwnerIndex, RegionIndex};
@@ -73,7 +74,7 @@ pub(crate) struct Member {
     pub visibility: Visibility,
     /// The latest of the drain states in the record and in the owner's answers.
     pub drain: DrainState,
-    pub record: LinkRecord,
+    pub record: Arc<LinkRecord>,
     /// Set while a live member has no working chain, or has only just regained one.
     pub(super) suspicion: Option<Box<Suspicion>>,
 }
@@ -83,7 +84,7 @@ impl Member {
         id: NodeId,
         index: OwnerIndex,
         region: RegionIndex,
-        record: LinkRecord,
+        record: Arc<LinkRecord>,
         dead: Option<Liveness>,
     ) -> Self {
         Self {
@@ -181,29 +182,38 @@ impl Member {
 
     pub(crate) fn to_map_entry(&self, now: Time) -> MapEntry {
         let dead_for_ms = self.get_dead_time(now).map(|dead_for| dead_for.as_millis() as u64);
-        MapEntry { record: self.record.clone(), is_removed: self.is_removed, dead_for_ms }
+        MapEntry { record: LinkRecord::clone(&self.record), is_removed: self.is_removed, dead_for_ms }
     }
 }
+
+/// Members in one allocation. A pass over all members then reads memory in sequence, and growth moves nothing.
+const CHUNK_MEMBERS: usize = 32;
 
 /// The members, stored at their index in the route table.
 #[derive(Debug, Default)]
 pub(crate) struct Members {
-    slots: Vec<Option<Box<Member>>>,
+    chunks: Vec<Box<[Option<Member>; CHUNK_MEMBERS]>>,
+    index_end: usize,
     indexes: HashMap<NodeId, OwnerIndex>,
 }
 
 impl Members {
     pub(crate) fn insert(&mut self, member: Member) {
-        let slot = usize::from(member.index.0);
-        self.slots.resize_with(self.slots.len().max(slot + 1), || None);
-        self.indexes.insert(member.id, member.index);
-        self.slots[slot] = Some(Box::new(member));
+        let index = member.index;
+        self.index_end = self.index_end.max(usize::from(index.0) + 1);
+        self.chunks.resize_with(self.index_end.div_ceil(CHUNK_MEMBERS), || Box::new([const { None }; _]));
+        self.indexes.insert(member.id, index);
+        *self.get_slot_mut(index) = Some(member);
     }
 
     pub(crate) fn remove(&mut self, index: OwnerIndex) {
-        if let Some(member) = self.slots[usize::from(index.0)].take() {
+        if let Some(member) = self.get_slot_mut(index).take() {
             self.indexes.remove(&member.id);
         }
+    }
+
+    fn get_slot_mut(&mut self, index: OwnerIndex) -> &mut Option<Member> {
+        &mut self.chunks[usize::from(index.0) / CHUNK_MEMBERS][usize::from(index.0) % CHUNK_MEMBERS]
     }
 
     pub(crate) fn len(&self) -> usize {
@@ -212,7 +222,7 @@ impl Members {
 
     /// Returns the highest index plus one.
     pub(crate) fn get_index_end(&self) -> usize {
-        self.slots.len()
+        self.index_end
     }
 
     pub(crate) fn get_index(&self, id: NodeId) -> Option<OwnerIndex> {
@@ -229,15 +239,15 @@ impl Members {
     }
 
     pub(crate) fn get_by_index(&self, index: OwnerIndex) -> Option<&Member> {
-        self.slots.get(usize::from(index.0))?.as_deref()
+        self.chunks.get(usize::from(index.0) / CHUNK_MEMBERS)?[usize::from(index.0) % CHUNK_MEMBERS].as_ref()
     }
 
     pub(crate) fn iter(&self) -> impl Iterator<Item = &Member> {
-        self.slots.iter().filter_map(Option::as_deref)
+        self.chunks.iter().flat_map(|chunk| chunk.iter().flatten())
     }
 
     pub(crate) fn iter_mut(&mut self) -> impl Iterator<Item = &mut Member> {
-        self.slots.iter_mut().filter_map(Option::as_deref_mut)
+        self.chunks.iter_mut().flat_map(|chunk| chunk.iter_mut().flatten())
     }
 
     pub(crate) fn list_indexes(&self) -> Vec<OwnerIndex> {
@@ -255,6 +265,6 @@ impl Index<OwnerIndex> for Members {
 
 impl IndexMut<OwnerIndex> for Members {
     fn index_mut(&mut self, index: OwnerIndex) -> &mut Member {
-        self.slots[usize::from(index.0)].as_mut().expect("forgetting a member removes every use of its index")
+        self.get_slot_mut(index).as_mut().expect("forgetting a member removes every use of its index")
     }
 }

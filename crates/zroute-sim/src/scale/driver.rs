@@ -1,5 +1,6 @@
 //! Runs a large fleet without the checkers, whose state grows with the square of the number of nodes.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{bail, ensure};
@@ -9,6 +10,7 @@ use zroute_proto::{ChangeSetBuilder, Event, Node, Status, Write, WriteId};
 use zroute_table::State;
 
 use super::propagation::PropagationRecorder;
+use super::record_pool::RecordPool;
 use crate::fleet::{Fleet, START_TIME};
 use crate::random_scenario::draw_skewed_index;
 use crate::workload::{APP_NAMES, push_row};
@@ -25,12 +27,22 @@ pub(super) struct Driver {
     /// When to print the next line of progress, if at all.
     progress_time: Option<Time>,
     write_count: usize,
+    record_pool: Arc<RecordPool>,
 }
 
 impl Driver {
     pub(super) fn new(fleet: Fleet, random: Random, prints_progress: bool) -> Self {
         let progress_time = prints_progress.then_some(fleet.now + PROGRESS_INTERVAL);
-        Self { fleet, random, recorder: None, progress_time, write_count: 0 }
+        Self { fleet, random, recorder: None, progress_time, write_count: 0, record_pool: Arc::default() }
+    }
+
+    /// Starts an agent that takes the least memory for each member.
+    pub(super) fn start_process(&mut self, host: HostIndex) -> anyhow::Result<()> {
+        self.fleet.start_process(host)?;
+        let (host_count, pool) = (self.fleet.hosts.len(), self.record_pool.clone());
+        let node = &mut self.fleet.hosts[host].process.as_mut().expect("the process has just started").node;
+        node.set_record_interner(Box::new(move |record| pool.intern_record(record)));
+        Ok(node.table_mut().reserve_owners(host_count)?)
     }
 
     pub(super) fn run_until(&mut self, end: Time) -> anyhow::Result<()> {

@@ -93,7 +93,7 @@ fn measure_restarts(driver: &mut Driver, restart_count: usize) -> anyhow::Result
     let mut hosts = sample(&mut driver.random, host_count, restart_count).into_vec();
     hosts.iter().for_each(|&host| driver.fleet.end_process(host, false));
     driver.run_for(2 * SETTLING_TIME)?;
-    hosts.iter().try_for_each(|&host| driver.fleet.start_process(host))?;
+    hosts.iter().try_for_each(|&host| driver.start_process(host))?;
     let (start, mut times) = (driver.fleet.now, Vec::new());
     while !hosts.is_empty() {
         ensure!(driver.fleet.now < start + CONVERGENCE_LIMIT, "{hosts:?} are not ready after {CONVERGENCE_LIMIT:?}");

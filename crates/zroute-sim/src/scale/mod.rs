@@ -5,6 +5,7 @@
 mod driver;
 mod heal;
 mod propagation;
+mod record_pool;
 pub(crate) mod traffic;
 
 use std::fmt;
@@ -167,7 +168,7 @@ fn measure_start(driver: &mut Driver, period: Duration) -> anyhow::Result<Durati
     for (position, host) in sample(&mut driver.random, host_count, host_count).into_iter().enumerate() {
         driver.run_until(start + period * position as u32 / host_count as u32)?;
         driver.fleet.hosts[host].config.trace_transactions = true;
-        driver.fleet.start_process(host)?;
+        driver.start_process(host)?;
     }
     wait_for_convergence(driver, start, host_count)
 }

@@ -233,7 +233,7 @@ impl Heap {
     fn grow(&mut self, needed: usize) -> Result<(), CapacityError> {
         let word_count = match self.memory.get_memory().get_file() {
             Some(_) => needed.checked_next_multiple_of(FILE_GROWTH_WORDS).unwrap_or(needed),
-            None => needed + needed / 2,
+            None => needed + (needed / 2).min(needed / 16 + 1024),
         };
         let byte_count = word_count.saturating_mul(WORD_BYTES);
         let previous = self.memory.grow(word_count).map_err(|cause| CapacityError::Storage { byte_count, cause })?;

@@ -23,7 +23,7 @@ use std::{
 
 use self::{directory::Directory, heap::Heap, prefetch::PathScratch, rows::RowStore, topology::Topology, trie::Tries};
 use crate::{
-    CapacityError, MAX_ROWS, OwnerIndex, Reader, RegionIndex, Row,
+    CapacityError, MAX_OWNERS, MAX_ROWS, OwnerIndex, Reader, RegionIndex, Row,
     layout::{header, record::MAX_FIXED_WORDS},
     shared_memory::{MemoryWriter, WORD_BYTES},
 };
@@ -116,6 +116,12 @@ impl Writer {
     pub fn set_region_order(&mut self, order: &[RegionIndex]) {
         self.topology.set_region_order(&mut self.heap, order);
         self.heap.finish_update();
+    }
+
+    /// Makes room for `owner_count` owners in all, which saves the memory that growth in steps would leave unused.
+    pub fn reserve_owners(&mut self, owner_count: usize) -> Result<(), CapacityError> {
+        self.rows.reserve_owners(owner_count.min(MAX_OWNERS));
+        self.topology.reserve_owners(&mut self.heap, owner_count)
     }
 
     /// Adds an owner, which is unroutable at first.

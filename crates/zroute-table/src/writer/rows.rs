@@ -95,6 +95,10 @@ impl RowStore {
             + self.replaced_records.capacity() * size_of::<(u32, u32)>()
     }
 
+    pub(super) fn reserve_owners(&mut self, owner_count: usize) {
+        self.owners.reserve_exact(owner_count.saturating_sub(self.owners.len()));
+    }
+
     pub(super) fn add_owner(&mut self, owner: OwnerIndex, region: RegionIndex) {
         let index = usize::from(owner.0);
         self.owners.resize_with(self.owners.len().max(index + 1), || None);

@@ -90,11 +90,10 @@ impl Topology {
         if is_full && self.assigned_owner_count == MAX_OWNERS {
             return Err(CapacityError::Owners);
         }
-        let capacity = (self.owner_table.count * 2).max(MIN_OWNER_CAPACITY);
-        heap.reserve(MAX_NAME_WORDS, if is_full { get_owner_table_size(capacity) } else { 0 })?;
         if is_full {
-            self.grow_owner_table(heap, capacity);
+            self.reserve_owners(heap, (self.owner_table.count * 2).max(MIN_OWNER_CAPACITY))?;
         }
+        heap.reserve(MAX_NAME_WORDS, 0)?;
         let owner = self.released_owners.pop().map(|owner| self.clear_name(heap, owner)).unwrap_or_else(|| {
             self.assigned_owner_count += 1;
             OwnerIndex(self.assigned_owner_count as u16 - 1)
@@ -105,6 +104,15 @@ impl Topology {
         heap.memory.publish(slot, Span { offset, count: node.len() }.encode());
         heap.memory.publish(self.owner_table.offset + usize::from(owner.0), OwnerState::new(region.0, None).0);
         Ok(owner)
+    }
+
+    pub(super) fn reserve_owners(&mut self, heap: &mut Heap, owner_count: usize) -> Result<(), CapacityError> {
+        let capacity = owner_count.min(MAX_OWNERS).next_multiple_of(NAME_SLOT_WORDS);
+        if capacity > self.owner_table.count {
+            heap.reserve(0, get_owner_table_size(capacity))?;
+            self.grow_owner_table(heap, capacity);
+        }
+        Ok(())
     }
 
     /// Makes the index of an unroutable owner without rows available for reuse.
