@@ -9,6 +9,7 @@ mod forward;
 mod offers;
 mod parts;
 mod path;
+mod prefetch;
 mod receive;
 mod validation;
 

@@ -41,6 +41,7 @@ impl Node {
         if link.get_direction() == Some(Direction::Across) {
             self.record_loss_sample(0.0);
         }
+        self.prefetch_items(items);
         let buffer = Bytes::copy_from_slice(items);
         let mut rest = buffer.as_ref();
         while !rest.is_empty() {

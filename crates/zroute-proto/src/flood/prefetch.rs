@@ -1,0 +1,41 @@
+//! Overlapping the cache misses of a datagram's items.
+//!
+//! A node that has slept for one batch has little in its caches, and each item would wait for about six misses in
+//! turn. Each step here is a short loop over all items, in which they overlap. See `journal/roofline.md`.
+
+use std::hint::black_box;
+
+use smallvec::SmallVec;
+
+use crate::data::label::NodeId;
+use crate::data::transaction::TRANSACTION_KIND;
+use crate::encoding::get_checksum;
+use crate::node::Node;
+
+/// A datagram holds at most this many transactions of one upsert.
+const MAX_PREFETCHED_ITEMS: usize = 24;
+
+impl Node {
+    /// Loads what handling the transactions among `items` will read. It changes nothing, and trusts nothing in them.
+    pub(super) fn prefetch_items(&self, mut items: &[u8]) {
+        let mut keys = SmallVec::<[_; MAX_PREFETCHED_ITEMS]>::new();
+        while keys.len() < MAX_PREFETCHED_ITEMS
+            && let Ok((item, rest)) = postcard::take_from_bytes::<&[u8]>(items)
+        {
+            if let Ok((TRANSACTION_KIND, owner)) = postcard::from_bytes::<(u8, NodeId)>(item) {
+                keys.push((get_checksum(item), owner));
+            }
+            items = rest;
+        }
+        if keys.len() < 2 {
+            return;
+        }
+        keys.retain(|(checksum, _)| !self.flooding.seen.contains(*checksum));
+        let indexes: SmallVec<[_; MAX_PREFETCHED_ITEMS]> =
+            keys.iter().filter_map(|(_, owner)| self.members.get_index(*owner)).collect();
+        for member in indexes.iter().map(|index| &self.members[*index]) {
+            black_box((member.replica.epoch.start, member.replica.digest, member.replica.versions.is_empty()));
+            black_box((member.live_limiter, member.change_count, member.quarantined.is_some(), member.is_muted));
+        }
+    }
+}
