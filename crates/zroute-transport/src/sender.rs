@@ -179,6 +179,9 @@ impl Sender {
         let byte_count = self.write(quic, StreamKind::Channel(channel), burst_packets * PACKET_PAYLOAD_BYTES)?;
         self.congestion.record_send(now, class, byte_count);
         progress.has_drained_channel = self.get_queue(channel).byte_count == 0;
+        if progress.has_drained_channel {
+            self.congestion.record_drain(class);
+        }
         Ok(byte_count.div_ceil(PACKET_PAYLOAD_BYTES))
     }
 

@@ -12,6 +12,7 @@ use zroute_table::OwnerIndex;
 use crate::budgets::BYTES_PER_WORK_UNIT;
 use crate::encoding::{HashMap, HashSet, get_checksum};
 use crate::limits::MAX_TRANSACTION_BYTES;
+use crate::link::{Direction, Link};
 use crate::network::{Channel, ConnectionId};
 use crate::node::Node;
 use crate::timers::{NEVER, Time, Timer, millis};
@@ -21,6 +22,8 @@ use crate::wire::{ItemId, Message};
 pub(super) const OFFER_DELAY: Duration = millis(100);
 /// An offered item is requested once the offer and the last new item on the node's own path are this old.
 const STALL_TIMEOUT: Duration = millis(350);
+/// The same for an offer from a backup uplink while the parent is heard. The parent then has a backup path of its own.
+const PARENT_STALL_TIMEOUT: Duration = millis(1200);
 /// An item is kept this long for requests. A receiver forgets an offer after the same time.
 const RETENTION_TIME: Duration = millis(2500);
 const MAX_RETAINED_BYTES: usize = MAX_TRANSACTION_BYTES + (8 << 20);
@@ -106,14 +109,17 @@ impl Node {
 
     /// Asks for the offered items that have not arrived, unless the node's own path still delivers.
     pub(crate) fn request_offered_items(&mut self) {
-        let (now, offers, seen) = (self.now, &mut self.flooding.offers, &self.flooding.seen);
-        let is_stalled = now >= offers.progress_at + STALL_TIMEOUT;
+        let (now, links) = (self.now, &self.links);
+        let (offers, seen) = (&mut self.flooding.offers, &self.flooding.seen);
+        let has_parent = links.values().any(|link| link.is_bulk_parent && now < link.last_heard_at + STALL_TIMEOUT);
         let mut requests = BTreeMap::<ConnectionId, Vec<ItemId>>::new();
         offers.received.retain(|&(offered_at, connection, checksum)| {
             if seen.contains(checksum) || now >= offered_at + RETENTION_TIME {
                 return false;
             }
-            let is_due = is_stalled && now >= offered_at + STALL_TIMEOUT;
+            let is_from_above = links.get(&connection).and_then(Link::get_direction) == Some(Direction::Up);
+            let timeout = if has_parent && is_from_above { PARENT_STALL_TIMEOUT } else { STALL_TIMEOUT };
+            let is_due = now >= offered_at.max(offers.progress_at) + timeout;
             if is_due && offers.requested.len() < MAX_OFFERS && offers.requested.insert(checksum) {
                 requests.entry(connection).or_default().push(ItemId(checksum));
             }

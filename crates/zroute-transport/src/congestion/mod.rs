@@ -24,8 +24,8 @@ const MAX_LOCAL_RTT: Duration = Duration::from_millis(6);
 /// A pacer releases this much time's worth of bytes at once, within [`MAX_BURST_PACKETS`].
 const BURST_SECONDS: f64 = 0.002;
 const MAX_BURST_PACKETS: usize = 48;
-/// A sender that was scheduled late catches up by at most this much.
-const MAX_CATCH_UP: Duration = Duration::from_millis(2);
+/// A sender that had no data waiting may send this much time's worth of bytes early.
+const IDLE_CREDIT: Duration = Duration::from_millis(2);
 /// What was learned about a path is forgotten after this time. A rate that has not limited the sender for this long
 /// returns to its initial value.
 const STATE_LIFETIME: Duration = Duration::from_secs(2);
@@ -69,6 +69,8 @@ struct Pacer {
     last_backlog: Option<Instant>,
     /// Whether data had to wait for `next_send` since the last measurement.
     is_rate_limited: bool,
+    /// Whether data has been waiting for `next_send` since the last burst that emptied the queue.
+    is_waiting: bool,
     /// Bytes sent, halved at every measurement.
     recent_bytes: usize,
 }
@@ -83,8 +85,15 @@ impl Pacer {
             last_wait: now,
             last_backlog: None,
             is_rate_limited: false,
+            is_waiting: false,
             recent_bytes: 0,
         }
+    }
+
+    /// Returns the earliest time from which unused sending time counts.
+    fn get_credit_start(&self, now: Instant) -> Instant {
+        let max_credit = if self.is_waiting { self.controller.profile.max_catch_up } else { IDLE_CREDIT };
+        self.next_send.max(now.checked_sub(max_credit).unwrap_or(now))
     }
 
     fn is_active(&self, now: Instant) -> bool {
@@ -134,7 +143,8 @@ impl CongestionController {
     pub(crate) fn handle_feedback(&mut self, now: Instant, feedback: &Feedback) {
         let remaining_bytes = self.in_flight_bytes.saturating_sub(feedback.lost_bytes as usize);
         self.in_flight_bytes = feedback.in_flight_bytes.map_or(remaining_bytes, |bytes| bytes as usize);
-        let measurement = self.path.handle_feedback(now, feedback);
+        let send_interval = 2.0 * PACKET_PAYLOAD_BYTES as f64 / self.get_rate(self.get_dominant_class(now));
+        let measurement = self.path.handle_feedback(now, feedback, Duration::from_secs_f64(send_interval));
         if feedback.lost_bytes > MAX_RANDOM_LOSS_BYTES || measurement.is_some_and(|value| BULK.is_congested(&value)) {
             self.last_congestion = Some(now);
         }
@@ -187,10 +197,11 @@ impl CongestionController {
             pacer.last_backlog = Some(now);
         }
         if pacer.next_send > now {
-            (pacer.is_rate_limited, pacer.last_wait) = (true, now);
+            (pacer.is_rate_limited, pacer.is_waiting, pacer.last_wait) = (true, true, now);
             return Err(pacer.next_send);
         }
-        Ok(((self.get_rate(class) * BURST_SECONDS) as usize / PACKET_PAYLOAD_BYTES).clamp(1, MAX_BURST_PACKETS))
+        let seconds = BURST_SECONDS.max((now - pacer.get_credit_start(now)).as_secs_f64());
+        Ok(((self.get_rate(class) * seconds) as usize / PACKET_PAYLOAD_BYTES).clamp(1, MAX_BURST_PACKETS))
     }
 
     /// Records that `byte_count` new or retransmitted bytes of `class` are being sent.
@@ -198,11 +209,15 @@ impl CongestionController {
         // Jitter keeps connections that started together from sending their packets in one burst.
         let seconds = byte_count as f64 / self.get_rate(class) * (0.5 + self.random.f64());
         let pacer = &mut self.pacers[class as usize];
-        let start = pacer.next_send.max(now.checked_sub(MAX_CATCH_UP).unwrap_or(now));
-        pacer.next_send = start + Duration::from_secs_f64(seconds);
+        pacer.next_send = pacer.get_credit_start(now) + Duration::from_secs_f64(seconds);
         pacer.last_send = Some(now);
         pacer.recent_bytes += byte_count;
         self.in_flight_bytes += byte_count;
+    }
+
+    /// Records that `class` has sent all of its data.
+    pub(crate) fn record_drain(&mut self, class: Class) {
+        self.pacers[class as usize].is_waiting = false;
     }
 
     fn get_rate(&self, class: Class) -> f64 {

@@ -1,5 +1,6 @@
 //! Turns acknowledgements into measurements of queueing delay and loss.
 
+use std::mem;
 use std::time::{Duration, Instant};
 
 use super::PACKET_PAYLOAD_BYTES;
@@ -8,6 +9,9 @@ use super::feedback::Feedback;
 /// Each measurement uses the lowest RTT of an interval, which filters scheduling delays at both ends.
 const MIN_INTERVAL: Duration = Duration::from_millis(10);
 const INTERVALS_PER_RTT: u32 = 10;
+/// A queue delivers packets steadily. A gap between acknowledgements that exceeds the pacing by more than this means
+/// that one end was not scheduled.
+const MAX_ACKNOWLEDGEMENT_JITTER: Duration = Duration::from_millis(10);
 /// The base RTT is the lowest of the last two periods with traffic, so it follows a route change.
 const BASE_RTT_PERIOD: Duration = Duration::from_secs(5);
 /// Loss is measured over at least this many bytes. At 20% random loss the standard deviation is then 4%.
@@ -31,6 +35,7 @@ pub(super) struct PathEstimator {
     period_elapsed: Duration,
     interval_start: Instant,
     interval_sample: Option<(Duration, Instant)>,
+    acknowledged_at: Instant,
     acknowledged_bytes: u64,
     lost_bytes: u64,
     loss: f64,
@@ -43,6 +48,7 @@ impl PathEstimator {
             period_elapsed: Duration::ZERO,
             interval_start: now,
             interval_sample: None,
+            acknowledged_at: now,
             acknowledged_bytes: 0,
             lost_bytes: 0,
             loss: 0.0,
@@ -58,8 +64,13 @@ impl PathEstimator {
         (self.interval_sample, self.acknowledged_bytes, self.lost_bytes, self.loss) = (None, 0, 0, 0.0);
     }
 
-    /// Returns a measurement if `feedback` completes an interval.
-    pub(super) fn handle_feedback(&mut self, now: Instant, feedback: &Feedback) -> Option<Measurement> {
+    /// Returns a measurement if `feedback` completes an interval. The pacer sends at least every `send_interval`.
+    pub(super) fn handle_feedback(
+        &mut self,
+        now: Instant,
+        feedback: &Feedback,
+        send_interval: Duration,
+    ) -> Option<Measurement> {
         self.acknowledged_bytes += feedback.acknowledged_bytes;
         self.lost_bytes += feedback.lost_bytes;
         let total_bytes = self.acknowledged_bytes + self.lost_bytes;
@@ -68,8 +79,11 @@ impl PathEstimator {
             (self.acknowledged_bytes, self.lost_bytes) = (0, 0);
         }
 
-        let sample = feedback.best_sample?;
-        self.period_rtts[1] = self.period_rtts[1].min(sample.0);
+        let (raw_rtt, sent_at) = feedback.best_sample?;
+        self.period_rtts[1] = self.period_rtts[1].min(raw_rtt);
+        let gap = now.saturating_duration_since(mem::replace(&mut self.acknowledged_at, now));
+        let stall = gap.saturating_sub(send_interval + MAX_ACKNOWLEDGEMENT_JITTER);
+        let sample = (raw_rtt.saturating_sub(stall).max(self.get_base_rtt()), sent_at);
         let Some(earlier_sample) = self.interval_sample else {
             (self.interval_start, self.interval_sample) = (now, Some(sample));
             return None;
@@ -87,7 +101,7 @@ impl PathEstimator {
         let duration = elapsed.min(rtt + MIN_INTERVAL);
         self.period_elapsed += duration;
         if self.period_elapsed >= BASE_RTT_PERIOD {
-            (self.period_rtts, self.period_elapsed) = ([self.period_rtts[1], rtt], Duration::ZERO);
+            (self.period_rtts, self.period_elapsed) = ([self.period_rtts[1], raw_rtt], Duration::ZERO);
         }
         Some(Measurement {
             sent_at,

@@ -1,6 +1,6 @@
 //! The control law: a rate that grows while the path has no queue and falls in proportion to the queue.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use super::path::Measurement;
 
@@ -32,6 +32,8 @@ pub(super) struct Profile {
     max_growth_loss: f64,
     /// Loss above this is taken for congestion even without delay. Lower loss is taken for random.
     congestion_loss: f64,
+    /// A sender that was scheduled late, with data waiting, catches up by at most this much.
+    pub(super) max_catch_up: Duration,
 }
 
 /// Bulk between regions: 2.5 MB leave in 100 ms, before any feedback.
@@ -44,6 +46,7 @@ pub(super) const BULK: Profile = Profile {
     scaling_rate: 0.0,
     max_growth_loss: 0.3,
     congestion_loss: 0.4,
+    max_catch_up: Duration::from_millis(40),
 };
 
 /// Control and Sync between regions. The rate is divided by the number of connections that are sending at this profile,
@@ -55,13 +58,21 @@ pub(super) const SYNC: Profile = Profile {
     delay_threshold: 0.005,
     overshoot_delay: 0.009,
     scaling_rate: 4.5e6,
+    max_catch_up: Duration::from_millis(4),
     ..BULK
 };
 
 /// All channels inside a region, where the window is the usual limit and delay is mostly the receiver's scheduling.
 /// Buffers there are shallow, so loss comes before delay, and it also takes the hellos.
-pub(super) const LOCAL: Profile =
-    Profile { initial_rate: 250e6, min_rate: 1e6, max_rate: 4e9, max_growth_loss: 0.03, congestion_loss: 0.08, ..BULK };
+pub(super) const LOCAL: Profile = Profile {
+    initial_rate: 250e6,
+    min_rate: 1e6,
+    max_rate: 4e9,
+    max_growth_loss: 0.03,
+    congestion_loss: 0.08,
+    max_catch_up: Duration::from_millis(20),
+    ..BULK
+};
 
 impl Profile {
     pub(super) fn is_congested(&self, measurement: &Measurement) -> bool {

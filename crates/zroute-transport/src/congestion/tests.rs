@@ -8,6 +8,7 @@ use super::{Class, CongestionController, Feedback, PACKET_PAYLOAD_BYTES};
 
 const STEP: Duration = Duration::from_micros(500);
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(100);
+const RUN_TIME: Duration = Duration::from_millis(4);
 const TIMEOUT: Duration = Duration::from_secs(60);
 
 struct Scenario {
@@ -18,6 +19,8 @@ struct Scenario {
     loss: f64,
     /// Delay that is not a queue of the uplink, as on a busy host.
     foreign_delay: Duration,
+    /// The sender is descheduled for this long after each [`RUN_TIME`].
+    stall_time: Duration,
 }
 
 #[derive(Debug, Default)]
@@ -61,7 +64,15 @@ impl Scenario {
     /// Flows with the given RTTs on an uncapped path without loss.
     fn new(class: Class, rtt_millis: impl IntoIterator<Item = u64>, bytes_per_flow: usize) -> Self {
         let rtts = rtt_millis.into_iter().map(Duration::from_millis).collect();
-        Self { class, rtts, bytes_per_flow, bytes_per_second: 1e12, loss: 0.0, foreign_delay: Duration::ZERO }
+        Self {
+            class,
+            rtts,
+            bytes_per_flow,
+            bytes_per_second: 1e12,
+            loss: 0.0,
+            foreign_delay: Duration::ZERO,
+            stall_time: Duration::ZERO,
+        }
     }
 
     fn simulate(&self) -> Outcome {
@@ -99,6 +110,9 @@ impl Scenario {
                 }
             }
             now += STEP;
+            if (now - start).as_micros() % (RUN_TIME + self.stall_time).as_micros() == RUN_TIME.as_micros() {
+                now += self.stall_time;
+            }
         }
         Outcome { seconds: (now - start).as_secs_f64(), ..outcome }
     }
@@ -127,6 +141,15 @@ fn bulk_to_many_regions_does_not_overflow_the_uplink() {
     let scenario = Scenario::new(Class::Bulk, (1..=17).map(|index| 16 * index), 2_000_000);
     let outcome = Scenario { bytes_per_second: 62.5e6, ..scenario }.simulate();
     assert!(outcome.dropped_bytes == 0 && outcome.seconds < 1.2, "{outcome:?}");
+}
+
+#[test]
+fn bulk_keeps_its_rate_when_the_sender_is_scheduled_late() {
+    for (stall_millis, max_seconds) in [(30, 1.3), (100, 2.6)] {
+        let scenario = Scenario::new(Class::Bulk, (1..=17).map(|index| 16 * index), 2_000_000);
+        let outcome = Scenario { stall_time: Duration::from_millis(stall_millis), ..scenario }.simulate();
+        assert!(outcome.seconds < max_seconds, "stalls of {stall_millis} ms: {outcome:?}");
+    }
 }
 
 #[test]
