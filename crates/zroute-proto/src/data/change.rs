@@ -16,6 +16,9 @@ use crate::limits::MAX_METADATA_BYTES;
 use crate::rejection::{InputError, RejectionReason};
 
 const STATES: [State; 4] = [State::Starting, State::Running, State::Draining, State::Stopped];
+/// Bounds on the encoding of a valid change.
+const MIN_CHANGE_BYTES: usize = 3;
+pub(crate) const MAX_CHANGE_BYTES: usize = 4300;
 /// Longest value that an error message quotes.
 const MAX_QUOTED_CHARACTERS: usize = 80;
 /// Ids that are inserted in one short loop, in which their cache misses overlap.
@@ -226,7 +229,6 @@ impl ChangeValidator {
 
     /// Checks the next `max_count` changes of `encoded`. Returns whether all have been checked.
     pub(crate) fn validate_slice(&mut self, encoded: &[u8], max_count: usize) -> Result<bool, InvalidChange> {
-        const MIN_CHANGE_BYTES: usize = 3;
         let change_count = self.change_count;
         if self.next_index == 0 && change_count > 1 {
             self.offsets = HashTable::with_capacity(change_count.min(encoded.len() / MIN_CHANGE_BYTES));
@@ -256,6 +258,18 @@ impl ChangeValidator {
                 Err(InvalidChange::new(change_count, "encoding", format!("{length} bytes"), "expected no more data"))
             }
         }
+    }
+
+    /// Checks the changes that lie safely within `prefix`, the beginning of an encoding.
+    pub(crate) fn validate_prefix(&mut self, prefix: &[u8]) -> Result<(), InvalidChange> {
+        // The set of ids takes its size from the first slice.
+        while prefix.len() >= self.change_count * MIN_CHANGE_BYTES
+            && let max_count @ 8.. = (prefix.len() - self.next_offset) / MAX_CHANGE_BYTES
+            && self.next_index + max_count < self.change_count
+        {
+            self.validate_slice(prefix, max_count)?;
+        }
+        Ok(())
     }
 
     /// Adds the changes from `first_index` on, given by the hash of their id and their offset in `encoded`.

@@ -120,21 +120,62 @@ impl BlockReader {
             return Ok(Some(std::mem::take(&mut self.data)));
         }
         let (frame, rest) = postcard::take_from_bytes::<&[u8]>(&self.data)?;
-        let start = self.raw.len();
-        self.raw.resize(self.raw_length.min(start + FRAME_BYTES), 0);
-        let has_excess_padding = self.raw.len() == self.raw_length && !rest.is_empty() && !self.may_have_padding;
-        let output = &mut self.raw[start..];
-        let problem = match DECOMPRESSOR.with_borrow_mut(|decoder| decoder.decompress_to_buffer(frame, output)) {
-            Ok(_) if has_excess_padding => format!("{} bytes follow the last frame", rest.len()),
-            Ok(length) if length == output.len() => {
-                self.data = self.data.slice(self.data.len() - rest.len()..);
-                return Ok((self.raw.len() == self.raw_length).then(|| std::mem::take(&mut self.raw).into()));
-            }
-            Ok(length) => format!("a frame has {length} bytes; expected {}", output.len()),
-            Err(error) => error.to_string(),
-        };
-        Err(RejectionReason::Malformed.with_detail(format!("decompression failed: {problem}")))
+        let length = FRAME_BYTES.min(self.raw_length - self.raw.len());
+        append_frame(&mut self.raw, frame, length)?;
+        if self.raw.len() == self.raw_length && !rest.is_empty() && !self.may_have_padding {
+            return Err(report_failure(format!("{} bytes follow the last frame", rest.len())));
+        }
+        self.data = self.data.slice(self.data.len() - rest.len()..);
+        Ok((self.raw.len() == self.raw_length).then(|| std::mem::take(&mut self.raw).into()))
     }
+
+    /// Continues after the frames that `prefix` has read from the same block.
+    pub(crate) fn skip_prefix(&mut self, prefix: PrefixReader) {
+        if prefix.frame_bytes > 0 && prefix.frame_bytes <= self.data.len() {
+            (self.data, self.raw) = (self.data.slice(prefix.frame_bytes..), prefix.raw);
+        }
+    }
+}
+
+/// Decompresses the frames of a block that is still arriving. It leaves the last frame and all errors to [`BlockReader`].
+#[derive(Debug, Default)]
+pub(crate) struct PrefixReader {
+    raw: Vec<u8>,
+    /// Length of the frames that have been read.
+    frame_bytes: usize,
+}
+
+impl PrefixReader {
+    /// Decompresses the next frame if `prefix` holds it and it is valid. Returns the content so far.
+    pub(crate) fn read_frame(&mut self, prefix: &[u8], max_bytes: usize) -> Option<&[u8]> {
+        let (raw_length, frames) = postcard::take_from_bytes::<usize>(prefix).ok()?;
+        let end = self.raw.len() + FRAME_BYTES;
+        if raw_length > max_bytes || end >= raw_length || end > get_raw_limit(prefix, max_bytes) {
+            return None;
+        }
+        let (frame, rest) = postcard::take_from_bytes::<&[u8]>(&frames[self.frame_bytes..]).ok()?;
+        self.raw.reserve_exact(raw_length - self.raw.len());
+        append_frame(&mut self.raw, frame, FRAME_BYTES).ok()?;
+        self.frame_bytes = frames.len() - rest.len();
+        Some(&self.raw)
+    }
+}
+
+fn report_failure(problem: impl std::fmt::Display) -> InputError {
+    RejectionReason::Malformed.with_detail(format!("decompression failed: {problem}"))
+}
+
+/// Appends the content of `frame`, which must have `length` bytes. An error leaves `raw` unchanged.
+fn append_frame(raw: &mut Vec<u8>, frame: &[u8], length: usize) -> Result<(), InputError> {
+    let start = raw.len();
+    raw.resize(start + length, 0);
+    let problem = match DECOMPRESSOR.with_borrow_mut(|decoder| decoder.decompress_to_buffer(frame, &mut raw[start..])) {
+        Ok(actual_length) if actual_length == length => return Ok(()),
+        Ok(actual_length) => format!("a frame has {actual_length} bytes; expected {length}"),
+        Err(error) => error.to_string(),
+    };
+    raw.truncate(start);
+    Err(report_failure(problem))
 }
 
 /// Returns the content of `block`, if it is at most `max_bytes` long.

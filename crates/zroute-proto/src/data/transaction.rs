@@ -9,7 +9,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::change::ChangeValidator;
-use super::compression::{BlockReader, BlockWriter, get_raw_length};
+use super::compression::{BlockReader, BlockWriter, PrefixReader, get_raw_length};
 use super::label::NodeId;
 use crate::encoding::{CHECKSUM_BYTES, append_checksum, encode_into, verify_checksum};
 use crate::limits::{MAX_TRANSACTION_BYTES, MAX_TRANSACTION_CHANGES, VERSION_LIMIT};
@@ -123,6 +123,14 @@ pub(crate) struct Validation {
 }
 
 impl Validation {
+    /// Continues from the work on the beginning of the same transaction.
+    pub(crate) fn skip_prefix(&mut self, prefix: PrefixValidation) {
+        if let Some(validator) = prefix.validator {
+            self.reader.skip_prefix(prefix.reader);
+            self.validator = validator;
+        }
+    }
+
     /// Decompresses one frame, and checks one slice of changes once all are decompressed.
     pub(crate) fn advance(&mut self) -> Result<Option<Transaction>, InputError> {
         contain_panic(|| {
@@ -132,6 +140,38 @@ impl Validation {
             let Some(changes) = &self.changes else { return Ok(None) };
             let is_complete = self.validator.validate_slice(changes, SLICE_CHANGES)?;
             Ok(self.changes.take_if(|_| is_complete).map(|changes| Transaction { header: self.header, changes }))
+        })
+    }
+}
+
+/// The part of a [`Validation`] that can be done while a transaction arrives. It reports nothing, since the checksum is
+/// not yet known: after an error, the validation starts from the beginning.
+#[derive(Debug, Default)]
+pub(crate) struct PrefixValidation {
+    reader: PrefixReader,
+    /// `None` before the first frame and after an error.
+    validator: Option<ChangeValidator>,
+    has_failed: bool,
+}
+
+impl PrefixValidation {
+    /// Decompresses and checks one frame of `prefix`, which only grows between calls. Returns whether there was one.
+    pub(crate) fn advance(&mut self, prefix: &[u8]) -> bool {
+        let Ok(((_, header), block)) = postcard::take_from_bytes::<(u8, TransactionHeader)>(prefix) else {
+            return false;
+        };
+        let change_count = header.change_count as usize;
+        if self.has_failed || change_count > MAX_TRANSACTION_CHANGES {
+            return false;
+        }
+        let result = contain_panic(|| {
+            let Some(changes) = self.reader.read_frame(block, MAX_TRANSACTION_BYTES) else { return Ok(false) };
+            self.validator.get_or_insert_with(|| ChangeValidator::new(change_count)).validate_prefix(changes)?;
+            Ok(true)
+        });
+        result.unwrap_or_else(|_| {
+            *self = Self { has_failed: true, ..Self::default() };
+            false
         })
     }
 }

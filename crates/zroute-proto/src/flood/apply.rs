@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 use zroute_table::OwnerIndex;
 
 use super::Class;
-use crate::data::change::{Change, ChangeIter};
+use crate::data::change::{Change, ChangeIter, MAX_CHANGE_BYTES};
 use crate::data::transaction::{Transaction, TransactionHeader};
 use crate::data::version_set::Coverage;
 use crate::event::Event;
@@ -227,9 +227,8 @@ impl Node {
     pub(crate) fn apply_changes(&mut self, index: OwnerIndex, versions: Range<u64>, encoded: &[u8]) -> Option<usize> {
         let change_count = (versions.end - versions.start) as usize;
         let mut changes = ChangeIter(encoded);
-        // No row is larger than this, so a slice of a large transaction reserves little more than it needs.
-        const MAX_ROW_BYTES: usize = 4300;
-        self.store.table.reserve(change_count, encoded.len().min(change_count * MAX_ROW_BYTES)).ok()?;
+        // A slice of a large transaction reserves little more than it needs.
+        self.store.table.reserve(change_count, encoded.len().min(change_count * MAX_CHANGE_BYTES)).ok()?;
         let decoded: SmallVec<[Change<'_>; 2]> = changes.by_ref().take(change_count).collect();
         if change_count > 1 {
             self.store.table.prefetch_rows(decoded.iter().map(|change| (index, change.id)));

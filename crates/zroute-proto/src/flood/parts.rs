@@ -10,7 +10,7 @@ use bytes::Bytes;
 use zroute_table::OwnerIndex;
 
 use super::Class;
-use crate::data::transaction::TransactionHeader;
+use crate::data::transaction::{PrefixValidation, TransactionHeader};
 use crate::encoding::{HashMap, get_checksum};
 use crate::limits::{MAX_TRANSACTION_BYTES, PART_BYTES};
 use crate::network::ConnectionId;
@@ -25,19 +25,39 @@ const MAX_PARTIAL_BYTES: usize = 2 * MAX_OWNER_PARTIAL_BYTES;
 /// A transaction that has got no part for this long is left to sync. It outlasts a relay's pause of 4 s.
 const PART_TIMEOUT: Duration = millis(5000);
 
-#[derive(Debug)]
+/// The owner, the checksum and the number of parts.
+type TransactionKey = (OwnerIndex, u64, u32);
+
+#[derive(Debug, Default)]
 struct PartialTransaction {
-    /// The content of each part, by position.
-    contents: BTreeMap<u32, Bytes>,
-    /// Every part so far has been forwarded.
-    is_forwarded: bool,
+    /// The content of the parts before the first missing one, and their number.
+    prefix: Vec<u8>,
+    prefix_part_count: u32,
+    /// The content of the other parts, by position.
+    later_parts: BTreeMap<u32, Bytes>,
+    /// Some part has not been forwarded.
+    is_withheld: bool,
     updated_at: Time,
 }
 
-/// The incomplete transactions, by owner, checksum and number of parts.
+impl PartialTransaction {
+    fn count_parts(&self) -> usize {
+        self.prefix_part_count as usize + self.later_parts.len()
+    }
+}
+
+/// What has been done for a transaction while its parts arrived.
+#[derive(Debug, Default)]
+pub(super) struct Progress {
+    pub is_forwarded: bool,
+    pub validation: PrefixValidation,
+}
+
 #[derive(Debug, Default)]
 pub(super) struct PartialTransactions {
-    transactions: BTreeMap<(OwnerIndex, u64, u32), PartialTransaction>,
+    transactions: BTreeMap<TransactionKey, PartialTransaction>,
+    /// One transaction at a time is validated as it arrives, which bounds the memory for that.
+    validation: Option<(TransactionKey, PrefixValidation)>,
     owner_part_counts: HashMap<OwnerIndex, usize>,
     part_count: usize,
 }
@@ -49,27 +69,40 @@ impl PartialTransactions {
     }
 
     /// Stores a new part. Returns the transaction that it completes.
-    fn insert(&mut self, now: Time, owner: OwnerIndex, part: Part, is_forwarded: bool) -> Option<PartialTransaction> {
+    fn insert(&mut self, now: Time, owner: OwnerIndex, part: Part, is_forwarded: bool) -> Option<(Bytes, Progress)> {
         let key = (owner, part.transaction_checksum, part.part_count);
-        let empty = PartialTransaction { contents: BTreeMap::new(), is_forwarded, updated_at: now };
-        let partial = self.transactions.entry(key).or_insert(empty);
-        partial.contents.insert(part.position, part.content);
-        (partial.is_forwarded, partial.updated_at) = (partial.is_forwarded && is_forwarded, now);
+        let partial = self.transactions.entry(key).or_default();
+        partial.later_parts.insert(part.position, part.content);
+        while let Some(content) = partial.later_parts.remove(&partial.prefix_part_count) {
+            partial.prefix.extend_from_slice(&content);
+            partial.prefix_part_count += 1;
+        }
+        (partial.is_withheld, partial.updated_at) = (partial.is_withheld || !is_forwarded, now);
         self.part_count += 1;
         *self.owner_part_counts.entry(owner).or_default() += 1;
-        (partial.contents.len() == part.part_count as usize).then(|| self.remove(key))?
+        self.validation.get_or_insert_with(|| (key, PrefixValidation::default()));
+        (partial.prefix_part_count == part.part_count).then(|| self.remove(key))?
     }
 
     fn contains(&self, owner: OwnerIndex, part: &Part) -> bool {
-        let partial = self.transactions.get(&(owner, part.transaction_checksum, part.part_count));
-        partial.is_some_and(|partial| partial.contents.contains_key(&part.position))
+        self.transactions.get(&(owner, part.transaction_checksum, part.part_count)).is_some_and(|partial| {
+            part.position < partial.prefix_part_count || partial.later_parts.contains_key(&part.position)
+        })
     }
 
-    fn remove(&mut self, key: (OwnerIndex, u64, u32)) -> Option<PartialTransaction> {
+    fn remove(&mut self, key: TransactionKey) -> Option<(Bytes, Progress)> {
         let partial = self.transactions.remove(&key)?;
-        self.part_count -= partial.contents.len();
-        *self.owner_part_counts.get_mut(&key.0)? -= partial.contents.len();
-        Some(partial)
+        self.part_count -= partial.count_parts();
+        *self.owner_part_counts.get_mut(&key.0)? -= partial.count_parts();
+        let validation =
+            self.validation.take_if(|(validated_key, _)| *validated_key == key).unwrap_or((key, Default::default())).1;
+        Some((partial.prefix.into(), Progress { is_forwarded: !partial.is_withheld, validation }))
+    }
+
+    /// Validates one slice of what has arrived. Returns whether there was one.
+    pub(super) fn validate_next_slice(&mut self) -> bool {
+        let Some((key, validation)) = &mut self.validation else { return false };
+        self.transactions.get(key).is_some_and(|partial| validation.advance(&partial.prefix))
     }
 
     /// Drops the expired transactions, and returns when the next one expires.
@@ -121,8 +154,12 @@ impl Node {
             self.forward_bulk_item(item, Some(index), Some(connection), part.part_count as usize * PART_BYTES);
         }
         self.timers.schedule(Timer::BulkExpiry, self.now + PART_TIMEOUT);
-        let Some(complete) = self.flooding.partial.insert(self.now, index, part, is_relayed) else { return Ok(()) };
-        let transaction = complete.contents.into_values().collect::<Vec<_>>().concat().into();
-        self.handle_transaction(connection, &transaction, Class::Bulk, complete.is_forwarded)
+        self.timers.schedule(Timer::Validation, self.now);
+        match self.flooding.partial.insert(self.now, index, part, is_relayed) {
+            Some((transaction, progress)) => {
+                self.handle_transaction(connection, &transaction, Class::Bulk, Some(progress))
+            }
+            None => Ok(()),
+        }
     }
 }

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use zroute_table::OwnerIndex;
 
+use super::parts::Progress;
 use super::validation::UnvalidatedTransaction;
 use super::{Class, OWNER_LIVE_RATE};
 use crate::config::Redundancy;
@@ -121,7 +122,7 @@ impl Node {
         let is_live = channel.is_none() && item.len() <= MAX_LIVE_ITEM_BYTES;
         let result = match item.first() {
             Some(&TRANSACTION_KIND) => {
-                self.handle_transaction(connection, &item, if is_live { Class::Live } else { Class::Bulk }, false)
+                self.handle_transaction(connection, &item, if is_live { Class::Live } else { Class::Bulk }, None)
             }
             Some(&PART_KIND) if channel == Some(Channel::Bulk) => self.handle_part(connection, &item),
             _ => self.handle_notice(connection, &item, if is_live { Class::Live } else { Class::Control }),
@@ -158,7 +159,7 @@ impl Node {
         connection: ConnectionId,
         item: &Bytes,
         class: Class,
-        is_forwarded: bool,
+        progress: Option<Progress>,
     ) -> Result<(), InputError> {
         let sealed = SealedTransaction::decode(item.clone())?;
         let (header, staged_bytes) = (sealed.header, sealed.get_staged_bytes());
@@ -178,7 +179,9 @@ impl Node {
             return Ok(());
         }
         match sealed.start_validation() {
-            Ok(validation) => {
+            Ok(mut validation) => {
+                let is_forwarded = progress.as_ref().is_some_and(|progress| progress.is_forwarded);
+                progress.into_iter().for_each(|progress| validation.skip_prefix(progress.validation));
                 let (source, item) = (connection, item.clone());
                 self.advance_validation(UnvalidatedTransaction {
                     index,

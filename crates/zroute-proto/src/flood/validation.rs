@@ -50,12 +50,14 @@ impl Node {
         }
     }
 
-    /// Continues the validation whose turn it is.
+    /// Continues the validation whose turn it is, or else that of an incomplete transaction.
     pub(crate) fn validate_next_slice(&mut self) {
         if let Some(pending) = self.flooding.unvalidated.pop_front() {
             self.members[pending.index].staged_bytes -= pending.staged_bytes;
             self.flooding.staged_bytes -= pending.staged_bytes;
             self.advance_validation(pending);
+        } else if self.flooding.partial.validate_next_slice() {
+            self.timers.schedule(Timer::Validation, self.now);
         }
     }
 }

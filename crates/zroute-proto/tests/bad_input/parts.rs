@@ -4,24 +4,28 @@ use bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_64;
 use zroute_proto::limits::PART_BYTES;
 use zroute_proto::wire::{ItemId, Message, Part};
-use zroute_proto::{Channel, RejectionReason};
+use zroute_proto::{Change, Channel, RejectionReason};
 use zroute_table::State;
 
 use crate::fixture::{FAULTY, Fixture, HEALTHY, NAMES, create_header, create_transaction};
 use crate::inputs::{create_upsert, create_upserts};
 
-const ROW_COUNT: usize = 10_000;
+const ROW_COUNT: usize = 20_000;
 
-/// Returns the encoded parts of a transaction of [`FAULTY`] whose last row has `last_weight`.
-fn create_parts(last_weight: u16) -> Vec<Bytes> {
+/// Returns the encoded parts of a transaction of [`FAULTY`] in which `edit` has changed the rows.
+fn create_edited_parts(edit: impl FnOnce(&mut [Change<'_>])) -> Vec<Bytes> {
     let ids: Vec<_> = (0..ROW_COUNT).map(|index| format!("{:x}", xxh3_64(&index.to_le_bytes()))).collect();
     let mut changes = create_upserts(&ids);
-    changes[ROW_COUNT - 1] = create_upsert("last", State::Running, last_weight);
+    edit(&mut changes);
     let transaction = create_transaction(FAULTY, 0, &changes);
     let parts: Vec<_> =
         Part::split(&create_header(FAULTY, 0, ROW_COUNT), &transaction).map(|part| part.encode()).collect();
     assert!(parts.len() > 2);
     parts
+}
+
+fn create_parts(last_weight: u16) -> Vec<Bytes> {
+    create_edited_parts(|changes| changes[ROW_COUNT - 1] = create_upsert("last", State::Running, last_weight))
 }
 
 fn send_parts(fixture: &mut Fixture, peer: usize, parts: &[Bytes]) {
@@ -64,6 +68,22 @@ fn relayed_parts_are_forwarded_at_once_and_applied_together() {
     send_parts(&mut fixture, HEALTHY, &parts[1..]);
     assert_eq!((count_sent_parts(&fixture, &parts), fixture.count_rows(FAULTY)), (parts.len() - 1, 0));
     send_parts(&mut fixture, HEALTHY, &parts);
+    assert_eq!(fixture.count_rows(FAULTY), ROW_COUNT);
+}
+
+#[test]
+fn validation_during_arrival_finds_an_invalid_or_repeated_row_at_any_position() {
+    for (position, is_repeated) in [1, 7777, ROW_COUNT - 1].into_iter().flat_map(|at| [(at, false), (at, true)]) {
+        let mut fixture = Fixture::start();
+        let parts = create_edited_parts(|changes| {
+            changes[position] = if is_repeated { changes[0] } else { create_upsert("a", State::Running, 0) }
+        });
+        parts.chunks(1).for_each(|part| send_parts(&mut fixture, FAULTY, part));
+        assert!(fixture.rejections[0].detail.starts_with(&format!("change {position}:")), "{:?}", fixture.rejections);
+        assert_eq!((count_sent_parts(&fixture, &parts), fixture.count_rows(FAULTY)), (0, 0));
+    }
+    let mut fixture = Fixture::start();
+    create_parts(1).chunks(1).for_each(|part| send_parts(&mut fixture, FAULTY, part));
     assert_eq!(fixture.count_rows(FAULTY), ROW_COUNT);
 }
 
