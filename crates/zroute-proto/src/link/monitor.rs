@@ -76,9 +76,12 @@ impl LinkMonitor {
         if self.last_stall.end > time { self.last_stall.end - self.last_stall.start } else { Duration::ZERO }
     }
 
-    /// Returns when a timeout of `timeout` since `start` may be acted on.
-    fn get_verdict_time(&self, start: Time, timeout: Duration) -> Time {
-        (start + timeout).max(self.stall_ended_at.map_or(Time::ZERO, |ended_at| ended_at + STALL_GRACE))
+    /// Returns when a timeout of `timeout` since `start` may be acted on, for the neighbor on `link`.
+    fn get_verdict_time(&self, link: Option<&Link>, start: Time, timeout: Duration) -> Time {
+        // A neighbor that sent hellos until the end of a stall has only stopped echoing, and always gets the grace period.
+        let is_heard = |link: &Link| link.last_hello.is_some_and(|(_, at)| at + SILENCE_TIMEOUT > self.last_stall.end);
+        let stall_end = if link.is_some_and(is_heard) { Some(self.last_stall.end) } else { self.stall_ended_at };
+        (start + timeout).max(stall_end.map_or(Time::ZERO, |ended_at| ended_at + STALL_GRACE))
     }
 }
 
@@ -147,24 +150,27 @@ impl Node {
     fn judge_neighbors(&mut self) -> Time {
         let (now, monitor) = (self.now, &self.monitor);
         let mut deadline = NEVER;
-        let mut has_expired = |start: Time, timeout: Duration| {
-            let verdict_time = monitor.get_verdict_time(start, timeout);
+        let mut has_expired = |link: Option<&Link>, start: Time, timeout: Duration| {
+            let verdict_time = monitor.get_verdict_time(link, start, timeout);
             deadline = deadline.min(if verdict_time > now { verdict_time } else { NEVER });
             verdict_time <= now
         };
         let (mut silent_links, mut expired_links) = (Vec::new(), Vec::new());
         for (&connection, link) in &mut self.links {
             let confirmed_at = link.confirmed_at.unwrap_or(link.opened_at);
-            if has_expired(confirmed_at, WITHDRAWAL_TIMEOUT) {
+            if has_expired(Some(link), confirmed_at, WITHDRAWAL_TIMEOUT) {
                 expired_links.push(connection);
             }
-            if link.is_working && has_expired(confirmed_at, SILENCE_TIMEOUT) {
+            if link.is_working && has_expired(Some(link), confirmed_at, SILENCE_TIMEOUT) {
                 link.is_working = false;
                 silent_links.push(connection);
             }
         }
         let adjacency_count = self.adjacencies.len();
-        self.adjacencies.retain(|_, adjacency| !has_expired(adjacency.confirmed_at, WITHDRAWAL_TIMEOUT));
+        self.adjacencies.retain(|_, adjacency| {
+            let link = adjacency.connection.and_then(|connection| self.links.get(&connection));
+            !has_expired(link, adjacency.confirmed_at, WITHDRAWAL_TIMEOUT)
+        });
         self.counters.withdrawn_links += (adjacency_count - self.adjacencies.len()) as u64;
         if !silent_links.is_empty() || adjacency_count != self.adjacencies.len() {
             self.handle_link_change();

@@ -95,7 +95,7 @@ impl Graph {
             graph.ranked_members[usize::from(member.region.0)].push(member.id);
         }
         graph.edges.shrink_to_fit();
-        graph.working_chains = graph.find_working_chains();
+        graph.working_chains = graph.find_working_chains(|_| true);
         graph.ranked_members.iter_mut().for_each(|ids| ids.sort_unstable());
         let own = &members[source];
         let ranked = &graph.ranked_members[usize::from(own.region.0)];
@@ -107,13 +107,15 @@ impl Graph {
         matches!(self.vertices.get(usize::from(index.0)), Some(Some(_)))
     }
 
-    fn find_working_chains(&self) -> Vec<bool> {
+    /// Returns, by owner index, whether a chain of working links leads to a member through relays that satisfy `predicate`.
+    pub(super) fn find_working_chains(&self, predicate: impl Fn(OwnerIndex) -> bool) -> Vec<bool> {
         let (mut has_chain, mut pending) = (vec![false; self.vertices.len()], vec![self.source]);
         has_chain[self.source] = true;
         while let Some(index) = pending.pop() {
             let edges = self.get_edges(self.get_vertex(index)).iter().filter(|edge| edge.is_working);
             let targets = edges.map(|edge| usize::from(edge.target));
-            pending.extend(targets.filter(|target| !std::mem::replace(&mut has_chain[*target], true)));
+            let new_targets = targets.filter(|target| !std::mem::replace(&mut has_chain[*target], true));
+            pending.extend(new_targets.filter(|target| predicate(OwnerIndex(*target as u16))));
         }
         has_chain
     }

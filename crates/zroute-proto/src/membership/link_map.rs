@@ -69,12 +69,14 @@ impl Node {
         self.schedule_own_record();
     }
 
-    /// Returns whether a link works that the last record does not list so, to an established neighbor that has no
+    /// Returns whether a link works that the last record does not list so, to a neighbor that has no
     /// working chain without it. If every node publishes such links at once, pacing never hides a working chain.
     pub(super) fn has_unpublished_chain(&self) -> bool {
         let published = &self.get_own_member().record.links;
         let is_published = |id: NodeId| published.iter().any(|link| link.id == id && link.is_working);
-        let lacks_chain = |member: &Member| member.record.is_established && !self.graph.has_working_chain(member.index);
+        // A neighbor that is restarting has routes to lose, and a new one has none.
+        let has_routes = |member: &Member| member.record.is_established || member.visibility.is_routable;
+        let lacks_chain = |member: &Member| has_routes(member) && !self.graph.has_working_chain(member.index);
         let mut neighbors = self.adjacencies.keys().copied().filter(|id| self.find_working_link(*id).is_some());
         neighbors.any(|id| self.members.get(id).is_some_and(lacks_chain) && !is_published(id))
     }

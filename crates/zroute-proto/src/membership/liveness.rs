@@ -69,6 +69,7 @@ impl Node {
     pub(crate) fn update_liveness(&mut self) {
         self.timers.cancel(Timer::Liveness);
         self.peering.dead_members.clear();
+        self.record_witnessed_members();
         let mut deadline = NEVER;
         for index in self.members.list_indexes() {
             deadline = deadline.min(self.update_member_liveness(index));

@@ -2,12 +2,14 @@
 //!
 //! Link records change only with the links, so an old record looks like a current one. A chain through paused or
 //! cut-off nodes can therefore outlive a member for as long as such failures follow each other. A suspicion bounds that:
-//! it begins when the last working chain breaks, and only a lasting chain or the member's own answer counts against it.
+//! it begins when the last working chain breaks, and ends when a chain has lasted. Until then, only two things show that
+//! the member is alive: a working link of a witness whose records are current, and the member's own answer.
 
 use std::time::Duration;
 
 use zroute_table::OwnerIndex;
 
+use super::member::Member;
 use crate::data::label::NodeId;
 use crate::node::Node;
 use crate::sync::confirmation::Confirmation;
@@ -18,26 +20,48 @@ use crate::timers::{NEVER, Time, millis};
 const CHAIN_SETTLING_TIME: Duration = millis(3500);
 /// A chain that breaks sooner than this consisted of old records, since a link that starts to work lasts for 1.5 s.
 const MIN_CHAIN_DURATION: Duration = millis(1000);
-/// Age of a suspicion from which the member is asked whenever a working chain leads to it.
-const PROBE_DELAY: Duration = millis(4000);
+/// The member is asked if its chain would settle later than this into the suspicion. Brief gaps cost no queries.
+const PROBE_THRESHOLD: Duration = millis(4500);
 const PROBE_INTERVAL: Duration = millis(500);
 /// A probe accepts an answer of this age, so that a region's nodes share one.
 const MAX_PROBE_ANSWER_AGE: Duration = millis(500);
-/// Age of a suspicion at which the member is unrouted until it answers, whatever the link map says.
-const SUSPICION_TIMEOUT: Duration = millis(9000);
+/// Age of a suspicion at which the member is unrouted until it answers, whatever the link map says. With 1.5 s of silence
+/// before it, and 5 s for which the table of a hung agent stays fresh after it, a death takes less than 15 s.
+const SUSPICION_TIMEOUT: Duration = millis(7500);
+/// Most time of its own stall that a node counts toward a new suspicion. The rest outlasts a member's pause of 4 s.
+const MAX_COUNTED_STALL: Duration = millis(3000);
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Suspicion {
-    /// When the first working chain broke, or the member's last answer since then.
+    /// When the first working chain broke, or the last time since then at which the member is known to have been alive.
     since: Time,
     /// When the last working chain broke.
     pub(super) chain_lost_at: Time,
     /// Since when there has been a working chain again.
     chain_found_at: Option<Time>,
     probed_at: Time,
+    /// The time from which probes need an answer. It stays the same until one arrives, so that a slow answer counts.
+    probe_valid_from: Time,
 }
 
 impl Node {
+    /// Records as alive the suspected members whose working chain passes only through confirmed, unsuspected ones.
+    pub(super) fn record_witnessed_members(&mut self) {
+        let is_settling = |member: &&Member| member.suspicion.is_some() && self.graph.has_working_chain(member.index);
+        let indexes: Vec<_> = self.members.iter().filter(is_settling).map(|member| member.index).collect();
+        if indexes.is_empty() {
+            return;
+        }
+        let is_current = |member: &Member| member.suspicion.is_none() && member.confirmation == Confirmation::Confirmed;
+        let is_witnessed =
+            self.graph.find_working_chains(|index| self.members.get_by_index(index).is_some_and(is_current));
+        for index in indexes.into_iter().filter(|index| is_witnessed[usize::from(index.0)]) {
+            // After a stall of this node, the record may have waited in the socket buffer.
+            let stall_duration = self.monitor.get_stall_duration_since(self.now.saturating_sub(MIN_CHAIN_DURATION));
+            self.record_alive_time(self.members[index].id, self.now.saturating_sub(stall_duration));
+        }
+    }
+
     /// Begins, ends or acts on the suspicion of a live member. Returns when it is next due.
     pub(super) fn update_suspicion(&mut self, index: OwnerIndex) -> Time {
         let (now, has_working_chain) = (self.now, self.graph.has_working_chain(index));
@@ -48,15 +72,23 @@ impl Node {
         let suspicion = member.suspicion.get_or_insert_with(|| {
             // The chain may have broken while this node did not run.
             let stall_duration = self.monitor.get_stall_duration_since(now.saturating_sub(CHAIN_SETTLING_TIME));
-            let since = now.saturating_sub(stall_duration).max(self.lifecycle.resumed_at);
-            Box::new(Suspicion { since, chain_lost_at: now, chain_found_at: None, probed_at: Time::ZERO })
+            let since = now.saturating_sub(stall_duration.min(MAX_COUNTED_STALL)).max(self.lifecycle.resumed_at);
+            Box::new(Suspicion {
+                since,
+                chain_lost_at: now,
+                chain_found_at: None,
+                probed_at: Time::ZERO,
+                probe_valid_from: Time::ZERO,
+            })
         });
         if has_working_chain {
             suspicion.chain_found_at.get_or_insert(now);
         } else if suspicion.chain_found_at.take().is_some_and(|found_at| now >= found_at + MIN_CHAIN_DURATION) {
             suspicion.chain_lost_at = now;
         }
-        let ends_at = suspicion.chain_found_at.map_or(NEVER, |found_at| found_at + CHAIN_SETTLING_TIME);
+        let get_settling_end =
+            |found_at| found_at + CHAIN_SETTLING_TIME + self.monitor.get_stall_duration_since(found_at);
+        let ends_at = suspicion.chain_found_at.map_or(NEVER, get_settling_end);
         if now >= ends_at {
             member.suspicion = None;
             return NEVER;
@@ -65,24 +97,27 @@ impl Node {
         if has_timed_out {
             suspicion.since = now;
         }
-        let is_probe_due = now >= suspicion.get_probe_time();
+        let is_probe_due = now >= suspicion.get_probe_time(ends_at);
         if is_probe_due {
             suspicion.probed_at = now;
+            if suspicion.probe_valid_from <= suspicion.since {
+                suspicion.probe_valid_from = now - MAX_PROBE_ANSWER_AGE;
+            }
         }
-        let deadline = ends_at.min(suspicion.get_probe_time()).min(suspicion.since + SUSPICION_TIMEOUT);
-        let is_confirmed = member.confirmation == Confirmation::Confirmed;
+        let deadline = ends_at.min(suspicion.get_probe_time(ends_at)).min(suspicion.since + SUSPICION_TIMEOUT);
+        let (valid_from, is_confirmed) = (suspicion.probe_valid_from, member.confirmation == Confirmation::Confirmed);
         if has_timed_out {
             self.counters.suspicion_timeouts += u64::from(is_confirmed);
             self.require_confirmation(index, now);
             self.update_visibility(index);
         } else if is_probe_due && is_confirmed {
-            self.probe_owner(index, now - MAX_PROBE_ANSWER_AGE);
+            self.probe_owner(index, valid_from);
         }
         deadline
     }
 
-    /// Records that `owner` has answered a query, and so was alive after `time`.
-    pub(crate) fn record_answer_time(&mut self, owner: NodeId, time: Time) {
+    /// Records that `owner` was alive at `time` or later.
+    pub(crate) fn record_alive_time(&mut self, owner: NodeId, time: Time) {
         if let Some(suspicion) = self.members.get_mut(owner).and_then(|member| member.suspicion.as_mut()) {
             suspicion.since = suspicion.since.max(time);
         }
@@ -90,7 +125,8 @@ impl Node {
 }
 
 impl Suspicion {
-    fn get_probe_time(&self) -> Time {
-        self.chain_found_at.map_or(NEVER, |_| (self.since + PROBE_DELAY).max(self.probed_at + PROBE_INTERVAL))
+    fn get_probe_time(&self, settles_at: Time) -> Time {
+        let is_needed = self.chain_found_at.is_some() && settles_at > self.since + PROBE_THRESHOLD;
+        if is_needed { self.probed_at + PROBE_INTERVAL } else { NEVER }
     }
 }

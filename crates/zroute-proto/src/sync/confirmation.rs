@@ -133,7 +133,7 @@ impl Node {
 
     pub(crate) fn handle_head_answer(&mut self, owner: NodeId, nonce: u64, head: OwnerHead) {
         let Some(given_after) = self.record_head_answer(owner, nonce, &head) else { return };
-        self.record_answer_time(owner, given_after);
+        self.record_alive_time(owner, given_after);
         if let Some(member) = self.members.get(owner)
             && matches!(member.confirmation, Confirmation::Asking { valid_from, .. } if valid_from <= given_after)
         {

@@ -2,7 +2,7 @@
 
 use zroute_sim::{Action, DiskState, LinkEffect, LinkFault, Simulation};
 
-use crate::support::{Scenario, TestResult, assert_no_flaps, run_scenario, seconds};
+use crate::support::{Scenario, THREE_REGIONS, TestResult, assert_no_flaps, run_scenario, seconds};
 
 #[test]
 fn witnesses_that_fail_one_after_another_do_not_delay_a_death() -> TestResult {
@@ -175,15 +175,35 @@ fn path_that_opens_for_a_moment_before_a_one_way_cut_does_not_keep_a_dead_server
 }
 
 #[test]
-fn pauses_of_four_seconds_with_two_seconds_between_them_change_no_route() -> TestResult {
-    run_scenario(&[("syd", 1), ("ams", 3)], |simulation| {
-        for _ in 0..10 {
-            simulation.apply_action(Action::Pause(2))?;
-            simulation.run_for(seconds(4.0))?;
-            simulation.apply_action(Action::Resume(2))?;
-            simulation.run_for(seconds(2.01))?;
+fn repeated_pauses_change_no_route_however_briefly_the_node_runs_between_them() -> TestResult {
+    for (pause_seconds, run_seconds) in [(0.18, 0.02), (1.6, 0.002), (2.4, 0.02), (4.0, 0.02), (4.0, 2.0)] {
+        for host in [1, 3, 5] {
+            run_scenario(THREE_REGIONS, |simulation| {
+                let start = simulation.get_elapsed();
+                while simulation.get_elapsed() < start + seconds(30.0) {
+                    simulation.apply_action(Action::Pause(host))?;
+                    simulation.run_for(seconds(pause_seconds))?;
+                    simulation.apply_action(Action::Resume(host))?;
+                    simulation.run_for(seconds(run_seconds))?;
+                    assert!(simulation.is_fresh(host));
+                }
+                assert_no_flaps(simulation, &[]);
+                Ok(())
+            })?;
         }
-        assert_no_flaps(simulation, &[]);
+    }
+    Ok(())
+}
+
+#[test]
+fn observer_that_misses_the_withdrawals_unroutes_a_dead_server_within_ten_seconds() -> TestResult {
+    run_scenario(&[("dfw", 3), ("phx", 2)], |simulation| {
+        simulation.apply_action(Action::Kill(4))?;
+        // The cut comes just before the withdrawals. An agent that hung after 9.7 s would have a fresh table until 14.7 s.
+        simulation.run_for(seconds(4.4))?;
+        simulation.isolate_hosts(0, &[0])?;
+        simulation.run_for(seconds(5.3))?;
+        assert_eq!(simulation.get_routed_keys(0, 4), []);
         Ok(())
     })
 }
