@@ -25,7 +25,8 @@ queues, so the signal is weakest when it is needed. It remains as a debounce, be
 
 A delayed record can omit the link that keeps a member alive. So a record is exempt if it reconnects a neighbor that this
 node's map shows as unreachable. That leaves 1.5 s for it to spread, and in one saturated run two of 3,000 nodes missed it
-and unrouted a healthy server. A node that has just given up a datagram now waits 3 s longer.
+and unrouted a healthy server. A node that had just given up a datagram then waited 3 s longer. [suspicion.md](suspicion.md)
+has the rule that replaced both.
 
 ## One large transaction
 
@@ -57,4 +58,4 @@ Not yet tried:
   node received 7,300 duplicates during a bulk change from all owners, as if it had two parents for 3.6 s.
 - Hubs issued 8 to 16 link records each in that change, and every node rebuilt its graph for them.
 - After a 10-minute cut, one healthy server was unrouted by its region 10 s after the heal. The cause is not established.
-  A withdrawal can still overtake the paced record that lists the replacement link.
+  A withdrawal could overtake the paced record that lists the replacement link; [suspicion.md](suspicion.md) rules that out.

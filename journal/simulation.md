@@ -7,7 +7,7 @@ The simulator runs all of them together, with checkers that know only the client
 
 ## Counterexamples
 
-Most have a script in `crates/zroute-sim/tests/simulation/regressions.rs`. The first 18 scripts were run on the
+Most have a script in `crates/zroute-sim/tests/simulation/regressions/`. The first 18 scripts were run on the
 protocol as it was before these fixes, and all fail there. Rates are from the sweep that first showed the fault.
 
 ### Wrong answers
@@ -54,20 +54,7 @@ All causes were old news that looked new.
 | The extra 3 s before a death on a node that has lost datagrams came on top of those timeouts | No extra delay after a timeout. Deducting only the node's own pause fixed one of the two seeds. This one has no script |
 | A flapping uplink passed one hello every 4 s and never a link record | An isolated node's map expires unless it is compared with a neighbor's |
 
-At commit 7c9d412, 99,994 of seeds 0 to 99,999 pass. The six others are open:
-
-| Seed | Violation | What the trace shows |
-| --- | --- | --- |
-| 12631 | P7, counted from the death | See below. It also fails without the extra delay on a lossy node |
-| 57391 | The same | It passes without that delay |
-| 66912 | A first table lacks a healthy owner | Four nodes resume from a 35 s pause that probably began during their start, and become ready among themselves |
-| 68991 | A healthy owner is masked | A restarted node becomes ready 3 ms after the answer of an owner that it had just found |
-| 84538 | P8 | An owner starts from an old disk and then dies for good. A replica that is ahead keeps its rows, which are not routed, and no owner is left to recover them |
-| 86260 | A healthy member is dead or unknown | Not analyzed |
-
-In seed 12631, with 10 cuts and 16 of 28 nodes paused, paused
-nodes' records kept a chain to the dead server, and their return restarted the observer's delay.
-A bound that holds for any cascade needs ages in the link records.
+The first, fourth and fifth of these fixes have since been replaced by one rule; see [suspicion.md](suspicion.md).
 
 Two designs were rejected. A timeout on "no chain of working links" declares a false death when observer and owner flap out
 of phase; a timeout per link does not. Dating every hello by its echo would also bound deaths on paths with seconds of
@@ -98,10 +85,26 @@ delay, but charges a starved neighbor's lateness twice, and overload is the more
 | P2 required the version under which a row was restated to survive a disk loss | The revision was older than the backup, and its new version was not | Excuse the version, not the revision, if it first appeared in the lost period |
 | The network drew all retransmissions of a segment when it was first sent | At 50% loss and 2 s of delay, a channel stayed blocked for 20 s after both faults had ended | Above 300 ms of added delay, each retransmission meets the conditions of its own time |
 
-## Open
+## The last failures in 100,000 seeds
 
-The first 70,000 seeds at commit 7c9d412 also had two failures that have not been analyzed: seed 66912 (a first table lacks a
-healthy owner) and seed 68991 (a healthy owner is masked).
+At commit 7c9d412, six of seeds 0 to 99,999 failed. Each was traced on that build, and has a script that fails there.
+
+| Seed | Violation | Cause | Fix |
+| --- | --- | --- | --- |
+| 12631, 57391 | P7 | Old records of paused or cut-off nodes kept a chain to the dead server, and each return restarted the observer's delay. The scripts reproduce that mechanism, not the extra delay on a lossy node in 57391 | [suspicion.md](suspicion.md) |
+| 66912 | A first table lacked a healthy owner | Four nodes were paused 80 ms into their start, and the pause counted as 10 s of waiting for the fleet | All timeouts of a start run on a clock that excludes stalls |
+| 68991 | A healthy owner was masked | A node with an empty disk found the owner 50 ms into its catch-up. Only restarted nodes waited for such owners | All nodes do |
+| 86260 | A false death | A region split, and the one node of a part that had become a hub restarted before it had stored its new neighbors. The others had one uplink, and so waited 5 s before becoming hubs | They wait 0.7 s if only silent links lead out of the region |
+| 84538 | P8 | An owner started from an old disk and died for good. A replica that was ahead kept rows that nobody else could take | See below |
+
+Options for a replica that is ahead of a dead owner:
+
+| Option | Verdict |
+| --- | --- |
+| Drop the lost versions | The owner may return. An acknowledged write would be gone, and a stop that this node has seen undone |
+| Spread them to the other replicas | Only the owner has the tombstones that tell which lost rows were deleted since, and all replicas of an epoch must have the same versions below it |
+| Leave such owners out of the digest | The other nodes do not know that there is a dispute |
+| Save the state outside the table, follow the later epoch, and restore it on the owner's return | Chosen. The owner stays masked on that node, so nothing goes backward |
 
 ## Large fleets
 

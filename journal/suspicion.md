@@ -1,0 +1,66 @@
+# Suspicion: one rule for late and false deaths
+
+## Problem
+
+Link records are issued only when links change, so an observer cannot tell an old record from a current one. Five special
+cases had accumulated around that:
+
+| Special case | Against |
+| --- | --- |
+| A link that is listed as silent expires after 5.5 s at each observer | Late deaths |
+| An isolated node's whole map expires after 5.5 s | Late deaths |
+| A death takes up to 2 s longer in heavy churn | False deaths |
+| It takes 3 s longer on a node that has given up a datagram | False deaths |
+| Neither delay applies after one of the two expiries | Late deaths |
+
+Two of 100,000 seeds still broke P7, since every return of a stale chain restarted the delay. And at 3,000 nodes a region
+unrouted a healthy server after a heal. A node published a paced link only once its neighbor had no chain at all, which left
+1.5 s for that record to arrive.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Refresh records periodically | 3,000 records every few seconds into every node, when idle |
+| Ages in records, and a widest-path search for the last time at which each member was heard | Not built. An age says when a link fell silent. It does not say whether a record that lists the link as working is still current, which was the failing case |
+| Dial a member before declaring it dead | Not built. A dead region would cause 800,000 handshakes |
+| Confirm every member whose chain has broken by a query | Not built. Under overload, a late answer would turn each brief gap into a withdrawal of routes |
+| Time the absence of a *working* chain for each member, and query only where the map cannot decide | Chosen. It needs no change to the wire format and no traffic in a steady state |
+
+The time since the last working chain bounds a death from both sides. It is at least 4 s, which replaces both extra delays.
+Routes end after at most 7.5 s without a sign of life, which replaces both expiries.
+
+A node publishes at once any working link to a neighbor that has no working chain. By induction along a path of links that
+really work, the published map then has a working chain to every connected member, however records are paced. Only a delay of
+over 4 s in the network can let a withdrawal win. In return, a link must be listed as silent within 2 s, or deaths would miss 7 s.
+
+## What went wrong on the way
+
+| Version | Failure | Change |
+| --- | --- | --- |
+| A chain settles in 2.5 s | 1 seed in 30,000: a path that opens for a moment and stays open one way keeps a link working for 3 s | 3.5 s |
+| The suspicion begins when the observer notices | Seed 12631 still failed: the observer was itself paused for 4.7 s | Its stall counts |
+| All of that stall counts | Rolling pauses of 4 s unrouted a healthy server | At most 3 s of it |
+| A chain settles during the observer's pause | 1 in 100,000: a stale chain was found just before a pause | The pause prolongs the settling |
+| A timeout of 9 s | 1 in 100,000: the observer hung 9.9 s after the death, and its table stayed fresh for 5 s more | 7.5 s |
+| The 4 s count from the last break of any chain | A witness that resumed restored an old chain for 0.6 s, and a death took 8 s | Chains of under 1 s do not count |
+| Only an answer is a sign of life | No seed showed it. A node that ran for 20 ms every 2 s was unrouted in 9 of 10 positions, which the old rules tolerated: its answers were seconds late, or were lost with a replaced connection | A working link from an unsuspected member counts. That also saves the queries after a single pause or restart |
+
+A script also found an older fault. A witness that ran for 0.3 s every 1.6 s got a new grace period after each stall, and never
+withdrew a dead neighbor. An interrupted grace period is no longer renewed, except for a neighbor that is still sending hellos.
+
+## Result
+
+Simulated, one run of `zroute-sim scale --nodes 1000 --seconds 1` with the first version that landed: a server is unrouted in
+6.6 s (6.5 before) and a cut region in 6.9 s (6.8), with no false death.
+
+What remains unbounded is the beginning of a suspicion. If each node on the path to a dead server fails just before it would
+have reported the next one's silence, each adds up to 1.5 s.
+
+## CPU starvation
+
+The audit saw a node that ran for 20 ms in every 200 call its table stale, and once be declared dead (V4 in
+[independent-check.md](independent-check.md)). In the simulator, neither the old rules nor the new ones change a route or a
+table's freshness under that schedule, or under any other that was tried: pauses of 0.18 to 4 s, with 2 to 300 ms between them.
+Both symptoms need the protocol thread not to complete an iteration for 5 s. The simulator has no CPU time, so it cannot show
+whether the saturated machine denied the thread 25 turns in a row.
