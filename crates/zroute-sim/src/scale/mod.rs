@@ -65,6 +65,9 @@ pub struct ScaleOptions {
     /// Seconds over which the nodes first start, in random order.
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u64).range(0..3600))]
     pub start_seconds: u64,
+    /// Number of seeds, which then start first. By default there are three, each of which admits 512 nodes at a time.
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
+    pub seeds: Option<u16>,
     /// Also measures a restart of every agent at once.
     #[arg(long)]
     pub restart: bool,
@@ -163,9 +166,11 @@ fn wait_for_convergence(driver: &mut Driver, start: Duration, member_count: usiz
 }
 
 /// Starts every agent within `period`, and returns the time until each routes to all.
-fn measure_start(driver: &mut Driver, period: Duration) -> anyhow::Result<Duration> {
+fn measure_start(driver: &mut Driver, period: Duration, first_hosts: &[HostIndex]) -> anyhow::Result<Duration> {
     let (start, host_count) = (driver.fleet.now, driver.fleet.hosts.len());
-    for (position, host) in sample(&mut driver.random, host_count, host_count).into_iter().enumerate() {
+    let mut hosts = sample(&mut driver.random, host_count, host_count).into_vec();
+    hosts.sort_by_key(|host| !first_hosts.contains(host));
+    for (position, host) in hosts.into_iter().enumerate() {
         driver.run_until(start + period * position as u32 / host_count as u32)?;
         driver.fleet.hosts[host].config.trace_transactions = true;
         driver.start_process(host)?;
@@ -196,7 +201,12 @@ pub fn measure_fleet(options: &ScaleOptions, mut report: impl FnMut(&str)) -> an
     let owners = sample(&mut driver.random, host_count, host_count.min(options.owners.into())).into_vec();
     report(format!("{options:?}; all figures are simulated"));
 
-    let cold_start_time = measure_start(&mut driver, Duration::from_secs(options.start_seconds))?;
+    let seed_count = host_count.min(options.seeds.unwrap_or(0).into());
+    let seed_hosts: Vec<HostIndex> = (0..seed_count).map(|index| index * host_count / seed_count).collect();
+    for host in driver.fleet.hosts.iter_mut().filter(|_| seed_count > 0) {
+        host.config.seeds = seed_hosts.iter().map(|&seed| Topology::get_address(seed)).collect();
+    }
+    let cold_start_time = measure_start(&mut driver, Duration::from_secs(options.start_seconds), &seed_hosts)?;
     report(format!("cold start: {cold_start_time:.1?}"));
     driver.fleet.network.profile.region_bits_per_second = Some(REGION_BITS_PER_SECOND);
     driver.run_for(SETTLING_TIME)?;
@@ -251,7 +261,7 @@ pub fn measure_fleet(options: &ScaleOptions, mut report: impl FnMut(&str)) -> an
     report(format!("false deaths: {} during the cold start, 0 afterwards", initial_deaths.iter().sum::<u64>()));
     if options.restart {
         (0..host_count).for_each(|host| driver.fleet.end_process(host, false));
-        report(format!("restart of all agents: {:.1?}", measure_start(&mut driver, RESTART_PERIOD)?));
+        report(format!("restart of all agents: {:.1?}", measure_start(&mut driver, RESTART_PERIOD, &[])?));
     }
     Ok(ScaleReport {
         cold_start_time,
