@@ -85,6 +85,19 @@ impl Node {
         self.peering.dials.insert(address, Dial { connection: None, time, failure_count });
     }
 
+    /// Forgets the attempts to reach a member that has returned from the dead.
+    ///
+    /// Their failures would widen the search for neighbors, and after a heal every pending probe would become a link.
+    pub(crate) fn reset_dial(&mut self, address: SocketAddr) {
+        let Some(dial) = self.peering.dials.get_mut(&address) else { return };
+        if dial.connection.is_some_and(|connection| self.links.contains_key(&connection)) {
+            (dial.time, dial.failure_count) = (self.now, 0);
+        } else {
+            self.closing.extend(dial.connection);
+            self.peering.dials.remove(&address);
+        }
+    }
+
     pub(super) fn expire_dials(&mut self) {
         let now = self.now;
         self.peering.dials.retain(|_, dial| dial.connection.is_some() || now < dial.time + DIAL_TIMEOUT);

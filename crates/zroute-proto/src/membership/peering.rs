@@ -51,6 +51,8 @@ const MIN_RELAY_LINK_AGE: Duration = millis(1500);
 /// Intervals at which a hub, and any other node, dials a random dead member.
 const HUB_PROBE_INTERVAL: Duration = millis(1000);
 const PROBE_INTERVAL: Duration = millis(10_000);
+/// With more live regions, hubs probe less often in proportion. Each probe in flight at a heal becomes a surplus link.
+const PROBING_REGION_COUNT: u32 = 4;
 
 #[derive(Debug)]
 pub(crate) struct Peering {
@@ -218,7 +220,9 @@ impl Node {
     }
 
     fn probe_dead_member(&mut self, network: &mut dyn Network) {
-        let interval = if self.peering.is_hub { HUB_PROBE_INTERVAL } else { PROBE_INTERVAL };
+        let region_count = self.graph.ranked_members.iter().filter(|ids| !ids.is_empty()).count() as u32;
+        let hub_interval = (HUB_PROBE_INTERVAL * region_count / PROBING_REGION_COUNT).max(HUB_PROBE_INTERVAL);
+        let interval = if self.peering.is_hub { hub_interval.min(PROBE_INTERVAL) } else { PROBE_INTERVAL };
         if self.now < self.peering.probed_at + interval {
             return;
         }

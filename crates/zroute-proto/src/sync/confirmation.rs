@@ -61,6 +61,7 @@ impl Node {
     pub(crate) fn confirm_returned_owner(&mut self, index: OwnerIndex) {
         let valid_from = self.now.saturating_sub(MAX_RETURN_ANSWER_AGE).max(self.lifecycle.resumed_at);
         self.require_confirmation(index, valid_from);
+        self.reset_dial(self.members[index].record.address);
     }
 
     /// Asks an owner for an answer that it gives after `valid_from`, and keeps routing to it meanwhile.
