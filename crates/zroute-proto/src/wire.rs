@@ -232,6 +232,8 @@ pub enum FetchReply {
     InProgress,
     /// The requester holds versions that this later epoch of the owner lacks.
     RequesterIsAhead(u64),
+    /// The sender has asked another region for the owner's rows or has received them, so it waits for nobody in its own.
+    Incoming,
 }
 
 /// How one node's table compares with the table of the node that started a survey.

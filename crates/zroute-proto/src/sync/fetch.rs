@@ -61,11 +61,6 @@ pub(crate) struct Fetch {
 }
 
 impl Fetch {
-    /// Returns whether a request toward the owner is outstanding, so that a neighbor should wait for this node.
-    pub(super) fn is_in_progress(&self) -> bool {
-        self.attempt_count == 1 && (self.in_flight.is_some() || self.wait_count > 0)
-    }
-
     pub(super) fn is_overdue(&self, now: Time) -> bool {
         self.attempt_count > 0 && now > self.started_at + MAX_BACKOFF
     }
@@ -174,6 +169,19 @@ impl Node {
 
     pub(crate) fn is_fetch_in_flight(&self, index: OwnerIndex, connection: ConnectionId) -> bool {
         self.sync.fetches.get(&index).is_some_and(|fetch| fetch.in_flight == Some(connection))
+    }
+
+    /// Returns the reply for a neighbor that needs versions which this node lacks too.
+    pub(super) fn describe_fetch(&self, index: OwnerIndex) -> FetchReply {
+        let Some(fetch) = self.sync.fetches.get(&index) else { return FetchReply::Unavailable };
+        let source = fetch.in_flight.and_then(|connection| self.links.get(&connection));
+        if fetch.attempt_count <= 2 && source.is_some_and(|link| !link.is_in_region()) {
+            FetchReply::Incoming
+        } else if fetch.attempt_count == 1 && (source.is_some() || fetch.wait_count > 0) {
+            FetchReply::InProgress
+        } else {
+            FetchReply::Unavailable
+        }
     }
 
     pub(crate) fn has_fetch_in_flight(&self) -> bool {
@@ -315,9 +323,14 @@ impl Node {
             if fetch.in_flight.take_if(|in_flight| *in_flight == connection).is_none() {
                 continue;
             }
+            let is_pending = matches!(reply, FetchReply::InProgress | FetchReply::Incoming);
             if has_merged {
                 fetch.due_at = self.now;
-            } else if reply == FetchReply::InProgress && fetch.wait_count < MAX_WAITS && fetch.attempt_count <= 1 {
+            } else if is_pending && fetch.wait_count < MAX_WAITS && fetch.attempt_count <= 1 {
+                if reply == FetchReply::Incoming {
+                    // The next hop may be this node's own link to the other region, which would carry a second copy.
+                    fetch.hint = Some(connection);
+                }
                 (fetch.due_at, fetch.attempt_count, fetch.wait_count) = (self.now + WAIT_TIME, 1, fetch.wait_count + 1);
             } else {
                 fetch.back_off(self.now);

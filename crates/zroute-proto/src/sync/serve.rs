@@ -80,8 +80,7 @@ impl Node {
         } else if !member.can_serve()
             || !(is_later_epoch || (replica.epoch.start == seen.epoch && has_missing_versions()))
         {
-            let is_in_progress = self.sync.fetches.get(&member.index).is_some_and(|fetch| fetch.is_in_progress());
-            if is_in_progress { FetchReply::InProgress } else { FetchReply::Unavailable }
+            self.describe_fetch(member.index)
         } else if is_later_epoch && !replica.versions.is_superset(&seen.versions) {
             FetchReply::RequesterIsAhead(replica.epoch.start)
         } else {

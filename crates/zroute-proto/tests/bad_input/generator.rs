@@ -17,7 +17,7 @@ pub(crate) const DATAGRAM_KINDS: u8 = 4;
 pub(crate) const NOTICE_KINDS: u8 = 3;
 pub(crate) const MESSAGE_KINDS: u8 = 14;
 pub(crate) const PAYLOAD_KINDS: u8 = 11;
-pub(crate) const REPLY_KINDS: u8 = 4;
+pub(crate) const REPLY_KINDS: u8 = 5;
 const ROW_IDS: [&str; 6] = ["a", "b", "c", "d", "e", "f"];
 
 pub(crate) struct Generator<'a> {
@@ -243,7 +243,8 @@ impl<'a> Generator<'a> {
             0 => FetchReply::Snapshot(self.draw_snapshot(owner)),
             1 => FetchReply::Unavailable,
             2 => FetchReply::InProgress,
-            _ => FetchReply::RequesterIsAhead(self.draw_number()),
+            3 => FetchReply::RequesterIsAhead(self.draw_number()),
+            _ => FetchReply::Incoming,
         };
         (owner, reply)
     }
