@@ -178,6 +178,7 @@ impl Node {
             Ok(Message::Notice(item)) => self.handle_item(connection, item, Some(channel)),
             Ok(Message::FetchRequests(requests)) => self.handle_fetch_requests(connection, requests),
             Ok(Message::FetchReplies(replies)) => self.handle_fetch_replies(connection, replies),
+            Ok(Message::RepliesConsumed(byte_count)) => self.open_reply_window(connection, byte_count),
             Ok(Message::Merged(owners)) => self.handle_merged(connection, &owners),
             Ok(Message::HeadRequest { nonce, max_age_ms, owners }) => {
                 self.handle_head_request(connection, nonce, max_age_ms, &owners)
@@ -228,6 +229,7 @@ impl Node {
         self.run_if_due(Timer::BulkRequests, Self::request_offered_items);
         self.run_if_due(Timer::BulkExpiry, Self::remove_expired_bulk_items);
         self.run_if_due(Timer::Staged, Self::apply_staged_slice);
+        self.run_if_due(Timer::Merge, Self::merge_next_slice);
         self.run_if_due(Timer::Serve, |node| node.serve_fetch_requests(network));
         self.run_if_due(Timer::Owner, Self::advance_owner);
         self.run_if_due(Timer::Messages, Self::send_batched_messages);
@@ -246,6 +248,7 @@ impl Node {
     fn repeat_requests(&mut self, connection: ConnectionId) {
         self.release_fetches(connection);
         self.repeat_head_queries();
+        self.open_reply_window(connection, u64::MAX);
     }
 
     fn run_if_due(&mut self, timer: Timer, task: impl FnOnce(&mut Self)) {

@@ -37,6 +37,7 @@ pub(crate) enum Timer {
     BulkRequests,
     BulkExpiry,
     Staged,
+    Merge,
     Serve,
 }
 

@@ -195,6 +195,11 @@ impl Replica {
                 snapshot.versions.contains(row.version) && !snapshot.held.contains(row.version)
             });
         }
+        self.adopt_versions(store, snapshot);
+    }
+
+    /// The last step of a merge.
+    pub(crate) fn adopt_versions(&mut self, store: &mut Store, snapshot: &Snapshot) {
         self.versions.insert_all(&snapshot.versions);
         if snapshot.epoch.start > self.epoch.start {
             self.enter_epoch(store, snapshot.epoch);

@@ -118,6 +118,12 @@ impl VersionSet {
         self.0.iter().flat_map(Range::clone)
     }
 
+    /// Iterates over the versions from `start` on, in ascending order.
+    pub(crate) fn iter_from(&self, start: u64) -> impl Iterator<Item = u64> + '_ {
+        let ranges = &self.0[self.0.partition_point(|range| range.end <= start)..];
+        ranges.iter().flat_map(move |range| range.start.max(start)..range.end)
+    }
+
     /// Adds a range in constant time if it starts at or above the highest version.
     fn push(&mut self, added: Range<u64>) {
         match self.0.last_mut() {

@@ -123,6 +123,10 @@ pub(crate) struct Link {
     pub digest_answered_at: Option<Time>,
     pub bulk_queue: BulkQueue,
     pub fetch_queue: VecDeque<FetchRequest>,
+    /// Size of the snapshots sent that the neighbor has not reported as consumed.
+    pub outstanding_reply_bytes: usize,
+    /// Size of the neighbor's snapshots that this node has consumed since its last report.
+    pub consumed_reply_bytes: usize,
     pub routed_queue: Vec<Routed>,
     /// Encoded size of `routed_queue`.
     pub routed_bytes: usize,
@@ -190,6 +194,8 @@ impl Node {
             digest_answered_at: None,
             bulk_queue: BulkQueue::default(),
             fetch_queue: VecDeque::new(),
+            outstanding_reply_bytes: 0,
+            consumed_reply_bytes: 0,
             routed_queue: Vec::new(),
             routed_bytes: 0,
             budgets: LinkBudgets::default(),

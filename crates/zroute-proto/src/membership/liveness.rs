@@ -152,7 +152,7 @@ impl Node {
     /// Forgets the rows and versions of an owner that is not routed.
     pub(super) fn clear_replica(&mut self, index: OwnerIndex) {
         self.discard_transactions(index);
-        self.sync.fetches.remove(&index);
+        self.discard_fetch(index);
         let member = &mut self.members[index];
         member.replica.delete_rows_where(&mut self.store, |_| true);
         member.replica.enter_epoch(&mut self.store, Default::default());

@@ -11,6 +11,7 @@ use zroute_table::OwnerIndex;
 
 use super::confirmation::Confirmation;
 use crate::data::label::NodeId;
+use crate::data::snapshot::Snapshot;
 use crate::data::version_set::{Coverage, VersionSet};
 use crate::link::Link;
 use crate::network::{Channel, ConnectionId};
@@ -56,11 +57,17 @@ pub(crate) struct Fetch {
     /// A neighbor that is known to have the target.
     hint: Option<ConnectionId>,
     in_flight: Option<ConnectionId>,
+    /// The reply to the request in flight is a snapshot, which is in the merge queue.
+    is_merging: bool,
     attempt_count: u8,
     wait_count: u8,
 }
 
 impl Fetch {
+    fn is_in_flight(&self, connection: ConnectionId) -> bool {
+        self.in_flight == Some(connection) && !self.is_merging
+    }
+
     pub(super) fn is_overdue(&self, now: Time) -> bool {
         self.attempt_count > 0 && now > self.started_at + MAX_BACKOFF
     }
@@ -101,6 +108,7 @@ impl Node {
             bulk_expected_until: Time::ZERO,
             hint: None,
             in_flight: None,
+            is_merging: false,
             attempt_count: 0,
             wait_count: 0,
         });
@@ -161,21 +169,21 @@ impl Node {
     /// Sends the requests that were in flight on a failed link elsewhere.
     pub(crate) fn release_fetches(&mut self, connection: ConnectionId) {
         self.release_recovery_request(connection);
-        for fetch in self.sync.fetches.values_mut().filter(|fetch| fetch.in_flight == Some(connection)) {
+        for fetch in self.sync.fetches.values_mut().filter(|fetch| fetch.is_in_flight(connection)) {
             (fetch.in_flight, fetch.due_at) = (None, self.now);
             self.timers.schedule_throttled(Timer::Fetch, PASS_INTERVAL);
         }
     }
 
     pub(crate) fn is_fetch_in_flight(&self, index: OwnerIndex, connection: ConnectionId) -> bool {
-        self.sync.fetches.get(&index).is_some_and(|fetch| fetch.in_flight == Some(connection))
+        self.sync.fetches.get(&index).is_some_and(|fetch| fetch.is_in_flight(connection))
     }
 
     /// Returns the reply for a neighbor that needs versions which this node lacks too.
     pub(super) fn describe_fetch(&self, index: OwnerIndex) -> FetchReply {
         let Some(fetch) = self.sync.fetches.get(&index) else { return FetchReply::Unavailable };
         let source = fetch.in_flight.and_then(|connection| self.links.get(&connection));
-        if fetch.attempt_count <= 2 && source.is_some_and(|link| !link.is_in_region()) {
+        if fetch.is_merging || (fetch.attempt_count <= 2 && source.is_some_and(|link| !link.is_in_region())) {
             FetchReply::Incoming
         } else if fetch.attempt_count == 1 && (source.is_some() || fetch.wait_count > 0) {
             FetchReply::InProgress
@@ -305,38 +313,68 @@ impl Node {
 
     pub(crate) fn handle_fetch_replies(&mut self, connection: ConnectionId, replies: Vec<(NodeId, FetchReply)>) {
         for (owner, reply) in replies {
-            let Some(index) = self.members.get_index(owner).filter(|index| *index != self.own_index) else { continue };
-            // A reply that arrives after its request was sent elsewhere is as good as any.
-            let has_merged = match &reply {
-                FetchReply::Snapshot(snapshot) if snapshot.owner == owner => {
-                    (self.is_fetch_in_flight(index, connection)
-                        || self.admit_work(connection, self.estimate_scan_work(index)))
-                        && self.merge_snapshot(connection, index, snapshot)
+            let index = self.members.get_index(owner).filter(|index| *index != self.own_index);
+            match (index, reply) {
+                (Some(index), FetchReply::Snapshot(snapshot)) if snapshot.owner == owner => {
+                    self.handle_fetched_snapshot(connection, index, snapshot)
                 }
-                FetchReply::RequesterIsAhead(epoch) => {
-                    self.mark_ahead(index, *epoch);
-                    false
-                }
-                _ => false,
-            };
-            let Some(fetch) = self.sync.fetches.get_mut(&index) else { continue };
-            if fetch.in_flight.take_if(|in_flight| *in_flight == connection).is_none() {
-                continue;
+                (_, FetchReply::Snapshot(snapshot)) => self.acknowledge_snapshot(connection, &snapshot),
+                (Some(index), reply) => self.handle_refusal(connection, index, &reply),
+                (None, _) => {}
             }
-            let is_pending = matches!(reply, FetchReply::InProgress | FetchReply::Incoming);
-            if has_merged {
-                fetch.due_at = self.now;
-            } else if is_pending && fetch.wait_count < MAX_WAITS && fetch.attempt_count <= 1 {
-                if reply == FetchReply::Incoming {
-                    // The next hop may be this node's own link to the other region, which would carry a second copy.
-                    fetch.hint = Some(connection);
-                }
-                (fetch.due_at, fetch.attempt_count, fetch.wait_count) = (self.now + WAIT_TIME, 1, fetch.wait_count + 1);
-            } else {
-                fetch.back_off(self.now);
-            }
-            let due_at = fetch.due_at;
-            self.schedule_fetch_pass(due_at);
         }
+    }
+
+    fn handle_fetched_snapshot(&mut self, connection: ConnectionId, index: OwnerIndex, snapshot: Box<Snapshot>) {
+        let Some(fetch) = self.sync.fetches.get_mut(&index).filter(|fetch| fetch.is_in_flight(connection)) else {
+            self.acknowledge_snapshot(connection, &snapshot);
+            // A reply that arrives after its request was sent elsewhere is as good as any.
+            if self.admit_work(connection, self.estimate_scan_work(index)) {
+                self.merge_snapshot(connection, index, &snapshot);
+            }
+            return;
+        };
+        (fetch.is_merging, fetch.due_at) = (true, NEVER);
+        if self.sync.merges.is_full() {
+            self.acknowledge_snapshot(connection, &snapshot);
+            let has_merged = self.merge_snapshot(connection, index, &snapshot);
+            self.complete_merge(index, has_merged);
+        } else {
+            self.queue_snapshot(connection, index, snapshot);
+        }
+    }
+
+    /// Continues the fetch whose snapshot has been merged or dropped.
+    pub(super) fn complete_merge(&mut self, index: OwnerIndex, has_merged: bool) {
+        let Some(fetch) = self.sync.fetches.get_mut(&index) else { return };
+        (fetch.in_flight, fetch.is_merging, fetch.due_at) = (None, false, self.now);
+        if !has_merged {
+            fetch.back_off(self.now);
+        }
+        let due_at = fetch.due_at;
+        self.schedule_fetch_pass(due_at);
+    }
+
+    /// Handles a reply without a snapshot.
+    fn handle_refusal(&mut self, connection: ConnectionId, index: OwnerIndex, reply: &FetchReply) {
+        if let FetchReply::RequesterIsAhead(epoch) = reply {
+            self.mark_ahead(index, *epoch);
+        }
+        let Some(fetch) = self.sync.fetches.get_mut(&index).filter(|fetch| fetch.is_in_flight(connection)) else {
+            return;
+        };
+        fetch.in_flight = None;
+        let is_pending = matches!(reply, FetchReply::InProgress | FetchReply::Incoming);
+        if is_pending && fetch.wait_count < MAX_WAITS && fetch.attempt_count <= 1 {
+            if *reply == FetchReply::Incoming {
+                // The next hop may be this node's own link to the other region, which would carry a second copy.
+                fetch.hint = Some(connection);
+            }
+            (fetch.due_at, fetch.attempt_count, fetch.wait_count) = (self.now + WAIT_TIME, 1, fetch.wait_count + 1);
+        } else {
+            fetch.back_off(self.now);
+        }
+        let due_at = fetch.due_at;
+        self.schedule_fetch_pass(due_at);
     }
 }

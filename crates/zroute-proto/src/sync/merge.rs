@@ -32,14 +32,11 @@ impl Node {
         let Some(index) = self.members.get_index(head.owner).filter(|index| *index != self.own_index) else { return };
         // Transactions that arrived ahead of the notice belong to the previous epoch.
         self.apply_live_transactions();
+        let is_partly_applied = self.is_partly_applied(&self.members[index]);
         let member = &mut self.members[index];
         let replica = &mut member.replica;
         let is_equal = replica.versions == head.coverage.versions && replica.digest == head.digest;
-        if is_equal
-            && epoch.start > replica.epoch.start
-            && member.staged_bytes == 0
-            && !member.is_muted
-            && !member.is_purged
+        if is_equal && epoch.start > replica.epoch.start && !is_partly_applied && !member.is_muted && !member.is_purged
         {
             replica.enter_epoch(&mut self.store, epoch);
             self.store.table.commit();
@@ -101,36 +98,55 @@ impl Node {
             + replica.versions.get_ranges().len()
     }
 
-    /// Merges a neighbor's snapshot. Returns whether the replica has changed.
-    ///
-    /// A merge is never sliced: it deletes by absence, so it cannot tell which changes shared a transaction.
+    /// Validates and merges a neighbor's snapshot in one step. Returns whether the replica has changed.
     pub(super) fn merge_snapshot(&mut self, connection: ConnectionId, index: OwnerIndex, snapshot: &Snapshot) -> bool {
         if let Err(error) = snapshot.validate() {
             self.reject_from_link(connection, error, &snapshot.entries);
             return false;
         }
+        self.merge_valid_snapshot(index, snapshot)
+    }
+
+    pub(super) fn merge_valid_snapshot(&mut self, index: OwnerIndex, snapshot: &Snapshot) -> bool {
+        let is_admitted = self.prepare_merge(index, snapshot);
+        if is_admitted {
+            let replica = &mut self.members[index].replica;
+            let new_versions = snapshot.versions.difference(&replica.versions);
+            replica.merge(&mut self.store, snapshot, |_| true);
+            self.publish_merge(index, snapshot, &new_versions);
+        }
+        is_admitted
+    }
+
+    /// Returns whether a valid snapshot is new, compatible and within the budgets, and if so makes room for it.
+    pub(super) fn prepare_merge(&mut self, index: OwnerIndex, snapshot: &Snapshot) -> bool {
         let member = &self.members[index];
         let covers_quarantine = member.quarantined.as_ref().is_some_and(|quarantined| {
             snapshot.epoch.start <= quarantined.epoch && snapshot.versions.intersects(&quarantined.versions)
         });
-        if !member.accepts_rows() || member.staged_bytes > 0 || covers_quarantine {
+        if !member.accepts_rows() || self.is_partly_applied(member) || covers_quarantine {
             return false;
         }
-        let new_versions = snapshot.versions.difference(&member.replica.versions);
+        let has_new_versions = !member.replica.versions.is_superset(&snapshot.versions);
         match member.replica.check_compatibility(snapshot) {
-            Compatibility::Mergeable
-                if !new_versions.is_empty() || snapshot.epoch.start > member.replica.epoch.start => {}
+            Compatibility::Mergeable if has_new_versions || snapshot.epoch.start > member.replica.epoch.start => {}
             Compatibility::Mergeable | Compatibility::Outdated => return false,
             Compatibility::ReplicaIsAhead => {
                 self.mark_ahead(index, snapshot.epoch.start);
                 return false;
             }
         }
-        if !self.admit_snapshot(index, snapshot) {
-            return false;
-        }
-        let member = &mut self.members[index];
-        member.replica.merge(&mut self.store, snapshot, |_| true);
+        self.admit_snapshot(index, snapshot)
+    }
+
+    /// Returns whether a transaction or a snapshot of `member` is being applied in slices.
+    fn is_partly_applied(&self, member: &Member) -> bool {
+        member.staged_bytes > 0 || self.sync.merges.is_loading(member.index)
+    }
+
+    /// Shows a merge to lookups, watchers and the tree's neighbors.
+    pub(super) fn publish_merge(&mut self, index: OwnerIndex, snapshot: &Snapshot, new_versions: &VersionSet) {
+        let member = &self.members[index];
         self.counters.merged_snapshots += 1;
         self.counters.merged_entries += snapshot.sent.count_versions();
         self.sync.merged_owners.push((member.id, member.replica.get_coverage()));
@@ -139,7 +155,6 @@ impl Node {
         self.store.table.commit();
         self.report_applied(index, new_versions.get_ranges().iter().cloned());
         self.finish_merge(index);
-        true
     }
 
     fn finish_merge(&mut self, index: OwnerIndex) {
@@ -199,7 +214,7 @@ impl Node {
     pub(super) fn handle_snapshot_query(&mut self, source: NodeId, owner: NodeId, seen: &VersionSet) {
         // A replica that is ahead shares its state with the owner alone.
         let can_answer = |member: &&Member| {
-            member.staged_bytes == 0 && (member.can_serve() || (source == owner && member.accepts_rows()))
+            !self.is_partly_applied(member) && (member.can_serve() || (source == owner && member.accepts_rows()))
         };
         if let Some(member) = self.members.get(owner).filter(can_answer) {
             let snapshot = self.build_peer_snapshot(member, seen);

@@ -6,6 +6,7 @@ pub(crate) mod fetch;
 mod head_requests;
 mod holders;
 mod merge;
+mod merge_queue;
 mod routing;
 mod serve;
 mod survey;
@@ -17,6 +18,8 @@ use zroute_table::OwnerIndex;
 use self::fetch::Fetch;
 use self::head_requests::HeadRequests;
 use self::holders::Holders;
+use self::merge_queue::MergeQueue;
+use self::serve::LargeReply;
 use self::survey::PendingSurvey;
 use crate::data::label::NodeId;
 use crate::data::version_set::Coverage;
@@ -32,6 +35,9 @@ pub(crate) struct Synchronization {
     preferred_link: Option<ConnectionId>,
     /// The link whose fetch requests were served last.
     served_link: Option<ConnectionId>,
+    /// The large snapshot that is being encoded, and its receiver.
+    large_reply: Option<(ConnectionId, LargeReply)>,
+    merges: MergeQueue,
     /// Owners merged since the tree's neighbors were last told.
     merged_owners: Vec<(NodeId, Coverage)>,
     /// This node's own versions at the last two rounds of anti-entropy, oldest first.

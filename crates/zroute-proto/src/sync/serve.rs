@@ -4,8 +4,10 @@ use std::ops::Bound::{Excluded, Included, Unbounded};
 
 use zroute_table::MAX_OWNERS;
 
-use crate::data::snapshot::Snapshot;
+use crate::data::compression::BlockWriter;
+use crate::data::snapshot::{Snapshot, UnsortedSnapshot};
 use crate::data::version_set::VersionSet;
+use crate::encoding::{append_checksum, encode_into};
 use crate::membership::member::Member;
 use crate::network::{Channel, ConnectionId, Network};
 use crate::node::Node;
@@ -21,8 +23,61 @@ const REPLY_BYTES: usize = 32;
 const TRANSPORT_QUEUE_BYTES: usize = 128 << 10;
 /// Version ranges in one link's queued requests. Further requests are dropped.
 const MAX_QUEUED_RANGES: usize = 1 << 20;
+/// No further reply is built for a link while its neighbor has not consumed this many bytes of snapshots.
+pub(super) const REPLY_WINDOW_BYTES: usize = 4 << 20;
+/// The snapshot of an owner with more rows is sorted and compressed in separate slices.
+const MAX_UNSLICED_ROWS: usize = 4096;
+
+/// A [`Message::FetchReplies`] with one snapshot. Only copying its entries from the table must be one step.
+#[derive(Debug)]
+pub(super) enum LargeReply {
+    Copied(UnsortedSnapshot),
+    Sorted(Box<Snapshot>),
+    Serialized(Vec<u8>, BlockWriter),
+}
 
 impl Node {
+    /// Handles a neighbor's report that it has consumed `byte_count` bytes of snapshots.
+    pub(crate) fn open_reply_window(&mut self, connection: ConnectionId, byte_count: u64) {
+        if let Some(link) = self.links.get_mut(&connection) {
+            link.outstanding_reply_bytes = (link.outstanding_reply_bytes as u64).saturating_sub(byte_count) as usize;
+            self.timers.schedule(Timer::Serve, self.now);
+        }
+    }
+
+    fn charge_reply_window(&mut self, connection: ConnectionId, snapshot: &Snapshot) {
+        self.counters.served_snapshots += 1;
+        if let Some(link) = self.links.get_mut(&connection) {
+            link.outstanding_reply_bytes += snapshot.count_bytes();
+        }
+    }
+
+    /// Takes one step. Returns `None` once the message has been sent.
+    fn advance_large_reply(
+        &mut self,
+        network: &mut dyn Network,
+        connection: ConnectionId,
+        reply: LargeReply,
+    ) -> Option<LargeReply> {
+        match reply {
+            LargeReply::Copied(snapshot) => Some(LargeReply::Sorted(Box::new(snapshot.sort()))),
+            LargeReply::Sorted(snapshot) => {
+                self.charge_reply_window(connection, &snapshot);
+                let buffer = Vec::with_capacity(snapshot.count_bytes());
+                let message = Message::FetchReplies(vec![(snapshot.owner, FetchReply::Snapshot(snapshot))]);
+                Some(LargeReply::Serialized(encode_into(buffer, &message), BlockWriter::default()))
+            }
+            LargeReply::Serialized(raw, mut writer) => {
+                if !writer.compress_frame(&raw) {
+                    return Some(LargeReply::Serialized(raw, writer));
+                }
+                let encoded = append_checksum(writer.append_block(Vec::new(), &raw));
+                network.send_message(connection, Channel::Sync, encoded.into());
+                None
+            }
+        }
+    }
+
     pub(crate) fn handle_fetch_requests(&mut self, connection: ConnectionId, requests: Vec<FetchRequest>) {
         let Some(link) = self.links.get_mut(&connection) else { return };
         // An honest neighbor has at most one request per owner outstanding.
@@ -39,10 +94,18 @@ impl Node {
 
     /// Sends one message, on the next link in turn that has requests and room.
     pub(crate) fn serve_fetch_requests(&mut self, network: &mut dyn Network) {
+        if let Some((connection, reply)) = self.sync.large_reply.take() {
+            self.sync.large_reply =
+                self.advance_large_reply(network, connection, reply).map(|reply| (connection, reply));
+            return self.timers.schedule(Timer::Serve, self.now);
+        }
         let last = self.sync.served_link.unwrap_or(ConnectionId(u64::MAX));
         let in_turn =
             self.links.range((Excluded(last), Unbounded)).chain(self.links.range((Unbounded, Included(last))));
-        let mut waiting = in_turn.filter(|(_, link)| !link.fetch_queue.is_empty()).map(|(id, _)| *id).peekable();
+        let mut waiting = in_turn
+            .filter(|(_, link)| !link.fetch_queue.is_empty() && link.outstanding_reply_bytes < REPLY_WINDOW_BYTES)
+            .map(|(id, _)| *id)
+            .peekable();
         if waiting.peek().is_none() {
             return;
         }
@@ -54,37 +117,47 @@ impl Node {
         while work_bytes < MESSAGE_WORK_BYTES
             && let Some(request) = self.links.get_mut(&connection).and_then(|link| link.fetch_queue.pop_front())
         {
-            let reply = self.build_fetch_reply(&request);
             work_bytes += REPLY_BYTES;
-            if let FetchReply::Snapshot(snapshot) = &reply {
-                work_bytes += snapshot.entries.len() + SCANNED_ROW_BYTES * snapshot.held.count_versions() as usize;
-                self.counters.served_snapshots += 1;
+            match self.copy_requested_entries(&request) {
+                Ok(snapshot) if snapshot.held.len() > MAX_UNSLICED_ROWS => {
+                    self.sync.large_reply = Some((connection, LargeReply::Copied(snapshot)));
+                    break;
+                }
+                Ok(snapshot) => {
+                    work_bytes += snapshot.entries.len() + SCANNED_ROW_BYTES * snapshot.held.len();
+                    let snapshot = Box::new(snapshot.sort());
+                    self.charge_reply_window(connection, &snapshot);
+                    replies.push((request.owner, FetchReply::Snapshot(snapshot)));
+                }
+                Err(refusal) => replies.push((request.owner, refusal)),
             }
-            replies.push((request.owner, reply));
         }
         if let Some(link) = self.links.get_mut(&connection).filter(|link| link.fetch_queue.is_empty()) {
             link.fetch_queue = Default::default();
         }
-        self.send_message(connection, Channel::Sync, &Message::FetchReplies(replies));
+        if !replies.is_empty() {
+            self.send_message(connection, Channel::Sync, &Message::FetchReplies(replies));
+        }
         self.sync.served_link = Some(connection);
         self.timers.schedule(Timer::Serve, self.now);
     }
 
-    fn build_fetch_reply(&self, request: &FetchRequest) -> FetchReply {
-        let Some(member) = self.members.get(request.owner) else { return FetchReply::Unavailable };
+    /// Returns the requested snapshot, or the reply that says why there is none.
+    fn copy_requested_entries(&self, request: &FetchRequest) -> Result<UnsortedSnapshot, FetchReply> {
+        let Some(member) = self.members.get(request.owner) else { return Err(FetchReply::Unavailable) };
         let (replica, seen) = (&member.replica, &request.seen);
         let is_later_epoch = replica.epoch.start > seen.epoch;
         let has_missing_versions = || request.missing.difference(&seen.versions).intersects(&replica.versions);
         if member.staged_bytes > 0 {
-            FetchReply::InProgress
+            Err(FetchReply::InProgress)
         } else if !member.can_serve()
             || !(is_later_epoch || (replica.epoch.start == seen.epoch && has_missing_versions()))
         {
-            self.describe_fetch(member.index)
+            Err(self.describe_fetch(member.index))
         } else if is_later_epoch && !replica.versions.is_superset(&seen.versions) {
-            FetchReply::RequesterIsAhead(replica.epoch.start)
+            Err(FetchReply::RequesterIsAhead(replica.epoch.start))
         } else {
-            FetchReply::Snapshot(self.build_peer_snapshot(member, &seen.versions))
+            Ok(replica.copy_entries(&self.store, &seen.versions, replica.get_watermark()))
         }
     }
 

@@ -15,7 +15,7 @@ use crate::inputs::{create_snapshot, encode_changes};
 
 pub(crate) const DATAGRAM_KINDS: u8 = 4;
 pub(crate) const NOTICE_KINDS: u8 = 3;
-pub(crate) const MESSAGE_KINDS: u8 = 14;
+pub(crate) const MESSAGE_KINDS: u8 = 15;
 pub(crate) const PAYLOAD_KINDS: u8 = 11;
 pub(crate) const REPLY_KINDS: u8 = 5;
 const ROW_IDS: [&str; 6] = ["a", "b", "c", "d", "e", "f"];
@@ -318,7 +318,8 @@ impl<'a> Generator<'a> {
             10 => Message::Routed(self.draw_kinds(PAYLOAD_KINDS).map(|kind| self.draw_routed(kind)).collect()),
             11 => Message::MessageRejected,
             12 => Message::BulkOffer(self.draw_list(|generator| ItemId(generator.draw_number()))),
-            _ => Message::BulkRequest(self.draw_list(|generator| ItemId(generator.draw_number()))),
+            13 => Message::BulkRequest(self.draw_list(|generator| ItemId(generator.draw_number()))),
+            _ => Message::RepliesConsumed(self.draw_number()),
         }
     }
 }
