@@ -18,7 +18,7 @@ use crate::wire::{OwnerHead, Payload, Phase};
 const FIRST_RETRY_DELAY: Duration = millis(600);
 const MAX_RETRY_DELAY: Duration = millis(2400);
 /// Up to this many owners of a query are retried without backoff. Few missing answers mean loss, and not overload.
-const MAX_PROMPT_OWNERS: usize = 8;
+const MAX_PROMPT_OWNERS: usize = 64;
 /// In a larger fleet, a starting node sends no query until it has a parent or is a hub.
 const MAX_UNAGGREGATED_MEMBERS: usize = 16;
 /// Least time between two queries, plus [`INTERVAL_PER_OWNER`] for each owner in the first of them.
@@ -76,9 +76,11 @@ impl Node {
 
     /// Asks again at once, because the owner has only now become able to answer.
     pub(crate) fn retry_confirmation(&mut self, index: OwnerIndex) {
+        if self.sync.head_requests.forget_query(self.members[index].id) {
+            self.schedule_head_queries();
+        }
         if let Confirmation::Asking { ask_at, retry_delay, .. } = &mut self.members[index].confirmation {
             (*ask_at, *retry_delay) = (self.now, FIRST_RETRY_DELAY);
-            self.sync.head_requests.forget_query(self.members[index].id);
             self.schedule_head_queries();
         }
     }

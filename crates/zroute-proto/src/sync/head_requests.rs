@@ -12,14 +12,15 @@ use crate::encoding::{HashMap, HashSet};
 use crate::link::Direction;
 use crate::network::{Channel, ConnectionId};
 use crate::node::Node;
-use crate::timers::{Time, Timer, millis};
+use crate::timers::{NEVER, Time, Timer, millis};
 use crate::wire::{Message, OwnerHead, Payload};
 
 /// Requests, queries and answers are dropped after this long. A child repeats the requests that it still needs sooner.
 const LIFETIME: Duration = millis(10_000);
 /// Least time between two batches of replies.
 const REPLY_INTERVAL: Duration = millis(4);
-/// A query is taken for lost after this long, plus [`TIMEOUT_PER_OWNER`] for each of its owners.
+/// A query is taken for lost after this long, plus [`TIMEOUT_PER_OWNER`] for each owner that has not answered.
+/// Each answer can bring that time forward, so that a few lost answers to a large query are asked for again soon.
 const MIN_QUERY_TIMEOUT: Duration = millis(500);
 const TIMEOUT_PER_OWNER: Duration = millis(1);
 
@@ -32,6 +33,13 @@ struct Query {
     /// Every answer is given after this time.
     valid_from: Time,
     expires_at: Time,
+    unanswered_count: u32,
+}
+
+impl Query {
+    fn limit_expiry(&mut self, now: Time) {
+        self.expires_at = self.expires_at.min(now + MIN_QUERY_TIMEOUT + TIMEOUT_PER_OWNER * self.unanswered_count);
+    }
 }
 
 #[derive(Debug, Default)]
@@ -51,24 +59,40 @@ pub(super) struct HeadRequests {
     pub valid_from: Time,
     /// In ascending order of nonce.
     queries: VecDeque<Query>,
-    /// The last query for each owner that has not answered it.
-    outstanding: HashMap<NodeId, Query>,
+    /// For each owner that has not answered its last query, the nonce of that query.
+    outstanding: HashMap<NodeId, u64>,
     /// The last answer of each owner, and its query. A node without children keeps none.
     answers: HashMap<NodeId, (Query, OwnerHead)>,
 }
 
 impl HeadRequests {
+    fn find_query_position(&self, nonce: u64) -> Option<usize> {
+        self.queries.binary_search_by_key(&nonce, |query| query.nonce).ok()
+    }
+
+    fn find_outstanding_query(&self, owner: NodeId) -> Option<&Query> {
+        Some(&self.queries[self.find_query_position(*self.outstanding.get(&owner)?)?])
+    }
+
     /// Adds `owner` to the next query, unless an answer that is valid from `valid_from` is on its way.
     pub(super) fn request_answer(&mut self, now: Time, owner: NodeId, valid_from: Time) {
         self.valid_from = self.valid_from.max(valid_from);
-        if self.outstanding.get(&owner).is_none_or(|query| query.valid_from < valid_from || query.expires_at <= now) {
+        if self
+            .find_outstanding_query(owner)
+            .is_none_or(|query| query.valid_from < valid_from || query.expires_at <= now)
+        {
             self.unasked_owners.insert(owner);
         }
     }
 
     /// Makes the next request for `owner` a new query, since the last one cannot have been answered.
-    pub(super) fn forget_query(&mut self, owner: NodeId) {
+    ///
+    /// Returns whether a child waits for `owner`, which is then in the next query.
+    pub(super) fn forget_query(&mut self, owner: NodeId) -> bool {
         self.outstanding.remove(&owner);
+        let is_awaited = self.children.values().any(|child| child.requests.contains_key(&owner));
+        self.unasked_owners.extend(is_awaited.then_some(owner));
+        is_awaited
     }
 
     /// Includes every owner that a child waits for in the next query.
@@ -85,10 +109,10 @@ impl Node {
         self.sync.last_nonce += 1;
         let (parent, nonce, requests) = (parent.copied(), self.sync.last_nonce, &mut self.sync.head_requests);
         let valid_from = if parent.is_some() { requests.valid_from } else { self.now };
-        let expires_at = self.now + MIN_QUERY_TIMEOUT + TIMEOUT_PER_OWNER * owners.len() as u32;
-        let query = Query { nonce, valid_from, expires_at };
+        let mut query = Query { nonce, valid_from, expires_at: NEVER, unanswered_count: owners.len() as u32 };
+        query.limit_expiry(self.now);
         requests.queries.push_back(query);
-        requests.outstanding.extend(owners.iter().map(|owner| (*owner, query)));
+        requests.outstanding.extend(owners.iter().map(|owner| (*owner, nonce)));
         let max_age_ms = self.now.saturating_sub(valid_from).as_millis() as u64;
         match parent {
             Some(link) => {
@@ -135,9 +159,13 @@ impl Node {
     /// Passes an owner's answer to the children that it serves. Returns the time after which it was given.
     pub(super) fn record_head_answer(&mut self, owner: NodeId, nonce: u64, head: &OwnerHead) -> Option<Time> {
         let requests = &mut self.sync.head_requests;
-        let query = requests.queries[requests.queries.binary_search_by_key(&nonce, |query| query.nonce).ok()?];
+        let position = requests.find_query_position(nonce)?;
         self.members.get_index(owner)?;
-        if requests.outstanding.get(&owner).is_some_and(|last| last.valid_from <= query.valid_from) {
+        let query = &mut requests.queries[position];
+        query.unanswered_count = query.unanswered_count.saturating_sub(1);
+        query.limit_expiry(self.now);
+        let query = *query;
+        if requests.find_outstanding_query(owner).is_some_and(|last| last.valid_from <= query.valid_from) {
             requests.outstanding.remove(&owner);
         }
         for child in requests.children.values_mut() {
@@ -166,7 +194,8 @@ impl Node {
         let is_recent = |query: &Query| now < query.expires_at + LIFETIME;
         requests.children.retain(|link, child| now < child.requested_at + LIFETIME && self.links.contains_key(link));
         requests.queries.retain(is_recent);
-        requests.outstanding.retain(|_, query| is_recent(query));
+        let first_nonce = requests.queries.front().map_or(u64::MAX, |query| query.nonce);
+        requests.outstanding.retain(|_, nonce| *nonce >= first_nonce);
         requests.answers.retain(|_, (query, _)| is_recent(query));
         requests.outstanding.shrink_to_fit();
         requests.answers.shrink_to_fit();
