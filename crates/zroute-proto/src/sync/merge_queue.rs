@@ -168,6 +168,7 @@ impl Node {
             self.publish_merge(index, snapshot, &snapshot.versions);
             return Some(true);
         }
+        self.store.table.prefetch_rows(entries.iter().map(|(_, change)| (index, change.id)));
         entries.into_iter().for_each(|(version, change)| replica.apply_change(&mut self.store, version, change));
         self.store.table.commit();
         self.report_applied(index, []);

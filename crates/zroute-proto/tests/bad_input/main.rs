@@ -11,4 +11,5 @@ mod parts;
 mod quarantine;
 mod requests;
 mod sequences;
+mod snapshots;
 mod wire;

@@ -139,7 +139,6 @@ impl Driver {
         let hosts = self.fleet.hosts.par_iter_mut();
         let statuses: Vec<Status> = hosts.filter_map(|host| Some(host.process.as_ref()?.node.get_status())).collect();
         let sum_status = |select: fn(&Status) -> usize| statuses.iter().map(select).sum::<usize>();
-        let sum_counter = |name| (0..self.fleet.hosts.len()).map(|host| self.get_counter(host, name)).sum::<u64>();
         let traffic = self.collect_traffic();
         let sum_traffic = |select: fn(&Traffic) -> u64| traffic.iter().map(select).sum::<u64>();
         format!(
@@ -151,8 +150,8 @@ impl Driver {
             sum_status(|status| status.link_count) / 2,
             sum_status(|status| status.alive_count) / statuses.len().max(1),
             sum_status(|status| status.unconfirmed_count) / statuses.len().max(1),
-            sum_counter("issued_records"),
-            sum_counter("member_deaths"),
+            self.sum_counter("issued_records"),
+            self.sum_counter("member_deaths"),
             sum_traffic(|traffic| traffic.dial_count),
             sum_traffic(|traffic| traffic.packet_count) / 2,
             sum_traffic(|traffic| traffic.byte_count) / 2_000_000,
@@ -163,6 +162,10 @@ impl Driver {
     /// Returns the number of times that `host` has declared a member dead.
     pub(super) fn count_deaths(&self, host: HostIndex) -> u64 {
         self.get_counter(host, "member_deaths")
+    }
+
+    pub(super) fn sum_counter(&self, name: &str) -> u64 {
+        (0..self.fleet.hosts.len()).map(|host| self.get_counter(host, name)).sum()
     }
 
     fn get_counter(&self, host: HostIndex, name: &str) -> u64 {

@@ -64,6 +64,8 @@ pub struct HealReport {
     pub propagation: Propagation,
     /// Rows that entered the cut region for each row that it had missed, and the same for the other regions.
     pub row_copies: [f64; 2],
+    /// Link records that the fleet issued because of the heal.
+    pub record_count: u64,
     /// The time that each restarted server took until it was ready, in ascending order.
     pub restart_times: Vec<Duration>,
 }
@@ -144,7 +146,7 @@ pub fn measure_heal(options: &HealOptions, mut report: impl FnMut(&str)) -> anyh
     driver.fleet.network.profile.region_bits_per_second = Some(REGION_BITS_PER_SECOND);
     (driver.recorder, driver.fleet.meter) = (Some(PropagationRecorder::default()), Some(TrafficMeter::default()));
     let (start, mut heal_times) = (driver.fleet.now, [None; 2]);
-    let deaths: Vec<u64> = (0..host_count).map(|host| driver.count_deaths(host)).collect();
+    let (initial_deaths, initial_records) = (driver.sum_counter("member_deaths"), driver.sum_counter("issued_records"));
     let is_loaded = |now| now < start + Duration::from_secs(options.seconds);
     while heal_times.contains(&None) || is_loaded(driver.fleet.now) {
         ensure!(driver.fleet.now < start + CONVERGENCE_LIMIT, "no heal within {CONVERGENCE_LIMIT:?}");
@@ -179,7 +181,9 @@ pub fn measure_heal(options: &HealOptions, mut report: impl FnMut(&str)) -> anyh
         "fresh changes: p99 {p99:.0?}, to the owner's side {side_p99:.0?}, floor {floor:.0?}, maximum {maximum:.0?}"
     ));
     report(format!("p99 in each half second: {:.0?}", recorder.list_tails(start, Duration::from_millis(500))));
-    let false_count: u64 = (0..host_count).map(|host| driver.count_deaths(host) - deaths[host]).sum();
+    let record_count = driver.sum_counter("issued_records") - initial_records;
+    report(format!("link records: {record_count}"));
+    let false_count = driver.sum_counter("member_deaths") - initial_deaths;
     ensure!(false_count == 0, "healthy members were declared dead {false_count} times");
 
     let restart_times = measure_restarts(&mut driver, options.restarts.into())?;
@@ -187,5 +191,5 @@ pub fn measure_heal(options: &HealOptions, mut report: impl FnMut(&str)) -> anyh
         report(format!("restarts: {restart_times:.2?}"));
     }
     let heal_time = heal_times.into_iter().flatten().max().unwrap_or_default();
-    Ok(HealReport { heal_time, propagation, row_copies, restart_times })
+    Ok(HealReport { heal_time, propagation, row_copies, record_count, restart_times })
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use clap::Parser;
-use zroute_sim::scale::{ScaleOptions, measure_fleet};
+use zroute_sim::scale::{HealOptions, ScaleOptions, measure_fleet, measure_heal};
 use zroute_sim::{Action, ClientWrite, DiskState, FleetOptions, HostIndex, LinkEffect, LinkFault, Simulation};
 use zroute_table::State;
 
@@ -172,4 +172,17 @@ fn fleet_on_the_reference_topology_meets_the_targets_in_virtual_time() {
     assert!(report.propagation.maximum <= seconds(1.0));
     assert!(report.server_death_time.max(report.region_death_time) <= seconds(7.0));
     assert!(report.heal_time <= seconds(10.0));
+}
+
+#[test]
+fn heal_on_the_reference_topology_forms_few_links_and_copies_rows_once() {
+    let options =
+        HealOptions::parse_from("heal --nodes 150 --rows 30000 --rate 100 --seconds 5 --restarts 10".split(' '));
+    let report = measure_heal(&options, |line| println!("{line}")).unwrap();
+    assert!(report.heal_time <= seconds(10.0));
+    assert!(report.propagation.side_p99 <= report.propagation.floor.mul_f64(1.5));
+    assert!(report.row_copies.iter().all(|copies| *copies <= 1.2));
+    // Each of 68 hubs gains one link.
+    assert!(report.record_count <= 3 * 68);
+    assert!(report.restart_times.iter().all(|time| *time <= seconds(2.0)));
 }
