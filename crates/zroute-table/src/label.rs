@@ -76,6 +76,18 @@ pub(crate) fn is_stored_at(words: Words<'_>, offset: usize, bytes: &[u8]) -> Rea
     Ok(difference == 0)
 }
 
+/// Like `left == right`, without a call for the usual lengths. The library's comparison also reads the next cache line.
+#[inline(always)]
+pub(crate) fn are_labels_equal(left: &[u8], right: &[u8]) -> bool {
+    let get_ends =
+        |bytes: &[u8]| bytes.first_chunk::<WORD_BYTES>().copied().zip(bytes.last_chunk::<WORD_BYTES>().copied());
+    match left.len() {
+        length if length != right.len() => false,
+        8..=16 => get_ends(left) == get_ends(right),
+        _ => left == right,
+    }
+}
+
 /// Returns `name` in lower case, using `buffer` if that differs. A name that is too long to match is left as it is.
 #[inline]
 pub(crate) fn fold_case<'a>(name: &'a str, buffer: &'a mut Option<Label>) -> &'a [u8] {

@@ -26,6 +26,9 @@ const MAX_STAGED_BYTES: usize = 2 * MAX_OWNER_STAGED_BYTES;
 /// Memory that a staged transaction takes besides its changes.
 const STAGED_OVERHEAD_BYTES: usize = 256;
 
+/// Changes that are decoded and prefetched together, on the stack.
+const BATCH_CHANGES: usize = 64;
+
 /// A transaction that is applied in slices. The node neither serves nor merges its owner's snapshots meanwhile.
 #[derive(Debug)]
 pub(super) struct StagedTransaction {
@@ -229,15 +232,23 @@ impl Node {
         let mut changes = ChangeIter(encoded);
         // A slice of a large transaction reserves little more than it needs.
         self.store.table.reserve(change_count, encoded.len().min(change_count * MAX_CHANGE_BYTES)).ok()?;
-        let decoded: SmallVec<[Change<'_>; 2]> = changes.by_ref().take(change_count).collect();
-        if change_count > 1 {
-            self.store.table.prefetch_rows(decoded.iter().map(|change| (index, change.id)));
-        }
         let member = &mut self.members[index];
         let replica = &mut member.replica;
         let (watermark, tombstone_count) = (replica.get_watermark(), replica.tombstones.len());
-        for (version, change) in versions.clone().zip(decoded) {
-            replica.apply_change(&mut self.store, version, change);
+        let mut batch = SmallVec::<[Change<'_>; BATCH_CHANGES]>::new();
+        for first_version in versions.clone().step_by(BATCH_CHANGES) {
+            batch.clear();
+            while batch.len() < BATCH_CHANGES.min((versions.end - first_version) as usize)
+                && let Some(change) = changes.next()
+            {
+                batch.push(change);
+            }
+            if change_count > 1 {
+                self.store.table.prefetch_rows(batch.iter().map(|change| (index, change.id)));
+            }
+            for (version, change) in (first_version..).zip(&batch) {
+                replica.apply_change(&mut self.store, version, *change);
+            }
         }
         replica.versions.insert(versions.clone());
         member.change_count += change_count as u64;

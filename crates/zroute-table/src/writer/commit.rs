@@ -6,6 +6,7 @@ use super::{
     trie::{Toggle, TrieUpdate, VALID_TABLE, normalize_toggles},
 };
 use crate::error::ReadResult;
+use crate::label::are_labels_equal;
 use crate::layout::{
     directory::{encode_slot, find_slot},
     header,
@@ -70,7 +71,7 @@ impl Writer {
     fn update_apps(&mut self, mut toggles: &mut [Toggle]) {
         while let Some(first) = toggles.first() {
             let app = get_app(&self.heap, first.entry.get_offset());
-            let is_other_app = |toggle: &Toggle| get_app(&self.heap, toggle.entry.get_offset()) != app;
+            let is_other_app = |toggle: &Toggle| !are_labels_equal(get_app(&self.heap, toggle.entry.get_offset()), app);
             let mut count = toggles.len();
             if toggles[1..].iter().any(is_other_app) {
                 toggles.sort_by_key(is_other_app);
@@ -94,7 +95,7 @@ impl Writer {
         }
         let app = get_app(&self.heap, toggles[0].entry.get_offset());
         find_slot(words, buckets, app_hash, |offset, root| {
-            Ok((get_app(&self.heap, root.find_first_record(words)?) == app).then_some((offset, root)))
+            Ok(are_labels_equal(get_app(&self.heap, root.find_first_record(words)?), app).then_some((offset, root)))
         })
     }
 

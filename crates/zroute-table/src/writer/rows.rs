@@ -6,7 +6,7 @@ use hashbrown::{HashTable, hash_table};
 use super::{block_cache::PrefetchCounts, heap::Heap, trie::Toggle};
 use crate::{
     OwnerIndex, RegionIndex, Row, State,
-    label::pack_words,
+    label::{are_labels_equal, pack_words},
     layout::{
         hash_label,
         record::{RecordHeader, VERSION_WORD, decode_record, encode_record, prefetch_record},
@@ -40,21 +40,29 @@ const PREFETCH_DISTANCE: usize = 16;
 const PREFETCH_BATCH_ROWS: usize = 32;
 const VALID_OWNER: &str = "the owner index was returned by add_owner and not removed";
 
+#[inline(always)]
 fn get_record(heap: &Heap, offset: usize) -> (RecordHeader, &[u8]) {
     let header = RecordHeader(heap.memory.load(offset));
     (header, heap.memory.get_bytes(offset, header.get_word_count()))
 }
 
+#[inline(always)]
 pub(super) fn get_app(heap: &Heap, offset: usize) -> &[u8] {
     let (header, bytes) = get_record(heap, offset);
     let [app, id, ..] = header.get_text_offsets();
     &bytes[app..id]
 }
 
+#[inline(always)]
 fn get_id(heap: &Heap, offset: u32) -> &[u8] {
     let (header, bytes) = get_record(heap, offset as usize);
     let [_, id, metadata, _] = header.get_text_offsets();
     &bytes[id..metadata]
+}
+
+#[inline(always)]
+fn has_id(heap: &Heap, offset: u32, id: &[u8]) -> bool {
+    are_labels_equal(get_id(heap, offset), id)
 }
 
 fn is_indexed(heap: &Heap, offset: usize, min_routable_version: u64) -> bool {
@@ -119,7 +127,7 @@ impl RowStore {
 
     pub(super) fn get_row<'a>(&self, heap: &'a Heap, owner: OwnerIndex, id: &str) -> Option<Row<'a>> {
         let hash = widen_hash(hash_label(id.as_bytes(), self.seed));
-        let &offset = self.get_owner(owner).records.find(hash, |&offset| get_id(heap, offset) == id.as_bytes())?;
+        let &offset = self.get_owner(owner).records.find(hash, |&offset| has_id(heap, offset, id.as_bytes()))?;
         Some(decode_record(get_record(heap, offset as usize).1))
     }
 
@@ -167,7 +175,7 @@ impl RowStore {
             resize_index(records, heap, seed, records.len() + records.len() / 8 + 1);
         }
         let rehash = |_: &u32| unreachable!("the index has spare capacity");
-        let replaced = match records.entry(widen_hash(id_hash), |&offset| get_id(heap, offset) == id, rehash) {
+        let replaced = match records.entry(widen_hash(id_hash), |&offset| has_id(heap, offset, id), rehash) {
             hash_table::Entry::Occupied(mut entry) => Some(std::mem::replace(entry.get_mut(), offset as u32)),
             hash_table::Entry::Vacant(entry) => {
                 entry.insert(offset as u32);
@@ -188,8 +196,7 @@ impl RowStore {
     pub(super) fn delete_row(&mut self, heap: &Heap, owner: OwnerIndex, id: &str) {
         let (seed, id) = (self.seed, id.as_bytes());
         let Owner { min_routable_version, records, .. } = self.get_owner_mut(owner);
-        let Ok(entry) = records.find_entry(widen_hash(hash_label(id, seed)), |&offset| get_id(heap, offset) == id)
-        else {
+        let Ok(entry) = records.find_entry(widen_hash(hash_label(id, seed)), |&offset| has_id(heap, offset, id)) else {
             return;
         };
         let (offset, min_routable_version) = (entry.remove().0, *min_routable_version);
