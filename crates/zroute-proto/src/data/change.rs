@@ -1,6 +1,6 @@
 //! One row's change: its encoding, checksum and validation.
 
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 
 use hashbrown::HashTable;
 use hashbrown::hash_table::Entry;
@@ -113,7 +113,7 @@ impl<'a> Change<'a> {
 
     /// Returns the row that a validated upsert writes, or `None` for a delete.
     pub(crate) fn to_row(self, owner: NodeId, version: u64) -> Option<Row<'a>> {
-        let Content { app, address, state, weight, metadata } = self.content?;
+        let &Content { app, address, state, weight, metadata } = self.content.as_ref()?;
         let (state, checksum) = (STATES[usize::from(state)], self.compute_checksum(owner, version));
         Some(Row { id: self.id, app, address, state, weight, metadata, version, checksum })
     }
@@ -126,10 +126,11 @@ impl<'a> Change<'a> {
     /// Hashes the fields, so that the result does not depend on how they were encoded.
     pub(crate) fn hash_content(&self) -> u64 {
         let id_hash = xxh3_64(self.id.as_bytes());
-        let Some(content) = self.content else { return id_hash };
-        let octets = match content.address.ip() {
-            IpAddr::V4(ip) => u32::from_le_bytes(ip.octets()).into(),
-            IpAddr::V6(ip) => u128::from_le_bytes(ip.octets()),
+        // References, because a copy of the address is read back in other widths, which waits for all earlier stores.
+        let Some(content) = &self.content else { return id_hash };
+        let octets = match &content.address {
+            SocketAddr::V4(address) => address.ip().to_bits().swap_bytes().into(),
+            SocketAddr::V6(address) => address.ip().to_bits().swap_bytes(),
         };
         let mut fixed_fields = [0; 22];
         fixed_fields[..16].copy_from_slice(&octets.to_le_bytes());

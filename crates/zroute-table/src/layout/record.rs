@@ -1,7 +1,7 @@
 //! A stored row: a [`RecordHeader`], the version, the checksum and port, the IP address in one or two words, and then
 //! the app, ID and metadata bytes with no padding between them.
 
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 
 use crate::{
     MAX_METADATA_BYTES, Row, State,
@@ -81,9 +81,9 @@ impl RecordHeader {
 
 /// Replaces `bytes` with the record of `row`, padded to whole words.
 pub(crate) fn encode_record(header: RecordHeader, row: &Row<'_>, bytes: &mut Vec<u8>) {
-    let ip = match row.address.ip() {
-        IpAddr::V4(ip) => [u64::from(ip.to_bits()), 0],
-        IpAddr::V6(ip) => [(ip.to_bits() >> 64) as u64, ip.to_bits() as u64],
+    let ip = match &row.address {
+        SocketAddr::V4(address) => [u64::from(address.ip().to_bits()), 0],
+        SocketAddr::V6(address) => [(address.ip().to_bits() >> 64) as u64, address.ip().to_bits() as u64],
     };
     let port = u64::from(row.checksum) << 32 | u64::from(row.address.port());
     bytes.clear();
