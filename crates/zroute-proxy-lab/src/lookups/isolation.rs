@@ -2,16 +2,20 @@
 //!
 //! The fleet is small, so the machine has spare cores. Both interfaces and their controls are measured at the same time,
 //! so a pause of the machine shows in all four.
+//!
+//! Each generator has a core that no server may use. The kernel otherwise wakes a server on the core of the polling
+//! generator at times, where it waits for up to 7 ms.
 
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use futures_util::future::try_join_all;
 use hyper::body::Bytes;
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use tokio::io::{AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
-use tokio::task::JoinSet;
+use tokio::task::{JoinSet, spawn_blocking};
 use zroute_client::{Change, Client, Row, Transaction};
 
 use super::workload::{Interface, Popularity};
@@ -20,6 +24,7 @@ use crate::dataset::{self, FIRST_SPECIAL_APP, ROUTABLE_PREFIX};
 use crate::generator::{Measurement, Pacing};
 use crate::testbed::Testbed;
 
+const GENERATOR_COUNT: usize = 4;
 const APP_COUNT: usize = 100_000;
 const STREAM_COUNT: usize = 16;
 const STREAM_BUFFER_BYTES: usize = 256 << 10;
@@ -49,6 +54,13 @@ enum Load {
 }
 
 pub(crate) async fn run_benchmark(arguments: &Arguments) -> Result<()> {
+    let allowed_cpus = sched_getaffinity(None)?;
+    let cpus: Vec<_> = (0..CpuSet::MAX_CPU).filter(|&cpu| allowed_cpus.is_set(cpu)).collect();
+    let split_cpus = cpus.split_at_checked(GENERATOR_COUNT).filter(|(_, server_cpus)| !server_cpus.is_empty());
+    let (generator_cpus, server_cpus) =
+        split_cpus.with_context(|| format!("the benchmark needs more than {GENERATOR_COUNT} cores"))?;
+    // The agents and the controls inherit this.
+    set_affinity(server_cpus)?;
     let testbed = Testbed::start(&[("nrt", 3)], &[]).await?;
     dataset::load_rows(&testbed, &testbed.fleet.get_agents()[1..], dataset::iter_ordinary_rows(APP_COUNT)).await?;
     let mut cases = Vec::new();
@@ -62,9 +74,13 @@ pub(crate) async fn run_benchmark(arguments: &Arguments) -> Result<()> {
     println!("| load | interface | server | {} |", Measurement::format_titles());
     for load in [Load::None, Load::Bulk, Load::BulkAndWatches, Load::BulkAndListings, Load::SmallWrites] {
         let mut tasks = start_load(&testbed, load);
-        let runs = cases
-            .iter()
-            .map(|&(_, target, popularity)| target.run_generator(popularity, OPEN_LOOP_SOCKET_COUNT, pacing, duration));
+        let runs = cases.iter().zip(generator_cpus).map(async |(&(_, target, popularity), &cpu)| {
+            let run = move || {
+                set_affinity(&[cpu])?;
+                target.run_generator(popularity, OPEN_LOOP_SOCKET_COUNT, pacing, duration)
+            };
+            spawn_blocking(run).await?
+        });
         let measurements = tokio::select! {
             measurements = try_join_all(runs) => measurements?,
             Some(result) = tasks.join_next() => bail!("load {load:?} ended: {result:?}"),
@@ -74,6 +90,12 @@ pub(crate) async fn run_benchmark(arguments: &Arguments) -> Result<()> {
         }
     }
     Ok(())
+}
+
+fn set_affinity(cpus: &[usize]) -> Result<()> {
+    let mut set = CpuSet::new();
+    cpus.iter().for_each(|&cpu| set.set(cpu));
+    Ok(sched_setaffinity(None, &set)?)
 }
 
 /// Returns tasks that end only with an error.

@@ -101,15 +101,15 @@ impl Target {
         Generator::new(LookupWorkload::new(self.interface, popularity), socket_count, || connect(self.address))
     }
 
-    async fn run_generator(
+    /// Blocks for `duration`, and fails if an answer is wrong.
+    fn run_generator(
         self,
         popularity: Popularity,
         socket_count: usize,
         pacing: Pacing,
         duration: Duration,
     ) -> Result<Measurement> {
-        let run = move || self.create_generator(popularity, socket_count)?.run_load(pacing, duration);
-        let measurement = spawn_blocking(run).await??;
+        let measurement = self.create_generator(popularity, socket_count)?.run_load(pacing, duration)?;
         if let Some(error) = &measurement.first_error {
             bail!("{} answers are wrong; the first: {error:#}", measurement.wrong_count);
         }
@@ -118,17 +118,19 @@ impl Target {
 
     /// Returns the cells of one row: a closed-loop run for the throughput, then an open-loop run for the latencies.
     async fn measure_case(self, popularity: Popularity, arguments: &Arguments) -> Result<String> {
+        let run_generator = async |socket_count, pacing, duration| {
+            spawn_blocking(move || self.run_generator(popularity, socket_count, pacing, duration)).await?
+        };
         let duration = Duration::from_secs(arguments.seconds);
 
         let initial_cpu_time = read_cpu_time(self.process_id, self.thread_name)?;
         let runs = (0..CLOSED_LOOP_GENERATOR_COUNT)
-            .map(|_| self.run_generator(popularity, CLOSED_LOOP_SOCKET_COUNT, Pacing::ClosedLoop, duration / 2));
+            .map(|_| run_generator(CLOSED_LOOP_SOCKET_COUNT, Pacing::ClosedLoop, duration / 2));
         let throughput: f64 = try_join_all(runs).await?.iter().map(Measurement::get_rate).sum();
         let cpu_time = read_cpu_time(self.process_id, self.thread_name)?.saturating_sub(initial_cpu_time);
 
-        let open_loop = self
-            .run_generator(popularity, OPEN_LOOP_SOCKET_COUNT, Pacing::OpenLoop(arguments.rate.into()), duration)
-            .await?;
+        let open_loop =
+            run_generator(OPEN_LOOP_SOCKET_COUNT, Pacing::OpenLoop(arguments.rate.into()), duration).await?;
         Ok(format!("{throughput:.0} | {:.2} | {}", cpu_time.div_duration_f64(duration / 2), open_loop.format_cells()))
     }
 }
