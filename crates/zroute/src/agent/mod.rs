@@ -4,7 +4,8 @@
 //! | --- | --- | --- |
 //! | `protocol` | Socket, state machine, table writes | The socket only |
 //! | `log` | Writes and syncs the log | The disk |
-//! | `api` | HTTP; a pool of the same name parses and encodes large bodies | Nothing |
+//! | `api-lookups` | HTTP connections that have carried only lookups | Nothing |
+//! | `api` | Other HTTP connections; a pool of the same name parses and encodes large bodies | Nothing |
 //! | `watch` | Encodes changes for watchers | Nothing |
 //! | `stderr` | Writes log lines | Standard error |
 //! | main | Signals, watchdog, reloads; its `files` pool reads and saves small files and resolves seeds | Nothing |
@@ -104,16 +105,14 @@ pub fn run_agent(arguments: AgentArguments) -> anyhow::Result<ExitCode> {
     let settings = arguments.resolve_settings()?;
     let log_format = settings.log_format;
     let (_flush_guard, dropped_log_lines) = logging::start_logging(log_format, settings.log_level);
-    let (main_runtime, api_runtime) = startup::create_runtimes(&settings)?;
+    let runtimes = startup::Runtimes::create(&settings)?;
     let supervisor = {
-        let _context = main_runtime.enter();
-        startup::start_agent(settings, &api_runtime, dropped_log_lines)
+        let _context = runtimes.main.enter();
+        startup::start_agent(settings, &runtimes, dropped_log_lines)
     };
     let is_started = supervisor.is_ok();
-    let result = supervisor.and_then(|supervisor| main_runtime.block_on(supervisor.supervise(&api_runtime)));
-    // Dropping a runtime would wait for its threads, which may be hung or stalled.
-    main_runtime.shutdown_background();
-    api_runtime.shutdown_background();
+    let result = supervisor.and_then(|supervisor| runtimes.main.block_on(supervisor.supervise(&runtimes)));
+    runtimes.shut_down();
     match result {
         Ok(()) => Ok(ExitCode::SUCCESS),
         Err(error) if !is_started && log_format == LogFormat::Text => Err(error),

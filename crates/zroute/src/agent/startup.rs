@@ -34,26 +34,42 @@ const BOOT_ID_PATH: &str = "/proc/sys/kernel/random/boot_id";
 const MAX_API_POOL_THREADS: usize = 8;
 const MAX_FILE_POOL_THREADS: usize = 16;
 
-/// Returns the runtimes of the main thread and of the API.
-pub(super) fn create_runtimes(settings: &Settings) -> anyhow::Result<(Runtime, Runtime)> {
-    let main_runtime = Builder::new_current_thread()
-        .thread_name("files")
-        .max_blocking_threads(MAX_FILE_POOL_THREADS)
-        .enable_all()
-        .build();
-    let api_runtime = Builder::new_multi_thread()
-        .worker_threads(settings.api_threads.into())
-        .thread_name("api")
-        .max_blocking_threads(MAX_API_POOL_THREADS)
-        .enable_all()
-        .build();
-    Ok((main_runtime?, api_runtime?))
+pub(super) struct Runtimes {
+    pub(super) main: Runtime,
+    /// Accepts API connections, and serves those that have carried only lookups.
+    pub(super) lookups: Runtime,
+    /// Serves the other API connections.
+    pub(super) requests: Runtime,
+}
+
+impl Runtimes {
+    pub(super) fn create(settings: &Settings) -> std::io::Result<Self> {
+        let build_api_runtime = |thread_name| {
+            Builder::new_multi_thread()
+                .worker_threads(settings.api_threads.into())
+                .thread_name(thread_name)
+                .max_blocking_threads(MAX_API_POOL_THREADS)
+                .enable_all()
+                .build()
+        };
+        let main = Builder::new_current_thread()
+            .thread_name("files")
+            .max_blocking_threads(MAX_FILE_POOL_THREADS)
+            .enable_all()
+            .build()?;
+        Ok(Self { main, lookups: build_api_runtime("api-lookups")?, requests: build_api_runtime("api")? })
+    }
+
+    /// Dropping a runtime would wait for its threads, which may be hung or stalled.
+    pub(super) fn shut_down(self) {
+        [self.main, self.lookups, self.requests].into_iter().for_each(Runtime::shutdown_background);
+    }
 }
 
 /// Starts the agent. It must be called within the main runtime.
 pub(super) fn start_agent(
     settings: Settings,
-    api_runtime: &Runtime,
+    runtimes: &Runtimes,
     dropped_log_lines: ErrorCounter,
 ) -> anyhow::Result<Supervisor> {
     let hangup = signal(SignalKind::hangup())?;
@@ -70,7 +86,7 @@ pub(super) fn start_agent(
         advertise_address: settings.advertise_addr,
         ..TransportConfig::new(settings.gossip_addr, keys.clone())
     })?;
-    let (listener, api_address) = api_runtime.block_on(async { Listener::bind(&settings.api_addr) })?;
+    let (listener, api_address) = runtimes.lookups.block_on(async { Listener::bind(&settings.api_addr) })?;
     let table_path = std::path::absolute(settings.table_path.clone().unwrap_or(directory.get_default_table_path()))?;
     let (writer, table_lock) = create_table(&table_path, settings.table_path.is_some())
         .with_context(|| format!("table-path {table_path:?}"))?;
@@ -140,7 +156,8 @@ pub(super) fn start_agent(
     tasks.spawn(maintenance::resolve_seeds(agent.clone(), settings.join));
     tasks.spawn(maintenance::persist_quarantine(agent.clone()));
     tasks.spawn(maintenance::persist_contacts(agent.clone(), contacts_receiver));
-    let api_server = api_runtime.spawn(listener.serve(agent.clone())).abort_handle();
+    let api_server =
+        runtimes.lookups.spawn(listener.serve(agent.clone(), runtimes.requests.handle().clone())).abort_handle();
     let watchdog_timeout = settings.watchdog_timeout;
     Ok(Supervisor {
         agent,

@@ -8,12 +8,12 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail};
 use sd_notify::NotifyState;
-use tokio::runtime::Runtime;
 use tokio::signal::unix::Signal;
 use tokio::task::{AbortHandle, JoinSet, spawn_blocking};
 use tokio::time::{MissedTickBehavior, interval, timeout};
 
 use super::maintenance::save_quarantine;
+use super::startup::Runtimes;
 use super::trace::Trace;
 use super::watchdog::{CHECK_INTERVAL, Heartbeat, Progress, Watchdog};
 use super::{Agent, Driver};
@@ -55,19 +55,20 @@ pub(super) struct Supervisor {
 
 impl Supervisor {
     /// Returns after a stop signal, or with the reason for which the agent cannot continue.
-    pub(super) async fn supervise(mut self, api_runtime: &Runtime) -> anyhow::Result<()> {
+    pub(super) async fn supervise(mut self, runtimes: &Runtimes) -> anyhow::Result<()> {
         // A unit that waited for the join would time out whenever the seeds are down. STATUS shows the progress.
         notify_service_manager(NotifyState::Ready);
-        let result = self.watch_loops(api_runtime).await;
+        let result = self.watch_loops(runtimes).await;
         notify_service_manager(NotifyState::Stopping);
         self.shut_down(result.is_ok()).await;
         result
     }
 
-    async fn watch_loops(&mut self, api_runtime: &Runtime) -> anyhow::Result<()> {
-        let api_heartbeat = Arc::<Heartbeat>::default();
-        let mut watchdogs = [("protocol", &self.protocol_heartbeat), ("api", &api_heartbeat)]
-            .map(|(name, heartbeat)| (name, Watchdog::new(heartbeat.clone(), self.watchdog_timeout)));
+    async fn watch_loops(&mut self, runtimes: &Runtimes) -> anyhow::Result<()> {
+        let (lookup_heartbeat, api_heartbeat) = (Arc::<Heartbeat>::default(), Arc::<Heartbeat>::default());
+        let mut watchdogs =
+            [("protocol", &self.protocol_heartbeat), ("api-lookups", &lookup_heartbeat), ("api", &api_heartbeat)]
+                .map(|(name, heartbeat)| (name, Watchdog::new(heartbeat.clone(), self.watchdog_timeout)));
         let has_service_watchdog = sd_notify::watchdog_enabled().is_some();
         let mut reported_status = "";
         let mut timer = interval(CHECK_INTERVAL);
@@ -94,11 +95,13 @@ impl Supervisor {
             if have_all_advanced && has_service_watchdog {
                 notify_service_manager(NotifyState::Watchdog);
             }
-            let api_heartbeat = api_heartbeat.clone();
-            api_runtime.spawn(async move {
-                api_heartbeat.register_thread();
-                api_heartbeat.record_iteration();
-            });
+            for (runtime, heartbeat) in [(&runtimes.lookups, &lookup_heartbeat), (&runtimes.requests, &api_heartbeat)] {
+                let heartbeat = heartbeat.clone();
+                runtime.spawn(async move {
+                    heartbeat.register_thread();
+                    heartbeat.record_iteration();
+                });
+            }
             let status = match (self.agent.is_ready(), self.agent.table.is_fresh()) {
                 (false, _) => "joining the cluster",
                 (true, false) => "serving stale routes",

@@ -1,8 +1,12 @@
 //! Accepts API connections and serves HTTP/1.1 on them.
+//!
+//! A connection starts on the lookup runtime, and moves to the request runtime with its first request that is not a plain
+//! lookup. So no write, listing or watch runs on the threads that answer a proxy. `journal/lookup-stalls.md` has the gain.
 
 use std::convert::Infallible;
 use std::fs::{self, Permissions};
 use std::io::{self, ErrorKind};
+use std::os::fd::OwnedFd;
 use std::os::unix::fs::{FileTypeExt, PermissionsExt};
 use std::path::Path;
 use std::sync::Arc;
@@ -19,7 +23,8 @@ use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpSocket, UnixListener};
+use tokio::net::{TcpListener, TcpSocket, TcpStream, UnixListener, UnixStream};
+use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use zroute_client::ApiAddress;
 
@@ -29,7 +34,7 @@ use crate::config::ApiListenAddress;
 
 /// Further connections wait in the kernel's backlog.
 const MAX_CONNECTIONS: usize = 4096;
-/// Bounds a request's headers, and the part of a body that is copied between two lookups.
+/// Bounds a request's headers, and the part of a body that is copied before other requests get a turn.
 const MAX_CONNECTION_BUFFER_BYTES: usize = 64 << 10;
 /// A connection that sends no complete request for this long is closed.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
@@ -77,11 +82,16 @@ impl Listener {
     }
 
     /// Serves connections until the task is aborted.
-    pub(crate) async fn serve(self, agent: Arc<Agent>) {
+    pub(crate) async fn serve(self, agent: Arc<Agent>, request_runtime: Handle) {
         let router = create_router(agent.clone());
         let connection_permits = Arc::new(Semaphore::new(MAX_CONNECTIONS));
         while let Ok(permit) = connection_permits.clone().acquire_owned().await {
-            let connection = Connection { agent: agent.clone(), router: router.clone(), _permit: permit };
+            let connection = Connection {
+                agent: agent.clone(),
+                router: router.clone(),
+                request_runtime: request_runtime.clone(),
+                _permit: permit,
+            };
             let result = match &self {
                 Self::Tcp(listener) => {
                     listener.accept().await.map(|(stream, _)| tokio::spawn(connection.serve(stream)))
@@ -115,17 +125,56 @@ fn remove_stale_socket(path: &Path) -> io::Result<()> {
     Ok(())
 }
 
+/// A socket that can move between runtimes.
+trait Stream: AsyncRead + AsyncWrite + Unpin + Send + Sized + 'static {
+    fn deregister_socket(self) -> io::Result<OwnedFd>;
+
+    /// Registers `socket` with the current runtime.
+    fn register_socket(socket: OwnedFd) -> io::Result<Self>;
+}
+
+impl Stream for TcpStream {
+    fn deregister_socket(self) -> io::Result<OwnedFd> {
+        self.into_std().map(OwnedFd::from)
+    }
+
+    fn register_socket(socket: OwnedFd) -> io::Result<Self> {
+        Self::from_std(socket.into())
+    }
+}
+
+impl Stream for UnixStream {
+    fn deregister_socket(self) -> io::Result<OwnedFd> {
+        self.into_std().map(OwnedFd::from)
+    }
+
+    fn register_socket(socket: OwnedFd) -> io::Result<Self> {
+        Self::from_std(socket.into())
+    }
+}
+
 struct Connection {
     agent: Arc<Agent>,
     router: Router,
+    request_runtime: Handle,
     _permit: OwnedSemaphorePermit,
 }
 
 impl Connection {
-    async fn serve(self, mut stream: impl AsyncRead + AsyncWrite + Unpin + Send) {
+    async fn serve<S: Stream>(self, mut stream: S) {
         let Ok(Some(unanswered)) = direct_lookups::serve_lookups(&self.agent, &mut stream, IDLE_TIMEOUT).await else {
             return;
         };
+        let socket = stream.deregister_socket();
+        self.request_runtime.clone().spawn(async move {
+            match socket.and_then(S::register_socket) {
+                Ok(stream) => self.serve_requests(stream, unanswered).await,
+                Err(error) => tracing::warn!(%error, "cannot move an API connection to the request threads"),
+            }
+        });
+    }
+
+    async fn serve_requests(self, stream: impl Stream, unanswered: Vec<u8>) {
         let (reader, writer) = tokio::io::split(stream);
         let mut stream = tokio::io::join(io::Cursor::new(unanswered).chain(reader), writer);
         let router = TowerToHyperService::new(self.router);

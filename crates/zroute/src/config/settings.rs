@@ -62,7 +62,7 @@ pub(crate) struct Settings {
     #[arg(long, value_name = "FILE")]
     pub(crate) api_token_file: Option<PathBuf>,
 
-    /// Threads that serve the API; allow one per 30,000 HTTP lookups/s
+    /// Threads for HTTP lookups, and again for other requests; allow one per 30,000 lookups/s
     #[arg(long, value_name = "COUNT", default_value = "2", value_parser = clap::value_parser!(u16).range(1..=256))]
     pub(crate) api_threads: u16,
 

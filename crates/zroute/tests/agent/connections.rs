@@ -1,6 +1,7 @@
 //! Lookups and other requests on one connection, which changes from the direct path to hyper.
 
 use std::fs;
+use std::path::PathBuf;
 
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
@@ -98,4 +99,30 @@ async fn a_replaced_token_ends_the_lookups_of_an_open_connection() {
     fs::write(agent.get_path("api-token-file"), "new-token-0123456789abcdef").unwrap();
     wait_until("the old token is refused", async || agent.client.get_status().await.is_err()).await;
     assert!(connection.exchange(&request).await.starts_with("HTTP/1.1 401"));
+}
+
+/// Returns how often the agent's threads called `name` have run.
+fn count_time_slices(agent: &TestAgent, name: &str) -> u64 {
+    let read_count = |directory: PathBuf| -> Option<u64> {
+        fs::read_to_string(directory.join("comm")).ok().filter(|comm| comm.trim_end() == name)?;
+        fs::read_to_string(directory.join("schedstat")).ok()?.split_whitespace().nth(2)?.parse().ok()
+    };
+    let tasks = fs::read_dir(format!("/proc/{}/task", agent.status.process_id)).unwrap();
+    tasks.filter_map(|entry| read_count(entry.ok()?.path())).sum()
+}
+
+#[tokio::test]
+async fn lookups_and_other_requests_wake_separate_threads() {
+    const REQUEST_COUNT: u64 = 1000;
+    let agent = TestAgent::start_single().await;
+    for (request, idle_thread_name) in [(LOOKUP, "api"), (STATUS_REQUEST, "api-lookups")] {
+        let mut connection = Connection::open(&agent).await;
+        let initial_count = count_time_slices(&agent, idle_thread_name);
+        assert!(initial_count > 0, "no thread is called {idle_thread_name}");
+        for _ in 0..REQUEST_COUNT {
+            assert!(connection.exchange(request).await.starts_with("HTTP/1.1 200"));
+        }
+        let count = count_time_slices(&agent, idle_thread_name).saturating_sub(initial_count);
+        assert!(count < REQUEST_COUNT / 4, "{idle_thread_name} ran {count} times for {request:?}");
+    }
 }
