@@ -96,7 +96,7 @@ impl Node {
         for connection in control_links {
             self.send_message(connection, Channel::Control, &Message::Notice(item.clone()));
         }
-        if class == Class::Live && has_downlink {
+        if class == Class::Live && (has_downlink || self.peering.is_hub) {
             let recent = &mut self.flooding.recent;
             while recent.len() >= MAX_REPLAY_ITEMS || recent.front().is_some_and(|(at, _)| *at + REPLAY_WINDOW < now) {
                 recent.pop_front();
@@ -128,9 +128,10 @@ impl Node {
             return;
         }
         let Some(link) = self.links.get_mut(&connection) else { return };
+        let Some(direction) = link.get_direction() else { return };
         for (_, item) in self.flooding.recent.iter().filter(|(received_at, _)| *received_at + window >= self.now) {
             link.sender.push_item(self.now, item);
-            self.timers.schedule(Timer::FlushDown, self.now);
+            self.timers.schedule(get_flush_timer(direction), self.now);
         }
     }
 

@@ -59,6 +59,7 @@ impl Path {
         let is_relayed = |segment| link.relayed_segments.binary_search(&segment).is_ok();
         let is_primary = match (peer.direction, self.topology) {
             (_, FloodingTopology::Uniform) => true,
+            (Direction::Across, _) if peer.is_subscribed && !is_bulk => true,
             (Direction::Across, _) if link.is_spare => return None,
             (Direction::Across, _) if !self.is_regional && !self.origin_segment.is_some_and(is_relayed) => return None,
             (Direction::Across, _) => !is_bulk || link.carries_bulk,

@@ -11,6 +11,8 @@ use crate::wire::{Datagram, Hello};
 
 /// Least time between hellos that are sent in reply, which ends any exchange in which both ends ask for one.
 const MIN_REPLY_INTERVAL: Duration = millis(20);
+/// A detour starts once a hello is late, and needs the items since that hello.
+const DETOUR_REPLAY_MS: u32 = 1000;
 /// Of two connections to one process, the newer wins if it is this much newer: the peer has lost the older.
 const SIMULTANEOUS_DIAL_WINDOW: Duration = millis(2000);
 
@@ -22,7 +24,7 @@ impl Link {
 }
 
 impl Node {
-    pub(super) fn encode_hello(&self, link: &Link, needs_reply: bool) -> Vec<u8> {
+    pub(super) fn encode_hello(&self, connection: ConnectionId, link: &Link, needs_reply: bool) -> Vec<u8> {
         let since = |time: Time| self.now.saturating_sub(time);
         let recent_hello = link.last_hello.filter(|(_, received_at)| since(*received_at) < SILENCE_TIMEOUT);
         Datagram::Hello(Hello {
@@ -36,7 +38,8 @@ impl Node {
             next_sequence: link.sender.get_transmitted_end(),
             subscription_ms: link
                 .subscription
-                .map(|subscription| since(subscription.replay_from).as_millis().min(10_000) as u32),
+                .map(|subscription| since(subscription.replay_from).as_millis().min(10_000) as u32)
+                .or((self.monitor.detour == Some(connection)).then_some(DETOUR_REPLAY_MS)),
             needs_bulk: link.is_bulk_parent,
             is_forwarding: link.peer.is_some_and(|peer| peer.is_subscribed),
             is_joined: self.lifecycle.is_joined,

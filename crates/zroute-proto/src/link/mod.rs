@@ -1,5 +1,6 @@
 //! Connections to neighbors, and the adjacencies that outlive them.
 
+mod detour;
 pub(crate) mod fragments;
 mod hello;
 mod monitor;

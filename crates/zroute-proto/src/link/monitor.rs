@@ -32,6 +32,8 @@ pub(crate) struct LinkMonitor {
     pub uplinks: SmallVec<[ConnectionId; 4]>,
     /// When a subscribed uplink was last heard.
     pub(super) parent_heard_at: Time,
+    /// The cross-region link on which this hub has subscribed to all live items.
+    pub(super) detour: Option<ConnectionId>,
     stall_ended_at: Option<Time>,
     /// The last stall, whether or not a grace period followed it.
     last_stall: Range<Time>,
@@ -43,6 +45,7 @@ impl LinkMonitor {
             root: id,
             uplinks: SmallVec::new(),
             parent_heard_at: Time::ZERO,
+            detour: None,
             stall_ended_at: None,
             last_stall: Range::default(),
         }
@@ -112,6 +115,7 @@ impl Node {
             return;
         }
         let mut deadline = self.judge_neighbors().min(self.select_parents());
+        self.select_detour();
         self.timers.take_due(Timer::Links, now);
         let (mut hello_links, mut lossy_link) = (SmallVec::<[ConnectionId; 8]>::new(), None);
         for (&connection, link) in &mut self.links {
@@ -138,7 +142,7 @@ impl Node {
         }
         for connection in hello_links {
             let link = &self.links[&connection];
-            network.send_datagram(connection, &self.encode_hello(link, link.needs_reply(now)));
+            network.send_datagram(connection, &self.encode_hello(connection, link, link.needs_reply(now)));
         }
         if let Some(connection) = lossy_link {
             self.request_anti_entropy(connection);

@@ -24,6 +24,10 @@ impl Link {
         self.overdue_at.unwrap_or(NEVER).min(self.last_heard_at + PROBE_TIMEOUT)
     }
 
+    pub(super) fn is_on_time(&self, now: Time) -> bool {
+        self.is_working && now < self.get_late_time()
+    }
+
     /// Records a `Data` datagram, which promises another datagram. Returns the deadline to watch, if any.
     pub(crate) fn expect_next_datagram(&mut self, now: Time) -> Time {
         self.last_heard_at = now;

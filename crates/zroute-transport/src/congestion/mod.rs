@@ -39,7 +39,7 @@ const MAX_LOCAL_WINDOW_BYTES: usize = 768 << 10;
 
 /// Bytes per second at which a node starts to send Bulk to all regions together. A hub sends each transaction to half of
 /// them at once, and an overflow of its own uplink would slow the far ones for many round trips.
-const NODE_BULK_RATE: f64 = 40e6;
+const NODE_BULK_RATE: f64 = 52e6;
 /// The same toward its children, where an overflow would also drop their live datagrams.
 const NODE_LOCAL_BULK_RATE: f64 = 80e6;
 

@@ -1,6 +1,6 @@
 //! Changes that arrived late or never.
 
-use zroute_sim::{Action, ClientWrite};
+use zroute_sim::{Action, ClientWrite, Simulation};
 use zroute_table::State;
 
 use crate::support::{Scenario, THREE_REGIONS, TestResult, run_scenario, seconds};
@@ -43,6 +43,23 @@ fn last_change_that_is_lost_with_its_connections_reaches_the_other_regions_promp
             simulation
                 .wait_until(seconds(3.0), |simulation| simulation.is_routed_everywhere(owner, &[0, 1, 2]))
                 .map(drop)
+        })?;
+    }
+    Ok(())
+}
+
+#[test]
+fn change_arrives_promptly_whichever_node_fails_in_each_of_two_regions() -> TestResult {
+    for (killed, paused) in (1..4).flat_map(|killed| (4..8).map(move |paused| (killed, paused))) {
+        run_scenario(&[("ams", 4), ("syd", 4), ("nrt", 2)], |simulation| {
+            simulation.apply_action(Action::Kill(killed))?;
+            simulation.apply_action(Action::Pause(paused))?;
+            simulation.start_instance(0, 2)?;
+            let hosts: Vec<_> = (0..10).filter(|host| ![killed, paused].contains(host)).collect();
+            let has_arrived =
+                |simulation: &Simulation| hosts.iter().all(|&host| simulation.find_row(host, 0, 2).is_some());
+            simulation.wait_until(seconds(1.2), has_arrived)?;
+            simulation.apply_action(Action::Resume(paused))
         })?;
     }
     Ok(())
