@@ -40,10 +40,12 @@ over 4 s in the network can let a withdrawal win. In return, a link must be list
 | --- | --- | --- |
 | A chain settles in 2.5 s | 1 seed in 30,000: a path that opens for a moment and stays open one way keeps a link working for 3 s | 3.5 s |
 | The suspicion begins when the observer notices | Seed 12631 still failed: the observer was itself paused for 4.7 s | Its stall counts |
-| All of that stall counts | Rolling pauses of 4 s unrouted a healthy server | At most 3 s of it |
+| At most 3 s of that stall count, so that a pause of the observer and then one of the member are tolerated | 1 in 100,000: the observer was paused for 4.7 and 2.5 s, and then hung | 3.5 s. The two requirements nearly meet, and an observer that hangs 9.8 to 10.1 s after a death can still exceed 15 s |
 | A chain settles during the observer's pause | 1 in 100,000: a stale chain was found just before a pause | The pause prolongs the settling |
+| Signs of life are looked for only when a chain is found | With the longer settling, rolling pauses of 4 s unrouted a healthy server. The first guess was the counted stall, which was wrong | They are looked for in every pass |
 | A timeout of 9 s | 1 in 100,000: the observer hung 9.9 s after the death, and its table stayed fresh for 5 s more | 7.5 s |
 | The 4 s count from the last break of any chain | A witness that resumed restored an old chain for 0.6 s, and a death took 8 s | Chains of under 1 s do not count |
+| The timeout also applies while a new chain settles | A pause of the observer and then of its only relay unrouted the members behind it. A further 1.2 s for the probe was not enough | It applies only while there is no working chain |
 | Only an answer is a sign of life | No seed showed it. A node that ran for 20 ms every 2 s was unrouted in 9 of 10 positions, which the old rules tolerated: its answers were seconds late, or were lost with a replaced connection | A working link from an unsuspected member counts. That also saves the queries after a single pause or restart |
 
 A script also found an older fault. A witness that ran for 0.3 s every 1.6 s got a new grace period after each stall, and never
@@ -57,10 +59,16 @@ Simulated, one run of `zroute-sim scale --nodes 1000 --seconds 1` with the first
 What remains unbounded is the beginning of a suspicion. If each node on the path to a dead server fails just before it would
 have reported the next one's silence, each adds up to 1.5 s.
 
+In the other direction, two pauses of 4 s with no time between them, of a node and its only neighbor, look like a death. They did before, too.
+
 ## CPU starvation
 
 The audit saw a node that ran for 20 ms in every 200 call its table stale, and once be declared dead (V4 in
 [independent-check.md](independent-check.md)). In the simulator, neither the old rules nor the new ones change a route or a
 table's freshness under that schedule, or under any other that was tried: pauses of 0.18 to 4 s, with 2 to 300 ms between them.
-Both symptoms need the protocol thread not to complete an iteration for 5 s. The simulator has no CPU time, so it cannot show
-whether the saturated machine denied the thread 25 turns in a row.
+
+Real agents did not show it either. One of five agents in a region ran on that schedule for 40 s at 1,500 changes/s, on a core that it
+shared with 0, 4, 16 and 48 busy loops. Its protocol thread never waited for more than 0.4 s, and no link was withdrawn.
+
+A stale table needs that thread not to complete an iteration for 5 s. So no cause was found in the protocol, and it is unknown
+whether the saturated machine of the audit denied the thread 25 turns in a row, or delayed the signal that resumes it.

@@ -25,11 +25,11 @@ const PROBE_THRESHOLD: Duration = millis(4500);
 const PROBE_INTERVAL: Duration = millis(500);
 /// A probe accepts an answer of this age, so that a region's nodes share one.
 const MAX_PROBE_ANSWER_AGE: Duration = millis(500);
-/// Age of a suspicion at which the member is unrouted until it answers, whatever the link map says. With 1.5 s of silence
+/// Age of a suspicion from which a member without a working chain is unrouted until it answers. With 1.5 s of silence
 /// before it, and 5 s for which the table of a hung agent stays fresh after it, a death takes less than 15 s.
 const SUSPICION_TIMEOUT: Duration = millis(7500);
-/// Most time of its own stall that a node counts toward a new suspicion. The rest outlasts a member's pause of 4 s.
-const MAX_COUNTED_STALL: Duration = millis(3000);
+/// Most time of its own stall that a node counts toward a new suspicion. The remaining 4 s cover another node's pause.
+const MAX_COUNTED_STALL: Duration = millis(3500);
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Suspicion {
@@ -93,7 +93,7 @@ impl Node {
             member.suspicion = None;
             return NEVER;
         }
-        let has_timed_out = now >= suspicion.since + SUSPICION_TIMEOUT;
+        let has_timed_out = now >= suspicion.get_timeout_time();
         if has_timed_out {
             suspicion.since = now;
         }
@@ -104,7 +104,7 @@ impl Node {
                 suspicion.probe_valid_from = now - MAX_PROBE_ANSWER_AGE;
             }
         }
-        let deadline = ends_at.min(suspicion.get_probe_time(ends_at)).min(suspicion.since + SUSPICION_TIMEOUT);
+        let deadline = ends_at.min(suspicion.get_probe_time(ends_at)).min(suspicion.get_timeout_time());
         let (valid_from, is_confirmed) = (suspicion.probe_valid_from, member.confirmation == Confirmation::Confirmed);
         if has_timed_out {
             self.counters.suspicion_timeouts += u64::from(is_confirmed);
@@ -125,6 +125,11 @@ impl Node {
 }
 
 impl Suspicion {
+    fn get_timeout_time(&self) -> Time {
+        // A working chain soon settles or breaks.
+        if self.chain_found_at.is_some() { NEVER } else { self.since + SUSPICION_TIMEOUT }
+    }
+
     fn get_probe_time(&self, settles_at: Time) -> Time {
         let is_needed = self.chain_found_at.is_some() && settles_at > self.since + PROBE_THRESHOLD;
         if is_needed { self.probed_at + PROBE_INTERVAL } else { NEVER }

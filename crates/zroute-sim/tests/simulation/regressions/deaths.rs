@@ -209,6 +209,27 @@ fn observer_that_misses_the_withdrawals_unroutes_a_dead_server_within_ten_second
 }
 
 #[test]
+fn pause_of_the_observer_and_then_of_its_only_relay_changes_no_route() -> TestResult {
+    // Without a gap, hosts 0 and 1 could exchange no hello for 8 s, which no node can tell from a death.
+    for gap_seconds in [0.5, 1.0, 1.5, 2.0] {
+        println!("gap of {gap_seconds} s");
+        run_scenario(&[("syd", 1), ("ams", 1), ("gru", 1)], |simulation| {
+            form_chain(simulation)?;
+            for host in [0, 1] {
+                simulation.apply_action(Action::Pause(host))?;
+                simulation.run_for(seconds(4.0))?;
+                simulation.apply_action(Action::Resume(host))?;
+                simulation.run_for(seconds(gap_seconds))?;
+            }
+            simulation.run_for(seconds(10.0))?;
+            assert_no_flaps(simulation, &[]);
+            Ok(())
+        })?;
+    }
+    Ok(())
+}
+
+#[test]
 fn record_that_drops_a_working_link_may_be_seconds_ahead_of_the_one_that_restores_the_chain() -> TestResult {
     run_scenario(&[("ams", 1), ("fra", 1), ("cdg", 1)], |simulation| {
         form_chain(simulation)?;
