@@ -12,7 +12,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use futures_util::future::try_join_all;
 use hyper::body::Bytes;
-use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use rustix::thread::{CpuSet, Pid, sched_getaffinity, sched_setaffinity};
 use tokio::io::{AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 use tokio::task::{JoinSet, spawn_blocking};
@@ -59,8 +59,10 @@ pub(crate) async fn run_benchmark(arguments: &Arguments) -> Result<()> {
     let split_cpus = cpus.split_at_checked(GENERATOR_COUNT).filter(|(_, server_cpus)| !server_cpus.is_empty());
     let (generator_cpus, server_cpus) =
         split_cpus.with_context(|| format!("the benchmark needs more than {GENERATOR_COUNT} cores"))?;
-    // The agents and the controls inherit this.
-    set_affinity(server_cpus)?;
+    // The agents and the controls inherit the affinity of the thread that starts them.
+    for task in std::fs::read_dir("/proc/self/task")? {
+        set_affinity(Pid::from_raw(task?.file_name().to_string_lossy().parse()?), server_cpus)?;
+    }
     let testbed = Testbed::start(&[("nrt", 3)], &[]).await?;
     dataset::load_rows(&testbed, &testbed.fleet.get_agents()[1..], dataset::iter_ordinary_rows(APP_COUNT)).await?;
     let mut cases = Vec::new();
@@ -72,11 +74,12 @@ pub(crate) async fn run_benchmark(arguments: &Arguments) -> Result<()> {
     let (pacing, duration) = (Pacing::OpenLoop(arguments.rate.into()), Duration::from_secs(arguments.seconds));
 
     println!("| load | interface | server | {} |", Measurement::format_titles());
-    for load in [Load::None, Load::Bulk, Load::BulkAndWatches, Load::BulkAndListings, Load::SmallWrites] {
+    // The first bulk writes also grow the tables and touch new memory, so they are measured twice.
+    for load in [Load::None, Load::Bulk, Load::BulkAndWatches, Load::BulkAndListings, Load::SmallWrites, Load::Bulk] {
         let mut tasks = start_load(&testbed, load);
         let runs = cases.iter().zip(generator_cpus).map(async |(&(_, target, popularity), &cpu)| {
             let run = move || {
-                set_affinity(&[cpu])?;
+                set_affinity(None, &[cpu])?;
                 target.run_generator(popularity, OPEN_LOOP_SOCKET_COUNT, pacing, duration)
             };
             spawn_blocking(run).await?
@@ -92,10 +95,11 @@ pub(crate) async fn run_benchmark(arguments: &Arguments) -> Result<()> {
     Ok(())
 }
 
-fn set_affinity(cpus: &[usize]) -> Result<()> {
+/// `thread` is `None` for the calling thread.
+fn set_affinity(thread: Option<Pid>, cpus: &[usize]) -> Result<()> {
     let mut set = CpuSet::new();
     cpus.iter().for_each(|&cpu| set.set(cpu));
-    Ok(sched_setaffinity(None, &set)?)
+    Ok(sched_setaffinity(thread, &set)?)
 }
 
 /// Returns tasks that end only with an error.
