@@ -166,7 +166,7 @@ pub enum FlushPolicy {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Redundancy {
-    /// While it measures more loss than the two links per region pair can hide.
+    /// While it measures more loss than the two links per region pair can hide, and on a pair's only link.
     #[default]
     Adaptive,
     /// Never. At 5% loss it saves 43% of the cross-region bytes. It is off because the p99 is then 300 ms instead of

@@ -102,9 +102,10 @@ impl Node {
         flooding.is_lossy = flooding.cross_region_loss > threshold;
     }
 
-    pub(crate) fn needs_redundancy(&self) -> bool {
+    /// A sole link has no second link to hide its losses, so it carries the second copy itself.
+    pub(crate) fn needs_redundancy(&self, is_sole_link: bool) -> bool {
         match self.config.tuning.redundancy {
-            Redundancy::Adaptive => self.flooding.is_lossy,
+            Redundancy::Adaptive => is_sole_link || self.flooding.is_lossy,
             Redundancy::Never => false,
             Redundancy::Always => true,
         }

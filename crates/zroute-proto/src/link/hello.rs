@@ -46,7 +46,7 @@ impl Node {
             // Across a one-way cut, the peer would close a silent link and withdraw this node at once.
             needs_link: link.unneeded_since.is_none() || !link.is_working,
             needs_reply,
-            needs_redundancy: link.get_direction() == Some(Direction::Across) && self.needs_redundancy(),
+            needs_redundancy: link.get_direction() == Some(Direction::Across) && self.needs_redundancy(link.is_sole),
         })
         .encode()
     }

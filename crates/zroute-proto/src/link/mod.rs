@@ -109,6 +109,8 @@ pub(crate) struct Link {
     pub carries_bulk: bool,
     /// Cross-region only: two other links join the same segments, so this one carries no flooded items.
     pub is_spare: bool,
+    /// Cross-region only: no other link joins the same segments, as between two regions of one server each.
+    pub is_sole: bool,
     pub rtt: RttFilter,
     pub opened_at: Time,
     pub dialed_address: Option<SocketAddr>,
@@ -183,6 +185,7 @@ impl Node {
             relayed_segments: Vec::new(),
             carries_bulk: false,
             is_spare: false,
+            is_sole: false,
             rtt: RttFilter::default(),
             opened_at: self.now,
             dialed_address,

@@ -246,6 +246,7 @@ impl Node {
             let Some(far) = self.members.get_index(peer.id).map(|index| usize::from(index.0)) else { continue };
             let segments = self.graph.get_segments();
             link.carries_bulk = segments.is_bulk_link(self.own_index.0.into(), far);
+            link.is_sole = segments.is_sole_link(self.own_index.0.into(), far);
             link.is_spare = segments.is_spare_link(self.own_index.0.into(), far);
             if self.now < link.opened_at + MIN_RELAY_LINK_AGE {
                 self.peering.has_pending_roles = true;

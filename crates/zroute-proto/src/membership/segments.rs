@@ -18,6 +18,7 @@ struct OuterLink {
     position: usize,
     is_selected: bool,
     carries_bulk: bool,
+    is_sole: bool,
 }
 
 #[derive(Debug)]
@@ -89,7 +90,8 @@ impl Segments {
             let bulk_position = pair_hash as usize % selected_count.clamp(1, HUB_COUNT);
             for (position, &(.., near, far)) in links.iter().enumerate() {
                 let (is_selected, carries_bulk) = (position < selected_count, position == bulk_position);
-                outer_links.insert((near, far), OuterLink { position, is_selected, carries_bulk });
+                outer_links
+                    .insert((near, far), OuterLink { position, is_selected, carries_bulk, is_sole: links.len() == 1 });
             }
         }
         Self { segment_ids, neighbors, names, outer_links, own_segment }
@@ -116,6 +118,11 @@ impl Segments {
     /// Returns whether a link from this segment is known to come after the first two.
     pub(crate) fn is_spare_link(&self, near: usize, far: usize) -> bool {
         self.outer_links.get(&(near, far)).is_some_and(|link| link.position >= HUB_COUNT)
+    }
+
+    /// Returns whether a link from this segment is known to be the only one to the far end's segment.
+    pub(crate) fn is_sole_link(&self, near: usize, far: usize) -> bool {
+        self.outer_links.get(&(near, far)).is_some_and(|link| link.is_sole)
     }
 
     fn find_rtt(&self, from: SegmentId, to: SegmentId) -> Option<u16> {

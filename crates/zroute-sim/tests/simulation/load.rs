@@ -165,6 +165,25 @@ fn loss_of_20_percent_on_every_path_changes_no_route() -> TestResult {
 }
 
 #[test]
+fn loss_of_1_percent_delays_few_changes_between_regions_of_one_server() -> TestResult {
+    const CHANGE_COUNT: usize = 300;
+    run_scenario(&["ams", "fra", "lhr", "cdg", "iad", "ewr", "ord", "atl"].map(|region| (region, 1)), |simulation| {
+        let hosts = simulation.list_hosts();
+        simulation.apply_action(Action::AddLinkFault(0, LinkFault::new(&hosts, &hosts, LinkEffect::Loss(0.01))))?;
+        simulation.run_for(seconds(10.0))?;
+        let floor = hosts.iter().map(|&host| simulation.get_topology().get_delay(0, host)).max().unwrap();
+        let mut late_count = 0;
+        for key in 100..100 + CHANGE_COUNT {
+            simulation.commit_write(0, ClientWrite::set_state(key..key + 1, State::Running))?;
+            simulation.run_for(floor + seconds(0.015))?;
+            late_count += usize::from(hosts.iter().any(|&host| simulation.find_row(host, 0, key).is_none()));
+        }
+        assert!(late_count <= CHANGE_COUNT / 100, "{late_count} of {CHANGE_COUNT} changes waited for a repair");
+        Ok(())
+    })
+}
+
+#[test]
 fn fleet_on_the_reference_topology_meets_the_targets_in_virtual_time() {
     let options = ScaleOptions::parse_from("scale --nodes 100 --owners 50 --rate 500 --seconds 1".split(' '));
     let report = measure_fleet(&options, |line| println!("{line}")).unwrap();
