@@ -9,6 +9,7 @@ use bytes::Bytes;
 use crate::data::compression::count_decompressed_bytes;
 use crate::data::label::NodeId;
 use crate::encoding::MAX_STRUCTURE_BYTES;
+use crate::membership::member::MAX_SMALL_RECORD_LINKS;
 use crate::network::{Channel, ConnectionId};
 use crate::node::Node;
 use crate::rate_limiter::{MemberLimiters, Rate, RateLimiter};
@@ -35,8 +36,8 @@ const NOTICE_BASE_BYTES: usize = 1024;
 const UNKNOWN_NOTICE_BASE_BYTES: usize = 128;
 /// Reported rejections of one source and reason. Further ones are only counted.
 const REJECTION_RATE: Rate = Rate { per_second: 100, burst: 1000 };
-/// Records with more links than the first number together have at most the second.
-const LARGE_RECORD_BOUNDS: (usize, usize) = (64, 512 << 10);
+/// Links of all the records that have more than [`MAX_SMALL_RECORD_LINKS`].
+const MAX_LARGE_RECORD_LINKS: usize = 512 << 10;
 
 #[derive(Debug, Default)]
 pub(crate) struct LinkBudgets {
@@ -141,15 +142,11 @@ impl Node {
 
     /// Checks a record that is newer than the one held for `id`, if any.
     pub(crate) fn admit_record(&mut self, id: NodeId, record: &LinkRecord) -> Result<(), InputError> {
-        let (max_small_links, max_total_links) = LARGE_RECORD_BOUNDS;
         let held_count = self.members.get(id).map(|member| member.record.links.len());
-        if record.links.len() > held_count.unwrap_or(0).max(max_small_links) {
-            let link_counts = self.members.iter().map(|member| member.record.links.len());
-            if link_counts.filter(|count| *count > max_small_links).sum::<usize>() + record.links.len()
-                > max_total_links
-            {
-                return Err(RejectionReason::OverBudget.with_detail("deferred: over the budget for the link map"));
-            }
+        if record.links.len() > held_count.unwrap_or(0).max(MAX_SMALL_RECORD_LINKS)
+            && self.members.get_large_link_count() + record.links.len() > MAX_LARGE_RECORD_LINKS
+        {
+            return Err(RejectionReason::OverBudget.with_detail("deferred: over the budget for the link map"));
         }
         // New members are bounded by the table's capacity, and thousands join at once in a cold start.
         if held_count.is_some() { self.admit_notice(id, count_encoded_bytes(record)) } else { Ok(()) }

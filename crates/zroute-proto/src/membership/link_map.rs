@@ -120,11 +120,11 @@ impl Node {
         }
         pacing.clear_change(Some(self.now));
         self.own_record.is_outdated = false;
-        let record = Arc::make_mut(&mut member.record);
-        (record.links, record.drain) = (links, member.drain);
-        record.sequence += 1;
+        let (drain, sequence) = (member.drain, member.record.sequence + 1);
+        let record = LinkRecord { links, drain, sequence, ..LinkRecord::clone(&member.record) };
+        self.members.replace_record(self.own_index, record.into());
         self.counters.issued_records += 1;
-        let notice = Notice::Record { origin: self.id, entry: member.to_map_entry(self.now) };
+        let notice = Notice::Record { origin: self.id, entry: self.get_own_member().to_map_entry(self.now) };
         self.flood_notice(&notice, self.id, None);
         self.schedule_topology();
     }
@@ -151,7 +151,9 @@ impl Node {
                     self.withdrawal_received_at = Some(self.now);
                 }
                 member.drain = member.drain.max(entry.record.drain);
-                (member.record, member.is_removed) = ((self.record_interner)(entry.record), entry.is_removed);
+                self.members.replace_record(index, (self.record_interner)(entry.record));
+                let member = &mut self.members[index];
+                member.is_removed = entry.is_removed;
                 member.revise_death(self.now, entry.dead_for_ms.map(millis), self.config.retention);
                 if member.record.is_established && (is_new_process || !was_established) {
                     self.retry_confirmation(index);

@@ -20,6 +20,8 @@ use crate::wire::{DrainState, LinkRecord, MapEntry};
 
 /// Quarantined ranges of one owner beyond which they are replaced by one range that spans them.
 const MAX_QUARANTINED_RANGES: usize = 32;
+/// Records with more links than this share a budget.
+pub(crate) const MAX_SMALL_RECORD_LINKS: usize = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Liveness {
@@ -195,6 +197,11 @@ pub(crate) struct Members {
     chunks: Vec<Box<[Option<Member>; CHUNK_MEMBERS]>>,
     index_end: usize,
     indexes: HashMap<NodeId, OwnerIndex>,
+    large_link_count: usize,
+}
+
+fn count_large_links(record: &LinkRecord) -> usize {
+    if record.links.len() > MAX_SMALL_RECORD_LINKS { record.links.len() } else { 0 }
 }
 
 impl Members {
@@ -203,13 +210,27 @@ impl Members {
         self.index_end = self.index_end.max(usize::from(index.0) + 1);
         self.chunks.resize_with(self.index_end.div_ceil(CHUNK_MEMBERS), || Box::new([const { None }; _]));
         self.indexes.insert(member.id, index);
+        self.large_link_count += count_large_links(&member.record);
         *self.get_slot_mut(index) = Some(member);
     }
 
     pub(crate) fn remove(&mut self, index: OwnerIndex) {
         if let Some(member) = self.get_slot_mut(index).take() {
             self.indexes.remove(&member.id);
+            self.large_link_count -= count_large_links(&member.record);
         }
+    }
+
+    /// The only way to change a member's links.
+    pub(super) fn replace_record(&mut self, index: OwnerIndex, record: Arc<LinkRecord>) {
+        self.large_link_count += count_large_links(&record);
+        self.large_link_count -= count_large_links(&self[index].record);
+        self[index].record = record;
+    }
+
+    /// Returns the links of all records that have more than [`MAX_SMALL_RECORD_LINKS`].
+    pub(crate) fn get_large_link_count(&self) -> usize {
+        self.large_link_count
     }
 
     fn get_slot_mut(&mut self, index: OwnerIndex) -> &mut Option<Member> {

@@ -68,6 +68,9 @@ pub struct ScaleOptions {
     /// Number of seeds, which then start first. By default there are three, each of which admits 512 nodes at a time.
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
     pub seeds: Option<u16>,
+    /// Time step in milliseconds, except while propagation is measured. A longer one runs faster, and delays each hop.
+    #[arg(long, default_value_t = TIME_STEP.as_millis() as u64, value_parser = clap::value_parser!(u64).range(1..=10))]
+    pub step_ms: u64,
     /// Also measures a restart of every agent at once.
     #[arg(long)]
     pub restart: bool,
@@ -194,7 +197,7 @@ pub fn measure_fleet(options: &ScaleOptions, mut report: impl FnMut(&str)) -> an
     let mut report = |line: String| report(&format!("[{:5.0} s] {line}", real_start.elapsed().as_secs_f64()));
     let topology = Topology::create_reference(host_count);
     let mut fleet_options = FleetOptions::new(options.seed, topology.clone());
-    fleet_options.time_step = Some(TIME_STEP);
+    fleet_options.time_step = Some(Duration::from_millis(options.step_ms));
     fleet_options.profile.cross_region_loss = options.loss;
     let mut driver = Driver::new(Fleet::new(&fleet_options), Random::seed_from_u64(!options.seed), options.progress);
     driver.fleet.hosts.iter_mut().for_each(|host| host.config.tuning = options.tuning.unwrap_or_default());
@@ -218,7 +221,7 @@ pub fn measure_fleet(options: &ScaleOptions, mut report: impl FnMut(&str)) -> an
     let load_period = Duration::from_secs(options.seconds);
     let loaded_traffic = measure_traffic(&mut driver, |driver| driver.run_load(&owners, options.rate, load_period))?;
     driver.run_for(Duration::from_millis(500))?;
-    driver.fleet.time_step = Some(TIME_STEP);
+    driver.fleet.time_step = Some(Duration::from_millis(options.step_ms));
     let now = driver.fleet.now;
     wait_for_convergence(&mut driver, now, host_count)?;
     let propagation = driver.recorder.take().unwrap_or_default().summarize(&topology);
