@@ -68,6 +68,20 @@ pub fn decode_utf8(bytes: &[u8]) -> Option<&str> {
     if is_ascii { Some(unsafe { str::from_utf8_unchecked(bytes) }) } else { str::from_utf8(bytes).ok() }
 }
 
+/// Returns the free pages inside glibc's heaps to the operating system. Other allocators do that by themselves.
+///
+/// The growth of a table's private indexes leaves such pages. Each heap is locked meanwhile.
+pub fn release_free_pages() {
+    #[cfg(target_env = "gnu")]
+    {
+        // SAFETY: this is the signature in malloc_trim(3). The function is thread-safe and accepts any argument.
+        unsafe extern "C" {
+            safe fn malloc_trim(padding_bytes: usize) -> std::ffi::c_int;
+        }
+        malloc_trim(0);
+    }
+}
+
 /// Allocates the file's blocks now, so that a full file system gives an error here and no `SIGBUS` later.
 fn allocate_words(file: &File, range: Range<usize>) -> io::Result<()> {
     let (offset, length) = (range.start * WORD_BYTES, range.len().saturating_mul(WORD_BYTES));

@@ -7,10 +7,20 @@
 use std::env;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
+use std::time::Duration;
 
 /// glibc removes the thresholds from the environment of a privileged process, so they cannot prevent an endless loop.
 const MARKER_VARIABLE: &str = "_ZROUTE_ALLOCATOR_CONFIGURED";
 const THRESHOLDS: [(&str, &str); 2] = [("MALLOC_MMAP_THRESHOLD_", "262144"), ("MALLOC_TRIM_THRESHOLD_", "524288")];
+const TRIM_INTERVAL: Duration = Duration::from_secs(10);
+
+/// The thresholds cover only large blocks and the end of a heap. This returns the free pages between live blocks.
+pub(super) async fn trim_heaps() -> anyhow::Result<()> {
+    loop {
+        tokio::time::sleep(TRIM_INTERVAL).await;
+        tokio::task::spawn_blocking(zroute_table::shared_memory::release_free_pages).await?;
+    }
+}
 
 /// Executes the program again, with the same process id, and with those thresholds that the environment does not set.
 ///

@@ -154,6 +154,7 @@ pub(super) fn start_agent(
     }
     tasks.spawn(maintenance::reload_secrets(agent.clone(), (settings.key_file, keys), settings.api_token_file, hangup));
     tasks.spawn(maintenance::resolve_seeds(agent.clone(), settings.join));
+    tasks.spawn(super::allocator::trim_heaps());
     tasks.spawn(maintenance::persist_quarantine(agent.clone()));
     tasks.spawn(maintenance::persist_contacts(agent.clone(), contacts_receiver));
     let api_server =
