@@ -117,7 +117,7 @@ pub fn measure_heal(options: &HealOptions, mut report: impl FnMut(&str)) -> anyh
         Fleet::new(&FleetOptions { time_step: Some(TIME_STEP), ..FleetOptions::new(options.seed, topology.clone()) });
     let mut driver = Driver::new(fleet, Random::seed_from_u64(!options.seed), options.progress);
     report(format!("{options:?}; all figures are simulated"));
-    report(format!("cold start: {:.1?}", measure_start(&mut driver, Duration::from_secs(1), &[])?));
+    report(format!("cold start: {:.1?}", measure_start(&mut driver, Duration::from_secs(1))?));
     let owners = sample(&mut driver.random, host_count, host_count.min(FRESH_OWNER_COUNT)).into_vec();
     for &owner in &owners {
         (0..KEYS_PER_OWNER).try_for_each(|key| driver.write_row(owner, key))?;

@@ -62,12 +62,13 @@ pub struct ScaleOptions {
     /// Seed of all random choices.
     #[arg(long, default_value_t = 0)]
     pub seed: u64,
-    /// Seconds over which the nodes first start, in random order.
+    /// Seconds over which the nodes first start, by default in random order.
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u64).range(0..3600))]
     pub start_seconds: u64,
-    /// Number of seeds, which then start first. By default there are three, each of which admits 512 nodes at a time.
-    #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
-    pub seeds: Option<u16>,
+    /// Starts the nodes from the hubs down, each with a seed one level above it. No node then changes its parent, which
+    /// saves most of the time and memory of a cold start, and is no measure of one.
+    #[arg(long)]
+    pub rank_order: bool,
     /// Time step in milliseconds, except while propagation is measured. A longer one runs faster, and delays each hop.
     #[arg(long, default_value_t = TIME_STEP.as_millis() as u64, value_parser = clap::value_parser!(u64).range(1..=10))]
     pub step_ms: u64,
@@ -168,11 +169,35 @@ fn wait_for_convergence(driver: &mut Driver, start: Duration, member_count: usiz
     }
 }
 
-/// Starts every agent within `period`, and returns the time until each routes to all.
-fn measure_start(driver: &mut Driver, period: Duration, first_hosts: &[HostIndex]) -> anyhow::Result<Duration> {
-    let (start, host_count) = (driver.fleet.now, driver.fleet.hosts.len());
-    let mut hosts = sample(&mut driver.random, host_count, host_count).into_vec();
-    hosts.sort_by_key(|host| !first_hosts.contains(host));
+/// Returns the hosts by their rank within their region. The first one bootstraps, and is the seed of all hubs.
+fn configure_rank_order(fleet: &mut Fleet) -> Vec<HostIndex> {
+    const HUB_COUNT: usize = 2;
+    const FANOUT: usize = 8;
+    let topology = &fleet.network.topology;
+    let mut hosts: Vec<HostIndex> = (0..fleet.hosts.len()).collect();
+    hosts.sort_by_cached_key(|&host| (topology.get_region(host), get_node_id(host)));
+    let mut ranked_hosts = Vec::new();
+    for region in hosts.chunk_by(|&left, &right| topology.get_region(left) == topology.get_region(right)) {
+        for (rank, &host) in region.iter().enumerate() {
+            let seed = if rank < HUB_COUNT { hosts[0] } else { region[rank / FANOUT] };
+            let config = &mut fleet.hosts[host].config;
+            (config.seeds, config.bootstrap) = (vec![Topology::get_address(seed)], host == hosts[0]);
+            ranked_hosts.push((rank, host));
+        }
+    }
+    ranked_hosts.sort_by_key(|(rank, _)| *rank);
+    ranked_hosts.into_iter().map(|(_, host)| host).collect()
+}
+
+/// Starts every agent within `period` in random order, and returns the time until each routes to all.
+fn measure_start(driver: &mut Driver, period: Duration) -> anyhow::Result<Duration> {
+    let host_count = driver.fleet.hosts.len();
+    let hosts = sample(&mut driver.random, host_count, host_count).into_vec();
+    measure_ordered_start(driver, period, hosts)
+}
+
+fn measure_ordered_start(driver: &mut Driver, period: Duration, hosts: Vec<HostIndex>) -> anyhow::Result<Duration> {
+    let (start, host_count) = (driver.fleet.now, hosts.len());
     for (position, host) in hosts.into_iter().enumerate() {
         driver.run_until(start + period * position as u32 / host_count as u32)?;
         driver.fleet.hosts[host].config.trace_transactions = true;
@@ -204,12 +229,13 @@ pub fn measure_fleet(options: &ScaleOptions, mut report: impl FnMut(&str)) -> an
     let owners = sample(&mut driver.random, host_count, host_count.min(options.owners.into())).into_vec();
     report(format!("{options:?}; all figures are simulated"));
 
-    let seed_count = host_count.min(options.seeds.unwrap_or(0).into());
-    let seed_hosts: Vec<HostIndex> = (0..seed_count).map(|index| index * host_count / seed_count).collect();
-    for host in driver.fleet.hosts.iter_mut().filter(|_| seed_count > 0) {
-        host.config.seeds = seed_hosts.iter().map(|&seed| Topology::get_address(seed)).collect();
-    }
-    let cold_start_time = measure_start(&mut driver, Duration::from_secs(options.start_seconds), &seed_hosts)?;
+    let start_period = Duration::from_secs(options.start_seconds);
+    let cold_start_time = if options.rank_order {
+        let hosts = configure_rank_order(&mut driver.fleet);
+        measure_ordered_start(&mut driver, start_period, hosts)?
+    } else {
+        measure_start(&mut driver, start_period)?
+    };
     report(format!("cold start: {cold_start_time:.1?}"));
     driver.fleet.network.profile.region_bits_per_second = Some(REGION_BITS_PER_SECOND);
     driver.run_for(SETTLING_TIME)?;
@@ -264,7 +290,7 @@ pub fn measure_fleet(options: &ScaleOptions, mut report: impl FnMut(&str)) -> an
     report(format!("false deaths: {} during the cold start, 0 afterwards", initial_deaths.iter().sum::<u64>()));
     if options.restart {
         (0..host_count).for_each(|host| driver.fleet.end_process(host, false));
-        report(format!("restart of all agents: {:.1?}", measure_start(&mut driver, RESTART_PERIOD, &[])?));
+        report(format!("restart of all agents: {:.1?}", measure_start(&mut driver, RESTART_PERIOD)?));
     }
     Ok(ScaleReport {
         cold_start_time,
