@@ -99,15 +99,15 @@ impl Node {
     }
 
     /// Tells a neighbor in another region what this region's owners have committed, since a link that this one replaces
-    /// may have lost their last changes. A neighbor that was dead or is starting asks the owners themselves.
+    /// may have lost their last changes. A neighbor that was dead or is starting asks the live owners themselves.
     fn offer_regional_owners(&mut self, connection: ConnectionId) {
         let peer = self.links.get(&connection).and_then(|link| self.members.get(link.peer?.id));
-        if peer.is_some_and(|peer| peer.confirmation == Confirmation::Confirmed) {
-            let members = self.members.iter().filter(|member| self.is_regional_source(member));
-            let owners: Vec<_> = members.map(|member| (member.id, member.replica.get_coverage())).collect();
-            if !owners.is_empty() {
-                self.send_message(connection, Channel::Control, &Message::Merged(owners));
-            }
+        let is_peer_current = peer.is_some_and(|peer| peer.confirmation == Confirmation::Confirmed);
+        let is_offered = |member: &&Member| self.is_regional_source(member) && (is_peer_current || !member.is_alive());
+        let members = self.members.iter().filter(is_offered);
+        let owners: Vec<_> = members.map(|member| (member.id, member.replica.get_coverage())).collect();
+        if !owners.is_empty() {
+            self.send_message(connection, Channel::Control, &Message::Merged(owners));
         }
     }
 

@@ -152,8 +152,9 @@ impl Node {
         for (owner, coverage) in owners {
             let Some(index) = self.members.get_index(*owner) else { continue };
             let member = &self.members[index];
-            // An unconfirmed owner is fetched once it has answered, and then from within the region if possible.
-            if member.replica.covers(coverage) || !(is_in_region || member.confirmation == Confirmation::Confirmed) {
+            // A starting node fetches an owner once it has answered, and then from within the region if possible.
+            let is_deferred = !self.lifecycle.is_fresh && member.confirmation != Confirmation::Confirmed;
+            if member.replica.covers(coverage) || (is_deferred && !is_in_region) {
                 continue;
             }
             self.request_fetch(index, coverage, MERGE_GRACE, Some(connection));
@@ -279,8 +280,15 @@ impl Node {
         })
     }
 
+    /// Returns the link toward an owner. If it is unreachable, the first hub of its region is the likeliest holder.
+    fn find_owner_link(&self, index: OwnerIndex) -> Option<ConnectionId> {
+        let find_hub = || self.graph.ranked_members.get(usize::from(self.members[index].region.0))?.first();
+        let holder = if self.graph.is_reachable(index) { index } else { self.members.get_index(*find_hub()?)? };
+        self.find_working_link(self.graph.find_next_hop(holder)?)
+    }
+
     fn choose_source(&mut self, index: OwnerIndex, fetch: &mut Fetch) -> Option<ConnectionId> {
-        let next_hop = || self.graph.find_next_hop(index).and_then(|id| self.find_working_link(id));
+        let next_hop = || self.find_owner_link(index);
         let is_usable_hint = |hint: &mut ConnectionId| {
             let is_far_hint_useful = fetch.attempt_count >= 2 || !self.graph.is_reachable(index);
             self.links.get(hint).is_some_and(|link| link.is_working && (link.is_in_region() || is_far_hint_useful))

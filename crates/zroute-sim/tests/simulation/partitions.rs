@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use zroute_sim::{Action, ClientWrite, DiskState, FleetOptions, HostIndex, LinkEffect, LinkFault, Simulation};
+use zroute_sim::{
+    Action, ClientWrite, DiskState, FleetOptions, HostIndex, LinkEffect, LinkFault, Simulation, Topology,
+};
 
 use crate::support::{
     INITIAL_KEYS, Scenario, THREE_REGIONS, TestResult, assert_no_flaps, run_configured_scenario, run_scenario, seconds,
@@ -183,4 +185,31 @@ fn dead_servers_rows_are_purged_after_the_retention_period_and_sync_does_not_res
         assert_eq!(simulation.get_held_keys(0, 5), INITIAL_KEYS);
         Ok(())
     })
+}
+
+#[test]
+fn rows_of_owners_that_died_during_a_cut_reach_all_regions_promptly_after_it() -> TestResult {
+    let mut regions: Vec<_> =
+        Topology::get_reference_region_names().into_iter().take(24).map(|name| (name, 1)).collect();
+    (regions[0].1, regions[1].1) = (4, 3);
+    run_configured_scenario(
+        &regions,
+        2,
+        |_| {},
+        |simulation| {
+            let owners = [3, 6];
+            simulation.isolate_hosts(0, &[0, 1, 2, 3])?;
+            simulation.run_for(DEATH_TARGET)?;
+            owners.iter().try_for_each(|&owner| simulation.start_instance(owner, 2).map(drop))?;
+            simulation.run_for(seconds(1.0))?;
+            simulation.apply_to_hosts(&owners, Action::Kill)?;
+            simulation.run_for(DEATH_TARGET)?;
+            simulation.apply_action(Action::RemoveLinkFault(0))?;
+            let has_rows = |simulation: &Simulation| {
+                let holds_rows = |host| owners.iter().all(|&owner| simulation.get_held_keys(host, owner) == [0, 1, 2]);
+                simulation.list_running_hosts().into_iter().all(holds_rows)
+            };
+            simulation.wait_until(seconds(3.0), has_rows).map(drop)
+        },
+    )
 }
