@@ -24,19 +24,27 @@ impl Rate {
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct RateLimiter {
-    /// When the bucket is full again.
-    full_at: Time,
+    /// When the bucket is full again. Every member has a limiter, and a `Time` is twice as large.
+    full_at_ns: u64,
 }
 
 impl RateLimiter {
+    fn get_debt(self, now: Time) -> Duration {
+        Time::from_nanos(self.full_at_ns).saturating_sub(now)
+    }
+
+    fn add_debt(&mut self, now: Time, cost: Duration) {
+        self.full_at_ns = (now + self.get_debt(now) + cost).as_nanos().try_into().unwrap_or(u64::MAX);
+    }
+
     /// Takes `amount` from the bucket, or returns the time until it can. A full bucket admits any amount.
     pub(crate) fn admit(&mut self, now: Time, rate: Rate, amount: usize) -> Result<(), Duration> {
-        let (debt, cost) = (self.full_at.saturating_sub(now), rate.to_duration(amount as u64));
+        let (debt, cost) = (self.get_debt(now), rate.to_duration(amount as u64));
         let excess = (debt + cost).saturating_sub(rate.to_duration(rate.burst)).min(debt);
         if !excess.is_zero() {
             return Err(excess);
         }
-        self.full_at = now + debt + cost;
+        self.add_debt(now, cost);
         Ok(())
     }
 }
@@ -53,14 +61,13 @@ impl MemberLimiters {
 
     /// Takes `amount` for work that is already done, even from an empty bucket.
     pub(crate) fn charge(&mut self, now: Time, rate: Rate, member: Option<NodeId>, amount: usize) {
-        let limiter = self.get_limiter(now, member);
-        limiter.full_at = limiter.full_at.max(now) + rate.to_duration(amount as u64);
+        self.get_limiter(now, member).add_debt(now, rate.to_duration(amount as u64));
     }
 
     fn get_limiter(&mut self, now: Time, member: Option<NodeId>) -> &mut RateLimiter {
         // A full bucket equals a new one, so only the members that were charged recently take memory.
         if self.0.len() == self.0.capacity() {
-            self.0.retain(|_, limiter| limiter.full_at > now);
+            self.0.retain(|_, limiter| !limiter.get_debt(now).is_zero());
             self.0.shrink_to(2 * self.0.len());
             self.0.reserve(self.0.len() + MIN_SPARE_LIMITERS);
         }

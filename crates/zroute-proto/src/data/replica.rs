@@ -6,6 +6,9 @@
 //!   opens a new epoch, and a replica that holds versions which the new epoch lacks does not enter it.
 //! - A replica needs a tombstone only while an older change of the same epoch can still arrive.
 
+use std::ops::{Deref, DerefMut};
+
+use foldhash::fast::FixedState;
 use zroute_table::{OwnerIndex, Row};
 
 use super::change::Change;
@@ -25,7 +28,27 @@ pub(crate) struct Replica {
     pub digest: u64,
     /// Sum of the rows' id, app and metadata lengths.
     pub row_bytes: usize,
-    pub tombstones: HashMap<Box<str>, u64>,
+    pub tombstones: Tombstones,
+}
+
+/// The version of each delete, by id. Most replicas have none, and then spend one word on it.
+#[derive(Debug, Default)]
+#[allow(clippy::box_collection)]
+pub(crate) struct Tombstones(Option<Box<HashMap<Box<str>, u64>>>);
+
+impl Deref for Tombstones {
+    type Target = HashMap<Box<str>, u64>;
+
+    fn deref(&self) -> &Self::Target {
+        static EMPTY: HashMap<Box<str>, u64> = HashMap::with_hasher(FixedState::with_seed(0));
+        self.0.as_deref().unwrap_or(&EMPTY)
+    }
+}
+
+impl DerefMut for Tombstones {
+    fn deref_mut(&mut self) -> &mut Self::Target {
+        self.0.get_or_insert_default()
+    }
 }
 
 /// Whether a snapshot can be merged into a replica.
@@ -118,10 +141,11 @@ impl Replica {
     }
 
     pub(crate) fn drop_tombstones_below(&mut self, version_limit: u64) {
-        if !self.tombstones.is_empty() {
-            self.tombstones.retain(|_, version| *version >= version_limit);
-            self.tombstones.shrink_to(self.tombstones.len() * 2);
+        if let Some(tombstones) = &mut self.tombstones.0 {
+            tombstones.retain(|_, version| *version >= version_limit);
+            tombstones.shrink_to(tombstones.len() * 2);
         }
+        self.tombstones.0.take_if(|tombstones| tombstones.is_empty());
     }
 
     /// Builds a snapshot for a receiver that has seen `seen`, with the tombstones from `min_tombstone_version` on.
@@ -242,7 +266,7 @@ impl Replica {
         }
         self.digest = store.table.iter_rows(self.index).map(|row| hash_row(&row)).fold(0, u64::wrapping_add);
         self.versions = snapshot.versions.clone();
-        self.tombstones.clear();
+        self.tombstones = Tombstones::default();
     }
 }
 

@@ -47,6 +47,7 @@ pub(crate) struct Visibility {
     pub min_routable_version: u64,
 }
 
+/// It takes 256 bytes on every node. State that only a few members have at a time is boxed.
 #[derive(Debug)]
 pub(crate) struct Member {
     pub id: NodeId,

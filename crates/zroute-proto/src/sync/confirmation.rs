@@ -30,16 +30,19 @@ const INTERVAL_PER_OWNER: Duration = Duration::from_micros(100);
 /// of a region's can then share one answer. It is well below the time that a death takes.
 const MAX_RETURN_ANSWER_AGE: Duration = millis(2500);
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct OpenQuery {
+    /// Answers given after this time count.
+    valid_from: Time,
+    ask_at: Time,
+    retry_delay: Duration,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Confirmation {
     /// The owner is asked once it is alive.
     Needed,
-    /// Answers given after `valid_from` count.
-    Asking {
-        valid_from: Time,
-        ask_at: Time,
-        retry_delay: Duration,
-    },
+    Asking(Box<OpenQuery>),
     /// The replica must cover `target`.
     Answered {
         target: Box<Coverage>,
@@ -53,7 +56,8 @@ impl Node {
     /// Makes an owner unroutable until the replica covers an answer that it gives after `valid_from`.
     pub(crate) fn require_confirmation(&mut self, index: OwnerIndex, valid_from: Time) {
         let (ask_at, retry_delay) = (self.now, FIRST_RETRY_DELAY);
-        self.members[index].confirmation = Confirmation::Asking { valid_from, ask_at, retry_delay };
+        self.members[index].confirmation =
+            Confirmation::Asking(Box::new(OpenQuery { valid_from, ask_at, retry_delay }));
         self.schedule_head_queries();
     }
 
@@ -79,8 +83,8 @@ impl Node {
         if self.sync.head_requests.forget_query(self.members[index].id) {
             self.schedule_head_queries();
         }
-        if let Confirmation::Asking { ask_at, retry_delay, .. } = &mut self.members[index].confirmation {
-            (*ask_at, *retry_delay) = (self.now, FIRST_RETRY_DELAY);
+        if let Confirmation::Asking(query) = &mut self.members[index].confirmation {
+            (query.ask_at, query.retry_delay) = (self.now, FIRST_RETRY_DELAY);
             self.schedule_head_queries();
         }
     }
@@ -102,7 +106,8 @@ impl Node {
         }
         let (requests, mut due_count, mut deadline) = (&mut self.sync.head_requests, 0, NEVER);
         for member in self.members.iter_mut().filter(|member| member.record.is_established && !member.is_muted) {
-            if let Confirmation::Asking { valid_from, ask_at, retry_delay } = &mut member.confirmation {
+            if let Confirmation::Asking(query) = &mut member.confirmation {
+                let OpenQuery { valid_from, ask_at, retry_delay } = &mut **query;
                 if *ask_at <= self.now || is_repeat {
                     requests.request_answer(self.now, member.id, *valid_from);
                     due_count += 1;
@@ -138,7 +143,7 @@ impl Node {
         let Some(given_after) = self.record_head_answer(owner, nonce, &head) else { return };
         self.record_alive_time(owner, given_after);
         if let Some(member) = self.members.get(owner)
-            && matches!(member.confirmation, Confirmation::Asking { valid_from, .. } if valid_from <= given_after)
+            && matches!(&member.confirmation, Confirmation::Asking(query) if query.valid_from <= given_after)
         {
             self.accept_owner_head(member.index, head);
         }
@@ -149,8 +154,8 @@ impl Node {
         if head.coverage.epoch < member.replica.epoch.start {
             // Either the answer is late, or the owner has lost its disk and its clock is behind.
             let (owner, coverage) = (member.id, member.replica.get_coverage());
-            if let Confirmation::Asking { valid_from, .. } = &mut member.confirmation {
-                *valid_from = self.now;
+            if let Confirmation::Asking(query) = &mut member.confirmation {
+                query.valid_from = self.now;
             }
             return self.send_routed(&[owner], Payload::Ahead(coverage));
         }

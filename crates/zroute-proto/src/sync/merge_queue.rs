@@ -157,7 +157,7 @@ impl Node {
         let replica = &mut self.members[index].replica;
         if self.store.table.reserve(change_count, byte_count).is_err() {
             replica.delete_rows_where(&mut self.store, |_| true);
-            replica.tombstones.clear();
+            replica.tombstones = Default::default();
             self.store.table.commit();
             self.report_applied(index, []);
             self.report_excess(index, "table space");
