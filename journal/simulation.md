@@ -97,6 +97,10 @@ At commit 7c9d412, six of seeds 0 to 99,999 failed. Each was traced on that buil
 | 86260 | A false death | A region split, and the one node of a part that had become a hub restarted before it had stored its new neighbors. The others had one uplink, and so waited 5 s before becoming hubs | They wait 0.7 s if only silent links lead out of the region |
 | 84538 | P8 | An owner started from an old disk and died for good. A replica that was ahead kept rows that nobody else could take | See below |
 
+The sweeps after these fixes found four more late deaths, which are in suspicion.md, and one slow start. An empty disk had joined
+through nodes that never knew its name, so it did not ask the holders, and nothing repeated a lost request for its rows. It now asks
+them once any peer is ahead of its disk. Two attempts at a script for this passed on the old build too, so it has none.
+
 Options for a replica that is ahead of a dead owner:
 
 | Option | Verdict |
