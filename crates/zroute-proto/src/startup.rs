@@ -34,6 +34,10 @@ const STALLED_TIMEOUT: Duration = millis(20_000);
 /// A node also waits for the owners that its link map shows as alive within this time, since the first map can be
 /// incomplete, and a region's chains to the others may have led through this node's previous links.
 const MAP_SETTLING_TIME: Duration = millis(3000);
+/// A new node that has seen this many nodes join at once is part of a cold start.
+const COLD_START_JOINER_COUNT: usize = 16;
+/// Time that a node gives its disk to store the rows that it has recovered. A node with a failed disk still serves.
+const CHECKPOINT_WAIT: Duration = millis(3000);
 
 #[derive(Debug)]
 pub(crate) struct Lifecycle {
@@ -60,6 +64,8 @@ pub(crate) struct Lifecycle {
     /// The run times of the last answer or merge, and of the beginning of the current catch-up.
     progress_at: Duration,
     catch_up_started_at: Duration,
+    /// The run time at which the node began to wait for its first checkpoint.
+    checkpoint_awaited_at: Option<Duration>,
     /// This node has asked for the entry of an unknown member, and no entries have arrived since.
     pub awaits_entries: bool,
 }
@@ -85,6 +91,7 @@ impl Lifecycle {
             awaited: None,
             progress_at: Duration::ZERO,
             catch_up_started_at: Duration::ZERO,
+            checkpoint_awaited_at: None,
             awaits_entries: false,
         }
     }
@@ -202,7 +209,6 @@ impl Node {
     /// Adds the owners that the node has found since its catch-up began. Returns whether it should wait for more.
     fn extend_catch_up(&mut self) -> bool {
         let (now, lifecycle) = (self.now, &self.lifecycle);
-        let is_restart = lifecycle.stored_alive_count.is_some() || self.sync.holders.has_predecessor;
         if lifecycle.get_run_time(now) >= lifecycle.catch_up_started_at + MAP_SETTLING_TIME {
             return false;
         }
@@ -213,11 +219,24 @@ impl Node {
             is_unsettled |=
                 !member.is_awaited && member.get_dead_time(now).is_some_and(|time| time < MAP_SETTLING_TIME);
         }
-        // In a cold start, every map is unsettled.
-        is_restart && is_unsettled
+        // In a cold start every map is unsettled, and no proxy has routes to lose.
+        let is_restart = lifecycle.stored_alive_count.is_some() || self.sync.holders.has_predecessor;
+        is_unsettled && (is_restart || self.own_record.pacing.get_peak_joiner_count() < COLD_START_JOINER_COUNT)
+    }
+
+    /// Returns whether the first table should wait, because the rows that it has recovered are not yet on disk.
+    fn is_saving_recovered_rows(&mut self) -> bool {
+        let run_time = self.lifecycle.get_run_time(self.now);
+        self.lifecycle.phase == Phase::CatchingUp
+            && self.sync.holders.is_disk_behind
+            && !self.has_written_log()
+            && run_time < *self.lifecycle.checkpoint_awaited_at.get_or_insert(run_time) + CHECKPOINT_WAIT
     }
 
     fn advance_catch_up(&mut self) {
+        if self.is_saving_recovered_rows() {
+            return;
+        }
         let expects_peers = self.lifecycle.stored_alive_count.is_some_and(|alive_count| alive_count > 1);
         if self.lifecycle.awaited.is_none() {
             if expects_peers && self.graph.count_reachable() == 1 {

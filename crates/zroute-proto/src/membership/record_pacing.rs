@@ -58,6 +58,10 @@ impl RecordPacing {
         self.peak_joiner_count = self.peak_joiner_count.max(count);
     }
 
+    pub(crate) fn get_peak_joiner_count(&self) -> usize {
+        self.peak_joiner_count
+    }
+
     /// Returns for how long a change of links should wait because of the fleet's rate of records.
     pub(super) fn get_churn_delay(&self, now: Time) -> Duration {
         self.backlog_ends_at.saturating_sub(now + FREE_BACKLOG)

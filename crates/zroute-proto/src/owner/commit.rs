@@ -137,6 +137,11 @@ impl Node {
         self.events.push_back(Event::WriteLog { replace, content });
     }
 
+    /// Returns whether a log write has succeeded since the start. The first one is a checkpoint.
+    pub(crate) fn has_written_log(&self) -> bool {
+        self.owner.log.completed_count > 0
+    }
+
     /// Reports the outcome of the outstanding [`Event::WriteLog`].
     pub fn handle_log_result(&mut self, now: Time, result: Result<(), DiskError>) {
         self.observe_time(now);

@@ -172,3 +172,22 @@ fn survivors_agree_on_an_owner_that_died_before_it_recovered_and_it_recovers_on_
         Ok(())
     })
 }
+
+#[test]
+fn recovered_rows_are_on_disk_before_the_first_table_shows_them() -> TestResult {
+    run_scenario(&[("nrt", 3)], |simulation| {
+        simulation.apply_action(Action::BackUpDisk(1))?;
+        simulation.start_instance(1, 2)?;
+        simulation.run_until_converged()?;
+        simulation.restart_agent(1, DiskState::Old)?;
+        simulation.apply_action(Action::SetDiskMode(1, DiskMode::Stalled))?;
+        simulation.schedule(seconds(1.0), Action::SetDiskMode(1, DiskMode::Healthy));
+        simulation.wait_until(seconds(5.0), |simulation| simulation.is_fresh(1))?;
+        simulation.apply_to_hosts(&[0, 1, 2], Action::Reboot)?;
+        simulation.run_for(seconds(1.0))?;
+        simulation.apply_to_hosts(&[0, 1, 2], |host| Action::Start(host, DiskState::Torn))?;
+        simulation.run_until_converged()?;
+        assert_eq!(simulation.get_held_keys(1, 1), [0, 1, 2]);
+        Ok(())
+    })
+}
