@@ -97,9 +97,14 @@ At commit 7c9d412, six of seeds 0 to 99,999 failed. Each was traced on that buil
 | 86260 | A false death | A region split, and the one node of a part that had become a hub restarted before it had stored its new neighbors. The others had one uplink, and so waited 5 s before becoming hubs | They wait 0.7 s if only silent links lead out of the region |
 | 84538 | P8 | An owner started from an old disk and died for good. A replica that was ahead kept rows that nobody else could take | See below |
 
-The sweeps after these fixes found four more late deaths, which are in suspicion.md, and one slow start. An empty disk had joined
-through nodes that never knew its name, so it did not ask the holders, and nothing repeated a lost request for its rows. It now asks
-them once any peer is ahead of its disk. Two attempts at a script for this passed on the old build too, so it has none.
+Every change reshuffles the seeds, and each further sweep found one to three failures. The late deaths are in suspicion.md. The others:
+
+| Violation | Cause | Fix |
+| --- | --- | --- |
+| A healthy owner was masked | An empty disk had joined through nodes that never knew its name, so it did not ask the holders, and nothing repeated a lost request for its rows | It asks them once any peer is ahead of its disk. Two attempts at a script passed on the old build too, so it has none |
+| Seed 68991 again | The owner's record had arrived, and no chain to it yet. Only restarted nodes waited for such members | New nodes do too, outside a cold start. Without that exception, a cold start of 600 simulated nodes took 7.0 s instead of 5.2 |
+| P1 | The whole fleet stopped 2 ms after an owner had published recovered rows, before their checkpoint was on disk | The first table waits up to 3 s for it. Rows that are recovered later are still shown before they are saved |
+| A start took over 20 s | A node left a fetch to its parent, whose next hop was that node. Each told the other to wait, 12 times, over a path with 1 s of delay | A node that an uplink has asked fetches over its own link. This one has no script |
 
 Options for a replica that is ahead of a dead owner:
 

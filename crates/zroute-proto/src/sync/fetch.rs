@@ -59,6 +59,8 @@ pub(crate) struct Fetch {
     in_flight: Option<ConnectionId>,
     /// The reply to the request in flight is a snapshot, which is in the merge queue.
     is_merging: bool,
+    /// An uplink has asked this node for the owner, so waiting for the parent could close a cycle.
+    pub(super) is_awaited_by_uplink: bool,
     attempt_count: u8,
     wait_count: u8,
 }
@@ -109,6 +111,7 @@ impl Node {
             hint: None,
             in_flight: None,
             is_merging: false,
+            is_awaited_by_uplink: false,
             attempt_count: 0,
             wait_count: 0,
         });
@@ -273,7 +276,7 @@ impl Node {
     /// After a heal, the links that found the other side lead there too, beside those that the hubs fetch over.
     fn should_defer_to_parent(&self, fetch: &Fetch, next_hop: ConnectionId) -> bool {
         let link = &self.links[&next_hop];
-        let peer = link.peer.filter(|_| !self.peering.is_hub && !link.is_in_region());
+        let peer = link.peer.filter(|_| !self.peering.is_hub && !fetch.is_awaited_by_uplink && !link.is_in_region());
         peer.and_then(|peer| self.members.get_index(peer.id)).is_some_and(|far| {
             (1..=MAX_PARENT_WAITS).contains(&fetch.wait_count)
                 || !self.graph.get_segments().is_selected_link(self.own_index.0.into(), far.0.into())

@@ -8,6 +8,7 @@ use crate::data::compression::BlockWriter;
 use crate::data::snapshot::{Snapshot, UnsortedSnapshot};
 use crate::data::version_set::VersionSet;
 use crate::encoding::{append_checksum, encode_into};
+use crate::link::Direction;
 use crate::membership::member::Member;
 use crate::network::{Channel, ConnectionId, Network};
 use crate::node::Node;
@@ -80,6 +81,11 @@ impl Node {
 
     pub(crate) fn handle_fetch_requests(&mut self, connection: ConnectionId, requests: Vec<FetchRequest>) {
         let Some(link) = self.links.get_mut(&connection) else { return };
+        if link.get_direction() == Some(Direction::Up) {
+            for index in requests.iter().filter_map(|request| self.members.get_index(request.owner)) {
+                self.sync.fetches.entry(index).and_modify(|fetch| fetch.is_awaited_by_uplink = true);
+            }
+        }
         // An honest neighbor has at most one request per owner outstanding.
         let room = MAX_OWNERS.saturating_sub(link.fetch_queue.len());
         let count_ranges =

@@ -175,7 +175,8 @@ fn survivors_agree_on_an_owner_that_died_before_it_recovered_and_it_recovers_on_
 
 #[test]
 fn recovered_rows_are_on_disk_before_the_first_table_shows_them() -> TestResult {
-    run_scenario(&[("nrt", 3)], |simulation| {
+    // An interrupted checkpoint reaches the disk in half of the seeds.
+    let scenario = |simulation: &mut Simulation| {
         simulation.apply_action(Action::BackUpDisk(1))?;
         simulation.start_instance(1, 2)?;
         simulation.run_until_converged()?;
@@ -189,5 +190,6 @@ fn recovered_rows_are_on_disk_before_the_first_table_shows_them() -> TestResult 
         simulation.run_until_converged()?;
         assert_eq!(simulation.get_held_keys(1, 1), [0, 1, 2]);
         Ok(())
-    })
+    };
+    run_configured_scenario(&[("nrt", 3)], 16, |_| {}, scenario)
 }
