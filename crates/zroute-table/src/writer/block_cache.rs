@@ -7,7 +7,7 @@ use arrayvec::ArrayVec;
 
 use crate::shared_memory::Words;
 
-const MAX_BLOCK_WORDS: usize = 128;
+const MAX_BLOCK_WORDS: usize = 127;
 /// Holds what two commits of 1,000 rows replace.
 const MAX_CACHED_WORDS: usize = 64 * 1024;
 /// The blocks whose cache misses are overlapped.
@@ -28,6 +28,10 @@ pub(super) struct BlockCache {
     word_count: usize,
     /// The sum of the capacities in `offsets_by_size`.
     offset_capacity: usize,
+    /// A bit for each size that may have blocks.
+    occupied_sizes: u128,
+    /// A bit for each size that was requested in the current update, and in the one before.
+    requested_sizes: [u128; 2],
 }
 
 impl BlockCache {
@@ -48,11 +52,14 @@ impl BlockCache {
         offsets.push(offset as u32);
         self.offset_capacity += offsets.capacity();
         self.word_count += size;
+        self.occupied_sizes |= 1 << size;
         true
     }
 
     pub(super) fn take(&mut self, size: usize) -> Option<usize> {
-        let offset = self.offsets_by_size.get_mut(size)?.pop()?;
+        let offsets = self.offsets_by_size.get_mut(size)?;
+        self.requested_sizes[0] |= 1 << size;
+        let offset = offsets.pop()?;
         self.word_count -= size;
         Some(offset as usize)
     }
@@ -73,16 +80,27 @@ impl BlockCache {
         }
     }
 
-    /// Removes up to `limit` blocks, and returns their offsets and sizes.
-    pub(super) fn evict(&mut self, limit: usize) -> Vec<(usize, usize)> {
+    pub(super) fn finish_update(&mut self) {
+        if self.requested_sizes[0] != 0 {
+            self.requested_sizes = [0, self.requested_sizes[0]];
+        }
+    }
+
+    /// Removes up to `limit` blocks, and returns their offsets and sizes. While the cache holds at most `kept_word_count`
+    /// words, it keeps the sizes that are in demand.
+    pub(super) fn evict(&mut self, limit: usize, kept_word_count: usize) -> Vec<(usize, usize)> {
+        let is_small = self.word_count <= kept_word_count.min(MAX_CACHED_WORDS * 3 / 4);
+        let kept_sizes = if is_small { self.requested_sizes[0] | self.requested_sizes[1] } else { 0 };
         let mut blocks = Vec::new();
-        for (size, offsets) in self.offsets_by_size.iter_mut().enumerate().rev() {
-            if self.word_count == 0 {
-                break;
-            }
+        let mut sizes = self.occupied_sizes & !kept_sizes;
+        while sizes != 0 && blocks.len() < limit {
+            let size = sizes.trailing_zeros() as usize;
+            sizes &= sizes - 1;
+            let offsets = &mut self.offsets_by_size[size];
             let count = offsets.len().min(limit - blocks.len());
             blocks.extend(offsets.drain(offsets.len() - count..).map(|offset| (offset as usize, size)));
             self.word_count -= count * size;
+            self.occupied_sizes ^= u128::from(offsets.is_empty()) << size;
         }
         blocks
     }

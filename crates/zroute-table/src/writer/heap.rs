@@ -124,12 +124,15 @@ impl Heap {
             {
                 return offset;
             }
-            if self.reclaim_surplus() || self.evict_cached_blocks() {
+            // A table that grows needs new pages anyway, and its next commit needs the cached trie nodes.
+            if self.reclaim_surplus() || self.evict_cached_blocks(self.live_word_count / RETAINED_DIVISOR) {
                 continue;
             }
             match self.extend_top(size) {
                 Ok(()) => return self.free_space.take_top(size),
-                Err(error) => assert!(self.reclaim(0), "{size} words were not reserved: {error}"),
+                Err(error) => {
+                    assert!(self.evict_cached_blocks(0) || self.reclaim(0), "{size} words were not reserved: {error}")
+                }
             }
         }
     }
@@ -151,6 +154,7 @@ impl Heap {
 
     /// Declares that all retired blocks are unreachable.
     pub(super) fn finish_update(&mut self) {
+        self.cache.finish_update();
         // Each store to the header costs every reader a cache miss, so it is done in batches.
         if self.recent_word_count >= self.min_retained_word_count / 8 {
             self.publish_unlinked_count();
@@ -169,7 +173,7 @@ impl Heap {
 
     /// Reclaims every unreachable block, however recently it was retired.
     fn reclaim_all(&mut self) {
-        while self.reclaim(0) || self.evict_cached_blocks() {}
+        while self.reclaim(0) || self.evict_cached_blocks(0) {}
     }
 
     /// Makes every read in progress retry.
@@ -216,8 +220,8 @@ impl Heap {
         true
     }
 
-    fn evict_cached_blocks(&mut self) -> bool {
-        let blocks = self.cache.evict(RECLAIM_BATCH_BLOCKS);
+    fn evict_cached_blocks(&mut self, kept_word_count: usize) -> bool {
+        let blocks = self.cache.evict(RECLAIM_BATCH_BLOCKS, kept_word_count);
         self.free_space.release_all(&mut self.memory, &blocks);
         !blocks.is_empty()
     }

@@ -5,7 +5,10 @@
 
 use std::ops::Range;
 
-use super::{Writer, trie::Toggle};
+use super::{
+    Writer,
+    trie::{Toggle, get_node_block_size},
+};
 use crate::{
     error::ReadResult,
     layout::{
@@ -72,7 +75,7 @@ impl Writer {
                 };
                 words.prefetch_range(link.get_offset(), old_size);
                 // A subtree of one row or none has no node.
-                sizes.extend((new_size > 2).then_some(new_size));
+                sizes.extend((new_size > 2).then_some(get_node_block_size(new_size)));
             }
             for root in compared_roots.drain(..) {
                 // The app's name will be compared in this record.

@@ -52,6 +52,11 @@ fn merge_owners(mut owners: impl Iterator<Item = u16>) -> u16 {
     owners.next().filter(|&first| owners.all(|owner| owner == first)).unwrap_or(MIXED_OWNERS)
 }
 
+/// Returns the size of the block for a node. A list that grows or shrinks by a few rows can then reuse its predecessors'.
+pub(super) fn get_node_block_size(word_count: usize) -> usize {
+    if word_count > 8 { word_count.next_multiple_of(4) } else { word_count }
+}
+
 fn get_list_limit(owner: u16) -> usize {
     if owner == MIXED_OWNERS { MAX_MIXED_LIST_ENTRIES } else { MAX_LIST_ENTRIES }
 }
@@ -213,14 +218,16 @@ impl TrieUpdate<'_> {
     }
 
     fn allocate_node(&mut self, length: usize, body_word_count: usize) -> usize {
-        self.tries.word_count += 1 + body_word_count;
-        let offset = self.heap.allocate(1 + body_word_count);
+        let size = get_node_block_size(1 + body_word_count);
+        self.tries.word_count += size;
+        let offset = self.heap.allocate(size);
         self.heap.memory.store(offset, encode_node_header(length, self.tries.commit_sequence));
         offset
     }
 
     fn retire_node(&mut self, link: Link, body_word_count: usize) {
-        self.tries.word_count -= 1 + body_word_count;
-        self.heap.retire(link.get_offset(), 1 + body_word_count);
+        let size = get_node_block_size(1 + body_word_count);
+        self.tries.word_count -= size;
+        self.heap.retire(link.get_offset(), size);
     }
 }
