@@ -5,9 +5,11 @@
 
 use std::collections::BTreeMap;
 use std::mem;
+use std::time::{Duration, Instant};
 
 use bytes::{Buf, Bytes};
 use quinn_proto::ReadError;
+use zroute_proto::Channel;
 
 use crate::config::SEND_WINDOW_BYTES;
 use crate::event::CloseReason;
@@ -15,6 +17,8 @@ use crate::streams::{PREFIX_BYTES, StreamKind};
 
 /// Bound on the bytes read from one stream in one turn, after which other connections and the driver run.
 const MAX_READ_BYTES: usize = 1 << 20;
+/// Bound on the time of one turn of the control stream, whose small requests can each cost a scan of an owner's rows.
+const MAX_CONTROL_READ_TIME: Duration = Duration::from_millis(5);
 /// Bound on one stream's memory for data behind a gap. A correct peer's send window keeps it below this.
 const MAX_REORDER_BYTES: usize = 2 * SEND_WINDOW_BYTES;
 /// The memory that a stored chunk takes besides its data.
@@ -24,7 +28,7 @@ const CHUNK_OVERHEAD_BYTES: usize = 96;
 pub(crate) struct StreamReceiver {
     pub(crate) is_readable: bool,
     next_offset: u64,
-    /// Chunks above `next_offset`, by offset. QUIC returns each byte once, so they do not overlap.
+    /// Chunks from `next_offset` on, by offset. QUIC returns each byte once, so they do not overlap.
     early_chunks: BTreeMap<u64, Box<[u8]>>,
     early_bytes: usize,
     decoder: MessageDecoder,
@@ -35,7 +39,7 @@ impl StreamReceiver {
         self.early_bytes + self.decoder.message.len()
     }
 
-    /// Passes complete messages to `handle_message`. `is_readable` stays set if it stops at [`MAX_READ_BYTES`].
+    /// Passes complete messages to `handle_message`. `is_readable` stays set if it stops at a bound.
     pub(crate) fn read(
         &mut self,
         quic: &mut quinn_proto::Connection,
@@ -47,12 +51,14 @@ impl StreamReceiver {
         // Dropping `chunks` extends the peer's flow-control window.
         let mut chunks = stream.read(false).map_err(|_| CloseReason::ProtocolError)?;
         let mut read_bytes = 0;
-        while read_bytes < MAX_READ_BYTES {
+        let is_control = matches!(kind, StreamKind::Channel(Channel::Control));
+        let deadline = is_control.then(|| Instant::now() + MAX_CONTROL_READ_TIME);
+        while read_bytes < MAX_READ_BYTES && !has_passed(deadline) {
             if let Some(chunk) = self.early_chunks.first_entry().filter(|entry| *entry.key() == self.next_offset) {
                 let chunk = chunk.remove();
                 self.early_bytes -= chunk.len() + CHUNK_OVERHEAD_BYTES;
                 read_bytes += chunk.len();
-                self.decode(kind, &chunk, &mut handle_message)?;
+                self.decode(kind, &chunk, deadline, &mut handle_message)?;
                 continue;
             }
             let chunk = match chunks.next(MAX_READ_BYTES) {
@@ -65,11 +71,9 @@ impl StreamReceiver {
             };
             read_bytes += chunk.bytes.len();
             if chunk.offset == self.next_offset {
-                self.decode(kind, &chunk.bytes, &mut handle_message)?;
+                self.decode(kind, &chunk.bytes, deadline, &mut handle_message)?;
             } else if !chunk.bytes.is_empty() {
-                // A copy, because the chunk would keep its whole packet allocated.
-                self.early_chunks.insert(chunk.offset, chunk.bytes[..].into());
-                self.early_bytes += chunk.bytes.len() + CHUNK_OVERHEAD_BYTES;
+                self.store_chunk(chunk.offset, &chunk.bytes);
                 if self.early_bytes > MAX_REORDER_BYTES {
                     return Err(CloseReason::Overloaded);
                 }
@@ -78,18 +82,35 @@ impl StreamReceiver {
         Ok(())
     }
 
+    /// Stores a copy, because `chunk` would keep its whole packet allocated.
+    fn store_chunk(&mut self, offset: u64, chunk: &[u8]) {
+        self.early_chunks.insert(offset, chunk.into());
+        self.early_bytes += chunk.len() + CHUNK_OVERHEAD_BYTES;
+    }
+
+    /// Stores the rest of `input` for the next turn once `deadline` has passed.
     fn decode(
         &mut self,
         kind: StreamKind,
         mut input: &[u8],
+        deadline: Option<Instant>,
         handle_message: &mut impl FnMut(Bytes) -> Result<(), CloseReason>,
     ) -> Result<(), CloseReason> {
         self.next_offset += input.len() as u64;
         while let Some(message) = self.decoder.decode(kind, &mut input)? {
             handle_message(message)?;
+            if !input.is_empty() && has_passed(deadline) {
+                self.next_offset -= input.len() as u64;
+                self.store_chunk(self.next_offset, input);
+                break;
+            }
         }
         Ok(())
     }
+}
+
+fn has_passed(deadline: Option<Instant>) -> bool {
+    deadline.is_some_and(|deadline| Instant::now() >= deadline)
 }
 
 /// Reassembles messages. Its buffer grows with the bytes that arrive, not with the length that the peer declares.
@@ -131,8 +152,6 @@ impl MessageDecoder {
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
-
-    use zroute_proto::Channel;
 
     use super::*;
 

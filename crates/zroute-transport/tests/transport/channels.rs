@@ -2,7 +2,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use zroute_proto::{Channel, Network};
-use zroute_transport::CloseReason;
+use zroute_transport::{CloseReason, TransportEvent};
 
 use crate::fixture::{Fixture, create_message};
 
@@ -53,6 +53,33 @@ fn channels_are_sent_in_strict_priority() {
         assert!(queues.windows(2).all(|pair| pair[0] == 0 || pair[1] == full_bytes), "queued bytes: {queues:?}");
         nodes[1].messages.len() == 3
     });
+}
+
+#[test]
+fn poll_returns_between_expensive_control_messages() {
+    let mut fixture = Fixture::new(&[0, 0]);
+    let (connection, _) = fixture.connect(0, 1);
+    let expected: Vec<_> = (0..100).map(create_message).collect();
+    for message in &expected {
+        fixture.nodes[0].transport.send_message(connection, Channel::Control, message.clone());
+    }
+    let mut messages = Vec::new();
+    while messages.len() < expected.len() {
+        fixture.nodes[0].poll(Duration::from_millis(1));
+        let previous_count = messages.len();
+        let mut handle_event = |event: TransportEvent<'_>| {
+            let TransportEvent::Message(.., message) = event else { panic!("the event is not a message") };
+            messages.push(message);
+            std::thread::sleep(Duration::from_millis(5));
+        };
+        fixture.nodes[1].transport.poll(Duration::ZERO, &mut handle_event).unwrap();
+        assert!(
+            messages.len() <= previous_count + 1,
+            "one poll delivered {} messages",
+            messages.len() - previous_count
+        );
+    }
+    assert_eq!(messages, expected);
 }
 
 #[test]
