@@ -79,7 +79,10 @@ impl Node {
         transaction_bytes: usize,
     ) {
         self.flooding.seen.insert(self.now, item);
-        let path = Path::new(self, Class::Bulk, origin, source);
+        let mut path = Path::new(self, Class::Bulk, origin, source);
+        if transaction_bytes > 0 {
+            path.use_relay_tree(self);
+        }
         let (mut is_queued, mut is_offered) = (false, false);
         for (&connection, link) in &mut self.links {
             let Some(role) = path.find_role(connection, link) else { continue };

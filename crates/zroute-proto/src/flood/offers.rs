@@ -10,9 +10,9 @@ use bytes::Bytes;
 use zroute_table::OwnerIndex;
 
 use crate::budgets::BYTES_PER_WORK_UNIT;
-use crate::encoding::{HashMap, HashSet, get_checksum};
+use crate::encoding::{HashMap, get_checksum};
 use crate::limits::MAX_TRANSACTION_BYTES;
-use crate::link::{Direction, Link};
+use crate::link::Direction;
 use crate::network::{Channel, ConnectionId};
 use crate::node::Node;
 use crate::timers::{NEVER, Time, Timer, millis};
@@ -20,10 +20,16 @@ use crate::wire::{ItemId, Message};
 
 /// Offers are collected for this long.
 pub(super) const OFFER_DELAY: Duration = millis(100);
-/// An offered item is requested once the offer and the last new item on the node's own path are this old.
+/// An offered item is requested once the offer and the last item on the node's own path are this old, plus one RTT.
 const STALL_TIMEOUT: Duration = millis(350);
 /// The same for an offer from a backup uplink while the parent is heard. The parent then has a backup path of its own.
 const PARENT_STALL_TIMEOUT: Duration = millis(1200);
+/// Items that may be outstanding within the region. The own path delivers them again if it was only slow.
+const MAX_LOCAL_REQUESTS: usize = 32;
+/// After this time a requested item may be requested from another neighbor.
+const REQUEST_TIMEOUT: Duration = millis(1000);
+/// Least time between two passes over the offers.
+const PASS_INTERVAL: Duration = millis(10);
 /// An item is kept this long for requests. A receiver forgets an offer after the same time.
 const RETENTION_TIME: Duration = millis(2500);
 const MAX_RETAINED_BYTES: usize = MAX_TRANSACTION_BYTES + (8 << 20);
@@ -46,8 +52,9 @@ pub(super) struct Offers {
     retained_bytes: usize,
     /// Offers of items that this node lacked, oldest first.
     received: VecDeque<(Time, ConnectionId, u64)>,
-    requested: HashSet<u64>,
-    /// Arrival of the last new bulk item that was not requested.
+    /// The outstanding requests and their times.
+    requested: HashMap<u64, Time>,
+    /// Arrival of the last bulk item that was not requested.
     progress_at: Time,
 }
 
@@ -78,9 +85,9 @@ impl Offers {
         now + RETENTION_TIME
     }
 
-    /// Records the arrival of a new item on a bulk channel.
+    /// Records the arrival of an item on a bulk channel.
     pub(super) fn observe_item(&mut self, now: Time, checksum: u64) {
-        if !self.requested.remove(&checksum) {
+        if self.requested.remove(&checksum).is_none() {
             self.progress_at = now;
         }
     }
@@ -112,26 +119,30 @@ impl Node {
         let (now, links) = (self.now, &self.links);
         let (offers, seen) = (&mut self.flooding.offers, &self.flooding.seen);
         let has_parent = links.values().any(|link| link.is_bulk_parent && now < link.last_heard_at + STALL_TIMEOUT);
-        let mut requests = BTreeMap::<ConnectionId, Vec<ItemId>>::new();
+        let (mut requests, mut deadline) = (BTreeMap::<ConnectionId, Vec<ItemId>>::new(), NEVER);
+        offers.requested.retain(|_, requested_at| now < *requested_at + REQUEST_TIMEOUT);
         offers.received.retain(|&(offered_at, connection, checksum)| {
+            let Some(link) = links.get(&connection) else { return false };
             if seen.contains(checksum) || now >= offered_at + RETENTION_TIME {
                 return false;
             }
-            let is_from_above = links.get(&connection).and_then(Link::get_direction) == Some(Direction::Up);
-            let timeout = if has_parent && is_from_above { PARENT_STALL_TIMEOUT } else { STALL_TIMEOUT };
-            let is_due = now >= offered_at.max(offers.progress_at) + timeout;
-            if is_due && offers.requested.len() < MAX_OFFERS && offers.requested.insert(checksum) {
-                requests.entry(connection).or_default().push(ItemId(checksum));
+            let is_backup_uplink = has_parent && link.get_direction() == Some(Direction::Up);
+            let stalled_at = offered_at.max(offers.progress_at) + STALL_TIMEOUT + link.rtt.get();
+            deadline = deadline.min(stalled_at);
+            let due_at =
+                if is_backup_uplink { stalled_at + (PARENT_STALL_TIMEOUT - STALL_TIMEOUT) } else { stalled_at };
+            let max_requests = if link.is_in_region() { MAX_LOCAL_REQUESTS } else { MAX_OFFERS };
+            if now < due_at || offers.requested.len() >= max_requests || offers.requested.contains_key(&checksum) {
+                return true;
             }
-            !is_due
+            offers.requested.insert(checksum, now);
+            requests.entry(connection).or_default().push(ItemId(checksum));
+            false
         });
-        if let Some((offered_at, ..)) = offers.received.front() {
-            let due_at = offers.progress_at.max(*offered_at) + STALL_TIMEOUT;
-            self.timers.schedule(Timer::BulkRequests, due_at.max(now + OFFER_DELAY / 2));
-        } else if requests.is_empty() {
+        if offers.received.is_empty() && offers.requested.is_empty() {
             (offers.received, offers.requested) = Default::default();
         } else {
-            self.timers.schedule(Timer::BulkRequests, now + RETENTION_TIME);
+            self.timers.schedule(Timer::BulkRequests, deadline.clamp(now + PASS_INTERVAL, now + REQUEST_TIMEOUT));
         }
         for (connection, items) in requests {
             self.counters.requested_bulk_items += items.len() as u64;

@@ -31,6 +31,8 @@ pub(super) struct Path {
     class: Class,
     source: Option<ConnectionId>,
     origin_segment: Option<SegmentId>,
+    /// For a part, the links that lead to the next segments of its relay tree.
+    relay_links: Option<SmallVec<[ConnectionId; 8]>>,
     root: NodeId,
     topology: FloodingTopology,
     uplinks: SmallVec<[ConnectionId; UPLINK_COPIES]>,
@@ -47,10 +49,23 @@ impl Path {
             class,
             source,
             origin_segment: origin.and_then(|origin| node.graph.get_known_segment(origin)),
+            relay_links: None,
             root,
             topology: node.config.tuning.topology,
             uplinks: node.monitor.uplinks.iter().take(uplink_count).copied().collect(),
         }
+    }
+
+    /// Makes the item follow its origin's relay tree between regions, if the origin's segment is known.
+    pub(super) fn use_relay_tree(&mut self, node: &Node) {
+        self.relay_links = self.origin_segment.map(|origin| {
+            let is_relay_link = |link: &Link| {
+                let peer = link.peer.filter(|peer| peer.direction == Direction::Across && link.carries_bulk);
+                let target = peer.and_then(|peer| node.graph.get_known_segment(node.members.get_index(peer.id)?));
+                target.is_some_and(|target| node.graph.get_segments().is_part_target(origin, target))
+            };
+            node.links.iter().filter(|(_, link)| is_relay_link(link)).map(|(connection, _)| *connection).collect()
+        });
     }
 
     pub(super) fn find_role(&self, connection: ConnectionId, link: &Link) -> Option<Role> {
@@ -60,9 +75,12 @@ impl Path {
         let is_primary = match (peer.direction, self.topology) {
             (_, FloodingTopology::Uniform) => true,
             (Direction::Across, _) if peer.is_subscribed && !is_bulk => true,
+            (Direction::Across, _) if self.relay_links.as_ref().is_some_and(|links| links.contains(&connection)) => {
+                true
+            }
             (Direction::Across, _) if link.is_spare => return None,
             (Direction::Across, _) if !self.is_regional && !self.origin_segment.is_some_and(is_relayed) => return None,
-            (Direction::Across, _) => !is_bulk || link.carries_bulk,
+            (Direction::Across, _) => !is_bulk || (link.carries_bulk && self.relay_links.is_none()),
             (_, FloodingTopology::Regional) if !is_bulk => true,
             // A link between two trees of one region carries everything in both directions.
             _ if peer.root != self.root && link.is_working => true,

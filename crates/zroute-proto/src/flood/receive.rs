@@ -113,12 +113,12 @@ impl Node {
 
     /// Handles one item, which arrived on `channel` or in a datagram.
     pub(crate) fn handle_item(&mut self, connection: ConnectionId, item: Bytes, channel: Option<Channel>) {
+        if channel == Some(Channel::Bulk) {
+            self.flooding.offers.observe_item(self.now, get_checksum(&item));
+        }
         if self.flooding.seen.contains(get_checksum(&item)) {
             self.counters.duplicate_items += 1;
             return;
-        }
-        if channel == Some(Channel::Bulk) {
-            self.flooding.offers.observe_item(self.now, get_checksum(&item));
         }
         let is_live = channel.is_none() && item.len() <= MAX_LIVE_ITEM_BYTES;
         let result = match item.first() {

@@ -9,5 +9,6 @@ pub(crate) mod member;
 pub(crate) mod peering;
 mod record_pacing;
 pub(crate) mod regions;
+mod relay_tree;
 pub(crate) mod segments;
 mod suspicion;

@@ -3,7 +3,10 @@
 //! An item crosses directly from its origin's segment to each adjacent one. Other segments relay it only to a
 //! segment that is not adjacent to the origin's.
 
+use std::sync::OnceLock;
+
 use super::graph::{Edge, Graph, HUB_COUNT};
+use super::relay_tree::list_children;
 use crate::encoding::{HashMap, hash_pair};
 
 pub(crate) type SegmentId = u16;
@@ -32,6 +35,8 @@ pub(crate) struct Segments {
     /// Keyed by the owner indexes of the near and far ends.
     outer_links: HashMap<(usize, usize), OuterLink>,
     own_segment: SegmentId,
+    /// For each origin, the segments to which this one forwards parts.
+    part_targets: Vec<OnceLock<Vec<SegmentId>>>,
 }
 
 /// Returns the edge in the opposite direction, if both ends report that the link works.
@@ -94,11 +99,18 @@ impl Segments {
                     .insert((near, far), OuterLink { position, is_selected, carries_bulk, is_sole: links.len() == 1 });
             }
         }
-        Self { segment_ids, neighbors, names, outer_links, own_segment }
+        let part_targets = vec![OnceLock::new(); names.len()];
+        Self { segment_ids, neighbors, names, outer_links, own_segment, part_targets }
     }
 
     pub(crate) fn get_segment(&self, index: usize) -> Option<SegmentId> {
         self.segment_ids.get(index).copied().flatten()
+    }
+
+    /// Returns whether this segment forwards the parts of large transactions from `origin` to `target`.
+    pub(crate) fn is_part_target(&self, origin: SegmentId, target: SegmentId) -> bool {
+        let list_targets = || list_children(&self.neighbors, &self.names, origin, self.own_segment);
+        self.part_targets[usize::from(origin)].get_or_init(list_targets).binary_search(&target).is_ok()
     }
 
     pub(crate) fn is_bulk_link(&self, near: usize, far: usize) -> bool {

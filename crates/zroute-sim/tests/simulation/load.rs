@@ -87,6 +87,21 @@ fn large_transaction_arrives_in_two_seconds_whichever_node_is_paused() -> TestRe
 }
 
 #[test]
+fn large_transaction_reaches_many_regions_without_a_copy_for_each_on_its_uplink() -> TestResult {
+    let names = "ams fra lhr cdg mad waw iad ewr ord yyz dfw mia sjc lax sea gru scl jnb bom sin hkg nrt icn syd";
+    let regions: Vec<_> = names.split(' ').map(|name| (name, 1)).collect();
+    let cap_uplink = |options: &mut FleetOptions| options.profile.region_bits_per_second = Some(8_000_000);
+    run_configured_scenario(&regions, 1, cap_uplink, |simulation| {
+        // One copy takes 87 ms of the uplink, so direct copies to all regions would take 2 s.
+        simulation.commit_write(0, ClientWrite::set_state(0..15_000, State::Running))?;
+        let has_arrived = |simulation: &Simulation| {
+            simulation.list_hosts().into_iter().all(|host| simulation.find_row(host, 0, 14_999).is_some())
+        };
+        simulation.wait_until(seconds(1.3), has_arrived).map(drop)
+    })
+}
+
+#[test]
 fn missed_rows_cross_into_a_region_about_once_after_a_ten_minute_cut() -> TestResult {
     const ROWS_PER_OWNER: usize = 8000;
     run_configured_scenario(&[("ams", 4), ("syd", 14), ("akl", 1)], 1, cap_bandwidth, |simulation| {
