@@ -38,7 +38,7 @@ has the rule that replaced both.
 | Six NACKs with doubling waits instead of four within 100 ms, and 80 MB/s toward all children together | At 3,000 nodes, the slowest fresh change beside a 100,000-row write took 688 ms instead of 3,245. One run each, with different seeds |
 | Replicas wait 2.5 ms per kB for an announced transaction, not 1 ms | They had fetched the same rows by sync while the transaction was still on its way. Not measured alone |
 
-## Result, and what remains
+## Result
 
 At 3,000 nodes on 106 hosts with 1,000 lookups/s each, all owners rewrote 400,000 rows at one instant. The change took 27 s,
 no route flapped, and the final tables were equal. So the overload ends, though slowly.
@@ -50,12 +50,4 @@ no route flapped, and the final tables were equal. So the overload ends, though 
 | With it | 29, 50,000 | 5.3 s | 9.4 s |
 | Longer NACKs and the shared rate within a region | 29, 50,000 | 5.5 s | 10.8 s |
 
-Not yet tried:
-
-- A large transaction is stored and forwarded at each of up to seven hops, and a busy receiver's scheduling delay looks like
-  a queue, which lowers the rate to 1 MB/s. An owner could send straight to a hub, and a local path could ignore delay.
-- A node whose parent is 70 ms late subscribes to another, which doubles its input when it can least afford it. The median
-  node received 7,300 duplicates during a bulk change from all owners, as if it had two parents for 3.6 s.
-- Hubs issued 8 to 16 link records each in that change, and every node rebuilt its graph for them.
-- After a 10-minute cut, one healthy server was unrouted by its region 10 s after the heal. The cause is not established.
-  A withdrawal could overtake the paced record that lists the replacement link; [suspicion.md](suspicion.md) rules that out.
+[bulk.md](bulk.md) continues with the bulk changes, and [heal.md](heal.md) with the flap after a 10-minute cut.

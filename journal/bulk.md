@@ -1,0 +1,83 @@
+# A change of 100,000 rows
+
+## Problem
+
+At 3,000 agents such a change took 5.5 s from one owner and 10.8 s from all, against a promise of 2 s. The independent check
+saw 5.4 s at 300 agents on hosts that were 30% busy, so a shortage of CPU was not the whole cause.
+
+## Roofline
+
+The change is 2.0 MB compressed. Each node must receive it once, and spends about 0.1 core-seconds to validate and apply
+it. With 20 agents on a host whose tunnel carries 60 to 80 MB/s and whose lookups leave 5 cores, that is 0.6 s of network
+and 0.4 s of CPU, after 0.14 s of delay. Everything else was the design's:
+
+| Cost | Size |
+| --- | --- |
+| Store and forward at up to seven hops | 0.1 to 0.3 s each |
+| 17 copies from each of the owner's hubs | 0.85 s at 40 MB/s, and 5.4 s through 100 Mbit/s |
+| A second parent for a node whose parent is 70 ms late | Up to twice the bytes |
+| One path and no failover | 6 s if a relay is paused |
+
+## Measurements
+
+400 agents in 35 regions with the reference load, on 8-core hosts. Each run has two changes of each kind. Times are in
+seconds, to 99% of nodes. A temporary trace recorded each node's parts and every measurement of the congestion controller.
+
+| Version | Agents per host | One owner | All owners |
+| --- | --- | --- | --- |
+| Parts, offers, one bulk parent, batches at hubs, and less in the live class | 29 | 19.5, 10.2 | 14.9, 7.3 |
+| Scheduling delay is no queue; a late sender catches up; a hub defers its own apply; faster decoding | 20 | 2.20, 2.18 | 1.61, 1.10 |
+| Validation during arrival; no deferral | 20 | 2.11, 2.25; seed 2: 1.89, 1.69 | 1.42, 1.12; 1.42, 1.39 |
+| The relay tree; 52 MB/s; a window for requests; a faster insert | 20 | 1.80, 1.63; seed 2: 1.52, 1.76 | 1.29, 1.15; 1.54, 1.33 |
+
+The second row also has more hosts, so it does not isolate the controller's gain. In three regions, where a hub has one
+cross-region link to fill, the same step gave 3.0 to 1.6 s. The traces separate the later steps:
+
+| Change | Its own effect, median over nodes |
+| --- | --- |
+| Validation during arrival | From the last part to a valid transaction: 0.25 s became 0.02 to 0.07 s |
+| The relay tree with the higher rate | The last part at the hubs: 0.83 to 0.99 s became 0.44 to 0.65 s. At 3,000 agents the higher rate alone had given 0.93 s |
+
+## The cause of the worst cases
+
+The first row's trace showed a hub's rate falling from 2.4 to 0.3 MB/s with no loss. The hub was applying the transaction on a
+saturated host and ran every 100 to 200 ms. Each acknowledgement waited in its socket, which looked like a queue. Each time
+that it ran, it also sent only 2 ms' worth of data, so it sent 240 kB/s whatever the rate was. A far link regains its rate by
+55% a second, so the next change was slow too.
+
+**A wrong guess** had blamed a stale loss sample on paths within a region. The trace had no loss there.
+
+| Option | Verdict |
+| --- | --- |
+| Receive timestamps from the kernel | They remove the sender's delay, but the QUIC library passes no acknowledgement delay to a controller, so not the receiver's |
+| Never fall below the measured delivery rate | A starved sender lowers that rate too |
+| Subtract from an RTT the gap since the previous acknowledgement | Chosen. A real queue delivers steadily, so its delay remains |
+
+## Parts, not smaller transactions
+
+An owner could split a large write into independent transactions, which would pipeline the apply as well. A partition or the
+owner's death would then leave half of a write applied for good, so the parts are only a transport.
+
+Forwarding a part before the whole is valid could spread most of an invalid transaction. So the owner's neighbors hold the
+parts until they have validated all. That costs 50 to 90 ms once.
+
+## Offers
+
+A paused relay delayed a large transaction until the fallback to sync, 6 s later. Sending each item over two paths doubles the
+load when it hurts most. Offers cost 8 bytes an item on each other link.
+
+The first rule requested every offered item after 350 ms without a new one. At 3,000 agents one host's tunnel was slow, with
+stalls of that length. Its nodes requested up to 2,674 items at once, which their parents delivered too, and the change from
+all owners took 10 s there. Now a duplicate also shows that the path works, 32 requests may be outstanding within a region, and a
+node whose parent is heard waits 1.2 s.
+
+## Rejected
+
+A hub that put off its own validation and apply while other regions waited for it. It delayed the hub by 0.8 s whenever one
+link was stalled, and the run without it was no slower.
+
+## Two failed hubs
+
+The independent check once saw 2.045 s for a small change, with one hub killed in the owner's region and the other link's hub
+paused in the receiver's. No link was left until the 1.5 s timeout and a new connection. The remaining hub now subscribes to
+a third region after 700 ms. In the simulator every such pair of faults delivers within 1.2 s, and without the rule some do not.
