@@ -84,3 +84,13 @@ Two runs of 7 and 10 minutes for each target, after the fixes, found nothing: 13
 
 The node target also checks that everything the node sends is valid. That check, as a property test, failed before the fixes
 on a snapshot that the node served. Inputs of 4 KiB cannot reach the defects of volume above; the review found those.
+
+## Many expensive requests in one poll
+
+The test with endless input failed once at the lowest priority on a saturated machine: the agent's table became stale. The work
+budget bounds a neighbor's requests per second, but its whole burst could run in one poll, with no hello or renewal between
+them. Timing each iteration of the protocol thread showed up to 431 ms of CPU time, which is 5 s at under 9% of a core.
+
+A turn of the control stream now ends after 5 ms. Checking the time between chunks of 2 KiB gave 399 ms, because the requests
+compress so well that one chunk holds dozens. Checking after each message gives 186 ms, the cost of one message of 20 snapshot
+queries. The work of one message is still not sliced.

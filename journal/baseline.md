@@ -39,7 +39,8 @@ starts of large fleets, overload or faults.
 
 Both commits miss the target at 1% loss: the p99 is 1.7 to 1.9 times the floor. With 70 nodes, 99% of the nodes means all
 of them, so one repair anywhere delays the change; each region by itself stays at 153 ms or less. At 140 nodes one node may
-be late, and the least disturbed runs below have 155 ms. That explanation was not tested separately.
+be late, and the least disturbed runs below have 155 ms. The repairs came from regions of one server;
+see [flooding.md](flooding.md#regions-of-one-server).
 
 ## 140 nodes: the baseline against `66e1a6f`
 

@@ -67,6 +67,18 @@ misses the target of twice the floor, 281 ms. `adaptive` was chosen because it a
 without loss. At 5% loss it exceeds the 15 kB. Without loss `adaptive` and `never` do the same work, so their difference in
 CPU, about 0.2, shows the noise of these runs.
 
+### Regions of one server
+
+70 nodes in 35 regions missed the target at 1% loss. There, 99% of the nodes means all, and 19 regions have one server. Two such
+regions have one link, so a change from one of them needed a repair somewhere with a probability of 1 - 0.99^18, or 17%. Now
+`adaptive` always repeats the datagrams of a pair's only link. The reference fleet has no such pair. Three alternating runs on a
+quiet 32-core machine, with a floor of 147.2 ms:
+
+| | p99 ms at 1% loss | Maximum ms | kB without loss |
+| --- | --- | --- | --- |
+| Before, `093de2d` | 260, 257, 252 | 564, 613, 691 | 9.2 |
+| After, `b7c7a2b` | 153, 153, 153 | 505, 388, 523 | 9.5 |
+
 ## Flush
 
 `adaptive` sends one interval after the previous batch, and so at once on an idle link. `fixed` waits one interval from the

@@ -1,0 +1,65 @@
+# Who delays a lookup
+
+On virtual machines, some lookups take over 5 ms even when nothing is written. At 3,000 nodes, 554 of 14.8 billion calls did,
+87 of them in the idle phase. The idle phase still makes lookups, so it could not clear the table. HTTP and DNS lookups
+reached 12 ms during bulk writes, in a benchmark whose 23 agents kept the machine busy.
+
+## A control for shared memory
+
+| Option | Cost | Outcome |
+| --- | --- | --- |
+| A thread that only reads the clock | A core | Not built: it neither sleeps nor wakes as the lookup threads do, and steal depends on that |
+| After each lookup, a section that spins equally long | As much again as the lookups, 2 cores for 30 tables | Built as `--pad-control`, off by default |
+| Time the check of each answer, and scale by the ratio of the lengths | One clock read for each lookup | The default |
+
+The scaling assumes that the host interrupts code in proportion to its length. Three runs on a saturated 32-core machine
+tested that with the sections over 5 ms, nearly all of which were waits for a core:
+
+| Mean ns, lookup / control | Over 5 ms, lookup / control | Expected from the control |
+| --- | --- | --- |
+| 1,835 / 177 | 91 / 9 | 93 |
+| 2,717 / 161 | 436 / 19 | 321 |
+| 3,457 / 183 | 293 / 16 | 302 |
+
+The first run had one stall, with no sleep, page fault or retry in its batch. The guess that lookups fault on a grown
+mapping was not confirmed: these runs and nine on a quiet machine, three of them with floods, had no page fault and no retry in any lookup.
+
+## The cost of the driver
+
+30 tables at 50,000 lookups/s each took 3.2 cores in the lookup threads. The guess was that checking and bookkeeping took
+half. `perf` showed 2.2 cores inside `Reader::pick`, nearly all on the first load of a directory slot or a record: 30 tables of
+38 MB miss every cache and the TLB. Wake-ups took 0.2 cores and the checks 0.4.
+
+Loading all of a tick's expected versions before checking them cut the check itself from 10% of the lab's samples to 3%, but the
+loads and the control's clock reads took that back: 3.9 cores before and 3.8 after, in one run each on a busy machine. So the
+control is free, and the driver is no cheaper. Only a lower `--lookup-rate` frees cores for the agents.
+
+## HTTP and DNS
+
+DNS had its own threads. HTTP lookups shared two threads with every other request. Large bodies were already parsed in a
+pool, but those threads still copied request bodies, wrote listings and watch streams, and parsed writes of up to 16 KiB.
+Now a connection starts on the lookup threads and moves to a second runtime with its first other request.
+
+`zroute-proxy-lab isolation --seconds 5`, on a quiet 32-core virtual machine, alternately before and after that change. Each
+cell has three runs of 100,000 HTTP lookups.
+
+| Load | Over 5 ms, before | After | Control, before | After | Maximum in ms, before | After |
+| --- | --- | --- | --- | --- | --- | --- |
+| The first bulk writes | 530, 861, 479 | 450, 453, 852 | 359, 167, 303 | 156, 86, 146 | 8, 21, 13 | 7, 8, 13 |
+| Bulk writes and 16 watches | 1,325, 896, 1,127 | 184, 410, 148 | 76, 115, 93 | 41, 100, 135 | 13, 14, 14 | 7, 9, 6 |
+| Bulk writes and 16 listings | 15, 21, 73 | 91, 128, 297 | 28, 119, 65 | 198, 57, 84 | 5, 6, 6 | 7, 6, 9 |
+| Small writes on 64 connections | 1, 239, 20 | 63, 134, 0 | 28, 10, 9 | 86, 0, 0 | 6, 8, 6 | 7, 6, 5 |
+
+Watches were the one clear cause. The median during small writes also fell, from 72 to 99 µs to 59 to 62. The count during
+listings rose, to about twice the control's; the cause is not known. Parsing the 100,000 rows, the first suspect, showed no effect.
+
+What remains ends near 7 ms, for the control as well. That is the kernel's time slice of 3 ms plus a timer tick of 4 ms, as when
+a woken thread is queued behind a busy one although other cores are idle.
+
+- **Wrong guess: the polling generator.** Cores of their own for the generators removed most late lookups without load, and none with it.
+- **A short time slice** of 0.2 ms for the lookup threads, set from outside with `sched_setattr`, lets them preempt (Linux 6.12). During
+  watches, listings and small writes, 15 of 18 cells then had no late lookup and a maximum of 2 to 4.4 ms; 2 of the control's 18 had none.
+  It did not help during the first bulk writes. It is not in the agent, because neither rustix nor nix wraps the call and only
+  `zroute-table` may have unsafe code. It is the next thing to try.
+- **The first bulk writes** of a run reach 30 ms in some runs, and later ones 9 ms. The generator, alone on its core, then stalls for up
+  to 18 ms too. A virtual machine's first access to new memory would explain both; that was not tested.
