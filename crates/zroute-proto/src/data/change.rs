@@ -299,3 +299,26 @@ impl From<InvalidChange> for InputError {
         RejectionReason::InvalidChange.with_detail(error)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Validates 1,000 deletes, some of which have other ids. Returns the index of the invalid change.
+    fn find_invalid_index(replaced_ids: &[(usize, &str)]) -> Option<usize> {
+        let (mut ids, mut encoded) = (Vec::from_iter((0..1000).map(|index| index.to_string())), Vec::new());
+        replaced_ids.iter().for_each(|&(index, id)| ids[index] = id.into());
+        ids.iter().for_each(|id| Change { id, content: None }.encode(&mut encoded));
+        let mut validator = ChangeValidator::new(ids.len());
+        (0..4).find_map(|_| validator.validate_slice(&encoded, 300).err()).map(|error| error.index)
+    }
+
+    #[test]
+    fn first_invalid_change_is_reported_across_batches_and_slices() {
+        assert_eq!(find_invalid_index(&[]), None);
+        for index in [4, ID_BATCH_CHANGES - 1, ID_BATCH_CHANGES, 299, 300, 998] {
+            assert_eq!(find_invalid_index(&[(index, "3"), (index + 1, "_")]), Some(index));
+            assert_eq!(find_invalid_index(&[(index, "_"), (index + 1, "3")]), Some(index));
+        }
+    }
+}

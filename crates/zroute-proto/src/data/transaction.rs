@@ -20,8 +20,8 @@ pub(crate) const TRANSACTION_KIND: u8 = 0;
 
 /// Changes that one slice of a validation checks.
 const SLICE_CHANGES: usize = 2000;
-/// A 16-byte hash and a control byte, in a table that may be less than half full.
-const ID_SET_BYTES_PER_CHANGE: usize = 40;
+/// A 4-byte offset and a control byte, in a table that may be less than half full.
+const ID_SET_BYTES_PER_CHANGE: usize = 12;
 
 /// The owner and versions of a transaction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

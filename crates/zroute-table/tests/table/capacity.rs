@@ -34,6 +34,18 @@ fn reference_table_stays_within_44_mib_through_rewrites() {
 }
 
 #[test]
+fn owner_table_grows_from_a_reserved_size_to_its_limit() {
+    let (mut writer, reader, owners) = create_anonymous_table(1, 1);
+    writer.upsert_row(owners[0], &create_row("first", "web"));
+    writer.commit();
+    let find_node = || reader.pick("web", 0).or_else(LookupError::into_last_known).unwrap().unwrap().node().to_owned();
+    let expected = find_node();
+    writer.reserve_owners(10_001).unwrap();
+    let added_count = (0..).take_while(|index| writer.add_owner(&format!("n{index}"), RegionIndex(0)).is_ok()).count();
+    assert_eq!((added_count, find_node()), (MAX_OWNERS - 1, expected));
+}
+
+#[test]
 fn space_of_deleted_rows_serves_rows_of_other_sizes() {
     let (mut writer, _, owners) = create_anonymous_table(1, 1);
     let mut used_bytes = Vec::new();
