@@ -58,13 +58,41 @@ pub(crate) struct UnsortedSnapshot {
 
 impl UnsortedSnapshot {
     pub(crate) fn sort(self) -> Snapshot {
-        let Self { owner, epoch, versions, mut held, mut sent, entries: unsorted_entries, checksum } = self;
-        held.sort_unstable();
-        sent.sort_unstable_by_key(|(version, _)| *version);
-        let mut entries = Vec::with_capacity(unsorted_entries.len());
-        sent.iter().for_each(|(_, range)| entries.extend_from_slice(&unsorted_entries[range.clone()]));
+        SnapshotSorter::new(self).finish()
+    }
+}
+
+/// [`UnsortedSnapshot::sort`] in slices.
+#[derive(Debug)]
+pub(crate) struct SnapshotSorter {
+    source: UnsortedSnapshot,
+    /// The first `moved_count` entries in version order.
+    entries: Vec<u8>,
+    moved_count: usize,
+}
+
+impl SnapshotSorter {
+    /// Sorts the versions.
+    pub(crate) fn new(mut source: UnsortedSnapshot) -> Self {
+        source.held.sort_unstable();
+        source.sent.sort_unstable_by_key(|(version, _)| *version);
+        Self { entries: Vec::with_capacity(source.entries.len()), source, moved_count: 0 }
+    }
+
+    /// Moves the next `max_count` entries to their positions. Returns whether none remains.
+    pub(crate) fn move_entries(&mut self, max_count: usize) -> bool {
+        for (_, range) in self.source.sent[self.moved_count..].iter().take(max_count) {
+            self.entries.extend_from_slice(&self.source.entries[range.clone()]);
+            self.moved_count += 1;
+        }
+        self.moved_count == self.source.sent.len()
+    }
+
+    pub(crate) fn finish(mut self) -> Snapshot {
+        self.move_entries(usize::MAX);
+        let UnsortedSnapshot { owner, epoch, versions, held, sent, checksum, .. } = self.source;
         let (held, sent) = (held.into_iter().collect(), sent.into_iter().map(|(version, _)| version).collect());
-        Snapshot { owner, epoch, versions, held, sent, entries: entries.into(), checksum }
+        Snapshot { owner, epoch, versions, held, sent, entries: self.entries.into(), checksum }
     }
 }
 

@@ -5,7 +5,7 @@ use std::ops::Bound::{Excluded, Included, Unbounded};
 use zroute_table::MAX_OWNERS;
 
 use crate::data::compression::BlockWriter;
-use crate::data::snapshot::{Snapshot, UnsortedSnapshot};
+use crate::data::snapshot::{Snapshot, SnapshotSorter, UnsortedSnapshot};
 use crate::data::version_set::VersionSet;
 use crate::encoding::{append_checksum, encode_into};
 use crate::link::Direction;
@@ -33,6 +33,7 @@ const MAX_UNSLICED_ROWS: usize = 4096;
 #[derive(Debug)]
 pub(super) enum LargeReply {
     Copied(UnsortedSnapshot),
+    Sorting(SnapshotSorter),
     Sorted(Box<Snapshot>),
     Serialized(Vec<u8>, BlockWriter),
 }
@@ -61,7 +62,11 @@ impl Node {
         reply: LargeReply,
     ) -> Option<LargeReply> {
         match reply {
-            LargeReply::Copied(snapshot) => Some(LargeReply::Sorted(Box::new(snapshot.sort()))),
+            LargeReply::Copied(snapshot) => Some(LargeReply::Sorting(SnapshotSorter::new(snapshot))),
+            LargeReply::Sorting(mut sorter) => Some(match sorter.move_entries(MAX_UNSLICED_ROWS) {
+                true => LargeReply::Sorted(Box::new(sorter.finish())),
+                false => LargeReply::Sorting(sorter),
+            }),
             LargeReply::Sorted(snapshot) => {
                 self.charge_reply_window(connection, &snapshot);
                 let buffer = Vec::with_capacity(snapshot.count_bytes());
