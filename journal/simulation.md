@@ -105,6 +105,7 @@ Every change reshuffles the seeds, and each further sweep found one to three fai
 | Seed 68991 again | The owner's record had arrived, and no chain to it yet. Only restarted nodes waited for such members | New nodes do too, outside a cold start. Without that exception, a cold start of 600 simulated nodes took 7.0 s instead of 5.2 |
 | P1 | The whole fleet stopped 2 ms after an owner had published recovered rows, before their checkpoint was on disk | The first table waits up to 3 s for it. Rows that are recovered later are still shown before they are saved |
 | A start took over 20 s | A node left a fetch to its parent, whose next hop was that node. Each told the other to wait, 12 times, over a path with 1 s of delay | A node that an uplink has asked fetches over its own link. This one has no script |
+| The same | With 3 s of delay on all paths but one, 10 s of waiting for holders was followed by 8 s timeouts that each late answer restarted | From 17 s after meeting a ready neighbor, 1 s without progress ends the wait |
 
 Options for a replica that is ahead of a dead owner:
 

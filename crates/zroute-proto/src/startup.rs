@@ -31,10 +31,14 @@ const SILENT_OWNER_TIMEOUT: Duration = millis(3000);
 const RESPONSIVE_OWNER_TIMEOUT: Duration = millis(8000);
 /// The same while a fetch is in flight, and the limit for a stream of progress that involves no awaited owner.
 const STALLED_TIMEOUT: Duration = millis(20_000);
+/// The waits of a start add up on slow paths. This long after it has met a ready neighbor, a node outside a cold start
+/// goes on as soon as nothing has progressed for [`OVERDUE_QUIET_TIME`].
+const START_TIMEOUT: Duration = millis(17_000);
+const OVERDUE_QUIET_TIME: Duration = millis(1000);
 /// A node also waits for the owners that its link map shows as alive within this time, since the first map can be
 /// incomplete, and a region's chains to the others may have led through this node's previous links.
 const MAP_SETTLING_TIME: Duration = millis(3000);
-/// A new node that has seen this many nodes join at once is part of a cold start.
+/// A node that has seen this many nodes join at once is part of a cold start.
 const COLD_START_JOINER_COUNT: usize = 16;
 /// Time that a node gives its disk to store the rows that it has recovered. A node with a failed disk still serves.
 const CHECKPOINT_WAIT: Duration = millis(3000);
@@ -59,6 +63,8 @@ pub(crate) struct Lifecycle {
     stored_alive_count: Option<usize>,
     /// The most advanced phase among the neighbors whose link map and heads this node has received.
     best_neighbor_phase: Option<Phase>,
+    /// The run time at which a ready neighbor first did so.
+    ready_neighbor_met_at: Option<Duration>,
     /// The awaited owners of the current catch-up that remain, and the run time at which that number last fell.
     awaited: Option<(usize, Duration)>,
     /// The run times of the last answer or merge, and of the beginning of the current catch-up.
@@ -88,6 +94,7 @@ impl Lifecycle {
             name_conflict: None,
             stored_alive_count,
             best_neighbor_phase: None,
+            ready_neighbor_met_at: None,
             awaited: None,
             progress_at: Duration::ZERO,
             catch_up_started_at: Duration::ZERO,
@@ -111,6 +118,10 @@ impl Node {
     pub(crate) fn record_map_sync(&mut self, phase: Phase) {
         if self.lifecycle.phase == Phase::Joining {
             self.lifecycle.best_neighbor_phase = self.lifecycle.best_neighbor_phase.max(Some(phase));
+            if phase == Phase::Ready {
+                let run_time = self.lifecycle.get_run_time(self.now);
+                self.lifecycle.ready_neighbor_met_at.get_or_insert(run_time);
+            }
             self.timers.schedule(Timer::Startup, self.now);
         }
     }
@@ -131,7 +142,7 @@ impl Node {
             return;
         }
         let lifecycle = &mut self.lifecycle;
-        lifecycle.resumed_at = self.now;
+        (lifecycle.resumed_at, lifecycle.ready_neighbor_met_at) = (self.now, None);
         (lifecycle.is_fresh, lifecycle.is_frozen, lifecycle.awaited) = (false, lifecycle.phase == Phase::Ready, None);
         for index in self.members.list_indexes() {
             if index != self.own_index && self.members[index].is_alive() {
@@ -221,7 +232,20 @@ impl Node {
         }
         // In a cold start every map is unsettled, and no proxy has routes to lose.
         let is_restart = lifecycle.stored_alive_count.is_some() || self.sync.holders.has_predecessor;
-        is_unsettled && (is_restart || self.own_record.pacing.get_peak_joiner_count() < COLD_START_JOINER_COUNT)
+        is_unsettled && (is_restart || !self.is_cold_start())
+    }
+
+    fn is_cold_start(&self) -> bool {
+        self.own_record.pacing.get_peak_joiner_count() >= COLD_START_JOINER_COUNT
+    }
+
+    fn is_start_overdue(&self, run_time: Duration) -> bool {
+        let lifecycle = &self.lifecycle;
+        lifecycle.phase == Phase::CatchingUp
+            && lifecycle.ready_neighbor_met_at.is_some_and(|met_at| run_time >= met_at + START_TIMEOUT)
+            && run_time >= lifecycle.progress_at + OVERDUE_QUIET_TIME
+            && !self.is_cold_start()
+            && !self.has_fetch_in_flight()
     }
 
     /// Returns whether the first table should wait, because the rows that it has recovered are not yet on disk.
@@ -260,7 +284,7 @@ impl Node {
             && (remaining_count == 0 || !self.has_fetch_in_flight())
             && (run_time >= quiet_since + RESPONSIVE_OWNER_TIMEOUT
                 || !self.members.iter().filter(is_remaining).any(is_responsive));
-        if !is_complete && !is_silent && run_time < fell_at + STALLED_TIMEOUT {
+        if !is_complete && !is_silent && !self.is_start_overdue(run_time) && run_time < fell_at + STALLED_TIMEOUT {
             return;
         }
         (self.lifecycle.is_fresh, self.lifecycle.awaited) = (true, None);

@@ -1,6 +1,7 @@
 //! First tables that were incomplete or late.
 
-use zroute_sim::{Action, DiskState, FleetOptions, LinkEffect, LinkFault, Simulation, Topology};
+use zroute_sim::{Action, ClientWrite, DiskState, FleetOptions, LinkEffect, LinkFault, Simulation, Topology};
+use zroute_table::State;
 
 use crate::support::{INITIAL_KEYS, Scenario, TestResult, run_configured_scenario, run_scenario, seconds};
 
@@ -103,4 +104,20 @@ fn new_node_waits_for_an_owner_that_it_finds_during_its_catch_up() -> TestResult
         assert!(member.is_none_or(|member| member.is_readable || !member.is_alive), "{member:?}");
     }
     Ok(())
+}
+
+#[test]
+fn start_beside_a_ready_neighbor_ends_in_time_although_all_other_paths_take_seconds() -> TestResult {
+    let scenario = |simulation: &mut Simulation| {
+        let delay = LinkFault::new(&[0, 1, 2, 4, 5], &simulation.list_hosts(), LinkEffect::Delay(seconds(2.98)));
+        simulation.apply_action(Action::AddLinkFault(0, delay))?;
+        for key in 2..40 {
+            let write = Action::Write(key % 6, ClientWrite::set_state([key], State::Running));
+            simulation.schedule(seconds(0.5) * key as u32, write);
+        }
+        simulation.run_for(seconds(0.5))?;
+        simulation.restart_agent(6, DiskState::Old)?;
+        simulation.wait_until(seconds(20.0), |simulation| simulation.is_fresh(6)).map(drop)
+    };
+    run_configured_scenario(&[("los", 3), ("mad", 4)], 12, |_| {}, scenario)
 }
