@@ -171,7 +171,8 @@ impl Node {
     /// Masks an owner whose `epoch` lacks versions that this node holds, until it has recovered them.
     pub(super) fn mark_ahead(&mut self, index: OwnerIndex, epoch: u64) {
         let member = &mut self.members[index];
-        if epoch <= member.replica.epoch.start || !member.accepts_rows() {
+        // A late refusal can find the replica cleared, or holding rows of a first snapshot without their versions.
+        if epoch <= member.replica.epoch.start || member.replica.versions.is_empty() || !member.accepts_rows() {
             return;
         }
         if member.ahead_of_epoch.replace(epoch).is_none() {

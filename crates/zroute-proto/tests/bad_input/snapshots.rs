@@ -1,5 +1,7 @@
 //! Snapshots that are built, validated and merged in slices.
 
+use std::time::Duration;
+
 use zroute_proto::wire::{FetchReply, FetchRequest, Message, Payload};
 use zroute_proto::{Coverage, NodeId, RejectionReason, Snapshot};
 
@@ -107,4 +109,13 @@ fn snapshots_wait_until_the_neighbor_has_consumed_earlier_ones() {
     assert_eq!(count_sent_snapshots(&mut fixture), 1);
     fixture.send_message(FAULTY, &Message::RepliesConsumed(u64::MAX));
     assert_eq!(count_sent_snapshots(&mut fixture), window_count);
+}
+
+#[test]
+fn late_refusal_during_a_sliced_merge_does_not_save_part_of_the_snapshot_as_lost_state() {
+    let (mut fixture, owner) = (start_partial_merge(), NodeId::from_name(OWNER));
+    fixture.send_message(FAULTY, &Message::FetchReplies(vec![(owner, FetchReply::RequesterIsAhead(EPOCH))]));
+    fixture.now += Duration::from_millis(100);
+    fixture.run_for(0);
+    assert_eq!(fixture.node.get_status().row_count, ROW_COUNT);
 }
