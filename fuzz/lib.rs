@@ -15,7 +15,7 @@ mod sequences;
 
 use bytes::Bytes;
 use zroute_proto::log::{FORMAT_VERSION, replay};
-use zroute_proto::wire::{Datagram, Message, Notice};
+use zroute_proto::wire::{Datagram, Message, Notice, Part};
 use zroute_proto::{Channel, SealedTransaction};
 
 use self::fixture::{FAULTY, Fixture};
@@ -37,6 +37,10 @@ pub fn check_wire(content: &[u8]) {
     if let Ok(message) = Message::decode(&bytes, Channel::Sync) {
         assert_eq!(Message::decode(&message.encode(), Channel::Sync), Ok(message));
         deliver_input(|fixture| fixture.send_bytes(FAULTY, Channel::Sync, bytes.clone()));
+    }
+    if let Ok(part) = Part::decode(&bytes) {
+        assert_eq!(Part::decode(&part.encode()), Ok(part));
+        deliver_input(|fixture| fixture.send_bytes(FAULTY, Channel::Bulk, bytes.clone()));
     }
     let decode_transaction = |bytes| SealedTransaction::decode(bytes)?.validate();
     if let Ok(transaction) = decode_transaction(bytes.clone()) {

@@ -1,12 +1,14 @@
 //! One node with scripted neighbors, under a virtual clock. The fuzz targets share it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
 use zroute_proto::log::Replay;
-use zroute_proto::wire::{Datagram, Head, Hello, LinkRecord, MapEntry, Message, Notice, Payload, RecordLink, Routed};
+use zroute_proto::wire::{
+    Datagram, Head, Hello, LinkRecord, MapEntry, Message, Notice, Part, Payload, RecordLink, Routed,
+};
 use zroute_proto::{
     Change, ChangeSetBuilder, Channel, Config, ConnectionId, Coverage, Epoch, Event, Network, Node, NodeId, Rejection,
     StartError, Startup, Time, TransactionHeader, Write, WriteId,
@@ -101,6 +103,10 @@ pub(crate) struct Fixture {
     pub log_file: Vec<u8>,
     /// The nonce of the last head query among the messages taken.
     pub last_nonce: u64,
+    /// The parts that have arrived from a neighbor other than their owner.
+    pub relayed_parts: BTreeSet<Bytes>,
+    /// The connections on which a hello has named another node.
+    renamed_peers: BTreeSet<usize>,
     next_sequences: [u64; NAMES.len()],
     next_hello_at: Time,
 }
@@ -114,8 +120,20 @@ impl Fixture {
         let (table, now) = (Writer::create_anonymous().unwrap(), Duration::from_secs(1));
         let startup = Startup { table, replay, contacts: None, unix_time_us: EPOCH, boot_id: 0, seed: 1 };
         let node = Node::new(config, startup, now)?;
-        let (network, rejections, log_file, next_sequences) = Default::default();
-        Ok(Self { node, now, network, rejections, log_file, last_nonce: 0, next_sequences, next_hello_at: Time::MAX })
+        let (network, rejections, log_file, last_nonce, relayed_parts, next_sequences) = Default::default();
+        let (renamed_peers, next_hello_at) = (BTreeSet::new(), Time::MAX);
+        Ok(Self {
+            node,
+            now,
+            network,
+            rejections,
+            log_file,
+            last_nonce,
+            relayed_parts,
+            renamed_peers,
+            next_sequences,
+            next_hello_at,
+        })
     }
 
     /// Returns a ready node with the [`NEIGHBORS`], each of which has opened [`EPOCH`] and has no rows.
@@ -205,6 +223,9 @@ impl Fixture {
     }
 
     pub(crate) fn send_datagram(&mut self, peer: usize, datagram: &[u8]) {
+        if matches!(Datagram::decode(datagram), Ok(Datagram::Hello(hello)) if hello.id != get_id(peer)) {
+            self.renamed_peers.insert(peer);
+        }
         self.node.handle_datagram(self.now, ConnectionId(peer as u64), datagram);
     }
 
@@ -216,6 +237,10 @@ impl Fixture {
     }
 
     pub(crate) fn send_bytes(&mut self, peer: usize, channel: Channel, bytes: Bytes) {
+        let is_relayed = |part: Part| part.header.owner != get_id(peer) || self.renamed_peers.contains(&peer);
+        if channel == Channel::Bulk && Part::decode(&bytes).is_ok_and(is_relayed) {
+            self.relayed_parts.insert(bytes.clone());
+        }
         self.node.handle_message(self.now, ConnectionId(peer as u64), channel, bytes);
     }
 

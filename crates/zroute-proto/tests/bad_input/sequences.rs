@@ -1,7 +1,7 @@
 //! Feeds a node arbitrary sequences of well-formed input. A fuzz target runs the same function.
 
 use zroute_proto::log::{Damage, replay};
-use zroute_proto::wire::{FetchReply, Message, Notice, Part, Payload};
+use zroute_proto::wire::{FetchReply, Message, Notice, Payload};
 use zroute_proto::{Channel, ConnectionId, MAX_DATAGRAM_BYTES, SealedTransaction};
 
 use crate::fixture::{Fixture, NAMES, NEIGHBORS};
@@ -41,7 +41,8 @@ pub(crate) fn check_output(fixture: &mut Fixture) {
             0 => drop(SealedTransaction::decode(item).unwrap().validate().unwrap()),
             // A fragment does not decode by itself.
             2 => {}
-            3 => drop(Part::decode(&item).unwrap()),
+            // No transaction here is large enough for the node to split it.
+            3 => assert!(fixture.relayed_parts.contains(&item), "forwarded without validation: {item:?}"),
             _ => drop(Notice::decode(&item).unwrap()),
         }
     }
