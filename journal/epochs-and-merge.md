@@ -39,7 +39,7 @@ lost epoch when the clock was behind.
 | Question | Options | Choice |
 | --- | --- | --- |
 | How long does an owner keep tombstones? | For the retention period; or a count | A count (16,384 to 32,768). Time needs a clock that survives restarts and steps, and 100 deletes/s for 72 hours is 26 million tombstones. Eviction raises a floor below which recovery drops unknown keys, so it is safe |
-| Are large merges sliced? | By transaction, with a transaction id on each row; by app; not at all | Not at all. A merge deletes by absence and cannot know the transaction of a delete, so slices by transaction still break atomicity per app. The cost is one stall of the protocol thread, not of lookups, when a node fetches a very large owner |
+| Are large merges sliced? | By transaction, with a transaction id on each row; by app; not at all | Not at all, except later an owner's first merge ([heal.md](heal.md)). A merge deletes by absence and cannot know the transaction of a delete, so slices by transaction still break atomicity per app. The cost is one stall of the protocol thread, not of lookups, when a node fetches a very large owner |
 | Must 3,000 replicas fetch when an owner restarts? | A merge each; or a flooded announcement | The announcement carries the version set and digest, and is a merge with no entries wherever they match |
 | Does each flooded row carry its checksum? | Yes; or derive it | Derive it from content that the owner's transaction checksum has verified. It saves 4 incompressible bytes a row. Snapshots carry the sum of the stored checksums |
 | Where is the drain flag? | A hidden row; or the link record | The link record, with its own sequence, repeated in the owner's answer to a head query. A hidden row could be dropped as in doubt, which would undrain a server |

@@ -1,0 +1,122 @@
+# Heals and large restarts
+
+## Problem
+
+| Measured on real agents | Target | Result |
+| --- | --- | --- |
+| 3,000 nodes, 10-minute cut of 300: every change everywhere | 10 s | 13.4 s |
+| Bytes into the region, for 10.6 MB of differing rows | About the rows | 50 MB |
+| Healthy servers unrouted | 0 | 1 |
+| 3,000 nodes: restart of 30 at once | 0.8 s, as for one | 4 to 10 s |
+| 16 nodes, 4 million rows: restart of one | 10 times 0.8 s | 13 to 15 s |
+| Other changes' p99 meanwhile | 188 ms | 298 ms |
+
+The lab counts only total bytes, so `zroute-sim heal` was written to count them by kind of message. All runs below are
+single runs on a 32-core virtual machine that other work kept 65 to 99% busy. That does not affect simulated figures.
+
+## The heal
+
+Simulated: `heal --nodes 600 --rows 175000 --rate 1000 --seconds 10`. Bytes are payload, in MB.
+
+| Version | Into the region | Of that: rows, link map comparison, records | Copies of a row | Out of it | Records within regions | Heal of the region, of the others |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before | 14.7 | 9.7, 1.5, 1.6 | 2.49 | 30.0 | 252 | 3.6 s, 3.4 s |
+| 1. No surplus links | 7.1 | 5.6, 0.14, 0.12 | 1.43 | 16.0 | 39 | 4.1 s, 2.3 s |
+| 2. A hub waits for the other hub's fetch | 5.5 | 3.9, 0.14, 0.12 | 1.01 | 15.7 | 39 | 4.0 s, 2.2 s |
+
+1. A heal needs 68 new links and formed 490, which closed again after 2.7 s. Each dial that had failed during the cut
+   counted as a failed candidate, so every hub dialed all eight lowest ranks of the other side. Besides, every pending
+   probe of a dead member completed. Now a member's return drops its dial, and hubs probe less often when there are many
+   of them. The two were measured together. Link records fell from 1,240 to 126.
+2. The second hub asked the first, was told `InProgress`, and 700 ms later used its own link. It could not simply keep
+   waiting: the first hub's next hop for half of the regions is the second. The new reply `Incoming` says that the sender
+   waits for nobody in its region, so following it forms no cycle.
+
+The first change made the cut region 0.5 s slower in this run and 1.0 s faster at 1,500 nodes. The surplus links had
+fetched in parallel, which may explain the former.
+
+With 1,500 nodes and 15,000 rows, before and after these two and the two changes to restarts below: 5.3 and 1.2 MB in,
+15.4 and 2.2 MB out, 669 and 93 MB of records within regions, and a heal in 3.6 and 2.8 s.
+
+### Dead owners
+
+The simulator never took more than about 4 s, and the first guess for the real 13.4 s was CPU on the crowded hosts. But 70 real
+agents also took 13 s, with all live owners routed after 4. The lab kills a server on each side during the cut, and the
+simulated heal did not. A dead owner answers no head query, so its rows moved by random anti-entropy, one region every few
+seconds. Hubs now list their region's dead owners on each new link.
+
+Two attempts failed their regression test first:
+
+- The receiver ignored the list for owners that were alive and unconfirmed. Old records of the other side make a dead server
+  look alive for a moment after a heal. Only a starting node ignores the list now.
+- A request that was lost with a duplicate connection was repeated to random neighbors, as a dead owner has no next hop. It now
+  goes toward the owner's region. This came from a trace, and did not make the test pass by itself.
+
+Real agents: `zroute-lab run --nodes 70 --lookup-rate 1000 --phase cut:duration=60,recovery=15,rate=4000`, with 6.6 MB of
+differing rows. The bytes include fresh changes until the heal ends, so a shorter heal lowers them by itself.
+
+| Version | Host busy | All changes everywhere | Live owners routed | MB in | Fresh p99: same side, all nodes |
+| --- | --- | --- | --- | --- | --- |
+| Before | 94%, 99% | 12.2 s, 14.9 s | 3.3 s, 8.2 s | 18.6, 16.7 | 305 and 1,796 ms; 781 and 5,085 ms |
+| 1, 2 and slices | 96% | 13.1 s | 4.5 s | 14.0 | 609 and 3,932 ms |
+| And the list of dead owners | 68% | 1.9 s | 2.3 s | 5.1 | 206 and 1,104 ms |
+
+The latencies follow the host's load and do not compare the versions. The p99 over all nodes includes the changes of the
+first second, which were committed before any link existed. In the simulator, changes from then on have a p99 of 160 ms, apart
+from one half second with 504 ms in one run.
+
+The unrouted server did not appear in any of these runs. The surplus links and their records are the likely trigger; the
+rule that let a late record cause a death has been replaced since.
+
+## Servers that restart together
+
+Simulated: 15 of 1,500 nodes took a median of 3.25 s and at most 3.3 s, and now take 0.9 and 1.6 s. They had waited for each
+other. A query that reaches a starting owner is not answered, and a parent that had already confirmed that owner for itself
+did not ask again. It took a query for lost only after 0.5 s plus 1 ms per owner, which is 3.5 s for a child's first query
+at 3,000 nodes, and the child's own retries backed off. Three changes were measured together:
+
+- A parent asks again when the owner's record shows that it can answer.
+- The timeout counts only the owners that have not answered, from the last answer.
+- Up to 64 owners are retried without backoff, not 8.
+
+## Four million rows
+
+`zroute-lab run --nodes 16 --regions iad,fra,nrt,syd --rows 4000000 --lookup-rate 1000 --phase restart`: each owner has the
+largest allowed number of rows, 250,000.
+
+**The part that was worse than linear was not in sync.** Replaying the log took 6 s, during which the fleet declared the node dead. One
+commit inserted the apps of 250,000 rows in hash order into a directory that grew only as it filled, so all of them overflowed the
+first buckets. The directory now grows first. For 4,000 apps, 287,000 stores became fewer than 80,000.
+
+| Version | Host busy | Before the agent starts | Ready | The same at 400,000 rows | Others' p99, ms | Declared dead |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before (the first with 50,000 lookups/s) | 75%, 63% | 7.0 s, 6.4 s | 19.7 s, 17.5 s | | 471, 463 | Yes |
+| The directory, slices, and a faster decoder | 88% | 0.6 s | 11.1 s | | 292 | No |
+| Prefetching in the first merge, and a faster commit | 82% | 0.6 s | 6.6 s | 0.80 s | 198 | No |
+| Ordering in slices | 85%, 90%, 99% | 0.5 to 0.7 s | 12.7, 10.7, 9.8 s | not run, 1.33, 0.89 s | 320, 261, 295 | No |
+
+Only the gain of the directory is clear. The other rows differ less than the host's load does: the emulator was late for 2% of
+its packets in the 6.6 s run, and for 6 to 12% in the four slower ones. The last change therefore has no measured gain; it splits a
+step that took 30 ms in the profile. The ratio to 400,000 rows was 8.3, 8.1 and 11.
+
+The remaining time is one thread's CPU, and its profile is flat: checksums, the commit, validation and page faults.
+
+### Slices
+
+| Option | Verdict |
+| --- | --- |
+| Fetch a large owner in ranges of versions | A row that a later range supersedes looks deleted meanwhile, and each range scans all rows |
+| Queue snapshots without a window | The sender is faster than the merge, so the queue would hold most of the table |
+| Limit the requests in flight by their expected size | Versions say nothing about size: an old owner has millions of versions and 100 rows |
+| Enter the epoch before the first slice, so that live changes apply meanwhile | The replica would cover answers of earlier epochs without holding their rows |
+| A window of 4 MiB per link; slices only for an owner's first merge | Chosen |
+
+Still in one step, for an owner of 250,000 rows: copying from the table (45 ms), decompressing, and a later merge (two scans,
+30 ms). Slicing the copy needs a cursor in the table and a pause of that owner's changes. At 4 million rows on 3,000 nodes, an
+average owner has 1,300 rows.
+
+## Not tried
+
+- The cut region's hubs still send its rows 18 to 27 times, the rest being relayed by chance. That is 12 MB, or 1 s of a
+  100 Mbit/s uplink. The relay tree of the bulk class could carry them.
+- A parent builds the same snapshot for each child.
