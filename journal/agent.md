@@ -42,3 +42,16 @@ Every server pays the memory all the time, and only bulk writes pay the time, so
 `MALLOC_MMAP_THRESHOLD_` and `MALLOC_TRIM_THRESHOLD_` overrides them.
 
 `mallopt` needs unsafe code, which only the table's crate may have. So the agent sets the two variables and executes itself once.
+
+## Free pages inside the heaps
+
+The thresholds return only large blocks and the end of a heap. After loading 400,000 rows, `mallinfo2` showed 5 to 6 MiB in
+use and 3 to 12 MiB free between live blocks. The agent now calls `malloc_trim` every 10 s, through the table's `unsafe` module.
+
+| 24 agents in one region, 400,000 rows, 500 changes/s, three alternating runs on a busy host | Mean resident, MiB | Largest | CPU, percent |
+| --- | --- | --- | --- |
+| Before | 64.5, 65.0, 63.5 | 69.9, 70.4, 68.6 | 3.7, 3.9, 4.7 |
+| With `malloc_trim` | 58.9, 59.1, 59.0 | 60.0, 60.0, 60.3 | 3.7, 3.8, 4.2 |
+
+Each of these agents wrote 17,000 rows itself, so a node of a large fleet may have less to return. The call locks each heap
+while it works on it; that time was not measured.

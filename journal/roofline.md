@@ -49,3 +49,71 @@ are not last for most changes. A hub therefore adds half of an item's lead over 
 These are single runs at 3,000 nodes. The gain is not the batching's alone: the table's writer went from 3.0 to 2.2 µs per
 change between them, which accounts for about 0.16 points, and the hosts were less crowded. The price is up to 14 ms more
 for a change to reach nearby regions under load. `max_tree_flush_us=12000` turns it off.
+
+## CPU per row at a receiver
+
+At 3,000 nodes a change of 100,000 rows cost each agent up to 0.45 core-seconds. `cargo run --release -p zroute-proto
+--example receiver` isolates the path from flooded bytes to the commit. Eight receivers of 400,000 rows and 3,000 owners
+take turns on one thread, so each turn starts cold. All builds below ended with equal digests.
+
+| ns per row, median (range) of five alternating runs on an idle 32-core EPYC virtual machine | `9f5e823` | `434eb0e` | Aim |
+| --- | --- | --- | --- |
+| 100,000 new rows of one app in one transaction | 1,279 (1,268 to 1,342) | **864** (827 to 916) | 600 |
+| 100,000 rewritten rows in 3,000 transactions | 965 (944 to 1,077) | **638** (629 to 730) | 600 |
+| Loading 400,000 rows | 906 (871 to 925) | 615 (598 to 657) | |
+| Single changes, 36 in a turn | 2,204 (2,002 to 2,475) | 1,463 (1,385 to 1,820) | |
+
+**A wrong guess:** that this path was most of the 0.45 s. It was 0.10 to 0.13 s here, and up to 0.22 s on a crowded host.
+The last row is worth 0.15 points of a core at 2,000 changes/s. The fleet's mean was not measured again for this entry.
+
+Each change against its predecessor, as medians in ns. "Busy" means a load average of 25 to 70 on 32 cores, where one
+build's runs differ by up to a factor of two.
+
+| Change | Host, runs | Result |
+| --- | --- | --- |
+| A decoder without serde, a table for label bytes, an ASCII test for UTF-8, and a set of ids that holds 4-byte offsets | Idle, 4 | One owner 1,113 to 906; all owners 910 to 741; single 2,044 to 1,804. Only one run of the second was in the old range |
+| Overlapping a datagram's misses in the duplicate filter and the members | Idle, 3, with 24 receivers; busy, 3 | Single 2,461 to 1,789; busy 3,643 to 2,007. The ranges overlap |
+| Size classes for lists, and sizes in demand stay cached while the table grows | Idle, 5 | One owner 1,114 to 954, within the range. The free lists' share of the profile halved. It costs 0.2 MiB |
+| Merging a list with its changes in one pass, and one integer as the sort key | Busy, 3 and 7 | Within the noise: all owners 1,365 to 1,250, then 872 to 1,023 |
+| Prefetching each trie node once, not once for each row | Busy, 3 and 7 | All owners 1,250 to 1,140, then 1,023 to 765, within the ranges |
+| Batches of 64 changes on the stack, and inline comparison of labels | Busy, 5 and 7 | Within the noise: all owners 1,013 to 739, then 849 to 960 |
+| Members in contiguous chunks; reading an address in place | Busy, 3 to 7 | Within the noise. The passes over all members were not timed |
+
+| Not kept | Why |
+| --- | --- |
+| Keeping all cached blocks while the table grows | No gain, and the table exceeded its 44 MiB. Lists grow by one word, so the cache filled with sizes that nobody needed |
+| Building the checksum's fixed fields with overlapping stores | `hash_content` has 12% of the one-owner profile, on a load that spans two stores and so waits for the previous row's cold stores. Its share did not fall |
+| Keying the trie by record offset, so that a slice's rows are adjacent | Not built. `pick_next` and the stable order find a row by the hash of its id |
+
+Why one owner's rows still miss the aim: each slice of 1,000 rows copies about 900 of the app's 4,096 lists (about 35% of
+the profile), the kernel supplies about 20 MB of new pages (12%, and 22% on the fleet's hosts), and the owner's index is
+rehashed as it grows (5%). Two designs were not tried. A receiver could apply a large transaction in the order of the id
+hashes and record its versions at the end, as a sliced merge does. It could also decompress twice instead of keeping 7 MB.
+
+## Memory per member
+
+A heap profile of 1,000 simulated nodes had 2,800 bytes for each pair of nodes at the peak of the cold start.
+
+| Part | Bytes | Change |
+| --- | --- | --- |
+| Datagrams kept for repair and replay | 1,100 | None. They follow the rate of link records, not the number of members |
+| Member | 500 | 256 bytes in chunks of 32. Open queries and tombstones are boxed, and the 150-byte record is behind an `Arc` |
+| The record's links and names | 340 | Simulated nodes share equal records. An agent keeps its own |
+| Owner table with its outgrown copies, and the owners' indexes | 190 | 90 in scale mode, which reserves them |
+| Graph and segments | 230 | None |
+| Rate limiters for notices | 90 | Full buckets are dropped |
+
+So an agent saves only about 150 bytes per member, by calculation. Its resident memory fell for
+[another reason](agent.md#free-pages-inside-the-heaps).
+
+The guess that the members limit the simulator was half right. The start does too, at 10,000 nodes:
+
+| Start | Link records per node | Outcome |
+| --- | --- | --- |
+| Random order in 3 s, 100 seeds | | 80 GB within 3 simulated seconds |
+| Random order in 40 s, 100 seeds | 7 and rising | 6.5 MB per node at 2,900 nodes, with 23 links each; stopped |
+| Random order in 160 s, 100 seeds | 16 | Hours of CPU time by extrapolation; stopped |
+| Rank order in 40 s, members of 328 bytes | 7 | 49 GB at 7,000 nodes; stopped |
+| Rank order in 48 s, members of 256 bytes | 9 | [docs/simulator.md](../docs/simulator.md#scale-mode) |
+
+mimalloc replaced glibc's allocator in the simulator, where that had 20% of the profile. Its gain was not timed alone.
