@@ -61,3 +61,35 @@ on a host with a slow control, which used to excuse any number of picks, and unc
 strict on a host without one: up to two picks that spin, for any length of time, are now inconclusive. They are never
 reported as held, but `.ci/audit` accepts that status. A cap on the excused CPU time would close the gap; the largest
 charge seen was 11 ms.
+
+## Changes since 0f15c36
+
+A model that wrote none of this code compared the body of every test, helper and constant in the test files before and
+after, and read the changes to the lab's verdicts and workloads. No checker of the simulator or the audit changed.
+
+| Commit | Change | Verdict |
+| --- | --- | --- |
+| e77d5a1 | The check of a node's output under arbitrary input accepts any part that decodes | **Weaker, restored in 179f8d2.** It had required every forwarded transaction to be valid, and would have missed a node that forwards an owner's unvalidated parts. A part must now have come from a node other than its owner. With the withholding removed from the product, the test fails |
+| e77d5a1 | That test draws parts in 2 of 26 steps, and the generator has more kinds of message | As strict. No kind was removed. The wire fuzzer had left out the decoder of parts, and has it since 179f8d2 |
+| e77d5a1, 79ae296, 305a9d8 | The golden wire file was regenerated under the same version | As strict for the future, but agents from before and after do not interoperate although both announce version 1. That is acceptable only before a release. The golden log is unchanged |
+| 49f7a4e | The simulator's regression tests moved into five files | As strict: all 21 bodies and their helpers are identical |
+| 949174f | The lab reads a thread's counters around a tick's lookups, and no longer around its lookups and checks | As strict for the table: a lookup that runs or blocks for 5 ms still fails P4. Waiting during the checks no longer excuses a lookup, and blocking during them no longer counts against one. A new test requires that a slow control excuses nothing |
+| bc77c99 | The lab's flood uses 32 connections of 100 rows, not one of 10, and retries at once | Stricter in volume: the old one never reached the admission limit. Figures across this commit are not comparable. The old workload is `flood` with `rows=10` and `connections=1` |
+| 8c4b955 | Scale mode ignores versions that were committed before its recording began | As strict. It had timed them from a replica's arrival. A change that never arrives still counts as infinite |
+| 64f74c0, 18a47cd | Scale mode can start in rank order and take longer steps | As strict: the defaults are the same. Both options make a cold start easier or coarser, so a figure must name them |
+| 21757fb, 0654ec4 | The topology and the list of fault kinds come from one definition each | As strict. The three moved tests and the order of the kinds are the same |
+| 79b17e1 | The congestion model can deschedule the sender | As strict. Existing cases have no stall, and their limits are the same at the higher initial rate |
+
+### What the random scenarios do not reach
+
+Their largest transaction has 1,200 rows, and only 2% of them write more than 200. The traces of seeds 0 to 700 contain no
+part, so only scripted tests cover parts, the relay tree and nearly all sliced merges. Two sweeps at 179f8d2 therefore used
+a build with smaller constants: `PART_BYTES` 256, `MERGED_SLICE_ENTRIES` 2, `MAX_UNSLICED_ROWS` 3 and `REPLY_WINDOW_BYTES` 2 KiB.
+
+| Further change | Seeds | Result |
+| --- | --- | --- |
+| 58% of the scenarios write 30 to 200 rows at once, not 6% | 20,392 of 0 to 21,500, with at most 12 or 24 hosts | All pass |
+| 8 ms between the slices of a merge, so that other input arrives between them | 12,001 of 30,000 to 45,000, with at most 12 hosts | All pass, as do 40,000 sequences of arbitrary input |
+
+Reading the code had found one bug before these sweeps: a late `RequesterIsAhead` during a sliced first merge saved part of
+the snapshot as lost state (5e34eb4). CI does not repeat the sweeps.
