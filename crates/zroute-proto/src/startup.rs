@@ -35,6 +35,8 @@ const STALLED_TIMEOUT: Duration = millis(20_000);
 /// goes on as soon as nothing has progressed for [`OVERDUE_QUIET_TIME`].
 const START_TIMEOUT: Duration = millis(17_000);
 const OVERDUE_QUIET_TIME: Duration = millis(1000);
+/// After a long pause, owners that fail one after another keep the table stale for at most this long.
+const RESUME_TIMEOUT: Duration = millis(8000);
 /// A node also waits for the owners that its link map shows as alive within this time, since the first map can be
 /// incomplete, and a region's chains to the others may have led through this node's previous links.
 const MAP_SETTLING_TIME: Duration = millis(3000);
@@ -239,13 +241,14 @@ impl Node {
         self.own_record.pacing.get_peak_joiner_count() >= COLD_START_JOINER_COUNT
     }
 
-    fn is_start_overdue(&self, run_time: Duration) -> bool {
+    fn is_catch_up_overdue(&self, run_time: Duration) -> bool {
         let lifecycle = &self.lifecycle;
-        lifecycle.phase == Phase::CatchingUp
+        let is_start_overdue = lifecycle.phase == Phase::CatchingUp
             && lifecycle.ready_neighbor_met_at.is_some_and(|met_at| run_time >= met_at + START_TIMEOUT)
             && run_time >= lifecycle.progress_at + OVERDUE_QUIET_TIME
-            && !self.is_cold_start()
-            && !self.has_fetch_in_flight()
+            && !self.is_cold_start();
+        let is_resume_overdue = lifecycle.is_frozen && run_time >= lifecycle.catch_up_started_at + RESUME_TIMEOUT;
+        (is_start_overdue || is_resume_overdue) && !self.has_fetch_in_flight()
     }
 
     /// Returns whether the first table should wait, because the rows that it has recovered are not yet on disk.
@@ -284,7 +287,7 @@ impl Node {
             && (remaining_count == 0 || !self.has_fetch_in_flight())
             && (run_time >= quiet_since + RESPONSIVE_OWNER_TIMEOUT
                 || !self.members.iter().filter(is_remaining).any(is_responsive));
-        if !is_complete && !is_silent && !self.is_start_overdue(run_time) && run_time < fell_at + STALLED_TIMEOUT {
+        if !is_complete && !is_silent && !self.is_catch_up_overdue(run_time) && run_time < fell_at + STALLED_TIMEOUT {
             return;
         }
         (self.lifecycle.is_fresh, self.lifecycle.awaited) = (true, None);

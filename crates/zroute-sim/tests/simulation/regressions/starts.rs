@@ -121,3 +121,26 @@ fn start_beside_a_ready_neighbor_ends_in_time_although_all_other_paths_take_seco
     };
     run_configured_scenario(&[("los", 3), ("mad", 4)], 12, |_| {}, scenario)
 }
+
+#[test]
+fn owners_that_answer_one_after_another_do_not_keep_a_resumed_node_stale() -> TestResult {
+    run_scenario(&[("ams", 8), ("syd", 8)], |simulation| {
+        let is_hub = |host: &usize| simulation.get_node(*host).unwrap().get_status().is_hub;
+        let (hosts, owners): (_, Vec<_>) = (simulation.list_hosts(), (8..16).filter(|host| !is_hub(host)).collect());
+        // The delays rise in steps that keep the links working, to 2.5, 5, 7.5 and 10 s.
+        for step in 0..20 {
+            let fault =
+                LinkFault::new(&owners[step / 5..4], &hosts, LinkEffect::Delay(seconds(0.5) * (step as u32 + 1)));
+            simulation.apply_action(Action::AddLinkFault(step as u32, fault))?;
+            simulation.run_for(seconds(1.0))?;
+        }
+        simulation.apply_action(Action::Pause(0))?;
+        simulation.run_for(seconds(6.0))?;
+        simulation.apply_action(Action::Resume(0))?;
+        simulation.run_for(seconds(0.1))?;
+        let stale_time =
+            simulation.wait_until(seconds(8.5), |simulation| simulation.get_node(0).unwrap().is_fresh())?;
+        assert!(stale_time > seconds(5.0), "the owners delayed the node by only {stale_time:?}");
+        (0..20).try_for_each(|id| simulation.apply_action(Action::RemoveLinkFault(id)))
+    })
+}
