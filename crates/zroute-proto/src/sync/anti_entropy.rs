@@ -103,7 +103,10 @@ impl Node {
     fn offer_regional_owners(&mut self, connection: ConnectionId) {
         let peer = self.links.get(&connection).and_then(|link| self.members.get(link.peer?.id));
         let is_peer_current = peer.is_some_and(|peer| peer.confirmation == Confirmation::Confirmed);
-        let is_offered = |member: &&Member| self.is_regional_source(member) && (is_peer_current || !member.is_alive());
+        // After a heal, old records of the other side can make a dead owner look alive. It is unconfirmed even then.
+        let is_offered = |member: &&Member| {
+            self.is_regional_source(member) && (is_peer_current || member.confirmation != Confirmation::Confirmed)
+        };
         let members = self.members.iter().filter(is_offered);
         let owners: Vec<_> = members.map(|member| (member.id, member.replica.get_coverage())).collect();
         if !owners.is_empty() {

@@ -187,8 +187,8 @@ fn dead_servers_rows_are_purged_after_the_retention_period_and_sync_does_not_res
     })
 }
 
-#[test]
-fn rows_of_owners_that_died_during_a_cut_reach_all_regions_promptly_after_it() -> TestResult {
+/// `owners` are one of hosts 0 to 3, which are cut off, and one of hosts 4 to 6.
+fn check_dead_owners_rows_cross_promptly(owners: [HostIndex; 2]) -> TestResult {
     let mut regions: Vec<_> =
         Topology::get_reference_region_names().into_iter().take(24).map(|name| (name, 1)).collect();
     (regions[0].1, regions[1].1) = (4, 3);
@@ -197,7 +197,6 @@ fn rows_of_owners_that_died_during_a_cut_reach_all_regions_promptly_after_it() -
         2,
         |_| {},
         |simulation| {
-            let owners = [3, 6];
             simulation.isolate_hosts(0, &[0, 1, 2, 3])?;
             simulation.run_for(DEATH_TARGET)?;
             owners.iter().try_for_each(|&owner| simulation.start_instance(owner, 2).map(drop))?;
@@ -212,4 +211,16 @@ fn rows_of_owners_that_died_during_a_cut_reach_all_regions_promptly_after_it() -
             simulation.wait_until(seconds(3.0), has_rows).map(drop)
         },
     )
+}
+
+#[test]
+fn rows_of_owners_that_died_during_a_cut_reach_all_regions_promptly_after_it() -> TestResult {
+    check_dead_owners_rows_cross_promptly([3, 6])
+}
+
+/// Old records of the other side make a dead hub look alive for a while after the heal.
+#[test]
+fn rows_of_hubs_that_died_during_a_cut_reach_all_regions_promptly_after_it() -> TestResult {
+    let get_id = |host: &HostIndex| zroute_proto::NodeId::from_name(&format!("n{host}"));
+    check_dead_owners_rows_cross_promptly([0..4, 4..7].map(|hosts| hosts.min_by_key(get_id).unwrap()))
 }
