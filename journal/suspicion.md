@@ -72,3 +72,9 @@ shared with 0, 4, 16 and 48 busy loops. Its protocol thread never waited for mor
 
 A stale table needs that thread not to complete an iteration for 5 s. So no cause was found in the protocol, and it is unknown
 whether the saturated machine of the audit denied the thread 25 turns in a row, or delayed the signal that resumes it.
+
+## A cost after a pause
+
+A node that resumes from a long pause now takes 4 s, not 1.5 s, to learn that a member died meanwhile, and its table is stale
+until then. Without such a death it is fresh after 0.9 s in the simulator. The independent check saw 11 s when several owners
+failed in turn, so that wait is now limited to 8 s.
