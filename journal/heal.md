@@ -38,6 +38,10 @@ fetched in parallel, which may explain the former.
 With 1,500 nodes and 15,000 rows, before and after these two and the two changes to restarts below: 5.3 and 1.2 MB in,
 15.4 and 2.2 MB out, 669 and 93 MB of records within regions, and a heal in 3.6 and 2.8 s.
 
+With all changes, `heal --nodes 3000 --rows 6000 --rate 100 --seconds 5 --restarts 30` heals in 2.1 s with 1.1 MB in, 1.00
+copies and 105 link records. The 30 restarts take 1.7 to 1.8 s. There is no run of that size from before, and 3,000 simulated
+nodes have no memory for 175,000 rows.
+
 ### Dead owners
 
 The simulator never took more than about 4 s, and the first guess for the real 13.4 s was CPU on the crowded hosts. But 70 real
@@ -60,6 +64,12 @@ differing rows. The bytes include fresh changes until the heal ends, so a shorte
 | Before | 94%, 99% | 12.2 s, 14.9 s | 3.3 s, 8.2 s | 18.6, 16.7 | 305 and 1,796 ms; 781 and 5,085 ms |
 | 1, 2 and slices | 96% | 13.1 s | 4.5 s | 14.0 | 609 and 3,932 ms |
 | And the list of dead owners | 68% | 1.9 s | 2.3 s | 5.1 | 206 and 1,104 ms |
+| The same, seed 2 | 94% | 4.3 s | 4.3 s | 6.9 | 469 and 3,634 ms |
+| The same, seed 3 | 100% | **12.4 s** | 5.2 s | 13.4 | 393 and 4,234 ms |
+
+Seed 3 kills a hub of the cut region. After the heal, old records of the other side make it look alive to its own region, which
+then leaves it out of the list. A scripted test reproduces that, and passes if the list has every unconfirmed owner. That version
+has not run on real agents.
 
 The latencies follow the host's load and do not compare the versions. The p99 over all nodes includes the changes of the
 first second, which were committed before any link existed. In the simulator, changes from then on have a p99 of 160 ms, apart
@@ -117,6 +127,6 @@ average owner has 1,300 rows.
 
 ## Not tried
 
-- The cut region's hubs still send its rows 18 to 27 times, the rest being relayed by chance. That is 12 MB, or 1 s of a
+- The cut region's hubs still send its rows 18 to 36 times; other regions relay them only by chance. That is up to 16 MB, or 1.3 s of a
   100 Mbit/s uplink. The relay tree of the bulk class could carry them.
 - A parent builds the same snapshot for each child.
