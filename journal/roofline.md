@@ -71,7 +71,7 @@ build's runs differ by up to a factor of two.
 
 | Change | Host, runs | Result |
 | --- | --- | --- |
-| A decoder without serde, a table for label bytes, an ASCII test for UTF-8, and a set of ids that holds 4-byte offsets | Idle, 4 | One owner 1,113 to 906; all owners 910 to 741; single 2,044 to 1,804. Only one run of the second was in the old range |
+| A decoder without serde, a table for label bytes, an ASCII test for UTF-8, and a set of ids that holds 4-byte offsets | Idle, 4 | One owner 1,113 to 906; all owners 910 to 741; single 2,044 to 1,804. One run for all owners was in the old range |
 | Overlapping a datagram's misses in the duplicate filter and the members | Idle, 3, with 24 receivers; busy, 3 | Single 2,461 to 1,789; busy 3,643 to 2,007. The ranges overlap |
 | Size classes for lists, and sizes in demand stay cached while the table grows | Idle, 5 | One owner 1,114 to 954, within the range. The free lists' share of the profile halved. It costs 0.2 MiB |
 | Merging a list with its changes in one pass, and one integer as the sort key | Busy, 3 and 7 | Within the noise: all owners 1,365 to 1,250, then 872 to 1,023 |
