@@ -81,3 +81,23 @@ link was stalled, and the run without it was no slower.
 The independent check once saw 2.045 s for a small change, with one hub killed in the owner's region and the other link's hub
 paused in the receiver's. No link was left until the 1.5 s timeout and a new connection. The remaining hub now subscribes to
 a third region after 700 ms. In the simulator every such pair of faults delivers within 1.2 s, and without the rule some do not.
+
+## At 3,000 agents
+
+| Commit | Agents per host | One owner | All owners |
+| --- | --- | --- | --- |
+| `04b9b59`, before this work | 29 | 5.5 s | 10.8 s |
+| `81bd768`, without the relay tree and the window for requests | 21 | 2.6 s | 3.0 s |
+| `14277cd` | 18 | 1.62 s | 1.67 s |
+
+Each row is one run, and each has more hosts than the one before, so part of the gain is the hosts'. The final code has not
+been run with 29 agents per host, where it would probably still exceed 2 s.
+
+In the second run the median node had the one owner's change after 1.5 s. The last 1% were of two kinds. One region's three
+hosts exchanged about 100 Mbit/s, so the parts took 3.3 s to arrive there. On about five other hosts they arrived after 1.1 s, and
+the apply took 1.0 to 1.5 s more instead of 0.45 s. Nearly all of the 3,000 owners' transactions had reached the median node
+after 1.0 s.
+
+Other changes still slow down to 286 and 505 ms. A busy owner's grouped writes exceed 400 bytes, so they wait in the bulk class
+with everyone's, and the hosts are saturated. Applying rows in the order of their hashes, and touching fewer fresh pages, have
+not been tried.
