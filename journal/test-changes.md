@@ -62,7 +62,7 @@ strict on a host without one: up to two picks that spin, for any length of time,
 reported as held, but `.ci/audit` accepts that status. A cap on the excused CPU time would close the gap; the largest
 charge seen was 11 ms.
 
-## Changes since 0f15c36
+## Changes from 0f15c36 to 72b9e13
 
 A model that wrote none of this code compared the body of every test, helper and constant in the test files before and
 after, and read the changes to the lab's verdicts and workloads. No checker of the simulator or the audit changed.
@@ -79,6 +79,7 @@ after, and read the changes to the lab's verdicts and workloads. No checker of t
 | 64f74c0, 18a47cd | Scale mode can start in rank order and take longer steps | As strict: the defaults are the same. Both options make a cold start easier or coarser, so a figure must name them |
 | 21757fb, 0654ec4 | The topology and the list of fault kinds come from one definition each | As strict. The three moved tests and the order of the kinds are the same |
 | 79b17e1 | The congestion model can deschedule the sender | As strict. Existing cases have no stall, and their limits are the same at the higher initial rate |
+| 5fbc3f0 | The test of dead owners' rows after a cut became a helper with two callers | As strict: the original case has the same owners, seed and limit of 3 s |
 
 ### What the random scenarios do not reach
 
