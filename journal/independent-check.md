@@ -28,10 +28,15 @@ was written by a model that read only the mission, `docs/`, `--help` and the rus
 | After a reboot, rows stay stored and are unroutable until written again | guarantees.md | reboots |
 | A client can derive every route from a watch | api.md | answers |
 | A `Reader` follows the table across restarts | route-table.md | P2, P3; readers are never reopened |
+| After a long pause, lookups are stale for at most 8 s unless rows are still being fetched | protocol.md | P3, at its bound of 10 s |
 | Only `running` rows are routed, with the fields that were written, sorted by region | api.md, dns.md | answers |
 
 Not checked here: a rejected update travels no further than the first node (it needs a faulty peer, which needs the wire
-format); 5 ms for HTTP, DNS and xDS lookups; purges; drains; mutes; key rotation; quotas; access control; the cost targets.
+format); 5 ms for HTTP, DNS and xDS lookups, and that they wait for no other request; purges; drains; mutes; key rotation; quotas; access control; the cost targets.
+
+Since 737cb17, guarantees.md has gained limits for a bulk change that exhausts a node, for P7 under chains of failures or a
+hang, for consecutive pauses of a node and its only neighbor, and for a lookup thread without a core. The last is narrower
+than the mission's P4, and the audit has never counted such a lookup as a violation. No rule was relaxed for the others.
 
 ## Design
 
@@ -61,16 +66,35 @@ Every run has all the node and network faults of docs/audit.md; one-machine runs
 | 9c9beba | 2, 4 | As at 41e70fc | V4. One pick was charged 5.2 ms after all writes had ended, which suggests the hypervisor. P3 inconclusive |
 | ab9a772 | 28 to 33 | As seeds 10 to 15 | One pick was charged 5.4 ms without sleeping |
 | 737cb17 | 101 | 300 agents on 24 machines with 192 cores, 300 s, 2,174 changes/s. Power loss on seven machines at once twice and on four single ones, a replaced machine, full and slow disks, clock steps, a real one-way cut and real loss | V8. P4 inconclusive: two picks and four idle controls were charged over 5 ms. No other violation and no lost write |
+| 8f22697 | 2, 4, 16 to 21 | As before | V9 in seed 19. P3 inconclusive in seed 4: a bulk change took 2.1 s on the saturated machine |
+| 50c35d6 | 101 | The same plan and machine sizes as at 737cb17, 2,164 changes/s | No violation, and nothing inconclusive |
+| 50c35d6 | 2, 4, 16 to 21 | As before | No violation |
+| f564040 | 4, 16, 18, 19 | As before | No violation |
 
-In the last run, small changes reached 99% of the watches in 138 ms at the median, 558 ms at p99 and 909 ms at most, on a healthy
-network with node faults and bulk writes. The last route to a dead server was at 6.6 s, 8.5 s and 11.5 s. Digests were equal
-3.8 s after the last heal. 22 times, a node's own table became stale in a limit case, such as a short restart that took over
-4 s to become ready.
+The two runs on 24 machines, with an MTU of 1500. Three figures are the median, p99 and maximum:
 
-In 28 runs on one machine, 7 picks and 8 idle controls of equal length were charged over 5 ms of CPU time without sleeping.
+| | 737cb17 | 50c35d6 |
+| --- | --- | --- |
+| Small changes to 99% of watches, on a healthy network with node faults and bulk writes | 138, 558, 909 ms | 134, 165, 361 ms |
+| Bulk changes, the same; 137 sampled rows | 1.84, 5.44, 5.44 s | 0.86, 1.17, 1.17 s |
+| All changes during loss or cuts, which P3 does not cover | 0.14, 2.26, 2.83 s | 0.13, 1.39, 2.87 s |
+| The last route to a dead server | 6.6, 8.5, 11.5 s | 6.6, 8.8, 9.8 s |
+| From a restart to ready | 3.1, 10.1, 10.7 s | 3.0, 8.6, 8.7 s |
+| Equal digests after the last heal | 3.8 s | 3.6 s |
+| Picks over 5 ms, of 258 million: charged, and only without a core | 2 and 201 | 0 and 25, the longest 10.9 ms |
+| Stale tables in a limit case, such as a short restart that took over 4 s to become ready | 22 | 11 |
+| Acknowledged writes lost in a limit case | 0 | 1 |
+
+The lost write was acknowledged 8 ms before its owner's whole region was killed, and the owner restarted with a corrupt log.
+No other node had shown it. The second run's power losses, cut and loss were scheduled from the first run's record, and matched
+it within about 1 s. The first run's disk cap was not recorded; the second used 20 IOPS. Each is one run on different virtual
+machines, so the hosts may explain a part of the differences. 5fbc3f0 changed the protocol after the second run, and has been
+checked on one machine only.
+
+In the first 28 runs on one machine with an idle control, 7 picks and 8 idle controls of equal length were charged over 5 ms of CPU time without sleeping.
 The virtual machine is the likely cause. [test-changes.md](test-changes.md) has the resulting rule.
 
-The power losses were real: a file that was written without a sync a second before one had 0 bytes after it. In seeds 101
+The power losses were real: a file that was written without a sync a second before one had 0 bytes after it, also at 50c35d6. At 249f2d0, in seeds 101
 and 102, 3.0 million rows were compared after starts and at the end, and no power loss lost an acknowledged write. Two writes
 were lost with a disk, each sent under 40 ms before its owner was killed.
 
@@ -81,11 +105,12 @@ were lost with a disk, each sent under 40 ms before its owner was killed.
 | V1 | P1, P2, P6 | An owner with an empty disk recovered from one peer that a cut had left 45 s behind. It served 96,245 old rows as fresh for 1.6 s, and routed to a deleted instance | Fixed in 4dc8d8e |
 | V2 | Reboots | After a reboot that some peers missed, and then a disk loss, rows written since the reboot stayed unroutable. Two nodes do not reproduce it | Fixed in 4dc8d8e |
 | V3 | No flaps | A restarted node published its table with healthy owners masked, for 90 ms | Fixed in 4dc8d8e |
-| V4 | No flaps | The table of a node that ran for 10% of the time, on a saturated machine, became stale: in seed 2 at 41e70fc, where the node was also declared dead, and in seed 4 at 9c9beba | Open |
+| V4 | No flaps | The table of a node that ran for 10% of the time, on a saturated machine, became stale: in seed 2 at 41e70fc, where the node was also declared dead, and in seed 4 at 9c9beba | Not reproduced in either seed at 8f22697 or 50c35d6. The cause is unknown; see [suspicion.md](suspicion.md#cpu-starvation) |
 | V5 | P4 | The pick that switched to a restarted agent's table slept for up to 223 ms; 39 times in seeds 101 and 102 | Fixed in b2b047b |
 | V6 | P3 | During bulk writes small changes took 2 to 10 s, with 43 agents on 8 cores that were 84 to 100% busy | Not seen for small changes at 737cb17, with three times the cores |
-| V7 | P3 | A change took 2.045 s just after a node was killed in its region, while a node of the receiving region was paused | Seen once |
-| V8 | P3 | One 100,000-row write took 5.4 s to reach 99% of nodes, on machines that were about 30% busy. The owner showed it at once, and no other region did for 3.0 s | Open |
+| V7 | P3 | A change took 2.045 s just after a node was killed in its region, while a node of the receiving region was paused | Fixed in 81bd768. Seed 18's slowest change now takes 1.57 to 1.67 s, more than the simulator's 1.2 s in [bulk.md](bulk.md#two-failed-hubs) |
+| V8 | P3 | One 100,000-row write took 5.4 s to reach 99% of nodes, on machines that were about 30% busy. The owner showed it at once, and no other region did for 3.0 s | Fixed; see [bulk.md](bulk.md). At 50c35d6 the same plan's slowest bulk change took 1.17 s |
+| V9 | P3 | A node that resumed from a pause of 8.7 s stayed stale for 11.0 s, with no fresh route to healthy owners, while other owners failed one after another. At 3dab215 the same seed's longest such wait was 5.4 s | Fixed in 39e7dbe. The longest wait is now 8.5 s. Most take about 4 s or more; at 3dab215 most in these seeds took 1 to 3 s |
 
 The check also showed that the documented limit on lost disks was too narrow. Replicas are only in memory, so a change that
 has left the owner is still lost if every node that holds it goes down with the owner's disk.
