@@ -116,6 +116,21 @@ Options for a replica that is ahead of a dead owner:
 | Leave such owners out of the digest | The other nodes do not know that there is a dispute |
 | Save the state outside the table, follow the later epoch, and restore it on the owner's return | Chosen. The owner stays masked on that node, so nothing goes backward |
 
+## Open
+
+At commit f564040, seeds 0 to 99,999 all pass. Those seeds guided the fixes, and most of a scenario survives a change of the
+protocol, so that understates the rate. Of seeds 100,000 to 199,999, which had never been run, five fail on the same build:
+
+| Seed | Checker | What the trace shows |
+| --- | --- | --- |
+| 128130 | Healthy routes | In 86 hosts with 10 Mbit/s per region, a restarted node published its table with a healthy owner masked, and still masked it 7 s later. Cause not found |
+| 138021 | P1 | An owner recovered a corrupt log from a peer while its disk was stalled, and served after 3 s. Then it was killed, and every holder restarted. guarantees.md lists that loss as a limit, but the checker requires rows that an owner has shown to last |
+| 165008 | P5 | An owner with an empty disk replaced its rows, and then got an old disk back with a row that no peer held. The checker takes that for a replacement that was applied in part, though the owner had not known the row |
+| 184423 | P7 | An observer still routed to a server 11.4 s after a one-way cut between two halves of the fleet, with three further cuts, and then hung. Why the suspicion was late is not known |
+| 191315 | Availability | An empty disk had no connection until 1.6 s before the verdict, probably because its seeds were cut off. The checker excuses only seeds that are down |
+
+The second, third and fifth look like faults of the checkers. Their rules are unchanged.
+
 ## Large fleets
 
 A cold start of 3,000 nodes took 33.8 virtual seconds, against 9.4 s for 1,000. With three seeds and all nodes started within

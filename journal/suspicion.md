@@ -28,7 +28,7 @@ unrouted a healthy server after a heal. A node published a paced link only once 
 | Time the absence of a *working* chain for each member, and query only where the map cannot decide | Chosen. It needs no change to the wire format and no traffic in a steady state |
 
 The time since the last working chain bounds a death from both sides. It is at least 4 s, which replaces both extra delays.
-Routes end after at most 7.5 s without a sign of life, which replaces both expiries.
+Routes end when there is no working chain and no sign of life for 7.5 s, which replaces both expiries.
 
 A node publishes at once any working link to a neighbor that has no working chain. By induction along a path of links that
 really work, the published map then has a working chain to every connected member, however records are paced. Only a delay of
