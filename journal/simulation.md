@@ -123,13 +123,16 @@ protocol, so that understates the rate. Of seeds 100,000 to 199,999, which had n
 
 | Seed | Checker | What the trace shows |
 | --- | --- | --- |
-| 128130 | Healthy routes | In 86 hosts with 10 Mbit/s per region, a restarted node published its table with a healthy owner masked, and still masked it 7 s later. Cause not found |
+| 128130 | Healthy routes | In 86 hosts with 10 Mbit/s per region, a restarted node published its table with a healthy owner masked, and still masked it 7 s later. Its region's uplink was full for 15 s after the last heal: 1,700 connections had formed during a 2.5 s delay, each causing link records. Hubs' RTTs were 1.3 to 2.4 s, and head queries did not get through. The records had nearly drained at the verdict |
 | 138021 | P1 | An owner recovered a corrupt log from a peer while its disk was stalled, and served after 3 s. Then it was killed, and every holder restarted. guarantees.md lists that loss as a limit, but the checker requires rows that an owner has shown to last |
 | 165008 | P5 | An owner with an empty disk replaced its rows, and then got an old disk back with a row that no peer held. The checker takes that for a replacement that was applied in part, though the owner had not known the row |
-| 184423 | P7 | An observer still routed to a server 11.4 s after a one-way cut between two halves of the fleet, with three further cuts, and then hung. Why the suspicion was late is not known |
+| 184423 | P7 | An observer still routed to a server 11.4 s after a one-way cut between two halves of the fleet, with three further cuts, and then hung. A record that listed a working link across the first cut stood for 5 s, since a second cut delayed its successor, so the suspicion began late |
 | 191315 | Availability | An empty disk had no connection until 1.6 s before the verdict, probably because its seeds were cut off. The checker excuses only seeds that are down |
 
 The second, third and fifth look like faults of the checkers. Their rules are unchanged.
+
+The random scenarios write no transaction that is large enough for parts, so these counts say nothing about parts.
+[test-changes.md](test-changes.md) has a sweep with smaller parts.
 
 ## Large fleets
 
