@@ -5,24 +5,18 @@ use std::ops::Range;
 use smallvec::SmallVec;
 use zroute_table::OwnerIndex;
 
-use super::Class;
+use super::{Class, MAX_OWNER_PENDING_BYTES, MAX_PENDING_BYTES};
 use crate::data::change::{Change, ChangeIter, MAX_CHANGE_BYTES};
 use crate::data::transaction::{Transaction, TransactionHeader};
 use crate::data::version_set::Coverage;
 use crate::event::Event;
-use crate::limits::{
-    MAX_ATOMIC_CHANGES, MAX_OWNER_BYTES, MAX_OWNER_ROWS, MAX_REPLICA_TOMBSTONES, MAX_TRANSACTION_BYTES,
-    MAX_VERSION_RANGES,
-};
+use crate::limits::{MAX_ATOMIC_CHANGES, MAX_OWNER_BYTES, MAX_OWNER_ROWS, MAX_REPLICA_TOMBSTONES, MAX_VERSION_RANGES};
 use crate::node::Node;
 use crate::rejection::RejectionReason;
 use crate::sync::confirmation::Confirmation;
 use crate::sync::fetch::{FLOOD_GRACE, MERGE_GRACE};
 use crate::timers::{Timer, millis};
 
-/// Decompressed bytes that may wait to be applied, for one owner and in total.
-const MAX_OWNER_STAGED_BYTES: usize = MAX_TRANSACTION_BYTES + (8 << 20);
-const MAX_STAGED_BYTES: usize = 2 * MAX_OWNER_STAGED_BYTES;
 /// Memory that a staged transaction takes besides its changes.
 const STAGED_OVERHEAD_BYTES: usize = 256;
 
@@ -47,8 +41,8 @@ impl StagedTransaction {
 
 impl Node {
     pub(super) fn has_staging_room(&self, index: OwnerIndex, byte_count: usize) -> bool {
-        self.members[index].staged_bytes + byte_count <= MAX_OWNER_STAGED_BYTES
-            && self.flooding.staged_bytes + byte_count <= MAX_STAGED_BYTES
+        self.members[index].staged_bytes + byte_count <= MAX_OWNER_PENDING_BYTES
+            && self.flooding.staged_bytes + byte_count <= MAX_PENDING_BYTES
     }
 
     pub(crate) fn queue_transaction(&mut self, index: OwnerIndex, transaction: Transaction, class: Class) {

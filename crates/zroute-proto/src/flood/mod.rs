@@ -26,11 +26,16 @@ use self::validation::UnvalidatedTransaction;
 use crate::budgets::MemberBudgets;
 use crate::data::transaction::Transaction;
 use crate::encoding::{HashSet, get_checksum};
+use crate::limits::MAX_TRANSACTION_BYTES;
 use crate::rate_limiter::{Rate, RateLimiter};
 use crate::timers::{Time, millis};
 
 /// An owner's transactions beyond this many bytes go in the bulk class, where queues are fair between owners.
 pub(crate) const OWNER_LIVE_RATE: Rate = Rate { per_second: 512 << 10, burst: 256 << 10 };
+
+/// Bytes that may wait in one stage, for one owner and in total. Incomplete and staged transactions each have this budget.
+const MAX_OWNER_PENDING_BYTES: usize = MAX_TRANSACTION_BYTES + (8 << 20);
+const MAX_PENDING_BYTES: usize = 2 * MAX_OWNER_PENDING_BYTES;
 
 /// How an item travels.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

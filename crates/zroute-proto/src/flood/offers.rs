@@ -1,7 +1,7 @@
 //! The backup paths of the bulk class.
 //!
 //! A bulk item is sent over one path, and its checksum over the links that could have carried it too. A node whose own
-//! path has been silent asks for the offered items, so a paused relay costs under half a second and no second copy.
+//! path has been silent asks for the offered items, so a paused relay costs about half a second and a round trip.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -9,6 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use zroute_table::OwnerIndex;
 
+use super::MAX_OWNER_PENDING_BYTES;
 use crate::budgets::BYTES_PER_WORK_UNIT;
 use crate::encoding::{HashMap, get_checksum};
 use crate::limits::MAX_TRANSACTION_BYTES;
@@ -32,7 +33,7 @@ const REQUEST_TIMEOUT: Duration = millis(1000);
 const PASS_INTERVAL: Duration = millis(10);
 /// An item is kept this long for requests. A receiver forgets an offer after the same time.
 const RETENTION_TIME: Duration = millis(2500);
-const MAX_RETAINED_BYTES: usize = MAX_TRANSACTION_BYTES + (8 << 20);
+const MAX_RETAINED_BYTES: usize = MAX_OWNER_PENDING_BYTES;
 /// Memory that a retained item takes besides its bytes.
 const RETAINED_OVERHEAD_BYTES: usize = 128;
 /// Offers that a node remembers, and that one message holds. Further items are left to sync.

@@ -9,19 +9,16 @@ use std::time::Duration;
 use bytes::Bytes;
 use zroute_table::OwnerIndex;
 
-use super::Class;
+use super::{Class, MAX_OWNER_PENDING_BYTES, MAX_PENDING_BYTES};
 use crate::data::transaction::{PrefixValidation, TransactionHeader};
 use crate::encoding::{HashMap, get_checksum};
-use crate::limits::{MAX_TRANSACTION_BYTES, PART_BYTES};
+use crate::limits::PART_BYTES;
 use crate::network::ConnectionId;
 use crate::node::Node;
 use crate::rejection::InputError;
 use crate::timers::{NEVER, Time, Timer, millis};
 use crate::wire::Part;
 
-/// Bytes of incomplete transactions, for one owner and in total. Further parts are deferred.
-const MAX_OWNER_PARTIAL_BYTES: usize = MAX_TRANSACTION_BYTES + (8 << 20);
-const MAX_PARTIAL_BYTES: usize = 2 * MAX_OWNER_PARTIAL_BYTES;
 /// A transaction that has got no part for this long is left to sync. It outlasts a relay's pause of 4 s.
 const PART_TIMEOUT: Duration = millis(5000);
 
@@ -46,7 +43,7 @@ impl PartialTransaction {
     }
 }
 
-/// What has been done for a transaction while its parts arrived.
+/// What has been done for a transaction while its parts arrived. The default is for one that arrived whole.
 #[derive(Debug, Default)]
 pub(super) struct Progress {
     pub is_forwarded: bool,
@@ -64,8 +61,8 @@ pub(super) struct PartialTransactions {
 
 impl PartialTransactions {
     fn has_room(&self, owner: OwnerIndex) -> bool {
-        self.owner_part_counts.get(&owner).is_none_or(|count| count * PART_BYTES < MAX_OWNER_PARTIAL_BYTES)
-            && self.part_count * PART_BYTES < MAX_PARTIAL_BYTES
+        self.owner_part_counts.get(&owner).is_none_or(|count| count * PART_BYTES < MAX_OWNER_PENDING_BYTES)
+            && self.part_count * PART_BYTES < MAX_PENDING_BYTES
     }
 
     /// Stores a new part. Returns the transaction that it completes.
@@ -94,8 +91,8 @@ impl PartialTransactions {
         let partial = self.transactions.remove(&key)?;
         self.part_count -= partial.count_parts();
         *self.owner_part_counts.get_mut(&key.0)? -= partial.count_parts();
-        let validation =
-            self.validation.take_if(|(validated_key, _)| *validated_key == key).unwrap_or((key, Default::default())).1;
+        let validation = self.validation.take_if(|(validated_key, _)| *validated_key == key);
+        let validation = validation.map(|(_, validation)| validation).unwrap_or_default();
         Some((partial.prefix.into(), Progress { is_forwarded: !partial.is_withheld, validation }))
     }
 
@@ -156,9 +153,7 @@ impl Node {
         self.timers.schedule(Timer::BulkExpiry, self.now + PART_TIMEOUT);
         self.timers.schedule(Timer::Validation, self.now);
         match self.flooding.partial.insert(self.now, index, part, is_relayed) {
-            Some((transaction, progress)) => {
-                self.handle_transaction(connection, &transaction, Class::Bulk, Some(progress))
-            }
+            Some((transaction, progress)) => self.handle_transaction(connection, &transaction, Class::Bulk, progress),
             None => Ok(()),
         }
     }

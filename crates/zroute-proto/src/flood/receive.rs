@@ -122,9 +122,12 @@ impl Node {
         }
         let is_live = channel.is_none() && item.len() <= MAX_LIVE_ITEM_BYTES;
         let result = match item.first() {
-            Some(&TRANSACTION_KIND) => {
-                self.handle_transaction(connection, &item, if is_live { Class::Live } else { Class::Bulk }, None)
-            }
+            Some(&TRANSACTION_KIND) => self.handle_transaction(
+                connection,
+                &item,
+                if is_live { Class::Live } else { Class::Bulk },
+                Progress::default(),
+            ),
             Some(&PART_KIND) if channel == Some(Channel::Bulk) => self.handle_part(connection, &item),
             _ => self.handle_notice(connection, &item, if is_live { Class::Live } else { Class::Control }),
         };
@@ -160,7 +163,7 @@ impl Node {
         connection: ConnectionId,
         item: &Bytes,
         class: Class,
-        progress: Option<Progress>,
+        progress: Progress,
     ) -> Result<(), InputError> {
         let sealed = SealedTransaction::decode(item.clone())?;
         let (header, staged_bytes) = (sealed.header, sealed.get_staged_bytes());
@@ -181,15 +184,14 @@ impl Node {
         }
         match sealed.start_validation() {
             Ok(mut validation) => {
-                let is_forwarded = progress.as_ref().is_some_and(|progress| progress.is_forwarded);
-                progress.into_iter().for_each(|progress| validation.skip_prefix(progress.validation));
+                validation.skip_prefix(progress.validation);
                 let (source, item) = (connection, item.clone());
                 self.advance_validation(UnvalidatedTransaction {
                     index,
                     source,
                     item,
                     class,
-                    is_forwarded,
+                    is_forwarded: progress.is_forwarded,
                     staged_bytes,
                     validation,
                 });

@@ -31,8 +31,13 @@ impl Node {
         let detour =
             self.needs_detour().then(|| self.monitor.detour.filter(is_on_time).or_else(find_nearest)).flatten();
         let previous = std::mem::replace(&mut self.monitor.detour, detour);
-        for connection in [previous, detour].into_iter().flatten().filter(|_| previous != detour) {
-            self.links.get_mut(&connection).map(|link| link.request_hello(Duration::ZERO));
+        if previous == detour {
+            return;
+        }
+        for connection in [previous, detour].into_iter().flatten() {
+            if let Some(link) = self.links.get_mut(&connection) {
+                link.request_hello(Duration::ZERO);
+            }
         }
     }
 }
