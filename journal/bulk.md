@@ -71,6 +71,12 @@ stalls of that length. Its nodes requested up to 2,674 items at once, which thei
 all owners took 10 s there. Now a duplicate also shows that the path works, 32 requests may be outstanding within a region, and a
 node whose parent is heard waits 1.2 s.
 
+All neighbors shared the 65,536 stored offers and the 32 requests. The second limit was the weaker: 100 offers of items that do
+not exist held every request for seconds. The 32 now apply to each neighbor, so a node with two backup uplinks may have 64.
+For the stored offers, a fixed share of 512 links would be too small for one large transaction, and evicting from the longest
+queue needs a queue for each link, which loses the order of arrival. Instead no neighbor gets more entries than remain free,
+of twice the former total.
+
 ## Rejected
 
 A hub that put off its own validation and apply while other regions waited for it. It delayed the hub by 0.8 s whenever one

@@ -11,6 +11,7 @@ use zroute_table::OwnerIndex;
 
 use super::MAX_OWNER_PENDING_BYTES;
 use crate::budgets::BYTES_PER_WORK_UNIT;
+use crate::data::label::NodeId;
 use crate::encoding::{HashMap, get_checksum};
 use crate::limits::MAX_TRANSACTION_BYTES;
 use crate::link::Direction;
@@ -25,7 +26,7 @@ pub(super) const OFFER_DELAY: Duration = millis(100);
 const STALL_TIMEOUT: Duration = millis(350);
 /// The same for an offer from a backup uplink while the parent is heard. The parent then has a backup path of its own.
 const PARENT_STALL_TIMEOUT: Duration = millis(1200);
-/// Items that may be outstanding within the region. The own path delivers them again if it was only slow.
+/// Requests outstanding at one neighbor in the region. The own path delivers the items again if it was only slow.
 const MAX_LOCAL_REQUESTS: usize = 32;
 /// After this time a requested item may be requested from another neighbor.
 const REQUEST_TIMEOUT: Duration = millis(1000);
@@ -36,13 +37,29 @@ const RETENTION_TIME: Duration = millis(2500);
 const MAX_RETAINED_BYTES: usize = MAX_OWNER_PENDING_BYTES;
 /// Memory that a retained item takes besides its bytes.
 const RETAINED_OVERHEAD_BYTES: usize = 128;
-/// Offers that a node remembers, and that one message holds. Further items are left to sync.
-const MAX_OFFERS: usize = 65_536;
+/// Offers that one message holds. Further items are left to sync.
+const MAX_MESSAGE_OFFERS: usize = 65_536;
+/// Received offers and outstanding requests of all neighbors. No neighbor gets more of them than remain free.
+const MAX_ENTRIES: usize = 2 * MAX_MESSAGE_OFFERS;
 
 #[derive(Debug)]
 struct RetainedItem {
     item: Bytes,
     origin: Option<OwnerIndex>,
+}
+
+#[derive(Debug)]
+struct ReceivedOffer {
+    received_at: Time,
+    connection: ConnectionId,
+    neighbor: NodeId,
+    checksum: u64,
+}
+
+#[derive(Debug)]
+struct Request {
+    sent_at: Time,
+    neighbor: NodeId,
 }
 
 #[derive(Debug, Default)]
@@ -52,11 +69,19 @@ pub(super) struct Offers {
     expiries: VecDeque<(Time, u64)>,
     retained_bytes: usize,
     /// Offers of items that this node lacked, oldest first.
-    received: VecDeque<(Time, ConnectionId, u64)>,
-    /// The outstanding requests and their times.
-    requested: HashMap<u64, Time>,
-    /// Arrival of the last bulk item that was not requested.
+    received: Vec<ReceivedOffer>,
+    /// The outstanding requests, by checksum.
+    requested: HashMap<u64, Request>,
+    /// Each neighbor's entries in `received` and `requested` after the last pass, plus its offers since.
+    entry_counts: HashMap<NodeId, usize>,
+    /// Arrival of the last bulk item that was not requested. Requested ones say nothing about the node's own path.
     progress_at: Time,
+}
+
+fn count_by_neighbor(neighbors: impl Iterator<Item = NodeId>) -> HashMap<NodeId, usize> {
+    let mut counts = HashMap::default();
+    neighbors.for_each(|neighbor| *counts.entry(neighbor).or_default() += 1);
+    counts
 }
 
 impl Offers {
@@ -99,20 +124,28 @@ impl Node {
         let offering = self.links.iter_mut().filter(|(_, link)| !link.bulk_queue.offers.is_empty());
         let offers: Vec<_> = offering.map(|(id, link)| (*id, std::mem::take(&mut link.bulk_queue.offers))).collect();
         for (connection, mut items) in offers {
-            items.truncate(MAX_OFFERS);
+            items.truncate(MAX_MESSAGE_OFFERS);
             self.send_message(connection, Channel::Control, &Message::BulkOffer(items));
         }
         self.timers.schedule(Timer::BulkExpiry, self.now + RETENTION_TIME);
     }
 
     pub(crate) fn handle_offer(&mut self, connection: ConnectionId, items: &[ItemId]) {
-        let (now, flooding) = (self.now, &mut self.flooding);
-        let missing = items.iter().map(|item| item.0).filter(|checksum| !flooding.seen.contains(*checksum));
-        let room = MAX_OFFERS - flooding.offers.received.len();
-        flooding.offers.received.extend(missing.take(room).map(|checksum| (now, connection, checksum)));
-        if !flooding.offers.received.is_empty() {
-            self.timers.schedule(Timer::BulkRequests, now + STALL_TIMEOUT);
+        let Some(neighbor) = self.links.get(&connection).and_then(|link| Some(link.peer?.id)) else { return };
+        let (offers, seen) = (&mut self.flooding.offers, &self.flooding.seen);
+        let mut missing = items.iter().map(|item| item.0).filter(|checksum| !seen.contains(*checksum)).peekable();
+        if missing.peek().is_none() {
+            return;
         }
+        let previous_length = offers.received.len();
+        let free_count = MAX_ENTRIES - previous_length - offers.requested.len();
+        let entry_count = offers.entry_counts.entry(neighbor).or_default();
+        // Each accepted offer raises `entry_count` and lowers `free_count`, until the two are equal.
+        let room = free_count.saturating_sub(*entry_count) / 2;
+        let create_offer = |checksum| ReceivedOffer { received_at: self.now, connection, neighbor, checksum };
+        offers.received.extend(missing.take(room).map(create_offer));
+        *entry_count += offers.received.len() - previous_length;
+        self.timers.schedule(Timer::BulkRequests, self.now + STALL_TIMEOUT);
     }
 
     /// Asks for the offered items that have not arrived, unless the node's own path still delivers.
@@ -121,26 +154,32 @@ impl Node {
         let (offers, seen) = (&mut self.flooding.offers, &self.flooding.seen);
         let has_parent = links.values().any(|link| link.is_bulk_parent && now < link.last_heard_at + STALL_TIMEOUT);
         let (mut requests, mut deadline) = (BTreeMap::<ConnectionId, Vec<ItemId>>::new(), NEVER);
-        offers.requested.retain(|_, requested_at| now < *requested_at + REQUEST_TIMEOUT);
-        offers.received.retain(|&(offered_at, connection, checksum)| {
+        offers.requested.retain(|_, request| now < request.sent_at + REQUEST_TIMEOUT);
+        let mut request_counts = count_by_neighbor(offers.requested.values().map(|request| request.neighbor));
+        offers.received.retain(|&ReceivedOffer { received_at, connection, neighbor, checksum }| {
             let Some(link) = links.get(&connection) else { return false };
-            if seen.contains(checksum) || now >= offered_at + RETENTION_TIME {
+            if seen.contains(checksum) || now >= received_at + RETENTION_TIME {
                 return false;
             }
             let is_backup_uplink = has_parent && link.get_direction() == Some(Direction::Up);
-            let stalled_at = offered_at.max(offers.progress_at) + STALL_TIMEOUT + link.rtt.get();
+            let stalled_at = received_at.max(offers.progress_at) + STALL_TIMEOUT + link.rtt.get();
             deadline = deadline.min(stalled_at);
             let due_at =
                 if is_backup_uplink { stalled_at + (PARENT_STALL_TIMEOUT - STALL_TIMEOUT) } else { stalled_at };
-            let max_requests = if link.is_in_region() { MAX_LOCAL_REQUESTS } else { MAX_OFFERS };
-            if now < due_at || offers.requested.len() >= max_requests || offers.requested.contains_key(&checksum) {
+            let request_count = request_counts.entry(neighbor).or_default();
+            let is_at_limit = link.is_in_region() && *request_count >= MAX_LOCAL_REQUESTS;
+            if now < due_at || is_at_limit || offers.requested.contains_key(&checksum) {
                 return true;
             }
-            offers.requested.insert(checksum, now);
+            *request_count += 1;
+            offers.requested.insert(checksum, Request { sent_at: now, neighbor });
             requests.entry(connection).or_default().push(ItemId(checksum));
             false
         });
-        if offers.received.is_empty() && offers.requested.is_empty() {
+        let offering = offers.received.iter().map(|offer| offer.neighbor);
+        offers.entry_counts =
+            count_by_neighbor(offering.chain(offers.requested.values().map(|request| request.neighbor)));
+        if offers.entry_counts.is_empty() {
             (offers.received, offers.requested) = Default::default();
         } else {
             self.timers.schedule(Timer::BulkRequests, deadline.clamp(now + PASS_INTERVAL, now + REQUEST_TIMEOUT));

@@ -129,3 +129,35 @@ fn offered_parts_are_requested_once_and_only_after_the_primary_path_stalls() {
     fixture.run_for(200);
     assert_eq!(take_requests(&mut fixture), [(HEALTHY, Message::BulkRequest(list_item_ids(&parts[2..])))]);
 }
+
+#[test]
+fn endless_offers_of_one_neighbor_do_not_block_those_of_another() {
+    // 100 offers exceed only the limit on outstanding requests. 70,000 also exceed the limit on stored offers.
+    for (faulty_peer, offer_count) in [(FAULTY, 100), (FAULTY, 70_000), (3, 100), (3, 70_000)] {
+        let (mut fixture, parts) = (Fixture::start(), create_parts(1));
+        let mut unknown_ids = (0u64..).map(|index| ItemId(xxh3_64(&index.to_le_bytes())));
+        let mut send_unknown_offers = |fixture: &mut Fixture| {
+            fixture.send_message(faulty_peer, &Message::BulkOffer(unknown_ids.by_ref().take(offer_count).collect()))
+        };
+        for _ in 0..3 {
+            send_unknown_offers(&mut fixture);
+            fixture.run_for(450);
+        }
+        send_unknown_offers(&mut fixture);
+        fixture.send_message(HEALTHY, &Message::BulkOffer(list_item_ids(&parts)));
+        fixture.run_for(450);
+        let expected = (HEALTHY, Message::BulkRequest(list_item_ids(&parts)));
+        assert!(take_requests(&mut fixture).contains(&expected), "{offer_count} offers of peer {faulty_peer}");
+    }
+}
+
+#[test]
+fn requests_for_the_offers_of_one_neighbor_are_bounded() {
+    let (mut fixture, mut unknown_ids) = (Fixture::start(), (0u64..).map(ItemId));
+    for _ in 0..3 {
+        fixture.send_message(3, &Message::BulkOffer(unknown_ids.by_ref().take(70_000).collect()));
+        fixture.run_for(400);
+    }
+    let count_items = |(_, message)| if let Message::BulkRequest(items) = message { items.len() } else { 0 };
+    assert_eq!(take_requests(&mut fixture).into_iter().map(count_items).sum::<usize>(), 65_536);
+}
