@@ -2,6 +2,7 @@
 //!
 //! Values are postcard-encoded, so the order of fields and variants is part of [`PROTOCOL_VERSION`].
 
+mod encoder;
 mod part;
 mod validation;
 
@@ -11,9 +12,10 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+pub(crate) use self::encoder::MessageEncoder;
 pub(crate) use self::part::PART_KIND;
 pub use self::part::Part;
-use crate::data::compression::{append_block, read_block};
+use crate::data::compression::read_block;
 use crate::data::label::NodeId;
 use crate::data::snapshot::{Epoch, Snapshot};
 use crate::data::version_set::{Coverage, VersionSet};
@@ -372,7 +374,7 @@ impl Notice {
 impl Message {
     /// Returns the compressed encoding with its checksum.
     pub fn encode(&self) -> Bytes {
-        append_checksum(append_block(Vec::new(), &encode_into(Vec::new(), self))).into()
+        MessageEncoder::new(self, 0).finish()
     }
 
     /// Verifies the checksum, decompresses within the limit of `channel`, decodes, and checks what a node would relay.

@@ -4,16 +4,14 @@ use std::ops::Bound::{Excluded, Included, Unbounded};
 
 use zroute_table::MAX_OWNERS;
 
-use crate::data::compression::BlockWriter;
 use crate::data::snapshot::{Snapshot, SnapshotSorter, UnsortedSnapshot};
 use crate::data::version_set::VersionSet;
-use crate::encoding::{append_checksum, encode_into};
 use crate::link::Direction;
 use crate::membership::member::Member;
 use crate::network::{Channel, ConnectionId, Network};
 use crate::node::Node;
 use crate::timers::{Timer, millis};
-use crate::wire::{FetchReply, FetchRequest, Message};
+use crate::wire::{FetchReply, FetchRequest, Message, MessageEncoder};
 
 /// Work for one message, in bytes of entries. It bounds the time that either end spends on it.
 const MESSAGE_WORK_BYTES: usize = 96 << 10;
@@ -35,7 +33,7 @@ pub(super) enum LargeReply {
     Copied(UnsortedSnapshot),
     Sorting(SnapshotSorter),
     Sorted(Box<Snapshot>),
-    Serialized(Vec<u8>, BlockWriter),
+    Encoding(MessageEncoder),
 }
 
 impl Node {
@@ -69,16 +67,15 @@ impl Node {
             }),
             LargeReply::Sorted(snapshot) => {
                 self.charge_reply_window(connection, &snapshot);
-                let buffer = Vec::with_capacity(snapshot.count_bytes());
+                let capacity_bytes = snapshot.count_bytes();
                 let message = Message::FetchReplies(vec![(snapshot.owner, FetchReply::Snapshot(snapshot))]);
-                Some(LargeReply::Serialized(encode_into(buffer, &message), BlockWriter::default()))
+                Some(LargeReply::Encoding(MessageEncoder::new(&message, capacity_bytes)))
             }
-            LargeReply::Serialized(raw, mut writer) => {
-                if !writer.compress_frame(&raw) {
-                    return Some(LargeReply::Serialized(raw, writer));
+            LargeReply::Encoding(mut encoder) => {
+                if !encoder.compress_frame() {
+                    return Some(LargeReply::Encoding(encoder));
                 }
-                let encoded = append_checksum(writer.append_block(Vec::new(), &raw));
-                network.send_message(connection, Channel::Sync, encoded.into());
+                network.send_message(connection, Channel::Sync, encoder.finish());
                 None
             }
         }
