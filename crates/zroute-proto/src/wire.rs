@@ -37,7 +37,7 @@ pub enum Datagram<'a> {
     Data {
         /// Position in the connection's sequence of `Data` datagrams, from 0.
         sequence: u64,
-        /// Items, each with a length prefix. An item is an encoded transaction or [`Notice`].
+        /// Items for [`split_items`], each with a length prefix: an encoded transaction or [`Notice`], or a fragment of one.
         #[serde(serialize_with = "serialize_bytes")]
         items: &'a [u8],
     },
@@ -357,6 +357,17 @@ impl<'a> Datagram<'a> {
     pub fn decode(bytes: &'a [u8]) -> Result<Self, InputError> {
         contain_panic(|| decode(verify_checksum(bytes)?))
     }
+}
+
+/// Splits the `items` of a [`Datagram::Data`]. An invalid length prefix yields an error and ends the iteration.
+pub fn split_items(mut items: &[u8]) -> impl Iterator<Item = postcard::Result<&[u8]>> {
+    std::iter::from_fn(move || {
+        let encoded = Some(std::mem::take(&mut items)).filter(|encoded| !encoded.is_empty())?;
+        Some(postcard::take_from_bytes(encoded).map(|(item, rest)| {
+            items = rest;
+            item
+        }))
+    })
 }
 
 impl Notice {

@@ -1,7 +1,7 @@
 //! Turns a correct node into a faulty owner, by rewriting its datagrams on their way out.
 
 use bytes::Bytes;
-use zroute_proto::wire::Datagram;
+use zroute_proto::wire::{Datagram, split_items};
 use zroute_proto::{Change, Content, NodeId, SealedTransaction, TransactionHeader};
 
 use crate::workload::{APP_NAMES, get_address};
@@ -31,9 +31,9 @@ impl FaultyOwner {
     }
 
     pub(crate) fn rewrite_datagram(&mut self, datagram: &mut Bytes) {
-        let Ok(Datagram::Data { sequence, mut items }) = Datagram::decode(datagram) else { return };
+        let Ok(Datagram::Data { sequence, items }) = Datagram::decode(datagram) else { return };
         let mut rewritten_items = Vec::new();
-        while let Ok((item, rest)) = postcard::take_from_bytes::<&[u8]>(items) {
+        for item in split_items(items).flatten() {
             let mut item = Bytes::copy_from_slice(item);
             if let Ok(SealedTransaction { header, .. }) = SealedTransaction::decode(item.clone())
                 && header.owner == self.owner
@@ -42,7 +42,6 @@ impl FaultyOwner {
                 item = encode_invalid_transaction(&header);
             }
             rewritten_items.extend(postcard::to_stdvec(item.as_ref()).expect("a slice has an encoding"));
-            items = rest;
         }
         *datagram = Datagram::Data { sequence, items: &rewritten_items }.encode().into();
     }

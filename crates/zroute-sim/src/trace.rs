@@ -3,7 +3,7 @@
 use std::fmt::Display;
 
 use bytes::Bytes;
-use zroute_proto::wire::{Datagram, Message, Notice, Part};
+use zroute_proto::wire::{Datagram, Message, Notice, Part, split_items};
 use zroute_proto::{Channel, NodeId, SealedTransaction};
 
 use crate::fleet::START_TIME;
@@ -31,13 +31,9 @@ fn describe_input(input: &Input) -> String {
         Input::Closed(_) => "closed".to_owned(),
         Input::ChannelDrained => "drained".to_owned(),
         Input::Datagram(_, bytes) => match Datagram::decode(bytes) {
-            Ok(Datagram::Data { sequence, mut items }) => {
-                let mut text = format!("Data {sequence}");
-                while let Ok((item, rest)) = postcard::take_from_bytes::<&[u8]>(items) {
-                    text = format!("{text} | {}", describe_item(item));
-                    items = rest;
-                }
-                text
+            Ok(Datagram::Data { sequence, items }) => {
+                let descriptions = split_items(items).flatten().map(describe_item);
+                descriptions.fold(format!("Data {sequence}"), |text, description| format!("{text} | {description}"))
             }
             datagram => format!("{datagram:?}"),
         },

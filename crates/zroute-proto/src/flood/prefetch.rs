@@ -11,21 +11,22 @@ use crate::data::label::NodeId;
 use crate::data::transaction::TRANSACTION_KIND;
 use crate::encoding::get_checksum;
 use crate::node::Node;
+use crate::wire::split_items;
 
 /// A datagram holds at most this many transactions of one upsert.
 const MAX_PREFETCHED_ITEMS: usize = 24;
 
 impl Node {
     /// Loads what handling the transactions among `items` will read. It changes nothing, and trusts nothing in them.
-    pub(super) fn prefetch_items(&self, mut items: &[u8]) {
+    pub(super) fn prefetch_items(&self, items: &[u8]) {
         let mut keys = SmallVec::<[_; MAX_PREFETCHED_ITEMS]>::new();
+        let mut items = split_items(items);
         while keys.len() < MAX_PREFETCHED_ITEMS
-            && let Ok((item, rest)) = postcard::take_from_bytes::<&[u8]>(items)
+            && let Some(Ok(item)) = items.next()
         {
             if let Ok((TRANSACTION_KIND, owner)) = postcard::from_bytes::<(u8, NodeId)>(item) {
                 keys.push((get_checksum(item), owner));
             }
-            items = rest;
         }
         if keys.len() < 2 {
             return;

@@ -18,7 +18,7 @@ use crate::node::Node;
 use crate::rate_limiter::Rate;
 use crate::rejection::{InputError, RejectionReason};
 use crate::timers::{Timer, millis};
-use crate::wire::{Notice, PART_KIND};
+use crate::wire::{Notice, PART_KIND, split_items};
 
 /// Live bytes that a receiver takes from one owner. It leaves room for stops, which owners exempt, and for replays.
 const RECEIVER_LIVE_RATE: Rate = Rate { per_second: 4 * OWNER_LIVE_RATE.per_second, burst: 16 * OWNER_LIVE_RATE.burst };
@@ -44,17 +44,11 @@ impl Node {
         }
         self.prefetch_items(items);
         let buffer = Bytes::copy_from_slice(items);
-        let mut rest = buffer.as_ref();
-        while !rest.is_empty() {
-            match postcard::take_from_bytes::<&[u8]>(rest) {
-                Ok((item, remainder)) => {
-                    match item.first() {
-                        Some(&FRAGMENT_KIND) => self.handle_fragment(connection, &buffer.slice_ref(item)),
-                        _ => self.handle_item(connection, buffer.slice_ref(item), None),
-                    }
-                    rest = remainder;
-                }
-                Err(error) => return self.reject_from_link(connection, error.into(), items),
+        for item in split_items(&buffer) {
+            match item {
+                Ok(item @ [FRAGMENT_KIND, ..]) => self.handle_fragment(connection, &buffer.slice_ref(item)),
+                Ok(item) => self.handle_item(connection, buffer.slice_ref(item), None),
+                Err(error) => self.reject_from_link(connection, error.into(), items),
             }
         }
     }

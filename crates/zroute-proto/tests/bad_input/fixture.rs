@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use zroute_proto::log::Replay;
 use zroute_proto::wire::{
-    Datagram, Head, Hello, LinkRecord, MapEntry, Message, Notice, Part, Payload, RecordLink, Routed,
+    Datagram, Head, Hello, LinkRecord, MapEntry, Message, Notice, Part, Payload, RecordLink, Routed, split_items,
 };
 use zroute_proto::{
     Change, ChangeSetBuilder, Channel, Config, ConnectionId, Coverage, Epoch, Event, Network, Node, NodeId, Rejection,
@@ -292,11 +292,8 @@ impl Fixture {
     pub(crate) fn list_sent_items(&self) -> Vec<Bytes> {
         let mut sent_items = Vec::new();
         for (_, datagram) in &self.network.datagrams {
-            let Datagram::Data { mut items, .. } = Datagram::decode(datagram).unwrap() else { continue };
-            while let Ok((item, rest)) = postcard::take_from_bytes(items) {
-                sent_items.push(item);
-                items = rest;
-            }
+            let Datagram::Data { items, .. } = Datagram::decode(datagram).unwrap() else { continue };
+            sent_items.extend(split_items(items).map(|item| Bytes::copy_from_slice(item.unwrap())));
         }
         for (_, channel, bytes) in &self.network.messages {
             if *channel == Channel::Bulk {

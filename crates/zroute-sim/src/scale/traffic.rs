@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use zroute_proto::Channel;
-use zroute_proto::wire::{Datagram, FetchReply, Message, NOTICE_KIND};
+use zroute_proto::wire::{Datagram, FetchReply, Message, NOTICE_KIND, split_items};
 
 use crate::network::Input;
 
@@ -43,13 +43,12 @@ impl TrafficMeter {
         let mut add_bytes = |kind, count: usize| self.byte_counts.entry(kind).or_default()[direction] += count as u64;
         match input {
             Input::Datagram(_, bytes) => match Datagram::decode(bytes) {
-                Ok(Datagram::Data { mut items, .. }) => {
-                    while let Ok((item, rest)) = postcard::take_from_bytes::<&[u8]>(items) {
+                Ok(Datagram::Data { items, .. }) => {
+                    for item in split_items(items).flatten() {
                         add_bytes(
                             if item.first() == Some(&NOTICE_KIND) { "notices" } else { "transactions" },
                             item.len(),
                         );
-                        items = rest;
                     }
                 }
                 _ => add_bytes("hellos and repair", bytes.len()),
