@@ -162,7 +162,6 @@ impl Node {
         }
         self.counters.received_message_bytes += message.len() as u64;
         if channel == Channel::Bulk {
-            self.flooding.bulk_received_at = Some(self.now);
             return self.handle_item(connection, message, Some(channel));
         }
         if !self.admit_message(connection) {

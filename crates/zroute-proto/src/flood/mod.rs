@@ -68,7 +68,7 @@ pub(crate) struct Flooding {
     is_lossy: bool,
     /// Measures the larger live transactions of all owners.
     live_limiter: RateLimiter,
-    /// Arrival of the last transaction on a bulk channel.
+    /// Arrival of the last item on a bulk channel. Unlike for offers, requested ones count: a fetch would repeat them too.
     pub bulk_received_at: Option<Time>,
     pub budgets: MemberBudgets,
 }

@@ -108,6 +108,7 @@ impl Node {
     /// Handles one item, which arrived on `channel` or in a datagram.
     pub(crate) fn handle_item(&mut self, connection: ConnectionId, item: Bytes, channel: Option<Channel>) {
         if channel == Some(Channel::Bulk) {
+            self.flooding.bulk_received_at = Some(self.now);
             self.flooding.offers.observe_item(self.now, get_checksum(&item));
         }
         if self.flooding.seen.contains(get_checksum(&item)) {
