@@ -15,6 +15,8 @@ pub(crate) struct Revision {
     /// `None` for a delete.
     pub(crate) state: Option<State>,
     pub(crate) app: usize,
+    /// Length of the incompressible metadata value, or zero for ordinary metadata.
+    pub(crate) padding_bytes: usize,
     /// The write that created this revision, unless another write has repeated it.
     pub(crate) only_write: Option<usize>,
     /// Number of writes of this revision that were not refused, and so may have taken effect.
@@ -100,7 +102,12 @@ impl OwnerHistory {
 
     /// Records a write of `changes`, each a key with its state and app, and returns the write's index.
     /// A change repeats the key's last revision if `is_repeat` or if both are deletes.
-    pub(crate) fn record_write(&mut self, changes: &[(Key, Option<State>, usize)], is_repeat: bool) -> usize {
+    pub(crate) fn record_write(
+        &mut self,
+        changes: &[(Key, Option<State>, usize)],
+        padding_bytes: usize,
+        is_repeat: bool,
+    ) -> usize {
         let (write, boot) = (self.writes.len(), self.boot);
         let mut record = WriteRecord {
             changes: Vec::new(),
@@ -122,6 +129,7 @@ impl OwnerHistory {
                 None => revisions.push(Revision {
                     state,
                     app,
+                    padding_bytes,
                     only_write: Some(write),
                     possible_write_count: 1,
                     first_boot: boot,
@@ -138,7 +146,7 @@ impl OwnerHistory {
     }
 
     pub(crate) fn record_drain(&mut self, now: Time, is_drained: bool) -> usize {
-        let write = self.record_write(&[], false);
+        let write = self.record_write(&[], 0, false);
         self.writes[write].drain = Some(is_drained);
         (self.is_drained, self.attribute_change_time) = (None, now);
         write

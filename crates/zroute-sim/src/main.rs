@@ -2,7 +2,6 @@
 
 #![forbid(unsafe_code)]
 
-use std::ops::RangeInclusive;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
@@ -45,6 +44,9 @@ enum Command {
         /// Skips the seeds whose fleet has more hosts. Small fleets are cheap, and find most faults of recovery.
         #[arg(long, default_value_t = usize::MAX, hide_default_value = true)]
         max_hosts: usize,
+        /// Skips the seeds that write no transaction large enough to travel in parts.
+        #[arg(long)]
+        large_writes: bool,
     },
     /// Runs one seed again, and prints its fleet and schedule.
     Replay {
@@ -60,7 +62,7 @@ enum Command {
     Heal(HealOptions),
 }
 
-fn run_seeds(first_seed: u64, seed_count: u64, host_counts: RangeInclusive<usize>) -> anyhow::Result<()> {
+fn run_seeds(first_seed: u64, seed_count: u64, is_selected: impl Fn(u64) -> bool) -> anyhow::Result<()> {
     let end_seed =
         first_seed.checked_add(seed_count).ok_or_else(|| anyhow::anyhow!("--first-seed + --seeds overflows"))?;
     let start = Instant::now();
@@ -71,9 +73,7 @@ fn run_seeds(first_seed: u64, seed_count: u64, host_counts: RangeInclusive<usize
             let result = run_seed(seed, false).inspect_err(|violation| println!("seed {seed}: {violation}"));
             result.ok().map(|report| (seed, report))
         };
-        let is_selected =
-            |seed: &u64| host_counts.contains(&RandomScenario::generate(*seed).options.topology.get_host_count());
-        let seeds: Vec<u64> = (batch_start..batch_end).filter(is_selected).collect();
+        let seeds: Vec<u64> = (batch_start..batch_end).filter(|&seed| is_selected(seed)).collect();
         for result in seeds.into_par_iter().with_max_len(1).map(run_and_report).collect::<Vec<_>>() {
             let Some((seed, report)) = result else {
                 failure_count += 1;
@@ -111,14 +111,20 @@ fn replay_seed(seed: u64, is_tracing: bool) -> anyhow::Result<()> {
     }
     println!("{:?}, retention: {:?}", options.profile, options.retention);
     schedule.iter().for_each(|(delay, action)| println!("+{delay:.3?} {action:?}"));
-    println!("{:?}", run_seed(seed, is_tracing)?);
+    println!("{:#?}", run_seed(seed, is_tracing)?);
     Ok(())
 }
 
 fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     rayon::ThreadPoolBuilder::new().num_threads(arguments.threads).build_global()?;
     match arguments.command {
-        Command::Run { first_seed, seeds, min_hosts, max_hosts } => run_seeds(first_seed, seeds, min_hosts..=max_hosts),
+        Command::Run { first_seed, seeds, min_hosts, max_hosts, large_writes } => {
+            run_seeds(first_seed, seeds, |seed| {
+                (!large_writes || RandomScenario::has_large_writes(seed))
+                    && (min_hosts..=max_hosts)
+                        .contains(&RandomScenario::generate(seed).options.topology.get_host_count())
+            })
+        }
         Command::Replay { seed, trace } => replay_seed(seed, trace),
         Command::Heal(options) => scale::measure_heal(&options, |line| println!("{line}")).map(drop),
         Command::Scale(options) => scale::measure_fleet(&options, |line| println!("{line}")).map(drop),

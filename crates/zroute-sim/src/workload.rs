@@ -3,11 +3,15 @@
 //! A row's address encodes its revision and all other fields follow from that, so any row in any table can be traced
 //! to the write that produced it and compared with it.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::ops::Range;
+use std::sync::LazyLock;
 
-use rand::RngExt;
+use rand::distr::{Alphanumeric, SampleString};
 use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
 use zroute_proto::{ChangeSetBuilder, Write};
 use zroute_table::{Row, State};
 
@@ -17,12 +21,30 @@ use crate::{HostIndex, Random, Time};
 /// All rows belong to these apps, so looking them up yields every route.
 pub(crate) const APP_NAMES: [&str; 3] = ["checkout", "search", "video"];
 const METADATA_KEY: &str = "release";
+/// Longest padding that fits in a row's metadata.
+pub(crate) const MAX_PADDING_BYTES: usize = zroute_proto::limits::MAX_METADATA_BYTES - METADATA_KEY.len();
+/// The number of offsets in [`PADDING_TEXT`], which is a prime. The rows of one transaction do not overlap there.
+const PADDING_OFFSET_COUNT: usize = 1_048_573;
+
+/// Random text of which each padding is a substring, so that a scan compares it without generating it.
+static PADDING_TEXT: LazyLock<String> = LazyLock::new(|| {
+    Alphanumeric.sample_string(&mut Random::seed_from_u64(0), PADDING_OFFSET_COUNT + MAX_PADDING_BYTES)
+});
 
 /// A request to an owner.
 #[derive(Clone, Debug)]
 pub enum ClientWrite {
     /// One transaction that gives each key a new value in this state, or deletes it for `None`.
     Changes(Vec<(Key, Option<State>)>),
+    /// One transaction of rows with random metadata, which compression shrinks by only a quarter.
+    Padded {
+        /// The keys that get a new value.
+        keys: Range<Key>,
+        /// The state of every row.
+        state: State,
+        /// Length of each row's metadata value.
+        padding_bytes: usize,
+    },
     /// Sends the last value of each key again.
     Repeat(Vec<Key>),
     /// Gives these keys new values and deletes all others.
@@ -69,6 +91,7 @@ impl ClientWrite {
         let changes: Vec<_> = match self {
             Self::Drain(is_drained) => return (history.record_drain(now, *is_drained), Write::Drain(*is_drained)),
             Self::Changes(changes) => changes.iter().map(|&(key, state)| create_change(key, state)).collect(),
+            Self::Padded { keys, state, .. } => keys.clone().map(|key| create_change(key, Some(*state))).collect(),
             Self::Repeat(keys) => keys.iter().map(|&key| create_change(key, Some(State::Running))).collect(),
             Self::Replace(rows) => {
                 let mut states: BTreeMap<_, _> = (0..history.keys.len()).map(|key| (key, None)).collect();
@@ -76,13 +99,14 @@ impl ClientWrite {
                 states.into_iter().map(|(key, state)| create_change(key, state)).collect()
             }
         };
-        let write = history.record_write(&changes, matches!(self, Self::Repeat(_)));
+        let padding_bytes = if let Self::Padded { padding_bytes, .. } = self { *padding_bytes } else { 0 };
+        let write = history.record_write(&changes, padding_bytes, matches!(self, Self::Repeat(_)));
         let is_replace = matches!(self, Self::Replace(_));
         let mut builder = ChangeSetBuilder::default();
         for &(key, index) in &history.writes[write].changes {
             let revision = &history.keys[key].revisions[index];
             let result = match revision.state {
-                Some(state) => push_row(&mut builder, key, index, state, revision.app),
+                Some(state) => push_row(&mut builder, key, index, state, revision.app, revision.padding_bytes),
                 None if is_replace => Ok(()),
                 None => builder.push_delete(&format_id(key)),
             };
@@ -99,8 +123,10 @@ pub(crate) fn push_row(
     revision: usize,
     state: State,
     app: usize,
+    padding_bytes: usize,
 ) -> Result<(), zroute_proto::InvalidChange> {
-    let metadata = BTreeMap::from_iter(get_release(revision).map(|release| (METADATA_KEY.to_owned(), release)));
+    let value = get_metadata_value(key, revision, padding_bytes);
+    let metadata = BTreeMap::from_iter(value.map(|value| (METADATA_KEY.to_owned(), value.into_owned())));
     builder.push_upsert(
         &format_id(key),
         APP_NAMES[app],
@@ -136,8 +162,12 @@ fn get_weight(revision: usize) -> u16 {
     100 + (revision % 3) as u16
 }
 
-fn get_release(revision: usize) -> Option<String> {
-    (revision % 4 == 1).then(|| format!("v{revision}"))
+fn get_metadata_value(key: Key, revision: usize, padding_bytes: usize) -> Option<Cow<'static, str>> {
+    if padding_bytes == 0 {
+        return (revision % 4 == 1).then(|| format!("v{revision}").into());
+    }
+    let offset = (key * padding_bytes + revision) % PADDING_OFFSET_COUNT;
+    Some(PADDING_TEXT[offset..offset + padding_bytes].into())
 }
 
 /// Returns the key and revision of `row` if its fields are exactly those of a write in `history`.
@@ -148,9 +178,9 @@ pub(crate) fn identify_row(history: &OwnerHistory, row: &Row<'_>) -> Option<(Key
         IpAddr::V6(ip) => ip.to_bits() as u32 as usize,
     };
     let revision = history.keys.get(key)?.revisions.get(index)?;
-    let is_metadata_equal = match get_release(index) {
-        Some(release) => {
-            row.metadata.ends_with(release.as_bytes()) && row.metadata[2..].starts_with(METADATA_KEY.as_bytes())
+    let is_metadata_equal = match get_metadata_value(key, index, revision.padding_bytes) {
+        Some(value) => {
+            row.metadata.ends_with(value.as_bytes()) && row.metadata[2..].starts_with(METADATA_KEY.as_bytes())
         }
         None => row.metadata.is_empty(),
     };

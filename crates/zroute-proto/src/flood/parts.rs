@@ -153,7 +153,10 @@ impl Node {
         self.timers.schedule(Timer::BulkExpiry, self.now + PART_TIMEOUT);
         self.timers.schedule(Timer::Validation, self.now);
         match self.flooding.partial.insert(self.now, index, part, is_relayed) {
-            Some((transaction, progress)) => self.handle_transaction(connection, &transaction, Class::Bulk, progress),
+            Some((transaction, progress)) => {
+                self.counters.assembled_transactions += 1;
+                self.handle_transaction(connection, &transaction, Class::Bulk, progress)
+            }
             None => Ok(()),
         }
     }

@@ -165,6 +165,7 @@ impl Node {
         }
         if entries.is_empty() {
             replica.adopt_versions(&mut self.store, snapshot);
+            self.counters.sliced_merges += 1;
             self.publish_merge(index, snapshot, &snapshot.versions);
             return Some(true);
         }

@@ -58,7 +58,7 @@ impl RandomScenario {
         candidates.into_iter().filter(|&candidate| candidate == host || self.random.random()).collect()
     }
 
-    fn add_pair(&mut self, start: Duration, duration: Duration, begin: Action, end: Action) {
+    pub(super) fn add_pair(&mut self, start: Duration, duration: Duration, begin: Action, end: Action) {
         self.schedule.extend([(start, begin), (start + duration, end)]);
     }
 
@@ -72,7 +72,7 @@ impl RandomScenario {
         self.add_pair(start, duration, Action::AddLinkFault(id, fault), Action::RemoveLinkFault(id));
     }
 
-    fn add_restart(&mut self, host: HostIndex, start: Duration, duration: Duration) {
+    pub(super) fn add_restart(&mut self, host: HostIndex, start: Duration, duration: Duration) {
         let end = if self.random.random() { Action::Kill(host) } else { Action::Stop(host) };
         let disk = if self.random.random() { DiskState::Current } else { DiskState::Torn };
         self.add_pair(start, duration, end, Action::Start(host, disk));

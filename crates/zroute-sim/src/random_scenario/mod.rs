@@ -4,7 +4,9 @@
 //! need the absence of a kind that would hide them.
 
 mod faults;
+mod large_writes;
 
+use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
@@ -46,6 +48,8 @@ pub struct SeedReport {
     pub elapsed: Duration,
     /// Virtual time from the last action until all tables were identical.
     pub convergence_time: Duration,
+    /// The protocol's counters by name, summed over all processes.
+    pub counter_totals: BTreeMap<&'static str, u64>,
 }
 
 /// Runs the scenario of `seed`. A panic in a node is reported as a violation.
@@ -58,7 +62,12 @@ pub fn run_seed(seed: u64, is_tracing: bool) -> Result<SeedReport, Violation> {
             let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
             Err(simulation.create_violation(Promise::NoCrash, format!("panic: {}", message.unwrap_or_default())))
         })?;
-    Ok(SeedReport { fingerprint: simulation.get_fingerprint(), elapsed: simulation.get_elapsed(), convergence_time })
+    Ok(SeedReport {
+        fingerprint: simulation.get_fingerprint(),
+        elapsed: simulation.get_elapsed(),
+        convergence_time,
+        counter_totals: simulation.sum_counters(),
+    })
 }
 
 fn draw_topology(random: &mut Random) -> Topology {
@@ -128,6 +137,9 @@ impl RandomScenario {
         }
         let end = scenario.schedule.iter().map(|(time, _)| *time).max().unwrap_or(fault_period);
         scenario.add_writes(&targets, end + Duration::from_secs(1));
+        if Self::has_large_writes(seed) {
+            scenario.add_large_writes(&targets, &kinds, fault_period);
+        }
         scenario.schedule.sort_by_key(|(time, _)| *time);
         scenario
     }

@@ -124,6 +124,7 @@ impl Simulation {
             // The start did not finish, so this outage continues the previous one.
             self.evidence.health.record_long_outage(self.fleet.now, host);
         }
+        self.final_counters.extend(process.node.get_counters());
         self.fleet.end_process(host, is_graceful && !process.is_paused);
         self.evidence.owners[self.host_owners[host]].record_process_end(self.fleet.now);
         self.evidence.health.record_process_state(self.fleet.now, host, ProcessState::Stopped);

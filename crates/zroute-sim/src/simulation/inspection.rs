@@ -1,5 +1,6 @@
 //! What a scripted scenario can read, and the means to plant a fault of which the checkers are not told.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use zroute_proto::{Config, Node, Rejection};
@@ -88,6 +89,16 @@ impl Simulation {
     /// Returns the traffic of `host` since the start.
     pub fn get_traffic(&self, host: HostIndex) -> Traffic {
         self.fleet.network.get_traffic(host)
+    }
+
+    /// Returns the protocol's counters by name, summed over all current and ended processes.
+    pub fn sum_counters(&self) -> BTreeMap<&'static str, u64> {
+        let nodes = (0..self.fleet.hosts.len()).filter_map(|host| self.get_node(host));
+        let mut totals = BTreeMap::new();
+        for counter in nodes.flat_map(Node::get_counters).chain(self.final_counters.iter().copied()) {
+            *totals.entry(counter.name).or_default() += counter.value;
+        }
+        totals
     }
 
     /// Adds a link fault of which the checkers know nothing until the next action on a link fault.

@@ -5,7 +5,7 @@ mod inspection;
 
 use std::time::Duration;
 
-use zroute_proto::{Event, Rejection, WriteError};
+use zroute_proto::{Counter, Event, Rejection, WriteError};
 
 use crate::checkers::{CHECK_INTERVAL, Checker, Evidence, create_checkers, find_divergence};
 use crate::fleet::{Fleet, START_TIME};
@@ -39,6 +39,8 @@ pub struct Simulation {
     route_withdrawals: Vec<(HostIndex, HostIndex)>,
     rejections: Vec<(HostIndex, Rejection)>,
     fence_messages: Vec<(HostIndex, String)>,
+    /// The last counters of the processes that have ended.
+    final_counters: Vec<Counter>,
 }
 
 impl Simulation {
@@ -57,6 +59,7 @@ impl Simulation {
             route_withdrawals: Vec::new(),
             rejections: Vec::new(),
             fence_messages: Vec::new(),
+            final_counters: Vec::new(),
         }
     }
 

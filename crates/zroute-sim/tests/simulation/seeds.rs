@@ -2,8 +2,8 @@
 
 use clap::Parser;
 use rayon::prelude::*;
-use zroute_sim::run_seed;
 use zroute_sim::scale::{ScaleOptions, measure_fleet};
+use zroute_sim::{RandomScenario, run_seed};
 
 /// Seeds for each core, which keeps the time near a minute on any machine. A larger machine runs a superset.
 const SEEDS_PER_CORE: u64 = 150;
@@ -15,6 +15,16 @@ fn fixed_seeds_violate_no_promise() {
     let describe_failure = |seed| run_seed(seed, false).err().map(|violation| format!("seed {seed}: {violation}"));
     let failures: Vec<_> = (0..seed_count).into_par_iter().filter_map(describe_failure).collect();
     assert!(failures.is_empty(), "inspect with `zroute-sim replay SEED --trace`:\n{}", failures.join("\n"));
+}
+
+#[test]
+fn fixed_seeds_of_two_cores_reach_parts_offers_and_sliced_merges() {
+    let seeds: Vec<_> = (0..2 * SEEDS_PER_CORE).filter(|&seed| RandomScenario::has_large_writes(seed)).collect();
+    let reports: Vec<_> = seeds.into_par_iter().map(|seed| run_seed(seed, false).unwrap()).collect();
+    for (name, min_seed_count) in [("assembled_transactions", 18), ("requested_bulk_items", 3), ("sliced_merges", 3)] {
+        let seed_count = reports.iter().filter(|report| report.counter_totals[name] > 0).count();
+        assert!(seed_count >= min_seed_count, "{name} is above zero in {seed_count} of {} seeds", reports.len());
+    }
 }
 
 #[test]
