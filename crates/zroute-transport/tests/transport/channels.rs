@@ -4,7 +4,7 @@ use bytes::Bytes;
 use zroute_proto::{Channel, Network};
 use zroute_transport::{CloseReason, TransportEvent};
 
-use crate::fixture::{Fixture, create_message};
+use crate::fixture::{Fixture, Node, create_message};
 
 #[test]
 fn messages_arrive_whole_and_in_order_in_both_directions_at_20_percent_loss() {
@@ -80,6 +80,32 @@ fn poll_returns_between_expensive_control_messages() {
         );
     }
     assert_eq!(messages, expected);
+}
+
+/// QUIC closes a connection whose unread data has more than 1,024 chunks, and a slow handler leaves data unread.
+#[test]
+fn backlog_behind_expensive_control_messages_survives_20_percent_loss() {
+    const EXPENSIVE_MESSAGE_COUNT: usize = 400;
+    let mut fixture = Fixture::new(&[0, 1]);
+    fixture.set_rtt(Duration::from_millis(10));
+    let (connection, _) = fixture.connect(0, 1);
+    fixture.controller.set_cross_region_loss(0.2);
+    let expected: Vec<_> = (0..5000).map(|_| (Channel::Control, create_message(1000))).collect();
+    for (channel, message) in &expected {
+        fixture.nodes[0].transport.send_message(connection, *channel, message.clone());
+    }
+    while fixture.nodes[1].messages.len() < EXPENSIVE_MESSAGE_COUNT {
+        fixture.nodes[0].poll(Duration::from_millis(2));
+        let Node { transport, messages, .. } = &mut fixture.nodes[1];
+        let mut handle_event = |event: TransportEvent<'_>| {
+            let TransportEvent::Message(_, channel, message) = event else { panic!("the event is not a message") };
+            messages.push((channel, message));
+            std::thread::sleep(Duration::from_millis(5));
+        };
+        transport.poll(Duration::ZERO, &mut handle_event).unwrap();
+    }
+    fixture.wait_until(|nodes| nodes[1].messages.len() == expected.len());
+    assert!(fixture.nodes[1].messages == expected);
 }
 
 #[test]
