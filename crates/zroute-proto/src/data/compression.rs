@@ -7,6 +7,7 @@ use std::cell::RefCell;
 
 use bytes::Bytes;
 use zstd::bulk::{Compressor, Decompressor};
+use zstd::zstd_safe::{MAGICNUMBER, find_frame_compressed_size};
 
 use crate::encoding::{encode_into, to_bytes};
 use crate::rejection::{InputError, RejectionReason};
@@ -167,6 +168,10 @@ fn report_failure(problem: impl std::fmt::Display) -> InputError {
 
 /// Appends the content of `frame`, which must have `length` bytes. An error leaves `raw` unchanged.
 fn append_frame(raw: &mut Vec<u8>, frame: &[u8], length: usize) -> Result<(), InputError> {
+    // The decoder would also take further frames, skippable ones, and in some builds the legacy formats.
+    if !frame.starts_with(&MAGICNUMBER.to_le_bytes()) || find_frame_compressed_size(frame) != Ok(frame.len()) {
+        return Err(report_failure(format!("{} bytes are not exactly one zstd frame", frame.len())));
+    }
     let start = raw.len();
     raw.resize(start + length, 0);
     let problem = match DECOMPRESSOR.with_borrow_mut(|decoder| decoder.decompress_to_buffer(frame, &mut raw[start..])) {

@@ -135,6 +135,23 @@ fn block_is_rejected_unless_it_has_its_declared_length_and_least_padding() {
 }
 
 #[test]
+fn frame_is_rejected_unless_it_is_exactly_one_standard_zstd_frame() {
+    /// RFC 8878, section 3.1.2: the magic number, a length of 4, and bytes that a decoder ignores.
+    const SKIPPABLE_FRAME: &[u8] = b"\x50\x2a\x4d\x18\x04\0\0\0data";
+    let (header, changes) = (create_header(FAULTY, 0, 80), encode_changes(&create_upserts(&create_ids("i", 80))));
+    let compress = |raw: &[u8]| zstd::bulk::compress(raw, 1).unwrap();
+    let get_error = |frames: &[&[u8]]| {
+        let block = postcard::to_stdvec(&(changes.len(), frames.concat())).unwrap();
+        decode_transaction(&seal_transaction(&header, &block)).err().map(|error| error.reason)
+    };
+    let (whole, (first, second)) = (compress(&changes), changes.split_at(1000));
+    assert_eq!(get_error(&[&whole]), None);
+    assert_eq!(get_error(&[&whole, SKIPPABLE_FRAME]), Some(RejectionReason::Malformed));
+    assert_eq!(get_error(&[SKIPPABLE_FRAME, &whole]), Some(RejectionReason::Malformed));
+    assert_eq!(get_error(&[&compress(first), &compress(second)]), Some(RejectionReason::Malformed));
+}
+
+#[test]
 fn long_list_of_small_values_is_rejected_before_it_is_decoded_whole() {
     const RAW_BYTES: usize = 96 << 20;
     let encoded = Message::FetchReplies(vec![(NodeId(0), FetchReply::Unavailable); RAW_BYTES / 9]).encode();
