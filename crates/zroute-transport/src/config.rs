@@ -9,6 +9,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use quinn_proto::{AckFrequencyConfig, ClientConfig, EndpointConfig, ServerConfig, TimeSource, VarInt};
 use serde::{Deserialize, Serialize};
+use zroute_proto::PROTOCOL_VERSION;
 
 use crate::congestion::FeedbackFactory;
 use crate::keys::ClusterKeys;
@@ -17,7 +18,7 @@ use crate::streams::STREAM_COUNT;
 use crate::tls::Credentials;
 
 /// The protocol versions that this build speaks.
-pub const PROTOCOL_VERSIONS: RangeInclusive<u16> = 1..=1;
+pub const PROTOCOL_VERSIONS: RangeInclusive<u16> = PROTOCOL_VERSION..=PROTOCOL_VERSION;
 
 /// The library would also accept six drafts of QUIC.
 const QUIC_VERSION: u32 = 1;

@@ -15,7 +15,6 @@ use crate::encoding::{encode_into, hash_pair, serialize_bytes};
 use crate::limits::MAX_METADATA_BYTES;
 use crate::rejection::{InputError, RejectionReason};
 
-const STATES: [State; 4] = [State::Starting, State::Running, State::Draining, State::Stopped];
 /// Bounds on the encoding of a valid change.
 const MIN_CHANGE_BYTES: usize = 3;
 pub(crate) const MAX_CHANGE_BYTES: usize = 4300;
@@ -114,7 +113,7 @@ impl<'a> Change<'a> {
     /// Returns the row that a validated upsert writes, or `None` for a delete.
     pub(crate) fn to_row(self, owner: NodeId, version: u64) -> Option<Row<'a>> {
         let &Content { app, address, state, weight, metadata } = self.content.as_ref()?;
-        let (state, checksum) = (STATES[usize::from(state)], self.compute_checksum(owner, version));
+        let (state, checksum) = (State::ALL[usize::from(state)], self.compute_checksum(owner, version));
         Some(Row { id: self.id, app, address, state, weight, metadata, version, checksum })
     }
 
@@ -158,7 +157,7 @@ impl<'a> Change<'a> {
         if content.address.port() == 0 {
             return Err(InvalidChange::new(index, "address", content.address, "expected a port from 1 to 65535"));
         }
-        if usize::from(content.state) >= STATES.len() {
+        if usize::from(content.state) >= State::ALL.len() {
             return Err(InvalidChange::new(index, "state", content.state, "expected 0 to 3"));
         }
         if content.weight == 0 {

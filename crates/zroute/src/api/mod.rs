@@ -33,6 +33,7 @@ use zroute_client::ErrorBody;
 pub(crate) use self::access::AccessPolicy;
 use self::body::BodyBudget;
 use self::error::{ApiError, ApiResult, quote_value};
+pub(crate) use self::parse::WRITABLE_FIELDS;
 use self::scan::ScanBudget;
 pub(crate) use self::server::Listener;
 use crate::agent::Agent;

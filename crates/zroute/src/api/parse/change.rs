@@ -12,7 +12,8 @@ use super::{Form, Parser};
 use crate::api::error::{ApiError, ApiResult, quote_value};
 use crate::api::parameters::{EXPECTED_STATES, parse_state};
 
-const FIELD_NAMES: [&str; 7] = ["op", "id", "app", "address", "state", "weight", "metadata"];
+/// The fields of a change, in requests and in the files of `zroute apply`.
+pub(crate) const WRITABLE_FIELDS: [&str; 7] = ["op", "id", "app", "address", "state", "weight", "metadata"];
 
 /// One field of a change, which may be absent.
 struct Field<'a> {
@@ -106,12 +107,12 @@ impl<'de> Visitor<'de> for ChangeSeed<'_, '_> {
 
     fn visit_map<A: MapAccess<'de>>(mut self, mut entries: A) -> Result<(), A::Error> {
         let index = self.0.change_index.unwrap_or(0);
-        let mut fields = FIELD_NAMES.map(|name| Field { index, name, value: None });
+        let mut fields = WRITABLE_FIELDS.map(|name| Field { index, name, value: None });
         let first_allowed = usize::from(self.0.form != Form::Transaction);
         while let Some((key, value)) = entries.next_entry::<Value<'de>, Value<'de>>()? {
             let is_named = |field: &&mut Field<'_>| matches!(&key, Value::String(name) if name == field.name);
             let Some(field) = fields[first_allowed..].iter_mut().find(is_named) else {
-                let allowed = FIELD_NAMES[first_allowed..].join(", ");
+                let allowed = WRITABLE_FIELDS[first_allowed..].join(", ");
                 let message =
                     format!("change {index}: unknown field {key} with value {value}: expected one of {allowed}");
                 return Err(self.0.fail(ApiError::invalid(message)));

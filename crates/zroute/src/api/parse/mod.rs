@@ -9,6 +9,7 @@ use serde::de::{DeserializeSeed, Deserializer, Error, MapAccess, SeqAccess, Visi
 use zroute_proto::{ChangeSet, ChangeSetBuilder};
 
 use self::change::ChangeSeed;
+pub(crate) use self::change::WRITABLE_FIELDS;
 use self::value::Value;
 use super::error::{ApiError, ApiResult};
 

@@ -12,8 +12,8 @@ use serde_json::value::RawValue;
 use zroute_client::{Change, DEFAULT_WEIGHT, Row};
 
 use super::{ParseError, Source};
+use crate::api::WRITABLE_FIELDS;
 
-const WRITABLE_FIELDS: [&str; 7] = ["op", "id", "app", "address", "state", "weight", "metadata"];
 /// The additional fields in the output of `zroute instances --json`, which can be applied again.
 const READ_ONLY_FIELDS: [&str; 4] = ["node", "region", "version", "routable"];
 
