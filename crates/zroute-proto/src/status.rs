@@ -91,8 +91,6 @@ pub struct MemberView<'a> {
     pub epoch: u64,
     /// The versions that this node has seen.
     pub versions: &'a VersionSet,
-    /// The versions that this node has quarantined.
-    pub quarantined_versions: Option<&'a VersionSet>,
     /// Its changes that this node has applied from transactions.
     pub change_count: u64,
     /// The neighbors in its link record.
@@ -192,7 +190,6 @@ impl Node {
             min_routable_version: member.replica.epoch.min_routable_version,
             epoch: member.replica.epoch.start,
             versions: &member.replica.versions,
-            quarantined_versions: member.quarantined.as_ref().map(|quarantined| &quarantined.versions),
             change_count: member.change_count,
             links: &member.record.links,
         })

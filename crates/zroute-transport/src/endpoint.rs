@@ -104,7 +104,6 @@ impl Endpoint {
         let handshake_count = self.connections.totals.incoming_handshake_count;
         let address = incoming.remote_address();
         let response = if self.is_full(handshake_count) {
-            self.egress.statistics.failed_handshakes += 1;
             Some(self.quic.refuse(incoming, &mut self.egress.buffer))
         } else if handshake_count >= RETRY_THRESHOLD && incoming.may_retry() {
             self.quic.retry(incoming, &mut self.egress.buffer).ok()
@@ -171,7 +170,6 @@ impl Endpoint {
         reason: CloseReason,
         is_outgoing: bool,
     ) {
-        self.egress.statistics.failed_handshakes += 1;
         if is_outgoing || matches!(reason, CloseReason::WrongKey | CloseReason::VersionMismatch) {
             self.closures.push_back((id, address, reason));
         }
@@ -242,11 +240,8 @@ impl Endpoint {
         for _ in 0..self.delivery_queue.len() {
             let Some(slot) = self.delivery_queue.pop() else { break };
             let Some(connection) = self.connections.get_by_slot(slot) else { continue };
-            let (id, was_established) = (connection.id, connection.get_sender().is_some());
-            let result = connection.deliver_events(now, &self.credentials, &self.config.keys, handler);
-            self.egress.statistics.completed_handshakes +=
-                u64::from(!was_established && connection.get_sender().is_some());
-            match result {
+            let id = connection.id;
+            match connection.deliver_events(now, &self.credentials, &self.config.keys, handler) {
                 Ok(true) => self.delivery_queue.push(slot),
                 Ok(false) => {}
                 Err(reason) => self.fail(id, reason),

@@ -140,10 +140,6 @@ pub struct Statistics {
     pub dropped_datagrams: u64,
     /// Bytes of QUIC packets that were declared lost.
     pub lost_bytes: u64,
-    /// Handshakes that completed.
-    pub completed_handshakes: u64,
-    /// Handshakes that failed or were refused.
-    pub failed_handshakes: u64,
     /// Connections that ended with [`CloseReason::WrongKey`].
     pub wrong_key_handshakes: u64,
     /// Gauge: established connections.

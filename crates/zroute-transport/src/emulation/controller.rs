@@ -36,8 +36,6 @@ pub struct PairCounters {
 pub struct Counters {
     /// Sum of [`PairCounters::byte_count`] over all pairs.
     pub cross_region_bytes: u64,
-    /// Sum of [`PairCounters::packet_count`] over all pairs.
-    pub cross_region_packets: u64,
     /// Packets dropped by random loss.
     pub loss_drops: u64,
     /// Packets dropped by a cut or an isolation.
@@ -50,8 +48,6 @@ pub struct Counters {
     pub delayed_packets: u64,
     /// Delayed packets that were sent more than 2 ms after their time.
     pub late_packets: u64,
-    /// The largest lateness since [`Controller::reset_max_lateness`].
-    pub max_lateness: Duration,
 }
 
 impl Controller {
@@ -160,24 +156,15 @@ impl Controller {
     /// Returns the totals.
     pub fn get_counters(&self) -> Counters {
         let iter_values = |field| self.iter_nodes().map(move |node| self.state.get_node(node, field).load(Relaxed));
-        let iter_pairs = || self.iter_cross_region_pairs().map(|pair| self.get_pair_counters(pair.0, pair.1));
+        let pairs = self.iter_cross_region_pairs().map(|pair| self.get_pair_counters(pair.0, pair.1));
         Counters {
-            cross_region_bytes: iter_pairs().map(|pair| pair.byte_count).sum(),
-            cross_region_packets: iter_pairs().map(|pair| pair.packet_count).sum(),
+            cross_region_bytes: pairs.map(|pair| pair.byte_count).sum(),
             loss_drops: iter_values(NodeField::LossDrops).sum(),
             cut_drops: iter_values(NodeField::CutDrops).sum(),
             queue_drops: iter_values(NodeField::QueueDrops).sum(),
             overflow_drops: iter_values(NodeField::OverflowDrops).sum(),
             delayed_packets: iter_values(NodeField::DelayedPackets).sum(),
             late_packets: iter_values(NodeField::LatePackets).sum(),
-            max_lateness: Duration::from_nanos(iter_values(NodeField::MaxLatenessNanos).max().unwrap_or(0)),
-        }
-    }
-
-    /// Starts a new measurement of [`Counters::max_lateness`].
-    pub fn reset_max_lateness(&self) {
-        for node in self.iter_nodes() {
-            self.state.get_node(node, NodeField::MaxLatenessNanos).store(0, Relaxed);
         }
     }
 

@@ -123,7 +123,6 @@ fn send_until_stopped(state: &State, schedule: &Mutex<Schedule>, socket: &Socket
         let get_counter = |field| state.get_node(delayed.source, field);
         let packet_count = delayed.as_batch().count_packets();
         get_counter(NodeField::DelayedPackets).fetch_add(packet_count, Relaxed);
-        get_counter(NodeField::MaxLatenessNanos).fetch_max(now - due_nanos, Relaxed);
         if now - due_nanos > LATENESS_THRESHOLD_NANOS {
             get_counter(NodeField::LatePackets).fetch_add(packet_count, Relaxed);
         }

@@ -63,7 +63,6 @@ pub(super) enum NodeField {
     OverflowDrops,
     DelayedPackets,
     LatePackets,
-    MaxLatenessNanos,
 }
 
 pub(super) struct State {
