@@ -1,17 +1,15 @@
-//! Decides when, and from which neighbor, to fetch an owner's missing versions.
-//!
-//! A node asks within its region first, then the next hop toward the owner. A region's next hops toward another
-//! region end at one link, so a row crosses into the region once. Each node that merges tells its tree neighbors.
+//! Decides when to fetch an owner's missing versions. Each node that merges tells its tree neighbors.
+
+mod replies;
+mod source;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use rand::seq::IndexedRandom;
 use zroute_table::OwnerIndex;
 
 use super::confirmation::Confirmation;
 use crate::data::label::NodeId;
-use crate::data::snapshot::Snapshot;
 use crate::data::version_set::{Coverage, VersionSet};
 use crate::link::Link;
 use crate::network::{Channel, ConnectionId};
@@ -33,11 +31,6 @@ const BACKOFF_STEP: Duration = millis(250);
 const MAX_BACKOFF: Duration = millis(2000);
 /// Attempts after which a fetch ends, unless routing waits for it. Anti-entropy restarts it when a neighbor has more.
 const MAX_ATTEMPTS: u8 = 8;
-/// `InProgress` replies that do not count as attempts. The bound ends waits in a cycle.
-const MAX_WAITS: u8 = 12;
-/// The same before a node that is no hub fetches over a cross-region link of its own, for which its hub may be waiting.
-const MAX_PARENT_WAITS: u8 = 2;
-const WAIT_TIME: Duration = millis(700);
 /// Ranges of missing versions in a request. The reply holds everything unseen in any case.
 const MAX_MISSING_RANGES: usize = 16;
 /// Ranges that a fetch remembers. Anti-entropy finds the versions of any others again.
@@ -269,123 +262,5 @@ impl Node {
             None => fetch.due_at = now + BACKOFF_STEP,
         }
         true
-    }
-
-    /// Returns whether this node should leave `fetch` to its parent, although `next_hop` leads out of the region.
-    ///
-    /// After a heal, the links that found the other side lead there too, beside those that the hubs fetch over.
-    fn should_defer_to_parent(&self, fetch: &Fetch, next_hop: ConnectionId) -> bool {
-        let link = &self.links[&next_hop];
-        let peer = link.peer.filter(|_| !self.peering.is_hub && !fetch.is_awaited_by_uplink && !link.is_in_region());
-        peer.and_then(|peer| self.members.get_index(peer.id)).is_some_and(|far| {
-            (1..=MAX_PARENT_WAITS).contains(&fetch.wait_count)
-                || !self.graph.get_segments().is_selected_link(self.own_index.0.into(), far.0.into())
-        })
-    }
-
-    /// Returns the link toward an owner. If it is unreachable, the first hub of its region is the likeliest holder.
-    fn find_owner_link(&self, index: OwnerIndex) -> Option<ConnectionId> {
-        let find_hub = || self.graph.ranked_members.get(usize::from(self.members[index].region.0))?.first();
-        let holder = if self.graph.is_reachable(index) { index } else { self.members.get_index(*find_hub()?)? };
-        self.find_working_link(self.graph.find_next_hop(holder)?)
-    }
-
-    fn choose_source(&mut self, index: OwnerIndex, fetch: &mut Fetch) -> Option<ConnectionId> {
-        let next_hop = || self.find_owner_link(index);
-        let is_usable_hint = |hint: &mut ConnectionId| {
-            let is_far_hint_useful = fetch.attempt_count >= 2 || !self.graph.is_reachable(index);
-            self.links.get(hint).is_some_and(|link| link.is_working && (link.is_in_region() || is_far_hint_useful))
-        };
-        if let Some(hint) = fetch.hint.take_if(is_usable_hint) {
-            return Some(hint);
-        }
-        let parent = self.monitor.uplinks.first().copied().filter(|parent| self.is_link_working(*parent));
-        if fetch.attempt_count == 1
-            && parent.is_some()
-            && next_hop().is_some_and(|hop| self.should_defer_to_parent(fetch, hop))
-        {
-            return parent;
-        }
-        if fetch.attempt_count == 0 {
-            // The lowest rank below a hub is the other hub.
-            let is_local = |(_, connection): &(NodeId, ConnectionId)| self.links[connection].is_in_region();
-            let neighbors = self.adjacencies.keys().filter_map(|id| Some((*id, self.find_working_link(*id)?)));
-            if let Some(local) =
-                parent.or_else(|| neighbors.into_iter().find(is_local).map(|(_, connection)| connection))
-            {
-                return Some(local);
-            }
-            fetch.attempt_count = 1;
-        }
-        let is_random_turn = fetch.attempt_count >= 4 && fetch.attempt_count.is_multiple_of(2);
-        let next_hop = if is_random_turn { None } else { next_hop() };
-        next_hop.or_else(|| self.list_working_links(|link: &Link| link.peer.is_some()).choose(&mut self.rng).copied())
-    }
-
-    pub(crate) fn handle_fetch_replies(&mut self, connection: ConnectionId, replies: Vec<(NodeId, FetchReply)>) {
-        for (owner, reply) in replies {
-            let index = self.members.get_index(owner).filter(|index| *index != self.own_index);
-            match (index, reply) {
-                (Some(index), FetchReply::Snapshot(snapshot)) if snapshot.owner == owner => {
-                    self.handle_fetched_snapshot(connection, index, snapshot)
-                }
-                (_, FetchReply::Snapshot(snapshot)) => self.acknowledge_snapshot(connection, &snapshot),
-                (Some(index), reply) => self.handle_refusal(connection, index, &reply),
-                (None, _) => {}
-            }
-        }
-    }
-
-    fn handle_fetched_snapshot(&mut self, connection: ConnectionId, index: OwnerIndex, snapshot: Box<Snapshot>) {
-        let Some(fetch) = self.sync.fetches.get_mut(&index).filter(|fetch| fetch.is_in_flight(connection)) else {
-            self.acknowledge_snapshot(connection, &snapshot);
-            // A reply that arrives after its request was sent elsewhere is as good as any.
-            if self.admit_work(connection, self.estimate_scan_work(index)) {
-                self.merge_snapshot(connection, index, &snapshot);
-            }
-            return;
-        };
-        (fetch.is_merging, fetch.due_at) = (true, NEVER);
-        if self.sync.merges.is_full() {
-            self.acknowledge_snapshot(connection, &snapshot);
-            let has_merged = self.merge_snapshot(connection, index, &snapshot);
-            self.complete_merge(index, has_merged);
-        } else {
-            self.queue_snapshot(connection, index, snapshot);
-        }
-    }
-
-    /// Continues the fetch whose snapshot has been merged or dropped.
-    pub(super) fn complete_merge(&mut self, index: OwnerIndex, has_merged: bool) {
-        let Some(fetch) = self.sync.fetches.get_mut(&index) else { return };
-        (fetch.in_flight, fetch.is_merging, fetch.due_at) = (None, false, self.now);
-        if !has_merged {
-            fetch.back_off(self.now);
-        }
-        let due_at = fetch.due_at;
-        self.schedule_fetch_pass(due_at);
-    }
-
-    /// Handles a reply without a snapshot.
-    fn handle_refusal(&mut self, connection: ConnectionId, index: OwnerIndex, reply: &FetchReply) {
-        if let FetchReply::RequesterIsAhead(epoch) = reply {
-            self.mark_ahead(index, *epoch);
-        }
-        let Some(fetch) = self.sync.fetches.get_mut(&index).filter(|fetch| fetch.is_in_flight(connection)) else {
-            return;
-        };
-        fetch.in_flight = None;
-        let is_pending = matches!(reply, FetchReply::InProgress | FetchReply::Incoming);
-        if is_pending && fetch.wait_count < MAX_WAITS && fetch.attempt_count <= 1 {
-            if *reply == FetchReply::Incoming {
-                // The next hop may be this node's own link to the other region, which would carry a second copy.
-                fetch.hint = Some(connection);
-            }
-            (fetch.due_at, fetch.attempt_count, fetch.wait_count) = (self.now + WAIT_TIME, 1, fetch.wait_count + 1);
-        } else {
-            fetch.back_off(self.now);
-        }
-        let due_at = fetch.due_at;
-        self.schedule_fetch_pass(due_at);
     }
 }

@@ -1,0 +1,85 @@
+//! What a fetch does with a snapshot or a refusal.
+
+use std::time::Duration;
+
+use zroute_table::OwnerIndex;
+
+use crate::data::label::NodeId;
+use crate::data::snapshot::Snapshot;
+use crate::network::ConnectionId;
+use crate::node::Node;
+use crate::timers::{NEVER, millis};
+use crate::wire::FetchReply;
+
+/// `InProgress` replies that do not count as attempts. The bound ends waits in a cycle.
+const MAX_WAITS: u8 = 12;
+const WAIT_TIME: Duration = millis(700);
+
+impl Node {
+    pub(crate) fn handle_fetch_replies(&mut self, connection: ConnectionId, replies: Vec<(NodeId, FetchReply)>) {
+        for (owner, reply) in replies {
+            let index = self.members.get_index(owner).filter(|index| *index != self.own_index);
+            match (index, reply) {
+                (Some(index), FetchReply::Snapshot(snapshot)) if snapshot.owner == owner => {
+                    self.handle_fetched_snapshot(connection, index, snapshot)
+                }
+                (_, FetchReply::Snapshot(snapshot)) => self.acknowledge_snapshot(connection, &snapshot),
+                (Some(index), reply) => self.handle_refusal(connection, index, &reply),
+                (None, _) => {}
+            }
+        }
+    }
+
+    fn handle_fetched_snapshot(&mut self, connection: ConnectionId, index: OwnerIndex, snapshot: Box<Snapshot>) {
+        let Some(fetch) = self.sync.fetches.get_mut(&index).filter(|fetch| fetch.is_in_flight(connection)) else {
+            self.acknowledge_snapshot(connection, &snapshot);
+            // A reply that arrives after its request was sent elsewhere is as good as any.
+            if self.admit_work(connection, self.estimate_scan_work(index)) {
+                self.merge_snapshot(connection, index, &snapshot);
+            }
+            return;
+        };
+        (fetch.is_merging, fetch.due_at) = (true, NEVER);
+        if self.sync.merges.is_full() {
+            self.acknowledge_snapshot(connection, &snapshot);
+            let has_merged = self.merge_snapshot(connection, index, &snapshot);
+            self.complete_merge(index, has_merged);
+        } else {
+            self.queue_snapshot(connection, index, snapshot);
+        }
+    }
+
+    /// Continues the fetch whose snapshot has been merged or dropped.
+    pub(in crate::sync) fn complete_merge(&mut self, index: OwnerIndex, has_merged: bool) {
+        let Some(fetch) = self.sync.fetches.get_mut(&index) else { return };
+        (fetch.in_flight, fetch.is_merging, fetch.due_at) = (None, false, self.now);
+        if !has_merged {
+            fetch.back_off(self.now);
+        }
+        let due_at = fetch.due_at;
+        self.schedule_fetch_pass(due_at);
+    }
+
+    /// Handles a reply without a snapshot.
+    fn handle_refusal(&mut self, connection: ConnectionId, index: OwnerIndex, reply: &FetchReply) {
+        if let FetchReply::RequesterIsAhead(epoch) = reply {
+            self.mark_ahead(index, *epoch);
+        }
+        let Some(fetch) = self.sync.fetches.get_mut(&index).filter(|fetch| fetch.is_in_flight(connection)) else {
+            return;
+        };
+        fetch.in_flight = None;
+        let is_pending = matches!(reply, FetchReply::InProgress | FetchReply::Incoming);
+        if is_pending && fetch.wait_count < MAX_WAITS && fetch.attempt_count <= 1 {
+            if *reply == FetchReply::Incoming {
+                // The next hop may be this node's own link to the other region, which would carry a second copy.
+                fetch.hint = Some(connection);
+            }
+            (fetch.due_at, fetch.attempt_count, fetch.wait_count) = (self.now + WAIT_TIME, 1, fetch.wait_count + 1);
+        } else {
+            fetch.back_off(self.now);
+        }
+        let due_at = fetch.due_at;
+        self.schedule_fetch_pass(due_at);
+    }
+}

@@ -1,0 +1,69 @@
+//! The choice of the neighbor that a fetch asks.
+//!
+//! A node asks within its region first, then the next hop toward the owner. A region's next hops toward another
+//! region end at one link, so a row crosses into the region once.
+
+use rand::seq::IndexedRandom;
+use zroute_table::OwnerIndex;
+
+use super::Fetch;
+use crate::data::label::NodeId;
+use crate::link::Link;
+use crate::network::ConnectionId;
+use crate::node::Node;
+
+/// `InProgress` replies before a node that is no hub uses a cross-region link of its own, for which its hub may be waiting.
+const MAX_PARENT_WAITS: u8 = 2;
+
+impl Node {
+    /// Returns whether this node should leave `fetch` to its parent, although `next_hop` leads out of the region.
+    ///
+    /// After a heal, the links that found the other side lead there too, beside those that the hubs fetch over.
+    fn should_defer_to_parent(&self, fetch: &Fetch, next_hop: ConnectionId) -> bool {
+        let link = &self.links[&next_hop];
+        let peer = link.peer.filter(|_| !self.peering.is_hub && !fetch.is_awaited_by_uplink && !link.is_in_region());
+        peer.and_then(|peer| self.members.get_index(peer.id)).is_some_and(|far| {
+            (1..=MAX_PARENT_WAITS).contains(&fetch.wait_count)
+                || !self.graph.get_segments().is_selected_link(self.own_index.0.into(), far.0.into())
+        })
+    }
+
+    /// Returns the link toward an owner. If it is unreachable, the first hub of its region is the likeliest holder.
+    fn find_owner_link(&self, index: OwnerIndex) -> Option<ConnectionId> {
+        let find_hub = || self.graph.ranked_members.get(usize::from(self.members[index].region.0))?.first();
+        let holder = if self.graph.is_reachable(index) { index } else { self.members.get_index(*find_hub()?)? };
+        self.find_working_link(self.graph.find_next_hop(holder)?)
+    }
+
+    pub(super) fn choose_source(&mut self, index: OwnerIndex, fetch: &mut Fetch) -> Option<ConnectionId> {
+        let next_hop = || self.find_owner_link(index);
+        let is_usable_hint = |hint: &mut ConnectionId| {
+            let is_far_hint_useful = fetch.attempt_count >= 2 || !self.graph.is_reachable(index);
+            self.links.get(hint).is_some_and(|link| link.is_working && (link.is_in_region() || is_far_hint_useful))
+        };
+        if let Some(hint) = fetch.hint.take_if(is_usable_hint) {
+            return Some(hint);
+        }
+        let parent = self.monitor.uplinks.first().copied().filter(|parent| self.is_link_working(*parent));
+        if fetch.attempt_count == 1
+            && parent.is_some()
+            && next_hop().is_some_and(|hop| self.should_defer_to_parent(fetch, hop))
+        {
+            return parent;
+        }
+        if fetch.attempt_count == 0 {
+            // The lowest rank below a hub is the other hub.
+            let is_local = |(_, connection): &(NodeId, ConnectionId)| self.links[connection].is_in_region();
+            let neighbors = self.adjacencies.keys().filter_map(|id| Some((*id, self.find_working_link(*id)?)));
+            if let Some(local) =
+                parent.or_else(|| neighbors.into_iter().find(is_local).map(|(_, connection)| connection))
+            {
+                return Some(local);
+            }
+            fetch.attempt_count = 1;
+        }
+        let is_random_turn = fetch.attempt_count >= 4 && fetch.attempt_count.is_multiple_of(2);
+        let next_hop = if is_random_turn { None } else { next_hop() };
+        next_hop.or_else(|| self.list_working_links(|link: &Link| link.peer.is_some()).choose(&mut self.rng).copied())
+    }
+}
