@@ -85,6 +85,15 @@ Two runs of 7 and 10 minutes for each target, after the fixes, found nothing: 13
 The node target also checks that everything the node sends is valid. That check, as a property test, failed before the fixes
 on a snapshot that the node served. Inputs of 4 KiB cannot reach the defects of volume above; the review found those.
 
+## The decoder against zstd.h
+
+`ZSTD_decompress` takes any number of frames, skippable ones included, and the code assumed one. So an owner could pad a
+transaction up to its decompressed size, and every relay forwarded the padding. Worse, `zroute-audit` enables the crate's
+`legacy` feature, which Cargo unifies: an agent from `cargo build --workspace` would decode formats that one from `-p zroute`
+rejects, although validity must be the same everywhere. A frame must now start with the standard magic number and end where
+its length prefix says. The test covers skippable and concatenated frames; no legacy frame was built. The decoder is
+single-pass into a buffer of known size, so a frame's window size allocates nothing.
+
 ## Many expensive requests in one poll
 
 The test with endless input failed once at the lowest priority on a saturated machine: the agent's table became stale. The work

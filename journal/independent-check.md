@@ -127,3 +127,25 @@ has left the owner is still lost if every node that holds it goes down with the 
 - A second model reviewed those corrections and found two of them too weak. Saturation excused any delay and exited with 0,
   although agents can cause the saturation; it now excuses at most 10 s and has its own exit status. And a write just before
   a disk loss was excused even if a running node had shown it, which would have hidden a smaller V1.
+
+## Readings of the code
+
+Unlike the audit, these were made with the source. The readings against specifications are in [transport.md](transport.md#review-against-the-specifications),
+[log-durability.md](log-durability.md), [route-table.md](route-table.md#review-against-the-memory-model-and-mmap),
+[frontends.md](frontends.md) and [bad-updates.md](bad-updates.md#the-decoder-against-zstdh). A reading of the whole repository as a newcomer found:
+
+| Subject | Finding |
+| --- | --- |
+| Logic written twice | The encoding of a large reply, six loops over a datagram's items, the protocol version, the list of states and the list of writable fields. Each now stands once |
+| Other repeated lines | A search for runs of six lines found 102 pairs. The 60 longest were identical in one case, a trait's signature; the rest have only the same shape |
+| Unused code | One method, and five counters or fields that nothing read. No unused dependency or setting |
+| Files with several jobs | `sync/fetch.rs` had the timing, the choice of a source and the replies |
+| Documents | The watchdog has three loops, not two; 429 has a second cause; five crates' dependencies were incomplete; two sentences on flooding were wrong |
+
+With one iterator for items, the `receiver` example's steady case took a median of 1,780 ns per row (1,390 to 2,556) against
+1,875 (1,424 to 2,548) before, in six alternating runs on a 32-core virtual machine. Its noise hides any difference.
+
+| Left as it was | Reason |
+| --- | --- |
+| `Flooding::bulk_received_at` beside `Offers::progress_at` | A requested item must delay a fetch, and must not delay the next request |
+| `release_free_pages` in `zroute-table` | Another home would be a second module with `unsafe` code, or a crate for one call |

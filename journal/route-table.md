@@ -125,6 +125,9 @@ Truncation by another program still raises `SIGBUS`. Only a memfd can be sealed 
 outlives the agent. A boot ID in the header would expose a file from before a reboot, but some container runtimes
 replace the boot ID. Both are stated as requirements instead.
 
+A second reading, of the writer's later block cache, directory growth and owner reservation, found no fault. They publish and
+reclaim through the same calls, and use no new `madvise` or mapping.
+
 ## Planted faults
 
 | Fault | Stress test, with pauses and kills | Other test |

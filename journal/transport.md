@@ -95,5 +95,10 @@ Earlier versions failed in these ways:
 | Noise packets were accepted from any address, and QUIC packets only from the handshake's | After a change of source address, a link could look healthy while its channels were stalled | Both follow QUIC's rule |
 | The library's default accepts six drafts of QUIC | Needless code was reachable before authentication | Version 1 only |
 
+A second reading covered the later pacing changes and the 5 ms turn of the control stream. That turn leaves data in QUIC, which
+closes a connection above 1,024 unread chunks. The guess was that a slow handler could now cause this. It does not with a
+backlog of 5 MB at 20% loss, since quinn-proto 0.11.19 merges adjacent chunks first; a test now holds that. The reading did find
+that ALPN had its own version constant, so a new wire format would not have changed it. Both are now `PROTOCOL_VERSION`.
+
 Nonces, replay, amplification and data before authentication needed no change. The deliberate differences are listed in
 [docs/transport.md](../docs/transport.md#differences-from-the-rfcs).
