@@ -36,6 +36,15 @@ pub(super) struct Dial {
     /// Start of that attempt, or else the earliest start of the next one.
     time: Time,
     failure_count: u32,
+    purpose: DialPurpose,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum DialPurpose {
+    /// A search for the fleet or a probe of a dead member, which runs until it fails.
+    Discovery,
+    /// A candidate neighbor, as of this time. The attempt ends once the node no longer selects it.
+    Selection(Time),
 }
 
 impl super::peering::Peering {
@@ -60,13 +69,21 @@ impl Node {
     /// Dials `address` unless an attempt is in progress or backing off.
     ///
     /// Returns the age of the attempt if it is the first since the address last worked.
-    pub(super) fn dial(&mut self, network: &mut dyn Network, address: SocketAddr) -> Option<Duration> {
+    pub(super) fn dial(
+        &mut self,
+        network: &mut dyn Network,
+        address: SocketAddr,
+        purpose: DialPurpose,
+    ) -> Option<Duration> {
         if address == self.config.advertise_address {
             return None;
         }
         let pending_count = self.peering.dials.values().filter(|dial| dial.connection.is_some()).count();
-        let dial =
-            self.peering.dials.entry(address).or_insert(Dial { connection: None, time: self.now, failure_count: 0 });
+        let new_dial = Dial { connection: None, time: self.now, failure_count: 0, purpose };
+        let dial = self.peering.dials.entry(address).or_insert(new_dial);
+        if dial.connection.is_none() || dial.purpose != DialPurpose::Discovery {
+            dial.purpose = purpose;
+        }
         let is_connected = || self.links.values().any(|link| link.dialed_address == Some(address) && link.is_working);
         if dial.connection.is_none() && dial.time <= self.now && pending_count < MAX_PENDING_DIALS && !is_connected() {
             (dial.connection, dial.time) = (Some(network.connect(address)), self.now);
@@ -80,9 +97,10 @@ impl Node {
 
     pub(crate) fn fail_dial(&mut self, connection: ConnectionId) {
         let Some(address) = self.peering.get_dialed_address(connection) else { return };
-        let failure_count = self.peering.dials[&address].failure_count.saturating_add(1);
+        let Dial { failure_count, purpose, .. } = self.peering.dials[&address];
+        let failure_count = failure_count.saturating_add(1);
         let time = self.now + self.add_jitter(BACKOFF_STEP.saturating_mul(failure_count).min(MAX_BACKOFF));
-        self.peering.dials.insert(address, Dial { connection: None, time, failure_count });
+        self.peering.dials.insert(address, Dial { connection: None, time, failure_count, purpose });
     }
 
     /// Forgets the attempts to reach a member that has returned from the dead.
@@ -96,6 +114,18 @@ impl Node {
             self.closing.extend(dial.connection);
             self.peering.dials.remove(&address);
         }
+    }
+
+    /// Ends the handshakes with candidates that the selection at `self.now` has not asked for.
+    ///
+    /// A node whose network fails dials ever more candidates. When it recovers, each would become a link.
+    pub(super) fn cancel_unselected_dials(&mut self) {
+        self.peering.dials.retain(|_, dial| {
+            let is_unselected = matches!(dial.purpose, DialPurpose::Selection(selected_at) if selected_at < self.now);
+            let canceled = dial.connection.filter(|connection| is_unselected && !self.links.contains_key(connection));
+            self.closing.extend(canceled);
+            canceled.is_none()
+        });
     }
 
     pub(super) fn expire_dials(&mut self) {
@@ -150,7 +180,7 @@ impl Node {
             }
         }
         for address in addresses {
-            self.dial(network, address);
+            self.dial(network, address, DialPurpose::Discovery);
         }
     }
 

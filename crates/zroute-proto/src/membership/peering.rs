@@ -10,7 +10,7 @@ use std::time::Duration;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use zroute_table::RegionIndex;
 
-use super::dialing::Dial;
+use super::dialing::{Dial, DialPurpose};
 use super::graph::HUB_COUNT;
 use crate::config::{Contacts, FloodingTopology};
 use crate::data::label::NodeId;
@@ -29,7 +29,7 @@ const REGION_DIAL_WAIT: Duration = millis(400);
 const CROSS_DIAL_WAIT: Duration = millis(1000);
 /// Members of another region that a hub tries.
 const MAX_CROSS_CANDIDATES: usize = 8;
-/// Most additional dials at once for a node that is short of uplinks.
+/// Most additional dials at once for a node that is short of uplinks. A substitute hub divides them among all regions.
 const MAX_EXTRA_DIALS: usize = 8;
 /// Time for which a node with no uplink, or no working chain out of its region, looks for uplinks before it becomes a
 /// hub. It is well within the withdrawal timeout.
@@ -39,8 +39,7 @@ const ORPHAN_HUB_DELAY: Duration = millis(700);
 const SPARE_HUB_DELAY: Duration = millis(5000);
 /// The same for a new node with no lower rank in sight. In a cold start most such nodes learn of one meanwhile.
 const JOINER_HUB_DELAY: Duration = millis(1200);
-/// A hub that has lower ranks in sight dials the nearest regions first, and one more region at this interval.
-/// Two links keep it alive and supplied by relays, and it usually finds uplinks before it has many more.
+/// A substitute hub dials the nearest regions first, and one more region at this interval.
 const CROSS_DIAL_RAMP: Duration = millis(150);
 /// A new link is kept at least this long, so that the link map crosses it and the proper links can form.
 const MIN_LINK_AGE: Duration = millis(2000);
@@ -58,6 +57,8 @@ const PROBING_REGION_COUNT: u32 = 4;
 pub(crate) struct Peering {
     pub is_hub: bool,
     hub_since: Option<Time>,
+    /// Since when this hub has had a working link within its region.
+    serving_since: Option<Time>,
     /// Dead members that are not purged, in order of region and rank.
     pub(super) dead_members: Vec<(RegionIndex, NodeId)>,
     pub(super) dials: BTreeMap<SocketAddr, Dial>,
@@ -82,6 +83,7 @@ impl Peering {
         Self {
             is_hub: false,
             hub_since: None,
+            serving_since: None,
             dead_members: Vec::new(),
             dials: BTreeMap::new(),
             unmet_addresses: contacts.others.clone(),
@@ -115,7 +117,9 @@ impl Node {
             let mut candidates = self.graph.ranked_members.concat();
             candidates.retain(|id| *id != self.id);
             candidates.sort_by_cached_key(|id| hash_pair(self.id.0, id.0));
-            selected = self.select_neighbors(network, &candidates, UNIFORM_LINK_COUNT, CROSS_DIAL_WAIT).working;
+            selected = self
+                .select_neighbors(network, &candidates, UNIFORM_LINK_COUNT, CROSS_DIAL_WAIT, MAX_EXTRA_DIALS)
+                .working;
         }
         if self.peering.has_had_peers {
             let uplinks = self.select_uplinks(network);
@@ -125,6 +129,7 @@ impl Node {
             selected.extend(uplinks);
             self.probe_dead_member(network);
         }
+        self.cancel_unselected_dials();
         if self.peering.has_pending_roles {
             self.assign_cross_link_roles();
         }
@@ -142,10 +147,11 @@ impl Node {
         candidates: &[NodeId],
         count: usize,
         wait: Duration,
+        max_extra_dials: usize,
     ) -> Selection {
         let working: Vec<NodeId> =
             candidates.iter().copied().filter(|id| self.find_working_link(*id).is_some()).take(count).collect();
-        let mut extra_dial_count = if working.len() < count.min(HUB_COUNT) { MAX_EXTRA_DIALS } else { 0 };
+        let mut extra_dial_count = if working.len() < count.min(HUB_COUNT) { max_extra_dials } else { 0 };
         let (mut slot_count, mut is_dialing) = (count, false);
         for &id in candidates {
             if slot_count == 0 {
@@ -158,7 +164,8 @@ impl Node {
             let Some(address) = self.members.get(id).map(|member| member.record.address) else { continue };
             // A silent neighbor has failed already. One whose connection has closed usually answers a new one.
             let is_silent = self.adjacencies.get(&id).is_some_and(|adjacency| adjacency.connection.is_some());
-            if self.dial(network, address).is_some_and(|age| age < wait) && !is_silent {
+            if self.dial(network, address, DialPurpose::Selection(self.now)).is_some_and(|age| age < wait) && !is_silent
+            {
                 (slot_count, is_dialing) = (slot_count - 1, true);
             } else if extra_dial_count > 0 {
                 // Failures come in groups, so each one widens the search.
@@ -171,7 +178,7 @@ impl Node {
     fn select_uplinks(&mut self, network: &mut dyn Network) -> Vec<NodeId> {
         let candidates = std::mem::take(&mut self.graph.uplink_candidates);
         let Selection { working, is_dialing } =
-            self.select_neighbors(network, &candidates, UPLINK_COUNT, REGION_DIAL_WAIT);
+            self.select_neighbors(network, &candidates, UPLINK_COUNT, REGION_DIAL_WAIT, MAX_EXTRA_DIALS);
         let peering = &mut self.peering;
         if working.len() >= HUB_COUNT {
             (peering.hub_since, peering.short_since, peering.has_had_uplinks) = (None, None, true);
@@ -190,19 +197,31 @@ impl Node {
             }
         }
         peering.is_hub = peering.hub_since.is_some();
+        let is_serving = peering.is_hub && self.links.values().any(|link| link.is_working && link.is_in_region());
+        peering.serving_since = is_serving.then(|| peering.serving_since.unwrap_or(self.now));
         self.graph.uplink_candidates = candidates;
         working
     }
 
     /// Keeps one link to each other region. The first hub prefers even ranks there, and the second odd ones.
+    ///
+    /// A hub with several lower ranks in sight is a substitute. An outage within a region makes all its nodes substitutes
+    /// at once, so each keeps only two links, over which relays supply it, until it serves a neighbor in the region.
     fn select_cross_links(&mut self, network: &mut dyn Network, hub_position: usize) -> Vec<NodeId> {
-        let mut selected = Vec::new();
-        let hub_time = self.now - self.peering.hub_since.unwrap_or(self.now);
-        let region_count = match self.graph.uplink_candidates.len() < 2 * HUB_COUNT {
-            true => usize::MAX,
-            false => HUB_COUNT + hub_time.div_duration_f32(CROSS_DIAL_RAMP) as usize,
+        let (mut selected, regions) = (Vec::new(), self.regions.list_remote_regions());
+        let get_ramp_count = |since: Option<Time>| {
+            HUB_COUNT + (self.now - since.unwrap_or(self.now)).div_duration_f32(CROSS_DIAL_RAMP) as usize
         };
-        for region in self.regions.list_remote_regions().into_iter().take(region_count) {
+        let (mut region_count, mut link_count, mut max_extra_dials) = (usize::MAX, usize::MAX, MAX_EXTRA_DIALS);
+        if self.graph.uplink_candidates.len() >= 2 * HUB_COUNT {
+            region_count = get_ramp_count(self.peering.hub_since);
+            link_count = get_ramp_count(self.peering.serving_since);
+            max_extra_dials /= regions.len().max(1);
+        }
+        for region in regions.into_iter().take(region_count) {
+            if selected.len() == link_count {
+                break;
+            }
             let Some(ranked) = self.graph.ranked_members.get(region) else { continue };
             let mut candidates: Vec<_> = ranked.iter().copied().enumerate().take(MAX_CROSS_CANDIDATES).collect();
             candidates.sort_by_key(|(rank, _)| rank % HUB_COUNT != hub_position);
@@ -214,7 +233,7 @@ impl Node {
                     dead[first..].iter().take_while(|(dead_region, _)| usize::from(dead_region.0) == region);
                 candidates.extend(in_region.take(hub_position + 1).last().map(|(_, id)| *id));
             }
-            selected.extend(self.select_neighbors(network, &candidates, 1, CROSS_DIAL_WAIT).working);
+            selected.extend(self.select_neighbors(network, &candidates, 1, CROSS_DIAL_WAIT, max_extra_dials).working);
         }
         selected
     }
@@ -233,7 +252,7 @@ impl Node {
             false => dead.iter().filter(|(region, _)| *region == own_region).choose(&mut self.rng),
         };
         if let Some(member) = chosen.and_then(|(_, id)| self.members.get(*id)) {
-            self.dial(network, member.record.address);
+            self.dial(network, member.record.address, DialPurpose::Discovery);
         }
     }
 

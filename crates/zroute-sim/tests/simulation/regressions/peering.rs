@@ -1,6 +1,9 @@
 //! Too many links, or too few.
 
-use zroute_sim::{Action, DiskState, Simulation};
+use std::time::Duration;
+
+use zroute_proto::NodeId;
+use zroute_sim::{Action, DiskState, FleetOptions, LinkEffect, LinkFault, Simulation};
 
 use crate::support::{Scenario, TestResult, assert_no_flaps, run_configured_scenario, run_scenario, seconds};
 
@@ -71,4 +74,65 @@ fn part_of_a_split_region_links_to_other_regions_again_when_its_first_hub_restar
         assert_no_flaps(simulation, &[]);
         Ok(())
     })
+}
+
+#[test]
+fn substitute_hub_finds_any_one_host_that_it_can_reach_in_the_only_other_region() -> TestResult {
+    for reachable_host in 9..17 {
+        run_configured_scenario(
+            &[("arn", 9), ("yyz", 8)],
+            1,
+            |_| {},
+            |simulation| {
+                let host = (0..9).max_by_key(|host| NodeId::from_name(&format!("n{host}"))).unwrap();
+                simulation.cut_paths(
+                    0,
+                    &[host],
+                    &simulation.get_topology().get_other_hosts(&[host, reachable_host]),
+                )?;
+                simulation.run_for(seconds(10.0))?;
+                assert_no_flaps(simulation, &[]);
+                Ok(())
+            },
+        )?;
+    }
+    Ok(())
+}
+
+/// Applies `effect` to all paths of the first region's hosts for `duration`, on uplinks of 10 Mbit/s. Asserts that the
+/// links out of the region stay few, and are the usual ones again after 6 s.
+fn check_region_outage(effect: LinkEffect, duration: Duration, includes_other_regions: bool) -> TestResult {
+    let regions = [("ord", 38), ("dfw", 17), ("phx", 12), ("sea", 10), ("yyz", 9)];
+    let configure = |options: &mut FleetOptions| options.profile.region_bits_per_second = Some(10_000_000);
+    run_configured_scenario(&regions, 2, configure, |simulation| {
+        let region = simulation.get_topology().get_region_hosts(0);
+        let count_cross_links = |simulation: &Simulation| {
+            region.iter().flat_map(|&host| simulation.get_neighbors(host)).filter(|host| !region.contains(host)).count()
+        };
+        simulation.run_for(seconds(5.0))?;
+        let usual_count = count_cross_links(simulation);
+        let peers = if includes_other_regions { simulation.list_hosts() } else { region.clone() };
+        simulation.apply_action(Action::AddLinkFault(0, LinkFault::new(&peers, &region, effect)))?;
+        simulation.run_for(duration)?;
+        simulation.apply_action(Action::RemoveLinkFault(0))?;
+        for _ in 0..60 {
+            simulation.run_for(seconds(0.1))?;
+            let link_count = count_cross_links(simulation);
+            assert!(link_count <= 8 * region.len(), "{} hosts have {link_count} cross-region links", region.len());
+        }
+        assert!(count_cross_links(simulation) <= 2 * usual_count, "{} links remain", count_cross_links(simulation));
+        assert_no_flaps(simulation, &[]);
+        Ok(())
+    })
+}
+
+#[test]
+fn brief_outage_of_a_whole_region_causes_no_storm_of_links() -> TestResult {
+    check_region_outage(LinkEffect::Cut, seconds(2.85), true)?;
+    check_region_outage(LinkEffect::Delay(seconds(2.5)), seconds(2.85), true)
+}
+
+#[test]
+fn hosts_that_lose_only_their_own_region_stay_routed_through_few_links() -> TestResult {
+    check_region_outage(LinkEffect::Cut, seconds(8.0), false)
 }
