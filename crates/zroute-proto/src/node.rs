@@ -66,6 +66,8 @@ pub struct Node {
     pub(crate) topology_backoff: (u32, Time),
     /// Arrival of the last record since that update that withdrew a silent link.
     pub(crate) withdrawal_received_at: Option<Time>,
+    /// The start of the oldest suspicion of a routed member, as of the last update of liveness.
+    pub(crate) oldest_suspicion_at: Time,
     pub(crate) own_record: OwnRecordState,
     pub(crate) record_interner: RecordInterner,
     pub(crate) links: BTreeMap<ConnectionId, Link>,
@@ -118,6 +120,7 @@ impl Node {
             graph: Graph::default(),
             topology_backoff: (1, now),
             withdrawal_received_at: None,
+            oldest_suspicion_at: NEVER,
             own_record: OwnRecordState::default(),
             record_interner: Box::new(Arc::new),
             links: BTreeMap::new(),

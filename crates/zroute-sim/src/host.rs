@@ -29,6 +29,8 @@ pub(crate) struct Process {
     pub(crate) is_ready: bool,
     /// When the driver last renewed the table's freshness.
     pub(crate) renewal_time: Option<Time>,
+    /// By how much that renewal was backdated.
+    pub(crate) renewal_backdating: Duration,
     /// The virtual time at which the process's monotonic clock reads zero.
     clock_origin: Time,
     inputs: VecDeque<Input>,
@@ -104,6 +106,7 @@ impl Host {
             is_paused: false,
             is_ready: false,
             renewal_time: None,
+            renewal_backdating: Duration::ZERO,
             clock_origin,
             inputs: VecDeque::new(),
             writes: Vec::new(),
@@ -177,7 +180,7 @@ impl Host {
             }
         }
         if process.renewal_time.is_none_or(|time| time + RENEWAL_INTERVAL <= now) && node.is_fresh() {
-            process.renewal_time = Some(now);
+            (process.renewal_time, process.renewal_backdating) = (Some(now), node.get_renewal_backdating());
         }
 
         let is_busy = deadline <= clock;

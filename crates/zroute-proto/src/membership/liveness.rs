@@ -5,7 +5,7 @@ use std::time::Duration;
 use zroute_table::OwnerIndex;
 
 use super::graph::Graph;
-use super::member::{Liveness, Visibility};
+use super::member::{Liveness, Member, Visibility};
 use crate::data::replica::Replica;
 use crate::event::Event;
 use crate::node::Node;
@@ -74,6 +74,7 @@ impl Node {
         for index in self.members.list_indexes() {
             deadline = deadline.min(self.update_member_liveness(index));
         }
+        self.oldest_suspicion_at = self.members.iter().map(Member::get_unverified_time).min().unwrap_or(NEVER);
         self.peering.dead_members.sort_unstable();
         self.timers.schedule(Timer::Liveness, deadline.max(self.now + MIN_LIVENESS_INTERVAL));
     }

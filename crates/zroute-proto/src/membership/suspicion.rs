@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use zroute_table::OwnerIndex;
+use zroute_table::{OwnerIndex, STALE_TIMEOUT};
 
 use super::member::Member;
 use crate::data::label::NodeId;
@@ -25,9 +25,13 @@ const PROBE_THRESHOLD: Duration = millis(4500);
 const PROBE_INTERVAL: Duration = millis(500);
 /// A probe accepts an answer of this age, so that a region's nodes share one.
 const MAX_PROBE_ANSWER_AGE: Duration = millis(500);
-/// Age of a suspicion from which a member without a working chain is unrouted until it answers. With 1.5 s of silence
-/// before it, and 5 s for which the table of a hung agent stays fresh after it, a death takes less than 15 s.
+/// Age of a suspicion from which a member without a working chain is unrouted until it answers.
 const SUSPICION_TIMEOUT: Duration = millis(7500);
+/// Age of a suspicion at which the table of an agent that has hung meanwhile is stale. That leaves 6 s of a death's 15 s
+/// for the suspicion to begin. An ordinary death ends it after 5 s, so a pause of 4 s is still tolerated then.
+const HUNG_SUSPICION_TIMEOUT: Duration = millis(9000);
+/// A running agent's table stays fresh, however old a suspicion is.
+const MIN_FRESHNESS_DURATION: Duration = millis(1500);
 /// Most time of its own stall that a node counts toward a new suspicion. The remaining 4 s cover another node's pause.
 const MAX_COUNTED_STALL: Duration = millis(3500);
 
@@ -45,6 +49,14 @@ pub(crate) struct Suspicion {
 }
 
 impl Node {
+    /// Returns by how much the driver should backdate a renewal of the table's freshness.
+    ///
+    /// A hung agent cannot unroute a suspected member, so its table must turn stale in time instead.
+    pub fn get_renewal_backdating(&self) -> Duration {
+        let remaining = self.oldest_suspicion_at.saturating_add(HUNG_SUSPICION_TIMEOUT).saturating_sub(self.now);
+        STALE_TIMEOUT.saturating_sub(remaining.max(MIN_FRESHNESS_DURATION))
+    }
+
     /// Records as alive the suspected members whose working chain passes only through confirmed, unsuspected ones.
     pub(super) fn record_witnessed_members(&mut self) {
         let is_settling = |member: &&Member| member.suspicion.is_some() && self.graph.has_working_chain(member.index);
@@ -121,6 +133,14 @@ impl Node {
         if let Some(suspicion) = self.members.get_mut(owner).and_then(|member| member.suspicion.as_mut()) {
             suspicion.since = suspicion.since.max(time);
         }
+    }
+}
+
+impl Member {
+    /// Returns since when the member has been routed with no working chain and no sign of life.
+    pub(super) fn get_unverified_time(&self) -> Time {
+        let suspicion = self.suspicion.as_ref().filter(|_| self.visibility.is_routable);
+        suspicion.map_or(NEVER, |suspicion| suspicion.since)
     }
 }
 

@@ -179,7 +179,8 @@ impl Simulation {
                 if time > view.fresh_until {
                     view.first_renewal_time = time;
                 }
-                (view.last_renewal_time, view.fresh_until) = (time, time + FRESHNESS_DURATION);
+                (view.last_renewal_time, view.fresh_until) =
+                    (time, time + FRESHNESS_DURATION - process.renewal_backdating);
             }
         }
         let is_required = view.first_scan_time.is_zero() || !acknowledged_writes.is_empty();

@@ -159,9 +159,14 @@ impl Driver {
         }
         self.next_renewal_time = now + RENEWAL_INTERVAL;
         if self.agent.is_ready() && self.node.is_fresh() {
-            self.node.table_mut().renew_freshness_from(self.agent.start_time + self.advance_time);
+            self.write_renewal();
         }
         self.maintain_feed();
+    }
+
+    fn write_renewal(&mut self) {
+        let renewal_time = self.advance_time.saturating_sub(self.node.get_renewal_backdating());
+        self.node.table_mut().renew_freshness_from(self.agent.start_time + renewal_time);
     }
 
     fn handle_events(&mut self) -> anyhow::Result<()> {
@@ -212,11 +217,10 @@ impl Driver {
     }
 
     fn publish_table(&mut self) -> anyhow::Result<()> {
-        let is_fresh = self.node.is_fresh();
-        let table = self.node.table_mut();
-        if is_fresh {
-            table.renew_freshness_from(self.agent.start_time + self.advance_time);
+        if self.node.is_fresh() {
+            self.write_renewal();
         }
+        let table = self.node.table_mut();
         table
             .publish()
             .with_context(|| format!("cannot publish table-path {:?}", self.agent.constant_status.table_path))?;

@@ -2,7 +2,7 @@
 
 use zroute_sim::{Action, DiskState, LinkEffect, LinkFault, Simulation};
 
-use crate::support::{Scenario, THREE_REGIONS, TestResult, assert_no_flaps, run_scenario, seconds};
+use crate::support::{INITIAL_KEYS, Scenario, THREE_REGIONS, TestResult, assert_no_flaps, run_scenario, seconds};
 
 #[test]
 fn witnesses_that_fail_one_after_another_do_not_delay_a_death() -> TestResult {
@@ -183,6 +183,7 @@ fn repeated_pauses_change_no_route_however_briefly_the_node_runs_between_them() 
                 while simulation.get_elapsed() < start + seconds(30.0) {
                     simulation.apply_action(Action::Pause(host))?;
                     simulation.run_for(seconds(pause_seconds))?;
+                    assert!(simulation.is_fresh(host));
                     simulation.apply_action(Action::Resume(host))?;
                     simulation.run_for(seconds(run_seconds))?;
                     assert!(simulation.is_fresh(host));
@@ -206,6 +207,41 @@ fn observer_that_misses_the_withdrawals_unroutes_a_dead_server_within_ten_second
         assert_eq!(simulation.get_routed_keys(0, 4), []);
         Ok(())
     })
+}
+
+#[test]
+fn observer_that_hangs_during_a_late_suspicion_is_stale_within_fifteen_seconds_of_the_death() -> TestResult {
+    run_scenario(&[("ams", 1), ("fra", 1), ("cdg", 1), ("lhr", 1), ("waw", 1), ("arn", 1)], |simulation| {
+        form_chain(simulation)?;
+        // Each witness dies before it has noticed the next one's silence, and the observer misses the withdrawal.
+        for host in [5, 4, 3, 2] {
+            simulation.apply_action(Action::Kill(host))?;
+            simulation.run_for(seconds(0.9))?;
+        }
+        simulation.run_for(seconds(3.0))?;
+        simulation.isolate_hosts(9, &[0])?;
+        simulation.run_for(seconds(4.2))?;
+        simulation.apply_action(Action::Pause(0))?;
+        assert!(simulation.is_fresh(0) && simulation.get_routed_keys(0, 5) == INITIAL_KEYS);
+        simulation.run_for(seconds(4.0))?;
+        assert!(!simulation.is_fresh(0));
+        Ok(())
+    })
+}
+
+#[test]
+fn pause_of_four_seconds_during_an_ordinary_death_leaves_the_table_fresh() -> TestResult {
+    for delay_seconds in [4.0, 5.0, 5.5, 6.0, 6.3, 6.6] {
+        run_scenario(THREE_REGIONS, |simulation| {
+            simulation.apply_action(Action::Kill(9))?;
+            simulation.run_for(seconds(delay_seconds))?;
+            simulation.apply_action(Action::Pause(0))?;
+            simulation.run_for(seconds(4.0))?;
+            assert!(simulation.is_fresh(0), "the pause began {delay_seconds} s after the death");
+            Ok(())
+        })?;
+    }
+    Ok(())
 }
 
 #[test]
