@@ -217,7 +217,8 @@ impl Driver {
     }
 
     fn publish_table(&mut self) -> anyhow::Result<()> {
-        if self.node.is_fresh() {
+        let is_fresh = self.node.is_fresh();
+        if is_fresh {
             self.write_renewal();
         }
         let table = self.node.table_mut();
