@@ -71,7 +71,8 @@ pub(crate) struct HostHealth {
     pub(crate) outage_end: Time,
     /// When the last outage ended that was not brief.
     pub(crate) long_outage_end: Time,
-    /// When the disk last stalled or failed.
+    /// When the disk's current or last fault began and ended.
+    pub(crate) disk_fault_start: Time,
     pub(crate) disk_fault_end: Time,
     /// When no running host had this host's address, nor this host the address of one.
     pub(crate) undiscoverable_end: Time,
@@ -172,7 +173,11 @@ impl Health {
     }
 
     pub(crate) fn record_disk_fault(&mut self, now: Time, host: HostIndex, is_faulty: bool) {
-        update_end(&mut self.hosts[host].disk_fault_end, now, is_faulty);
+        let health = &mut self.hosts[host];
+        if is_faulty && health.disk_fault_end != ONGOING {
+            health.disk_fault_start = now;
+        }
+        update_end(&mut health.disk_fault_end, now, is_faulty);
     }
 
     pub(crate) fn record_link_faults(&mut self, now: Time, faults: &LinkFaults) {

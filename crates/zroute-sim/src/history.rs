@@ -86,6 +86,8 @@ pub(crate) struct OwnerHistory {
     pub(crate) boot: u32,
     /// For each disk loss, the period whose log writes may be gone.
     pub(crate) lost_periods: Vec<Range<Time>>,
+    /// For each process that ended during a disk fault, the period up to its end in which no log write could succeed.
+    pub(crate) unwritable_periods: Vec<Range<Time>>,
     /// Whether the owner is drained, or `None` while that is uncertain.
     pub(crate) is_drained: Option<bool>,
     /// When `is_drained` or `boot` last changed.

@@ -2,22 +2,26 @@
 //!
 //! P3 and P8 carry that to the other nodes. A write that the disk lost must be recovered while any running node holds
 //! it: P2 forbids that node to drop it, and P8 requires the owner to agree with that node. On a healthy network, the
-//! owner's first fresh table must already have it.
+//! owner's first fresh table must already have it. Once shown, it must survive a restart, unless the disk accepted no
+//! write from then until the process ended.
 
 use std::time::Duration;
 
 use super::{CheckResult, Checker, Evidence, Promise};
 use crate::history::{Key, WriteOutcome};
 use crate::view::OwnerView;
-use crate::{FixedMap, HostIndex};
+use crate::{FixedMap, HostIndex, Time};
 
 /// Time before an owner's start for which the network must have been healthy, and a holder of its rows running.
 const SETTLING_TIME: Duration = Duration::from_secs(10);
 
+/// The revisions of one key that its owner has shown, in ascending order, each with the time at which it first did.
+type ShownRevisions = Vec<(usize, Time)>;
+
 #[derive(Default)]
 pub(super) struct DurabilityChecker {
     /// The revisions that an owner has shown, which includes recovered ones, by owner and number of disk losses.
-    shown_revisions: FixedMap<(HostIndex, usize), Vec<Option<usize>>>,
+    shown_revisions: FixedMap<(HostIndex, usize), Vec<ShownRevisions>>,
 }
 
 fn check_key(evidence: &Evidence, owner: HostIndex, key: Key, expected: usize) -> CheckResult {
@@ -64,12 +68,19 @@ impl Checker for DurabilityChecker {
             check_recovery(evidence, owner)?;
         }
         let shown_revisions = self.shown_revisions.entry((owner, history.lost_periods.len())).or_default();
-        shown_revisions.resize(history.keys.len(), None);
+        shown_revisions.resize(history.keys.len(), Vec::new());
         for (key, shown) in shown_revisions.iter_mut().enumerate() {
-            if let Some(expected) = history.keys[key].find_durable_revision().max(*shown) {
+            let is_unsaved = |(revision, time): &mut (usize, Time)| {
+                *revision < history.keys[key].lost_revision_count
+                    && history.unwritable_periods.iter().any(|period| period.contains(time))
+            };
+            while shown.pop_if(is_unsaved).is_some() {}
+            let last_shown = shown.last().map(|(revision, _)| *revision);
+            if let Some(expected) = history.keys[key].find_durable_revision().max(last_shown) {
                 check_key(evidence, owner, key, expected)?;
             }
-            *shown = view.get_revision(key).max(*shown);
+            let revision = view.get_revision(key).filter(|&revision| Some(revision) > last_shown);
+            shown.extend(revision.map(|revision| (revision, evidence.now)));
         }
         Ok(())
     }

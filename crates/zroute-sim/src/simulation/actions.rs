@@ -124,6 +124,10 @@ impl Simulation {
             // The start did not finish, so this outage continues the previous one.
             self.evidence.health.record_long_outage(self.fleet.now, host);
         }
+        if matches!(self.fleet.hosts[host].disk.mode, DiskMode::Stalled | DiskMode::Failing | DiskMode::Full) {
+            let period = self.evidence.health.hosts[host].disk_fault_start..self.fleet.now;
+            self.evidence.owners[self.host_owners[host]].unwritable_periods.push(period);
+        }
         self.final_counters.extend(process.node.get_counters());
         self.fleet.end_process(host, is_graceful && !process.is_paused);
         self.evidence.owners[self.host_owners[host]].record_process_end(self.fleet.now);

@@ -7,7 +7,7 @@ use zroute_proto::{Config, Node, Rejection};
 
 use super::Simulation;
 use crate::fleet::START_TIME;
-use crate::{HostIndex, Key, LinkFault, Topology, Traffic, WriteOutcome};
+use crate::{DiskState, HostIndex, Key, LinkFault, Topology, Traffic, WriteOutcome};
 
 impl Simulation {
     /// Returns the virtual time since the start.
@@ -104,6 +104,13 @@ impl Simulation {
     /// Adds a link fault of which the checkers know nothing until the next action on a link fault.
     pub fn plant_link_fault(&mut self, fault: LinkFault) {
         self.fleet.network.faults.insert(u32::MAX, fault, self.fleet.hosts.len());
+    }
+
+    /// Deletes the log of the stopped `host` and its interrupted write, without recording a disk loss.
+    pub fn plant_log_loss(&mut self, host: HostIndex) {
+        let disk = &mut self.fleet.hosts[host].disk;
+        disk.prepare_start(DiskState::Current);
+        disk.files.log = None;
     }
 
     /// Makes the driver of `host` stop renewing its table's freshness, as if the protocol loop were stuck.

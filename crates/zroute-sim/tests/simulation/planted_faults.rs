@@ -78,6 +78,52 @@ fn durability_checker_detects_a_disk_that_discards_writes() {
     });
 }
 
+/// Lets [`OWNER`] recover its rows onto an empty disk in `mode`, and runs until it shows them.
+fn recover_rows(simulation: &mut Simulation, mode: DiskMode) -> TestResult {
+    simulation.apply_action(Action::SetDiskMode(OWNER, mode))?;
+    simulation.restart_agent(OWNER, DiskState::Empty)?;
+    simulation.wait_until(seconds(5.0), |simulation| simulation.is_fresh(OWNER)).map(drop)
+}
+
+/// Restarts every agent, so that only the log of [`OWNER`] can hold its rows, and deletes that log unnoticed.
+fn restart_fleet_without_log(simulation: &mut Simulation) -> TestResult {
+    let hosts = simulation.list_hosts();
+    simulation.apply_to_hosts(&hosts, Action::Kill)?;
+    simulation.apply_action(Action::SetDiskMode(OWNER, DiskMode::Healthy))?;
+    simulation.plant_log_loss(OWNER);
+    simulation.apply_to_hosts(&hosts, |host| Action::Start(host, DiskState::Current))
+}
+
+#[test]
+fn durability_checker_detects_the_loss_of_recovered_rows_that_the_disk_could_store() {
+    // The disk works throughout, until just after the recovery, or from some time after the recovery.
+    for modes in
+        [[DiskMode::Healthy; 2], [DiskMode::Healthy, DiskMode::Stalled], [DiskMode::Stalled, DiskMode::Healthy]]
+    {
+        assert_violation(Promise::Durability, "n1 saved revision 0 of k0, but shows None", |simulation| {
+            recover_rows(simulation, modes[0])?;
+            simulation.run_for(seconds(0.001))?;
+            simulation.apply_action(Action::SetDiskMode(OWNER, modes[1]))?;
+            simulation.run_for(seconds(1.0))?;
+            simulation.apply_action(Action::SetDiskMode(OWNER, DiskMode::Stalled))?;
+            restart_fleet_without_log(simulation)
+        });
+    }
+}
+
+#[test]
+fn durability_checker_detects_the_loss_of_recovered_rows_while_the_disk_is_still_stalled() {
+    assert_violation(Promise::Durability, "n1 saved revision 0 of k0, but shows None", |simulation| {
+        recover_rows(simulation, DiskMode::Stalled)?;
+        let index = simulation.find_member(OWNER, OWNER).unwrap().index;
+        let table = simulation.get_node_mut(OWNER).unwrap().table_mut();
+        table.reserve(1, 0).unwrap();
+        table.delete_row(index, "k0");
+        table.commit();
+        Ok(())
+    });
+}
+
 #[test]
 fn monotonicity_checker_detects_an_earlier_version() {
     assert_violation(Promise::Monotonicity, "after", |simulation| {
