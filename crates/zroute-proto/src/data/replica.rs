@@ -235,9 +235,9 @@ impl Replica {
     /// The owner holds a tombstone for every delete from `tombstone_floor` on. Below it, a row with an unknown key
     /// may have been deleted, so it is dropped.
     pub(crate) fn recover(&mut self, store: &mut Store, snapshot: &Snapshot, tombstone_floor: &mut u64) {
-        let has_lost_tombstones = !snapshot.held.is_superset(&snapshot.versions.difference(&self.versions));
+        let possible_deletes = snapshot.versions.difference(&self.versions).difference(&snapshot.held);
         self.merge(store, snapshot, |version| version >= *tombstone_floor);
-        if has_lost_tombstones {
+        if !possible_deletes.is_empty() {
             // The lost versions may include a delete of any earlier row that the peer has never seen, unless the
             // peer holds the key.
             let held_ids: HashSet<&str> = snapshot
@@ -245,10 +245,11 @@ impl Replica {
                 .filter(|(_, change)| change.content.is_some())
                 .map(|(_, change)| change.id)
                 .collect();
-            let lost_epoch = snapshot.epoch.start;
-            *tombstone_floor = lost_epoch.max(*tombstone_floor);
+            // The peer's epoch alone is too high a limit: a failed write can take effect below an epoch that followed it.
+            let doubt_end = possible_deletes.get_end().min(snapshot.epoch.start);
+            *tombstone_floor = doubt_end.max(*tombstone_floor);
             self.delete_rows_where(store, |row| {
-                row.version < lost_epoch && !snapshot.versions.contains(row.version) && !held_ids.contains(row.id)
+                row.version < doubt_end && !snapshot.versions.contains(row.version) && !held_ids.contains(row.id)
             });
         }
     }

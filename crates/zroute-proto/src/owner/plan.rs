@@ -11,7 +11,7 @@ use crate::data::compression::BlockWriter;
 use crate::data::transaction::{Transaction, TransactionHeader};
 use crate::encoding::{HashMap, HashSet};
 use crate::event::{Event, Write, WriteError, WriteId};
-use crate::limits::{MAX_ATOMIC_CHANGES, MAX_OWNER_BYTES, MAX_OWNER_ROWS};
+use crate::limits::{MAX_ATOMIC_CHANGES, MAX_OWNER_BYTES, MAX_OWNER_ROWS, MAX_TRANSACTION_CHANGES};
 use crate::node::Node;
 use crate::rate_limiter::Rate;
 use crate::timers::Timer;
@@ -71,6 +71,18 @@ impl Plan {
         let version = self.base.1 + self.changes.change_count as u64;
         self.rows.insert(xxh3_64(change.id.as_bytes()), PendingRow { version, ..row });
         self.changes.push(change);
+    }
+
+    /// Adds the delete of an id that the replacement does not list, if the transaction has room for it.
+    ///
+    /// Peers then hold a version without a row, which is how a later recovery learns that rows may have been deleted.
+    fn push_replacement_marker(&mut self) {
+        let is_unlisted = |id: &String| self.listed_ids.iter().all(|ids| !ids.contains(&xxh3_128(id.as_bytes())));
+        let id = (0..).map(|index: u32| format!("unlisted-{index}")).find(is_unlisted);
+        if let Some(id) = id.filter(|_| self.changes.change_count < MAX_TRANSACTION_CHANGES) {
+            let change = Change { id: &id, content: None };
+            self.push_change(&change, PendingRow::new(0, &change));
+        }
     }
 }
 
@@ -192,7 +204,11 @@ impl Node {
         plan.planned_bytes += self.plan_slice(&mut plan, remaining);
         let mut is_complete = plan.planned_bytes == changes.encoded.len();
         if is_complete && let Some(listed_ids) = &plan.listed_ids {
+            let is_first_slice = plan.deletes.is_none();
             let deletes = plan.deletes.get_or_insert_with(|| self.encode_unlisted_deletes(listed_ids)).clone();
+            if is_first_slice && deletes.is_empty() && self.may_recover_earlier_rows() {
+                plan.push_replacement_marker();
+            }
             let length = self.plan_slice(&mut plan, &deletes);
             (plan.deletes, is_complete) = (Some(deletes.slice(length..)), length == deletes.len());
         }
@@ -203,9 +219,14 @@ impl Node {
         None
     }
 
+    /// Returns whether a recovery could still add a row from before this process's start.
+    fn may_recover_earlier_rows(&self) -> bool {
+        self.owner.tombstone_floor < self.owner.epochs.first_epoch
+    }
+
     fn accept_plan(&mut self, id: WriteId, plan: Plan) -> Result<Waiter, WriteError> {
         self.admit_plan(&plan)?;
-        if plan.listed_ids.is_some() && self.owner.tombstone_floor < self.owner.epochs.first_epoch {
+        if plan.listed_ids.is_some() && self.may_recover_earlier_rows() {
             // The replacement also deletes any row that the disk has lost and a peer still holds.
             self.owner.tombstone_floor = self.owner.epochs.first_epoch;
             self.owner.log.require_checkpoint_for_write();

@@ -193,3 +193,65 @@ fn recovered_rows_are_on_disk_before_the_first_table_shows_them() -> TestResult 
     };
     run_configured_scenario(&[("nrt", 3)], 16, |_| {}, scenario)
 }
+
+#[test]
+fn replacement_on_an_empty_disk_also_deletes_the_rows_of_a_backup_that_is_restored_later() -> TestResult {
+    run_scenario(&[("nrt", 2)], |simulation| {
+        simulation.apply_action(Action::BackUpDisk(1))?;
+        simulation.apply_to_hosts(&[0, 1], Action::Kill)?;
+        simulation.apply_action(Action::Start(0, DiskState::Current))?;
+        simulation.apply_action(Action::Start(1, DiskState::Empty))?;
+        simulation.run_until_converged()?;
+        assert_eq!(simulation.get_held_keys(1, 1), []);
+        simulation.commit_write(1, ClientWrite::Replace(vec![(3, State::Running), (4, State::Running)]))?;
+        simulation.run_until_converged()?;
+
+        simulation.restart_agent(1, DiskState::Old)?;
+        simulation.run_until_converged()?;
+        assert!(simulation.is_routed_everywhere(1, &[3, 4]));
+        Ok(())
+    })
+}
+
+#[test]
+fn recovered_rows_that_a_stalled_disk_never_stores_are_lost_with_their_last_holder() -> TestResult {
+    let scenario = |simulation: &mut Simulation| {
+        simulation.apply_action(Action::SetDiskMode(1, DiskMode::Stalled))?;
+        simulation.restart_agent(1, DiskState::Empty)?;
+        simulation.wait_until(seconds(5.0), |simulation| simulation.is_fresh(1))?;
+        assert_eq!(simulation.get_routed_keys(1, 1), INITIAL_KEYS);
+        simulation.apply_to_hosts(&[0, 1], Action::Kill)?;
+        simulation.apply_action(Action::SetDiskMode(1, DiskMode::Healthy))?;
+        simulation.apply_to_hosts(&[0, 1], |host| Action::Start(host, DiskState::Current))?;
+        simulation.run_until_converged().map(drop)
+    };
+    run_configured_scenario(&[("nrt", 2)], 8, |_| {}, scenario)
+}
+
+#[test]
+fn recovery_from_a_lagging_peer_first_keeps_a_failed_write_that_took_effect_at_a_restart() -> TestResult {
+    // The failed write reaches the file in about a quarter of the seeds.
+    let scenario = |simulation: &mut Simulation| {
+        let (holder, owner, lagging_peer) = (0, 1, 2);
+        simulation.commit_write(owner, ClientWrite::delete(0))?;
+        fail_write(simulation, ClientWrite::set_state([2], State::Running))?;
+        // The epoch that follows the failure reaches the peers, and its checkpoint never reaches the disk.
+        simulation.apply_action(Action::SetDiskMode(owner, DiskMode::Stalled))?;
+        simulation.run_for(seconds(0.5))?;
+        simulation.isolate_hosts(0, &[lagging_peer])?;
+        simulation.restart_agent(owner, DiskState::Current)?;
+        simulation.apply_action(Action::SetDiskMode(owner, DiskMode::Healthy))?;
+        simulation.run_until_converged()?;
+        let expected_keys = simulation.get_held_keys(holder, owner);
+
+        simulation.apply_action(Action::Kill(owner))?;
+        simulation.isolate_hosts(1, &[holder])?;
+        simulation.apply_action(Action::RemoveLinkFault(0))?;
+        simulation.apply_action(Action::Start(owner, DiskState::Empty))?;
+        simulation.run_until_converged()?;
+        simulation.heal_paths(1)?;
+        assert_eq!(simulation.get_held_keys(owner, owner), expected_keys);
+        Ok(())
+    };
+    run_configured_scenario(&[("nrt", 3)], 24, |_| {}, scenario)
+}
