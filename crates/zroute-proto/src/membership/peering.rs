@@ -7,7 +7,6 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use rand::seq::{IndexedRandom, IteratorRandom};
 use zroute_table::RegionIndex;
 
 use super::dialing::{Dial, DialPurpose};
@@ -15,7 +14,7 @@ use super::graph::HUB_COUNT;
 use crate::config::{Contacts, FloodingTopology};
 use crate::data::label::NodeId;
 use crate::encoding::hash_pair;
-use crate::link::Direction;
+use crate::link::{Direction, Link};
 use crate::network::{ConnectionId, Network};
 use crate::node::Node;
 use crate::timers::{Time, Timer, millis};
@@ -47,7 +46,7 @@ const MIN_LINK_AGE: Duration = millis(2000);
 const CLOSE_DELAY: Duration = millis(700);
 /// A link relays only from this age on. Younger ones belong to joining nodes, which fetch the table anyway.
 const MIN_RELAY_LINK_AGE: Duration = millis(1500);
-/// Intervals at which a hub, and any other node, dials a random dead member.
+/// Intervals at which a hub, and any other node, dials the next dead member.
 const HUB_PROBE_INTERVAL: Duration = millis(1000);
 const PROBE_INTERVAL: Duration = millis(10_000);
 /// With more live regions, hubs probe less often in proportion. Each probe in flight at a heal becomes a surplus link.
@@ -70,6 +69,8 @@ pub(crate) struct Peering {
     /// Since when no link has worked.
     pub(super) unlinked_since: Option<Time>,
     probed_at: Time,
+    /// The position of the last probed member in this node's order of probes.
+    probed_position: u64,
     /// Since when the node has had fewer uplinks than there are hubs.
     short_since: Option<Time>,
     has_had_uplinks: bool,
@@ -92,6 +93,7 @@ impl Peering {
             searched_at: None,
             unlinked_since: None,
             probed_at: Time::ZERO,
+            probed_position: 0,
             short_since: None,
             has_had_uplinks: false,
             has_had_peers: false,
@@ -164,8 +166,12 @@ impl Node {
             let Some(address) = self.members.get(id).map(|member| member.record.address) else { continue };
             // A silent neighbor has failed already. One whose connection has closed usually answers a new one.
             let is_silent = self.adjacencies.get(&id).is_some_and(|adjacency| adjacency.connection.is_some());
-            if self.dial(network, address, DialPurpose::Selection(self.now)).is_some_and(|age| age < wait) && !is_silent
-            {
+            // A second connection would replace the first in half of the cases, and lose the replies in flight on it.
+            let age = self
+                .find_inbound_link_age(id)
+                .filter(|age| *age < wait)
+                .or_else(|| self.dial(network, address, DialPurpose::Selection(self.now)));
+            if age.is_some_and(|age| age < wait) && !is_silent {
                 (slot_count, is_dialing) = (slot_count - 1, true);
             } else if extra_dial_count > 0 {
                 // Failures come in groups, so each one widens the search.
@@ -173,6 +179,12 @@ impl Node {
             }
         }
         Selection { working, is_dialing }
+    }
+
+    /// Returns the age of the newest connection that `id` has opened to this node.
+    fn find_inbound_link_age(&self, id: NodeId) -> Option<Duration> {
+        let is_inbound = |link: &&Link| link.dialed_address.is_none() && link.peer.is_some_and(|peer| peer.id == id);
+        self.links.values().filter(is_inbound).map(|link| self.now - link.opened_at).min()
     }
 
     fn select_uplinks(&mut self, network: &mut dyn Network) -> Vec<NodeId> {
@@ -238,6 +250,7 @@ impl Node {
         selected
     }
 
+    /// Dials the dead members in rotation, which bounds the time until each is dialed. Each node has its own order.
     fn probe_dead_member(&mut self, network: &mut dyn Network) {
         let region_count = self.graph.ranked_members.iter().filter(|ids| !ids.is_empty()).count() as u32;
         let hub_interval = (HUB_PROBE_INTERVAL * region_count / PROBING_REGION_COUNT).max(HUB_PROBE_INTERVAL);
@@ -247,11 +260,12 @@ impl Node {
         }
         self.peering.probed_at = self.now;
         let (dead, own_region) = (&self.peering.dead_members, self.members[self.own_index].region);
-        let chosen = match self.peering.is_hub {
-            true => dead.choose(&mut self.rng),
-            false => dead.iter().filter(|(region, _)| *region == own_region).choose(&mut self.rng),
-        };
-        if let Some(member) = chosen.and_then(|(_, id)| self.members.get(*id)) {
+        let get_position = |id: &NodeId| hash_pair(self.id.0, id.0);
+        let candidates = dead.iter().filter(|(region, _)| self.peering.is_hub || *region == own_region);
+        let first_position = self.peering.probed_position.wrapping_add(1);
+        let next = candidates.map(|(_, id)| *id).min_by_key(|id| get_position(id).wrapping_sub(first_position));
+        if let Some(member) = next.and_then(|id| self.members.get(id)) {
+            self.peering.probed_position = get_position(&member.id);
             self.dial(network, member.record.address, DialPurpose::Discovery);
         }
     }

@@ -34,6 +34,8 @@ pub(crate) struct Segments {
     names: Vec<u64>,
     /// Keyed by the owner indexes of the near and far ends.
     outer_links: HashMap<(usize, usize), OuterLink>,
+    /// The adjacent segments to which this segment's hubs have not chosen a link.
+    unselected_segments: Vec<SegmentId>,
     own_segment: SegmentId,
     /// For each origin, the segments to which this one forwards parts.
     part_targets: Vec<OnceLock<Vec<SegmentId>>>,
@@ -74,11 +76,13 @@ impl Segments {
         let get_segment = |index: usize| segment_ids.get(index).copied().flatten().unwrap_or_default();
         let own_segment = get_segment(graph.source);
         let (mut neighbors, mut outer) = (vec![Vec::new(); names.len()], Vec::new());
+        let mut selected_segments = Vec::new();
         for (near, edge, reverse) in crossings {
             let (far, is_selected) = (usize::from(edge.target), edge.is_selected || reverse.is_selected);
             neighbors[usize::from(get_segment(near))].push((get_segment(far), edge.rtt_ms));
             if get_segment(near) == own_segment {
                 let rank_sum = u128::from(graph.get_vertex(near).id.0) + u128::from(graph.get_vertex(far).id.0);
+                selected_segments.extend(edge.is_selected.then(|| get_segment(far)));
                 outer.push((get_segment(far), !is_selected, rank_sum, near, far));
             }
         }
@@ -87,11 +91,12 @@ impl Segments {
             adjacent.dedup_by_key(|(segment, _)| *segment);
         }
         outer.sort_unstable();
-        let mut outer_links = HashMap::default();
+        let (mut outer_links, mut unselected_segments) = (HashMap::default(), Vec::new());
         for links in outer.chunk_by(|left, right| left.0 == right.0) {
             // The hubs share the bulk class between them by destination.
             let pair_hash = hash_pair(names[usize::from(own_segment)] ^ names[usize::from(links[0].0)], 0);
             let selected_count = links.iter().filter(|(_, is_unselected, ..)| !is_unselected).count();
+            unselected_segments.extend(Some(links[0].0).filter(|segment| !selected_segments.contains(segment)));
             let bulk_position = pair_hash as usize % selected_count.clamp(1, HUB_COUNT);
             for (position, &(.., near, far)) in links.iter().enumerate() {
                 let (is_selected, carries_bulk) = (position < selected_count, position == bulk_position);
@@ -100,7 +105,7 @@ impl Segments {
             }
         }
         let part_targets = vec![OnceLock::new(); names.len()];
-        Self { segment_ids, neighbors, names, outer_links, own_segment, part_targets }
+        Self { segment_ids, neighbors, names, outer_links, unselected_segments, own_segment, part_targets }
     }
 
     pub(crate) fn get_segment(&self, index: usize) -> Option<SegmentId> {
@@ -120,6 +125,11 @@ impl Segments {
     /// Returns whether a hub at either end has chosen a link from this segment.
     pub(crate) fn is_selected_link(&self, near: usize, far: usize) -> bool {
         self.outer_links.get(&(near, far)).is_some_and(|link| link.is_selected)
+    }
+
+    /// Returns whether this segment has links to the segment of `member`, and its own hubs have chosen none of them.
+    pub(crate) fn has_only_unselected_links(&self, member: usize) -> bool {
+        self.get_segment(member).is_some_and(|segment| self.unselected_segments.contains(&segment))
     }
 
     /// Returns whether a link from this segment is among the first two to the far end's segment.

@@ -54,6 +54,8 @@ pub(crate) struct Fetch {
     is_merging: bool,
     /// An uplink has asked this node for the owner, so waiting for the parent could close a cycle.
     pub(super) is_awaited_by_uplink: bool,
+    /// The last request asked within the region whether the rows are on their way in, so the next may leave it.
+    has_asked_region: bool,
     attempt_count: u8,
     wait_count: u8,
 }
@@ -105,6 +107,7 @@ impl Node {
             in_flight: None,
             is_merging: false,
             is_awaited_by_uplink: false,
+            has_asked_region: false,
             attempt_count: 0,
             wait_count: 0,
         });
@@ -234,7 +237,7 @@ impl Node {
             fetch.due_at = fetch.bulk_expected_until.max(now + grace);
             return !member.replica.covers(&fetch.target);
         }
-        if member.staged_bytes > 0 {
+        if member.staged_bytes > 0 || self.is_awaiting_hub_links(index, fetch) {
             fetch.due_at = now + MERGE_GRACE;
             return true;
         }

@@ -15,8 +15,10 @@ use crate::node::Node;
 use crate::timers::{NEVER, Time, Timer, millis};
 use crate::wire::{Message, OwnerHead, Payload};
 
-/// Requests, queries and answers are dropped after this long. A child repeats the requests that it still needs sooner.
+/// Requests and answers are dropped after this long. A child repeats the requests that it still needs sooner.
 const LIFETIME: Duration = millis(10_000);
+/// An answer to a query counts for this long. On a route with a longer round trip, no owner can be confirmed.
+const QUERY_LIFETIME: Duration = millis(30_000);
 /// Least time between two batches of replies.
 const REPLY_INTERVAL: Duration = millis(4);
 /// A query is taken for lost after this long, plus [`TIMEOUT_PER_OWNER`] for each owner that has not answered.
@@ -191,12 +193,11 @@ impl Node {
 
     pub(super) fn expire_head_requests(&mut self) {
         let (now, requests) = (self.now, &mut self.sync.head_requests);
-        let is_recent = |query: &Query| now < query.expires_at + LIFETIME;
         requests.children.retain(|link, child| now < child.requested_at + LIFETIME && self.links.contains_key(link));
-        requests.queries.retain(is_recent);
+        requests.queries.retain(|query| now < query.expires_at + QUERY_LIFETIME);
         let first_nonce = requests.queries.front().map_or(u64::MAX, |query| query.nonce);
         requests.outstanding.retain(|_, nonce| *nonce >= first_nonce);
-        requests.answers.retain(|_, (query, _)| is_recent(query));
+        requests.answers.retain(|_, (query, _)| now < query.expires_at + LIFETIME);
         requests.outstanding.shrink_to_fit();
         requests.answers.shrink_to_fit();
     }

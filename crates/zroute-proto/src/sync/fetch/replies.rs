@@ -70,12 +70,18 @@ impl Node {
         };
         fetch.in_flight = None;
         let is_pending = matches!(reply, FetchReply::InProgress | FetchReply::Incoming);
-        if is_pending && fetch.wait_count < MAX_WAITS && fetch.attempt_count <= 1 {
+        let is_recheck = fetch.has_asked_region && fetch.attempt_count > 0;
+        let should_wait =
+            if is_recheck { *reply == FetchReply::Incoming } else { is_pending && fetch.attempt_count <= 1 };
+        if should_wait && fetch.wait_count < MAX_WAITS {
+            fetch.has_asked_region = false;
             if *reply == FetchReply::Incoming {
                 // The next hop may be this node's own link to the other region, which would carry a second copy.
                 fetch.hint = Some(connection);
             }
             (fetch.due_at, fetch.attempt_count, fetch.wait_count) = (self.now + WAIT_TIME, 1, fetch.wait_count + 1);
+        } else if is_recheck {
+            fetch.due_at = self.now;
         } else {
             fetch.back_off(self.now);
         }

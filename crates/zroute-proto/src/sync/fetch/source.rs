@@ -3,17 +3,23 @@
 //! A node asks within its region first, then the next hop toward the owner. A region's next hops toward another
 //! region end at one link, so a row crosses into the region once.
 
+use std::time::Duration;
+
 use rand::seq::IndexedRandom;
 use zroute_table::OwnerIndex;
 
 use super::Fetch;
-use crate::data::label::NodeId;
 use crate::link::Link;
 use crate::network::ConnectionId;
 use crate::node::Node;
+use crate::timers::millis;
 
 /// `InProgress` replies before a node that is no hub uses a cross-region link of its own, for which its hub may be waiting.
 const MAX_PARENT_WAITS: u8 = 2;
+/// Longest time for which a fetch waits for a link that a hub has chosen.
+const HUB_LINK_WAIT: Duration = millis(1000);
+/// Up to this attempt, a request to another region directly follows a refusal within the region.
+const MAX_COORDINATED_ATTEMPT: u8 = 2;
 
 impl Node {
     /// Returns whether this node should leave `fetch` to its parent, although `next_hop` leads out of the region.
@@ -35,7 +41,42 @@ impl Node {
         self.find_working_link(self.graph.find_next_hop(holder)?)
     }
 
+    fn find_parent_link(&self) -> Option<ConnectionId> {
+        self.monitor.uplinks.first().copied().filter(|parent| self.is_link_working(*parent))
+    }
+
+    /// Returns the link to the parent, or else to the lowest rank in the region, which for a hub is the other hub.
+    fn find_local_source(&self) -> Option<ConnectionId> {
+        let mut neighbors = self.adjacencies.keys().filter_map(|id| self.find_working_link(*id));
+        self.find_parent_link().or_else(|| neighbors.find(|connection| self.links[connection].is_in_region()))
+    }
+
+    /// Returns whether `fetch` should wait for the hubs' links to the owner's region.
+    ///
+    /// After a heal, the first links are probes of any node. The hubs' own follow, and would carry a second copy.
+    pub(super) fn is_awaiting_hub_links(&self, index: OwnerIndex, fetch: &Fetch) -> bool {
+        self.now < fetch.started_at + HUB_LINK_WAIT
+            && self.graph.get_segments().has_only_unselected_links(index.0.into())
+    }
+
+    /// Returns the link for the next request.
+    ///
+    /// Next hops change while links form after a heal, so the other hub may have begun to fetch since its last refusal.
     pub(super) fn choose_source(&mut self, index: OwnerIndex, fetch: &mut Fetch) -> Option<ConnectionId> {
+        let source = self.find_preferred_source(index, fetch)?;
+        let has_asked_region = std::mem::replace(&mut fetch.has_asked_region, fetch.attempt_count == 0);
+        if !has_asked_region
+            && (1..=MAX_COORDINATED_ATTEMPT).contains(&fetch.attempt_count)
+            && !self.links[&source].is_in_region()
+            && let Some(local) = self.find_local_source()
+        {
+            (fetch.has_asked_region, fetch.hint) = (true, fetch.hint.or(Some(source)));
+            return Some(local);
+        }
+        Some(source)
+    }
+
+    fn find_preferred_source(&mut self, index: OwnerIndex, fetch: &mut Fetch) -> Option<ConnectionId> {
         let next_hop = || self.find_owner_link(index);
         let is_usable_hint = |hint: &mut ConnectionId| {
             let is_far_hint_useful = fetch.attempt_count >= 2 || !self.graph.is_reachable(index);
@@ -44,7 +85,7 @@ impl Node {
         if let Some(hint) = fetch.hint.take_if(is_usable_hint) {
             return Some(hint);
         }
-        let parent = self.monitor.uplinks.first().copied().filter(|parent| self.is_link_working(*parent));
+        let parent = self.find_parent_link();
         if fetch.attempt_count == 1
             && parent.is_some()
             && next_hop().is_some_and(|hop| self.should_defer_to_parent(fetch, hop))
@@ -52,12 +93,7 @@ impl Node {
             return parent;
         }
         if fetch.attempt_count == 0 {
-            // The lowest rank below a hub is the other hub.
-            let is_local = |(_, connection): &(NodeId, ConnectionId)| self.links[connection].is_in_region();
-            let neighbors = self.adjacencies.keys().filter_map(|id| Some((*id, self.find_working_link(*id)?)));
-            if let Some(local) =
-                parent.or_else(|| neighbors.into_iter().find(is_local).map(|(_, connection)| connection))
-            {
+            if let Some(local) = self.find_local_source() {
                 return Some(local);
             }
             fetch.attempt_count = 1;

@@ -144,3 +144,40 @@ fn owners_that_answer_one_after_another_do_not_keep_a_resumed_node_stale() -> Te
         (0..20).try_for_each(|id| simulation.apply_action(Action::RemoveLinkFault(id)))
     })
 }
+
+#[test]
+fn hubs_find_a_member_with_an_empty_disk_within_one_probe_of_each_dead_member() -> TestResult {
+    // With independent random probes, two hubs miss one of 14 members for 15 s in about a tenth of the seeds.
+    let scenario = |simulation: &mut Simulation| {
+        let (dead_hosts, owner) = (Vec::from_iter(0..14), 5);
+        simulation.get_config_mut(owner).seeds = vec![simulation.get_config_mut(0).advertise_address];
+        simulation.apply_to_hosts(&dead_hosts, Action::Kill)?;
+        simulation.run_for(seconds(15.0))?;
+        simulation.apply_action(Action::Start(owner, DiskState::Empty))?;
+        simulation.wait_until(seconds(15.0), |simulation| !simulation.get_neighbors(owner).is_empty())?;
+        simulation.wait_until(seconds(6.0), |simulation| simulation.is_fresh(owner)).map(drop)
+    };
+    run_configured_scenario(&[("nrt", 16)], 40, |_| {}, scenario)
+}
+
+#[test]
+fn restarted_node_confirms_an_owner_whose_answers_take_more_than_ten_seconds() -> TestResult {
+    run_scenario(&[("nrt", 4), ("syd", 4)], |simulation| {
+        let (hubs, leaves): (Vec<_>, Vec<_>) =
+            (0..8).partition(|&host| simulation.get_node(host).unwrap().get_status().is_hub);
+        let (observer, owner) = (leaves[0], leaves[3]);
+        // A query and its answer each enter and leave a hub of the owner's region, which takes 16 s in total.
+        // The delay rises in steps, so that no link turns silent and is replaced.
+        for step in 1..=10 {
+            let delay = LinkEffect::Delay(seconds(0.4) * step);
+            simulation.apply_action(Action::RemoveLinkFault(0))?;
+            simulation
+                .apply_action(Action::AddLinkFault(0, LinkFault::new(&hubs[2..], &simulation.list_hosts(), delay)))?;
+            simulation.run_for(seconds(2.0))?;
+        }
+        simulation.restart_agent(observer, DiskState::Current)?;
+        simulation
+            .wait_until(seconds(22.0), |simulation| simulation.get_routed_keys(observer, owner) == INITIAL_KEYS)
+            .map(drop)
+    })
+}
