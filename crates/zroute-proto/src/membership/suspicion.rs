@@ -35,6 +35,9 @@ const HUNG_SUSPICION_TIMEOUT: Duration = millis(9300);
 const MIN_FRESHNESS_DURATION: Duration = millis(1500);
 /// Most time of its own stall that a node counts toward a new suspicion. The remaining 4 s cover another node's pause.
 const MAX_COUNTED_STALL: Duration = millis(3500);
+/// This much of that time does not count toward a death. The stalls of an overloaded node thus take no time from a
+/// record that restores the chain, and a long pause takes at most 1.5 s.
+const UNCOUNTED_CHAIN_STALL: Duration = millis(2000);
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Suspicion {
@@ -88,7 +91,7 @@ impl Node {
             let since = now.saturating_sub(stall_duration.min(MAX_COUNTED_STALL)).max(self.lifecycle.resumed_at);
             Box::new(Suspicion {
                 since,
-                chain_lost_at: now,
+                chain_lost_at: now.min(since + UNCOUNTED_CHAIN_STALL),
                 chain_found_at: None,
                 probed_at: Time::ZERO,
                 probe_valid_from: Time::ZERO,

@@ -245,6 +245,25 @@ fn pause_of_four_seconds_during_an_ordinary_death_leaves_the_table_fresh() -> Te
 }
 
 #[test]
+fn pauses_of_the_witness_and_then_of_the_observer_do_not_delay_a_death_beyond_fifteen_seconds() -> TestResult {
+    run_scenario(&[("ams", 1), ("fra", 1), ("cdg", 1)], |simulation| {
+        form_chain(simulation)?;
+        // Host 2 hears nothing, and its hellos keep the witness's link working for up to 3 s.
+        let inbound_cut = LinkFault { is_bidirectional: false, ..LinkFault::new(&[0, 1], &[2], LinkEffect::Cut) };
+        simulation.apply_action(Action::AddLinkFault(9, inbound_cut))?;
+        simulation.run_for(seconds(2.0))?;
+        for (hosts, gap_seconds) in [(&[0, 1, 2][..], 0.5), (&[0], 3.2)] {
+            simulation.apply_to_hosts(hosts, Action::Pause)?;
+            simulation.run_for(seconds(4.5))?;
+            simulation.apply_to_hosts(hosts, Action::Resume)?;
+            simulation.run_for(seconds(gap_seconds))?;
+        }
+        assert_eq!(simulation.get_routed_keys(0, 2), []);
+        Ok(())
+    })
+}
+
+#[test]
 fn pause_of_the_observer_and_then_of_its_only_relay_changes_no_route() -> TestResult {
     // Without a gap, hosts 0 and 1 could exchange no hello for 8 s, which no node can tell from a death.
     for gap_seconds in [0.5, 1.0, 1.5, 2.0] {
