@@ -23,7 +23,7 @@ const MAX_BACKOFF: Duration = millis(900);
 const MAX_PENDING_DIALS: usize = 160;
 /// Interval at which a node without a fleet dials a seed and some stored addresses.
 const SEARCH_INTERVAL: Duration = millis(300);
-/// Interval at which a hub dials a seed or a purged member that is not alive, so that even a long cut heals.
+/// Interval at which a hub dials a seed or a purged member that is unreachable, so that even a long cut heals.
 const FALLBACK_INTERVAL: Duration = millis(5000);
 /// About this many nodes of the fleet dial their unmet addresses in each such interval.
 const UNMET_DIALER_COUNT: u32 = 32;
@@ -156,8 +156,10 @@ impl Node {
         self.peering.searched_at = Some(self.now);
         let (contacts, rng) = (&self.peering.contacts, &mut self.rng);
         let fallbacks = self.config.seeds.iter().chain(&self.peering.purged_addresses).copied();
-        let is_alive =
-            |address| self.members.iter().any(|member| member.is_alive() && member.record.address == address);
+        // A member to which no chain leads counts as alive for seconds, and may have purged this node and never dial it.
+        let is_reachable = |address| {
+            self.members.iter().any(|member| member.record.address == address && self.graph.is_reachable(member.index))
+        };
         let mut addresses = Vec::new();
         if is_first_search && !contacts.neighbors.is_empty() {
             addresses.clone_from(&contacts.neighbors);
@@ -165,11 +167,11 @@ impl Node {
             addresses.extend(fallbacks.filter(|address| *address != self.config.advertise_address).choose(rng));
             addresses.extend(contacts.neighbors.sample(rng, 3).chain(contacts.others.sample(rng, 2)));
             if !contacts.neighbors.is_empty() && has_link {
-                // A restarted node keeps every link while it waits for the fleet, and has no use for more to live members.
-                addresses.retain(|address| !is_alive(*address));
+                // A restarted node keeps every link while it waits for the fleet, and needs no more to reachable members.
+                addresses.retain(|address| !is_reachable(*address));
             }
         } else if self.peering.is_hub {
-            addresses.extend(fallbacks.choose(rng).filter(|address| !is_alive(*address)));
+            addresses.extend(fallbacks.choose(rng).filter(|address| !is_reachable(*address)));
         }
         if !is_searching {
             // After a restart of the whole fleet with the seeds down, nothing else joins parts that formed apart.

@@ -181,3 +181,25 @@ fn restarted_node_confirms_an_owner_whose_answers_take_more_than_ten_seconds() -
             .map(drop)
     })
 }
+
+#[test]
+fn node_that_resumes_its_start_among_purged_members_dials_the_rest_of_the_fleet() -> TestResult {
+    let scenario = |simulation: &mut Simulation| {
+        let restart_agents = |simulation: &mut Simulation, hosts: &[usize]| {
+            simulation.apply_to_hosts(hosts, Action::Kill)?;
+            simulation.apply_to_hosts(hosts, |host| Action::Start(host, DiskState::Current))
+        };
+        // Hosts 2 and 6 are paused during their start, and the running hosts purge them and host 5.
+        simulation.apply_to_hosts(&[4, 5], Action::Pause)?;
+        restart_agents(simulation, &[0, 1, 2, 3, 6])?;
+        simulation.run_for(seconds(2.1))?;
+        simulation.apply_to_hosts(&[2, 6], Action::Pause)?;
+        restart_agents(simulation, &[0, 1, 3, 4])?;
+        simulation.run_for(seconds(36.0))?;
+        simulation.apply_to_hosts(&[2, 5, 6], Action::Resume)?;
+        simulation.wait_until(seconds(10.0), |simulation| simulation.is_fresh(6))?;
+        assert_eq!(simulation.get_routed_keys(6, 0), INITIAL_KEYS);
+        Ok(())
+    };
+    run_configured_scenario(&[("eze", 7)], 16, |options| options.retention = Some(seconds(25.0)), scenario)
+}
