@@ -61,6 +61,24 @@ have reported the next one's silence, each adds up to 1.5 s.
 
 In the other direction, two pauses of 4 s with no time between them, of a node and its only neighbor, look like a death. They did before, too.
 
+## A hung observer
+
+A timeout of 7.5 s and 5 s of freshness after a hang leave only 2.5 s for a suspicion to begin. Seed 184423 needed 5.5 s: a one-way
+cut, the death of the witness, and a cut of the next node. Seeds 344598 and 345180 failed P7 too, and pass with this fix.
+
+| Option | Verdict |
+| --- | --- |
+| A shorter timeout | 3.5 s of the observer's pause and 4 s of the member's already fill it |
+| A shorter freshness for every table | A pause of 4 s would make lookups stale |
+| Backdate the renewals while a routed member is suspected | Chosen. A hung agent's table is stale at a fixed age of the oldest suspicion, and a running agent's never is |
+
+With an age of 9.5 s, another observer in the same seed failed. With 9 s, a pause of 4 s at the end of an ordinary death made the
+table stale, because renewals are up to 250 ms apart. It is 9.3 s.
+
+In seed 329225, the witnesses were paused just before they would have noticed a one-way cut, and the observer just before their
+records arrived. The 4 s before a death began when the observer resumed. The part of its pause beyond 2 s now counts, up to 1.5 s.
+Counting short stalls would take that time from an overloaded node, which needs it most.
+
 ## CPU starvation
 
 The audit saw a node that ran for 20 ms in every 200 call its table stale, and once be declared dead (V4 in
