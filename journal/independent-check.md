@@ -13,6 +13,7 @@ was written by a model that read only the mission, `docs/`, `--help` and the rus
 | It reaches every connected node | P1 | P3, P8 |
 | No version goes backward, also across a restart, also within a watch | P2, api.md | P2 |
 | No interface reports a change before lookups see it | guarantees.md | P2 |
+| A write is visible to the owner's lookups once it is acknowledged | api.md, route-table.md | own writes |
 | A write returns the owner's highest version; repeating it is safe | api.md | P2, P1 |
 | 99% of nodes within 2 s and all within 10 s, on a healthy network | P3 | P3 |
 | A lookup answers within 5 ms and never waits for the agent | P4, route-table.md | P4, for shared memory |
@@ -20,6 +21,8 @@ was written by a model that read only the mission, `docs/`, `--help` and the rus
 | After a 4xx status nothing was changed | api.md | P5, answers |
 | No route to an instance after its stop, also across a restart | P6 | P6 |
 | A dead server is unroutable within 15 s; a cut-off node routes to what it reaches | P7, guarantees.md | P7 |
+| Lookups are `Stale` from 5 s after an agent stops or hangs | guarantees.md, route-table.md | staleness |
+| An agent that hangs while it suspects a member turns stale in time for P7 | guarantees.md | P7, with `--membership-faults` |
 | Equal tables within 2 minutes of a heal | P8 | P8 |
 | No route changes for a 4 s pause or restart, starvation, a stalled disk or 20% loss | Mission, guarantees.md | no flaps |
 | A small transaction's changes to one app become visible together | guarantees.md | atomicity |
@@ -34,9 +37,10 @@ was written by a model that read only the mission, `docs/`, `--help` and the rus
 Not checked here: a rejected update travels no further than the first node (it needs a faulty peer, which needs the wire
 format); 5 ms for HTTP, DNS and xDS lookups, and that they wait for no other request; purges; drains; mutes; key rotation; quotas; access control; the cost targets.
 
-Since 737cb17, guarantees.md has gained limits for a bulk change that exhausts a node, for P7 under chains of failures or a
-hang, for consecutive pauses of a node and its only neighbor, and for a lookup thread without a core. The last is narrower
-than the mission's P4, and the audit has never counted such a lookup as a violation. No rule was relaxed for the others.
+Since 737cb17, guarantees.md has gained limits for a bulk change that exhausts a node, for P7 under chains of failures, for
+consecutive pauses of a node and its only neighbor, for a table that turns stale early while a death is overdue, and for a
+lookup thread without a core. The last is narrower than the mission's P4, and the audit has never counted such a lookup as a
+violation. No rule was relaxed for the others, so a table that turns stale in a pause of under 4 s still counts as a flap.
 
 ## Design
 
@@ -121,6 +125,9 @@ has left the owner is still lost if every node that holds it goes down with the 
   storage.md says they do.
 - It expected a delete event for a row that was already absent from a new recorder's first snapshot, and reported two
   changes as never arriving.
+- Until 2dc014c it checked neither the 5 s to a stale table, nor that an owner's lookups see its acknowledged writes. The
+  first planted violation of the latter passed, because the recorder dropped repeated answers. It now stores an owner's
+  lookups of its sampled rows, and makes one after each write of such a row.
 - It gave the final listings 8 s, which an overloaded machine exceeded.
 - It blamed the agent for every late change. It now records each host's load, and calls a late change on a saturated host
   inconclusive. That is weaker on small machines, so a verdict on P3 needs a run with spare cores.

@@ -49,6 +49,8 @@ pub(crate) enum FaultKind {
     /// This percentage of the packets from and to the nodes is lost.
     Loss(u8),
     Cut(Direction),
+    /// All packets among the nodes are lost. Those from and to other nodes pass.
+    InternalOutage,
     /// Each node writes this many rows in one transaction.
     BulkWrite(u32),
     /// Invalid transactions to the API, and random datagrams to the gossip port.
@@ -102,6 +104,10 @@ pub(crate) fn draw_faults(plan: &Plan, scope: Scope, rng: &mut StdRng) -> Vec<Fa
     schedule.draw_node_faults();
     schedule.draw_network_faults();
     schedule.draw_host_faults(scope);
+    if plan.settings.membership_faults {
+        schedule.draw_internal_outages();
+        schedule.draw_observer_pauses();
+    }
     schedule.faults.sort_by_key(|fault| fault.start);
     schedule.faults
 }
@@ -138,7 +144,8 @@ impl Schedule<'_> {
         let mut fault = Fault { start, end: (start + duration).min(self.plan.get_faults_end()), kind, nodes };
         if fault.is_process_fault() {
             for other in &self.faults {
-                if other.is_process_fault() && other.end + PROCESS_FAULT_GAP > start {
+                let is_near = other.end + PROCESS_FAULT_GAP > start && fault.end + PROCESS_FAULT_GAP > other.start;
+                if other.is_process_fault() && is_near {
                     fault.nodes.retain(|node| !other.nodes.contains(node));
                 }
             }
@@ -210,6 +217,34 @@ impl Schedule<'_> {
             }
             end = start - self.draw_duration(35, 50);
         }
+    }
+
+    /// Starts an outage with each long cut, so that the periods with a healthy network remain.
+    fn draw_internal_outages(&mut self) {
+        for start in self.list_starts(|kind| kind == FaultKind::Cut(Direction::Both), 20 * SECOND) {
+            for (least_seconds, most_seconds) in [(2, 4), (4, 8)] {
+                let (delay, duration) = (self.draw_duration(0, 12), self.draw_duration(least_seconds, most_seconds));
+                let region = self.draw_region();
+                self.add_fault(start + delay, duration, FaultKind::InternalOutage, region);
+            }
+        }
+    }
+
+    /// Pauses nodes around the time at which they unroute a killed node, both briefly and beyond the bound of P7.
+    fn draw_observer_pauses(&mut self) {
+        for start in self.list_starts(|kind| matches!(kind, FaultKind::Kill(_)), 16 * SECOND) {
+            for (delays, durations) in [((5, 8), (3, 4)), ((8, 11), (3, 4)), ((5, 8), (5, 12)), ((8, 11), (5, 12))] {
+                let delay = self.draw_duration(delays.0, delays.1);
+                let duration = self.draw_duration(durations.0, durations.1);
+                let observer = self.rng.random_range(0..self.plan.nodes.len());
+                self.add_fault(start + delay, duration, FaultKind::Pause, vec![observer]);
+            }
+        }
+    }
+
+    fn list_starts(&self, is_selected: fn(FaultKind) -> bool, least_duration: Time) -> Vec<Time> {
+        let faults = self.faults.iter().filter(|fault| fault.end - fault.start >= least_duration);
+        faults.filter(|fault| is_selected(fault.kind)).map(|fault| fault.start).collect()
     }
 
     fn draw_host_faults(&mut self, scope: Scope) {

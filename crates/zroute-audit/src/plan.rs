@@ -51,6 +51,10 @@ pub(crate) struct Settings {
     /// Mean seconds between the starts of two process, disk or input faults
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u32).range(1..))]
     pub fault_gap_seconds: u32,
+    /// Add outages within regions, and pauses of observers while they detect a death; the other faults stay the same
+    #[arg(long)]
+    #[serde(default)]
+    pub membership_faults: bool,
     /// Seconds from the last fault and write to the final listings; P8 allows 120
     #[arg(long, default_value_t = 30)]
     pub settle_seconds: u32,

@@ -1,17 +1,17 @@
-//! P7 and route flaps, from each table's polls for the liveness rows.
+//! P7, staleness and route flaps, from each table's polls for the liveness rows.
 
 use super::Run;
 use super::intervals::Intervals;
 use super::propagation::BOUND_FOR_ALL;
 use super::report::{Promise, Report, Severity};
-use super::timeline::NEVER;
+use super::timeline::{NEVER, TOLERATED_SILENCE};
 use super::writes::RECOVERY_TIME;
 use crate::history::Event;
-use crate::plan::{SECOND, Time, format_time};
+use crate::plan::{MILLISECOND, SECOND, Time, format_time};
 
 const DEATH_BOUND: Time = 15 * SECOND;
-/// The longest pause or restart that must not change routes.
-const TOLERATED_SILENCE: Time = 4 * SECOND;
+/// A table is stale 5 s after its agent stopped. The rest allows for the interval of the polls and their scheduling.
+const STALENESS_BOUND: Time = 5 * SECOND + 500 * MILLISECOND;
 
 /// What one node's table showed.
 #[derive(Clone, Default)]
@@ -68,9 +68,10 @@ pub(super) fn check_liveness(run: &Run, report: &mut Report) {
         }
     }
 
-    let mut detection_times = Vec::new();
+    let [mut detection_times, mut staleness_times] = [const { Vec::new() }; 2];
     for (node, table) in (0..).zip(tables) {
         let fresh: Intervals = table.fresh.into_iter().collect();
+        check_staleness(run, report, node, &fresh, &mut staleness_times);
         for (owner, routable) in (0..).zip(table.routable) {
             let intersect =
                 |(start, end)| fresh.list_overlapping(start, end).map(move |it| (it.0.max(start), it.1.min(end)));
@@ -86,6 +87,26 @@ pub(super) fn check_liveness(run: &Run, report: &mut Report) {
     };
     report.add_distribution("From a restart to ready", run.list_nodes().flat_map(list_start_times).collect());
     report.add_distribution("From a death or cut to the last route on one node", detection_times);
+    report.add_distribution("From an agent's kill or pause to a stale table", staleness_times);
+}
+
+/// Requires that the table of `node` is stale from 5 s after a kill or a pause of its agent, for as long as that lasts.
+fn check_staleness(run: &Run, report: &mut Report, node: u16, fresh: &Intervals, times: &mut Vec<Time>) {
+    let timeline = run.timeline.get_node(node);
+    // After SIGTERM the agent still runs, for a time that is not recorded.
+    for (start, end) in timeline.dead.iter().filter(|dead| !timeline.terminations.overlaps(dead.0, dead.0)) {
+        // A resume is recorded after its signal.
+        let end = end.min(run.plan.get_listing_start()) - super::CLOCK_ERROR;
+        let last_fresh = fresh.list_overlapping(start + 1, end).last().map(|fresh| fresh.1.min(end));
+        let Some(last_fresh) = last_fresh.filter(|_| end - start > STALENESS_BOUND) else { continue };
+        report.add_cases(Promise::Staleness, 1);
+        times.push(last_fresh - start);
+        if last_fresh - start > STALENESS_BOUND {
+            let (name, start) = (run.get_name(node), format_time(start));
+            let description = format!("{name} has a fresh table, although its agent has not run since {start}");
+            report.add_violation(Promise::Staleness, last_fresh, description);
+        }
+    }
 }
 
 /// Returns `None` if a fault explains why `node` stopped routing to `owner` between the two polls.

@@ -1,11 +1,12 @@
-//! P2 and P6, from each node's successive answers about one row, and that each answer comes from a write.
+//! P2 and P6, from each node's successive answers about one row, that each answer comes from a write, and that
+//! an owner's lookups see its acknowledged writes.
 
 use zroute_client::State;
 
 use super::Run;
 use super::report::{Promise, Report, Severity};
 use super::writes::REPLICATION_TIME;
-use crate::history::{Observation, Presence};
+use crate::history::{Observation, Presence, Source};
 use crate::plan::format_time;
 use crate::rows::is_malformed;
 
@@ -15,6 +16,9 @@ pub(super) fn check_observations(run: &Run, report: &mut Report) {
         let mut accepted: Vec<&Observation> = Vec::new();
         for observation in observations.iter().filter(|observation| observation.presence != Presence::Omitted) {
             check_origin(run, report, node, observation);
+            if node == observation.key.owner && observation.source != Source::Watch {
+                check_own_write(run, report, observation);
+            }
             let earlier = accepted.iter().rev().filter(|earlier| earlier.precedes(observation));
             match earlier.take(MAX_OVERLAPPING_ANSWERS).find(|earlier| observation.is_older_than(earlier)) {
                 Some(earlier) => report_regression(run, report, node, earlier, observation),
@@ -50,6 +54,18 @@ fn check_origin(run: &Run, report: &mut Report, node: u16, observation: &Observa
         end,
         format!("{name} shows {row}: {}, but {problem}", describe_observation(observation)),
     );
+}
+
+/// Requires that an owner's answer is as new as every write that it acknowledged before the request began.
+fn check_own_write(run: &Run, report: &mut Report, observation: &Observation) {
+    let Observation { key, stamp, start, end, .. } = *observation;
+    report.add_cases(Promise::OwnWrites, 1);
+    let newer = run.writes.list_row_writes(key, stamp + 1).take_while(|write| write.sent < start);
+    let missing = newer.filter(|write| write.is_acknowledged_by(start));
+    let Some(write) = missing.min_by_key(|write| run.may_be_lost(write, end)) else { return };
+    let (row, answer) = (run.format_row(key), describe_observation(observation));
+    let description = format!("the owner shows {row}: {answer}, after {}", write.describe());
+    report.add_finding(Severity::select(run.may_be_lost(write, end)), Promise::OwnWrites, end, description);
 }
 
 /// Returns whether the limits on lost disks cover the regression. They cover the owner itself, and a node that has

@@ -19,13 +19,15 @@ pub(crate) enum Promise {
     DeadServers,
     Convergence,
     NoFlaps,
+    Staleness,
+    OwnWrites,
     Atomicity,
     Reboots,
     Answers,
     Availability,
 }
 
-const NAMES: [(Promise, &str); 13] = [
+const NAMES: [(Promise, &str); 15] = [
     (Promise::Durability, "P1 durability"),
     (Promise::Monotonicity, "P2 monotonicity"),
     (Promise::Propagation, "P3 propagation"),
@@ -35,6 +37,8 @@ const NAMES: [(Promise, &str); 13] = [
     (Promise::DeadServers, "P7 dead servers"),
     (Promise::Convergence, "P8 convergence"),
     (Promise::NoFlaps, "no flaps"),
+    (Promise::Staleness, "staleness"),
+    (Promise::OwnWrites, "own writes"),
     (Promise::Atomicity, "atomicity"),
     (Promise::Reboots, "reboots"),
     (Promise::Answers, "answers"),

@@ -7,6 +7,8 @@ use crate::plan::{Plan, SECOND, Time};
 
 /// The end of an interval that lasts beyond the run.
 pub(super) const NEVER: Time = Time::MAX / 2;
+/// The longest pause, restart or outage within a region that must not change routes.
+pub(super) const TOLERATED_SILENCE: Time = 4 * SECOND;
 
 #[derive(Debug, Default)]
 pub(super) struct NodeTimeline {
@@ -17,10 +19,13 @@ pub(super) struct NodeTimeline {
     /// `down`, pauses and starvation.
     pub impaired: Intervals,
     pub starved: Intervals,
+    /// Loss, and outages within the node's region.
     pub lossy: Intervals,
     /// The node is on the smaller side of a cut.
     pub cut_off: Intervals,
     pub disk_faults: Intervals,
+    /// From SIGTERM until the planned restart.
+    pub terminations: Intervals,
     /// A host that runs a part of the node's region had almost no idle CPU time.
     pub saturated: Intervals,
     /// The starts with an old, empty or corrupt disk.
@@ -34,12 +39,15 @@ pub(super) struct Cut {
     pub end: Time,
     /// Whether the cut drops both directions for exactly this interval.
     pub is_complete: bool,
+    /// Whether the inside nodes are also separated from each other.
+    is_internal: bool,
     is_inside: Vec<bool>,
 }
 
 impl Cut {
     pub(super) fn separates(&self, first: u16, second: u16) -> bool {
-        self.is_inside[usize::from(first)] != self.is_inside[usize::from(second)]
+        let [is_first_inside, is_second_inside] = [first, second].map(|node| self.is_inside[usize::from(node)]);
+        is_first_inside != is_second_inside || (self.is_internal && is_first_inside && first != second)
     }
 }
 
@@ -47,7 +55,7 @@ impl Cut {
 pub(super) struct Timeline {
     nodes: Vec<NodeTimeline>,
     pub cuts: Vec<Cut>,
-    /// Any cut, and any loss above 1%.
+    /// Any cut or outage, and any loss above 1%.
     pub network_faults: Intervals,
 }
 
@@ -72,6 +80,12 @@ fn collect_intervals(
 
 fn is_process_end(event: &Event) -> bool {
     matches!(event, Event::Killed | Event::Exited(_) | Event::RecorderEnded)
+}
+
+/// Most nodes have links only within their region, so a long outage there counts as a cut of each of its nodes.
+fn is_cut(fault: &Fault) -> bool {
+    matches!(fault.kind, FaultKind::Cut(_))
+        || (fault.kind == FaultKind::InternalOutage && fault.end - fault.start > TOLERATED_SILENCE)
 }
 
 fn find_saturation(plan: &Plan, region: &str, saturated_seconds: &[&Record]) -> Intervals {
@@ -102,9 +116,10 @@ fn build_node_timeline(node: usize, faults: &[&Fault], records: &[&Record], satu
         dead,
         starved,
         saturated,
-        lossy: select_faults(|kind| matches!(kind, FaultKind::Loss(_))),
+        lossy: select_faults(|kind| matches!(kind, FaultKind::Loss(_) | FaultKind::InternalOutage)),
         cut_off: select_faults(|kind| matches!(kind, FaultKind::Cut(_))),
         disk_faults: select_faults(|kind| matches!(kind, FaultKind::SlowDisk | FaultKind::FullDisk)),
+        terminations: select_faults(|kind| kind == FaultKind::Terminate),
         disk_losses: select_times(|event| matches!(event, Event::Started { disk, .. } if *disk != Disk::Current)),
         reboots: select_times(|event| matches!(event, Event::Started { is_reboot: true, .. })),
     }
@@ -117,15 +132,17 @@ impl Timeline {
         for record in records {
             node_records[usize::from(record.node)].push(record);
         }
-        let cuts = faults.iter().enumerate().filter(|(_, fault)| matches!(fault.kind, FaultKind::Cut(_)));
+        let cuts = faults.iter().enumerate().filter(|(_, fault)| is_cut(fault));
         let build_cut = |(index, fault): (usize, &&Fault)| Cut {
             start: fault.start,
             end: fault.end,
             is_complete: index < plan.faults.len() && fault.kind == FaultKind::Cut(Direction::Both),
+            is_internal: fault.kind == FaultKind::InternalOutage,
             is_inside: (0..plan.nodes.len()).map(|node| fault.nodes.contains(&node)).collect(),
         };
-        let network_faults =
-            faults.iter().filter(|fault| matches!(fault.kind, FaultKind::Cut(_) | FaultKind::Loss(2..)));
+        let network_faults = faults
+            .iter()
+            .filter(|fault| matches!(fault.kind, FaultKind::Cut(_) | FaultKind::InternalOutage | FaultKind::Loss(2..)));
         let saturated_seconds: Vec<&Record> =
             records.iter().filter(|record| matches!(record.event, Event::HostLoad(95..))).collect();
         let build_node = |node: usize| {

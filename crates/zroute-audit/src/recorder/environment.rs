@@ -48,18 +48,23 @@ fn free_disk(host: &Host) -> Result<()> {
 fn start_fault(host: &Host, fault: &Fault) -> Result<Vec<Undo>> {
     let is_local = host.plan.nodes[fault.nodes[0]].host == host.options.host_index;
     let mut undos: Vec<Undo> = Vec::new();
+    let mut add_cut = |sources: &[usize], destinations: &[usize]| -> Result<()> {
+        let cut = host.fleet.get_network().add_cut(sources, destinations)?;
+        undos.push(Box::new(move |host| {
+            host.fleet.get_network().remove_cut(cut);
+            Ok(())
+        }));
+        Ok(())
+    };
     match fault.kind {
         FaultKind::Cut(direction) => {
             let others: Vec<usize> = (0..host.plan.nodes.len()).filter(|node| !fault.nodes.contains(node)).collect();
             let sides = [(&fault.nodes, &others, Direction::Inbound), (&others, &fault.nodes, Direction::Outbound)];
             for (sources, destinations, _) in sides.into_iter().filter(|side| side.2 != direction) {
-                let cut = host.fleet.get_network().add_cut(sources, destinations)?;
-                undos.push(Box::new(move |host| {
-                    host.fleet.get_network().remove_cut(cut);
-                    Ok(())
-                }));
+                add_cut(sources, destinations)?;
             }
         }
+        FaultKind::InternalOutage => add_cut(&fault.nodes, &fault.nodes)?,
         FaultKind::FullDisk if is_local => {
             fill_disk(host)?;
             undos.push(Box::new(free_disk));

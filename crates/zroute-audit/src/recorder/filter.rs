@@ -1,7 +1,7 @@
 //! Selects the observations to store. Storing all would take gigabytes: nodes times changes.
 //!
-//! It keeps every change of a sampled row, every row of a malformed transaction, and both answers of any pair in which
-//! a row goes backward. The others show a row at or ahead of its previous answer, which violates nothing.
+//! It keeps every change of a sampled row, every lookup of one on its owner, every row of a malformed transaction, and
+//! both answers of any pair in which a row goes backward. The others show a row at or ahead of its previous answer.
 
 use foldhash::HashMap;
 
@@ -27,8 +27,8 @@ pub(crate) struct Filter {
 }
 
 impl Filter {
-    /// Takes in `observation` and returns the observations to store.
-    pub(crate) fn select(&mut self, mut observation: Observation, is_sampled: bool) -> Vec<Observation> {
+    /// Takes in an answer of `node` and returns the observations to store.
+    pub(crate) fn select(&mut self, node: u16, mut observation: Observation, is_sampled: bool) -> Vec<Observation> {
         let state = self.rows.entry(observation.key).or_default();
         let is_watch = observation.source == Source::Watch;
         let mut is_change = state.newest.iter().all(Option::is_none);
@@ -61,6 +61,7 @@ impl Filter {
         {
             *newest = Some(observation);
         }
-        if is_sampled && is_change { vec![observation] } else { Vec::new() }
+        let is_own_lookup = observation.key.owner == node && !is_watch;
+        if is_sampled && (is_change || is_own_lookup) { vec![observation] } else { Vec::new() }
     }
 }

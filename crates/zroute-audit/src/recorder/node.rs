@@ -136,7 +136,7 @@ impl Node {
         let (key, stamp, version) = row;
         self.answer_counts[source as usize].fetch_add(1, SeqCst);
         let observation = Observation { key, stamp, version, presence, source, start, end: self.get_time() };
-        for selected in self.filter.lock().select(observation, self.host.model.is_sampled(key)) {
+        for selected in self.filter.lock().select(self.index, observation, self.host.model.is_sampled(key)) {
             self.record(Event::Observed(selected));
         }
     }

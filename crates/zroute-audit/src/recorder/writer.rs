@@ -9,11 +9,11 @@ use rand_distr::{Distribution, Exp1};
 use zroute_client::{Change, Error, Row};
 
 use super::node::Node;
-use super::{listings, malformed};
+use super::{listings, lookups, malformed};
 use crate::faults::FaultKind;
 use crate::history::{Event, Indexes, Outcome};
 use crate::plan::{MILLISECOND, SECOND, Time};
-use crate::rows::{FIRST_BULK_INDEX, LIVENESS_APP, RowKey, Stamp};
+use crate::rows::{FIRST_BULK_INDEX, LIVENESS_APP, RowKey, SAMPLED_APP, Stamp};
 
 /// The mean of [`draw_indexes`], without the groups.
 const MEAN_DRAWN_CHANGES: f64 = 3.0;
@@ -49,8 +49,11 @@ async fn send_changes(node: &Node, changes: &[Change]) -> Outcome {
     })
 }
 
-/// Writes the rows. Half of the writes that get no reply are repeated once.
+/// Writes the rows, and looks up the sampled ones right after the acknowledgement. Half of the writes that get no reply
+/// are repeated once.
 async fn write_rows(node: &Node, indexes: Indexes, rng: &mut StdRng) {
+    let is_sampled = |&index: &u32| node.host.model.is_sampled(RowKey { owner: node.index, index });
+    let has_sampled_row = indexes.to_vec().iter().any(is_sampled);
     let (stamp, changes) = prepare_write(node, indexes, false).await;
     let mut outcome = send_changes(node, &changes).await;
     if outcome == Outcome::Unknown && rng.random_bool(0.5) {
@@ -64,6 +67,8 @@ async fn write_rows(node: &Node, indexes: Indexes, rng: &mut StdRng) {
     node.record(Event::WriteFinished { stamp, outcome });
     if !is_acknowledged {
         node.host.clock.sleep_for(100 * MILLISECOND).await;
+    } else if has_sampled_row {
+        lookups::look_up_app(node, SAMPLED_APP);
     }
 }
 

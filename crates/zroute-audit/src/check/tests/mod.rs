@@ -219,10 +219,68 @@ fn lost_route_after_a_short_pause_is_a_flap() {
         let mut scenario = Scenario::new(false);
         scenario.add(OWNER, 50.0, Event::Paused);
         scenario.add(OWNER, resume_time, Event::Resumed);
+        scenario.set_stale(OWNER, 55.0, resume_time);
         scenario.set_routable(OBSERVER, 56.5, false);
         scenario.set_routable(OBSERVER, 57.0, true);
         scenario.assert_findings(expected, &[]);
     }
+}
+
+#[test]
+fn stale_table_during_a_short_pause_is_a_flap() {
+    let mut scenario = Scenario::new(false);
+    scenario.add(OBSERVER, 50.0, Event::Paused);
+    scenario.add(OBSERVER, 53.9, Event::Resumed);
+    scenario.set_stale(OBSERVER, 52.0, 54.0);
+    scenario.assert_findings(&[Promise::NoFlaps], &[]);
+}
+
+#[test]
+fn lost_route_is_a_flap_unless_an_outage_of_over_4_seconds_includes_one_of_the_nodes() {
+    for (end_time, nodes, expected) in [
+        (53.9, vec![0, 1], &[Promise::NoFlaps][..]),
+        (56.0, vec![2, 3], &[Promise::NoFlaps]),
+        (56.0, vec![0, 1], &[]),
+        (56.0, vec![0, 2], &[]),
+    ] {
+        let mut scenario = Scenario::new(false);
+        scenario.add_fault_on_nodes(50.0, end_time, FaultKind::InternalOutage, nodes);
+        scenario.set_routable(OBSERVER, 56.5, false);
+        scenario.set_routable(OBSERVER, 57.0, true);
+        scenario.assert_findings(expected, &[]);
+    }
+}
+
+#[test]
+fn fresh_table_6_seconds_into_a_pause_violates_staleness() {
+    for (stale_time, expected) in [(55.1, &[][..]), (56.0, &[Promise::Staleness]), (60.0, &[Promise::Staleness])] {
+        let mut scenario = Scenario::new(false);
+        scenario.add(OBSERVER, 50.0, Event::Paused);
+        scenario.add(OBSERVER, 60.0, Event::Resumed);
+        scenario.set_stale(OBSERVER, stale_time, 60.0);
+        scenario.assert_findings(expected, &[]);
+    }
+}
+
+#[test]
+fn older_answer_on_the_owner_after_an_acknowledgement_violates_own_writes() {
+    for (time, expected) in [(31.0005, &[][..]), (31.1, &[Promise::OwnWrites])] {
+        let mut scenario = Scenario::new(true);
+        let older = scenario.write_and_deliver(30.0, RUNNING);
+        let newer = scenario.write(31.0, RUNNING);
+        scenario.observe(OWNER, time, older, Presence::Routable, Source::SharedMemory);
+        (0..4).for_each(|node| scenario.observe(node, 31.2, newer, Presence::Routable, Source::Watch));
+        scenario.assert_findings(expected, &[]);
+    }
+}
+
+#[test]
+fn lower_acknowledged_version_violates_monotonicity() {
+    let mut scenario = Scenario::new(false);
+    let stamp = scenario.write(30.0, RUNNING) + 2;
+    scenario.add(OWNER, 31.0, Event::WriteSent { stamp, indexes: Indexes::List(vec![scenario.key.index]) });
+    scenario.add(OWNER, 31.1, Event::WriteFinished { stamp, outcome: Outcome::Acknowledged { version: 1 } });
+    scenario.assert_findings(&[Promise::Monotonicity], &[]);
 }
 
 #[test]

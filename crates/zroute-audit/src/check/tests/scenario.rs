@@ -61,8 +61,18 @@ impl Scenario {
 
     /// Adds a fault on the owner.
     pub(super) fn add_fault(&mut self, start_seconds: f64, end_seconds: f64, kind: FaultKind) {
+        self.add_fault_on_nodes(start_seconds, end_seconds, kind, vec![OWNER.into()]);
+    }
+
+    pub(super) fn add_fault_on_nodes(
+        &mut self,
+        start_seconds: f64,
+        end_seconds: f64,
+        kind: FaultKind,
+        nodes: Vec<usize>,
+    ) {
         let (start, end) = (convert_seconds(start_seconds), convert_seconds(end_seconds));
-        self.plan.faults.push(Fault { start, end, kind, nodes: vec![OWNER.into()] });
+        self.plan.faults.push(Fault { start, end, kind, nodes });
     }
 
     /// Adds an acknowledged write that gives the row `state`. Its version equals its stamp.
@@ -92,7 +102,7 @@ impl Scenario {
         let start = if source == Source::Watch { 0 } else { end - 1 };
         let version = (source != Source::Dns).then_some(stamp.into());
         let observation = Observation { key: self.key, stamp, version, presence, source, start, end };
-        for selected in self.filters[usize::from(node)].select(observation, self.model.is_sampled(self.key)) {
+        for selected in self.filters[usize::from(node)].select(node, observation, self.model.is_sampled(self.key)) {
             self.add(node, seconds, Event::Observed(selected));
         }
     }
@@ -106,6 +116,15 @@ impl Scenario {
         self.add(node, kill_seconds, Event::Killed);
         self.add(node, start_seconds, Event::Started { disk, is_reboot: false });
         self.add(node, start_seconds + 0.5, Event::Ready);
+        self.set_stale(node, kill_seconds + 5.0, start_seconds + 0.5);
+    }
+
+    /// Makes the table of `node` stale for the interval, unless that is empty.
+    pub(super) fn set_stale(&mut self, node: u16, start_seconds: f64, end_seconds: f64) {
+        if start_seconds < end_seconds {
+            self.add(node, start_seconds, Event::Freshness(false));
+            self.add(node, end_seconds, Event::Freshness(true));
+        }
     }
 
     /// Adds the owner's listing, which has the row as routable with `stamp`, or lacks it.
