@@ -116,23 +116,65 @@ Options for a replica that is ahead of a dead owner:
 | Leave such owners out of the digest | The other nodes do not know that there is a dispute |
 | Save the state outside the table, follow the later epoch, and restore it on the owner's return | Chosen. The owner stays masked on that node, so nothing goes backward |
 
+## Seeds from 100,000
+
+At commit f564040, seeds 0 to 99,999 all passed. Those seeds had guided the fixes, and most of a scenario survives a change of
+the protocol, so that understated the rate: five of the next 100,000 failed. Three of them were guessed to be faults of the
+checkers. That was right for one. Seeds 300,000 to 359,999 then gave six more failures at 5e78baa. Each fix has a script that
+fails without it.
+
+| Seed | Checker | Cause | Fix |
+| --- | --- | --- | --- |
+| 138021 | P1 | An owner recovered a corrupt log from a peer while its disk was stalled, and served after 3 s. It was killed during the stall, and every holder restarted. The checker required every row that an owner had shown to last | The checker: it excuses a lost revision if no log write could succeed from its first appearance until the process ended. Masking the owner's rows until they are saved would let a stalled disk change routes |
+| 165008 | P5 | An owner with an empty disk replaced its rows. It knew none to delete, so only its log's tombstone floor recorded the replacement. An older backup then brought deleted rows back on every node. Wrong guess: the owner could not have known | The first replacement after a start deletes an unused id if it has no other delete. Peers then hold a version without a row, and the existing rule for rows in doubt applies. Sending the floor to peers would have changed the wire and every replica |
+| 191315, 192753 | Availability | The seeds of an empty disk were down or cut off, and three connected nodes that had its address did not dial it for 18 s. Each probe drew one of about 15 dead members at random. Wrong guess: nobody could reach it | Each node probes in rotation, in an order of its own |
+| 309554 | Healthy routes | Three hops with 2.1 s of delay each made a round trip of 13 s, and a head query was forgotten after 10 s. Every answer was discarded | Queries are kept for 30 s. The first script, with 11.6 s, passed without the fix, since expiry runs only periodically |
+| 324613 | P2 | A failed write took effect at a restart, below an epoch that peers had already entered. After one disk loss, the owner recovered first from a peer in that epoch, took the epoch as its tombstone floor, and dropped the write's rows | The floor is the end of the versions that may be deletes, if that is lower |
+| 336710 | Healthy routes | Three nodes resumed after the fleet had purged them. Those still starting dialed no contact that counted as alive, which an unreachable one does for 4 s, and published their tables as it died | They dial contacts that are unreachable |
+| 128130 | Healthy routes | Link records filled an uplink; see [region-outage.md](region-outage.md) | |
+| 184423, 329225 | P7 | Hung or paused observers; see [suspicion.md](suspicion.md). In 344598 and 345180 the observer was paused at the verdict too. They pass since those fixes, and were not traced further | |
+
+The rotation changed every history, and two scripted tests then failed. Both had passed by luck:
+
+- A pause of 4 s that began 6.6 s after a death found the table stale. The timeout of 9 s for a hung agent's suspicion left no
+  room for the 250 ms between renewals, and is now 9.3 s.
+- After a 10-minute cut, 2.6 copies of the missed rows crossed into a region. The table counts the heals of that test's fleet,
+  with a shorter cut, in which 1.5 copies or more crossed.
+
+| Build | Heals with a second copy |
+| --- | --- |
+| Before the rotation | 8 of 60 |
+| With it | 12 of 60, and 8 of 80 with one write per row |
+| After the change in region-outage.md, with two fixes: a node asks its region again just before it fetches from another, and does not dial a peer whose connection is forming | 17 of 80. Most were new: a hub fetched through a probe's link of another node, and the other hub through its own |
+| A fetch also waits up to 1 s while no hub has chosen a link to the owner's region | 14 of 80, since the hub at the far end chooses a probe's link too |
+| Only the choice of the region's own hubs counts | 3 of 80, and a mean of 1.14 copies |
+| The same, but dialing peers whose connection is forming | 13 of 80, and 1.25 |
+
+The repeated question within the region was not measured alone.
+
+## Large writes in random scenarios
+
+No random scenario had a transaction above 32 KiB, and few had a snapshot above 1,000 rows. Smaller constants in a special build
+([test-changes.md](test-changes.md)) do not test the product's sizes, and CI does not repeat them. So seeds that end in 7 add
+large writes from a second random stream, which leaves the other seeds' fingerprints unchanged.
+
+| Design | Seeds with parts, backup requests and sliced merges |
+| --- | --- |
+| One to three writes at a uniform time, on the host that takes most faults | 61%, 19% and 19% of 150. That owner is often down |
+| Two or three, mostly early, on any host | 84%, 30% and 34% of 480 |
+
+Such a seed costs about four times the usual, so a sweep costs 30% more. The 10,000 such seeds from 200,000 to 299,999 all passed
+at once. None of the six failing seeds from 300,000 to 359,999 had large writes.
+
 ## Open
 
-At commit f564040, seeds 0 to 99,999 all pass. Those seeds guided the fixes, and most of a scenario survives a change of the
-protocol, so that understates the rate. Of seeds 100,000 to 199,999, which had never been run, five fail on the same build:
+Seeds 400,000 to 419,999 pass at cd7fc13.
 
-| Seed | Checker | What the trace shows |
-| --- | --- | --- |
-| 128130 | Healthy routes | In 86 hosts with 10 Mbit/s per region, a restarted node published its table with a healthy owner masked, and still masked it 7 s later. Its region's uplink was full for 15 s after the last heal: 1,700 connections had formed during a 2.5 s delay, each causing link records. Hubs' RTTs were 1.3 to 2.4 s, and head queries did not get through. The records had nearly drained at the verdict |
-| 138021 | P1 | An owner recovered a corrupt log from a peer while its disk was stalled, and served after 3 s. Then it was killed, and every holder restarted. guarantees.md lists that loss as a limit, but the checker requires rows that an owner has shown to last |
-| 165008 | P5 | An owner with an empty disk replaced its rows, and then got an old disk back with a row that no peer held. The checker takes that for a replacement that was applied in part, though the owner had not known the row |
-| 184423 | P7 | An observer still routed to a server 11.4 s after a one-way cut between two halves of the fleet, with three further cuts, and then hung. A record that listed a working link across the first cut stood for 5 s, since a second cut delayed its successor, so the suspicion began late |
-| 191315 | Availability | An empty disk had no connection until 1.6 s before the verdict, probably because its seeds were cut off. The checker excuses only seeds that are down |
-
-The second, third and fifth look like faults of the checkers. Their rules are unchanged.
-
-The random scenarios write no transaction that is large enough for parts, so these counts say nothing about parts.
-[test-changes.md](test-changes.md) has a sweep with smaller parts.
+- One heal in about 25 still copies the missed rows twice into a region. Those were not traced. The test of that has one seed, so a
+  change of the protocol can make it fail.
+- A rotation takes one probe interval for each dead member. With dozens of dead members and few hubs, an empty disk without
+  a running seed can wait longer than the checker's 20 s.
+- A replacement of exactly 250,000 rows has no room for the additional delete.
 
 ## Large fleets
 
