@@ -25,6 +25,7 @@ was written by a model that read only the mission, `docs/`, `--help` and the rus
 | An agent that hangs while it suspects a member turns stale in time for P7 | guarantees.md | P7, with `--membership-faults` |
 | Equal tables within 2 minutes of a heal | P8 | P8 |
 | No route changes for a 4 s pause or restart, starvation, a stalled disk or 20% loss | Mission, guarantees.md | no flaps |
+| The hosts of a region stay routed when they lose only each other | guarantees.md | no flaps, with `--membership-faults` |
 | A small transaction's changes to one app become visible together | guarantees.md | atomicity |
 | A full disk fails writes with the cause; the rest goes on; writes resume | storage.md | availability, P3, no flaps |
 | Steps of the wall clock have no effect | guarantees.md | All; a step excuses nothing |
@@ -35,7 +36,7 @@ was written by a model that read only the mission, `docs/`, `--help` and the rus
 | Only `running` rows are routed, with the fields that were written, sorted by region | api.md, dns.md | answers |
 
 Not checked here: a rejected update travels no further than the first node (it needs a faulty peer, which needs the wire
-format); 5 ms for HTTP, DNS and xDS lookups, and that they wait for no other request; purges; drains; mutes; key rotation; quotas; access control; the cost targets.
+format); 5 ms for HTTP, DNS and xDS lookups, and that they wait for no other request; replacements of all rows; purges; drains; mutes; key rotation; quotas; access control; the cost targets.
 
 Since 737cb17, guarantees.md has gained limits for a bulk change that exhausts a node, for P7 under chains of failures, for
 consecutive pauses of a node and its only neighbor, for a table that turns stale early while a death is overdue, and for a

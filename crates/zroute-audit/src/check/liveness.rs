@@ -4,12 +4,14 @@ use super::Run;
 use super::intervals::Intervals;
 use super::propagation::BOUND_FOR_ALL;
 use super::report::{Promise, Report, Severity};
-use super::timeline::{NEVER, TOLERATED_SILENCE};
+use super::timeline::NEVER;
 use super::writes::RECOVERY_TIME;
 use crate::history::Event;
 use crate::plan::{MILLISECOND, SECOND, Time, format_time};
 
 const DEATH_BOUND: Time = 15 * SECOND;
+/// The longest pause or restart that must not change routes.
+const TOLERATED_SILENCE: Time = 4 * SECOND;
 /// A table is stale 5 s after its agent stopped. The rest allows for the interval of the polls and their scheduling.
 const STALENESS_BOUND: Time = 5 * SECOND + 500 * MILLISECOND;
 

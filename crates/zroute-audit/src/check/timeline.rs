@@ -7,8 +7,6 @@ use crate::plan::{Plan, SECOND, Time};
 
 /// The end of an interval that lasts beyond the run.
 pub(super) const NEVER: Time = Time::MAX / 2;
-/// The longest pause, restart or outage within a region that must not change routes.
-pub(super) const TOLERATED_SILENCE: Time = 4 * SECOND;
 
 #[derive(Debug, Default)]
 pub(super) struct NodeTimeline {
@@ -39,15 +37,12 @@ pub(super) struct Cut {
     pub end: Time,
     /// Whether the cut drops both directions for exactly this interval.
     pub is_complete: bool,
-    /// Whether the inside nodes are also separated from each other.
-    is_internal: bool,
     is_inside: Vec<bool>,
 }
 
 impl Cut {
     pub(super) fn separates(&self, first: u16, second: u16) -> bool {
-        let [is_first_inside, is_second_inside] = [first, second].map(|node| self.is_inside[usize::from(node)]);
-        is_first_inside != is_second_inside || (self.is_internal && is_first_inside && first != second)
+        self.is_inside[usize::from(first)] != self.is_inside[usize::from(second)]
     }
 }
 
@@ -80,12 +75,6 @@ fn collect_intervals(
 
 fn is_process_end(event: &Event) -> bool {
     matches!(event, Event::Killed | Event::Exited(_) | Event::RecorderEnded)
-}
-
-/// Most nodes have links only within their region, so a long outage there counts as a cut of each of its nodes.
-fn is_cut(fault: &Fault) -> bool {
-    matches!(fault.kind, FaultKind::Cut(_))
-        || (fault.kind == FaultKind::InternalOutage && fault.end - fault.start > TOLERATED_SILENCE)
 }
 
 fn find_saturation(plan: &Plan, region: &str, saturated_seconds: &[&Record]) -> Intervals {
@@ -132,12 +121,11 @@ impl Timeline {
         for record in records {
             node_records[usize::from(record.node)].push(record);
         }
-        let cuts = faults.iter().enumerate().filter(|(_, fault)| is_cut(fault));
+        let cuts = faults.iter().enumerate().filter(|(_, fault)| matches!(fault.kind, FaultKind::Cut(_)));
         let build_cut = |(index, fault): (usize, &&Fault)| Cut {
             start: fault.start,
             end: fault.end,
             is_complete: index < plan.faults.len() && fault.kind == FaultKind::Cut(Direction::Both),
-            is_internal: fault.kind == FaultKind::InternalOutage,
             is_inside: (0..plan.nodes.len()).map(|node| fault.nodes.contains(&node)).collect(),
         };
         let network_faults = faults

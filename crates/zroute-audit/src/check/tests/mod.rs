@@ -236,19 +236,12 @@ fn stale_table_during_a_short_pause_is_a_flap() {
 }
 
 #[test]
-fn lost_route_is_a_flap_unless_an_outage_of_over_4_seconds_includes_one_of_the_nodes() {
-    for (end_time, nodes, expected) in [
-        (53.9, vec![0, 1], &[Promise::NoFlaps][..]),
-        (56.0, vec![2, 3], &[Promise::NoFlaps]),
-        (56.0, vec![0, 1], &[]),
-        (56.0, vec![0, 2], &[]),
-    ] {
-        let mut scenario = Scenario::new(false);
-        scenario.add_fault_on_nodes(50.0, end_time, FaultKind::InternalOutage, nodes);
-        scenario.set_routable(OBSERVER, 56.5, false);
-        scenario.set_routable(OBSERVER, 57.0, true);
-        scenario.assert_findings(expected, &[]);
-    }
+fn lost_route_during_an_outage_within_a_region_is_a_flap() {
+    let mut scenario = Scenario::new(false);
+    scenario.add_fault_on_nodes(50.0, 58.0, FaultKind::InternalOutage, vec![OWNER.into(), OBSERVER.into()]);
+    scenario.set_routable(OBSERVER, 56.5, false);
+    scenario.set_routable(OBSERVER, 57.0, true);
+    scenario.assert_findings(&[Promise::NoFlaps], &[]);
 }
 
 #[test]
