@@ -31,7 +31,7 @@ const SILENT_OWNER_TIMEOUT: Duration = millis(3000);
 const RESPONSIVE_OWNER_TIMEOUT: Duration = millis(8000);
 /// The same while a fetch is in flight, and the limit for a stream of progress that involves no awaited owner.
 const STALLED_TIMEOUT: Duration = millis(20_000);
-/// The waits of a start add up on slow paths. This long after it has met a ready neighbor, a node outside a cold start
+/// The waits of a start add up on slow paths. This long after it has met the running fleet, a node outside a cold start
 /// goes on as soon as nothing has progressed for [`OVERDUE_QUIET_TIME`].
 const START_TIMEOUT: Duration = millis(17_000);
 const OVERDUE_QUIET_TIME: Duration = millis(1000);
@@ -65,8 +65,8 @@ pub(crate) struct Lifecycle {
     stored_alive_count: Option<usize>,
     /// The most advanced phase among the neighbors whose link map and heads this node has received.
     best_neighbor_phase: Option<Phase>,
-    /// The run time at which a ready neighbor first did so.
-    ready_neighbor_met_at: Option<Duration>,
+    /// The run time at which a ready neighbor first did so, or an owner first answered.
+    fleet_met_at: Option<Duration>,
     /// The awaited owners of the current catch-up that remain, and the run time at which that number last fell.
     awaited: Option<(usize, Duration)>,
     /// The run times of the last answer or merge, and of the beginning of the current catch-up.
@@ -96,7 +96,7 @@ impl Lifecycle {
             name_conflict: None,
             stored_alive_count,
             best_neighbor_phase: None,
-            ready_neighbor_met_at: None,
+            fleet_met_at: None,
             awaited: None,
             progress_at: Duration::ZERO,
             catch_up_started_at: Duration::ZERO,
@@ -110,6 +110,11 @@ impl Lifecycle {
         now - self.started_at - self.stalled_time
     }
 
+    pub(crate) fn record_fleet_contact(&mut self, now: Time) {
+        let run_time = self.get_run_time(now);
+        self.fleet_met_at.get_or_insert(run_time);
+    }
+
     pub(crate) fn record_progress(&mut self, now: Time) {
         self.progress_at = self.get_run_time(now);
     }
@@ -121,8 +126,7 @@ impl Node {
         if self.lifecycle.phase == Phase::Joining {
             self.lifecycle.best_neighbor_phase = self.lifecycle.best_neighbor_phase.max(Some(phase));
             if phase == Phase::Ready {
-                let run_time = self.lifecycle.get_run_time(self.now);
-                self.lifecycle.ready_neighbor_met_at.get_or_insert(run_time);
+                self.lifecycle.record_fleet_contact(self.now);
             }
             self.timers.schedule(Timer::Startup, self.now);
         }
@@ -144,7 +148,7 @@ impl Node {
             return;
         }
         let lifecycle = &mut self.lifecycle;
-        (lifecycle.resumed_at, lifecycle.ready_neighbor_met_at) = (self.now, None);
+        (lifecycle.resumed_at, lifecycle.fleet_met_at) = (self.now, None);
         (lifecycle.is_fresh, lifecycle.is_frozen, lifecycle.awaited) = (false, lifecycle.phase == Phase::Ready, None);
         for index in self.members.list_indexes() {
             if index != self.own_index && self.members[index].is_alive() {
@@ -244,7 +248,7 @@ impl Node {
     fn is_catch_up_overdue(&self, run_time: Duration) -> bool {
         let lifecycle = &self.lifecycle;
         let is_start_overdue = lifecycle.phase == Phase::CatchingUp
-            && lifecycle.ready_neighbor_met_at.is_some_and(|met_at| run_time >= met_at + START_TIMEOUT)
+            && lifecycle.fleet_met_at.is_some_and(|met_at| run_time >= met_at + START_TIMEOUT)
             && run_time >= lifecycle.progress_at + OVERDUE_QUIET_TIME
             && !self.is_cold_start();
         let is_resume_overdue = lifecycle.is_frozen && run_time >= lifecycle.catch_up_started_at + RESUME_TIMEOUT;

@@ -161,6 +161,7 @@ impl Node {
         }
         member.drain = member.drain.max(head.drain);
         member.confirmation = Confirmation::Answered { target: Box::new(head.coverage.clone()) };
+        self.lifecycle.record_fleet_contact(self.now);
         self.lifecycle.record_progress(self.now);
         self.request_fetch(index, &head.coverage, MERGE_GRACE, None);
         self.check_confirmation(index);

@@ -203,3 +203,22 @@ fn node_that_resumes_its_start_among_purged_members_dials_the_rest_of_the_fleet(
     };
     run_configured_scenario(&[("eze", 7)], 16, |options| options.retention = Some(seconds(25.0)), scenario)
 }
+
+#[test]
+fn start_ends_in_time_on_slow_paths_although_every_neighbor_is_starting_too() -> TestResult {
+    for delay_seconds in [1.5, 2.0, 2.5, 3.0, 3.5] {
+        println!("delay: {delay_seconds} s");
+        run_scenario(&[("akl", 7), ("iad", 7)], |simulation| {
+            let (region, hosts) = (Vec::from_iter(0..7), simulation.list_hosts());
+            let delay = LinkFault::new(&[7, 8, 9, 10, 11], &hosts, LinkEffect::Delay(seconds(delay_seconds)));
+            simulation.apply_action(Action::AddLinkFault(0, delay))?;
+            simulation
+                .apply_action(Action::AddLinkFault(1, LinkFault::new(&hosts[7..12], &hosts, LinkEffect::Loss(0.2))))?;
+            simulation.apply_to_hosts(&region, Action::Kill)?;
+            simulation.apply_to_hosts(&region, |host| Action::Start(host, DiskState::Current))?;
+            // The checker of availability allows each start 20 s.
+            simulation.run_for(seconds(25.0))
+        })?;
+    }
+    Ok(())
+}
