@@ -121,7 +121,8 @@ impl Node {
     /// Returns whether a valid snapshot is new, compatible and within the budgets, and if so makes room for it.
     pub(super) fn prepare_merge(&mut self, index: OwnerIndex, snapshot: &Snapshot) -> bool {
         let member = &self.members[index];
-        let covers_quarantine = member.quarantined.as_ref().is_some_and(|quarantined| {
+        // A dead owner cannot void its versions, and another node may hold a valid copy of them.
+        let covers_quarantine = member.quarantined.as_ref().filter(|_| member.is_alive()).is_some_and(|quarantined| {
             snapshot.epoch.start <= quarantined.epoch && snapshot.versions.intersects(&quarantined.versions)
         });
         if !member.accepts_rows() || self.is_partly_applied(member) || covers_quarantine {

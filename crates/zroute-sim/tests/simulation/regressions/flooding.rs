@@ -1,6 +1,6 @@
 //! Changes that arrived late or never.
 
-use zroute_sim::{Action, ClientWrite, Simulation};
+use zroute_sim::{Action, ClientWrite, DiskState, Simulation};
 use zroute_table::State;
 
 use crate::support::{Scenario, THREE_REGIONS, TestResult, run_scenario, seconds};
@@ -63,4 +63,28 @@ fn change_arrives_promptly_whichever_node_fails_in_each_of_two_regions() -> Test
         })?;
     }
     Ok(())
+}
+
+#[test]
+fn survivors_converge_when_an_owner_dies_before_it_voids_a_quarantined_transaction() -> TestResult {
+    run_scenario(&[("ams", 2), ("yul", 1)], |simulation| {
+        let (rejecter, holder, owner) = (0, 1, 2);
+        simulation.apply_action(Action::Pause(rejecter))?;
+        simulation.apply_action(Action::Kill(holder))?;
+        simulation.apply_action(Action::InvalidateNextTransaction(owner))?;
+        simulation.stop_instance(owner, 0)?;
+        // The restarted holder gets the valid row in a snapshot.
+        simulation.apply_action(Action::Start(holder, DiskState::Current))?;
+        simulation.wait_until(seconds(3.0), |simulation| simulation.find_row(holder, owner, 0).is_some())?;
+        simulation.apply_action(Action::Kill(owner))?;
+        simulation.apply_action(Action::Resume(rejecter))?;
+        simulation.run_until_converged()?;
+        assert!(simulation.get_rejections().iter().any(|(host, _)| *host == rejecter));
+        assert_eq!(simulation.find_row(rejecter, owner, 0).unwrap().state, State::Stopped);
+
+        simulation.apply_action(Action::Start(owner, DiskState::Current))?;
+        simulation.run_until_converged()?;
+        assert!(simulation.is_routed_everywhere(owner, &[1]));
+        Ok(())
+    })
 }
