@@ -75,6 +75,12 @@ Every run has all the node and network faults of docs/audit.md; one-machine runs
 | 50c35d6 | 101 | The same plan and machine sizes as at 737cb17, 2,164 changes/s | No violation, and nothing inconclusive |
 | 50c35d6 | 2, 4, 16 to 21 | As before | No violation |
 | f564040 | 4, 16, 18, 19 | As before | No violation |
+| 2dc014c | 40 to 42 | 16 to 30 agents, 150 s, 1,000 changes/s, with `--membership-faults` | No violation. P4 inconclusive: one pick was charged 5.9 ms |
+| 2dc014c | 43, 44 | 36 agents, scripted faults only: six outages of 2 to 8 s within a region; four deaths, each with eight observers that pause 5 to 11 s later | No violation, and no route changed in an outage. P4 inconclusive at a load average of 54: six picks and six idle controls were charged over 5 ms |
+| 41d917f | 45 to 47 | 13 to 20 agents, 150 s, up to 2,000 changes/s; 45 and 47 with `--membership-faults` | No violation. In seed 47 a table turned stale 2.5 s into a pause of 3.2 s while a death was overdue; simultaneous loss made it a limit |
+| 41d917f | 48, 49 | 36 agents, scripted faults only: overlapping pauses of 3.9 s; the pattern of seed 44 | No violation |
+| 928dd07 | 50 to 52 | 13 to 40 agents, 150 s, with `--membership-faults` | V10 in seed 51 |
+| 928dd07 | 53 | 24 agents, scripted faults only: most of a region is paused or killed, six times | V10 |
 
 The two runs on 24 machines, with an MTU of 1500. Three figures are the median, p99 and maximum:
 
