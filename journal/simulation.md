@@ -120,8 +120,8 @@ Options for a replica that is ahead of a dead owner:
 
 At commit f564040, seeds 0 to 99,999 all passed. Those seeds had guided the fixes, and most of a scenario survives a change of
 the protocol, so that understated the rate: five of the next 100,000 failed. Three of them were guessed to be faults of the
-checkers. That was right for one. Seeds 300,000 to 359,999 then gave six more failures at 5e78baa. Each fix has a script that
-fails without it.
+checkers. That was right for one. Seeds 300,000 to 359,999 then gave six more failures at 5e78baa, and later
+sweeps two more that are fixed here. Each fix has a script that fails without it.
 
 | Seed | Checker | Cause | Fix |
 | --- | --- | --- | --- |
@@ -131,6 +131,8 @@ fails without it.
 | 309554 | Healthy routes | Three hops with 2.1 s of delay each made a round trip of 13 s, and a head query was forgotten after 10 s. Every answer was discarded | Queries are kept for 30 s. The first script, with 11.6 s, passed without the fix, since expiry runs only periodically |
 | 324613 | P2 | A failed write took effect at a restart, below an epoch that peers had already entered. After one disk loss, the owner recovered first from a peer in that epoch, took the epoch as its tombstone floor, and dropped the write's rows | The floor is the end of the versions that may be deletes, if that is lower |
 | 336710 | Healthy routes | Three nodes resumed after the fleet had purged them. Those still starting dialed no contact that counted as alive, which an unreachable one does for 4 s, and published their tables as it died | They dial contacts that are unreachable |
+| 468053 | Availability | A whole region restarted while another had 1.5 s of delay and 20% loss. The 17 s limit of a start counted from the first ready neighbor, and every neighbor was starting | It also counts from the first answer of an owner |
+| 530061 | P8 | One node quarantined a transaction, another got a valid copy in a snapshot, and the owner died before it voided the versions. The first node refused the other's snapshots for good | A dead owner's quarantine blocks no valid snapshot |
 | 128130 | Healthy routes | Link records filled an uplink; see [region-outage.md](region-outage.md) | |
 | 184423, 329225 | P7 | Hung or paused observers; see [suspicion.md](suspicion.md). In 344598 and 345180 the observer was paused at the verdict too. They pass since those fixes, and were not traced further | |
 
@@ -168,7 +170,18 @@ at once. None of the six failing seeds from 300,000 to 359,999 had large writes.
 
 ## Open
 
-Seeds 400,000 to 419,999 pass at cd7fc13.
+| Seeds, none run before | Commit | Failures |
+| --- | --- | --- |
+| 400,000 to 419,999 | cd7fc13 | None |
+| 440,000 to 569,999 | About 036a709 | 466485, and 468053 and 530061 above |
+| 600,000 to 639,999 | b302083 | 636103 and 639990 |
+| 1,000,000 to 1,099,999 | b302083 | 1012345 (availability) and 1043529 (healthy routes) |
+
+| Seed | Checker | What the trace shows |
+| --- | --- | --- |
+| 466485 | P7 | A server was cut off in one direction. Its last witness was paused for 5 s, and then cut off before it noticed, and the next node on the chain was paused 1.5 s later. The observer was paused twice, and still routed at 15 s. guarantees.md lists such a cascade as a limit, and the checker does not excuse it |
+| 636103 | P1 | A bootstrap node with an empty disk was paused 2.4 s into the 3 s that it gives its seeds. One second of the pause counted, so it started alone as it resumed, and served an empty table as fresh. The wait has to begin again after a long pause |
+| 639990 | Availability | An empty disk made no connection after a heal. An operator had removed it, so nobody dialed it, and its seeds were probably all dead. The checker counts a removed member's address as known |
 
 - One heal in about 25 still copies the missed rows twice into a region. Those were not traced. The test of that has one seed, so a
   change of the protocol can make it fail.
