@@ -28,8 +28,8 @@ const MAX_PROBE_ANSWER_AGE: Duration = millis(500);
 /// Age of a suspicion from which a member without a working chain is unrouted until it answers.
 const SUSPICION_TIMEOUT: Duration = millis(7500);
 /// Age of a suspicion at which the table of an agent that has hung meanwhile is stale. That leaves 5.7 s of a death's 15 s
-/// for the suspicion to begin. An ordinary death ends it after 5 s, and the last renewal can precede a pause by 250 ms, so
-/// a pause of 4 s is still tolerated then.
+/// for the suspicion to begin. A crash of the member ends it after 5 s, and the last renewal can precede a pause by 250 ms,
+/// so a pause of 4 s is still tolerated then. After a graceful stop it begins 1.5 s sooner, and only 2.7 s are.
 const HUNG_SUSPICION_TIMEOUT: Duration = millis(9300);
 /// A running agent's table stays fresh, however old a suspicion is.
 const MIN_FRESHNESS_DURATION: Duration = millis(1500);

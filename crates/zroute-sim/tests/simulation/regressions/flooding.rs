@@ -1,5 +1,6 @@
 //! Changes that arrived late or never.
 
+use zroute_proto::NodeId;
 use zroute_sim::{Action, ClientWrite, DiskState, Simulation};
 use zroute_table::State;
 
@@ -87,4 +88,25 @@ fn survivors_converge_when_an_owner_dies_before_it_voids_a_quarantined_transacti
         assert!(simulation.is_routed_everywhere(owner, &[1]));
         Ok(())
     })
+}
+
+#[test]
+fn changes_cross_within_four_seconds_when_both_hubs_and_their_successors_hang() -> TestResult {
+    let regions = [("fra", 9), ("iad", 5), ("syd", 4), ("gru", 4), ("nrt", 4)];
+    for paused_count in [2, 3, 4, 6] {
+        run_scenario(&regions, |simulation| {
+            let mut region = simulation.get_topology().get_region_hosts(0);
+            region.sort_by_key(|host| NodeId::from_name(&format!("n{host}")));
+            simulation.run_for(seconds(5.0))?;
+            simulation.apply_to_hosts(&region[..paused_count], Action::Pause)?;
+            let (owners, hosts) = ([region[8], 9], simulation.get_topology().get_other_hosts(&region[..paused_count]));
+            owners.into_iter().try_for_each(|owner| simulation.start_instance(owner, 3).map(drop))?;
+            let has_rows = |simulation: &Simulation, host| {
+                owners.into_iter().all(|owner| simulation.find_row(host, owner, 3).is_some())
+            };
+            simulation.wait_until(seconds(4.0), |simulation| hosts.iter().all(|&host| has_rows(simulation, host)))?;
+            Ok(())
+        })?;
+    }
+    Ok(())
 }
