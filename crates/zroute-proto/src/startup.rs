@@ -144,11 +144,14 @@ impl Node {
         if gap > PROBE_TIMEOUT {
             self.lifecycle.stalled_time += gap - PROBE_TIMEOUT;
         }
-        if gap < WITHDRAWAL_TIMEOUT || self.members.len() == 1 {
+        if gap < WITHDRAWAL_TIMEOUT {
             return;
         }
         let lifecycle = &mut self.lifecycle;
         (lifecycle.resumed_at, lifecycle.fleet_met_at) = (self.now, None);
+        if self.members.len() == 1 {
+            return;
+        }
         (lifecycle.is_fresh, lifecycle.is_frozen, lifecycle.awaited) = (false, lifecycle.phase == Phase::Ready, None);
         for index in self.members.list_indexes() {
             if index != self.own_index && self.members[index].is_alive() {
@@ -183,10 +186,12 @@ impl Node {
             return;
         }
         let has_seeds = self.config.seeds.iter().any(|seed| *seed != self.config.advertise_address);
+        // A long pause ends all connections, so the wait begins again.
+        let has_waited_for_seeds = !has_seeds || uptime.min(self.now - lifecycle.resumed_at) >= BOOTSTRAP_WAIT;
         let can_start_alone = match lifecycle.stored_alive_count {
-            Some(1) => !has_seeds || uptime >= BOOTSTRAP_WAIT,
+            Some(1) => has_waited_for_seeds,
             Some(_) => uptime >= FLEET_TIMEOUT,
-            None => self.config.bootstrap && (!has_seeds || uptime >= BOOTSTRAP_WAIT),
+            None => self.config.bootstrap && has_waited_for_seeds,
         };
         if !lifecycle.is_joined && (can_start_alone || lifecycle.best_neighbor_phase.is_some()) {
             self.lifecycle.is_joined = true;

@@ -255,3 +255,19 @@ fn recovery_from_a_lagging_peer_first_keeps_a_failed_write_that_took_effect_at_a
     };
     run_configured_scenario(&[("nrt", 3)], 24, |_| {}, scenario)
 }
+
+#[test]
+fn bootstrap_node_with_an_empty_disk_waits_for_its_seeds_again_after_a_long_pause() -> TestResult {
+    run_scenario(&[("mad", 2), ("phx", 2)], |simulation| {
+        simulation.isolate_hosts(0, &[0])?;
+        simulation.restart_agent(0, DiskState::Empty)?;
+        simulation.run_for(seconds(2.9))?;
+        simulation.apply_action(Action::Pause(0))?;
+        simulation.apply_action(Action::RemoveLinkFault(0))?;
+        simulation.run_for(seconds(20.0))?;
+        simulation.apply_action(Action::Resume(0))?;
+        simulation.wait_until(seconds(10.0), |simulation| simulation.is_fresh(0))?;
+        assert_eq!(simulation.get_routed_keys(0, 0), INITIAL_KEYS);
+        Ok(())
+    })
+}
