@@ -94,3 +94,41 @@ a build with smaller constants: `PART_BYTES` 256, `MERGED_SLICE_ENTRIES` 2, `MAX
 
 Reading the code had found one bug before these sweeps: a late `RequesterIsAhead` during a sliced first merge saved part of
 the snapshot as lost state (5e34eb4). CI does not repeat the sweeps.
+
+## Changes since f5e51b2
+
+A model that wrote none of this code read the whole diff of the tests, the simulator and the audit, and planted the faults below.
+
+| Commit | Change | Verdict |
+| --- | --- | --- |
+| cb40ce3 | P1 no longer requires a recovered revision after a restart, if the disk accepted no write from when the owner first showed it until the process ended | **Weaker, kept.** The original was wrong: a node with a stalled disk must serve, and cannot store the revision. Acknowledged writes stay required. Widening the exemption to earlier revisions, or to the same process, fails a planted test each. The checker would now miss a node that does not wait for its checkpoint during such a fault; with `CHECKPOINT_WAIT` at 0, `recovered_rows_are_on_disk_before_the_first_table_shows_them` still fails |
+| 5e78baa | Seeds that end in 7 get large writes and further faults | **Weaker in about 5% of the seeds, kept.** No draw was removed, but a table of over 400 rows is scanned every 250 ms and not after every change, so a briefer violation can escape. At b302083 the 480 such seeds below 4,800 pass both with every change scanned and without the additions |
+| e1e224d | The simulator's driver backdates renewals, as the agent now does | **Weaker, because the promise is.** A pause of 4 s used to leave every table fresh. P7 is checked as before, on fresh tables, and a running node's table must still be fresh. No checker of random seeds limits how early a paused node turns stale; two scripts do |
+| e1e224d | `repeated_pauses_change_no_route_however_briefly_the_node_runs_between_them` also requires a fresh table during each pause | Stricter |
+| aeed323 | The bad-input fixture splits datagrams with the product's iterator | Stricter: it panics on an invalid length, where it used to stop |
+| 41d917f | The audit checks staleness and own writes, and the correct histories of its planted tests gained stale tables | Stricter. No expected finding changed. A bound of 6.5 s, or dropping an owner's repeated answers, fails a planted test each. The new condition on overlapping faults is always true for the old kinds, so old seeds keep their faults |
+| 41d917f, 928dd07 | The audit has outages within a region | As strict. They count as loss, so they excuse a flap only together with another fault. They lie within a cut, during which P3 was not judged before either |
+
+### Regression tests without their fixes
+
+The new regression tests of 3d85f8b, 75aa89f, 88f1ec5, e1e224d, 2f9c0d5, 4a0eccb, cd7fc13, 3b0d50f, 036a709, c864693, b302083 and
+71367ef fail with their fixes reverted, several at a time. Two of those commits' tests pass, since they guard against a fix that goes too far:
+`requests_for_the_offers_of_one_neighbor_are_bounded`, and `substitute_hub_finds_any_one_host_that_it_can_reach_in_the_only_other_region`,
+which fails when a substitute has no extra dials.
+
+### Early staleness in the simulator and the agent
+
+Both drivers subtract `get_renewal_backdating` from the time of a renewal. The agent renews every 200 to 250 ms, and the simulator
+at its first step after 250 ms. The table gives the time from a server's end until a paused observer's table is stale:
+
+| Fault | Simulator, least of 135 runs | Six real agents, 1 to 3 runs |
+| --- | --- | --- |
+| SIGKILL | 10.6 s | 10.8 s |
+| SIGTERM | 9.4 s | 9.4 s without the network emulator, 10.7 to 10.8 s with it |
+| SIGKILL within 1 s after the observer's pause of 3.5 s | 7.0 s | 7.2 s |
+
+guarantees.md had promised at least 10 s, and was corrected in 7e39ca1. In the simulator, a pause of 2.7 s also made a table stale
+with no death at all: after the observer's own pause of 3.5 s and then another server's of 4 s.
+
+Two gaps remain. No committed test fails if the agent's driver stops backdating. And behind the emulator, peers notice a graceful stop
+only by its silence, so the tests and audits that use the emulator do not cover the closing of connections at an exit.
