@@ -153,6 +153,8 @@ impl Node {
             return;
         }
         (lifecycle.is_fresh, lifecycle.is_frozen, lifecycle.awaited) = (false, lifecycle.phase == Phase::Ready, None);
+        // Neighbors of higher rank consider this node dead, and would find it only by a probe.
+        self.peering.restart_search();
         for index in self.members.list_indexes() {
             if index != self.own_index && self.members[index].is_alive() {
                 self.require_confirmation(index, self.now);

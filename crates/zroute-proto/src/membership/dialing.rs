@@ -52,6 +52,11 @@ impl super::peering::Peering {
         self.dials.iter().find(|(_, dial)| dial.connection == Some(connection)).map(|(address, _)| *address)
     }
 
+    /// Makes the node dial its stored neighbors, as at a start.
+    pub(crate) fn restart_search(&mut self) {
+        self.searched_at = None;
+    }
+
     pub(super) fn remember_address(&mut self, address: SocketAddr) {
         if !self.purged_addresses.contains(&address) {
             self.purged_addresses.insert(0, address);

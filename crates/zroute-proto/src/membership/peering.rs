@@ -51,6 +51,9 @@ const HUB_PROBE_INTERVAL: Duration = millis(1000);
 const PROBE_INTERVAL: Duration = millis(10_000);
 /// With more live regions, hubs probe less often in proportion. Each probe in flight at a heal becomes a surplus link.
 const PROBING_REGION_COUNT: u32 = 4;
+/// A hub with at most this many live members, and more dead ones, probes at the shorter interval, since few nodes share the work.
+const MAX_REMNANT_MEMBERS: usize = 8;
+const REMNANT_PROBE_INTERVAL: Duration = millis(250);
 
 #[derive(Debug)]
 pub(crate) struct Peering {
@@ -253,7 +256,10 @@ impl Node {
     /// Dials the dead members in rotation, which bounds the time until each is dialed. Each node has its own order.
     fn probe_dead_member(&mut self, network: &mut dyn Network) {
         let region_count = self.graph.ranked_members.iter().filter(|ids| !ids.is_empty()).count() as u32;
-        let hub_interval = (HUB_PROBE_INTERVAL * region_count / PROBING_REGION_COUNT).max(HUB_PROBE_INTERVAL);
+        let hub_interval = match self.graph.count_reachable() {
+            ..=MAX_REMNANT_MEMBERS if self.peering.dead_members.len() > MAX_REMNANT_MEMBERS => REMNANT_PROBE_INTERVAL,
+            _ => (HUB_PROBE_INTERVAL * region_count / PROBING_REGION_COUNT).max(HUB_PROBE_INTERVAL),
+        };
         let interval = if self.peering.is_hub { hub_interval.min(PROBE_INTERVAL) } else { PROBE_INTERVAL };
         if self.now < self.peering.probed_at + interval {
             return;

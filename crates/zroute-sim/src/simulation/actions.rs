@@ -6,7 +6,7 @@ use super::Simulation;
 use crate::faulty_owner::FaultyOwner;
 use crate::health::ProcessState;
 use crate::workload::format_node_name;
-use crate::{Action, ClientWrite, DiskMode, DiskState, HostIndex, Promise, Violation};
+use crate::{Action, ClientWrite, DiskMode, DiskState, HostIndex, Promise, Topology, Violation};
 
 impl Simulation {
     /// Applies `action` now.
@@ -59,8 +59,13 @@ impl Simulation {
             Action::RemoveMember(host, member) => {
                 if let Some(process) = hosts[host].process.as_mut().filter(|process| !process.is_paused) {
                     // A refusal is a valid outcome.
-                    let _ = process.node.remove_member(process.read_clock(now), &format_node_name(member));
+                    let result = process.node.remove_member(process.read_clock(now), &format_node_name(member));
                     process.wake_up(now);
+                    if result.is_ok() && !hosts[host].config.seeds.contains(&Topology::get_address(member)) {
+                        // A removal makes the fleet forget the address. A node that still lists the member counts as having it.
+                        let healths = self.evidence.health.hosts.iter_mut();
+                        healths.for_each(|health| health.known_hosts.retain(|&known| known != member));
+                    }
                     self.fleet.schedule_host(host);
                 }
             }

@@ -1,5 +1,6 @@
 //! First tables that were incomplete or late.
 
+use zroute_proto::NodeId;
 use zroute_sim::{Action, ClientWrite, DiskState, FleetOptions, LinkEffect, LinkFault, Simulation, Topology};
 use zroute_table::State;
 
@@ -221,4 +222,32 @@ fn start_ends_in_time_on_slow_paths_although_every_neighbor_is_starting_too() ->
         })?;
     }
     Ok(())
+}
+
+#[test]
+fn few_survivors_find_a_member_with_an_empty_disk_among_many_dead_ones() -> TestResult {
+    run_scenario(&[("nrt", 50)], |simulation| {
+        let (dead_hosts, owner) = (Vec::from_iter(0..49), 5);
+        simulation.get_config_mut(owner).seeds = vec![simulation.get_config_mut(0).advertise_address];
+        simulation.apply_to_hosts(&dead_hosts, Action::Kill)?;
+        simulation.run_for(seconds(15.0))?;
+        simulation.apply_action(Action::Start(owner, DiskState::Empty))?;
+        simulation.wait_until(seconds(15.0), |simulation| !simulation.get_neighbors(owner).is_empty()).map(drop)
+    })
+}
+
+#[test]
+fn node_that_resumes_from_a_long_pause_finds_its_neighbors_of_higher_rank_at_once() -> TestResult {
+    run_scenario(&[("nrt", 12)], |simulation| {
+        let mut hosts = simulation.list_hosts();
+        hosts.sort_by_key(|host| NodeId::from_name(&format!("n{host}")));
+        let [survivor, _] = [2, 2].map(|rank| hosts.remove(rank));
+        simulation.apply_to_hosts(&hosts, Action::Pause)?;
+        simulation.run_for(seconds(12.0))?;
+        simulation.apply_action(Action::Resume(hosts[0]))?;
+        // The search of a node without links begins later, and any one link prevents it.
+        simulation.run_for(seconds(0.25))?;
+        assert!(simulation.find_member(survivor, hosts[0]).unwrap().is_alive);
+        Ok(())
+    })
 }
