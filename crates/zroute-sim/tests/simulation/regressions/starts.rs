@@ -238,12 +238,16 @@ fn few_survivors_find_a_member_with_an_empty_disk_among_many_dead_ones() -> Test
 
 #[test]
 fn node_that_resumes_from_a_long_pause_finds_its_neighbors_of_higher_rank_at_once() -> TestResult {
-    run_scenario(&[("nrt", 12)], |simulation| {
+    run_scenario(&[("nrt", 24)], |simulation| {
         let mut hosts = simulation.list_hosts();
         hosts.sort_by_key(|host| NodeId::from_name(&format!("n{host}")));
-        let [survivor, _] = [2, 2].map(|rank| hosts.remove(rank));
+        let survivor = Vec::from_iter(hosts.drain(2..12))[0];
         simulation.apply_to_hosts(&hosts, Action::Pause)?;
         simulation.run_for(seconds(12.0))?;
+        // The cut discards the probes that would wait in the paused node's socket.
+        simulation.isolate_hosts(0, &hosts[..1])?;
+        simulation.run_for(seconds(3.0))?;
+        simulation.apply_action(Action::RemoveLinkFault(0))?;
         simulation.apply_action(Action::Resume(hosts[0]))?;
         // The search of a node without links begins later, and any one link prevents it.
         simulation.run_for(seconds(0.25))?;
