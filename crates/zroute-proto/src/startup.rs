@@ -244,8 +244,12 @@ impl Node {
                 !member.is_awaited && member.get_dead_time(now).is_some_and(|time| time < MAP_SETTLING_TIME);
         }
         // In a cold start every map is unsettled, and no proxy has routes to lose.
-        let is_restart = lifecycle.stored_alive_count.is_some() || self.sync.holders.has_predecessor;
-        is_unsettled && (is_restart || !self.is_cold_start())
+        is_unsettled && (self.is_restart() || !self.is_cold_start())
+    }
+
+    /// Returns whether the disk or a peer shows that an earlier process has had this node's name.
+    pub(crate) fn is_restart(&self) -> bool {
+        self.lifecycle.stored_alive_count.is_some() || self.sync.holders.has_predecessor
     }
 
     fn is_cold_start(&self) -> bool {

@@ -2,7 +2,7 @@
 //!
 //! One neighbor's word is not enough, since it may just have returned from a cut or a pause. So the node asks its
 //! neighbors and the hubs of every region, through which all changes pass. If any of them is ahead of the disk, it
-//! asks every member. A name that the fleet has never seen asks nobody, so a cold start costs nothing.
+//! asks every member. A node with no stored state and an unknown name asks nobody, so a cold start costs nothing.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -65,8 +65,7 @@ impl Node {
 
     /// Sends the queries that are due. Returns whether the node may open its first epoch.
     pub(crate) fn check_holders(&mut self) -> bool {
-        let Holders { has_predecessor, is_disk_behind, .. } = self.sync.holders;
-        if !has_predecessor && !is_disk_behind && self.get_own_member().replica.epoch.start == 0 {
+        if !self.is_restart() && !self.sync.holders.is_disk_behind {
             return true;
         }
         let run_time = self.lifecycle.get_run_time(self.now);

@@ -271,3 +271,26 @@ fn bootstrap_node_with_an_empty_disk_waits_for_its_seeds_again_after_a_long_paus
         Ok(())
     })
 }
+
+#[test]
+fn node_that_lost_its_whole_log_asks_the_holders_although_its_first_neighbor_has_just_restarted() -> TestResult {
+    for (disk, delay_seconds) in [DiskState::Corrupt, DiskState::Empty]
+        .into_iter()
+        .flat_map(|disk| [0.0, 0.05, 0.1, 0.14].map(|delay| (disk, delay)))
+    {
+        run_scenario(&[("atl", 1), ("yyz", 1), ("cdg", 1)], |simulation| {
+            let (neighbor, owner) = (0, 1);
+            simulation.run_for(seconds(3.0))?;
+            simulation.apply_to_hosts(&[neighbor, owner], Action::Kill)?;
+            simulation.get_log_mut(owner).unwrap().fill(0xff);
+            simulation.run_for(seconds(1.5))?;
+            simulation.apply_action(Action::Start(neighbor, DiskState::Current))?;
+            simulation.run_for(seconds(delay_seconds))?;
+            simulation.apply_action(Action::Start(owner, disk))?;
+            simulation.wait_until(seconds(10.0), |simulation| simulation.is_fresh(owner))?;
+            assert_eq!(simulation.get_routed_keys(owner, owner), INITIAL_KEYS);
+            Ok(())
+        })?;
+    }
+    Ok(())
+}
