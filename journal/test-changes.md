@@ -108,11 +108,14 @@ A model that wrote none of this code read the whole diff of the tests, the simul
 | aeed323 | The bad-input fixture splits datagrams with the product's iterator | Stricter: it panics on an invalid length, where it used to stop |
 | 41d917f | The audit checks staleness and own writes, and the correct histories of its planted tests gained stale tables | Stricter. No expected finding changed. A bound of 6.5 s, or dropping an owner's repeated answers, fails a planted test each. The new condition on overlapping faults is always true for the old kinds, so old seeds keep their faults |
 | 41d917f, 928dd07 | The audit has outages within a region | As strict. They count as loss, so they excuse a flap only together with another fault. They lie within a cut, during which P3 was not judged before either |
+| e18da41 | After a removal, a stored address of the member no longer counts as a way to find it | **Weaker, kept.** The original was wrong: a removal drops the address on purpose, and guarantees.md has the limit. It exempts only a node that lost its disk, has no running contact, and that no running node lists. It clears the address on every host, also on one that the removal never reached |
+| e18da41 | A few survivors probe four times as often | **It weakened a test, restored.** Random probes in place of the rotation then passed every test of the rotation. `few_survivors_find_a_member_with_an_empty_disk_among_many_dead_ones` now runs 24 seeds, not 4, and fails with them |
+| 72b4704 | The test of a resumed node's dials has 24 hosts, and a cut that discards pending probes | As strict: the limit of 250 ms is the same, and it fails without the fix |
 
 ### Regression tests without their fixes
 
-The new regression tests of 3d85f8b, 75aa89f, 88f1ec5, e1e224d, 2f9c0d5, 4a0eccb, cd7fc13, 3b0d50f, 036a709, c864693, b302083 and
-71367ef fail with their fixes reverted, several at a time. Two of those commits' tests pass, since they guard against a fix that goes too far:
+The new regression tests of 3d85f8b, 75aa89f, 88f1ec5, e1e224d, 2f9c0d5, 4a0eccb, cd7fc13, 3b0d50f, 036a709, c864693, b302083,
+71367ef, e18da41 and 4d2bb5b fail with their fixes reverted, several at a time. Two of those commits' tests pass, since they guard against a fix that goes too far:
 `requests_for_the_offers_of_one_neighbor_are_bounded`, and `substitute_hub_finds_any_one_host_that_it_can_reach_in_the_only_other_region`,
 which fails when a substitute has no extra dials.
 

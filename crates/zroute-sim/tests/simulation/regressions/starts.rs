@@ -148,7 +148,6 @@ fn owners_that_answer_one_after_another_do_not_keep_a_resumed_node_stale() -> Te
 
 #[test]
 fn hubs_find_a_member_with_an_empty_disk_within_one_probe_of_each_dead_member() -> TestResult {
-    // With independent random probes, two hubs miss one of 14 members for 15 s in about a tenth of the seeds.
     let scenario = |simulation: &mut Simulation| {
         let (dead_hosts, owner) = (Vec::from_iter(0..14), 5);
         simulation.get_config_mut(owner).seeds = vec![simulation.get_config_mut(0).advertise_address];
@@ -226,14 +225,16 @@ fn start_ends_in_time_on_slow_paths_although_every_neighbor_is_starting_too() ->
 
 #[test]
 fn few_survivors_find_a_member_with_an_empty_disk_among_many_dead_ones() -> TestResult {
-    run_scenario(&[("nrt", 50)], |simulation| {
+    // Independent random probes would miss one of 49 members for 15 s in only some of the seeds.
+    let scenario = |simulation: &mut Simulation| {
         let (dead_hosts, owner) = (Vec::from_iter(0..49), 5);
         simulation.get_config_mut(owner).seeds = vec![simulation.get_config_mut(0).advertise_address];
         simulation.apply_to_hosts(&dead_hosts, Action::Kill)?;
         simulation.run_for(seconds(15.0))?;
         simulation.apply_action(Action::Start(owner, DiskState::Empty))?;
         simulation.wait_until(seconds(15.0), |simulation| !simulation.get_neighbors(owner).is_empty()).map(drop)
-    })
+    };
+    run_configured_scenario(&[("nrt", 50)], 24, |_| {}, scenario)
 }
 
 #[test]
