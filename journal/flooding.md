@@ -107,3 +107,26 @@ still on their way to farther regions. Four regions, commit `6de02f8`:
   includes the other changes between the two commits.
 - A cross interval of 10 ms saves a hub about 14% of its CPU and 7% of the bytes, for 2 ms. Hubs are 70 of 3,000 nodes, so
   5 ms stays. 10 ms suits a fleet of many small regions.
+
+## Both hubs of a region fail
+
+The independent check paused four of a region's seven nodes, and a change from a survivor took 2.13 s (V10). The table has simulated
+times until every running node has a change that is committed as the lowest ranks of its region of nine are paused.
+
+| Paused ranks | 5 regions at f5e51b2, 10 seeds | 5 regions at b302083, 10 seeds | 35 regions at b302083, 4 seeds, with a change into the region too |
+| --- | --- | --- | --- |
+| 2 | 2.1 to 2.7 s | 2.1 to 2.6 s | 2.1 to 2.7 s |
+| 3 | 2.0 to 2.4 s | 2.4 to 2.8 s | 2.4 to 2.7 s |
+| 4 | 2.2 to 2.9 s | 2.3 to 2.7 s | 2.3 to 2.7 s |
+| 6 | 2.8 to 3.4 s | 2.8 to 3.2 s | 3.3 to 3.9 s |
+
+From the code, that is up to 1.5 s of silence, two round trips for a new link, and one and a half for the offer and the fetch. The
+0.4 s that three paused ranks have lost since f5e51b2 were not traced. None of these options was built:
+
+| Option | Verdict |
+| --- | --- |
+| The other regions dial replacements after 1 s of silence | Each sees only its own link, which 20% loss silences for that long every few seconds |
+| A node becomes a hub once no uplink has been on time for 250 ms | It needs a replay of the region's items on the new links too, and covers only the third rank. More hubs add to an overload |
+| A third hub | Half as much traffic again between regions, and three failures have the same effect |
+
+So it is a limit in guarantees.md, and a test holds it to 4 s.

@@ -25,7 +25,8 @@ const MAX_PENDING_DIALS: usize = 160;
 const SEARCH_INTERVAL: Duration = millis(300);
 /// Interval at which a hub dials a seed or a purged member that is unreachable, so that even a long cut heals.
 const FALLBACK_INTERVAL: Duration = millis(5000);
-/// About this many nodes of the fleet dial their unmet addresses in each such interval.
+/// About this many nodes of the fleet dial unmet addresses in each such interval. Together they dial as many as one stores,
+/// since at a heal each of those dials becomes a link.
 const UNMET_DIALER_COUNT: u32 = 32;
 const MAX_STORED_ADDRESSES: usize = 64;
 
@@ -181,9 +182,11 @@ impl Node {
         if !is_searching {
             // After a restart of the whole fleet with the seeds down, nothing else joins parts that formed apart.
             self.prune_unmet_addresses();
-            let reachable_count = UNMET_DIALER_COUNT.max(self.graph.count_reachable() as u32);
-            if !self.peering.unmet_addresses.is_empty() && self.rng.random_ratio(UNMET_DIALER_COUNT, reachable_count) {
-                addresses.extend(&self.peering.unmet_addresses);
+            let reachable_count = self.graph.count_reachable().max(1) as u32;
+            let dialer_count = UNMET_DIALER_COUNT.min(reachable_count);
+            if !self.peering.unmet_addresses.is_empty() && self.rng.random_ratio(dialer_count, reachable_count) {
+                let dial_count = MAX_STORED_ADDRESSES / dialer_count as usize;
+                addresses.extend(self.peering.unmet_addresses.sample(&mut self.rng, dial_count));
             }
         }
         for address in addresses {

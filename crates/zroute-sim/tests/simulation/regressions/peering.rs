@@ -136,3 +136,31 @@ fn brief_outage_of_a_whole_region_causes_no_storm_of_links() -> TestResult {
 fn hosts_that_lose_only_their_own_region_stay_routed_through_few_links() -> TestResult {
     check_region_outage(LinkEffect::Cut, seconds(8.0), false)
 }
+
+#[test]
+fn parts_that_restarted_during_a_cut_meet_through_few_links() -> TestResult {
+    run_configured_scenario(
+        &[("qro", 30), ("eze", 30)],
+        1,
+        |_| {},
+        |simulation| {
+            let (hosts, region) = (simulation.list_hosts(), simulation.get_topology().get_region_hosts(0));
+            simulation.run_for(seconds(3.0))?;
+            let link_count = count_links(simulation);
+            simulation.isolate_hosts(0, &region)?;
+            simulation.apply_to_hosts(&hosts, Action::Kill)?;
+            simulation.apply_to_hosts(&hosts, |host| Action::Start(host, DiskState::Current))?;
+            simulation.run_for(seconds(25.0))?;
+            simulation.apply_action(Action::RemoveLinkFault(0))?;
+            for _ in 0..80 {
+                simulation.run_for(seconds(0.1))?;
+                assert!(
+                    count_links(simulation) <= 2 * link_count,
+                    "{} links replaced {link_count}",
+                    count_links(simulation)
+                );
+            }
+            simulation.run_until_converged().map(drop)
+        },
+    )
+}
