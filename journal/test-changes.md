@@ -95,7 +95,7 @@ a build with smaller constants: `PART_BYTES` 256, `MERGED_SLICE_ENTRIES` 2, `MAX
 Reading the code had found one bug before these sweeps: a late `RequesterIsAhead` during a sliced first merge saved part of
 the snapshot as lost state (5e34eb4). CI does not repeat the sweeps.
 
-## Changes since f5e51b2
+## Changes from f5e51b2 to 3918185
 
 A model that wrote none of this code read the whole diff of the tests, the simulator and the audit, and planted the faults below.
 
@@ -115,7 +115,7 @@ A model that wrote none of this code read the whole diff of the tests, the simul
 ### Regression tests without their fixes
 
 The new regression tests of 3d85f8b, 75aa89f, 88f1ec5, e1e224d, 2f9c0d5, 4a0eccb, cd7fc13, 3b0d50f, 036a709, c864693, b302083,
-71367ef, e18da41 and 4d2bb5b fail with their fixes reverted, several at a time. Two of those commits' tests pass, since they guard against a fix that goes too far:
+71367ef, e18da41, 4d2bb5b and 3918185 fail with their fixes reverted, several at a time. Two of those commits' tests pass, since they guard against a fix that goes too far:
 `requests_for_the_offers_of_one_neighbor_are_bounded`, and `substitute_hub_finds_any_one_host_that_it_can_reach_in_the_only_other_region`,
 which fails when a substitute has no extra dials.
 
