@@ -143,7 +143,7 @@ impl Simulation {
     /// Processes what `host` did in its last step.
     fn observe_host(&mut self, host: HostIndex) -> Result<(), Violation> {
         let (now, owner) = (self.fleet.now, self.host_owners[host]);
-        let mut acknowledged_writes = Vec::new();
+        let (mut acknowledged_writes, mut has_purged) = (Vec::new(), false);
         for event in std::mem::take(&mut self.fleet.hosts[host].events) {
             if let Some(tracer) = self.fleet.tracer.as_ref().filter(|_| !matches!(event, Event::RowsChanged { .. })) {
                 tracer.print_line(now, format_args!("n{host} event: {event:?}"));
@@ -158,9 +158,12 @@ impl Simulation {
                     };
                     self.evidence.owners[owner].record_outcome(now, id.0 as usize, outcome);
                 }
-                Event::MemberChanged { .. } | Event::RowsChanged { .. } => {
-                    self.evidence.views[host].mutation_count = None
+                Event::MemberChanged { id, .. } => {
+                    self.evidence.views[host].mutation_count = None;
+                    // The member can return before the next periodic scan, which would then miss the purge.
+                    has_purged |= self.get_node(host).is_some_and(|node| node.get_member(id).is_none());
                 }
+                Event::RowsChanged { .. } => self.evidence.views[host].mutation_count = None,
                 Event::Rejected(rejection) => self.rejections.push((host, rejection)),
                 Event::Fenced(message) if self.evidence.owners[owner].is_duplicated => {
                     self.fence_messages.push((host, message));
@@ -183,7 +186,7 @@ impl Simulation {
                     (time, time + FRESHNESS_DURATION - process.renewal_backdating);
             }
         }
-        let is_required = view.first_scan_time.is_zero() || !acknowledged_writes.is_empty();
+        let is_required = view.first_scan_time.is_zero() || has_purged || !acknowledged_writes.is_empty();
         self.scan_table(host, is_required)?;
         if !self.evidence.owners[owner].is_duplicated {
             for write in acknowledged_writes {

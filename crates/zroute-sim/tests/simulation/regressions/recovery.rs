@@ -294,3 +294,21 @@ fn node_that_lost_its_whole_log_asks_the_holders_although_its_first_neighbor_has
     }
     Ok(())
 }
+
+#[test]
+fn removed_member_may_return_without_rows_between_two_scans_of_a_large_table() -> TestResult {
+    for delay_seconds in [0.0, 0.08, 0.16] {
+        run_scenario(&[("yyz", 3)], |simulation| {
+            simulation.commit_write(0, ClientWrite::set_state(0..500, State::Running))?;
+            simulation.apply_action(Action::Kill(2))?;
+            simulation.run_for(seconds(10.0 + delay_seconds))?;
+            simulation.apply_action(Action::RemoveMember(0, 2))?;
+            simulation.run_for(seconds(0.02))?;
+            simulation.apply_action(Action::Start(2, DiskState::Empty))?;
+            simulation.run_until_converged()?;
+            assert!(simulation.is_routed_everywhere(2, &[]));
+            Ok(())
+        })?;
+    }
+    Ok(())
+}
