@@ -95,7 +95,7 @@ a build with smaller constants: `PART_BYTES` 256, `MERGED_SLICE_ENTRIES` 2, `MAX
 Reading the code had found one bug before these sweeps: a late `RequesterIsAhead` during a sliced first merge saved part of
 the snapshot as lost state (5e34eb4). CI does not repeat the sweeps.
 
-## Changes from f5e51b2 to 3918185
+## Changes from f5e51b2 to 95b4ed3
 
 A model that wrote none of this code read the whole diff of the tests, the simulator and the audit, and planted the faults below.
 
@@ -111,6 +111,8 @@ A model that wrote none of this code read the whole diff of the tests, the simul
 | e18da41 | After a removal, a stored address of the member no longer counts as a way to find it | **Weaker, kept.** The original was wrong: a removal drops the address on purpose, and guarantees.md has the limit. It exempts only a node that lost its disk, has no running contact, and that no running node lists. It clears the address on every host, also on one that the removal never reached |
 | e18da41 | A few survivors probe four times as often | **It weakened a test, restored.** Random probes in place of the rotation then passed every test of the rotation. `few_survivors_find_a_member_with_an_empty_disk_among_many_dead_ones` now runs 24 seeds, not 4, and fails with them |
 | 72b4704 | The test of a resumed node's dials has 24 hosts, and a cut that discards pending probes | As strict: the limit of 250 ms is the same, and it fails without the fix |
+| 8c1fef1 | `few_survivors_find_a_member_with_an_empty_disk_among_many_dead_ones` runs 24 seeds, not 4 | Stricter: the first 4 seeds, the scenario and the limit of 15 s are the same. With random probes planted by a model that did not write the change, seeds 0 to 14 pass and seed 15 fails |
+| 95b4ed3 | A table of over 400 rows is also scanned when its node purges a member | As strict: no checker changed, and scans were only added. The original was wrong: in seed 10397, n3 purged the removed n0 at 32.03 s, and n0 returned with a corrupt disk before the scan at 32.25 s. The P2 checker missed the purge and so reported a loss that guarantees.md allows. The seed also passes with every change scanned instead. Without the new scan, the seed fails P2 and the new regression test fails P1 |
 
 ### Regression tests without their fixes
 
