@@ -38,8 +38,8 @@ was written by a model that read only the mission, `docs/`, `--help` and the rus
 Not checked here: a rejected update travels no further than the first node (it needs a faulty peer, which needs the wire
 format); 5 ms for HTTP, DNS and xDS lookups, and that they wait for no other request; replacements of all rows; purges; drains; mutes; key rotation; quotas; access control; the cost targets.
 
-Since 737cb17, guarantees.md has gained limits for a bulk change that exhausts a node, for P7 under chains of failures, for
-consecutive pauses of a node and its only neighbor, for a table that turns stale early while a death is overdue, and for a
+Since 737cb17, guarantees.md has gained limits for a bulk change that exhausts a node, for P3 when both hubs of a region fail,
+for P7 under chains of failures, for consecutive pauses of a node and its only neighbor, for a table that turns stale early while a death is overdue, and for a
 lookup thread without a core. The last is narrower than the mission's P4, and the audit has never counted such a lookup as a
 violation. No rule was relaxed for the others, so a table that turns stale in a pause of under 4 s still counts as a flap.
 
@@ -81,8 +81,9 @@ Every run has all the node and network faults of docs/audit.md; one-machine runs
 | 41d917f | 48, 49 | 36 agents, scripted faults only: overlapping pauses of 3.9 s; the pattern of seed 44 | No violation |
 | 928dd07 | 50 to 52 | 13 to 40 agents, 150 s, with `--membership-faults` | V10 in seed 51 |
 | 928dd07 | 53 | 24 agents, scripted faults only: most of a region is paused or killed, six times | V10 |
+| 9fabaf1 | 105 | 300 agents on 24 machines with 192 cores, 300 s, 2,083 changes/s, with `--membership-faults`. The machine faults of seed 101 | V11, V12. P4 inconclusive. See [below](#the-run-of-9fabaf1) |
 
-The two runs on 24 machines, with an MTU of 1500. Three figures are the median, p99 and maximum:
+The two runs of seed 101 on 24 machines, with an MTU of 1500. Three figures are the median, p99 and maximum:
 
 | | 737cb17 | 50c35d6 |
 | --- | --- | --- |
@@ -99,8 +100,7 @@ The two runs on 24 machines, with an MTU of 1500. Three figures are the median, 
 The lost write was acknowledged 8 ms before its owner's whole region was killed, and the owner restarted with a corrupt log.
 No other node had shown it. The second run's power losses, cut and loss were scheduled from the first run's record, and matched
 it within about 1 s. The first run's disk cap was not recorded; the second used 20 IOPS. Each is one run on different virtual
-machines, so the hosts may explain a part of the differences. 5fbc3f0 changed the protocol after the second run, and has been
-checked on one machine only.
+machines, so the hosts may explain a part of the differences.
 
 In the first 28 runs on one machine with an idle control, 7 picks and 8 idle controls of equal length were charged over 5 ms of CPU time without sleeping.
 The virtual machine is the likely cause. [test-changes.md](test-changes.md) has the resulting rule.
@@ -108,6 +108,37 @@ The virtual machine is the likely cause. [test-changes.md](test-changes.md) has 
 The power losses were real: a file that was written without a sync a second before one had 0 bytes after it, also at 50c35d6. At 249f2d0, in seeds 101
 and 102, 3.0 million rows were compared after starts and at the end, and no power loss lost an acknowledged write. Two writes
 were lost with a disk, each sent under 40 ms before its owner was killed.
+
+### The run of 9fabaf1
+
+One run with a new plan, at an MTU of 1500, which took 26.3 core-hours. No host was 95% busy in any second. The plan had nine
+writes of 100,000 rows, eight outages within regions, full disks and clock steps. From outside came power loss on seven machines at
+once twice and on four single ones, a replaced machine, a disk at 20 IOPS, a one-way cut of two machines for 14 s, and 20% loss on
+one for 19 s. A file written without a sync just before a power loss had 0 bytes after it.
+
+| Check | Cases | Result |
+| --- | --- | --- |
+| P1 | 1,180,570 rows | Held. In a limit case two writes were lost: sent 9 and 12 ms before their owner's whole region was killed and restarted with corrupt logs |
+| P2, own writes | 534 million and 466,499 answers | Held, except for one row of those lost writes, on its owner |
+| P3 | 1,459,949 arrivals | **Violated** by 9 of 5,560 sampled changes: V11. Every change arrived within 10 s |
+| P4 | 260 million lookups | **Inconclusive.** 18 picks and 26 idle controls were charged over 5 ms, and none of the picks slept. Another 158 picks took over 5 ms without a core |
+| P5 | 525 transactions | Held |
+| P6, answers | 534 million answers | Held |
+| P7 | 64,258 pairs | Held |
+| P8 | 300 nodes | Held, 2.6 s after the last heal |
+| No flaps | 110,100 pairs | **Violated** three times: V12. There were 44 limit cases |
+| Staleness, atomicity, reboots, availability | 126, 16,231, 478,286 and 222,424 | Held |
+
+| | Median | p99 | Maximum |
+| --- | --- | --- | --- |
+| Small changes to 99% of watches, on a healthy network with node faults and bulk writes | 140 ms | 633 ms | 3.04 s |
+| Bulk changes, the same; 165 sampled rows | 0.93 s | 1.35 s | 1.35 s |
+| All changes during loss, cuts or outages | 0.13 s | 4.36 s | 6.07 s |
+| The last route to a dead server | 7.3 s | 9.6 s | 10.9 s |
+| From a restart to ready | 5.6 s | 14.4 s | 17.0 s |
+
+Most of these are worse than at 50c35d6, above all the time to ready. The plans differ, so the record does not tell whether the
+faults or the code are the cause.
 
 ## Findings
 
@@ -122,6 +153,9 @@ were lost with a disk, each sent under 40 ms before its owner was killed.
 | V7 | P3 | A change took 2.045 s just after a node was killed in its region, while a node of the receiving region was paused | Fixed in 81bd768. Seed 18's slowest change now takes 1.57 to 1.67 s, more than the simulator's 1.2 s in [bulk.md](bulk.md#two-failed-hubs) |
 | V8 | P3 | One 100,000-row write took 5.4 s to reach 99% of nodes, on machines that were about 30% busy. The owner showed it at once, and no other region did for 3.0 s | Fixed; see [bulk.md](bulk.md). At 50c35d6 the same plan's slowest bulk change took 1.17 s |
 | V9 | P3 | A node that resumed from a pause of 8.7 s stayed stale for 11.0 s, with no fresh route to healthy owners, while other owners failed one after another. At 3dab215 the same seed's longest such wait was 5.4 s | Fixed in 39e7dbe. The longest wait is now 8.5 s. Most take about 4 s or more; at 3dab215 most in these seeds took 1 to 3 s |
+| V10 | P3 | Four of a region's seven nodes were paused together, and a change of one of the others took 2.15 s to leave the region and arrive. Seed 53 repeated it with no other fault: 2.13 s | **Open.** guarantees.md now lists the failure of both hubs as a limit of up to 4 s. The audit still counts it |
+| V11 | P3 | Ten of a region's 20 nodes were paused for 3.3 s. Nine changes from other regions took up to 3.05 s to reach as many as nine of the ten that kept running, which is over 1% of the fleet | **Open.** It resembles V10 in the other direction, but the record does not show whether both hubs were paused |
+| V12 | No flaps | Three tables turned stale 1.95, 3.21 and 3.98 s into pauses of 3.5 to 4.0 s, for 0.1 to 1.6 s. Each node was detecting other servers' deaths; two had unrouted a batch of them within 0.1 s of the pause | **Open.** guarantees.md documents early staleness as the cost of P7. It misses the mission's target for a pause of up to 4 s, since HTTP and DNS refuse lookups on a stale table |
 
 The check also showed that the documented limit on lost disks was too narrow. Replicas are only in memory, so a change that
 has left the owner is still lost if every node that holds it goes down with the owner's disk.
