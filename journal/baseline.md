@@ -84,3 +84,25 @@ A steady change cost 9.2 kB across regions, and the stop after the bulk write to
 bulk phases. P3 failed in those phases, and P4 failed there and under the steady load. The final tables equalled the
 acknowledged writes, and no route flapped. [docs/fault-figures.md](../docs/fault-figures.md) has later bulk figures, on
 smaller fleets that leave each agent more CPU.
+
+## 9c117d9 against f5e51b2
+
+The changes between them touch the splitting of datagrams, peering and the fetches after a heal. The 3,000-agent run was not repeated.
+These are three alternating runs of each on one machine of 32 cores, with at most 0.5% steal.
+
+```sh
+zroute-lab run --nodes 56 --regions iad,sjc,gru,fra,sin,nrt,syd --phase idle:duration=2 --phase steady:duration=10 \
+    --phase bulk-owner --phase bulk-spread --phase cut:duration=16,recovery=8
+```
+
+| | f5e51b2 | 9c117d9 |
+| --- | --- | --- |
+| Steady p99, ms (floor 140.5) | 155.0, 155.2, 155.0 | 155.2, 155.2, 155.0 |
+| Steady CPU, % of a core | 4.4, 4.1, 4.4 | 4.2, 3.9, 4.2 |
+| 100,000 rows of one owner, ms | 547, 410, 399 | 484, 393, 421 |
+| The same over all owners, ms | 405, 402, 389 | 384, 392, 403 |
+| Heal, s | 1.84, 1.60, 1.83 | 1.52, 1.32, 1.84 |
+| P4 | Inconclusive twice, failed once with one call | Inconclusive |
+
+No difference exceeds the noise, and no route flapped. An earlier comparison with 41d917f ran under 24 to 57% steal in five of six runs.
+It gave 158 to 170 ms against 155 to 159, and 754 to 1,051 ms for one owner's rows against 447 to 835. P4 failed in those five runs.

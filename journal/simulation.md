@@ -168,25 +168,46 @@ large writes from a second random stream, which leaves the other seeds' fingerpr
 Such a seed costs about four times the usual, so a sweep costs 30% more. The 10,000 such seeds from 200,000 to 299,999 all passed
 at once. None of the six failing seeds from 300,000 to 359,999 had large writes.
 
-## Open
+## Sweeps of seeds that had never been run
 
-| Seeds, none run before | Commit | Failures |
+| Seeds | Commit | Failures |
 | --- | --- | --- |
 | 400,000 to 419,999 | cd7fc13 | None |
 | 440,000 to 569,999 | About 036a709 | 466485, and 468053 and 530061 above |
-| 600,000 to 639,999 | b302083 | 636103 and 639990 |
-| 1,000,000 to 1,099,999 | b302083 | 1012345 (availability) and 1043529 (healthy routes) |
+| 600,000 to 639,999 | b302083 | 636103, 639990 |
+| 1,000,000 to 1,099,999 | b302083 | 1012345, 1043529 |
+| 2,000,000 to 2,069,999 | e18da41 | 2034954 |
+| 3,000,000 to 3,099,999 | 4d2bb5b | 3001116, 3069467, 3076654 |
+| 4,000,000 to 4,099,999 | 95b4ed3 | 4020216, 4021089 |
+
+| Seed | Checker | Cause | Fix |
+| --- | --- | --- | --- |
+| 636103 | P1 | A bootstrap node with an empty disk was paused 2.4 s into the 3 s that it gives its seeds. It started alone as it resumed, and served an empty table as fresh | The wait begins again after a long pause |
+| 2034954 | P1 | A node lost its whole log and joined through a neighbor that had just restarted too. It took its name for new, asked no holder, and served without its rows | Stored addresses also show a restart. With an empty disk, the node needs the versions of a neighbor that has finished joining; a script found no such fault there |
+| 639990 | Availability | An operator had removed a member with an empty disk, and its seeds were dead | The checker, which counted the address as known |
+| 1012345 | Availability | Three survivors probed 50 dead members, one a second, and an empty disk without a running seed waited for its turn | A hub of at most 8 members probes four a second |
+| 1043529 | Healthy routes | A node resumed from a long pause and got one link, from a restarted node, so neither searched. Its former neighbors had higher ranks and took it for dead | It dials them as it resumes. The first four scripts passed without the fix, through a search or a probe that had waited in its socket |
+| 3001116 | Healthy routes | Two regions restarted during a cut. At the heal, 32 nodes of each were dialing all their unmet addresses, and some 800 links filled the 10 Mbit/s uplinks | The nodes of a part share 64 such dials in each interval |
+| 10397 | P2 | A node purged a removed member and saw it return 70 ms later, between two scans of its large table. This was the one failure of seeds 0 to 99,999 at 3918185 | The checker scans at every purge |
+
+## Open
+
+At 95b4ed3, seeds 0 to 99,999 pass. Two of seeds 4,000,000 to 4,099,999, which had never been run, fail. The rate among such seeds
+was 5 in 100,000 at f564040, and has been 1 to 3 in each large sweep since.
+
+These are not fixed. The checkers do not excuse them, though a later change may alter a seed's history.
 
 | Seed | Checker | What the trace shows |
 | --- | --- | --- |
-| 466485 | P7 | A server was cut off in one direction. Its last witness was paused for 5 s, and then cut off before it noticed, and the next node on the chain was paused 1.5 s later. The observer was paused twice, and still routed at 15 s. guarantees.md lists such a cascade as a limit, and the checker does not excuse it |
-| 636103 | P1 | A bootstrap node with an empty disk was paused 2.4 s into the 3 s that it gives its seeds. One second of the pause counted, so it started alone as it resumed, and served an empty table as fresh. The wait has to begin again after a long pause |
-| 639990 | Availability | An empty disk made no connection after a heal. An operator had removed it, so nobody dialed it, and its seeds were probably all dead. The checker counts a removed member's address as known |
+| 466485 | P7 | A server was cut off in one direction. Its last witness was paused for 5 s, and then cut off before it noticed, and the next node on the chain was paused 1.5 s later. The observer was paused twice, and still routed 15 s after the cut. guarantees.md lists such a cascade as a limit |
+| 3069467 | Healthy routes | An owner with an empty disk learned of its lost rows after its start, while that disk was stalled. It opened no further epoch, so the holder masked it. guarantees.md lists that limit |
+| 3076654 | Availability | The whole fleet restarted twice under 20% loss and 370 ms of added delay per hop. One node was still confirming owners after 21 s, with a stale table |
+| 4020216 | Healthy routes | Not traced. A node did not route to a healthy owner 20 s after a heal, under 20% loss and with 1.7 s of delay from its region's other nodes |
+| 4021089 | Healthy routes | Not traced. A node masked a restarted owner of its region for 20 s, with 2.5 s of delay on the paths of half the fleet. It fails at f5e51b2 too |
 
 - One heal in about 25 still copies the missed rows twice into a region. Those were not traced. The test of that has one seed, so a
   change of the protocol can make it fail.
-- A rotation takes one probe interval for each dead member. With dozens of dead members and few hubs, an empty disk without
-  a running seed can wait longer than the checker's 20 s.
+- With dozens of dead members and few hubs, an empty disk without a running seed can still wait longer than the checker's 20 s.
 - A replacement of exactly 250,000 rows has no room for the additional delete.
 
 ## Large fleets

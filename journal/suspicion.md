@@ -75,6 +75,11 @@ cut, the death of the witness, and a cut of the next node. Seeds 344598 and 3451
 With an age of 9.5 s, another observer in the same seed failed. With 9 s, a pause of 4 s at the end of an ordinary death made the
 table stale, because renewals are up to 250 ms apart. It is 9.3 s.
 
+The cost is larger than the simulator suggested. The audit of 9fabaf1 saw three tables turn stale in pauses of under 4 s, in one
+run of 300 s (V12 in [independent-check.md](independent-check.md)). Two of those nodes had unrouted the dead servers within 0.1 s of
+their pause, so a renewal right after that might have spared them. That is not built. Neither is a deadline for each suspected owner in the
+table, which would let readers unroute it themselves and would remove the conflict. The backdating stays meanwhile, since `Stale` is not a wrong answer.
+
 In seed 329225, the witnesses were paused just before they would have noticed a one-way cut, and the observer just before their
 records arrived. The 4 s before a death began when the observer resumed. The part of its pause beyond 2 s now counts, up to 1.5 s.
 Counting short stalls would take that time from an overloaded node, which needs it most.
