@@ -202,7 +202,7 @@ These are not fixed. The checkers do not excuse them, though a later change may 
 | 466485 | P7 | A server was cut off in one direction. Its last witness was paused for 5 s, and then cut off before it noticed, and the next node on the chain was paused 1.5 s later. The observer was paused twice, and still routed 15 s after the cut. guarantees.md lists such a cascade as a limit |
 | 3069467 | Healthy routes | An owner with an empty disk learned of its lost rows after its start, while that disk was stalled. It opened no further epoch, so the holder masked it. guarantees.md lists that limit |
 | 3076654 | Availability | The whole fleet restarted twice under 20% loss and 370 ms of added delay per hop. One node was still confirming owners after 21 s, with a stale table |
-| 4020216 | Healthy routes | Not traced. A node did not route to a healthy owner 20 s after a heal, under 20% loss and with 1.7 s of delay from its region's other nodes |
+| 4020216 | Healthy routes | A node had not confirmed a healthy owner 20 s after a heal. It asked through its parent, over a path with 20% loss and 1.7 s of delay, whose channel was some 30 queries behind. Its own link to the owner had closed as unneeded |
 | 4021089 | Healthy routes | Not traced. A node masked a restarted owner of its region for 20 s, with 2.5 s of delay on the paths of half the fleet. It fails at f5e51b2 too |
 
 - One heal in about 25 still copies the missed rows twice into a region. Those were not traced. The test of that has one seed, so a
