@@ -37,6 +37,11 @@ impl Link {
 }
 
 impl Node {
+    /// Returns the preferred uplink, if it works.
+    pub(crate) fn find_parent_link(&self) -> Option<ConnectionId> {
+        self.monitor.uplinks.first().copied().filter(|parent| self.is_link_working(*parent))
+    }
+
     /// Subscribes to the best uplink that is on time, and stays subscribed to better ones that are late.
     ///
     /// Returns the time at which the choice can next change without input.

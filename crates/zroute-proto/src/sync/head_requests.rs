@@ -107,9 +107,9 @@ impl HeadRequests {
 impl Node {
     /// Sends one query for `owners`: to the parent, or from a hub to the owners themselves.
     pub(super) fn send_head_query(&mut self, owners: Vec<NodeId>) {
-        let parent = self.monitor.uplinks.first().filter(|link| !self.peering.is_hub && self.is_link_working(**link));
+        let parent = self.find_parent_link().filter(|_| !self.peering.is_hub);
         self.sync.last_nonce += 1;
-        let (parent, nonce, requests) = (parent.copied(), self.sync.last_nonce, &mut self.sync.head_requests);
+        let (nonce, requests) = (self.sync.last_nonce, &mut self.sync.head_requests);
         let valid_from = if parent.is_some() { requests.valid_from } else { self.now };
         let mut query = Query { nonce, valid_from, expires_at: NEVER, unanswered_count: owners.len() as u32 };
         query.limit_expiry(self.now);

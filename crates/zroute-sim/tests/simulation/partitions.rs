@@ -7,7 +7,8 @@ use zroute_sim::{
 };
 
 use crate::support::{
-    INITIAL_KEYS, Scenario, THREE_REGIONS, TestResult, assert_no_flaps, run_configured_scenario, run_scenario, seconds,
+    INITIAL_KEYS, Scenario, THREE_REGIONS, TestResult, assert_no_flaps, get_node_id, run_configured_scenario,
+    run_scenario, seconds,
 };
 
 /// Hosts 0 to 23 in Tokyo, 24 to 31 in Sydney, and 32 to 35 in Amsterdam.
@@ -221,6 +222,5 @@ fn rows_of_owners_that_died_during_a_cut_reach_all_regions_promptly_after_it() -
 /// Old records of the other side make a dead hub look alive for a while after the heal.
 #[test]
 fn rows_of_hubs_that_died_during_a_cut_reach_all_regions_promptly_after_it() -> TestResult {
-    let get_id = |host: &HostIndex| zroute_proto::NodeId::from_name(&format!("n{host}"));
-    check_dead_owners_rows_cross_promptly([0..4, 4..7].map(|hosts| hosts.min_by_key(get_id).unwrap()))
+    check_dead_owners_rows_cross_promptly([0..4, 4..7].map(|hosts| hosts.min_by_key(get_node_id).unwrap()))
 }

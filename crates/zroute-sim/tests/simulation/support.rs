@@ -18,6 +18,11 @@ pub(crate) const INITIAL_KEYS: [Key; 2] = [0, 1];
 const SEEDS_PER_SCENARIO: u64 = 4;
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
 
+/// Returns the id of the node on `host`. Within a region, a lower id has a lower rank.
+pub(crate) fn get_node_id(host: &HostIndex) -> NodeId {
+    NodeId::from_name(&format!("n{host}"))
+}
+
 pub(crate) fn seconds(count: f64) -> Duration {
     Duration::from_secs_f64(count)
 }
@@ -156,7 +161,7 @@ impl Scenario for Simulation {
     }
 
     fn find_member(&self, observer: HostIndex, owner: HostIndex) -> Option<MemberView<'_>> {
-        self.get_node(observer)?.get_member(NodeId::from_name(&format!("n{owner}")))
+        self.get_node(observer)?.get_member(get_node_id(&owner))
     }
 
     fn find_row(&self, observer: HostIndex, owner: HostIndex, key: Key) -> Option<Row<'_>> {

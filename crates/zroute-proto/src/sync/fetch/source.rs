@@ -41,10 +41,6 @@ impl Node {
         self.find_working_link(self.graph.find_next_hop(holder)?)
     }
 
-    fn find_parent_link(&self) -> Option<ConnectionId> {
-        self.monitor.uplinks.first().copied().filter(|parent| self.is_link_working(*parent))
-    }
-
     /// Returns the link to the parent, or else to the lowest rank in the region, which for a hub is the other hub.
     fn find_local_source(&self) -> Option<ConnectionId> {
         let mut neighbors = self.adjacencies.keys().filter_map(|id| self.find_working_link(*id));

@@ -1,10 +1,9 @@
 //! Changes that arrived late or never.
 
-use zroute_proto::NodeId;
 use zroute_sim::{Action, ClientWrite, DiskState, Simulation};
 use zroute_table::State;
 
-use crate::support::{Scenario, THREE_REGIONS, TestResult, run_scenario, seconds};
+use crate::support::{Scenario, THREE_REGIONS, TestResult, get_node_id, run_scenario, seconds};
 
 #[test]
 fn invalid_transactions_of_several_owners_are_all_reported_and_voided() -> TestResult {
@@ -96,7 +95,7 @@ fn changes_cross_within_four_seconds_when_both_hubs_and_their_successors_hang() 
     for paused_count in [2, 3, 4, 6] {
         run_scenario(&regions, |simulation| {
             let mut region = simulation.get_topology().get_region_hosts(0);
-            region.sort_by_key(|host| NodeId::from_name(&format!("n{host}")));
+            region.sort_by_key(get_node_id);
             simulation.run_for(seconds(5.0))?;
             simulation.apply_to_hosts(&region[..paused_count], Action::Pause)?;
             let (owners, hosts) = ([region[8], 9], simulation.get_topology().get_other_hosts(&region[..paused_count]));

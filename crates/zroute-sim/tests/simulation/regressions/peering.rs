@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use zroute_proto::NodeId;
 use zroute_sim::{Action, DiskState, FleetOptions, LinkEffect, LinkFault, Simulation};
 
-use crate::support::{Scenario, TestResult, assert_no_flaps, run_configured_scenario, run_scenario, seconds};
+use crate::support::{
+    Scenario, TestResult, assert_no_flaps, get_node_id, run_configured_scenario, run_scenario, seconds,
+};
 
 /// Hosts in regions that are large enough for most of them not to be hubs.
 const LARGE_REGIONS: &[(&str, usize)] = &[("scl", 20), ("bos", 8), ("lax", 8), ("ams", 8)];
@@ -84,7 +85,7 @@ fn substitute_hub_finds_any_one_host_that_it_can_reach_in_the_only_other_region(
             1,
             |_| {},
             |simulation| {
-                let host = (0..9).max_by_key(|host| NodeId::from_name(&format!("n{host}"))).unwrap();
+                let host = (0..9).max_by_key(get_node_id).unwrap();
                 simulation.cut_paths(
                     0,
                     &[host],

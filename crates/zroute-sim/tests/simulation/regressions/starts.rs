@@ -1,10 +1,11 @@
 //! First tables that were incomplete or late.
 
-use zroute_proto::NodeId;
-use zroute_sim::{Action, ClientWrite, DiskState, FleetOptions, LinkEffect, LinkFault, Simulation, Topology};
+use zroute_sim::{
+    Action, ClientWrite, DiskState, FleetOptions, HostIndex, LinkEffect, LinkFault, Simulation, Topology, Violation,
+};
 use zroute_table::State;
 
-use crate::support::{INITIAL_KEYS, Scenario, TestResult, run_configured_scenario, run_scenario, seconds};
+use crate::support::{INITIAL_KEYS, Scenario, TestResult, get_node_id, run_configured_scenario, run_scenario, seconds};
 
 #[test]
 fn restarted_hubs_publish_the_regions_to_which_only_their_own_links_lead() -> TestResult {
@@ -146,15 +147,21 @@ fn owners_that_answer_one_after_another_do_not_keep_a_resumed_node_stale() -> Te
     })
 }
 
+/// Kills `dead_count` hosts, and restarts one with an empty disk and a dead seed. Returns it once a probe has found it.
+fn wait_for_probe_of_empty_disk(simulation: &mut Simulation, dead_count: usize) -> Result<HostIndex, Violation> {
+    let (dead_hosts, owner) = (Vec::from_iter(0..dead_count), 5);
+    simulation.get_config_mut(owner).seeds = vec![simulation.get_config_mut(0).advertise_address];
+    simulation.apply_to_hosts(&dead_hosts, Action::Kill)?;
+    simulation.run_for(seconds(15.0))?;
+    simulation.apply_action(Action::Start(owner, DiskState::Empty))?;
+    simulation.wait_until(seconds(15.0), |simulation| !simulation.get_neighbors(owner).is_empty())?;
+    Ok(owner)
+}
+
 #[test]
 fn hubs_find_a_member_with_an_empty_disk_within_one_probe_of_each_dead_member() -> TestResult {
     let scenario = |simulation: &mut Simulation| {
-        let (dead_hosts, owner) = (Vec::from_iter(0..14), 5);
-        simulation.get_config_mut(owner).seeds = vec![simulation.get_config_mut(0).advertise_address];
-        simulation.apply_to_hosts(&dead_hosts, Action::Kill)?;
-        simulation.run_for(seconds(15.0))?;
-        simulation.apply_action(Action::Start(owner, DiskState::Empty))?;
-        simulation.wait_until(seconds(15.0), |simulation| !simulation.get_neighbors(owner).is_empty())?;
+        let owner = wait_for_probe_of_empty_disk(simulation, 14)?;
         simulation.wait_until(seconds(6.0), |simulation| simulation.is_fresh(owner)).map(drop)
     };
     run_configured_scenario(&[("nrt", 16)], 40, |_| {}, scenario)
@@ -226,14 +233,7 @@ fn start_ends_in_time_on_slow_paths_although_every_neighbor_is_starting_too() ->
 #[test]
 fn few_survivors_find_a_member_with_an_empty_disk_among_many_dead_ones() -> TestResult {
     // Independent random probes would miss one of 49 members for 15 s in only some of the seeds.
-    let scenario = |simulation: &mut Simulation| {
-        let (dead_hosts, owner) = (Vec::from_iter(0..49), 5);
-        simulation.get_config_mut(owner).seeds = vec![simulation.get_config_mut(0).advertise_address];
-        simulation.apply_to_hosts(&dead_hosts, Action::Kill)?;
-        simulation.run_for(seconds(15.0))?;
-        simulation.apply_action(Action::Start(owner, DiskState::Empty))?;
-        simulation.wait_until(seconds(15.0), |simulation| !simulation.get_neighbors(owner).is_empty()).map(drop)
-    };
+    let scenario = |simulation: &mut Simulation| wait_for_probe_of_empty_disk(simulation, 49).map(drop);
     run_configured_scenario(&[("nrt", 50)], 24, |_| {}, scenario)
 }
 
@@ -241,7 +241,7 @@ fn few_survivors_find_a_member_with_an_empty_disk_among_many_dead_ones() -> Test
 fn node_that_resumes_from_a_long_pause_finds_its_neighbors_of_higher_rank_at_once() -> TestResult {
     run_scenario(&[("nrt", 24)], |simulation| {
         let mut hosts = simulation.list_hosts();
-        hosts.sort_by_key(|host| NodeId::from_name(&format!("n{host}")));
+        hosts.sort_by_key(get_node_id);
         let survivor = Vec::from_iter(hosts.drain(2..12))[0];
         simulation.apply_to_hosts(&hosts, Action::Pause)?;
         simulation.run_for(seconds(12.0))?;
