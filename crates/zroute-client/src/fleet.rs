@@ -41,8 +41,10 @@ pub struct Status {
     pub table_path: String,
     /// The address on which the agent listens for peers.
     pub gossip_address: String,
-    /// The address on which the agent serves this API.
+    /// The first address on which the agent serves this API.
     pub api_address: String,
+    /// All addresses on which the agent serves this API.
+    pub api_addresses: Vec<String>,
     /// The address on which the agent serves DNS.
     pub dns_address: Option<String>,
     /// The address on which the agent serves xDS.

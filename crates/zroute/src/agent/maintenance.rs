@@ -16,7 +16,7 @@ use zroute_transport::ClusterKeys;
 
 use super::Agent;
 use super::data_directory::{CONTACTS_FILE, QUARANTINE_FILE};
-use crate::config::read_token_file;
+use crate::config::{TokenScope, read_token_file};
 
 const RELOAD_INTERVAL: Duration = Duration::from_secs(2);
 const SEED_INTERVAL: Duration = Duration::from_secs(30);
@@ -30,24 +30,24 @@ const MIN_SAVE_INTERVAL: Duration = Duration::from_secs(1);
 pub(super) async fn reload_secrets(
     agent: Arc<Agent>,
     (key_path, mut loaded_keys): (PathBuf, ClusterKeys),
-    token_path: Option<PathBuf>,
+    token_files: Vec<(TokenScope, PathBuf)>,
     mut hangup: Signal,
 ) -> anyhow::Result<()> {
     loop {
         let _ = timeout(RELOAD_INTERVAL, hangup.recv()).await;
-        let (key_path, token_path) = (key_path.clone(), token_path.clone());
-        let read_files = move || (ClusterKeys::load(&key_path), token_path.as_deref().map(read_token_file).transpose());
-        let (keys, token) = spawn_blocking(read_files).await?;
+        let key_path = key_path.clone();
+        let keys = spawn_blocking(move || ClusterKeys::load(&key_path)).await?;
         if let Some(keys) = check_reload(&agent, "key-file", keys.map_err(Into::into))
             && keys != loaded_keys
         {
             loaded_keys = keys.clone();
             let _ = agent.protocol.send_command(|driver| driver.set_keys(keys)).await;
         }
-        if let Some(Some(token)) = check_reload(&agent, "api-token-file", token)
-            && agent.api.access.replace_token(&token)
-        {
-            tracing::info!("loaded a new API token");
+        for (scope, path) in token_files.clone() {
+            let (setting, token) = (scope.get_setting_name(), spawn_blocking(move || read_token_file(&path)).await?);
+            if check_reload(&agent, setting, token).is_some_and(|token| agent.api.access.replace_token(scope, &token)) {
+                tracing::info!(setting, "loaded a new API token");
+            }
         }
     }
 }

@@ -27,7 +27,7 @@ use super::trace::Trace;
 use super::{Agent, DataDirectory, Frontends, MUTED_FILE, Metrics, ProtocolHandle, Quarantine};
 use super::{get_unix_time, maintenance};
 use crate::api::{AccessPolicy, ApiState, Listener, watch::run_dispatcher};
-use crate::config::{ApiListenAddress, Settings, read_token_file};
+use crate::config::{ApiListenAddress, Settings, read_tokens};
 
 const BOOT_ID_PATH: &str = "/proc/sys/kernel/random/boot_id";
 /// Threads that parse and encode large bodies. They exist only while they have work.
@@ -78,7 +78,8 @@ pub(super) fn start_agent(
     let _ = setrlimit(Resource::Nofile, Rlimit { current: descriptor_limit, maximum: descriptor_limit });
 
     let keys = ClusterKeys::load(&settings.key_file)?;
-    let token = settings.api_token_file.as_deref().map(read_token_file).transpose()?;
+    let token_files = settings.list_token_files();
+    let access = AccessPolicy::new(read_tokens(&token_files)?);
     let directory = DataDirectory::open(&settings.data_dir, &settings.node)?;
     let transport = Transport::bind(TransportConfig {
         live_transport: settings.live_transport,
@@ -86,7 +87,8 @@ pub(super) fn start_agent(
         advertise_address: settings.advertise_addr,
         ..TransportConfig::new(settings.gossip_addr, keys.clone())
     })?;
-    let (listener, api_address) = runtimes.lookups.block_on(async { Listener::bind(&settings.api_addr) })?;
+    let bind_listeners = async { settings.api_addr.iter().map(Listener::bind).collect::<anyhow::Result<_>>() };
+    let (listeners, api_addresses): (Vec<_>, Vec<_>) = runtimes.lookups.block_on(bind_listeners)?;
     let table_path = std::path::absolute(settings.table_path.clone().unwrap_or(directory.get_default_table_path()))?;
     let (writer, table_lock) = create_table(&table_path, settings.table_path.is_some())
         .with_context(|| format!("table-path {table_path:?}"))?;
@@ -104,7 +106,8 @@ pub(super) fn start_agent(
         region: settings.region.clone(),
         table_path: table_path.display().to_string(),
         gossip_address: transport.get_local_address().to_string(),
-        api_address: api_address.to_string(),
+        api_address: api_addresses[0].to_string(),
+        api_addresses: api_addresses.iter().map(ToString::to_string).collect(),
         dns_address: frontends.get_dns_address().map(|address| address.to_string()),
         xds_address: frontends.get_xds_address().map(|address| address.to_string()),
         agent_version: env!("CARGO_PKG_VERSION").to_owned(),
@@ -113,11 +116,12 @@ pub(super) fn start_agent(
         ..Status::default()
     };
     let mut transient_paths = vec![directory.get_file_path(STATUS_FILE)];
-    if let ApiListenAddress::Unix(path) = &settings.api_addr {
-        transient_paths.push(path.clone());
+    for address in &settings.api_addr {
+        if let ApiListenAddress::Unix(path) = address {
+            transient_paths.push(path.clone());
+        }
     }
     let (protocol, command_queues) = ProtocolHandle::new(transport.create_waker());
-    let access = AccessPolicy::new(token, matches!(settings.api_addr, ApiListenAddress::Unix(_)));
     let agent = Arc::new(Agent {
         protocol,
         table,
@@ -152,19 +156,20 @@ pub(super) fn start_agent(
     if let Some(trace) = trace.clone() {
         spawn_thread(&mut tasks, "trace", move || trace.flush_periodically())?;
     }
-    tasks.spawn(maintenance::reload_secrets(agent.clone(), (settings.key_file, keys), settings.api_token_file, hangup));
+    tasks.spawn(maintenance::reload_secrets(agent.clone(), (settings.key_file, keys), token_files, hangup));
     tasks.spawn(maintenance::resolve_seeds(agent.clone(), settings.join));
     tasks.spawn(super::allocator::trim_heaps());
     tasks.spawn(maintenance::persist_quarantine(agent.clone()));
     tasks.spawn(maintenance::persist_contacts(agent.clone(), contacts_receiver));
-    let api_server =
-        runtimes.lookups.spawn(listener.serve(agent.clone(), runtimes.requests.handle().clone())).abort_handle();
+    let servers =
+        listeners.into_iter().map(|listener| listener.serve(agent.clone(), runtimes.requests.handle().clone()));
+    let api_servers = servers.map(|server| runtimes.lookups.spawn(server).abort_handle()).collect();
     let watchdog_timeout = settings.watchdog_timeout;
     Ok(Supervisor {
         agent,
         tasks,
         stop_signals,
-        api_server,
+        api_servers,
         protocol_heartbeat,
         watchdog_timeout,
         trace,
@@ -215,7 +220,8 @@ fn create_node(
 
 fn announce_start(agent: &Agent) {
     let status = &agent.constant_status;
-    let Status { node, region, gossip_address, api_address, table_path, agent_version, .. } = status;
+    let Status { node, region, gossip_address, api_addresses, table_path, agent_version, .. } = status;
+    let api_address = api_addresses.join(",");
     tracing::info!(node, region, gossip_address, api_address, table_path, agent_version, "started");
     if let Err(error) = agent.directory.publish_status(status) {
         tracing::warn!(%error, "cannot write {STATUS_FILE}");

@@ -44,7 +44,7 @@ pub(super) struct Supervisor {
     pub(super) agent: Arc<Agent>,
     pub(super) tasks: EssentialTasks,
     pub(super) stop_signals: [Signal; 2],
-    pub(super) api_server: AbortHandle,
+    pub(super) api_servers: Vec<AbortHandle>,
     pub(super) protocol_heartbeat: Arc<Heartbeat>,
     pub(super) watchdog_timeout: Duration,
     pub(super) trace: Option<Arc<Trace>>,
@@ -115,7 +115,7 @@ impl Supervisor {
 
     async fn shut_down(self, is_requested: bool) {
         let Self { agent, trace, transient_paths, .. } = self;
-        self.api_server.abort();
+        self.api_servers.iter().for_each(AbortHandle::abort);
         if is_requested {
             tracing::info!("stopping");
             let _ = timeout(SHUTDOWN_STEP_TIMEOUT, agent.api.finish_writes()).await;

@@ -1,5 +1,6 @@
-//! Decides which requests are served: the bearer token, and the checks that keep foreign web pages out.
+//! Decides which requests are served: the bearer tokens, and the checks that keep foreign web pages out.
 
+use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::sync::{PoisonError, RwLock};
 
@@ -8,28 +9,38 @@ use axum::http::{HeaderMap, Method, Request, StatusCode};
 use subtle::ConstantTimeEq;
 
 use super::error::{ApiError, ApiResult, quote_value};
+use crate::config::TokenScope;
+
+/// The type of socket on which a request arrived.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum SocketKind {
+    Tcp,
+    Unix,
+}
 
 pub(crate) struct AccessPolicy {
-    token: RwLock<Option<String>>,
-    checks_host: bool,
+    tokens: RwLock<BTreeMap<TokenScope, String>>,
 }
 
 impl AccessPolicy {
-    pub(crate) fn new(token: Option<String>, is_unix_socket: bool) -> Self {
+    pub(crate) fn new(tokens: BTreeMap<TokenScope, String>) -> Self {
+        Self { tokens: RwLock::new(tokens) }
+    }
+
+    /// Replaces the token of `scope`, and returns whether it differs from the previous one.
+    pub(crate) fn replace_token(&self, scope: TokenScope, token: &str) -> bool {
+        let mut tokens = self.tokens.write().unwrap_or_else(PoisonError::into_inner);
+        tokens.insert(scope, token.to_owned()).as_deref() != Some(token)
+    }
+
+    pub(super) fn check_request<B>(&self, request: &Request<B>, socket_kind: SocketKind) -> ApiResult<()> {
+        let (headers, path) = (request.headers(), request.uri().path());
+        let tokens = self.tokens.read().unwrap_or_else(PoisonError::into_inner);
         // After DNS rebinding a page is same-origin, and only its host name reveals it. Such a page has no token and
         // cannot reach a Unix socket, so in those cases any name may lead to the agent.
-        Self { checks_host: token.is_none() && !is_unix_socket, token: RwLock::new(token) }
-    }
-
-    /// Replaces the token, and returns whether it differs from the previous one.
-    pub(crate) fn replace_token(&self, token: &str) -> bool {
-        self.token.write().unwrap_or_else(PoisonError::into_inner).replace(token.to_owned()).as_deref() != Some(token)
-    }
-
-    pub(super) fn check_request<B>(&self, request: &Request<B>) -> ApiResult<()> {
-        let (headers, path) = (request.headers(), request.uri().path());
+        let checks_host = socket_kind == SocketKind::Tcp && tokens.is_empty();
         let host = headers.get(HOST).map(|host| host.to_str().unwrap_or("?"));
-        if let Some(host) = host.filter(|host| self.checks_host && !is_address_or_localhost(host)) {
+        if let Some(host) = host.filter(|host| checks_host && !is_address_or_localhost(host)) {
             let host = quote_value(host);
             return Err(create_forbidden_error(format!(
                 "Host {host} is refused: use an IP address or localhost, or set api-token-file"
@@ -39,24 +50,36 @@ impl AccessPolicy {
         if request.method() == Method::GET && (path == "/" || path.starts_with("/assets/")) {
             return Ok(());
         }
-        self.check_token(headers)?;
+        if authenticate_request(&tokens, headers, socket_kind)? == TokenScope::Read && !request.method().is_safe() {
+            let method = quote_value(request.method().as_str());
+            return Err(create_forbidden_error(format!("the token of api-read-token-file does not permit {method}")));
+        }
         check_origin(headers, host)
     }
+}
 
-    fn check_token(&self, headers: &HeaderMap) -> ApiResult<()> {
-        let token = self.token.read().unwrap_or_else(PoisonError::into_inner);
-        let Some(expected) = token.as_deref() else { return Ok(()) };
-        let message = match headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok()?.split_once(' ')) {
-            Some((scheme, actual)) if scheme.eq_ignore_ascii_case("bearer") => {
-                if actual.trim().as_bytes().ct_eq(expected.as_bytes()).into() {
-                    return Ok(());
-                }
-                "the bearer token does not match the agent's api-token-file"
-            }
-            _ => "the request needs the header \"Authorization: Bearer TOKEN\"",
-        };
-        Err(ApiError::new(StatusCode::UNAUTHORIZED, "unauthorized", message))
+/// Returns the scope of the request's token. The lowest scope applies if a reload has made two tokens equal.
+fn authenticate_request(
+    tokens: &BTreeMap<TokenScope, String>,
+    headers: &HeaderMap,
+    socket_kind: SocketKind,
+) -> ApiResult<TokenScope> {
+    let credentials = headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok()?.split_once(' '));
+    let actual = credentials.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer")).map(|(_, token)| token.trim());
+    let is_match = |expected: &str| actual.is_some_and(|actual| actual.as_bytes().ct_eq(expected.as_bytes()).into());
+    if let Some((&scope, _)) = tokens.iter().find(|(_, expected)| is_match(expected)) {
+        return Ok(scope);
     }
+    let requires_token = match socket_kind {
+        SocketKind::Tcp => !tokens.is_empty(),
+        SocketKind::Unix => tokens.contains_key(&TokenScope::Write),
+    };
+    let message = match actual {
+        _ if !requires_token => return Ok(TokenScope::Write),
+        Some(_) => "the bearer token matches neither the agent's api-token-file nor its api-read-token-file",
+        None => "the request needs the header \"Authorization: Bearer TOKEN\"",
+    };
+    Err(ApiError::new(StatusCode::UNAUTHORIZED, "unauthorized", message))
 }
 
 fn create_forbidden_error(message: impl ToString) -> ApiError {

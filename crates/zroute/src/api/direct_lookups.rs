@@ -11,6 +11,7 @@ use axum::http::{Request, StatusCode};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::timeout;
 
+use super::access::SocketKind;
 use super::routes;
 use crate::agent::Agent;
 
@@ -25,13 +26,14 @@ const FRAMING_HEADERS: [&str; 5] = ["connection", "content-length", "expect", "t
 pub(super) async fn serve_lookups(
     agent: &Agent,
     stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+    socket_kind: SocketKind,
     idle_timeout: Duration,
 ) -> io::Result<Option<Vec<u8>>> {
     let (mut input, mut output, mut known_headers) = (Vec::with_capacity(READ_BUFFER_BYTES), Vec::new(), None);
     while timeout(idle_timeout, stream.read_buf(&mut input)).await?? > 0 {
         let mut offset = 0;
         while offset < input.len() {
-            let answered_length = answer_lookup(agent, &input[offset..], &mut known_headers, &mut output);
+            let answered_length = answer_lookup(agent, socket_kind, &input[offset..], &mut known_headers, &mut output);
             offset += answered_length.unwrap_or(0);
             if answered_length.is_none() || offset == input.len() || output.len() >= MAX_PENDING_OUTPUT_BYTES {
                 stream.write_all(&output).await?;
@@ -70,6 +72,7 @@ impl KnownHeaders {
 /// Appends the response to the request at the start of `input` and returns the request's length, if it is a plain lookup.
 fn answer_lookup(
     agent: &Agent,
+    socket_kind: SocketKind,
     input: &[u8],
     known_headers: &mut Option<KnownHeaders>,
     output: &mut Vec<u8>,
@@ -85,7 +88,7 @@ fn answer_lookup(
         _ => known_headers.insert(KnownHeaders::convert_headers(header_bytes, request.headers)?),
     };
     // The token may have been replaced since the previous request.
-    agent.api.access.check_request(&known_headers.request).ok()?;
+    agent.api.access.check_request(&known_headers.request, socket_kind).ok()?;
 
     thread_local!(static BODY: RefCell<Vec<u8>> = RefCell::default());
     BODY.with_borrow_mut(|body| {

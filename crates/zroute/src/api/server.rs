@@ -28,11 +28,13 @@ use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use zroute_client::ApiAddress;
 
+use super::access::SocketKind;
 use super::{create_router, direct_lookups, routes};
 use crate::agent::Agent;
 use crate::config::ApiListenAddress;
 
-/// Further connections wait in the kernel's backlog.
+/// For each listener, so that the clients of one cannot exclude those of another. Further connections wait in the
+/// kernel's backlog.
 const MAX_CONNECTIONS: usize = 4096;
 /// Bounds a request's headers, and the part of a body that is copied before other requests get a turn.
 const MAX_CONNECTION_BUFFER_BYTES: usize = 64 << 10;
@@ -127,6 +129,8 @@ fn remove_stale_socket(path: &Path) -> io::Result<()> {
 
 /// A socket that can move between runtimes.
 trait Stream: AsyncRead + AsyncWrite + Unpin + Send + Sized + 'static {
+    const KIND: SocketKind;
+
     fn deregister_socket(self) -> io::Result<OwnedFd>;
 
     /// Registers `socket` with the current runtime.
@@ -134,6 +138,8 @@ trait Stream: AsyncRead + AsyncWrite + Unpin + Send + Sized + 'static {
 }
 
 impl Stream for TcpStream {
+    const KIND: SocketKind = SocketKind::Tcp;
+
     fn deregister_socket(self) -> io::Result<OwnedFd> {
         self.into_std().map(OwnedFd::from)
     }
@@ -144,6 +150,8 @@ impl Stream for TcpStream {
 }
 
 impl Stream for UnixStream {
+    const KIND: SocketKind = SocketKind::Unix;
+
     fn deregister_socket(self) -> io::Result<OwnedFd> {
         self.into_std().map(OwnedFd::from)
     }
@@ -162,7 +170,8 @@ struct Connection {
 
 impl Connection {
     async fn serve<S: Stream>(self, mut stream: S) {
-        let Ok(Some(unanswered)) = direct_lookups::serve_lookups(&self.agent, &mut stream, IDLE_TIMEOUT).await else {
+        let Ok(Some(unanswered)) = direct_lookups::serve_lookups(&self.agent, &mut stream, S::KIND, IDLE_TIMEOUT).await
+        else {
             return;
         };
         let socket = stream.deregister_socket();
@@ -174,12 +183,12 @@ impl Connection {
         });
     }
 
-    async fn serve_requests(self, stream: impl Stream, unanswered: Vec<u8>) {
+    async fn serve_requests<S: Stream>(self, stream: S, unanswered: Vec<u8>) {
         let (reader, writer) = tokio::io::split(stream);
         let mut stream = tokio::io::join(io::Cursor::new(unanswered).chain(reader), writer);
         let router = TowerToHyperService::new(self.router);
         let service = service_fn(|request: Request<Incoming>| {
-            let response = match self.agent.api.access.check_request(&request) {
+            let response = match self.agent.api.access.check_request(&request, S::KIND) {
                 Ok(()) => routes::try_fast_lookup(&self.agent, &request),
                 Err(error) => Some(error.into_response()),
             };

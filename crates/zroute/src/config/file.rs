@@ -72,6 +72,9 @@ fn convert_value(value: &DeValue<'_>, argument: &Arg, directory: &Path) -> anyho
         DeValue::String(text) => vec![text.as_ref().into()],
         DeValue::Integer(number) if !is_path => vec![number.to_string().into()],
         DeValue::Boolean(flag) if !is_path => vec![flag.to_string().into()],
+        DeValue::Array(items) if items.is_empty() && !argument.get_default_values().is_empty() => {
+            bail!("expected at least one value")
+        }
         DeValue::Array(items) if matches!(argument.get_action(), ArgAction::Append) => {
             let values = items.iter().map(|item| convert_value(item.get_ref(), argument, directory));
             values.collect::<anyhow::Result<Vec<_>>>()?.concat()

@@ -6,6 +6,7 @@ mod settings;
 mod sources;
 
 pub use secrets::read_token_file;
+pub(crate) use secrets::{TokenScope, read_tokens};
 pub(crate) use settings::{ApiListenAddress, LogFormat, Settings};
 pub use sources::AgentArguments;
 
@@ -13,7 +14,7 @@ pub use sources::AgentArguments;
 pub fn check_config(arguments: AgentArguments) -> anyhow::Result<Vec<(String, String)>> {
     let settings = arguments.resolve_settings()?;
     zroute_transport::ClusterKeys::load(&settings.key_file)?;
-    settings.api_token_file.as_deref().map(read_token_file).transpose()?;
+    read_tokens(&settings.list_token_files())?;
     let mut values = arguments.list_effective_values()?;
     for (_, name) in values.iter_mut().filter(|(key, _)| key == "node" || key == "region") {
         name.make_ascii_lowercase();

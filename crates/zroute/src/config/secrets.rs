@@ -1,6 +1,7 @@
 //! Files that hold secrets. No error message quotes their content.
 
-use std::path::Path;
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
 
@@ -8,6 +9,36 @@ use super::file::read_text_file;
 
 const MIN_TOKEN_BYTES: usize = 16;
 const MAX_TOKEN_BYTES: usize = 1024;
+
+/// What a bearer token permits, in ascending order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum TokenScope {
+    Read,
+    Write,
+}
+
+impl TokenScope {
+    pub(crate) fn get_setting_name(self) -> &'static str {
+        match self {
+            Self::Read => "api-read-token-file",
+            Self::Write => "api-token-file",
+        }
+    }
+}
+
+/// Reads the token of each scope in `files`.
+pub(crate) fn read_tokens(files: &[(TokenScope, PathBuf)]) -> anyhow::Result<BTreeMap<TokenScope, String>> {
+    let mut tokens = BTreeMap::new();
+    for (scope, path) in files {
+        let token = read_token_file(path)?;
+        ensure!(
+            tokens.values().all(|other| *other != token),
+            "api-token-file and api-read-token-file hold the same token: expected two different tokens"
+        );
+        tokens.insert(*scope, token);
+    }
+    Ok(tokens)
+}
 
 /// Reads the API's bearer token: the only line of `path` that is neither blank nor a `#` comment.
 pub fn read_token_file(path: &Path) -> anyhow::Result<String> {

@@ -12,6 +12,8 @@ use zroute_client::{ApiAddress, DEFAULT_API_ADDRESS};
 use zroute_proto::{Tuning, parse_label, parse_region};
 use zroute_transport::LiveTransport;
 
+use super::TokenScope;
+
 /// The format of the lines on standard error.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub(crate) enum LogFormat {
@@ -54,13 +56,17 @@ pub(crate) struct Settings {
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', value_parser = parse_seed)]
     pub(crate) join: Vec<String>,
 
-    /// Address of the HTTP API: IP:PORT or unix:PATH; any but a loopback address needs --api-token-file
+    /// Address of the HTTP API: IP:PORT or unix:PATH; repeat the flag for several; a non-loopback one needs a token file
     #[arg(long, value_name = "ADDRESS", default_value = DEFAULT_API_ADDRESS, value_parser = parse_api_address)]
-    pub(crate) api_addr: ApiListenAddress,
+    pub(crate) api_addr: Vec<ApiListenAddress>,
 
     /// File with the bearer token that API requests must carry; reloaded when it changes
     #[arg(long, value_name = "FILE")]
     pub(crate) api_token_file: Option<PathBuf>,
+
+    /// File with a second bearer token, which permits only reads; reloaded when it changes
+    #[arg(long, value_name = "FILE")]
+    pub(crate) api_read_token_file: Option<PathBuf>,
 
     /// Threads for HTTP lookups, and again for other requests; allow one per 30,000 lookups/s
     #[arg(long, value_name = "COUNT", default_value = "2", value_parser = clap::value_parser!(u16).range(1..=256))]
@@ -139,6 +145,12 @@ pub(crate) enum ApiListenAddress {
 }
 
 impl Settings {
+    /// Returns the token files that are set.
+    pub(crate) fn list_token_files(&self) -> Vec<(TokenScope, PathBuf)> {
+        let files = [(TokenScope::Read, &self.api_read_token_file), (TokenScope::Write, &self.api_token_file)];
+        files.into_iter().filter_map(|(scope, path)| Some((scope, path.clone()?))).collect()
+    }
+
     /// Checks the rules that involve several settings.
     pub(super) fn validate(&self) -> anyhow::Result<()> {
         ensure!(
@@ -146,10 +158,12 @@ impl Settings {
             "peers cannot dial gossip-addr {}: set advertise-addr to this server's IP address and port",
             self.gossip_addr
         );
-        if let ApiListenAddress::Tcp(address) = self.api_addr {
+        for address in &self.api_addr {
+            let ApiListenAddress::Tcp(address) = address else { continue };
             ensure!(
-                address.ip().to_canonical().is_loopback() || self.api_token_file.is_some(),
-                "api-addr {address} is not a loopback address, so it needs a bearer token: set api-token-file"
+                address.ip().to_canonical().is_loopback() || !self.list_token_files().is_empty(),
+                "api-addr {address} is not a loopback address, so it needs a bearer token: set api-token-file, or \
+                 api-read-token-file for reads only"
             );
         }
         Ok(())

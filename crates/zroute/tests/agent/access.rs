@@ -7,6 +7,7 @@ use zroute_client::Client;
 
 use crate::harness::{KEY, OTHER_KEY, TOKEN, TestAgent, create_row, get_refusal, wait_until};
 
+const READ_TOKEN: &str = "read-token-0a1b2c3d4e5f6071";
 const ROW: &str = r#"{"app": "web", "address": "10.0.0.1:80", "state": "running"}"#;
 
 #[tokio::test]
@@ -85,6 +86,74 @@ async fn non_loopback_address_serves_only_requests_with_the_token() {
     let client = Client::new(agent.client.get_address(), Some(new_token)).unwrap();
     wait_until("the new token is accepted", async || client.get_status().await.is_ok()).await;
     assert_eq!(get_refusal(agent.client.get_status().await).0, 401);
+}
+
+#[tokio::test]
+async fn read_token_reads_and_changes_nothing() {
+    let agent = TestAgent::new("nrt-1").with_flag("bootstrap", true).with_file("api-token-file", TOKEN);
+    let agent = agent.with_file("api-read-token-file", READ_TOKEN).start().await;
+    let _peer = agent.start_peer("syd-1").await;
+    agent.client.put_instance(&create_row("a", "web")).await.unwrap();
+    let send_request = async |method: &str, path: &str| {
+        agent.build_request(method, path).bearer_auth(READ_TOKEN).send().await.unwrap().status()
+    };
+    let document = agent.build_request("GET", "/v1/openapi.json").bearer_auth(READ_TOKEN).send().await.unwrap();
+    let document: serde_json::Value = document.json().await.unwrap();
+    let mut refused_count = 0;
+    for (path, operations) in document["paths"].as_object().unwrap() {
+        let path = path.replace("{id}", "a").replace("{app}", "web").replace("{node}", "syd-1");
+        for method in operations.as_object().unwrap().keys().map(|method| method.to_uppercase()) {
+            refused_count += usize::from(method != "GET");
+            assert_eq!(send_request(&method, &path).await, if method == "GET" { 200 } else { 403 }, "{method} {path}");
+        }
+    }
+    assert!(refused_count >= 10);
+    assert_eq!(agent.get_route_ids("web").await, ["a"]);
+
+    fs::write(agent.get_path("api-read-token-file"), "new-token-0123456789abcdef").unwrap();
+    wait_until("the previous read token is refused", async || send_request("GET", "/metrics").await == 401).await;
+    agent.client.put_instance(&create_row("b", "web")).await.unwrap();
+}
+
+#[tokio::test]
+async fn equal_read_and_write_tokens_do_not_start() {
+    let agent = TestAgent::new("nrt-1").with_file("api-token-file", TOKEN).with_file("api-read-token-file", TOKEN);
+    let error = agent.get_startup_error().await;
+    assert!(error.contains("same token"), "{error}");
+}
+
+#[tokio::test]
+async fn unix_socket_takes_writes_while_tcp_serves_only_the_read_token() {
+    let mut agent = TestAgent::new("nrt-1").with_flag("bootstrap", true).with_file("api-read-token-file", READ_TOKEN);
+    let socket_path = agent.get_path("api.sock");
+    let mut command = agent.create_command();
+    command.arg(format!("--api-addr=unix:{}", socket_path.display()));
+    agent.spawn_command(command).await;
+    let create_client =
+        |index: usize, token| Client::new(&agent.status.api_addresses[index].parse().unwrap(), token).unwrap();
+    let (reader, writer) = (create_client(0, Some(READ_TOKEN)), create_client(1, None));
+    wait_until("the agent is ready", async || writer.check_ready().await.is_ok()).await;
+    writer.put_instance(&create_row("a", "web")).await.unwrap();
+    assert_eq!(reader.get_routes("web", 8, false).await.unwrap().routes.len(), 1);
+    assert_eq!(get_refusal(reader.delete_instance("a").await).0, 403);
+    assert_eq!(get_refusal(create_client(1, Some(READ_TOKEN)).delete_instance("a").await).0, 403);
+    assert_eq!(get_refusal(create_client(0, None).delete_instance("a").await).0, 401);
+    assert_eq!(get_refusal(create_client(0, None).get_routes("web", 8, false).await).0, 401);
+    agent.stop(Signal::TERM).await;
+    assert!(!socket_path.exists());
+}
+
+#[tokio::test]
+async fn config_file_takes_one_api_address_or_a_list_and_checks_each() {
+    for (value, address_count) in [(r#""127.0.0.1:0""#, 1), (r#"["127.0.0.1:0", "127.0.0.2:0"]"#, 2)] {
+        let agent = TestAgent::new("nrt-1").without_flag("api-addr").with_file("config", format!("api-addr = {value}"));
+        assert_eq!(agent.spawn().await.status.api_addresses.len(), address_count);
+    }
+    for (value, expected) in [(r#"["127.0.0.1:0", "0.0.0.0:0"]"#, "api-token-file"), ("[]", "at least one")] {
+        let agent = TestAgent::new("nrt-1").without_flag("api-addr").with_file("config", format!("api-addr = {value}"));
+        let error = agent.get_startup_error().await;
+        assert!(error.contains(expected), "{error}");
+    }
 }
 
 #[tokio::test]
