@@ -25,6 +25,8 @@ pub enum Scope<'a> {
     All,
     /// The nearest region that has a routable instance.
     Nearest,
+    /// The second nearest region that has a routable instance, or the nearest if no other has one.
+    Backup,
     /// The region with this name.
     Region(&'a str),
 }
@@ -89,6 +91,7 @@ pub(super) fn fill_buffer(
 
     let mut ranks = match query.scope {
         Scope::All | Scope::Nearest => 0..usize::MAX,
+        Scope::Backup => find_backup_ranks(snapshot, root, scratch)?,
         Scope::Region(name) => match snapshot.find_region_rank(fold_case(name, &mut None))? {
             Some(rank) => usize::from(rank)..usize::from(rank) + 1,
             None => return Ok(()),
@@ -109,6 +112,23 @@ pub(super) fn fill_buffer(
         ranks.start = usize::from(next.rank) + 1;
     }
     answer.copy_records(snapshot)
+}
+
+/// Returns the rank that [`Scope::Backup`] selects, as a range that is empty if the app has no routable instance.
+fn find_backup_ranks(snapshot: &Snapshot<'_>, root: Subtree, scratch: &mut Scratch) -> ReadResult<Range<usize>> {
+    let (mut ranks, mut region_count, mut first_rank) = (0..0, 0, 0);
+    while region_count < 2
+        && let Some(next) = snapshot.find_next_region(root, first_rank)?
+    {
+        scratch.groups.clear();
+        RegionLookup { snapshot, scratch, region: next.region, order: Order::Stable, seed: 0, limit: 1 }
+            .collect_groups(next.subtree, 1)?;
+        first_rank = usize::from(next.rank) + 1;
+        if !scratch.groups.is_empty() {
+            (ranks, region_count) = (usize::from(next.rank)..first_rank, region_count + 1);
+        }
+    }
+    Ok(ranks)
 }
 
 struct RegionLookup<'a> {

@@ -262,10 +262,11 @@ impl Harness {
     }
 
     fn check_lookups(&self, app: &str, all: &[Summary]) {
-        for scope in [Scope::All, Scope::Nearest, Scope::Region("Region-1"), Scope::Region("unknown")] {
+        for scope in [Scope::All, Scope::Nearest, Scope::Backup, Scope::Region("Region-1"), Scope::Region("unknown")] {
             let is_in_scope = |summary: &&Summary| match scope {
                 Scope::All => true,
                 Scope::Nearest => summary.0 == all[0].0,
+                Scope::Backup => summary.0 == all.iter().find(|other| other.0 != all[0].0).unwrap_or(&all[0]).0,
                 Scope::Region(name) => summary.1.eq_ignore_ascii_case(name),
             };
             let expected: Vec<_> = all.iter().filter(is_in_scope).collect();
