@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use zroute_table::{OwnerIndex, Reader, Row, State, Writer};
+use zroute_table::{OwnerIndex, OwnerVisibility, Reader, Row, State, Writer};
 
 /// Only a failing test waits this long.
 pub(crate) const TEST_TIMEOUT: Duration = Duration::from_secs(60);
@@ -84,7 +84,9 @@ impl TestTable {
     pub(crate) fn set_node_alive(&self, node: &str, is_alive: bool) {
         let table = &mut *self.state.lock().unwrap();
         let owner = table.get_owner(node);
-        table.writer.set_owner_routable(owner, is_alive);
+        table
+            .writer
+            .set_owner_visibility(owner, if is_alive { OwnerVisibility::Routable } else { OwnerVisibility::Hidden });
     }
 }
 
@@ -93,7 +95,7 @@ impl TableState {
         *self.owners.entry(node.to_owned()).or_insert_with(|| {
             let region = self.writer.add_region(node.rsplit_once('-').map_or(node, |(region, _)| region)).unwrap();
             let owner = self.writer.add_owner(node, region).unwrap();
-            self.writer.set_owner_routable(owner, true);
+            self.writer.set_owner_visibility(owner, OwnerVisibility::Routable);
             owner
         })
     }

@@ -43,7 +43,8 @@ pub enum OpenError {
 /// A lookup has no current answer.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum LookupError<T> {
-    /// The agent has not renewed the table within [`STALE_TIMEOUT`](crate::STALE_TIMEOUT). Holds the last known answer.
+    /// The agent has not renewed the table within [`STALE_TIMEOUT`](crate::STALE_TIMEOUT), or the lookup selects no live
+    /// route and the table is incomplete. Holds the last known answer.
     #[error("the route table is stale: the agent is down, hung or catching up")]
     Stale(T),
     /// Something other than the agent has modified the file.

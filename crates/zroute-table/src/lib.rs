@@ -39,6 +39,8 @@
 //! - A lookup sees every commit that finished before it started, and all or none of a commit's changes to its app.
 //! - Five seconds after the agent last renewed the table, lookups return [`LookupError::Stale`]. It carries the last
 //!   known routes, which may include instances that have stopped since.
+//! - A lookup that selects no live route is also stale if the agent cannot tell that there is none: it then carries the
+//!   last known routes of owners whose rows are unconfirmed, if there are any.
 //! - A [`Reader`] follows the table across restarts of the agent. Open it once and share it between threads.
 //!
 //! The table needs 64-bit little-endian Linux, and 8 GiB of address space (not memory) for each mapping.
@@ -50,6 +52,7 @@ mod reader;
 mod row;
 #[allow(unsafe_code)]
 pub mod shared_memory;
+mod visibility;
 mod writer;
 
 pub use error::{CapacityError, LookupError, OpenError};
@@ -57,4 +60,5 @@ pub use reader::{
     Instance, InstanceBuffer, InstanceRef, MAX_EXCLUDED_ROUTES, Order, Query, Reader, Route, STALE_TIMEOUT, Scope,
 };
 pub use row::{MAX_METADATA_BYTES, MAX_OWNERS, MAX_REGIONS, MAX_ROWS, OwnerIndex, RegionIndex, Row, State};
+pub use visibility::OwnerVisibility;
 pub use writer::Writer;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use zroute_table::OwnerIndex;
+use zroute_table::{OwnerIndex, OwnerVisibility};
 
 use super::graph::Graph;
 use super::member::{Liveness, Member, Visibility};
@@ -145,7 +145,7 @@ impl Node {
         let member = &mut self.members[index];
         (member.is_purged, member.was_confirmed, member.confirmation) = (true, false, Confirmation::Needed);
         (member.ahead_of_epoch, member.lost_state) = (None, None);
-        self.store.table.set_owner_routable(index, false);
+        self.store.table.set_owner_visibility(index, OwnerVisibility::Hidden);
         self.clear_replica(index);
         self.update_visibility(index);
     }
@@ -183,7 +183,10 @@ impl Node {
         };
         let previous = std::mem::replace(&mut member.visibility, visibility);
         if previous.is_routable != visibility.is_routable {
-            self.store.table.set_owner_routable(index, visibility.is_routable);
+            self.store.table.set_owner_visibility(
+                index,
+                if visibility.is_routable { OwnerVisibility::Routable } else { OwnerVisibility::Hidden },
+            );
         }
         if previous != visibility {
             self.report_member_change(index);

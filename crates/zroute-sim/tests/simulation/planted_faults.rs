@@ -3,7 +3,7 @@
 use zroute_sim::{
     Action, ClientWrite, DiskMode, DiskState, HostIndex, Key, LinkEffect, LinkFault, Promise, Simulation,
 };
-use zroute_table::{Row, State, Writer};
+use zroute_table::{OwnerVisibility, Row, State, Writer};
 
 use crate::support::{Scenario, THREE_REGIONS, TestResult, run_configured_scenario, seconds};
 
@@ -215,7 +215,7 @@ fn dead_server_checker_detects_a_route_to_a_dead_or_unreachable_server() {
                 simulation.run_for(seconds(10.0))?;
                 // Another node's restart is no news of the owner.
                 simulation.restart_agent(5, DiskState::Current)?;
-                change_table(simulation, |table, owner| table.set_owner_routable(owner, true));
+                change_table(simulation, |table, owner| table.set_owner_visibility(owner, OwnerVisibility::Routable));
                 simulation.run_for(seconds(5.0))?;
                 panic!("no violation 15 s after {action:?}");
             },
@@ -235,7 +235,7 @@ fn convergence_checker_detects_tables_that_differ() {
 #[test]
 fn healthy_route_checker_detects_a_missing_route() {
     assert_violation(Promise::HealthyRoutes, "n8 does not route to", |simulation| {
-        change_table(simulation, |table, owner| table.set_owner_routable(owner, false));
+        change_table(simulation, |table, owner| table.set_owner_visibility(owner, OwnerVisibility::Hidden));
         Ok(())
     });
 }

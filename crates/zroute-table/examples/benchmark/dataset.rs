@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::Result;
 use arrayvec::ArrayString;
-use zroute_table::{OwnerIndex, Row, State, Writer};
+use zroute_table::{OwnerIndex, OwnerVisibility, Row, State, Writer};
 
 pub(crate) const OWNER_COUNT: usize = 3000;
 const REGION_COUNT: usize = 35;
@@ -79,7 +79,7 @@ impl Table {
         for owner in 0..OWNER_COUNT {
             let region = writer.add_region(&format!("r{:02}", hash_index(owner) % REGION_COUNT as u64))?;
             let owner = writer.add_owner(&format!("node-{owner}"), region)?;
-            writer.set_owner_routable(owner, true);
+            writer.set_owner_visibility(owner, OwnerVisibility::Routable);
         }
         let mut table = Self { writer, dataset, version: 0 };
         for start in (0..dataset.row_count).step_by(BATCH_ROWS) {
@@ -125,7 +125,10 @@ impl Table {
     /// Makes `dead_percent` of the owners unroutable, and the rest routable.
     pub(crate) fn set_dead_owners(&mut self, dead_percent: usize) {
         for owner in 0..OWNER_COUNT {
-            self.writer.set_owner_routable(OwnerIndex(owner as u16), owner % 100 >= dead_percent);
+            self.writer.set_owner_visibility(
+                OwnerIndex(owner as u16),
+                if owner % 100 >= dead_percent { OwnerVisibility::Routable } else { OwnerVisibility::Hidden },
+            );
         }
     }
 }

@@ -3,7 +3,7 @@
 use rustix::time::{ClockId, clock_gettime};
 
 pub(crate) const MAGIC_BYTES: [u8; 8] = *b"zroutetb";
-pub(crate) const FORMAT_VERSION: u64 = 1;
+pub(crate) const FORMAT_VERSION: u64 = 2;
 
 // The first three words keep their meaning in every format version.
 pub(crate) const MAGIC: usize = 0;
@@ -12,7 +12,7 @@ pub(crate) const VERSION: usize = 1;
 pub(crate) const SUPERSEDED: usize = 2;
 /// The seed of [`hash_label`](super::hash_label).
 pub(crate) const SEED: usize = 3;
-/// [`read_clock_ms`] at the last renewal, or zero before the first.
+/// [`read_clock_ms`] at the last renewal, or zero before the first and after an expiry.
 pub(crate) const RENEWAL_TIME: usize = 4;
 /// The [`Span`](super::Span) of the directory's buckets.
 pub(crate) const DIRECTORY: usize = 5;
@@ -20,7 +20,7 @@ pub(crate) const DIRECTORY: usize = 5;
 pub(crate) const OWNERS: usize = 6;
 /// The [`Span`](super::Span) of the region table.
 pub(crate) const REGIONS: usize = 7;
-/// Counts the changes to owners' routability and to the region order.
+/// Rises with each change to an owner's visibility or to the region order. It is odd while rows are missing.
 pub(crate) const TOPOLOGY_SEQUENCE: usize = 8;
 /// Blocks are numbered in the order of their retirement. Those below this number are unreachable from the header.
 pub(crate) const UNLINKED_COUNT: usize = 9;

@@ -5,6 +5,7 @@
 
 use super::Span;
 use crate::{
+    OwnerVisibility,
     error::ReadResult,
     label::Label,
     shared_memory::{WORD_BYTES, Words},
@@ -19,24 +20,73 @@ pub(crate) fn get_name_slot(owners: Span, owner: usize) -> usize {
     owners.offset.next_multiple_of(NAME_SLOT_WORDS) + owners.count + owner * NAME_SLOT_WORDS
 }
 
-/// An owner's region, and the topology sequence from which it is routable.
+/// From the low bit: an owner's region (8), whether its rows are not last known routes (1), and the topology sequence
+/// from which it is routable (55).
 ///
 /// A read ignores owners that became routable after its start. Otherwise it could combine rows from before a commit
-/// with routability from after it, and return an instance that was never routable.
+/// with routability from after it, and return an instance that was never routable. For such a read, an owner that was
+/// [`OwnerVisibility::LastKnown`] before it became routable still is.
 #[derive(Clone, Copy)]
 pub(crate) struct OwnerState(pub(crate) u64);
+
+const NOT_LAST_KNOWN: u64 = 1 << 8;
+const SEQUENCE_SHIFT: u32 = 9;
 
 impl OwnerState {
     pub(crate) const UNUSED: Self = Self(u64::MAX);
 
-    pub(crate) fn new(region: u8, routable_since: Option<u64>) -> Self {
-        Self(routable_since.unwrap_or(u64::MAX) << 8 | u64::from(region))
+    pub(crate) fn new_hidden(region: u8) -> Self {
+        Self(u64::MAX << 8 | u64::from(region))
     }
 
-    /// Returns the owner's region if the owner is routable at `topology_sequence`.
+    /// Returns the state after a change to `visibility` that is complete at `topology_sequence`.
+    pub(crate) fn change_visibility(self, visibility: OwnerVisibility, topology_sequence: u64) -> Self {
+        let hidden = Self::new_hidden(self.get_region());
+        match visibility {
+            OwnerVisibility::Hidden => hidden,
+            OwnerVisibility::LastKnown => Self(hidden.0 & !NOT_LAST_KNOWN),
+            OwnerVisibility::Routable => Self(topology_sequence << SEQUENCE_SHIFT | self.0 & (NOT_LAST_KNOWN | 255)),
+        }
+    }
+
     #[inline]
-    pub(crate) fn get_routable_region(self, topology_sequence: u64) -> Option<u8> {
-        (self.0 >> 8 <= topology_sequence).then_some(self.0 as u8)
+    pub(crate) fn get_region(self) -> u8 {
+        self.0 as u8
+    }
+
+    pub(crate) fn get_visibility(self) -> OwnerVisibility {
+        match (self.0 >> SEQUENCE_SHIFT == u64::MAX >> SEQUENCE_SHIFT, self.0 & NOT_LAST_KNOWN == 0) {
+            (false, _) => OwnerVisibility::Routable,
+            (true, true) => OwnerVisibility::LastKnown,
+            (true, false) => OwnerVisibility::Hidden,
+        }
+    }
+}
+
+/// Selects either the routable or the last known owners, without a branch.
+#[derive(Clone, Copy)]
+pub(crate) struct OwnerFilter {
+    mask: u64,
+    bound: u64,
+}
+
+impl OwnerFilter {
+    /// Also accepts routable owners that were last known before, so it applies only where none of them has a row.
+    pub(crate) const LAST_KNOWN: Self = Self { mask: NOT_LAST_KNOWN, bound: 0 };
+
+    #[inline]
+    pub(crate) fn new_routable(topology_sequence: u64) -> Self {
+        Self { mask: u64::MAX << SEQUENCE_SHIFT, bound: topology_sequence << SEQUENCE_SHIFT }
+    }
+
+    #[inline]
+    pub(crate) fn accepts_owner(self, state: OwnerState) -> bool {
+        state.0 & self.mask <= self.bound
+    }
+
+    #[inline]
+    pub(crate) fn accepts_region(self, entry: RegionEntry) -> bool {
+        if self.mask == NOT_LAST_KNOWN { entry.has_last_known_owner } else { entry.has_routable_owner }
     }
 }
 
@@ -47,6 +97,7 @@ pub(crate) struct RegionEntry {
     pub(crate) rank: u8,
     /// Lets a lookup skip a region that is cut off without visiting its owners.
     pub(crate) has_routable_owner: bool,
+    pub(crate) has_last_known_owner: bool,
     pub(crate) region_at_rank: u8,
 }
 
@@ -56,6 +107,7 @@ impl RegionEntry {
             | u64::from(self.rank) << 40
             | u64::from(self.region_at_rank) << 48
             | u64::from(self.has_routable_owner) << 56
+            | u64::from(self.has_last_known_owner) << 57
     }
 
     #[inline]
@@ -64,7 +116,8 @@ impl RegionEntry {
             name: Span::decode(word & ((1 << 40) - 1)),
             rank: (word >> 40) as u8,
             region_at_rank: (word >> 48) as u8,
-            has_routable_owner: word >> 56 != 0,
+            has_routable_owner: word >> 56 & 1 != 0,
+            has_last_known_owner: word >> 57 & 1 != 0,
         }
     }
 }

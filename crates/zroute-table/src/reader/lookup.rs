@@ -6,7 +6,7 @@ use super::{
     InstanceBuffer,
     buffer::{Answer, AnswerOwner, Item},
     random::{mix_bits, reduce_to_range},
-    snapshot::{RegionSubtree, Snapshot},
+    snapshot::{Certainty, RegionSubtree, Snapshot},
 };
 use crate::{
     error::{InvalidRead, ReadResult},
@@ -83,12 +83,27 @@ pub(super) fn fill_buffer(
     app: &[u8],
     query: Query<'_>,
     buffer: &mut InstanceBuffer,
+) -> ReadResult<Certainty> {
+    buffer.answer.clear();
+    let Some(root) = snapshot.find_root(app)? else { return snapshot.get_certainty_of_absence() };
+    // The certainty of an answer does not depend on its limit.
+    let probing_query = Query { limit: query.limit.max(1), ..query };
+    let (_, certainty) = snapshot.select_routes(|snapshot| {
+        select_items(snapshot, app, root, probing_query, buffer)?;
+        Ok((!buffer.is_empty()).then_some(()))
+    })?;
+    buffer.answer.items.truncate(query.limit);
+    buffer.answer.copy_records(snapshot)?;
+    Ok(certainty)
+}
+
+fn select_items(
+    snapshot: &Snapshot<'_>,
+    app: &[u8],
+    root: Subtree,
+    query: Query<'_>,
+    InstanceBuffer { answer, scratch }: &mut InstanceBuffer,
 ) -> ReadResult<()> {
-    let InstanceBuffer { answer, scratch } = buffer;
-    answer.clear();
-
-    let Some(root) = snapshot.find_root(app)? else { return Ok(()) };
-
     let mut ranks = match query.scope {
         Scope::All | Scope::Nearest => 0..usize::MAX,
         Scope::Backup => find_backup_ranks(snapshot, root, scratch)?,
@@ -111,7 +126,7 @@ pub(super) fn fill_buffer(
             .append_to(answer, next)?;
         ranks.start = usize::from(next.rank) + 1;
     }
-    answer.copy_records(snapshot)
+    Ok(())
 }
 
 /// Returns the rank that [`Scope::Backup`] selects, as a range that is empty if the app has no routable instance.

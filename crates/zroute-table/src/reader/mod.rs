@@ -29,7 +29,7 @@ pub use self::{
 };
 use self::{
     random::mix_bits,
-    snapshot::{Snapshot, begin_read, is_overtaken},
+    snapshot::{Certainty, Snapshot, begin_read, is_overtaken},
     source::PathSource,
 };
 use crate::{
@@ -88,12 +88,13 @@ impl Reader {
         let mut folded = None;
         let app = fold_case(app, &mut folded);
         let mut route = None;
-        let status = self.read(|snapshot| pick::pick_route(snapshot, app, random, &[], &[], &mut route));
+        let status = self.read_routes(|snapshot| pick::pick_route(snapshot, app, random, &[], &[], &mut route));
         attach_answer(status, route)
     }
 
     /// Picks like [`Self::pick`], as if the instances in `excluded` had stopped: first the rest of the nearest region,
-    /// then the next region. Returns `None` if `excluded` has more than [`MAX_EXCLUDED_ROUTES`] routes.
+    /// then the next region, then last known routes as [`LookupError::Stale`].
+    /// Returns `None` if `excluded` has more than [`MAX_EXCLUDED_ROUTES`] routes.
     #[allow(clippy::result_large_err, reason = "boxing the last known route would allocate")]
     pub fn pick_next(
         &self,
@@ -104,9 +105,9 @@ impl Reader {
         let mut folded = None;
         let app = fold_case(app, &mut folded);
         let mut route = None;
-        let status = self.read(|snapshot| {
+        let status = self.read_routes(|snapshot| {
             let mut keys = [Key::default(); MAX_EXCLUDED_ROUTES];
-            let Some(keys) = keys.get_mut(..excluded.len()) else { return Ok(()) };
+            let Some(keys) = keys.get_mut(..excluded.len()) else { return Ok(Certainty::Known) };
             for (key, route) in keys.iter_mut().zip(excluded) {
                 *key = pick::compute_excluded_key(route, snapshot.seed);
             }
@@ -135,7 +136,7 @@ impl Reader {
     pub fn lookup_into(&self, app: &str, query: Query<'_>, buffer: &mut InstanceBuffer) -> Result<(), LookupError<()>> {
         let mut folded = None;
         let app = fold_case(app, &mut folded);
-        let result = self.read(|snapshot| lookup::fill_buffer(snapshot, app, query, buffer));
+        let result = self.read_routes(|snapshot| lookup::fill_buffer(snapshot, app, query, buffer));
         if result == Err(LookupError::Corrupt) {
             buffer.answer.clear();
         }
@@ -143,33 +144,41 @@ impl Reader {
     }
 
     /// Returns a value that changes whenever any lookup's answer may have changed. Compare it only for equality, and read
-    /// it before the lookups whose answers it is to cover.
+    /// it before the lookups whose answers it is to cover. It is stale only if [`Self::is_fresh`] is false.
     pub fn get_table_stamp(&self) -> Result<u64, LookupError<u64>> {
         self.read(|snapshot| Ok(compute_stamp(snapshot, snapshot.words.acquire(header::COMMIT_SEQUENCE)?)))
     }
 
     /// Like [`Self::get_table_stamp`], but it ignores changes to other apps' rows. It still changes with any owner's
-    /// routability and with the order of regions, unless the app has no running instance.
+    /// visibility and with the order of regions, unless the app has no running instance. It is stale if a lookup of the
+    /// app is.
     pub fn get_app_stamp(&self, app: &str) -> Result<u64, LookupError<u64>> {
         let mut folded = None;
         let app = fold_case(app, &mut folded);
-        self.read(|snapshot| {
-            let Some(Subtree { link: root, .. }) = snapshot.find_root(app)? else { return Ok(0) };
+        let mut stamp = 0;
+        let status = self.read_routes(|snapshot| {
+            let Some(subtree @ Subtree { link: root, .. }) = snapshot.find_root(app)? else {
+                stamp = u64::from(snapshot.are_rows_missing());
+                return snapshot.get_certainty_of_absence();
+            };
             let content = match root.get_kind() {
                 Kind::Record => Record::load(snapshot.words, root.get_offset())?.words,
                 Kind::List | Kind::Branch => snapshot.words.slice(root.get_offset(), 1)?,
             };
-            Ok(compute_stamp(snapshot, content.iter().fold(0, |stamp, word| mix_bits(stamp ^ word))))
-        })
+            stamp = compute_stamp(snapshot, content.iter().fold(0, |stamp, word| mix_bits(stamp ^ word)));
+            pick::get_certainty(snapshot, subtree)
+        });
+        attach_answer(status, stamp)
     }
 
-    /// Returns the sorted names of the apps that have a running instance, on a routable owner or not.
+    /// Returns the sorted names of the apps that have a running instance, on a routable owner or not. The list is stale
+    /// while [`Self::are_rows_missing`], since it may then lack apps.
     ///
     /// It reads the whole directory, and is not atomic: an app that comes or goes meanwhile may be included or not.
     pub fn list_apps(&self) -> Result<Vec<String>, LookupError<Vec<String>>> {
         /// Slots are read in batches that are validated separately, so that a busy writer cannot starve the listing.
         const BATCH_SLOTS: usize = 64;
-        let (mut names, mut next_slot, mut directory_identity) = (Vec::new(), 0, None);
+        let (mut names, mut next_slot, mut directory_identity, mut is_fresh) = (Vec::new(), 0, None, true);
         loop {
             let result = self.read(|snapshot| {
                 let identity = Some((snapshot.seed, snapshot.directory.encode()));
@@ -182,10 +191,10 @@ impl Reader {
                     }
                     end_slot += 1;
                 }
-                Ok((identity, first_slot..end_slot, batch))
+                Ok((identity, first_slot..end_slot, batch, snapshot.get_certainty_of_absence()?))
             });
-            let is_fresh = result.is_ok();
-            let Ok((identity, slots, batch)) = result.or_else(LookupError::into_last_known) else {
+            is_fresh &= matches!(result, Ok((.., Certainty::Known)));
+            let Ok((identity, slots, batch, _)) = result.or_else(LookupError::into_last_known) else {
                 return Err(LookupError::Corrupt);
             };
             if slots.start == 0 {
@@ -201,25 +210,44 @@ impl Reader {
         }
     }
 
-    /// Returns whether lookups currently answer without [`LookupError::Stale`].
+    /// Returns whether the agent lacks rows of a live owner, so that lookups which find no route are stale.
+    pub fn are_rows_missing(&self) -> bool {
+        let result = self.read(|snapshot| Ok(snapshot.are_rows_missing()));
+        result.or_else(LookupError::into_last_known).unwrap_or(true)
+    }
+
+    /// Returns whether the agent has renewed the table within [`STALE_TIMEOUT`]. Otherwise every lookup is stale.
     pub fn is_fresh(&self) -> bool {
         self.load_current().1
     }
 
-    /// Returns how often the calling thread has repeated a read of any table, because the writer had reused the memory
-    /// or grown the file. It is for diagnosing slow lookups.
+    /// Returns how often the calling thread has repeated a read of any table, because the writer had reused the memory,
+    /// grown the file or changed the visibility of an owner. It is for diagnosing slow lookups.
     pub fn get_thread_retry_count() -> u64 {
         RETRY_COUNT.get()
+    }
+
+    /// Like [`Self::read`], and stale as well if the answer of `attempt` is not known to be right.
+    #[inline]
+    fn read_routes(&self, attempt: impl FnMut(&Snapshot<'_>) -> ReadResult<Certainty>) -> Result<(), LookupError<()>> {
+        match self.read(attempt) {
+            Ok(Certainty::Known) => Ok(()),
+            Ok(Certainty::Unknown) | Err(LookupError::Stale(_)) => Err(LookupError::Stale(())),
+            Err(LookupError::Corrupt) => Err(LookupError::Corrupt),
+        }
     }
 
     /// Repeats `attempt` until the writer has not reused anything that it read.
     #[inline]
     fn read<T>(&self, mut attempt: impl FnMut(&Snapshot<'_>) -> ReadResult<T>) -> Result<T, LookupError<T>> {
-        let (memory, is_fresh) = self.load_current();
+        let (memory, mut is_fresh) = self.load_current();
         let mut unlinked_count = begin_read(memory.get_words());
         loop {
             let words = memory.get_words();
-            let result = Snapshot::load(words, unlinked_count).and_then(|snapshot| attempt(&snapshot));
+            let mut has_topology_changed = false;
+            let result = Snapshot::load(words, unlinked_count).and_then(|snapshot| {
+                attempt(&snapshot).inspect_err(|_| has_topology_changed = snapshot.has_topology_changed())
+            });
             if is_overtaken(words, unlinked_count) {
                 // The writer publishes the unlinked count first, so in a valid table it has advanced.
                 if std::mem::replace(&mut unlinked_count, begin_read(words)) >= unlinked_count {
@@ -227,9 +255,12 @@ impl Reader {
                 }
             } else if let Ok(answer) = result {
                 return if is_fresh { Ok(answer) } else { Err(LookupError::Stale(answer)) };
-            } else if memory.refresh_length().is_err() || memory.get_words().len() == words.len() {
+            } else if !has_topology_changed
+                && (memory.refresh_length().is_err() || memory.get_words().len() == words.len())
+            {
                 return Err(LookupError::Corrupt);
             }
+            is_fresh &= u128::from(load_status(&memory).1) < STALE_TIMEOUT.as_millis();
             RETRY_COUNT.set(RETRY_COUNT.get() + 1);
         }
     }
@@ -266,8 +297,9 @@ impl fmt::Debug for Reader {
 #[inline]
 fn load_status(memory: &Memory) -> (bool, u64) {
     let words = memory.get_words();
-    let is_superseded = !matches!(words.acquire(header::SUPERSEDED), Ok(0));
+    // A writer that moves to another file marks this one as superseded before it expires it.
     let renewal_time = words.acquire(header::RENEWAL_TIME).unwrap_or(0);
+    let is_superseded = !matches!(words.acquire(header::SUPERSEDED), Ok(0));
     (is_superseded, if renewal_time == 0 { u64::MAX } else { header::read_clock_ms().wrapping_sub(renewal_time) })
 }
 

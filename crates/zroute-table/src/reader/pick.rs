@@ -7,7 +7,7 @@
 use super::{
     Route,
     random::{mix_bits, reduce_to_range},
-    snapshot::{RegionSubtree, Snapshot},
+    snapshot::{Certainty, RegionSubtree, Snapshot},
 };
 use crate::{
     error::{InvalidRead, ReadResult},
@@ -36,20 +36,23 @@ pub(super) fn pick_route(
     excluded: &[Route],
     keys: &[Key],
     result: &mut Option<Route>,
-) -> ReadResult<()> {
+) -> ReadResult<Certainty> {
     let words = snapshot.words;
-    let found = find_slot(words, snapshot.directory, hash_label(app, snapshot.seed), |_, root| {
+    let found = find_slot(words, snapshot.directory, hash_label(app, snapshot.seed), |_, link| {
+        let root = snapshot.load_root(link)?;
         // The name is compared in the picked record, which saves reading another one.
-        let Some((region, entry)) = pick_entry(snapshot, snapshot.load_root(root)?, random, excluded, keys)? else {
-            return Ok(snapshot.load_first_record(root)?.has_app(app)?.then_some(None));
+        let (picked, certainty) =
+            snapshot.select_routes(|snapshot| pick_entry(snapshot, root, random, excluded, keys))?;
+        let Some((region, entry)) = picked else {
+            return Ok(snapshot.load_first_record(link)?.has_app(app)?.then_some(None));
         };
         snapshot.prefetch_entry(entry);
         let record = Record::load(words, entry.get_offset())?;
-        Ok(record.has_app(app)?.then_some(Some((region, entry.get_owner(), record))))
+        Ok(record.has_app(app)?.then_some(Some((region, entry.get_owner(), record, certainty))))
     })?;
-    let Some((region, owner, record)) = found.flatten() else {
+    let Some((region, owner, record, certainty)) = found.flatten() else {
         *result = None;
-        return Ok(());
+        return snapshot.get_certainty_of_absence();
     };
     let route = result.insert(Route {
         address: record.load_address(),
@@ -62,7 +65,13 @@ pub(super) fn pick_route(
     });
     record.load_id(&mut route.id)?;
     snapshot.load_node_name(owner, &mut route.node)?;
-    snapshot.load_region_name(region, &mut route.region)
+    snapshot.load_region_name(region, &mut route.region)?;
+    Ok(certainty)
+}
+
+/// Returns the certainty of a lookup of all the routes below `root`.
+pub(super) fn get_certainty(snapshot: &Snapshot<'_>, root: Subtree) -> ReadResult<Certainty> {
+    Ok(snapshot.select_routes(|snapshot| pick_entry(snapshot, root, 0, &[], &[]))?.1)
 }
 
 /// Returns the key of an excluded route. Its region digit is never compared.

@@ -10,7 +10,7 @@ use crate::{
         directory::find_slot,
         hash_label, header,
         record::{Record, prefetch_record},
-        topology::{OwnerState, RegionEntry, get_name_slot, load_name},
+        topology::{OwnerFilter, OwnerState, RegionEntry, get_name_slot, load_name},
         trie::{Branch, Entry, Kind, Link, Subtree, load_list},
     },
     shared_memory::Words,
@@ -20,12 +20,15 @@ use crate::{
 const MAX_PREFETCHED_ENTRIES: usize = 4;
 
 /// The header's state at the start of a read. What is read through it is meaningless unless [`Self::validate`] passes.
+#[derive(Clone, Copy)]
 pub(super) struct Snapshot<'a> {
     pub(super) words: Words<'a>,
     pub(super) seed: u64,
     pub(super) topology_sequence: u64,
     pub(super) directory: Span,
     unlinked_count: u64,
+    /// The owners that this snapshot calls routable.
+    owner_filter: OwnerFilter,
     owner_states: Words<'a>,
     owners: Span,
     regions: Words<'a>,
@@ -37,6 +40,14 @@ pub(super) struct RegionSubtree {
     pub(super) region: u8,
     pub(super) rank: u8,
     pub(super) subtree: Subtree,
+}
+
+/// Whether an answer is known to be right, provided that the table is fresh.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Certainty {
+    Known,
+    /// The answer has last known routes, or it is empty while rows are missing.
+    Unknown,
 }
 
 /// Returns the count to pass to [`is_overtaken`]. It must be loaded before any pointer.
@@ -66,6 +77,7 @@ impl<'a> Snapshot<'a> {
             topology_sequence,
             directory: Span::decode(header.acquire(header::DIRECTORY)?),
             unlinked_count,
+            owner_filter: OwnerFilter::new_routable(topology_sequence),
             owner_states: words.slice(owners.offset, owners.count)?,
             owners,
             regions: words.slice(regions.offset, regions.count & 255)?,
@@ -76,6 +88,51 @@ impl<'a> Snapshot<'a> {
     #[inline]
     pub(super) fn validate(&self) -> ReadResult<()> {
         if is_overtaken(self.words, self.unlinked_count) { Err(InvalidRead) } else { Ok(()) }
+    }
+
+    /// Runs `select` on the routable owners and, if it returns `None`, on the last known ones. Both calls must read
+    /// the same root, so that they see the same commit.
+    #[inline(always)]
+    pub(super) fn select_routes<T>(
+        &self,
+        mut select: impl FnMut(&Self) -> ReadResult<Option<T>>,
+    ) -> ReadResult<(Option<T>, Certainty)> {
+        match select(self)? {
+            Some(found) => Ok((Some(found), Certainty::Known)),
+            None => self.select_last_known_routes(&mut select),
+        }
+    }
+
+    #[cold]
+    pub(super) fn select_last_known_routes<T>(
+        &self,
+        select: &mut dyn FnMut(&Self) -> ReadResult<Option<T>>,
+    ) -> ReadResult<(Option<T>, Certainty)> {
+        // An owner that was just seen to be no longer routable must be seen as last known, with its region's flag.
+        fence(Ordering::Acquire);
+        let found = select(&Self { owner_filter: OwnerFilter::LAST_KNOWN, ..*self })?;
+        let certainty = self.get_certainty_of_absence()?;
+        let certainty = if found.is_some() { Certainty::Unknown } else { certainty };
+        Ok((found, certainty))
+    }
+
+    /// Call it after finding no live route. It fails, so that the read is repeated, if a visibility changed meanwhile.
+    pub(super) fn get_certainty_of_absence(&self) -> ReadResult<Certainty> {
+        if self.has_topology_changed() {
+            return Err(InvalidRead);
+        }
+        // The writer may have expired the table since the start of the read, and then have deleted the rows.
+        let is_expired = self.words.load(header::RENEWAL_TIME)? == 0;
+        Ok(if self.are_rows_missing() || is_expired { Certainty::Unknown } else { Certainty::Known })
+    }
+
+    pub(super) fn are_rows_missing(&self) -> bool {
+        self.topology_sequence & 1 != 0
+    }
+
+    pub(super) fn has_topology_changed(&self) -> bool {
+        fence(Ordering::Acquire);
+        self.words.load(header::TOPOLOGY_SEQUENCE).is_ok_and(|sequence| sequence != self.topology_sequence)
     }
 
     pub(super) fn find_root(&self, app: &[u8]) -> ReadResult<Option<Subtree>> {
@@ -122,7 +179,8 @@ impl<'a> Snapshot<'a> {
     /// Returns the region of an owner that has been routable since the start of the read.
     #[inline]
     pub(super) fn get_routable_region(&self, owner: u16) -> Option<u8> {
-        OwnerState(self.owner_states.load(usize::from(owner)).ok()?).get_routable_region(self.topology_sequence)
+        let state = OwnerState(self.owner_states.load(usize::from(owner)).ok()?);
+        self.owner_filter.accepts_owner(state).then_some(state.get_region())
     }
 
     #[inline]
@@ -180,7 +238,7 @@ impl<'a> Snapshot<'a> {
     fn find_next_child(&self, root: Branch<'_>, first_rank: usize) -> ReadResult<Option<RegionSubtree>> {
         for rank in first_rank..self.regions.len() {
             let region = self.load_region(rank)?.region_at_rank;
-            if self.load_region(usize::from(region))?.has_routable_owner
+            if self.owner_filter.accepts_region(self.load_region(usize::from(region))?)
                 && let Some(index) = root.find_by_digit(u16::from(region))
             {
                 return Ok(Some(RegionSubtree { region, rank: rank as u8, subtree: root.load_child(index)? }));

@@ -8,12 +8,12 @@ use std::{
 };
 
 use super::{Reader, pick::pick_route};
-use crate::{LookupError, OwnerIndex, RegionIndex, Route, Row, State, Writer};
+use crate::{LookupError, OwnerIndex, OwnerVisibility, RegionIndex, Route, Row, State, Writer};
 
 fn add_instance(writer: &mut Writer, node: &str) -> OwnerIndex {
     let owner = writer.add_owner(node, RegionIndex(0)).unwrap();
     write_row(writer, owner, 1);
-    writer.set_owner_routable(owner, true);
+    writer.set_owner_visibility(owner, OwnerVisibility::Routable);
     owner
 }
 
@@ -40,9 +40,9 @@ fn pick_with_interference(
     let mut writer = Writer::create(directory.path().join("table")).unwrap();
     writer.add_region("nrt").unwrap();
     add_instance(&mut writer, "unroutable");
-    writer.set_owner_routable(OwnerIndex(0), false);
+    writer.set_owner_visibility(OwnerIndex(0), OwnerVisibility::Hidden);
     let owner = add_instance(&mut writer, "first");
-    writer.set_owner_routable(owner, is_routable);
+    writer.set_owner_visibility(owner, if is_routable { OwnerVisibility::Routable } else { OwnerVisibility::Hidden });
     let (reader, mut route, mut attempt_count): (Reader, _, _) = (writer.create_reader().unwrap(), None, 0);
     let status = reader.read(|snapshot| {
         attempt_count += 1;
@@ -77,15 +77,17 @@ fn read_is_repeated_if_an_owner_index_was_reused() {
 }
 
 #[test]
-fn read_ignores_an_owner_that_became_routable_after_its_start() {
-    assert_eq!(pick_with_interference(false, |writer, owner| writer.set_owner_routable(owner, true)), (None, 1));
+fn read_does_not_use_an_owner_that_became_routable_after_its_start_and_is_repeated() {
+    let (route, attempt_count) =
+        pick_with_interference(false, |writer, owner| writer.set_owner_visibility(owner, OwnerVisibility::Routable));
+    assert_eq!((route.unwrap().node(), attempt_count), ("first", 2));
 }
 
 #[test]
 fn read_does_not_combine_a_replaced_owner_table_with_later_rows() {
     let (route, _) = pick_with_interference(true, |writer, owner| {
         (0..100).for_each(|index| _ = writer.add_owner(&format!("node-{index}"), RegionIndex(0)).unwrap());
-        writer.set_owner_routable(owner, false);
+        writer.set_owner_visibility(owner, OwnerVisibility::Hidden);
         write_row(writer, owner, 2);
     });
     assert_eq!(route, None, "version 2 was never routable");

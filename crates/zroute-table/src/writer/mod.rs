@@ -23,7 +23,7 @@ use std::{
 
 use self::{directory::Directory, heap::Heap, prefetch::PathScratch, rows::RowStore, topology::Topology, trie::Tries};
 use crate::{
-    CapacityError, MAX_OWNERS, MAX_ROWS, OwnerIndex, Reader, RegionIndex, Row,
+    CapacityError, MAX_OWNERS, MAX_ROWS, OwnerIndex, OwnerVisibility, Reader, RegionIndex, Row,
     layout::{header, record::MAX_FIXED_WORDS},
     shared_memory::{MemoryWriter, WORD_BYTES},
 };
@@ -107,6 +107,16 @@ impl Writer {
         self.heap.memory.publish(header::RENEWAL_TIME, renewal_time);
     }
 
+    /// Makes the table stale at once, until the next renewal.
+    pub fn expire_freshness(&mut self) {
+        self.heap.memory.publish(header::RENEWAL_TIME, 0);
+    }
+
+    /// While `are_missing` is true, a lookup that finds no route is stale, because a row that it would find may exist.
+    pub fn set_rows_missing(&mut self, are_missing: bool) {
+        self.topology.set_rows_missing(&mut self.heap, are_missing);
+    }
+
     /// Returns the index of the region `name`, which is added with the last rank if it is new.
     pub fn add_region(&mut self, name: &str) -> Result<RegionIndex, CapacityError> {
         self.topology.add_region(&mut self.heap, name)
@@ -124,7 +134,7 @@ impl Writer {
         self.topology.reserve_owners(&mut self.heap, owner_count)
     }
 
-    /// Adds an owner, which is unroutable at first.
+    /// Adds an owner, which is hidden at first.
     pub fn add_owner(&mut self, node: &str, region: RegionIndex) -> Result<OwnerIndex, CapacityError> {
         let owner = self.topology.add_owner(&mut self.heap, node, region)?;
         self.rows.add_owner(owner, region);
@@ -133,16 +143,23 @@ impl Writer {
 
     /// Deletes an owner with its rows, and commits. Its index may be returned again by [`Self::add_owner`].
     pub fn remove_owner(&mut self, owner: OwnerIndex) {
-        self.set_owner_routable(owner, false);
+        self.set_owner_visibility(owner, OwnerVisibility::Hidden);
         self.rows.delete_all_rows(&self.heap, owner);
         self.commit();
         self.rows.remove_owner(owner);
-        self.topology.release_owner(owner);
+        self.topology.release_owner(&self.heap, owner);
     }
 
-    /// Shows or hides the owner's committed rows at once, in constant time.
-    pub fn set_owner_routable(&mut self, owner: OwnerIndex, routable: bool) {
-        self.topology.set_owner_routable(&mut self.heap, owner, self.rows.get_owner(owner).region, routable);
+    /// Changes what lookups do with the owner's committed rows, at once and in constant time.
+    pub fn set_owner_visibility(&mut self, owner: OwnerIndex, visibility: OwnerVisibility) {
+        self.rows.check_owner(owner);
+        self.topology.set_owner_visibility(&mut self.heap, owner, visibility);
+    }
+
+    /// Returns the last value of [`Self::set_owner_visibility`].
+    pub fn get_owner_visibility(&self, owner: OwnerIndex) -> OwnerVisibility {
+        self.rows.check_owner(owner);
+        self.topology.load_state(&self.heap, owner).get_visibility()
     }
 
     /// From the next commit, keeps the owner's rows below `version` stored but not routed.

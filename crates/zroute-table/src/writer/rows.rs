@@ -117,6 +117,11 @@ impl RowStore {
         self.owners[usize::from(owner.0)].as_ref().expect(VALID_OWNER)
     }
 
+    /// Panics unless `owner` is in use.
+    pub(super) fn check_owner(&self, owner: OwnerIndex) {
+        self.get_owner(owner);
+    }
+
     fn get_owner_mut(&mut self, owner: OwnerIndex) -> &mut Owner {
         self.owners[usize::from(owner.0)].as_mut().expect(VALID_OWNER)
     }

@@ -10,7 +10,7 @@ use std::{
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Writer;
-use crate::{LookupError, OwnerIndex, Reader, Row, State};
+use crate::{LookupError, OwnerIndex, OwnerVisibility, Reader, Row, State};
 
 const OWNER_COUNT: u64 = 20;
 /// The most instances of each app. The sizes cover a lone record, lists and branches.
@@ -27,10 +27,16 @@ struct Observer {
     store_count: usize,
 }
 
+thread_local!(static STORE_HOOK: RefCell<Option<Box<dyn FnMut()>>> = const { RefCell::new(None) });
 thread_local!(static OBSERVER: RefCell<Option<Observer>> = const { RefCell::new(None) });
 
 /// Checks that each app has either its previous or its next routes, and never returns to the previous ones.
 pub(crate) fn observe_store() {
+    // The hook is removed while it runs, since it may store to another table.
+    if let Some(mut hook) = STORE_HOOK.take() {
+        hook();
+        STORE_HOOK.set(Some(hook));
+    }
     OBSERVER.with_borrow_mut(|observer| {
         let Some(Observer { reader, visible, pending, store_count }) = observer else { return };
         *store_count += 1;
@@ -62,7 +68,7 @@ fn table_is_valid_after_every_store() {
         while !owners.contains(&owner) {
             let region = writer.add_region(&format!("region-{}", owners.len() % 3)).unwrap();
             let added = writer.add_owner(&format!("node-{}", owners.len()), region).unwrap();
-            writer.set_owner_routable(added, true);
+            writer.set_owner_visibility(added, OwnerVisibility::Routable);
             owners.insert(added);
         }
         let id = format!("{app}-{index}");
@@ -103,4 +109,35 @@ fn commit_of_many_new_apps_takes_a_linear_number_of_stores() {
     writer.commit();
     let store_count = access_observer(|observer| observer.store_count);
     assert!(store_count < 20 * APP_COUNT, "{store_count} stores for {APP_COUNT} apps");
+}
+
+#[test]
+fn change_of_visibility_shows_only_the_previous_or_the_next_answer() {
+    let mut writer = Writer::create_anonymous().unwrap();
+    let region = writer.add_region("iad").unwrap();
+    let owner = writer.add_owner("iad-1", region).unwrap();
+    // The root is a branch, so lookups also depend on the region's flags.
+    for id in (0..100).map(|index| index.to_string()) {
+        let (address, state) = (([127, 0, 0, 1], 80).into(), State::Running);
+        let row = Row { id: &id, app: "web", address, state, weight: 1, metadata: &[], version: 1, checksum: 0 };
+        writer.upsert_row(owner, &row);
+    }
+    writer.commit();
+    let (hidden, last_known, routable) =
+        (OwnerVisibility::Hidden, OwnerVisibility::LastKnown, OwnerVisibility::Routable);
+    for pair in [hidden, last_known, routable, last_known, hidden, routable, hidden].windows(2) {
+        let (reader, mut allowed) = (writer.create_reader().unwrap(), pair.to_vec());
+        writer.renew_freshness();
+        STORE_HOOK.set(Some(Box::new(move || {
+            let actual = match reader.pick("web", 0) {
+                Ok(None) => hidden,
+                Ok(Some(_)) => routable,
+                Err(LookupError::Stale(Some(_))) => last_known,
+                Err(error) => panic!("{error:?} in the change {allowed:?}"),
+            };
+            allowed.drain(..allowed.iter().position(|&visibility| visibility == actual).unwrap());
+        })));
+        writer.set_owner_visibility(owner, pair[1]);
+        STORE_HOOK.set(None);
+    }
 }

@@ -2,7 +2,7 @@
 
 use super::heap::Heap;
 use crate::{
-    CapacityError, MAX_OWNERS, MAX_REGIONS, OwnerIndex, RegionIndex,
+    CapacityError, MAX_OWNERS, MAX_REGIONS, OwnerIndex, OwnerVisibility, RegionIndex,
     label::{MAX_LABEL_BYTES, pack_words},
     layout::{
         Span, header,
@@ -14,10 +14,23 @@ use crate::{
 /// The most words of one name.
 const MAX_NAME_WORDS: usize = MAX_LABEL_BYTES.div_ceil(WORD_BYTES);
 const MIN_OWNER_CAPACITY: usize = 8;
+/// Keeps the low bit of the topology sequence, which tells whether rows are missing.
+const SEQUENCE_STEP: u64 = 2;
 
 struct Region {
     name: String,
-    routable_owner_count: usize,
+    /// The number of owners of each [`OwnerVisibility`].
+    owner_counts: [usize; 3],
+}
+
+impl Region {
+    fn set_flags(&self, entry: RegionEntry) -> RegionEntry {
+        RegionEntry {
+            has_routable_owner: self.owner_counts[OwnerVisibility::Routable as usize] > 0,
+            has_last_known_owner: self.owner_counts[OwnerVisibility::LastKnown as usize] > 0,
+            ..entry
+        }
+    }
 }
 
 #[derive(Default)]
@@ -61,7 +74,7 @@ impl Topology {
         }
         heap.reserve(0, self.region_table_size + 1 + MAX_NAME_WORDS)?;
         let index = self.regions.len() as u8;
-        self.regions.push(Region { name: name.to_owned(), routable_owner_count: 0 });
+        self.regions.push(Region { name: name.to_owned(), owner_counts: [0; 3] });
         self.region_order.push(index);
         self.write_region_table(heap);
         Ok(RegionIndex(index))
@@ -74,7 +87,7 @@ impl Topology {
         if region_order != self.region_order {
             self.region_order = region_order;
             self.write_region_table(heap);
-            self.advance_sequence(heap);
+            self.advance_sequence(heap, SEQUENCE_STEP);
         }
     }
 
@@ -102,7 +115,8 @@ impl Topology {
         let offset = if fits_name_slot(node.len()) { slot + 1 } else { heap.allocate(get_name_size(node.len())) };
         heap.memory.store_all(offset, pack_words(node.as_bytes()));
         heap.memory.publish(slot, Span { offset, count: node.len() }.encode());
-        heap.memory.publish(self.owner_table.offset + usize::from(owner.0), OwnerState::new(region.0, None).0);
+        heap.memory.publish(self.owner_table.offset + usize::from(owner.0), OwnerState::new_hidden(region.0).0);
+        self.regions[usize::from(region.0)].owner_counts[OwnerVisibility::Hidden as usize] += 1;
         Ok(owner)
     }
 
@@ -115,34 +129,50 @@ impl Topology {
         Ok(())
     }
 
-    /// Makes the index of an unroutable owner without rows available for reuse.
-    pub(super) fn release_owner(&mut self, owner: OwnerIndex) {
+    /// Makes the index of a hidden owner without rows available for reuse.
+    pub(super) fn release_owner(&mut self, heap: &Heap, owner: OwnerIndex) {
+        let region = self.load_state(heap, owner).get_region();
+        self.regions[usize::from(region)].owner_counts[OwnerVisibility::Hidden as usize] -= 1;
         self.released_owners.push(owner);
     }
 
-    pub(super) fn set_owner_routable(
-        &mut self,
-        heap: &mut Heap,
-        owner: OwnerIndex,
-        region: RegionIndex,
-        routable: bool,
-    ) {
-        let state_offset = self.owner_table.offset + usize::from(owner.0);
-        if OwnerState(heap.memory.load(state_offset)).get_routable_region(self.sequence).is_some() == routable {
-            return;
-        }
-        heap.memory.publish(state_offset, OwnerState::new(region.0, routable.then_some(self.sequence + 1)).0);
-        let count = &mut self.regions[usize::from(region.0)].routable_owner_count;
-        *count = if routable { *count + 1 } else { *count - 1 };
-        let region_offset = self.region_table.offset + usize::from(region.0);
-        let entry =
-            RegionEntry { has_routable_owner: *count > 0, ..RegionEntry::decode(heap.memory.load(region_offset)) };
-        heap.memory.publish(region_offset, entry.encode());
-        self.advance_sequence(heap);
+    pub(super) fn load_state(&self, heap: &Heap, owner: OwnerIndex) -> OwnerState {
+        OwnerState(heap.memory.load(self.owner_table.offset + usize::from(owner.0)))
     }
 
-    fn advance_sequence(&mut self, heap: &mut Heap) {
-        self.sequence += 1;
+    /// The sequence rises before and after the change. A read that sees one sequence throughout therefore overlaps
+    /// either commits or one change of visibility, and never both.
+    pub(super) fn set_owner_visibility(&mut self, heap: &mut Heap, owner: OwnerIndex, visibility: OwnerVisibility) {
+        let state = self.load_state(heap, owner);
+        if state.get_visibility() == visibility {
+            return;
+        }
+        let region = usize::from(state.get_region());
+        self.advance_sequence(heap, SEQUENCE_STEP);
+        // The region's flags cover both the previous and the new visibility until the change is complete.
+        self.regions[region].owner_counts[visibility as usize] += 1;
+        self.publish_region_flags(heap, region);
+        let changed = state.change_visibility(visibility, self.sequence + SEQUENCE_STEP);
+        heap.memory.publish(self.owner_table.offset + usize::from(owner.0), changed.0);
+        self.advance_sequence(heap, SEQUENCE_STEP);
+        self.regions[region].owner_counts[state.get_visibility() as usize] -= 1;
+        self.publish_region_flags(heap, region);
+    }
+
+    pub(super) fn set_rows_missing(&mut self, heap: &mut Heap, are_missing: bool) {
+        if self.sequence % SEQUENCE_STEP != u64::from(are_missing) {
+            self.advance_sequence(heap, 1);
+        }
+    }
+
+    fn publish_region_flags(&self, heap: &mut Heap, region: usize) {
+        let offset = self.region_table.offset + region;
+        let entry = self.regions[region].set_flags(RegionEntry::decode(heap.memory.load(offset)));
+        heap.memory.publish(offset, entry.encode());
+    }
+
+    fn advance_sequence(&mut self, heap: &mut Heap, step: u64) {
+        self.sequence += step;
         heap.memory.publish(header::TOPOLOGY_SEQUENCE, self.sequence);
     }
 
@@ -184,14 +214,14 @@ impl Topology {
         let table = Span { offset: heap.allocate(size), count: self.regions.len() };
         let mut name_offset = table.offset + table.count;
         for (rank, index) in self.region_order.iter().map(|&region| usize::from(region)).enumerate() {
-            let Region { name, routable_owner_count } = &self.regions[index];
+            let region @ Region { name, .. } = &self.regions[index];
             let entry = RegionEntry {
                 name: Span { offset: name_offset, count: name.len() },
                 rank: rank as u8,
-                has_routable_owner: *routable_owner_count > 0,
                 region_at_rank: self.region_order[index],
+                ..RegionEntry::decode(0)
             };
-            heap.memory.store(table.offset + index, entry.encode());
+            heap.memory.store(table.offset + index, region.set_flags(entry).encode());
             heap.memory.store_all(name_offset, pack_words(name.as_bytes()));
             name_offset += get_name_size(name.len());
         }

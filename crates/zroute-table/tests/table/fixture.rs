@@ -9,7 +9,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use zroute_table::{OwnerIndex, Reader, Row, State, Writer};
+use zroute_table::{OwnerIndex, OwnerVisibility, Reader, Row, State, Writer};
 
 const TIMEOUT: Duration = Duration::from_secs(120);
 
@@ -24,7 +24,7 @@ pub(crate) fn add_owners(writer: &mut Writer, owner_count: usize, region_count: 
     let add_owner = |index: usize| {
         let region = writer.add_region(&format!("region-{}", index % region_count)).unwrap();
         let owner = writer.add_owner(&format!("node-{index}"), region).unwrap();
-        writer.set_owner_routable(owner, true);
+        writer.set_owner_visibility(owner, OwnerVisibility::Routable);
         owner
     };
     (0..owner_count).map(add_owner).collect()

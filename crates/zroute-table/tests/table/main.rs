@@ -3,6 +3,7 @@
 mod capacity;
 mod files;
 mod fixture;
+mod incomplete;
 mod model;
 mod routing;
 mod stress;

@@ -8,7 +8,8 @@ use std::{
 
 use proptest::prelude::*;
 use zroute_table::{
-    InstanceBuffer, MAX_EXCLUDED_ROUTES, Order, OwnerIndex, Query, Reader, RegionIndex, Row, Scope, State, Writer,
+    InstanceBuffer, MAX_EXCLUDED_ROUTES, Order, OwnerIndex, OwnerVisibility, Query, Reader, RegionIndex, Row, Scope,
+    State, Writer,
 };
 
 const REGION_COUNT: usize = 4;
@@ -182,7 +183,10 @@ impl Harness {
             }
             Operation::SetRoutable { owners, routable } => {
                 for owner in &mut self.owners[owners] {
-                    self.writer.set_owner_routable(owner.index, routable);
+                    self.writer.set_owner_visibility(
+                        owner.index,
+                        if routable { OwnerVisibility::Routable } else { OwnerVisibility::Hidden },
+                    );
                     owner.routable = routable;
                 }
             }

@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use zroute_table::{InstanceBuffer, LookupError, Order, OwnerIndex, Query, Reader, Route, Row, Writer};
+use zroute_table::{
+    InstanceBuffer, LookupError, Order, OwnerIndex, OwnerVisibility, Query, Reader, Route, Row, Writer,
+};
 
 use crate::fixture::{create_anonymous_table, create_row};
 
@@ -35,7 +37,12 @@ fn picks_are_in_proportion_to_weight_among_eligible_instances() {
         for excluded_count in [0, 3] {
             let (mut writer, reader, owners) = create_anonymous_table(owner_count, 1);
             add_instances(&mut writer, &owners, instance_count);
-            owners.iter().for_each(|&owner| writer.set_owner_routable(owner, owner.0 % interval == 0));
+            owners.iter().for_each(|&owner| {
+                writer.set_owner_visibility(
+                    owner,
+                    if owner.0 % interval == 0 { OwnerVisibility::Routable } else { OwnerVisibility::Hidden },
+                )
+            });
             let mut routes = list_routes(&reader);
             routes.sort_by(|left, right| left.id().cmp(right.id()));
             let (excluded, eligible) = routes.split_at(excluded_count);

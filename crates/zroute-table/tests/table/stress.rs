@@ -13,7 +13,9 @@ use std::{
 
 use rustix::process::{Pid, Signal, kill_process};
 use xxhash_rust::xxh3::xxh3_64;
-use zroute_table::{InstanceBuffer, LookupError, OwnerIndex, Query, Reader, Row, Writer, shared_memory::SharedWords};
+use zroute_table::{
+    InstanceBuffer, LookupError, OwnerIndex, OwnerVisibility, Query, Reader, Row, Writer, shared_memory::SharedWords,
+};
 
 use crate::fixture::{TestProcess, add_owners, create_row, wait_until};
 
@@ -84,19 +86,19 @@ fn run_writer(directory: &Path, progress: &SharedWords) -> ! {
         progress[COMMITTED_GENERATIONS + app].store(generation, SeqCst);
         writer.delete_row(hidden_owner, "hidden");
         writer.commit();
-        writer.set_owner_routable(hidden_owner, true);
+        writer.set_owner_visibility(hidden_owner, OwnerVisibility::Routable);
         writer.set_region_order(&[regions[generation as usize % 3]]);
         writer.renew_freshness();
         if generation.is_multiple_of(64) {
             // Successive owners get the same index, and each names its row after itself.
             let node = format!("temporary-{generation}");
             let owner = writer.add_owner(&node, regions[1]).unwrap();
-            writer.set_owner_routable(owner, true);
+            writer.set_owner_visibility(owner, OwnerVisibility::Routable);
             writer.upsert_row(owner, &create_row(&node, "temporary"));
             writer.commit();
             writer.remove_owner(owner);
         }
-        writer.set_owner_routable(hidden_owner, false);
+        writer.set_owner_visibility(hidden_owner, OwnerVisibility::Hidden);
     }
 }
 
