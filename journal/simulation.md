@@ -7,7 +7,7 @@ The simulator runs all of them together, with checkers that know only the client
 
 ## Counterexamples
 
-Most have a script in `crates/zroute-sim/tests/simulation/regressions/`. The first 18 scripts were run on the
+Most have a script in `testing/zroute-sim/tests/simulation/regressions/`. The first 18 scripts were run on the
 protocol as it was before these fixes, and all fail there. Rates are from the sweep that first showed the fault.
 
 ### Wrong answers

@@ -65,7 +65,7 @@ def test_every_alert_is_documented_and_links_to_the_runbook() -> None:
 
 
 def test_guarantees_name_existing_tests() -> None:
-    sources = "".join(path.read_text() for path in REPOSITORY.glob("crates/**/*.rs"))
+    sources = "".join(path.read_text() for path in REPOSITORY.glob("*/zroute*/**/*.rs"))
     named = set(re.findall(r"`(\w+)`", read_page("guarantees.md").split("## Tests")[1]))
     assert named and named - set(re.findall(r"\bfn (\w+)\(", sources)) == set()
 
