@@ -4,8 +4,12 @@ import csv
 import os
 import re
 import shutil
+import signal
+import threading
 import urllib.error
 from collections.abc import Iterator
+from contextlib import contextmanager
+from datetime import UTC, datetime
 from pathlib import Path
 
 import pytest
@@ -35,9 +39,38 @@ def page(request: pytest.FixtureRequest) -> Iterator[Page]:
         assert [url for url in urls if not url.startswith("http://127.0.0.1:")] == []
 
 
-def test_page_follows_writes_and_deaths(page: Page, agent: Agent, start_agent: StartAgent) -> None:
-    peer = start_agent("syd-1", "--join", agent.status["gossip_address"])
+def put_instances(agent: Agent, apps_by_id: dict[str, str], state: str = "running") -> None:
+    row = {"op": "upsert", "address": "[fdaa:1111:2222:3333:4444:5555:6666:7777]:8080", "state": state}
+    changes = [row | {"id": instance_id, "app": app} for instance_id, app in apps_by_id.items()]
+    agent.fetch_text("v1/transactions", "POST", {"changes": changes})
+
+
+def start_peer(start_agent: StartAgent, founder: Agent, node: str) -> Agent:
+    peer = start_agent(node, "--join", founder.status["gossip_address"])
     peer.run_cli("status", "--wait", str(TIMEOUT_SECONDS))
+    return peer
+
+
+@contextmanager
+def write_continuously(agent: Agent, apps_by_id: dict[str, str]) -> Iterator[None]:
+    stop_event = threading.Event()
+
+    def write_until_stopped() -> None:
+        while not stop_event.wait(0.05):
+            put_instances(agent, apps_by_id, "starting")
+            put_instances(agent, apps_by_id, "running")
+
+    thread = threading.Thread(target=write_until_stopped)
+    thread.start()
+    try:
+        yield
+    finally:
+        stop_event.set()
+        thread.join()
+
+
+def test_page_follows_writes_and_deaths(page: Page, agent: Agent, start_agent: StartAgent) -> None:
+    peer = start_peer(start_agent, agent, "syd-1")
     peer.run_cli("put", "web-1", "--app", "web", "--address", "10.0.0.1:80")
     agent.run_cli("put", "db-1", "--app", "db", "--address", "10.0.0.2:80")
     page.goto(agent.get_url())
@@ -48,15 +81,128 @@ def test_page_follows_writes_and_deaths(page: Page, agent: Agent, start_agent: S
     page.get_by_label("Search apps").fill("WE")
     expect(page.locator("#apps button")).to_have_text(["web1/1"])
     page.locator("#apps button").click()
-    expect(page.locator("#instances tbody td")).to_have_text(["web-1", "syd-1", "10.0.0.1:80", "routable"])
+    expect(page.locator("#instances tbody td").first).to_have_text("web-1web on syd-1 at 10.0.0.1:80")
+    expect(page.locator("#instances .verdict")).to_have_text(["routable"])
 
+    kill_time = datetime.now(UTC).replace(microsecond=0)
     peer.process.kill()
     expect(page.locator("#dead-count")).to_have_text("1")
     expect(page.locator("#servers tbody tr").first).to_contain_text(re.compile("syd-1.*dead"))
-    expect(page.locator("#instances tbody td").last).to_have_text("dead")
+    expect(page.locator("#instances .verdict")).to_have_text(["dead"])
+    expect(page.locator("#instances .reason")).to_contain_text("the owner syd-1 is dead")
+    death_text = page.locator("#servers .status .note").inner_text()
+    assert (
+        kill_time
+        <= datetime.strptime(death_text, "since %Y-%m-%d %H:%M:%S UTC").replace(tzinfo=UTC)
+        <= datetime.now(UTC)
+    )
+    expect(page.locator("#state")).to_have_text("isolated")
 
     agent.process.kill()
     expect(page.locator("#state")).to_have_text("unreachable")
+
+
+def test_top_lists_name_the_busiest_owner_and_app(page: Page, agent: Agent, start_agent: StartAgent) -> None:
+    peer = start_peer(start_agent, agent, "syd-1")
+    page.goto(agent.get_url())
+    expect(page.locator("#top-note")).to_have_text("none in the last 2 s")
+    with (
+        write_continuously(peer, {f"runner-{index}": "runner" for index in range(50)}),
+        write_continuously(agent, {"db-1": "db"}),
+    ):
+        expect(page.locator("#top-owners button")).to_have_text(["syd-1", "nrt-1"])
+        expect(page.locator("#top-apps button")).to_have_text(["runner", "db"])
+        page.locator("#top-apps").get_by_role("button", name="runner").click()
+        expect(page.locator("#app-title")).to_contain_text("app runner:")
+        page.locator("#top-owners").get_by_role("button", name="syd-1").click()
+        expect(page.locator("#servers tbody td:first-child")).to_have_text(["syd-1"])
+
+
+def test_search_opens_an_exact_match_and_survives_a_reload(page: Page, agent: Agent) -> None:
+    put_instances(agent, {f"i{index}": f"a{index}-web" for index in range(20)} | {"148e21d3": "web"})
+    page.goto(agent.get_url())
+    search = page.get_by_label("Search apps")
+    for text, title in [("web", "app web: 1 of 1 routable"), ("148E21D3", "instance 148e21d3: 1 of 1 routable")]:
+        search.fill(text)
+        search.press("Enter")
+        expect(page.locator("#app-title")).to_have_text(title)
+        page.reload()
+        expect(search).to_have_value(text)
+        expect(page.locator("#app-title")).to_have_text(title)
+        expect(page.locator("#apps button").first).to_have_attribute("aria-pressed", "true")
+        expect(page.locator("#instances")).to_contain_text("web on nrt-1")
+
+
+def test_refresh_keeps_the_keyboard_focus(page: Page, agent: Agent, start_agent: StartAgent) -> None:
+    put_instances(agent, {"web-1": "web"})
+    page.goto(agent.get_url())
+    page.locator("#apps button").focus()
+    page.keyboard.press("Enter")
+    expect(page.locator("#app-title")).to_contain_text("app web")
+    put_instances(agent, {"web-2": "web", "db-1": "db"})
+    expect(page.locator("#apps button")).to_have_text(["db1/1", "web2/2"])
+    expect(page.locator("#apps button").last).to_be_focused()
+
+    page.locator("#regions button").focus()
+    start_peer(start_agent, agent, "syd-1")
+    expect(page.locator("#regions button")).to_have_text(["nrt", "syd"])
+    expect(page.locator("#regions button").first).to_be_focused()
+
+
+@pytest.mark.parametrize("width", [390, 1440])
+def test_long_names_hide_no_status(page: Page, agent: Agent, start_agent: StartAgent, width: int) -> None:
+    peer = start_peer(start_agent, agent, "r" * 30 + "-" + "n" * 32)
+    put_instances(peer, {"i" * 63: "a" * 63})
+    put_instances(agent, {"j" * 63: "a" * 63}, "draining")
+    with pytest.raises(urllib.error.HTTPError):
+        put_instances(agent, {"k" * 200: "web"})
+    page.set_viewport_size({"width": width, "height": 844})
+    page.goto(agent.get_url(f"?open=app:{'a' * 63}"))
+    expect(page.locator("#instances .verdict")).to_have_text(["draining", "routable"])
+    peer.process.kill()
+    expect(page.locator("#instances .verdict")).to_have_text(["draining", "dead"])
+    expect(page.locator("#servers .status .note")).to_have_count(1)
+    expect(page.locator("#quarantine code")).to_have_count(1)
+    for element in page.locator("#state, .verdict, .reason, #servers td, #quarantine td").all():
+        box = element.bounding_box()
+        assert box and 0 <= box["x"] and box["x"] + box["width"] <= width, element.inner_text()
+        assert element.evaluate("element => element.scrollWidth <= element.clientWidth"), element.inner_text()
+    assert page.evaluate("document.documentElement.scrollWidth") <= width
+
+
+def test_header_reports_a_frozen_agent_before_the_request_times_out(page: Page, agent: Agent) -> None:
+    # Without the timeout, a request to the frozen agent never ends.
+    page.add_init_script("AbortSignal.timeout = () => new AbortController().signal")
+    page.goto(agent.get_url())
+    expect(page.locator("#state")).to_have_text("ready")
+    agent.process.send_signal(signal.SIGSTOP)
+    expect(page.locator("#state")).to_have_text("unreachable")
+    expect(page.locator("#age")).to_have_text(re.compile(r"data ([3-9]|\d\d) s old"))
+    agent.process.send_signal(signal.SIGCONT)
+    expect(page.locator("#state")).to_have_text("ready")
+    expect(page.locator("#age")).to_have_text(re.compile("data [01] s old"))
+
+
+def test_region_button_lists_only_its_region(page: Page, agent: Agent, start_agent: StartAgent) -> None:
+    start_peer(start_agent, agent, "sin-1")
+    start_peer(start_agent, agent, "processing-1")
+    page.goto(agent.get_url())
+    expect(page.locator("#servers tbody tr")).to_have_count(3)
+    page.locator("#regions").get_by_role("button", name="sin", exact=True).click()
+    expect(page.locator("#servers tbody td:first-child")).to_have_text(["sin-1"])
+    page.reload()
+    expect(page.locator("#servers tbody td:first-child")).to_have_text(["sin-1"])
+
+
+def test_quarantine_count_agrees_with_its_list(page: Page, agent: Agent) -> None:
+    page.goto(agent.get_url())
+    expect(page.locator("#quarantine-count")).to_have_text("0")
+    for count in (1, 2):
+        with pytest.raises(urllib.error.HTTPError):
+            put_instances(agent, {f"bad_{count}": "sampled-app"})
+        expect(page.locator("#quarantine-count")).to_have_text(str(count))
+        assert page.locator("#quarantine tbody tr").count() == count
+    expect(page.locator("#quarantine code").first).to_contain_text("sampled-app")
 
 
 def test_rejected_markup_stays_text(page: Page, agent: Agent) -> None:
@@ -115,9 +261,10 @@ def test_page_stays_small_with_3000_servers(page: Page, agent: Agent) -> None:
             "address": "10.0.0.1:7401",
         }
         | {"status": "alive", "routable": True, "verdict": "routable", "row_count": 133, "link_count": 3}
+        | {"dead_seconds": None}
         for index in range(3000)
     ]
-    members[-1] |= {"status": "dead", "routable": False, "verdict": "dead"}
+    members[-1] |= {"status": "dead", "routable": False, "verdict": "dead", "dead_seconds": 90}
     regions = [
         {"region": name, "alive_count": 86, "dead_count": 0, "row_count": 11_428}
         | {

@@ -142,7 +142,7 @@ pub struct AppSummary {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Apps {
-    /// The first `limit` matching apps, sorted by name.
+    /// The first `limit` matching apps: an exact match, then the others by name.
     pub apps: Vec<AppSummary>,
     /// Whether more apps match.
     pub truncated: bool,

@@ -31,6 +31,8 @@ pub struct Status {
     pub dead_count: u64,
     /// The number of live members whose rows are unreadable until this node has caught up with them.
     pub masked_count: u64,
+    /// The number of working links to peers.
+    pub link_count: u64,
     /// The number of row changes applied since the agent started. Sample it twice for a rate.
     pub change_count: u64,
     /// The number of entries in the quarantine.

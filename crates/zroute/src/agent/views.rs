@@ -79,6 +79,7 @@ impl Driver {
             alive_count: status.alive_count as u64,
             dead_count: status.dead_count as u64,
             masked_count: status.unconfirmed_count as u64,
+            link_count: status.link_count as u64,
             change_count: status.applied_change_count,
             warnings,
             key_fingerprints: self.key_fingerprints.clone(),

@@ -128,22 +128,27 @@ pub(super) async fn search_apps(
     Query(parameters): Query<AppParameters>,
 ) -> ApiResult<Json<Apps>> {
     let limit = parse_limit(parameters.limit, 100)?.min(MAX_LISTED_APPS);
-    let app_substring = parameters.search.map(|text| text.trim().to_ascii_lowercase());
-    let scan = Scan::start(agent, RowFilter { app_substring, ..RowFilter::default() }).await?;
-    // The map keeps the `limit + 1` lowest names. A name that was dropped can never be among them again.
-    let counts = scan.fold_rows((BTreeMap::<String, (u64, u64)>::new(), limit), |(counts, limit), owner, row| {
-        if counts.len() > *limit && counts.last_key_value().is_some_and(|(last, _)| last.as_str() < row.app) {
+    let search = parameters.search.unwrap_or_default().trim().to_ascii_lowercase();
+    let scan = Scan::start(agent, RowFilter { app_substring: Some(search.clone()), ..RowFilter::default() }).await?;
+    // The key is whether the name differs from `search`, then the name. The map keeps the `limit + 1` lowest keys, and
+    // one that was dropped can never be among them again.
+    let counts = BTreeMap::<(bool, String), (u64, u64)>::new();
+    let counts = scan.fold_rows((counts, limit, search), |(counts, limit, search), owner, row| {
+        let differs = row.app != search;
+        let is_past_last =
+            |((last_differs, last), _): (&(bool, String), _)| (*last_differs, &**last) < (differs, row.app);
+        if counts.len() > *limit && counts.last_key_value().is_some_and(is_past_last) {
             return;
         }
-        let (instance_count, routable_count) = counts.entry(row.app.to_owned()).or_default();
+        let (instance_count, routable_count) = counts.entry((differs, row.app.to_owned())).or_default();
         *instance_count += 1;
         *routable_count += u64::from(owner.get_row_verdict(row) == Verdict::Routable);
         if counts.len() > *limit + 1 {
             counts.pop_last();
         }
     });
-    let (counts, _) = counts.await?;
+    let (counts, ..) = counts.await?;
     let truncated = counts.len() > limit;
-    let to_summary = |(app, (instance_count, routable_count))| AppSummary { app, instance_count, routable_count };
+    let to_summary = |((_, app), (instance_count, routable_count))| AppSummary { app, instance_count, routable_count };
     Ok(Json(Apps { apps: counts.into_iter().take(limit).map(to_summary).collect(), truncated }))
 }

@@ -10,17 +10,20 @@ const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; i
 const JAVASCRIPT: &str = "text/javascript; charset=utf-8";
 
 /// Each file's path, media type and content.
-const FILES: [(&str, &str, &str); 10] = [
+const FILES: [(&str, &str, &str); 13] = [
     ("/", "text/html; charset=utf-8", include_str!("assets/index.html")),
     ("/assets/icon.svg", "image/svg+xml", include_str!("assets/icon.svg")),
     ("/assets/style.css", "text/css; charset=utf-8", include_str!("assets/style.css")),
     ("/assets/api.js", JAVASCRIPT, include_str!("assets/api.js")),
     ("/assets/apps.js", JAVASCRIPT, include_str!("assets/apps.js")),
     ("/assets/dom.js", JAVASCRIPT, include_str!("assets/dom.js")),
+    ("/assets/location.js", JAVASCRIPT, include_str!("assets/location.js")),
     ("/assets/main.js", JAVASCRIPT, include_str!("assets/main.js")),
+    ("/assets/polling.js", JAVASCRIPT, include_str!("assets/polling.js")),
     ("/assets/regions.js", JAVASCRIPT, include_str!("assets/regions.js")),
     ("/assets/servers.js", JAVASCRIPT, include_str!("assets/servers.js")),
     ("/assets/summary.js", JAVASCRIPT, include_str!("assets/summary.js")),
+    ("/assets/top.js", JAVASCRIPT, include_str!("assets/top.js")),
 ];
 
 /// Returns the routes `/` and `/assets/*`.

@@ -2,16 +2,20 @@
 
 /**
  * @typedef {{node: string, region: string, ready: boolean, fresh: boolean, drained: boolean, row_count: number,
- *   alive_count: number, dead_count: number, change_count: number, quarantine_count: number, warnings: string[],
- *   agent_version: string, uptime_seconds: number}} Status
+ *   alive_count: number, dead_count: number, link_count: number, change_count: number, quarantine_count: number,
+ *   warnings: string[], agent_version: string, uptime_seconds: number}} Status
  * @typedef {{node: string, region: string, address: string, status: string, routable: boolean, verdict: string,
- *   row_count: number, link_count: number}} Member
+ *   row_count: number, link_count: number, dead_seconds: number | null}} Member
  * @typedef {{region: string, link_count: number, rtt_ms: number | null}} RegionLink
  * @typedef {{region: string, alive_count: number, dead_count: number, row_count: number, links: RegionLink[]}} Region
- * @typedef {{time: string, count: number, source: string, reason: string, detail: string}} QuarantineEntry
+ * @typedef {{time: string, count: number, source: string, reason: string, detail: string,
+ *   sample: string}} QuarantineEntry
  * @typedef {{app: string, instance_count: number, routable_count: number}} AppSummary
  * @typedef {{node: string, routable: boolean, verdict: string, reason: string,
- *   row: {id: string, address: string, state: string} | null}} ExplainedInstance
+ *   row: {id: string, app: string, address: string, state: string} | null}} ExplainedInstance
+ * @typedef {{instances: ExplainedInstance[], instance_count: number, routable_count: number}} Explanation
+ * @typedef {{name: string, change_count: number}} ChangeCount
+ * @typedef {{change_count: number, owners: ChangeCount[], apps: ChangeCount[]}} Top
  */
 
 const REQUEST_TIMEOUT_MS = 10_000;

@@ -1,8 +1,9 @@
-// The app search, and the instances of the selected app with the reason that each is or is not routed.
+// The search for apps and instances, and the selected one's instances with the reason that each is or is not routed.
 
-/** @import {AppSummary, ExplainedInstance} from "./api.js" */
+/** @import {AppSummary, ExplainedInstance, Explanation} from "./api.js" */
 import { fetchJson } from "./api.js";
 import {
+  createButton,
   createElement,
   formatNumber,
   getElement,
@@ -11,64 +12,131 @@ import {
   renderTable,
   updateChildren,
 } from "./dom.js";
+import { getParameter, setParameters } from "./location.js";
 
 const MAX_APPS = 12;
 const MAX_INSTANCES = 100;
 const SEARCH_DELAY_MS = 150;
-const COLUMNS = [{ title: "Instance" }, { title: "Server" }, { title: "Address" }, { title: "Routing" }];
+const COLUMNS = [{ title: "Instance" }, { title: "Routing" }];
+const NAME_PATTERN = /^[a-z0-9-]{1,63}$/;
 
 const searchInput = getInput("app-search");
-let selectedApp = "";
 let searchTimer = 0;
-/** Responses can arrive out of order; only those of the latest refresh are rendered. */
-let latestRefresh = 0;
+/** Counts the user's changes to the search and the selection. */
+let inputCount = 0;
 
-/** @type {(app: AppSummary) => HTMLElement} */
-function createAppButton({ app, instance_count, routable_count }) {
+/** @typedef {{target: string, label: string, instance_count: number, routable_count: number}} Match */
+
+/**
+ * @param {string} target `app:NAME` or `instance:ID`, which is also the URL's `open` parameter.
+ * @returns {Promise<Explanation | undefined>}
+ */
+async function fetchExplanation(target) {
+  const [kind, name = ""] = target.split(":");
+  if (!NAME_PATTERN.test(name)) return undefined;
+  return fetchJson(kind === "app" ? `v1/apps/${name}/explain?limit=${MAX_INSTANCES}` : `v1/explain/${name}`);
+}
+
+/**
+ * Returns the app with exactly this name, the instances with this id, then the other apps that contain the text.
+ * @param {string} text
+ * @returns {Promise<{matches: Match[], truncated: boolean}>}
+ */
+async function fetchMatches(text) {
+  const query = new URLSearchParams({ search: text, limit: String(MAX_APPS) });
+  /** @type {[{apps: AppSummary[], truncated: boolean}, Explanation | undefined]} */
+  const [{ apps, truncated }, byId] = await Promise.all([
+    fetchJson(`v1/apps?${query}`),
+    fetchExplanation(`instance:${text}`),
+  ]);
+  /** @type {Match[]} */
+  const matches = apps.map((app) => ({ ...app, target: `app:${app.app}`, label: app.app }));
+  if (byId?.instance_count) {
+    matches.splice(apps[0]?.app === text ? 1 : 0, 0, { ...byId, target: `instance:${text}`, label: `instance ${text}` });
+  }
+  return { matches, truncated };
+}
+
+/** @type {(match: Match) => HTMLElement} */
+function createMatchButton({ target, label, instance_count, routable_count }) {
   const counts = `${formatNumber(routable_count)}/${formatNumber(instance_count)}`;
-  const button = createElement("button", "", app, createElement("small", routable_count > 0 ? "note" : "bad", counts));
-  return Object.assign(button, { value: app, title: `${counts} routable`, ariaPressed: String(app === selectedApp) });
+  const button = createButton(target, "", label, createElement("small", routable_count > 0 ? "note" : "bad", counts));
+  return Object.assign(button, { title: `${counts} routable`, ariaPressed: String(target === getParameter("open")) });
 }
 
-/** @type {(instance: ExplainedInstance) => (Node | string)[]} */
+/** @type {(instance: ExplainedInstance) => Node[]} */
 function createInstanceCells({ node, routable, verdict, reason, row }) {
-  const label = verdict === "not_running" && row ? row.state : verdict.replace("_", " ");
-  const routing = Object.assign(createElement("span", routable ? "good" : "bad", label), { title: reason });
-  return [row?.id ?? "–", node, row?.address ?? "–", routing];
+  const label = verdict === "not_running" && row ? row.state : verdict.replaceAll("_", " ");
+  const location = row ? `${row.app} on ${node} at ${row.address}` : `on ${node}`;
+  return [
+    createElement("div", "", createElement("div", "", row?.id ?? "–"), createElement("div", "note", location)),
+    createElement(
+      "div",
+      "",
+      createElement("div", `verdict ${routable ? "good" : "bad"}`, label),
+      createElement("div", "reason note", reason),
+    ),
+  ];
 }
 
-/** @param {{instances: ExplainedInstance[], instance_count: number, routable_count: number} | undefined} explanation */
-function renderInstances(explanation) {
+/**
+ * @param {string} target
+ * @param {Explanation | undefined} explanation
+ */
+function renderInstances(target, explanation) {
   getElement("app-detail").hidden = !explanation;
   if (!explanation) return;
   const { instances, instance_count, routable_count } = explanation;
   const counts = `${formatNumber(routable_count)} of ${formatNumber(instance_count)} routable`;
   const limitNote = instances.length < instance_count ? ` (first ${instances.length} shown, unroutable first)` : "";
-  getElement("app-title").textContent = `${selectedApp}: ${counts}${limitNote}`;
+  getElement("app-title").textContent = `${target.replace(":", " ")}: ${counts}${limitNote}`;
   renderTable("instances", COLUMNS, instances.map(createInstanceCells));
 }
 
-/** Repeats the search and reloads the selected app. A failure is shown in place of the results. */
-export async function refreshApps() {
-  const refresh = ++latestRefresh;
-  const query = new URLSearchParams({ search: searchInput.value.trim().toLowerCase(), limit: String(MAX_APPS) });
-  const [result, explanation] = await Promise.all([
-    fetchJson(`v1/apps?${query}`),
-    selectedApp ? fetchJson(`v1/apps/${encodeURIComponent(selectedApp)}/explain?limit=${MAX_INSTANCES}`) : undefined,
-  ]).catch((error) => [{ apps: [], error: error.message }, undefined]);
-  if (refresh !== latestRefresh) return;
-  updateChildren(getElement("apps"), result.apps.map(createAppButton));
-  const note = result.apps.length === 0 ? "No app matches." : result.truncated ? "More apps match." : "";
-  getElement("apps-note").textContent = result.error ?? note;
-  renderInstances(explanation);
+/**
+ * Repeats the search and reloads the selection. The responses are dropped if the user has changed either meanwhile.
+ * @param {boolean} opensFirstMatch
+ */
+export async function refreshApps(opensFirstMatch = false) {
+  const startInputCount = inputCount;
+  const { matches, truncated } = await fetchMatches(searchInput.value.trim().toLowerCase());
+  if (startInputCount !== inputCount) return;
+  if (opensFirstMatch) setParameters({ open: matches[0]?.target ?? "" });
+  const target = getParameter("open");
+  const explanation = await fetchExplanation(target);
+  if (startInputCount !== inputCount || target !== getParameter("open")) return;
+  updateChildren(getElement("apps"), matches.map(createMatchButton));
+  const note = matches.length === 0 ? "No app name or instance id matches." : truncated ? "More apps match." : "";
+  getElement("apps-note").textContent = note;
+  renderInstances(target, explanation);
 }
 
-searchInput.addEventListener("input", () => {
-  selectedApp = "";
+/**
+ * @param {string} target
+ * @param {{delayMs?: number, opensFirstMatch?: boolean}} options
+ */
+function handleInput(target, { delayMs = 0, opensFirstMatch = false } = {}) {
+  inputCount += 1;
+  setParameters({ search: searchInput.value, open: target });
   clearTimeout(searchTimer);
-  searchTimer = setTimeout(refreshApps, SEARCH_DELAY_MS);
+  searchTimer = setTimeout(() => refreshApps(opensFirstMatch).catch(renderFailure), delayMs);
+}
+
+/** @param {Error} error */
+function renderFailure(error) {
+  getElement("apps-note").textContent = `Not updated: ${error.message}`;
+}
+
+/** @param {string} app */
+export function openApp(app) {
+  searchInput.value = app;
+  handleInput(`app:${app}`);
+  searchInput.scrollIntoView({ block: "nearest" });
+}
+
+searchInput.value = getParameter("search");
+searchInput.addEventListener("input", () => handleInput("", { delayMs: SEARCH_DELAY_MS }));
+searchInput.addEventListener("keydown", (event) => {
+  if (event.key === "Enter") handleInput("", { opensFirstMatch: true });
 });
-handleButtonClicks("apps", (app) => {
-  selectedApp = app === selectedApp ? "" : app;
-  refreshApps();
-});
+handleButtonClicks("apps", (target) => handleInput(target === getParameter("open") ? "" : target));

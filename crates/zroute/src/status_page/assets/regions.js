@@ -1,7 +1,7 @@
 // One row per region: its counts, then its link to every other region.
 
 /** @import {Region, RegionLink} from "./api.js" */
-import { createElement, formatNumber, getElement, updateChildren } from "./dom.js";
+import { createButton, createElement, formatNumber, getElement, updateChildren } from "./dom.js";
 
 /** With more regions than this, a cell is too narrow for its number, which is then only in its tooltip. */
 const MAX_LABELLED_REGIONS = 10;
@@ -40,8 +40,8 @@ function createRegionRow(region, regions) {
     const cell = createElement("td", `link ${className}`, showLabel ? label : "");
     return Object.assign(cell, { title: `${region.region} to ${destination.region}: ${description}` });
   });
-  const button = createElement("button", region.alive_count === 0 ? "bad" : "", region.region);
-  Object.assign(button, { value: region.region, title: `List the servers in ${region.region}` });
+  const button = createButton(region.region, region.alive_count === 0 ? "name bad" : "name", region.region);
+  button.title = `List the servers in ${region.region}`;
   return createElement(
     "tr",
     "",

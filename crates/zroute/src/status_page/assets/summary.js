@@ -1,7 +1,7 @@
 // The header, the counts, the change rate and the quarantine.
 
 /** @import {QuarantineEntry, Status} from "./api.js" */
-import { createElement, formatNumber, getElement, renderTable, updateChildren } from "./dom.js";
+import { createElement, formatDuration, formatNumber, formatTime, getElement, renderTable, updateChildren } from "./dom.js";
 
 const MAX_RATE_SAMPLES = 60;
 const MAX_QUARANTINE_ROWS = 20;
@@ -26,9 +26,12 @@ export function renderState(text, severity, alerts) {
 export function renderStatus(status) {
   document.title = `${status.node} · zroute`;
   getElement("node").textContent = `${status.node} in ${status.region}`;
-  getElement("agent").textContent = `agent ${status.agent_version}, up ${formatUptime(status.uptime_seconds)}`;
+  getElement("agent").textContent = `agent ${status.agent_version}, up ${formatDuration(status.uptime_seconds)}`;
   if (!status.ready) {
     renderState("not ready", "bad", ["The agent is joining the fleet or fetching its table.", ...status.warnings]);
+  } else if (status.link_count === 0 && status.alive_count + status.dead_count > 1) {
+    const effect = status.fresh ? "it learns of no change on other servers" : "lookups return an error";
+    renderState("isolated", "bad", [`The agent hears no peer, so ${effect}.`, ...status.warnings]);
   } else if (!status.fresh) {
     renderState("stale", "bad", ["The agent is not up to date, so lookups return an error.", ...status.warnings]);
   } else {
@@ -37,7 +40,6 @@ export function renderStatus(status) {
   renderCount("alive-count", status.alive_count, "");
   renderCount("dead-count", status.dead_count, "bad");
   renderCount("row-count", status.row_count, "");
-  renderCount("quarantine-count", status.quarantine_count, "warning");
   renderRate(status);
 }
 
@@ -48,13 +50,6 @@ export function renderStatus(status) {
  */
 export function renderCount(id, count, nonzeroClassName) {
   Object.assign(getElement(id), { textContent: formatNumber(count), className: count > 0 ? nonzeroClassName : "" });
-}
-
-/** @type {(seconds: number) => string} */
-function formatUptime(seconds) {
-  if (seconds < 120) return `${seconds} s`;
-  if (seconds < 7200) return `${Math.floor(seconds / 60)} min`;
-  return seconds < 172_800 ? `${Math.floor(seconds / 3600)} h` : `${Math.floor(seconds / 86_400)} days`;
 }
 
 /** @param {Status} status */
@@ -77,14 +72,21 @@ function renderRate(status) {
 /** @param {QuarantineEntry[]} entries */
 export function renderQuarantine(entries) {
   const columns = [
-    { title: "Last seen" },
-    { title: "Count", className: "number" },
-    { title: "Source" },
-    { title: "Reason" },
-    { title: "Detail", className: "wrap" },
+    { title: "Reason", className: "unbroken" },
+    { title: "Source", className: "labelled" },
+    { title: "Count", className: "number labelled" },
+    { title: "Last seen", className: "unbroken labelled" },
+    { title: "Detail and sample", className: "long" },
   ];
   const shown = entries.slice(0, MAX_QUARANTINE_ROWS);
-  const rows = shown.map((entry) => [entry.time, formatNumber(entry.count), entry.source, entry.reason, entry.detail]);
+  const rows = shown.map(({ reason, source, count, time, detail, sample }) => [
+    reason,
+    source,
+    formatNumber(count),
+    formatTime(Date.parse(time)),
+    createElement("div", "", createElement("div", "", detail), createElement("code", "note", sample)),
+  ]);
+  renderCount("quarantine-count", entries.length, "warning");
   renderTable("quarantine", columns, rows);
   let note = entries.length === 0 ? "This agent has rejected no update." : "updates that this agent rejected";
   if (shown.length < entries.length) note = `latest ${shown.length} of ${entries.length}; zroute quarantine lists all`;
