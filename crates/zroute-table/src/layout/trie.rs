@@ -258,6 +258,12 @@ impl<'a> Branch<'a> {
         Ok(Subtree { link: Link(word as u32), owner: (word >> 32) as u16, total })
     }
 
+    /// Yields each child with its digit.
+    #[inline]
+    pub(crate) fn iter_children(self) -> impl Iterator<Item = ReadResult<(u16, Subtree)>> + 'a {
+        (0..self.len()).map(move |index| Ok((self.load_digit(index)?, self.load_child(index)?)))
+    }
+
     #[inline]
     pub(crate) fn find_by_digit(self, digit: u16) -> Option<usize> {
         let index = count_below(self.children, u64::from(digit) << 48);

@@ -5,13 +5,13 @@ use super::{
     rows::get_app,
     trie::{Toggle, TrieUpdate, VALID_TABLE, normalize_toggles},
 };
-use crate::error::ReadResult;
 use crate::label::are_labels_equal;
 use crate::layout::{
     directory::{encode_slot, find_slot},
     header,
     trie::{Link, Subtree},
 };
+use crate::{CapacityError, error::ReadResult};
 
 /// The toggles whose cache misses are overlapped. A batch is extended to the end of its last app.
 const PREFETCH_BATCH_TOGGLES: usize = 128;
@@ -20,15 +20,46 @@ const MAX_PREFETCHED_TOGGLES: usize = 4096;
 /// The buffers of uncommitted changes keep this capacity after a larger commit.
 const RETAINED_BUFFER_CAPACITY: usize = 4096;
 
+/// Takes the removals out of the sorted `toggles`, except those of rows that a new version replaces in the same app.
+fn extract_unpaired_removals(toggles: &mut Vec<Toggle>) -> Vec<Toggle> {
+    let mut removals = Vec::new();
+    let all = std::mem::take(toggles);
+    for row in all.chunk_by(|left, right| (left.app_hash, left.key) == (right.app_hash, right.key)) {
+        if row.iter().all(|toggle| toggle.is_removal) { &mut removals } else { &mut *toggles }.extend(row);
+    }
+    removals
+}
+
 impl Writer {
+    /// Makes room for `record_word_count` words, and for a commit that inserts and removes these numbers of rows.
+    pub(super) fn reserve_words(
+        &mut self,
+        record_word_count: usize,
+        insertion_count: usize,
+        removal_count: usize,
+    ) -> Result<(), CapacityError> {
+        let word_count = record_word_count + self.tries.get_commit_word_count(insertion_count, removal_count);
+        self.heap.reserve(word_count, self.directory.get_growth_word_count(insertion_count))
+    }
+
     /// Makes the changes since the last commit visible to readers. Those to one app become visible together.
+    ///
+    /// If removals that were not reserved leave no space for that, each of them becomes visible by itself, after the
+    /// other changes.
     pub fn commit(&mut self) {
         let mut toggles = std::mem::take(&mut self.rows.toggles);
+        self.rows.pending_insertion_count = 0;
         normalize_toggles(&mut toggles);
         if !toggles.is_empty() {
+            let removal_count = toggles.iter().filter(|toggle| toggle.is_removal).count();
+            let mut separate_removals = Vec::new();
+            if self.reserve_words(0, toggles.len() - removal_count, removal_count).is_err() {
+                separate_removals = extract_unpaired_removals(&mut toggles);
+            }
             self.tries.commit_sequence += 1;
             self.grow_directory(&toggles);
             self.apply_toggles(&mut toggles);
+            separate_removals.iter().for_each(|toggle| self.remove_in_place(toggle));
             self.heap.memory.publish(header::COMMIT_SEQUENCE, self.tries.commit_sequence);
         }
         for (offset, size) in self.rows.replaced_records.drain(..) {
@@ -84,10 +115,10 @@ impl Writer {
     }
 
     /// Returns the offset of the slot of the app of `toggles`, and its link.
-    fn find_app(&self, toggles: &[Toggle]) -> ReadResult<Option<(usize, Link)>> {
+    pub(super) fn find_app(&self, toggles: &[Toggle]) -> ReadResult<Option<(usize, Link)>> {
         let (words, buckets, app_hash) = (self.heap.memory.get_words(), self.directory.buckets, toggles[0].app_hash);
         // An app that loses a row has a slot. If only one slot has its hash, no name has to be read.
-        if toggles.iter().any(|toggle| toggle.is_discarded) {
+        if toggles.iter().any(|toggle| toggle.is_removal) {
             let mut slot = None;
             if find_slot(words, buckets, app_hash, |offset, root| Ok(slot.replace((offset, root))))?.is_none() {
                 return Ok(slot);

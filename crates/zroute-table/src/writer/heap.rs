@@ -5,6 +5,7 @@
 
 use std::{
     collections::VecDeque,
+    io,
     sync::{
         Arc,
         atomic::{Ordering, fence},
@@ -36,6 +37,8 @@ const RETAINED_DIVISOR: usize = 64;
 const RETAINED_WORDS_PER_APP_ROW: usize = 2;
 /// The most blocks that one call reclaims.
 const RECLAIM_BATCH_BLOCKS: usize = 512;
+/// No reservation can use these words. They serve the calls that succeed on a full file system, which return them.
+const SLACK_WORDS: usize = 8192;
 
 pub(super) struct Heap {
     pub(super) memory: MemoryWriter,
@@ -54,6 +57,8 @@ pub(super) struct Heap {
     min_retained_word_count: usize,
     /// The hash and routed row count of the largest app among those that were written since it last was.
     largest_app: (u32, usize),
+    /// The memory does not grow beyond this.
+    max_word_count: Option<usize>,
 }
 
 impl Heap {
@@ -70,6 +75,7 @@ impl Heap {
             unlinked_count: 0,
             reclaimed_count: 0,
             largest_app: (0, 0),
+            max_word_count: None,
             live_word_count: header::WORD_COUNT,
             min_retained_word_count: if is_file { MIN_FILE_RETAINED_WORDS } else { MIN_PRIVATE_RETAINED_WORDS },
         };
@@ -86,15 +92,16 @@ impl Heap {
     }
 
     /// Makes room for `word_count` words of records and trie nodes, and for arrays of `array_word_count` words.
+    /// All retired blocks must be unreachable.
     pub(super) fn reserve(&mut self, word_count: usize, array_word_count: usize) -> Result<(), CapacityError> {
-        // Private memory cannot fail to grow later, and growing it early would waste memory.
-        if self.memory.get_memory().get_file().is_none() {
+        // Private memory without a limit cannot fail to grow later, and growing it early would waste memory.
+        if self.memory.get_memory().get_file().is_none() && self.max_word_count.is_none() {
             return Ok(());
         }
         // An array may be cut from a listed block, so it counts against both.
         let get_shortfall = |heap: &Self| {
             word_count
-                .saturating_add(array_word_count)
+                .saturating_add(array_word_count + SLACK_WORDS)
                 .saturating_sub(heap.free_space.usable_word_count)
                 .max(array_word_count)
         };
@@ -102,6 +109,14 @@ impl Heap {
             self.reclaim_all();
             self.extend_top(get_shortfall(self))
         })
+    }
+
+    pub(super) fn set_capacity_limit(&mut self, byte_count: Option<usize>) {
+        self.max_word_count = None;
+        if byte_count.is_some() && self.memory.get_memory().get_file().is_none() {
+            self.extend_top(SLACK_WORDS).expect("private memory without a limit can grow");
+        }
+        self.max_word_count = byte_count.map(|byte_count| byte_count / WORD_BYTES + SLACK_WORDS);
     }
 
     /// # Panics
@@ -171,8 +186,11 @@ impl Heap {
             && self.reclaim(retained_word_count + self.recent_word_count)
     }
 
-    /// Reclaims every unreachable block, however recently it was retired.
-    fn reclaim_all(&mut self) {
+    /// Reclaims every retired block, however recently it was retired. All of them must be unreachable.
+    pub(super) fn reclaim_all(&mut self) {
+        if self.recent_word_count > 0 {
+            self.publish_unlinked_count();
+        }
         while self.reclaim(0) || self.evict_cached_blocks(0) {}
     }
 
@@ -239,7 +257,11 @@ impl Heap {
             Some(_) => needed.checked_next_multiple_of(FILE_GROWTH_WORDS).unwrap_or(needed),
             None => needed + (needed / 2).min(needed / 16 + 1024),
         };
+        let word_count = word_count.min(self.max_word_count.unwrap_or(usize::MAX)).max(needed);
         let byte_count = word_count.saturating_mul(WORD_BYTES);
+        if self.max_word_count.is_some_and(|limit| word_count > limit) {
+            return Err(CapacityError::Storage { byte_count, cause: io::ErrorKind::StorageFull.into() });
+        }
         let previous = self.memory.grow(word_count).map_err(|cause| CapacityError::Storage { byte_count, cause })?;
         self.memory.publish(header::FILE_WORD_COUNT, word_count as u64);
         if let Some(mut previous) = previous {

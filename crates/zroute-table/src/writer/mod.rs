@@ -7,6 +7,7 @@ mod file;
 mod free_space;
 mod heap;
 mod prefetch;
+mod removal;
 mod rows;
 #[cfg(test)]
 pub(crate) mod tests;
@@ -28,20 +29,13 @@ use crate::{
     shared_memory::{MemoryWriter, WORD_BYTES},
 };
 
-/// The most words of the nodes that one change copies, on the paths of its old and its new row.
-const MAX_COPIED_WORDS_PER_CHANGE: usize = 4096;
-/// The most words that one change adds, when it bursts a list. A burst less than quadruples the list's words.
-const MAX_BURST_WORDS_PER_CHANGE: usize = 128;
-/// The most words of trie nodes for each new row.
-const MAX_TRIE_WORDS_PER_ROW: usize = 8;
-/// Stays free for the calls that have no way to report a full file system.
-const SLACK_WORDS: usize = 8192;
 const ANONYMOUS_SEED: u64 = 0x7a72_6f75_7465;
 
 /// Stores rows and keeps the route index that [`Reader`]s see.
 ///
 /// Call [`reserve`](Self::reserve), then [`upsert_row`](Self::upsert_row) and [`delete_row`](Self::delete_row), then
 /// [`commit`](Self::commit). Without a reservation the table still grows, but panics if the file system is full.
+/// Deletions, withdrawals and the removal of an owner need no reservation, whatever their number.
 /// Methods also panic on arguments that the caller should have validated: a name above 63 bytes, metadata above
 /// [`MAX_METADATA_BYTES`](crate::MAX_METADATA_BYTES), a weight of zero, or an index that this writer did not return.
 pub struct Writer {
@@ -164,7 +158,7 @@ impl Writer {
 
     /// From the next commit, keeps the owner's rows below `version` stored but not routed.
     ///
-    /// A new value costs a pass over the owner's rows, each of which counts as a change for [`Self::reserve`].
+    /// A new value costs a pass over the owner's rows. With a lower one, each counts as a change for [`Self::reserve`].
     pub fn set_min_routable_version(&mut self, owner: OwnerIndex, version: u64) {
         self.rows.set_min_routable_version(&self.heap, owner, version);
     }
@@ -191,6 +185,11 @@ impl Writer {
         self.rows.get_row_count(owner)
     }
 
+    /// Returns the bytes of the owner's records, in constant time. Its share of the indexes is not included.
+    pub fn get_owner_bytes(&self, owner: OwnerIndex) -> usize {
+        self.rows.get_owner(owner).record_word_count * WORD_BYTES
+    }
+
     /// Returns the number of all rows in any state.
     pub fn get_total_row_count(&self) -> usize {
         self.rows.row_count
@@ -213,11 +212,15 @@ impl Writer {
             return Err(CapacityError::Rows);
         }
         let record_words = change_count * (MAX_FIXED_WORDS + 1) + byte_count / WORD_BYTES;
-        let change_count = change_count + self.rows.toggles.len();
-        let trie_words = change_count * MAX_TRIE_WORDS_PER_ROW
-            + (change_count * MAX_COPIED_WORDS_PER_CHANGE).min(self.tries.word_count)
-            + (change_count * MAX_BURST_WORDS_PER_CHANGE).min(3 * self.tries.word_count);
-        self.heap.reserve(record_words + trie_words + SLACK_WORDS, self.directory.get_growth_word_count(change_count))
+        // A change inserts at most one row into a trie, and removes at most one.
+        let insertion_count = change_count + self.rows.pending_insertion_count;
+        self.reserve_words(record_words, insertion_count, insertion_count)
+    }
+
+    /// Keeps the table from growing beyond `byte_count`, as a full file system would, except for the 64 KiB that no
+    /// reservation can use. Space that the table already has stays available.
+    pub fn set_capacity_limit(&mut self, byte_count: Option<usize>) {
+        self.heap.set_capacity_limit(byte_count);
     }
 
     /// Inserts or replaces the owner's row with the ID of `row`.
@@ -228,6 +231,17 @@ impl Writer {
     /// Deletes a row, if it exists.
     pub fn delete_row(&mut self, owner: OwnerIndex, id: &str) {
         self.rows.delete_row(&self.heap, owner, id);
+    }
+
+    /// From the next commit, keeps a row stored but out of every lookup, until it is replaced or deleted.
+    /// Does nothing if the row does not exist.
+    pub fn withdraw_row(&mut self, owner: OwnerIndex, id: &str) {
+        self.rows.withdraw_row(&mut self.heap, owner, id);
+    }
+
+    /// Returns whether the row exists and has been withdrawn since it was written.
+    pub fn is_row_withdrawn(&self, owner: OwnerIndex, id: &str) -> bool {
+        self.rows.is_row_withdrawn(&self.heap, owner, id)
     }
 
     /// Prepares one bounded batch of replaced blocks for reuse, which a later change would otherwise have to do.

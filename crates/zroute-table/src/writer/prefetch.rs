@@ -54,7 +54,7 @@ impl Writer {
         for (app, range) in split_range(toggles, 0..toggles.len() as u32, |toggle| toggle.app_hash) {
             let Some(link) = find_slot(words, buckets, app[0].app_hash, |_, root| Ok(Some(root)))? else { continue };
             cursors.push((link, range));
-            compared_roots.extend((!app.iter().any(|toggle| toggle.is_discarded)).then_some(link));
+            compared_roots.extend((!app.iter().any(|toggle| toggle.is_removal)).then_some(link));
         }
         sizes.clear();
         for level in 0..=LEVEL_COUNT {
@@ -63,7 +63,7 @@ impl Writer {
             for (link, range) in cursors.iter() {
                 let count_rows_after = |row_count: usize| {
                     let below = &toggles[range.start as usize..range.end as usize];
-                    let removed_count = below.iter().filter(|toggle| toggle.is_discarded).count();
+                    let removed_count = below.iter().filter(|toggle| toggle.is_removal).count();
                     (row_count + below.len()).saturating_sub(2 * removed_count)
                 };
                 let (old_size, new_size) = match link.get_kind() {

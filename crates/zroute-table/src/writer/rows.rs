@@ -17,6 +17,7 @@ use crate::{
 
 pub(super) struct Owner {
     pub(super) region: RegionIndex,
+    pub(super) record_word_count: usize,
     min_routable_version: u64,
     /// The offsets of the owner's records, by the hash of their ID.
     records: HashTable<u32>,
@@ -28,6 +29,8 @@ pub(super) struct RowStore {
     pub(super) row_count: usize,
     /// The uncommitted changes to the tries.
     pub(super) toggles: Vec<Toggle>,
+    /// The number of insertions among `toggles`.
+    pub(super) pending_insertion_count: usize,
     /// The offset and size of each record that the next commit retires.
     pub(super) replaced_records: Vec<(u32, u32)>,
     owners: Vec<Option<Owner>>,
@@ -35,6 +38,8 @@ pub(super) struct RowStore {
     record_bytes: Vec<u8>,
 }
 
+/// The top bit of a [`RecordHeader`], which is the only part of a record that changes. Readers ignore it.
+const WITHDRAWN_FLAG: u64 = 1 << 63;
 const PREFETCH_DISTANCE: usize = 16;
 /// The index searches whose cache misses are overlapped.
 const PREFETCH_BATCH_ROWS: usize = 32;
@@ -65,9 +70,14 @@ fn has_id(heap: &Heap, offset: u32, id: &[u8]) -> bool {
     are_labels_equal(get_id(heap, offset), id)
 }
 
+fn is_withdrawn(heap: &Heap, offset: usize) -> bool {
+    heap.memory.load(offset) & WITHDRAWN_FLAG != 0
+}
+
 fn is_indexed(heap: &Heap, offset: usize, min_routable_version: u64) -> bool {
     RecordHeader(heap.memory.load(offset)).get_state() == State::Running
         && heap.memory.load(offset + VERSION_WORD) >= min_routable_version
+        && !is_withdrawn(heap, offset)
 }
 
 /// `HashTable` takes its bucket from the low bits of a hash and its tag from the high bits.
@@ -110,7 +120,8 @@ impl RowStore {
     pub(super) fn add_owner(&mut self, owner: OwnerIndex, region: RegionIndex) {
         let index = usize::from(owner.0);
         self.owners.resize_with(self.owners.len().max(index + 1), || None);
-        self.owners[index] = Some(Owner { region, min_routable_version: 0, records: HashTable::new() });
+        self.owners[index] =
+            Some(Owner { region, record_word_count: 0, min_routable_version: 0, records: HashTable::new() });
     }
 
     pub(super) fn get_owner(&self, owner: OwnerIndex) -> &Owner {
@@ -131,9 +142,26 @@ impl RowStore {
     }
 
     pub(super) fn get_row<'a>(&self, heap: &'a Heap, owner: OwnerIndex, id: &str) -> Option<Row<'a>> {
+        Some(decode_record(get_record(heap, self.find_record(heap, owner, id)?).1))
+    }
+
+    #[inline]
+    fn find_record(&self, heap: &Heap, owner: OwnerIndex, id: &str) -> Option<usize> {
         let hash = widen_hash(hash_label(id.as_bytes(), self.seed));
         let &offset = self.get_owner(owner).records.find(hash, |&offset| has_id(heap, offset, id.as_bytes()))?;
-        Some(decode_record(get_record(heap, offset as usize).1))
+        Some(offset as usize)
+    }
+
+    pub(super) fn is_row_withdrawn(&self, heap: &Heap, owner: OwnerIndex, id: &str) -> bool {
+        self.find_record(heap, owner, id).is_some_and(|offset| is_withdrawn(heap, offset))
+    }
+
+    pub(super) fn withdraw_row(&mut self, heap: &mut Heap, owner: OwnerIndex, id: &str) {
+        let Some(offset) = self.find_record(heap, owner, id) else { return };
+        if is_indexed(heap, offset, self.get_owner(owner).min_routable_version) {
+            self.toggles.push(Toggle { is_removal: true, ..self.create_toggle(heap, offset) });
+        }
+        heap.memory.store(offset, heap.memory.load(offset) | WITHDRAWN_FLAG);
     }
 
     /// Each step is a short loop over many rows, so that its misses overlap in the processor's reorder buffer.
@@ -173,7 +201,8 @@ impl RowStore {
 
         let (seed, id) = (self.seed, row.id.as_bytes());
         let id_hash = hash_label(id, seed);
-        let Owner { region, min_routable_version, records } = self.get_owner_mut(owner);
+        let Owner { region, record_word_count, min_routable_version, records } = self.get_owner_mut(owner);
+        *record_word_count += header.get_word_count();
         let (key, min_routable_version) = (Key::new(region.0, owner.0, id_hash), *min_routable_version);
         let previous_size = records.allocation_size();
         if records.len() == records.capacity() {
@@ -194,7 +223,8 @@ impl RowStore {
         }
         if row.state == State::Running && row.version >= min_routable_version {
             let app_hash = hash_label(row.app.as_bytes(), seed);
-            self.toggles.push(Toggle { app_hash, key, entry: Entry::from_record(header, offset), is_discarded: false });
+            self.toggles.push(Toggle { app_hash, key, entry: Entry::from_record(header, offset), is_removal: false });
+            self.pending_insertion_count += 1;
         }
     }
 
@@ -235,7 +265,9 @@ impl RowStore {
         let mut toggles = std::mem::take(&mut self.toggles);
         let offsets = prefetch_ahead(heap, &self.get_owner(owner).records).map(|offset| offset as usize);
         let changed = offsets.filter(|&offset| is_indexed(heap, offset, previous) != is_indexed(heap, offset, version));
-        toggles.extend(changed.map(|offset| self.create_toggle(heap, offset)));
+        let (is_removal, previous_length) = (version > previous, toggles.len());
+        toggles.extend(changed.map(|offset| Toggle { is_removal, ..self.create_toggle(heap, offset) }));
+        self.pending_insertion_count += if is_removal { 0 } else { toggles.len() - previous_length };
         self.toggles = toggles;
     }
 
@@ -247,15 +279,17 @@ impl RowStore {
             app_hash: hash_label(&bytes[app..id], self.seed),
             key: Key::new(region.0, header.get_owner(), hash_label(&bytes[id..metadata], self.seed)),
             entry: Entry::from_record(header, offset),
-            is_discarded: false,
+            is_removal: false,
         }
     }
 
     fn discard_record(&mut self, heap: &Heap, offset: usize, min_routable_version: u64) {
         if is_indexed(heap, offset, min_routable_version) {
-            self.toggles.push(Toggle { is_discarded: true, ..self.create_toggle(heap, offset) });
+            self.toggles.push(Toggle { is_removal: true, ..self.create_toggle(heap, offset) });
         }
-        self.replaced_records.push((offset as u32, RecordHeader(heap.memory.load(offset)).get_word_count() as u32));
+        let header = RecordHeader(heap.memory.load(offset));
+        self.replaced_records.push((offset as u32, header.get_word_count() as u32));
+        self.get_owner_mut(OwnerIndex(header.get_owner())).record_word_count -= header.get_word_count();
         self.row_count -= 1;
     }
 }

@@ -7,6 +7,13 @@ use crate::layout::trie::{
     Total, encode_node_header, load_list,
 };
 
+/// The most words of the nodes on the path of one row.
+const MAX_PATH_WORDS: usize = 2048;
+/// The most words that one insertion adds, when it bursts a list. A burst less than quadruples the list's words.
+const MAX_BURST_WORDS_PER_ROW: usize = 128;
+/// The most words of trie nodes for each new row.
+const MAX_TRIE_WORDS_PER_ROW: usize = 8;
+
 pub(super) const VALID_TABLE: &str = "the writer reads only structures that it wrote";
 
 /// Removes `entry` from the app's trie if it is there, and inserts it otherwise.
@@ -15,15 +22,14 @@ pub(super) struct Toggle {
     pub(super) app_hash: u32,
     pub(super) key: Key,
     pub(super) entry: Entry,
-    /// Set on the last toggle of a record that was replaced or deleted. If that toggle is left after
-    /// [`normalize_toggles`], the trie has the record.
-    pub(super) is_discarded: bool,
+    /// If a removal is left after [`normalize_toggles`], the trie has the record.
+    pub(super) is_removal: bool,
 }
 
 impl Toggle {
     /// One integer, which a sort compares without a branch.
     fn get_sort_key(&self) -> u128 {
-        let record = (self.entry.get_offset() as u128) << 1 | u128::from(self.is_discarded);
+        let record = (self.entry.get_offset() as u128) << 1 | u128::from(self.is_removal);
         u128::from(self.app_hash) << 96 | u128::from(self.key.0) << 32 | record
     }
 }
@@ -42,6 +48,15 @@ pub(super) struct Tries {
     children: Vec<(u16, Subtree)>,
 }
 
+impl Tries {
+    /// Returns the most words that a commit allocates for these numbers of inserted and removed rows.
+    pub(super) fn get_commit_word_count(&self, insertion_count: usize, removal_count: usize) -> usize {
+        insertion_count * MAX_TRIE_WORDS_PER_ROW
+            + ((insertion_count + removal_count) * MAX_PATH_WORDS).min(self.word_count)
+            + (insertion_count * MAX_BURST_WORDS_PER_ROW).min(3 * self.word_count)
+    }
+}
+
 pub(super) struct TrieUpdate<'a> {
     pub(super) heap: &'a mut Heap,
     pub(super) tries: &'a mut Tries,
@@ -50,6 +65,34 @@ pub(super) struct TrieUpdate<'a> {
 
 fn merge_owners(mut owners: impl Iterator<Item = u16>) -> u16 {
     owners.next().filter(|&first| owners.all(|owner| owner == first)).unwrap_or(MIXED_OWNERS)
+}
+
+/// Returns what a parent holds about the list at `offset`. `entries` are sorted, and there is at least one.
+pub(super) fn summarize_list(offset: usize, entries: &[Entry]) -> Subtree {
+    Subtree {
+        link: Link::new(Kind::List, offset),
+        owner: merge_owners([entries[0], entries[entries.len() - 1]].into_iter().map(Entry::get_owner)),
+        total: entries.iter().fold(Total::default(), |total, entry| total + entry.to_subtree().total),
+    }
+}
+
+/// Returns what a parent holds about the branch at `offset`.
+pub(super) fn summarize_branch(offset: usize, children: &[(u16, Subtree)]) -> Subtree {
+    Subtree {
+        link: Link::new(Kind::Branch, offset),
+        owner: merge_owners(children.iter().map(|child| child.1.owner)),
+        total: children.iter().fold(Total::default(), |total, child| total + child.1.total),
+    }
+}
+
+pub(super) fn store_branch_body(heap: &mut Heap, offset: usize, children: &[(u16, Subtree)]) {
+    let totals = children.iter().scan(Total::default(), |sum, child| {
+        *sum = *sum + child.1.total;
+        Some(sum.0)
+    });
+    heap.memory.store_all(offset + 1, totals);
+    let words = children.iter().map(|&(digit, child)| child.encode_child(digit));
+    heap.memory.store_all(offset + 1 + children.len(), words);
 }
 
 /// Returns the size of the block for a node. A list that grows or shrinks by a few rows can then reuse its predecessors'.
@@ -81,7 +124,10 @@ pub(super) fn normalize_toggles(toggles: &mut Vec<Toggle>) {
     toggles.sort_unstable_by_key(Toggle::get_sort_key);
     let mut length = 0;
     for index in 0..toggles.len() {
-        if length > 0 && toggles[length - 1].entry == toggles[index].entry {
+        // The insertions of a record precede its removals, each of which cancels one of them.
+        let cancels =
+            |last: &Toggle| last.entry == toggles[index].entry && last.is_removal != toggles[index].is_removal;
+        if toggles[..length].last().is_some_and(cancels) {
             length -= 1;
         } else {
             toggles[length] = toggles[index];
@@ -144,8 +190,7 @@ impl TrieUpdate<'_> {
                 (None, None) => {}
             }
         }
-        let total = self.tries.children[base..].iter().fold(Total::default(), |total, child| total + child.1.total);
-        let owner = merge_owners(self.tries.children[base..].iter().map(|child| child.1.owner));
+        let Subtree { owner, total, .. } = summarize_branch(0, &self.tries.children[base..]);
         // Collapsing at half of the limit keeps a list at the limit from bursting and collapsing on alternate commits.
         if total.get_row_count() <= get_list_limit(owner) / 2 {
             self.tries.entries.clear();
@@ -155,16 +200,7 @@ impl TrieUpdate<'_> {
         }
         let length = self.tries.children.len() - base;
         let offset = self.allocate_node(length, 2 * length);
-        let children = &self.tries.children[base..];
-        let totals = children.iter().scan(Total::default(), |sum, child| {
-            *sum = *sum + child.1.total;
-            Some(sum.0)
-        });
-        self.heap.memory.store_all(offset + 1, totals);
-        self.heap
-            .memory
-            .store_all(offset + 1 + length, children.iter().map(|&(digit, child)| child.encode_child(digit)));
-
+        store_branch_body(self.heap, offset, &self.tries.children[base..]);
         self.tries.children.truncate(base);
         Some(Subtree { link: Link::new(Kind::Branch, offset), owner, total })
     }
@@ -172,8 +208,7 @@ impl TrieUpdate<'_> {
     /// Pushes the children of a branch and retires it.
     fn take_children(&mut self, link: Link, level: usize) {
         let branch = Branch::load(self.heap.memory.get_words(), link, level).expect(VALID_TABLE);
-        let load = |index| (branch.load_digit(index).expect(VALID_TABLE), branch.load_child(index).expect(VALID_TABLE));
-        self.tries.children.extend((0..branch.len()).map(load));
+        self.tries.children.extend(branch.iter_children().map(|child| child.expect(VALID_TABLE)));
         self.retire_node(link, 2 * branch.len());
     }
 
@@ -208,13 +243,8 @@ impl TrieUpdate<'_> {
             return self.tries.entries.first().map(|entry| entry.to_subtree());
         }
         let offset = self.allocate_node(length, length);
-        let entries = &self.tries.entries;
-        self.heap.memory.store_all(offset + 1, entries.iter().map(|entry| entry.0));
-        Some(Subtree {
-            link: Link::new(Kind::List, offset),
-            owner: merge_owners([entries[0], entries[length - 1]].into_iter().map(Entry::get_owner)),
-            total: entries.iter().fold(Total::default(), |total, entry| total + entry.to_subtree().total),
-        })
+        self.heap.memory.store_all(offset + 1, self.tries.entries.iter().map(|entry| entry.0));
+        Some(summarize_list(offset, &self.tries.entries))
     }
 
     fn allocate_node(&mut self, length: usize, body_word_count: usize) -> usize {

@@ -3,6 +3,7 @@
 mod capacity;
 mod files;
 mod fixture;
+mod full;
 mod incomplete;
 mod model;
 mod routing;

@@ -1,0 +1,120 @@
+//! Tables that cannot grow.
+
+use std::collections::BTreeSet;
+
+use zroute_table::{CapacityError, LookupError, OwnerIndex, OwnerVisibility, Reader, Row, Writer};
+
+use crate::fixture::{add_owners, create_anonymous_table, create_row, run_on_tmpfs};
+
+/// Half of the rows are in one app, and the others in apps of many sizes.
+fn format_app(index: usize) -> String {
+    if index.is_multiple_of(2) {
+        "web".to_owned()
+    } else {
+        (index.isqrt() * 8 + index % 8 * (index % 5 / 3)).to_string()
+    }
+}
+
+/// Writes rows until not even one more can be reserved, and returns their number.
+fn fill_table(writer: &mut Writer, owners: &[OwnerIndex]) -> usize {
+    let mut row_count = 0;
+    for batch_size in [1000, 50, 1] {
+        while writer.reserve(batch_size, batch_size * 20).is_ok() {
+            for index in row_count..row_count + batch_size {
+                writer.upsert_row(owners[index % owners.len()], &create_row(&index.to_string(), &format_app(index)));
+            }
+            writer.commit();
+            row_count += batch_size;
+        }
+    }
+    assert!(matches!(writer.reserve(1, 20), Err(CapacityError::Storage { .. })));
+    row_count
+}
+
+fn list_routed_rows(reader: &Reader) -> BTreeSet<usize> {
+    let apps = reader.list_apps().or_else(LookupError::into_last_known).unwrap();
+    let lookup = |app: String| reader.lookup(&app, usize::MAX).or_else(LookupError::into_last_known).unwrap();
+    apps.into_iter().flat_map(lookup).map(|instance| instance.id().parse().unwrap()).collect()
+}
+
+fn check_removals_from_full_table(mut writer: Writer) {
+    let (owners, reader) = (add_owners(&mut writer, 101, 5), writer.create_reader().unwrap());
+    writer.set_owner_visibility(owners[1], OwnerVisibility::LastKnown);
+    let row_count = fill_table(&mut writer, &owners);
+    assert!(row_count > 10_000, "{row_count} rows");
+    writer.set_owner_visibility(owners[1], OwnerVisibility::Routable);
+    let mut expected = BTreeSet::from_iter(0..row_count);
+    // Withdrawals free no record. They come one to a commit, and then many.
+    for (remainder, commit_size) in [(0, 1), (1, 7), (2, usize::MAX), (3, usize::MAX)] {
+        for (count, index) in (remainder..row_count).step_by(7).enumerate() {
+            writer.withdraw_row(owners[index % owners.len()], &index.to_string());
+            expected.remove(&index);
+            if count % commit_size == 0 {
+                writer.commit();
+            }
+        }
+        writer.commit();
+        assert_eq!(list_routed_rows(&reader), expected);
+    }
+    assert_eq!(writer.get_total_row_count(), row_count);
+    assert!(writer.is_row_withdrawn(owners[0], "0") && !writer.is_row_withdrawn(owners[4], "4"));
+    assert_eq!(writer.get_row(owners[0], "0"), Some(create_row("0", "web")));
+
+    writer.set_min_routable_version(owners[5], 2);
+    (0..row_count).step_by(3).for_each(|index| writer.delete_row(owners[index % owners.len()], &index.to_string()));
+    writer.remove_owner(owners[6]);
+    expected.retain(|index| index % 3 != 0 && ![5, 6].contains(&(index % owners.len())));
+    assert_eq!(list_routed_rows(&reader), expected);
+    owners[7..].iter().for_each(|&owner| writer.remove_owner(owner));
+    writer.reserve(1, 20).unwrap();
+    writer.upsert_row(owners[1], &create_row("1", "web"));
+    writer.commit();
+    assert!(!writer.is_row_withdrawn(owners[1], "1") && list_routed_rows(&reader).contains(&1));
+}
+
+#[test]
+fn rows_are_withdrawn_and_deleted_on_a_full_tmpfs() {
+    run_on_tmpfs("4m", |directory| check_removals_from_full_table(Writer::create(directory.join("table")).unwrap()));
+}
+
+#[test]
+fn rows_are_withdrawn_and_deleted_at_the_capacity_limit() {
+    let mut writer = Writer::create_anonymous().unwrap();
+    writer.set_capacity_limit(Some(2 << 20));
+    check_removals_from_full_table(writer);
+}
+
+#[test]
+fn limit_below_the_current_size_stops_only_growth() {
+    let (mut writer, reader, owners) = create_anonymous_table(1, 1);
+    (0..1000).for_each(|index| writer.upsert_row(owners[0], &create_row(&index.to_string(), "web")));
+    writer.commit();
+    assert_eq!(writer.get_owner_bytes(owners[0]), 1000 * 48);
+    writer.set_capacity_limit(Some(0));
+    assert!(writer.reserve(1000, 0).is_err());
+    (1..1000).for_each(|index| writer.delete_row(owners[0], &index.to_string()));
+    writer.commit();
+    assert_eq!((list_routed_rows(&reader), writer.get_owner_bytes(owners[0])), (BTreeSet::from([0]), 48));
+    writer.set_capacity_limit(None);
+    writer.reserve(100_000, 0).unwrap();
+}
+
+#[test]
+fn table_of_14_mib_is_rewritten_in_slices_on_a_tmpfs_of_24_mib() {
+    run_on_tmpfs("24m", |directory| {
+        for (owner_count, app_count) in [(1, 1), (3000, 1), (30, 5000), (30, 150_000)] {
+            let mut writer = Writer::create(directory.join("table")).unwrap();
+            let owners = add_owners(&mut writer, owner_count, owner_count.min(35));
+            for (version, start) in (1..=3).flat_map(|version| (0..150).map(move |slice| (version, slice * 1000))) {
+                writer.reserve(1000, 1000 * 48).unwrap();
+                for index in (start..start + 1000).map(|index| index * (6 * version as usize - 5) % 150_000) {
+                    let (id, app) = (format!("{index:014}"), format!("{:010}", index % app_count));
+                    let row = Row { metadata: &[0; 24], version, ..create_row(&id, &app) };
+                    writer.upsert_row(owners[index % owner_count], &row);
+                }
+                writer.commit();
+            }
+            assert!(writer.get_used_bytes() > 14 << 20 && writer.get_total_row_count() == 150_000);
+        }
+    });
+}
