@@ -12,8 +12,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use tempfile::TempDir;
 use zroute_client::Client;
+use zroute_emulator::{Controller, CutId};
 use zroute_transport::ClusterKey;
-use zroute_transport::emulation::{Controller, CutId};
 
 use crate::agent::Launch;
 use crate::reaper::Reaper;

@@ -2,9 +2,11 @@
 
 use std::fmt;
 
+use zroute_sys::decode_utf8;
+
 use crate::{
     error::ReadResult,
-    shared_memory::{WORD_BYTES, Words, decode_utf8},
+    shared_memory::{WORD_BYTES, Words},
 };
 
 pub(crate) const MAX_LABEL_BYTES: usize = 63;

@@ -51,7 +51,7 @@ mod layout;
 mod reader;
 mod row;
 #[allow(unsafe_code)]
-pub mod shared_memory;
+mod shared_memory;
 mod visibility;
 mod writer;
 

@@ -1,14 +1,13 @@
-//! Memory that several processes share, as atomic words. This is the only module with `unsafe` code.
+//! Memory that several processes share, as atomic words. This is the crate's only module with `unsafe` code.
 //!
 //! Every store, and every load that can be concurrent with a store, is an atomic access to an aligned `u64`.
 //! The files must not be truncated while they are mapped: as with any mapping, an access would raise `SIGBUS`.
 
 use std::{
-    fs::{File, Metadata, OpenOptions},
+    fs::{File, Metadata},
     io,
-    ops::{Deref, Range},
-    os::unix::fs::{MetadataExt, OpenOptionsExt},
-    path::Path,
+    ops::Range,
+    os::unix::fs::MetadataExt,
     slice,
     sync::{
         Arc,
@@ -27,60 +26,6 @@ pub(crate) const WORD_BYTES: usize = size_of::<u64>();
 const CACHE_LINE_WORDS: usize = 8;
 /// A table is mapped once at its maximum size, 8 GiB, so that growth moves nothing and keeps the page tables.
 pub(crate) const MAX_WORD_COUNT: usize = 1 << 30;
-
-/// A file of atomic words that every process that opens it can read and write.
-#[derive(Debug)]
-pub struct SharedWords(MmapRaw);
-
-impl SharedWords {
-    /// Creates the file with `word_count` zero words and mode 0600. Fails if `path` exists.
-    pub fn create(path: impl AsRef<Path>, word_count: usize) -> io::Result<Self> {
-        let file = OpenOptions::new().read(true).write(true).create_new(true).mode(0o600).open(path)?;
-        allocate_words(&file, 0..word_count)?;
-        Ok(Self(MmapRaw::map_raw(&file)?))
-    }
-
-    /// Maps the whole of an existing file.
-    pub fn open(path: impl AsRef<Path>) -> io::Result<Self> {
-        Ok(Self(MmapRaw::map_raw(&OpenOptions::new().read(true).write(true).open(path)?)?))
-    }
-}
-
-impl Deref for SharedWords {
-    type Target = [AtomicU64];
-
-    fn deref(&self) -> &[AtomicU64] {
-        // SAFETY: the mapping is page-aligned, writable and lives as long as `self`. Any bits are a valid `AtomicU64`.
-        unsafe { slice::from_raw_parts(self.0.as_ptr().cast(), self.0.len() / WORD_BYTES) }
-    }
-}
-
-/// Like [`str::from_utf8`], which takes several times as long for the short ASCII strings of a row.
-#[inline(always)]
-pub fn decode_utf8(bytes: &[u8]) -> Option<&str> {
-    let is_ascii = match (bytes.first_chunk(), bytes.last_chunk()) {
-        (Some(&first), Some(&last)) if bytes.len() <= 2 * WORD_BYTES => {
-            (u64::from_ne_bytes(first) | u64::from_ne_bytes(last)) & u64::from_ne_bytes([0x80; WORD_BYTES]) == 0
-        }
-        _ => bytes.is_ascii(),
-    };
-    // SAFETY: ASCII is valid UTF-8. The two words above cover all of the bytes.
-    if is_ascii { Some(unsafe { str::from_utf8_unchecked(bytes) }) } else { str::from_utf8(bytes).ok() }
-}
-
-/// Returns the free pages inside glibc's heaps to the operating system. Other allocators do that by themselves.
-///
-/// The growth of a table's private indexes leaves such pages. Each heap is locked meanwhile.
-pub fn release_free_pages() {
-    #[cfg(target_env = "gnu")]
-    {
-        // SAFETY: this is the signature in malloc_trim(3). The function is thread-safe and accepts any argument.
-        unsafe extern "C" {
-            safe fn malloc_trim(padding_bytes: usize) -> std::ffi::c_int;
-        }
-        malloc_trim(0);
-    }
-}
 
 /// Allocates the file's blocks now, so that a full file system gives an error here and no `SIGBUS` later.
 fn allocate_words(file: &File, range: Range<usize>) -> io::Result<()> {

@@ -9,16 +9,12 @@ use std::time::{Duration, Instant, SystemTime};
 
 use quinn_proto::{AckFrequencyConfig, ClientConfig, EndpointConfig, ServerConfig, TimeSource, VarInt};
 use serde::{Deserialize, Serialize};
-use zroute_proto::PROTOCOL_VERSION;
 
 use crate::congestion::FeedbackFactory;
 use crate::keys::ClusterKeys;
 use crate::socket::MAX_PACKET_BYTES;
 use crate::streams::STREAM_COUNT;
 use crate::tls::Credentials;
-
-/// The protocol versions that this build speaks.
-pub const PROTOCOL_VERSIONS: RangeInclusive<u16> = PROTOCOL_VERSION..=PROTOCOL_VERSION;
 
 /// The library would also accept six drafts of QUIC.
 const QUIC_VERSION: u32 = 1;
@@ -79,7 +75,7 @@ pub struct TransportConfig {
     pub keys: ClusterKeys,
     /// How datagrams are sent.
     pub live_transport: LiveTransport,
-    /// The state file of an [`emulation::Controller`](crate::emulation::Controller). `None` in production.
+    /// The state file of a [`zroute_emulator::Controller`]. `None` in production.
     pub emulation_path: Option<PathBuf>,
     /// The address under which the emulation file lists this node, if it is not the bound address.
     pub advertise_address: Option<SocketAddr>,
@@ -96,8 +92,8 @@ pub struct TransportConfig {
 }
 
 impl TransportConfig {
-    /// Returns the default settings.
-    pub fn new(address: SocketAddr, keys: ClusterKeys) -> Self {
+    /// Returns the default settings, which offer only `protocol_version`.
+    pub fn new(address: SocketAddr, keys: ClusterKeys, protocol_version: u16) -> Self {
         Self {
             address,
             keys,
@@ -105,7 +101,7 @@ impl TransportConfig {
             emulation_path: None,
             advertise_address: None,
             input_batch_interval: Duration::from_millis(2),
-            protocol_versions: PROTOCOL_VERSIONS,
+            protocol_versions: protocol_version..=protocol_version,
             handshake_timeout: Duration::from_secs(10),
             max_partial_bytes: 512 << 20,
         }

@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use quinn_proto::{Event, StreamEvent};
-use zroute_proto::{ConnectionId, MAX_DATAGRAM_BYTES};
+use zroute_network::{ConnectionId, MAX_DATAGRAM_BYTES, Route};
 
 use crate::event::{CloseReason, TransportEvent};
 use crate::key_proof::{create_key_proofs, verify_key_proofs};
@@ -11,7 +11,6 @@ use crate::keys::ClusterKeys;
 use crate::noise;
 use crate::receiver::StreamReceiver;
 use crate::sender::Sender;
-use crate::socket::Route;
 use crate::streams::{STREAM_COUNT, StreamKind};
 use crate::tls::Credentials;
 

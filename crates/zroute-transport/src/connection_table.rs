@@ -5,7 +5,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Instant;
 
-use zroute_proto::ConnectionId;
+use zroute_network::ConnectionId;
 
 use crate::congestion::SenderCounts;
 use crate::connection::{Connection, Phase};

@@ -2,7 +2,7 @@
 //!
 //! Encryption waits for the flush, so that a burst for one peer can be padded to one size and sent in one system call.
 
-use zroute_proto::{ConnectionId, MAX_DATAGRAM_BYTES};
+use zroute_network::{ConnectionId, MAX_DATAGRAM_BYTES};
 
 use crate::connection_table::ConnectionTable;
 use crate::egress::Egress;

@@ -4,10 +4,12 @@ use std::io;
 use std::sync::Arc;
 
 use quinn_proto::Transmit;
+use zroute_emulator::Emulator;
+use zroute_network::{Batch, PacketSender, Route};
 
-use crate::emulation::Emulator;
 use crate::event::Statistics;
-use crate::socket::{Batch, Route, Socket};
+use crate::noise::Header;
+use crate::socket::Socket;
 
 pub(crate) struct Egress {
     pub(crate) socket: Arc<Socket>,
@@ -39,7 +41,7 @@ impl Egress {
     fn send_copy(&mut self, route: Route, segment_bytes: usize) -> bool {
         let batch = Batch { route, bytes: &self.buffer, segment_bytes };
         let result = match &mut self.emulator {
-            Some(emulator) => emulator.send(batch),
+            Some(emulator) => emulator.send(batch, Header::parse(batch.bytes).is_some()),
             None => self.socket.send(batch),
         };
         if result.is_ok() {

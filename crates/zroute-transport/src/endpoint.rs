@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use bytes::{Bytes, BytesMut};
 use quinn_proto::{ClientConfig, ConnectionHandle, DatagramEvent, Incoming};
-use zroute_proto::ConnectionId;
+use zroute_network::{Batch, ConnectionId, Route};
 
 use crate::config::{TransportConfig, create_client_config, create_endpoint_config, create_server_config};
 use crate::connection::{Connection, Phase};
@@ -16,7 +16,7 @@ use crate::event::{CloseReason, TransportEvent};
 use crate::keys::ClusterKeys;
 use crate::noise::Header;
 use crate::sender::{Progress, transmit_packets};
-use crate::socket::{Batch, MAX_PACKET_BYTES, Route, canonicalize_address};
+use crate::socket::{MAX_PACKET_BYTES, canonicalize_address};
 use crate::tls::Credentials;
 
 /// Bound on connections in any phase. Further attempts fail as overloaded.

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use quinn_proto::{ConnectionError, TransportErrorCode, VarInt};
 use rustls::AlertDescription;
 use serde::Serialize;
-use zroute_proto::{Channel, ConnectionId};
+use zroute_network::{Channel, ConnectionId};
 
 /// An input from the network.
 #[derive(Debug, PartialEq, Eq)]

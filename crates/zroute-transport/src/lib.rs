@@ -1,6 +1,6 @@
 //! Authenticated datagrams and reliable channels between zroute agents on one UDP port.
 //!
-//! [`Transport`] implements [`zroute_proto::Network`] on QUIC, without an async runtime. It sends no keep-alives and has
+//! [`Transport`] implements [`zroute_network::Network`] on QUIC, without an async runtime. It sends no keep-alives and has
 //! no idle timeout: the protocol detects silence and closes connections. `docs/transport.md` describes the wire format,
 //! the limits and the measured performance.
 
@@ -12,7 +12,6 @@ mod connection;
 mod connection_table;
 mod datagram_queue;
 mod egress;
-pub mod emulation;
 mod endpoint;
 mod event;
 mod input_batching;
@@ -27,7 +26,7 @@ mod tls;
 mod transport;
 mod waker;
 
-pub use config::{LiveTransport, PROTOCOL_VERSIONS, TransportConfig};
+pub use config::{LiveTransport, TransportConfig};
 pub use event::{CloseReason, Statistics, TransportEvent};
 pub use keys::{ClusterKey, ClusterKeys, LoadKeysError, ParseKeysError};
 pub use transport::{BindError, Transport};

@@ -10,7 +10,7 @@
 use bytes::{Buf, BufMut, Bytes};
 use quinn_proto::Side;
 use snow::{Builder, HandshakeState, StatelessTransportState};
-use zroute_proto::MAX_DATAGRAM_BYTES;
+use zroute_network::MAX_DATAGRAM_BYTES;
 
 use crate::event::CloseReason;
 use crate::socket::MAX_PACKET_BYTES;

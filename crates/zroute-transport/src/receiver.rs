@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use bytes::{Buf, Bytes};
 use quinn_proto::ReadError;
-use zroute_proto::Channel;
+use zroute_network::Channel;
 
 use crate::config::SEND_WINDOW_BYTES;
 use crate::event::CloseReason;

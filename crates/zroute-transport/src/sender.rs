@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use quinn_proto::Dir;
-use zroute_proto::Channel;
+use zroute_network::Channel;
 
 use crate::congestion::{Class, CongestionController, FeedbackHandle, PACKET_PAYLOAD_BYTES, SenderCounts};
 use crate::egress::Egress;

@@ -1,10 +1,11 @@
 //! The UDP socket, with segmentation and receive offload.
 
 use std::io::{self, IoSliceMut};
-use std::net::{IpAddr, SocketAddr, UdpSocket};
+use std::net::{SocketAddr, UdpSocket};
 use std::os::fd::{AsFd, BorrowedFd};
 
 use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
+use zroute_network::{Batch, PacketSender, Route};
 
 /// Largest UDP payload: the 1,280-byte path MTU that QUIC assumes (RFC 9000, section 14), less the IPv6 and UDP headers.
 /// A larger one would need path MTU discovery, or a tunnel could pass the hellos and drop every full packet.
@@ -18,29 +19,6 @@ const RECEIVE_BUFFER_COUNT: usize = 8;
 const RECEIVE_BUFFER_BYTES: usize = 64 << 10;
 
 const _: () = assert!(MAX_BATCH_PACKETS * MAX_PACKET_BYTES <= u16::MAX as usize - 48);
-
-/// The two ends of a path.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Route {
-    /// The peer. An IPv4 address is never in its IPv6-mapped form.
-    pub(crate) address: SocketAddr,
-    /// The local address that the peer dialled, if the socket is bound to a wildcard address.
-    pub(crate) local_ip: Option<IpAddr>,
-}
-
-/// Consecutive packets for one peer. Each has `segment_bytes` bytes, except that the last may be shorter.
-#[derive(Clone, Copy)]
-pub(crate) struct Batch<'a> {
-    pub(crate) route: Route,
-    pub(crate) bytes: &'a [u8],
-    pub(crate) segment_bytes: usize,
-}
-
-impl Batch<'_> {
-    pub(crate) fn count_packets(&self) -> u64 {
-        self.bytes.len().div_ceil(self.segment_bytes) as u64
-    }
-}
 
 pub(crate) struct Socket {
     socket: UdpSocket,
@@ -67,8 +45,10 @@ impl Socket {
     pub(crate) fn get_max_batch_packets(&self) -> usize {
         self.state.max_gso_segments().min(MAX_BATCH_PACKETS)
     }
+}
 
-    pub(crate) fn send(&self, batch: Batch<'_>) -> io::Result<()> {
+impl PacketSender for Socket {
+    fn send(&self, batch: Batch<'_>) -> io::Result<()> {
         let destination = match batch.route.address {
             SocketAddr::V4(address) if self.address.is_ipv6() => (address.ip().to_ipv6_mapped(), address.port()).into(),
             address => address,

@@ -6,7 +6,7 @@ use std::mem;
 
 use bytes::{Buf, Bytes};
 use quinn_proto::{Dir, SendStream, Side, StreamId, WriteError};
-use zroute_proto::{Channel, MAX_DATAGRAM_BYTES};
+use zroute_network::{Channel, MAX_DATAGRAM_BYTES};
 
 use crate::event::CloseReason;
 use crate::key_proof::MAX_KEY_PROOF_BYTES;

@@ -7,13 +7,13 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use zroute_proto::{Channel, ConnectionId, MAX_DATAGRAM_BYTES, Network};
+use zroute_emulator::Emulator;
+use zroute_network::{Channel, ConnectionId, MAX_DATAGRAM_BYTES, Network};
 
 use crate::config::{LiveTransport, TransportConfig};
 use crate::connection_table::{SlotQueue, get_slot};
 use crate::datagram_queue::DatagramQueue;
 use crate::egress::Egress;
-use crate::emulation::Emulator;
 use crate::endpoint::Endpoint;
 use crate::event::{CloseReason, Statistics, TransportEvent};
 use crate::input_batching::InputBatching;

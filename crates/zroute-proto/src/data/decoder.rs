@@ -5,7 +5,7 @@
 use std::net::{IpAddr, SocketAddr};
 
 use serde::Deserialize;
-use zroute_table::shared_memory::decode_utf8;
+use zroute_sys::decode_utf8;
 
 use super::change::{Change, Content};
 

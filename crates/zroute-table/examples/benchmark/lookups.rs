@@ -9,7 +9,8 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use zroute_table::{InstanceBuffer, Query, Reader, State, shared_memory::SharedWords};
+use zroute_sys::SharedWords;
+use zroute_table::{InstanceBuffer, Query, Reader, State};
 
 use crate::{
     Arguments,

@@ -9,7 +9,7 @@ use std::{
 
 use proptest::prelude::*;
 use tempfile::TempDir;
-use zroute_table::{LookupError, OpenError, Reader, STALE_TIMEOUT, Writer, shared_memory::SharedWords};
+use zroute_table::{LookupError, OpenError, Reader, STALE_TIMEOUT, Writer};
 
 use crate::fixture::{add_owners, create_row, wait_until};
 
@@ -163,15 +163,6 @@ fn writer_does_not_replace_a_foreign_file() {
     assert!(Writer::create(&path).unwrap_err().to_string().contains("is not a route table"));
     assert!(writer.publish().is_err());
     assert_eq!(fs::read_to_string(&path).unwrap(), "important");
-}
-
-#[test]
-fn shared_words_are_the_same_in_every_mapping() {
-    let (_directory, path) = create_path();
-    let (first, second) = (SharedWords::create(&path, 3).unwrap(), SharedWords::open(&path).unwrap());
-    first[2].store(7, std::sync::atomic::Ordering::Relaxed);
-    assert_eq!(format!("{:?}", &*second), "[0, 0, 7]");
-    assert!(SharedWords::create(&path, 3).is_err());
 }
 
 proptest! {

@@ -13,9 +13,8 @@ use std::{
 
 use rustix::process::{Pid, Signal, kill_process};
 use xxhash_rust::xxh3::xxh3_64;
-use zroute_table::{
-    InstanceBuffer, LookupError, OwnerIndex, OwnerVisibility, Query, Reader, Row, Writer, shared_memory::SharedWords,
-};
+use zroute_sys::SharedWords;
+use zroute_table::{InstanceBuffer, LookupError, OwnerIndex, OwnerVisibility, Query, Reader, Row, Writer};
 
 use crate::fixture::{TestProcess, add_owners, create_row, wait_until};
 

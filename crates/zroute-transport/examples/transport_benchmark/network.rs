@@ -4,8 +4,8 @@ use std::time::{Duration, Instant};
 
 use rustix::time::{ClockId, clock_gettime};
 use tempfile::TempDir;
-use zroute_proto::{ConnectionId, Network};
-use zroute_transport::emulation::Controller;
+use zroute_emulator::Controller;
+use zroute_network::{ConnectionId, Network};
 use zroute_transport::{ClusterKey, Transport, TransportConfig, TransportEvent};
 
 pub(crate) struct Node {
@@ -31,7 +31,7 @@ impl Topology {
         let directory = TempDir::new().unwrap();
         let path = directory.path().join("emulation");
         let controller = Controller::create(&path, 1 + peer_rtts.len()).unwrap();
-        let mut config = TransportConfig::new(([127, 0, 0, 1], 0).into(), ClusterKey::generate().into());
+        let mut config = TransportConfig::new(([127, 0, 0, 1], 0).into(), ClusterKey::generate().into(), 1);
         config.emulation_path = Some(path);
         configure(&mut config);
         let bind_node = |region| {

@@ -4,7 +4,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use zroute_proto::{Channel, Network};
+use zroute_network::{Channel, Network};
 use zroute_transport::TransportEvent;
 
 use crate::network::{Node, Prober, Topology, format_percentiles, measure_extra_delay};

@@ -1,4 +1,4 @@
-use zroute_proto::Network;
+use zroute_network::Network;
 use zroute_transport::{CloseReason, ClusterKey};
 
 use crate::fixture::{Fixture, combine_keys};

@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use zroute_proto::{Channel, Network};
+use zroute_network::{Channel, Network};
 use zroute_transport::{CloseReason, TransportEvent};
 
 use crate::fixture::{Fixture, Node, create_message};

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use zroute_proto::{Channel, Network};
+use zroute_network::{Channel, Network};
 
 use crate::fixture::{Fixture, create_message};
 

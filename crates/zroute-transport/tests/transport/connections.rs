@@ -2,7 +2,7 @@ use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::thread;
 use std::time::Duration;
 
-use zroute_proto::{Channel, Network};
+use zroute_network::{Channel, Network};
 use zroute_transport::{BindError, CloseReason, Transport, TransportConfig};
 
 use crate::fixture::{Fixture, Node, create_message};

@@ -1,7 +1,7 @@
 use std::net::UdpSocket;
 use std::time::Duration;
 
-use zroute_proto::{Channel, MAX_DATAGRAM_BYTES, Network};
+use zroute_network::{Channel, MAX_DATAGRAM_BYTES, Network};
 use zroute_transport::LiveTransport;
 
 use crate::fixture::{Fixture, create_message};

@@ -2,8 +2,8 @@ use std::fs;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use zroute_proto::{ConnectionId, Network};
-use zroute_transport::emulation::{Controller, MAX_CUTS, MAX_NODES, PairCounters};
+use zroute_emulator::{Controller, MAX_CUTS, MAX_NODES, PairCounters};
+use zroute_network::{ConnectionId, Network};
 use zroute_transport::{BindError, Transport, TransportConfig};
 
 use crate::fixture::Fixture;

@@ -5,8 +5,8 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tempfile::TempDir;
-use zroute_proto::{Channel, ConnectionId, Network};
-use zroute_transport::emulation::Controller;
+use zroute_emulator::Controller;
+use zroute_network::{Channel, ConnectionId, Network};
 use zroute_transport::{CloseReason, ClusterKey, ClusterKeys, Transport, TransportConfig, TransportEvent};
 
 /// Only a failing test waits this long.
@@ -76,7 +76,7 @@ impl Fixture {
     }
 
     pub(crate) fn create_config(&self) -> TransportConfig {
-        let mut config = TransportConfig::new(([127, 0, 0, 1], 0).into(), self.key.clone().into());
+        let mut config = TransportConfig::new(([127, 0, 0, 1], 0).into(), self.key.clone().into(), 1);
         config.emulation_path = Some(self.directory.path().join("emulation"));
         config.handshake_timeout = TIMEOUT;
         config

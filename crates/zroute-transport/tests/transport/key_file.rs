@@ -43,7 +43,7 @@ fn secret_appears_in_no_error_or_debug_output() {
     let error = ClusterKeys::load(&path).unwrap_err();
     assert!(error.to_string().contains("cluster.key") && error.to_string().contains("line 1"));
 
-    let config = TransportConfig::new(([127, 0, 0, 1], 0).into(), key.into());
+    let config = TransportConfig::new(([127, 0, 0, 1], 0).into(), key.into(), 1);
     let output = format!("{error} {error:?} {config:?}");
     assert!(output.contains("ClusterKey(<secret>)") && !output.contains(&secret[..16]));
 }

@@ -18,7 +18,7 @@ const TRIM_INTERVAL: Duration = Duration::from_secs(10);
 pub(super) async fn trim_heaps() -> anyhow::Result<()> {
     loop {
         tokio::time::sleep(TRIM_INTERVAL).await;
-        tokio::task::spawn_blocking(zroute_table::shared_memory::release_free_pages).await?;
+        tokio::task::spawn_blocking(zroute_sys::release_free_pages).await?;
     }
 }
 

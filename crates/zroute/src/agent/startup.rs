@@ -13,9 +13,9 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
 use tracing_appender::non_blocking::ErrorCounter;
 use zroute_client::Status;
-use zroute_proto::{Config, Node, Startup};
+use zroute_proto::{Config, Node, PROTOCOL_VERSION, Startup};
 use zroute_table::Writer;
-use zroute_transport::{ClusterKeys, PROTOCOL_VERSIONS, Transport, TransportConfig};
+use zroute_transport::{ClusterKeys, Transport, TransportConfig};
 
 use super::data_directory::{CONTACTS_FILE, LOG_FILE, QUARANTINE_FILE, STATUS_FILE, lock_file};
 use super::driver::{Driver, DriverOutputs};
@@ -85,7 +85,7 @@ pub(super) fn start_agent(
         live_transport: settings.live_transport,
         emulation_path: settings.emulation_file.clone(),
         advertise_address: settings.advertise_addr,
-        ..TransportConfig::new(settings.gossip_addr, keys.clone())
+        ..TransportConfig::new(settings.gossip_addr, keys.clone(), PROTOCOL_VERSION)
     })?;
     let bind_listeners = async { settings.api_addr.iter().map(Listener::bind).collect::<anyhow::Result<_>>() };
     let (listeners, api_addresses): (Vec<_>, Vec<_>) = runtimes.lookups.block_on(bind_listeners)?;
@@ -111,7 +111,7 @@ pub(super) fn start_agent(
         dns_address: frontends.get_dns_address().map(|address| address.to_string()),
         xds_address: frontends.get_xds_address().map(|address| address.to_string()),
         agent_version: env!("CARGO_PKG_VERSION").to_owned(),
-        protocol_version: (*PROTOCOL_VERSIONS.end()).into(),
+        protocol_version: PROTOCOL_VERSION.into(),
         process_id: std::process::id(),
         ..Status::default()
     };

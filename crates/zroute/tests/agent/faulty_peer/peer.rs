@@ -101,7 +101,9 @@ impl FaultyPeer {
         let (sender, commands) = mpsc::channel::<Command>();
         thread::spawn(move || {
             let keys = ClusterKeys::parse(KEY).unwrap();
-            let transport = Transport::bind(TransportConfig::new(([127, 0, 0, 1], 0).into(), keys)).unwrap();
+            let transport =
+                Transport::bind(TransportConfig::new(([127, 0, 0, 1], 0).into(), keys, zroute_proto::PROTOCOL_VERSION))
+                    .unwrap();
             let config = Config { seeds: vec![target], ..Config::new(NAME, "nrt", transport.get_local_address()) };
             let (table, unix_time_us) =
                 (Writer::create_anonymous().unwrap(), SystemTime::UNIX_EPOCH.elapsed().unwrap().as_micros() as u64);

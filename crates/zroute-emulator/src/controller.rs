@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::state::{HeaderField, MAX_CUTS, MAX_NODES, MAX_REGIONS, NodeField, PairField, RegionField, State};
+use crate::state::{HeaderField, MAX_CUTS, MAX_NODES, MAX_REGIONS, NodeField, PairField, RegionField, State};
 
 /// Changes the emulated network of one host. A change applies to the next packet; packets in flight still arrive.
 ///

@@ -9,10 +9,9 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
+use zroute_network::{Batch, PacketSender, Route};
 
-use super::state::{NodeField, State};
-use crate::noise::Header;
-use crate::socket::{Batch, Route, Socket};
+use crate::state::{NodeField, State};
 
 /// Bound on the bytes that one transport has in flight. Further packets are dropped and counted.
 const MAX_DELAYED_BYTES: usize = 256 << 20;
@@ -24,6 +23,7 @@ pub(super) struct DelayedBatch {
     pub(super) route: Route,
     pub(super) bytes: Vec<u8>,
     pub(super) segment_bytes: usize,
+    pub(super) is_urgent: bool,
 }
 
 impl DelayedBatch {
@@ -34,7 +34,7 @@ impl DelayedBatch {
 
 #[derive(Default)]
 struct Schedule {
-    /// Noise packets, then QUIC packets. A thread that falls behind a large transfer sends the due Noise packets first.
+    /// Urgent packets, then the others. A thread that falls behind a large transfer sends the due urgent packets first.
     /// The key is the due time and a sequence number, which keeps the order of batches with equal times.
     queues: [BTreeMap<(u64, u64), DelayedBatch>; 2],
     next_sequence: u64,
@@ -62,12 +62,12 @@ pub(super) struct DelayQueue {
 }
 
 impl DelayQueue {
-    pub(super) fn start(state: Arc<State>, socket: Arc<Socket>) -> io::Result<Self> {
+    pub(super) fn start(state: Arc<State>, socket: Arc<dyn PacketSender>) -> io::Result<Self> {
         let schedule = Arc::<Mutex<Schedule>>::default();
         let (thread_state, thread_schedule) = (state.clone(), schedule.clone());
         let thread = thread::Builder::new()
             .name("emulator".into())
-            .spawn(move || send_until_stopped(&thread_state, &thread_schedule, &socket))?;
+            .spawn(move || send_until_stopped(&thread_state, &thread_schedule, &*socket))?;
         Ok(Self { state, schedule, thread: Some(thread) })
     }
 
@@ -82,7 +82,7 @@ impl DelayQueue {
         let key = (due_nanos, schedule.next_sequence);
         schedule.next_sequence += 1;
         schedule.byte_count += delayed.bytes.len();
-        schedule.queues[usize::from(Header::parse(&delayed.bytes).is_none())].insert(key, delayed);
+        schedule.queues[usize::from(!delayed.is_urgent)].insert(key, delayed);
         drop(schedule);
         if is_earliest && let Some(thread) = &self.thread {
             thread.thread().unpark();
@@ -102,7 +102,7 @@ impl Drop for DelayQueue {
     }
 }
 
-fn send_until_stopped(state: &State, schedule: &Mutex<Schedule>, socket: &Socket) {
+fn send_until_stopped(state: &State, schedule: &Mutex<Schedule>, socket: &dyn PacketSender) {
     loop {
         let mut schedule = schedule.lock();
         if schedule.is_stopped {

@@ -7,7 +7,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
 use xxhash_rust::xxh3::xxh3_64;
-use zroute_table::shared_memory::SharedWords;
+use zroute_sys::SharedWords;
 
 /// Largest number of nodes in one state file.
 pub const MAX_NODES: usize = 16_384;

@@ -1,8 +1,11 @@
-//! The services that the protocol needs from a transport.
+//! The interfaces of a transport: the services that the protocol needs from it, and the packets that it sends.
+
+mod packets;
 
 use std::net::SocketAddr;
 
 use bytes::Bytes;
+pub use packets::{Batch, PacketSender, Route};
 
 /// Largest datagram payload. With transport overhead it fits the minimum MTU of IPv6, 1,280 bytes.
 pub const MAX_DATAGRAM_BYTES: usize = 1190;

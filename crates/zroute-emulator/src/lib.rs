@@ -9,5 +9,5 @@ mod emulator;
 mod state;
 
 pub use controller::{Controller, Counters, CutId, PairCounters};
-pub(crate) use emulator::Emulator;
+pub use emulator::Emulator;
 pub use state::{MAX_CUTS, MAX_NODES, MAX_REGIONS};

@@ -6,18 +6,20 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use super::delay_queue::{DelayQueue, DelayedBatch, read_clock_nanos};
-use super::state::{NodeField, PairField, RegionField, State};
-use crate::socket::{Batch, Route, Socket};
+use zroute_network::{Batch, PacketSender, Route};
+
+use crate::delay_queue::{DelayQueue, DelayedBatch, read_clock_nanos};
+use crate::state::{NodeField, PairField, RegionField, State};
 
 /// A packet that would wait longer than this in a region's egress queue is dropped.
 const MAX_QUEUE_NANOS: u64 = 100_000_000;
 const IPV4_UDP_HEADER_BYTES: usize = 28;
 const IPV6_UDP_HEADER_BYTES: usize = 48;
 
-pub(crate) struct Emulator {
+/// Applies the state file to the packets of one socket.
+pub struct Emulator {
     state: Arc<State>,
-    socket: Arc<Socket>,
+    socket: Arc<dyn PacketSender>,
     address: SocketAddr,
     /// Resolved on demand, because the controller may list `address` after the transport has started.
     node: Option<usize>,
@@ -30,6 +32,7 @@ struct Conditions {
     source: usize,
     source_region: usize,
     destination_region: usize,
+    is_urgent: bool,
     is_cut: bool,
     delivery_probability: f64,
     delay_nanos: u64,
@@ -38,14 +41,16 @@ struct Conditions {
 }
 
 impl Emulator {
-    pub(crate) fn open(path: &Path, socket: Arc<Socket>, address: SocketAddr) -> io::Result<Self> {
+    /// Opens the state file at `path`, which lists the node of `socket` under `address`.
+    pub fn open(path: &Path, socket: Arc<dyn PacketSender>, address: SocketAddr) -> io::Result<Self> {
         let state = Arc::new(State::open(path)?);
         let delay_queue = DelayQueue::start(state.clone(), socket.clone())?;
         Ok(Self { state, socket, address, node: None, delay_queue, random: fastrand::Rng::new() })
     }
 
-    pub(crate) fn send(&mut self, batch: Batch<'_>) -> io::Result<()> {
-        let Some(conditions) = self.read_conditions(batch.route.address) else {
+    /// Drops, delays or sends `batch`. If the emulator falls behind, it sends the due batches with `is_urgent` first.
+    pub fn send(&mut self, batch: Batch<'_>, is_urgent: bool) -> io::Result<()> {
+        let Some(conditions) = self.read_conditions(batch.route.address, is_urgent) else {
             return self.socket.send(batch);
         };
         if conditions.is_cut {
@@ -97,7 +102,7 @@ impl Emulator {
         Ok(())
     }
 
-    fn read_conditions(&mut self, address: SocketAddr) -> Option<Conditions> {
+    fn read_conditions(&mut self, address: SocketAddr, is_urgent: bool) -> Option<Conditions> {
         let state = &self.state;
         self.node = self.node.or_else(|| state.find_node(self.address));
         let (source, destination) = (self.node?, state.find_node(address)?);
@@ -117,6 +122,7 @@ impl Emulator {
             source,
             source_region,
             destination_region,
+            is_urgent,
             is_cut: cuts != [0; 4],
             delivery_probability: losses.iter().map(|&bits| 1.0 - f64::from_bits(bits)).product(),
             delay_nanos: load_pair(PairField::DelayNanos)
@@ -138,7 +144,8 @@ impl Emulator {
     }
 
     fn delay(&self, conditions: &Conditions, departure_nanos: u64, route: Route, bytes: Vec<u8>, segment_bytes: usize) {
-        let delayed = DelayedBatch { source: conditions.source, route, bytes, segment_bytes };
+        let delayed =
+            DelayedBatch { source: conditions.source, route, bytes, segment_bytes, is_urgent: conditions.is_urgent };
         self.delay_queue.push(departure_nanos + conditions.delay_nanos, delayed);
     }
 

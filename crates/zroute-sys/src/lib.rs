@@ -1,0 +1,88 @@
+//! Safe wrappers for the `unsafe` operations that zroute needs outside the route table.
+
+#![allow(unsafe_code)]
+
+use std::fs::OpenOptions;
+use std::io;
+use std::ops::Deref;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
+use std::slice;
+use std::sync::atomic::AtomicU64;
+
+use memmap2::MmapRaw;
+use rustix::fs::{FallocateFlags, fallocate};
+
+const WORD_BYTES: usize = size_of::<u64>();
+
+/// A file of atomic words that every process that opens it can read and write.
+#[derive(Debug)]
+pub struct SharedWords(MmapRaw);
+
+impl SharedWords {
+    /// Creates the file with `word_count` zero words and mode 0600. Fails if `path` exists.
+    pub fn create(path: impl AsRef<Path>, word_count: usize) -> io::Result<Self> {
+        let file = OpenOptions::new().read(true).write(true).create_new(true).mode(0o600).open(path)?;
+        // Allocating now turns a full file system into an error here instead of a `SIGBUS` later.
+        fallocate(&file, FallocateFlags::empty(), 0, word_count.saturating_mul(WORD_BYTES) as u64)?;
+        Ok(Self(MmapRaw::map_raw(&file)?))
+    }
+
+    /// Maps the whole of an existing file.
+    pub fn open(path: impl AsRef<Path>) -> io::Result<Self> {
+        Ok(Self(MmapRaw::map_raw(&OpenOptions::new().read(true).write(true).open(path)?)?))
+    }
+}
+
+impl Deref for SharedWords {
+    type Target = [AtomicU64];
+
+    fn deref(&self) -> &[AtomicU64] {
+        // SAFETY: the mapping is page-aligned, writable and lives as long as `self`. Any bits are a valid `AtomicU64`.
+        unsafe { slice::from_raw_parts(self.0.as_ptr().cast(), self.0.len() / WORD_BYTES) }
+    }
+}
+
+/// Like [`str::from_utf8`], which takes several times as long for the short ASCII strings of a row.
+#[inline(always)]
+pub fn decode_utf8(bytes: &[u8]) -> Option<&str> {
+    let is_ascii = match (bytes.first_chunk(), bytes.last_chunk()) {
+        (Some(&first), Some(&last)) if bytes.len() <= 2 * WORD_BYTES => {
+            (u64::from_ne_bytes(first) | u64::from_ne_bytes(last)) & u64::from_ne_bytes([0x80; WORD_BYTES]) == 0
+        }
+        _ => bytes.is_ascii(),
+    };
+    // SAFETY: ASCII is valid UTF-8. The two words above cover all of the bytes.
+    if is_ascii { Some(unsafe { str::from_utf8_unchecked(bytes) }) } else { str::from_utf8(bytes).ok() }
+}
+
+/// Returns the free pages inside glibc's heaps to the operating system. Other allocators do that by themselves.
+///
+/// Each heap is locked meanwhile.
+pub fn release_free_pages() {
+    #[cfg(target_env = "gnu")]
+    {
+        // SAFETY: this is the signature in malloc_trim(3). The function is thread-safe and accepts any argument.
+        unsafe extern "C" {
+            safe fn malloc_trim(padding_bytes: usize) -> std::ffi::c_int;
+        }
+        malloc_trim(0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::Ordering;
+
+    use super::*;
+
+    #[test]
+    fn shared_words_are_the_same_in_every_mapping() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("words");
+        let (first, second) = (SharedWords::create(&path, 3).unwrap(), SharedWords::open(&path).unwrap());
+        first[2].store(7, Ordering::Relaxed);
+        assert_eq!(format!("{:?}", &*second), "[0, 0, 7]");
+        assert!(SharedWords::create(&path, 3).is_err());
+    }
+}
