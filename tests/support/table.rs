@@ -75,7 +75,8 @@ impl TestTable {
         let owner = table.get_owner(node);
         table.version += 1;
         let address = address.parse().unwrap();
-        let row = Row { id, app, address, state, weight, metadata: &[], version: table.version, checksum: 0 };
+        let row =
+            Row { id, app, address, state, weight, metadata: &[], version: table.version, checksum: 0, health: &[] };
         table.writer.reserve(1, id.len() + app.len()).unwrap();
         table.writer.upsert_row(owner, &row);
         table.writer.commit();

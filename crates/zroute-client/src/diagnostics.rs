@@ -23,6 +23,10 @@ pub enum Verdict {
     HostRebooted,
     /// An operator muted the owner on this node.
     Muted,
+    /// The row's lease was not renewed.
+    Expired,
+    /// The row's check does not pass.
+    Unhealthy,
     /// A cause that only a newer agent knows.
     #[serde(other)]
     Unknown,
@@ -39,6 +43,8 @@ impl Verdict {
             Self::Masked => "masked",
             Self::HostRebooted => "host_rebooted",
             Self::Muted => "muted",
+            Self::Expired => "expired",
+            Self::Unhealthy => "unhealthy",
             Self::Unknown => "unknown",
         }
     }

@@ -33,6 +33,7 @@ pub use error::{Error, ErrorBody, ErrorDetail};
 pub use fleet::{Member, MemberStatus, Members, Region, RegionLink, Regions, Status, Survey, SurveyNode};
 pub use json_lines::JsonLines;
 pub use rows::{
-    Change, DEFAULT_WEIGHT, Instance, InstanceFilter, InstanceList, Route, Routes, Row, State, Transaction, WriteResult,
+    Change, Check, DEFAULT_CHECK_INTERVAL_SECONDS, DEFAULT_WEIGHT, Instance, InstanceFilter, InstanceList, Route,
+    Routes, Row, State, Transaction, WriteResult,
 };
 pub use watch::WatchEvent;

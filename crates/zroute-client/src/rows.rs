@@ -9,6 +9,8 @@ use serde::{Deserialize, Serialize};
 
 /// The weight of a row that does not state one.
 pub const DEFAULT_WEIGHT: u16 = 100;
+/// The interval of a check that does not state one.
+pub const DEFAULT_CHECK_INTERVAL_SECONDS: u32 = 1;
 
 /// The life-cycle state of an instance.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -55,6 +57,31 @@ impl fmt::Display for State {
     }
 }
 
+/// A check that the owner's agent runs against the row's own address.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(tag = "type", rename_all = "lowercase", deny_unknown_fields)]
+pub enum Check {
+    /// Passes if the address accepts a connection.
+    Tcp {
+        /// The time between two checks, 1 to 3,600.
+        #[serde(default = "get_default_interval")]
+        interval_seconds: u32,
+    },
+    /// Passes if a `GET` returns a 2xx status. Redirects are not followed.
+    Http {
+        /// The request's path and query, percent-encoded, in at most 200 bytes.
+        path: String,
+        /// The time between two checks, 1 to 3,600.
+        #[serde(default = "get_default_interval")]
+        interval_seconds: u32,
+    },
+}
+
+const fn get_default_interval() -> u32 {
+    DEFAULT_CHECK_INTERVAL_SECONDS
+}
+
 /// An instance as its owner writes it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
@@ -75,6 +102,12 @@ pub struct Row {
     /// At most 1 KiB of keys and values.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub metadata: BTreeMap<String, String>,
+    /// The row is unroutable this long after its last write, 1 to 86,400. Repeating the write renews it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ttl_seconds: Option<u32>,
+    /// The row is routable only while this check of its address passes.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub check: Option<Check>,
 }
 
 const fn get_default_weight() -> u16 {
@@ -82,10 +115,19 @@ const fn get_default_weight() -> u16 {
 }
 
 impl Row {
-    /// Creates a running instance with the default weight and no metadata.
+    /// Creates a running instance with the default weight, and no metadata, lease or check.
     pub fn new(id: impl Into<String>, app: impl Into<String>, address: SocketAddr) -> Self {
         let (id, app) = (id.into(), app.into());
-        Self { id, app, address, state: State::Running, weight: DEFAULT_WEIGHT, metadata: BTreeMap::new() }
+        Self {
+            id,
+            app,
+            address,
+            state: State::Running,
+            weight: DEFAULT_WEIGHT,
+            metadata: BTreeMap::new(),
+            ttl_seconds: None,
+            check: None,
+        }
     }
 }
 
@@ -146,6 +188,12 @@ pub struct Route {
     pub weight: u16,
     /// The metadata that the owner wrote.
     pub metadata: BTreeMap<String, String>,
+    /// The duration of the lease. Routes omit it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ttl_seconds: Option<u32>,
+    /// The check of the address. Routes omit it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub check: Option<Check>,
     /// The owner's name.
     pub node: String,
     /// The owner's region.
@@ -155,8 +203,8 @@ pub struct Route {
 }
 
 impl From<Route> for Row {
-    fn from(Route { id, app, address, state, weight, metadata, .. }: Route) -> Self {
-        Self { id, app, address, state, weight, metadata }
+    fn from(Route { id, app, address, state, weight, metadata, ttl_seconds, check, .. }: Route) -> Self {
+        Self { id, app, address, state, weight, metadata, ttl_seconds, check }
     }
 }
 

@@ -17,7 +17,9 @@ use crate::wire::DrainState;
 
 const MAGIC: &[u8; 8] = b"ZROUTLOG";
 /// Version of the log format.
-pub const FORMAT_VERSION: u32 = 1;
+pub const FORMAT_VERSION: u32 = 2;
+/// Format 1 is format 2 without leases and checks, so one decoder reads both. The first write replaces the file.
+const MIN_FORMAT_VERSION: u32 = 1;
 const FILE_HEADER_BYTES: usize = MAGIC.len() + 4 + CHECKSUM_BYTES;
 const FRAME_HEADER_BYTES: usize = 8 + CHECKSUM_BYTES;
 
@@ -58,7 +60,7 @@ pub struct Replay {
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum LogError {
     /// A later release wrote the log.
-    #[error("the log has format version {0}, and this release reads only version {FORMAT_VERSION}")]
+    #[error("the log has format version {0}, and this release reads versions {MIN_FORMAT_VERSION} to {FORMAT_VERSION}")]
     UnsupportedVersion(u32),
 }
 
@@ -144,7 +146,7 @@ pub fn replay(file: &[u8]) -> Result<Replay, LogError> {
     let version = header.and_then(|header| header.strip_prefix(MAGIC)?.try_into().ok()).map(u32::from_le_bytes);
     let mut replay = Replay::default();
     replay.damage = match version {
-        Some(FORMAT_VERSION) => replay.read_frames(file),
+        Some(MIN_FORMAT_VERSION..=FORMAT_VERSION) => replay.read_frames(file),
         Some(version) => return Err(LogError::UnsupportedVersion(version)),
         None => Damage::Corrupt { offset: 0 },
     };

@@ -24,7 +24,7 @@ use crate::network::{Channel, MAX_DATAGRAM_BYTES};
 use crate::rejection::{InputError, contain_panic};
 
 /// Version of the wire format and of the validation rules. The transport negotiates it.
-pub const PROTOCOL_VERSION: u16 = 1;
+pub const PROTOCOL_VERSION: u16 = 2;
 /// First byte of a flooded item that is a [`Notice`].
 pub const NOTICE_KIND: u8 = 1;
 

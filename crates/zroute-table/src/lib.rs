@@ -59,6 +59,9 @@ pub use error::{CapacityError, LookupError, OpenError};
 pub use reader::{
     Instance, InstanceBuffer, InstanceRef, MAX_EXCLUDED_ROUTES, Order, Query, Reader, Route, STALE_TIMEOUT, Scope,
 };
-pub use row::{MAX_METADATA_BYTES, MAX_OWNERS, MAX_REGIONS, MAX_ROWS, OwnerIndex, RegionIndex, Row, State};
+pub use row::{
+    HealthVerdict, MAX_HEALTH_BYTES, MAX_METADATA_BYTES, MAX_OWNERS, MAX_REGIONS, MAX_ROWS, OwnerIndex, RegionIndex,
+    Row, State,
+};
 pub use visibility::OwnerVisibility;
 pub use writer::Writer;

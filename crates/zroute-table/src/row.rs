@@ -10,6 +10,8 @@ pub const MAX_REGIONS: usize = 255;
 pub const MAX_ROWS: usize = (1 << 24) - 1;
 /// The longest encoded metadata of a row.
 pub const MAX_METADATA_BYTES: usize = 4096;
+/// The longest [`Row::health`].
+pub const MAX_HEALTH_BYTES: usize = 248;
 
 /// The life cycle state of an instance. Only [`State::Running`] is routable.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -40,6 +42,35 @@ impl State {
     }
 }
 
+/// What an owner concludes from a row's lease and check. Only [`HealthVerdict::Healthy`] is routable.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[repr(u8)]
+pub enum HealthVerdict {
+    /// The lease is current and the check passes, or the row has neither.
+    Healthy = 0,
+    /// The lease was not renewed.
+    Expired = 1,
+    /// The check does not pass.
+    Unhealthy = 2,
+}
+
+impl HealthVerdict {
+    /// Reads the verdict from the bytes of [`Row::health`].
+    #[inline]
+    pub fn decode(health: &[u8]) -> Self {
+        match health.first() {
+            None | Some(0) => Self::Healthy,
+            Some(1) => Self::Expired,
+            Some(_) => Self::Unhealthy,
+        }
+    }
+
+    #[inline]
+    pub(crate) fn is_serving_in(self, state: State) -> bool {
+        state == State::Running && self == Self::Healthy
+    }
+}
+
 /// One instance, as its owner wrote it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Row<'a> {
@@ -55,10 +86,20 @@ pub struct Row<'a> {
     pub weight: u16,
     /// The postcard encoding of a `BTreeMap<String, String>`, or no bytes for an empty map.
     pub metadata: &'a [u8],
+    /// No bytes for a row with neither a lease nor a check. Otherwise a [`HealthVerdict`], and then opaque bytes.
+    pub health: &'a [u8],
     /// The value of the owner's counter for this write.
     pub version: u64,
     /// Opaque to the table.
     pub checksum: u32,
+}
+
+impl Row<'_> {
+    /// Returns whether the row is running and healthy. Lookups return it if its owner is routable too.
+    #[inline]
+    pub fn is_serving(&self) -> bool {
+        HealthVerdict::decode(self.health).is_serving_in(self.state)
+    }
 }
 
 /// Identifies an owner within one [`Writer`](crate::Writer).

@@ -19,7 +19,8 @@ fn encode_invalid_transaction(header: &TransactionHeader) -> Bytes {
     let mut changes = Vec::new();
     for index in 1..=header.change_count {
         let weight = u16::from(index < header.change_count);
-        let content = Content { app: APP_NAMES[0], address: get_address(0, 0), state: 1, weight, metadata: &[] };
+        let content =
+            Content { app: APP_NAMES[0], address: get_address(0, 0), state: 1, weight, metadata: &[], health: &[] };
         Change { id: &format!("x{index}"), content: Some(content) }.encode(&mut changes);
     }
     header.encode(&changes)

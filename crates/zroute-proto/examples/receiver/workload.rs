@@ -103,6 +103,7 @@ impl Workload {
             state: state as u8,
             weight: 50 * (1 + (hash_index(row, generation.into()) >> 62) as u16),
             metadata: &metadata,
+            health: &[],
         });
         Change { id: &id, content }.encode(output);
     }

@@ -7,9 +7,10 @@ use hashbrown::hash_table::Entry;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
-use zroute_table::{Row, State};
+use zroute_table::{MAX_HEALTH_BYTES, Row, State};
 
 use super::decoder::Decoder;
+use super::health::validate_health;
 use super::label::{InvalidLabel, NodeId, is_label};
 use crate::encoding::{encode_into, hash_pair, serialize_bytes};
 use crate::limits::MAX_METADATA_BYTES;
@@ -17,7 +18,7 @@ use crate::rejection::{InputError, RejectionReason};
 
 /// Bounds on the encoding of a valid change.
 const MIN_CHANGE_BYTES: usize = 3;
-pub(crate) const MAX_CHANGE_BYTES: usize = 4300;
+pub(crate) const MAX_CHANGE_BYTES: usize = 4300 + MAX_HEALTH_BYTES;
 /// Longest value that an error message quotes.
 const MAX_QUOTED_CHARACTERS: usize = 80;
 /// Ids that are inserted in one short loop, in which their cache misses overlap.
@@ -29,7 +30,7 @@ pub struct Change<'a> {
     /// Instance id.
     pub id: &'a str,
     /// The new row.
-    #[serde(borrow)]
+    #[serde(borrow, with = "content")]
     pub content: Option<Content<'a>>,
 }
 
@@ -48,6 +49,41 @@ pub struct Content<'a> {
     /// Encoded map with ascending keys. An empty map is an empty slice.
     #[serde(serialize_with = "serialize_bytes")]
     pub metadata: &'a [u8],
+    /// An encoded [`Health`](super::health::Health). A row with neither a lease nor a check has an empty slice.
+    #[serde(skip)]
+    pub health: &'a [u8],
+}
+
+/// The content after a tag that tells whether health bytes follow, so that a row without them spends no byte on them.
+mod content {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    use super::Content;
+    use crate::encoding::serialize_bytes;
+
+    #[derive(Serialize, Deserialize)]
+    enum Tagged<'a> {
+        Delete,
+        Upsert(#[serde(borrow)] Content<'a>),
+        UpsertWithHealth(#[serde(borrow)] Content<'a>, #[serde(serialize_with = "serialize_bytes")] &'a [u8]),
+    }
+
+    pub(super) fn serialize<S: Serializer>(content: &Option<Content<'_>>, serializer: S) -> Result<S::Ok, S::Error> {
+        match *content {
+            None => Tagged::Delete,
+            Some(content) if content.health.is_empty() => Tagged::Upsert(content),
+            Some(content) => Tagged::UpsertWithHealth(content, content.health),
+        }
+        .serialize(serializer)
+    }
+
+    pub(super) fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<Content<'de>>, D::Error> {
+        Ok(match Tagged::deserialize(deserializer)? {
+            Tagged::Delete => None,
+            Tagged::Upsert(content) => Some(content),
+            Tagged::UpsertWithHealth(content, health) => Some(Content { health, ..content }),
+        })
+    }
 }
 
 /// An address as one byte string and a port. Serde's own form decodes each octet separately.
@@ -99,8 +135,8 @@ impl InvalidChange {
 
 impl<'a> From<Row<'a>> for Change<'a> {
     fn from(row: Row<'a>) -> Self {
-        let Row { id, app, address, state, weight, metadata, .. } = row;
-        Self { id, content: Some(Content { app, address, state: state as u8, weight, metadata }) }
+        let Row { id, app, address, state, weight, metadata, health, .. } = row;
+        Self { id, content: Some(Content { app, address, state: state as u8, weight, metadata, health }) }
     }
 }
 
@@ -112,14 +148,15 @@ impl<'a> Change<'a> {
 
     /// Returns the row that a validated upsert writes, or `None` for a delete.
     pub(crate) fn to_row(self, owner: NodeId, version: u64) -> Option<Row<'a>> {
-        let &Content { app, address, state, weight, metadata } = self.content.as_ref()?;
+        let &Content { app, address, state, weight, metadata, health } = self.content.as_ref()?;
         let (state, checksum) = (State::ALL[usize::from(state)], self.compute_checksum(owner, version));
-        Some(Row { id: self.id, app, address, state, weight, metadata, version, checksum })
+        Some(Row { id: self.id, app, address, state, weight, metadata, health, version, checksum })
     }
 
-    /// Returns the sum of the id, app and metadata lengths.
+    /// Returns the sum of the id, app, metadata and health lengths.
     pub(crate) fn count_bytes(&self) -> usize {
-        self.id.len() + self.content.map_or(0, |content| content.app.len() + content.metadata.len())
+        self.id.len()
+            + self.content.map_or(0, |content| content.app.len() + content.metadata.len() + content.health.len())
     }
 
     /// Hashes the fields, so that the result does not depend on how they were encoded.
@@ -138,7 +175,8 @@ impl<'a> Change<'a> {
         fixed_fields[20..].copy_from_slice(&[content.state, content.address.is_ipv6().into()]);
         // The constant length keeps `fixed_fields` in registers. Loading it would wait for all earlier stores.
         let hash = xxh3_64_with_seed(&fixed_fields, xxh3_64_with_seed(content.app.as_bytes(), id_hash));
-        xxh3_64_with_seed(content.metadata, hash)
+        let hash = xxh3_64_with_seed(content.metadata, hash);
+        if content.health.is_empty() { hash } else { xxh3_64_with_seed(content.health, hash) }
     }
 
     /// Returns the checksum that is stored with the row and verified when sync delivers it.
@@ -162,6 +200,9 @@ impl<'a> Change<'a> {
         }
         if content.weight == 0 {
             return Err(InvalidChange::new(index, "weight", 0, "expected 1 to 65535"));
+        }
+        if !content.health.is_empty() {
+            validate_health(content.health, index)?;
         }
         match measure_metadata(content.metadata) {
             Some(..=MAX_METADATA_BYTES) => Ok(()),

@@ -7,6 +7,7 @@ use std::net::SocketAddr;
 use zroute_table::State;
 
 use super::change::{Change, ChangeIter, Content, InvalidChange, validate_changes};
+use super::health::{Check, Health};
 use super::label::{is_label, parse_label};
 use crate::encoding::encode_into;
 use crate::limits::{MAX_TRANSACTION_BYTES, MAX_TRANSACTION_CHANGES};
@@ -35,6 +36,27 @@ impl ChangeSet {
     }
 }
 
+/// A row as a client writes it.
+#[derive(Clone, Copy, Debug)]
+pub struct Upsert<'a> {
+    /// Instance id.
+    pub id: &'a str,
+    /// App name.
+    pub app: &'a str,
+    /// Address of the instance.
+    pub address: SocketAddr,
+    /// Life cycle state.
+    pub state: State,
+    /// Share of traffic within the region.
+    pub weight: u16,
+    /// Keys and values for proxies.
+    pub metadata: &'a BTreeMap<String, String>,
+    /// The duration of the row's lease.
+    pub ttl_seconds: Option<u32>,
+    /// The row's check.
+    pub check: Option<Check<'a>>,
+}
+
 /// Collects changes. Ids and app names are folded to lower case.
 #[derive(Debug, Default)]
 pub struct ChangeSetBuilder {
@@ -44,7 +66,7 @@ pub struct ChangeSetBuilder {
 }
 
 impl ChangeSetBuilder {
-    /// Adds an upsert. Some rules are checked only by [`Self::finish`].
+    /// Like [`Self::push_row`], for a row with neither a lease nor a check.
     pub fn push_upsert(
         &mut self,
         id: &str,
@@ -54,6 +76,12 @@ impl ChangeSetBuilder {
         weight: u16,
         metadata: &BTreeMap<String, String>,
     ) -> Result<(), InvalidChange> {
+        self.push_row(Upsert { id, app, address, state, weight, metadata, ttl_seconds: None, check: None })
+    }
+
+    /// Adds an upsert. Some rules are checked only by [`Self::finish`].
+    pub fn push_row(&mut self, row: Upsert<'_>) -> Result<(), InvalidChange> {
+        let Upsert { id, app, address, state, weight, metadata, ttl_seconds, check } = row;
         let (id, app) = (self.parse_field("id", id)?, self.parse_field("app", app)?);
         if matches!(address, SocketAddr::V6(address) if address.scope_id() != 0) {
             let problem = "a scope id has no meaning on other servers";
@@ -62,7 +90,8 @@ impl ChangeSetBuilder {
         let mut buffer = std::mem::take(&mut self.metadata_buffer);
         buffer.clear();
         let metadata = if metadata.is_empty() { buffer } else { encode_into(buffer, metadata) };
-        let content = Content { app: &app, address, state: state as u8, weight, metadata: &metadata };
+        let health = Health { ttl_seconds, check, ..Health::default() }.encode();
+        let content = Content { app: &app, address, state: state as u8, weight, metadata: &metadata, health: &health };
         let result = self.push(&Change { id: &id, content: Some(content) });
         self.metadata_buffer = metadata;
         result

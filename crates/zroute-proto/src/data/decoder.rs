@@ -16,14 +16,15 @@ impl<'a> Decoder<'a> {
     #[inline(always)]
     pub(super) fn take_change(&mut self) -> Option<Change<'a>> {
         let id = self.take_text()?;
-        let content = match self.take_byte()? {
+        let content = match self.take_varint::<u32>()? {
             0 => None,
-            1 => Some(Content {
+            tag @ (1 | 2) => Some(Content {
                 app: self.take_text()?,
                 address: self.take_address()?,
                 state: self.take_byte()?,
                 weight: self.take_varint()?,
                 metadata: self.take_bytes()?,
+                health: if tag == 2 { self.take_bytes()? } else { &[] },
             }),
             _ => return None,
         };
@@ -91,12 +92,14 @@ mod tests {
             (id, app) in ("[a-z0-9é]{0,20}", "[a-zé]{0,140}"),
             (ip, port, state, weight, is_upsert) in any::<(IpAddr, u16, u8, u16, bool)>(),
             metadata in prop::collection::vec(any::<u8>(), 0..200),
+            health in prop::collection::vec(any::<u8>(), 0..3),
             edits in prop::collection::vec(
                 (any::<Index>(), prop_oneof![any::<u8>(), select(&[0, 1, 2, 4, 16, 0x7f, 0x80, 0xff][..])], 0..3),
                 0..3,
             ),
         ) {
-            let content = Content { app: &app, address: SocketAddr::new(ip, port), state, weight, metadata: &metadata };
+            let address = SocketAddr::new(ip, port);
+            let content = Content { app: &app, address, state, weight, metadata: &metadata, health: &health };
             let mut encoded = Vec::new();
             Change { id: &id, content: is_upsert.then_some(content) }.encode(&mut encoded);
             for (index, byte, kind) in edits {

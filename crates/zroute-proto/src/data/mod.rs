@@ -4,6 +4,7 @@ pub(crate) mod change;
 pub(crate) mod change_set;
 pub(crate) mod compression;
 mod decoder;
+pub(crate) mod health;
 pub(crate) mod label;
 pub(crate) mod replica;
 pub(crate) mod snapshot;

@@ -30,7 +30,14 @@ impl Peer {
     }
 
     fn apply(&mut self, version: u64, (key, is_delete): (usize, bool)) {
-        let content = Content { app: "app", address: ([10, 0, 0, 1], 80).into(), state: 1, weight: 1, metadata: &[] };
+        let content = Content {
+            app: "app",
+            address: ([10, 0, 0, 1], 80).into(),
+            state: 1,
+            weight: 1,
+            metadata: &[],
+            health: &[],
+        };
         self.store.table.reserve(16, 1024).unwrap();
         let change = Change { id: KEYS[key], content: (!is_delete).then_some(content) };
         self.replica.apply_change(&mut self.store, version, change);

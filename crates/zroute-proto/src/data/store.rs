@@ -17,6 +17,8 @@ pub struct CapturedRow {
     pub weight: u16,
     /// Encoded metadata, as in [`Row`].
     pub metadata: Vec<u8>,
+    /// Encoded lease, check and verdict, as in [`Row`].
+    pub health: Vec<u8>,
     /// Version of the change that wrote the row.
     pub version: u64,
 }
@@ -55,6 +57,7 @@ impl Store {
                     state: row.state,
                     weight: row.weight,
                     metadata: row.metadata.to_vec(),
+                    health: row.health.to_vec(),
                     version: row.version,
                 }),
             });

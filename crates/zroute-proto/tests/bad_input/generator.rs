@@ -120,6 +120,12 @@ impl<'a> Generator<'a> {
                 state: self.draw_below(4),
                 weight: self.choose(&[1, 100, u16::MAX]),
                 metadata: self.choose(&[&b""[..], b"\x01\x07release\x03v42"]),
+                // None, a current lease, and an expired lease with an HTTP check that got status 503.
+                health: self.choose(&[
+                    &b""[..],
+                    b"\0\x01\x0a\0\0\0",
+                    b"\x01\x01\x0a\x01\x01\x02/h\x01\x01\x01\x05\xf7\x03",
+                ]),
             };
             if self.draw_is_invalid() {
                 (content.state, content.weight, content.metadata) = (self.draw(), self.draw(), &content.metadata[..0]);

@@ -107,6 +107,13 @@ fn wire_format_is_unchanged() {
 }
 
 #[test]
+fn log_of_format_1_restores_the_rows_that_it_was_written_with() {
+    let lines: Vec<&str> = include_str!("../golden/log-1.txt").lines().collect();
+    let file = hex::decode(lines[0].strip_prefix("log ").unwrap()).unwrap();
+    assert_eq!(describe_record("log", &file.into()), lines[1]);
+}
+
+#[test]
 fn log_format_is_unchanged() {
     check_file(&format!("log-{FORMAT_VERSION}"), || vec![("log", WrittenLog::write(&[1, 80, 2]).file.into())]);
 }

@@ -113,8 +113,10 @@ impl Table {
                 self.version += 1;
                 let address = SocketAddr::new(Ipv6Addr::from_bits(0xfdaa << 112 | *index as u128).into(), 8080);
                 let (metadata, version) = (&[b'm'; 64][..metadata_length], self.version);
-                self.writer
-                    .upsert_row(*owner, &Row { id, app, address, state, weight: 100, metadata, version, checksum: 0 });
+                self.writer.upsert_row(
+                    *owner,
+                    &Row { id, app, address, state, weight: 100, metadata, version, checksum: 0, health: &[] },
+                );
             }
             self.writer.commit();
             while self.writer.run_maintenance() {}

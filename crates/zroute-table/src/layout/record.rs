@@ -1,10 +1,10 @@
-//! A stored row: a [`RecordHeader`], the version, the checksum and port, the IP address in one or two words, and then
-//! the app, ID and metadata bytes with no padding between them.
+//! A stored row: a [`RecordHeader`], the version, the checksum with the health length and the port, the IP address in
+//! one or two words, and then the app, ID, metadata and health bytes with no padding between them.
 
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 
 use crate::{
-    MAX_METADATA_BYTES, Row, State,
+    HealthVerdict, MAX_HEALTH_BYTES, MAX_METADATA_BYTES, MAX_OWNERS, Row, State,
     error::ReadResult,
     label::{Label, MAX_LABEL_BYTES, decode_text, is_stored_at},
     shared_memory::{WORD_BYTES, Words},
@@ -16,7 +16,10 @@ const IP_WORD: usize = 3;
 /// The most words before the text.
 pub(crate) const MAX_FIXED_WORDS: usize = IP_WORD + 2;
 
-/// From the low bit: weight (16), owner (16), app length (6), ID length (6), metadata length (13), state (2), IPv6 (1).
+const _: () = assert!(MAX_OWNERS <= 1 << 14 && MAX_HEALTH_BYTES.div_ceil(WORD_BYTES) < 1 << 5);
+
+/// From the low bit: weight (16), owner (14), app length (6), ID length (6), metadata length (13), state (2), IPv6 (1),
+/// and the words that the health bytes add to the record (5).
 #[derive(Clone, Copy)]
 pub(crate) struct RecordHeader(pub(crate) u64);
 
@@ -28,9 +31,13 @@ impl RecordHeader {
             "row was not validated: app has {app_length} bytes, id {id_length}, metadata {metadata_length}, weight is {}",
             row.weight
         );
+        assert!(row.health.len() <= MAX_HEALTH_BYTES, "row was not validated: health has {} bytes", row.health.len());
+        let text_length = app_length + id_length + metadata_length;
+        let health_word_count =
+            (text_length + row.health.len()).div_ceil(WORD_BYTES) - text_length.div_ceil(WORD_BYTES);
         let lengths = (app_length | id_length << 6 | metadata_length << 12) as u64;
-        let flags = row.state as u64 | u64::from(row.address.is_ipv6()) << 2;
-        Self(u64::from(row.weight) | u64::from(owner) << 16 | lengths << 32 | flags << 57)
+        let flags = row.state as u64 | u64::from(row.address.is_ipv6()) << 2 | (health_word_count as u64) << 3;
+        Self(u64::from(row.weight) | u64::from(owner) << 16 | lengths << 30 | flags << 55)
     }
 
     #[inline]
@@ -40,23 +47,23 @@ impl RecordHeader {
 
     #[inline]
     pub(crate) fn get_owner(self) -> u16 {
-        (self.0 >> 16) as u16
+        (self.0 >> 16) as u16 & 0x3fff
     }
 
     #[inline]
     pub(crate) fn get_state(self) -> State {
-        State::ALL[(self.0 >> 57) as usize & 3]
+        State::ALL[(self.0 >> 55) as usize & 3]
     }
 
     #[inline]
     fn is_ipv6(self) -> bool {
-        self.0 >> 59 & 1 != 0
+        self.0 >> 57 & 1 != 0
     }
 
     /// Returns the byte offsets, within the record, of the app, the ID, the metadata and the end of the metadata.
     #[inline]
     pub(crate) fn get_text_offsets(self) -> [usize; 4] {
-        let lengths = (self.0 >> 32) as usize;
+        let lengths = (self.0 >> 30) as usize;
         let app = (IP_WORD + 1 + usize::from(self.is_ipv6())) * WORD_BYTES;
         let id = app + (lengths & 63);
         let metadata = id + (lengths >> 6 & 63);
@@ -65,7 +72,7 @@ impl RecordHeader {
 
     #[inline]
     pub(crate) fn get_word_count(self) -> usize {
-        self.get_text_offsets()[3].div_ceil(WORD_BYTES)
+        self.get_text_offsets()[3].div_ceil(WORD_BYTES) + (self.0 >> 58 & 31) as usize
     }
 
     #[inline]
@@ -85,15 +92,30 @@ pub(crate) fn encode_record(header: RecordHeader, row: &Row<'_>, bytes: &mut Vec
         SocketAddr::V4(address) => [u64::from(address.ip().to_bits()), 0],
         SocketAddr::V6(address) => [(address.ip().to_bits() >> 64) as u64, address.ip().to_bits() as u64],
     };
-    let port = u64::from(row.checksum) << 32 | u64::from(row.address.port());
+    let port = u64::from(row.checksum) << 32 | (row.health.len() as u64) << 16 | u64::from(row.address.port());
     bytes.clear();
     bytes.extend_from_slice([header.0, row.version, port, ip[0], ip[1]].map(u64::to_le_bytes).as_flattened());
     bytes.truncate(header.get_text_offsets()[0]);
     bytes.extend_from_slice(row.app.as_bytes());
     bytes.extend_from_slice(row.id.as_bytes());
     bytes.extend_from_slice(row.metadata);
+    bytes.extend_from_slice(row.health);
     bytes.extend_from_slice(&[0; WORD_BYTES]);
     bytes.truncate(header.get_word_count() * WORD_BYTES);
+}
+
+/// Returns what [`Row::is_serving`] returns for the record at the start of `bytes`, and its version.
+#[inline]
+pub(crate) fn decode_serving_state(bytes: &[u8]) -> (bool, u64) {
+    let load = |index: usize| u64::from_le_bytes(bytes.as_chunks().0[index]);
+    let header = RecordHeader(load(0));
+    let verdict = HealthVerdict::decode(get_health(bytes, header, load(PORT_WORD)));
+    (verdict.is_serving_in(header.get_state()), load(VERSION_WORD))
+}
+
+#[inline]
+fn get_health(bytes: &[u8], header: RecordHeader, port_word: u64) -> &[u8] {
+    bytes[header.get_text_offsets()[3]..].get(..usize::from((port_word >> 16) as u16)).unwrap_or_default()
 }
 
 /// Decodes the record at the start of `bytes`, which must hold all of it.
@@ -109,6 +131,7 @@ pub(crate) fn decode_record(bytes: &[u8]) -> Row<'_> {
         state: header.get_state(),
         weight: header.get_weight(),
         metadata: &bytes[metadata..end],
+        health: get_health(bytes, header, load(PORT_WORD)),
         version: load(VERSION_WORD),
         checksum: (load(PORT_WORD) >> 32) as u32,
     }

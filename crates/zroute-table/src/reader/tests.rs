@@ -27,7 +27,10 @@ fn create_table(path: &Path, node: &str) -> Writer {
 fn write_row(writer: &mut Writer, owner: OwnerIndex, version: u64) {
     let address = ([127, 0, 0, 1], 80).into();
     let (state, metadata) = (State::Running, &[][..]);
-    writer.upsert_row(owner, &Row { id: "a", app: "web", address, state, weight: 1, metadata, version, checksum: 0 });
+    writer.upsert_row(
+        owner,
+        &Row { id: "a", app: "web", address, state, weight: 1, metadata, version, checksum: 0, health: &[] },
+    );
     writer.commit();
 }
 

@@ -206,7 +206,7 @@ impl Writer {
     }
 
     /// Ensures that the next `change_count` changes and their commit succeed. `byte_count` is at least the sum of the
-    /// lengths of their IDs, apps and metadata. Reservations do not accumulate.
+    /// lengths of their IDs, apps, metadata and health. Reservations do not accumulate.
     pub fn reserve(&mut self, change_count: usize, byte_count: usize) -> Result<(), CapacityError> {
         if change_count > MAX_ROWS - self.rows.row_count {
             return Err(CapacityError::Rows);

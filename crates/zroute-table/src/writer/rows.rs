@@ -5,11 +5,11 @@ use hashbrown::{HashTable, hash_table};
 
 use super::{block_cache::PrefetchCounts, heap::Heap, trie::Toggle};
 use crate::{
-    OwnerIndex, RegionIndex, Row, State,
+    OwnerIndex, RegionIndex, Row,
     label::{are_labels_equal, pack_words},
     layout::{
         hash_label,
-        record::{RecordHeader, VERSION_WORD, decode_record, encode_record, prefetch_record},
+        record::{RecordHeader, decode_record, decode_serving_state, encode_record, prefetch_record},
         trie::{Entry, Key},
     },
     shared_memory::WORD_BYTES,
@@ -75,9 +75,8 @@ fn is_withdrawn(heap: &Heap, offset: usize) -> bool {
 }
 
 fn is_indexed(heap: &Heap, offset: usize, min_routable_version: u64) -> bool {
-    RecordHeader(heap.memory.load(offset)).get_state() == State::Running
-        && heap.memory.load(offset + VERSION_WORD) >= min_routable_version
-        && !is_withdrawn(heap, offset)
+    let (is_serving, version) = decode_serving_state(get_record(heap, offset).1);
+    is_serving && version >= min_routable_version && !is_withdrawn(heap, offset)
 }
 
 /// `HashTable` takes its bucket from the low bits of a hash and its tag from the high bits.
@@ -221,7 +220,7 @@ impl RowStore {
         if let Some(replaced) = replaced {
             self.discard_record(heap, replaced as usize, min_routable_version);
         }
-        if row.state == State::Running && row.version >= min_routable_version {
+        if row.is_serving() && row.version >= min_routable_version {
             let app_hash = hash_label(row.app.as_bytes(), seed);
             self.toggles.push(Toggle { app_hash, key, entry: Entry::from_record(header, offset), is_removal: false });
             self.pending_insertion_count += 1;

@@ -78,7 +78,17 @@ fn table_is_valid_after_every_store() {
             routes[app].remove(&id);
         } else {
             let (address, state, metadata) = (([127, 0, 0, 1], 80).into(), State::Running, &[][..]);
-            let row = Row { id: &id, app: &app.to_string(), address, state, weight: 1, metadata, version, checksum: 0 };
+            let row = Row {
+                id: &id,
+                app: &app.to_string(),
+                address,
+                state,
+                weight: 1,
+                metadata,
+                version,
+                checksum: 0,
+                health: &[],
+            };
             writer.upsert_row(owner, &row);
             routes[app].insert(id, version);
         }
@@ -101,7 +111,7 @@ fn commit_of_many_new_apps_takes_a_linear_number_of_stores() {
         let (address, state, app) = (([127, 0, 0, 1], 80).into(), State::Running, &format!("app-{index}"));
         writer.upsert_row(
             owner,
-            &Row { id: app, app, address, state, weight: 1, metadata: &[], version: 1, checksum: 0 },
+            &Row { id: app, app, address, state, weight: 1, metadata: &[], version: 1, checksum: 0, health: &[] },
         );
     }
     let (visible, pending) = Default::default();
@@ -119,7 +129,8 @@ fn change_of_visibility_shows_only_the_previous_or_the_next_answer() {
     // The root is a branch, so lookups also depend on the region's flags.
     for id in (0..100).map(|index| index.to_string()) {
         let (address, state) = (([127, 0, 0, 1], 80).into(), State::Running);
-        let row = Row { id: &id, app: "web", address, state, weight: 1, metadata: &[], version: 1, checksum: 0 };
+        let row =
+            Row { id: &id, app: "web", address, state, weight: 1, metadata: &[], version: 1, checksum: 0, health: &[] };
         writer.upsert_row(owner, &row);
     }
     writer.commit();

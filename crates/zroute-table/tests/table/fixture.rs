@@ -15,7 +15,7 @@ const TIMEOUT: Duration = Duration::from_secs(120);
 
 pub(crate) fn create_row<'a>(id: &'a str, app: &'a str) -> Row<'a> {
     let address = SocketAddr::from(([0xfdaa, 0, 0, 0, 0, 0, 0, 1], 8080));
-    Row { id, app, address, state: State::Running, weight: 100, metadata: &[], version: 1, checksum: 0 }
+    Row { id, app, address, state: State::Running, weight: 100, metadata: &[], version: 1, checksum: 0, health: &[] }
 }
 
 /// Adds routable owners named `node-INDEX`, in turn to regions named `region-INDEX`.

@@ -4,6 +4,7 @@ mod capacity;
 mod files;
 mod fixture;
 mod full;
+mod health;
 mod incomplete;
 mod model;
 mod routing;

@@ -87,7 +87,17 @@ impl ModelRow {
     fn as_row(&self) -> Row<'_> {
         let Self { id, app, address, state, weight, metadata, version } = self;
         let checksum = !(*version as u32);
-        Row { id, app, address: *address, state: *state, weight: *weight, metadata, version: *version, checksum }
+        Row {
+            id,
+            app,
+            address: *address,
+            state: *state,
+            weight: *weight,
+            metadata,
+            version: *version,
+            checksum,
+            health: &[],
+        }
     }
 }
 

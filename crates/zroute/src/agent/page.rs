@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use zroute_client::{MemberStatus, Verdict};
 use zroute_proto::NodeId;
-use zroute_table::{Row, State};
+use zroute_table::{HealthVerdict, Row, State};
 
 /// The state of an owner that decides whether its rows are read and routed.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -25,12 +25,13 @@ impl OwnerView {
     }
 
     pub(crate) fn get_row_verdict(&self, row: &Row<'_>) -> Verdict {
-        if self.is_readable && row.state != State::Running {
-            Verdict::NotRunning
-        } else if self.is_routable() && row.version < self.min_routable_version {
-            Verdict::HostRebooted
-        } else {
-            self.verdict
+        match HealthVerdict::decode(row.health) {
+            _ if self.is_readable && row.state != State::Running => Verdict::NotRunning,
+            _ if !self.is_routable() => self.verdict,
+            _ if row.version < self.min_routable_version => Verdict::HostRebooted,
+            HealthVerdict::Expired => Verdict::Expired,
+            HealthVerdict::Unhealthy => Verdict::Unhealthy,
+            HealthVerdict::Healthy => Verdict::Routable,
         }
     }
 }
@@ -68,6 +69,8 @@ struct Entry {
     name_offset: u32,
     metadata_offset: u32,
     metadata_length: u16,
+    /// The health bytes follow the metadata.
+    health_length: u16,
     weight: u16,
     id_length: u8,
     app_length: u8,
@@ -89,12 +92,14 @@ impl RowPage {
             let (name_offset, metadata_offset) = (names.len() as u32, metadata.len() as u32);
             names.extend([row.id, row.app]);
             metadata.extend_from_slice(row.metadata);
+            metadata.extend_from_slice(row.health);
             Entry {
                 address: row.address,
                 version: row.version,
                 name_offset,
                 metadata_offset,
                 metadata_length: row.metadata.len() as u16,
+                health_length: row.health.len() as u16,
                 weight: row.weight,
                 id_length: row.id.len() as u8,
                 app_length: row.app.len() as u8,
@@ -112,13 +117,16 @@ impl RowPage {
     pub(crate) fn iter_rows(&self, start_index: usize) -> impl Iterator<Item = Row<'_>> {
         self.entries[start_index..].iter().map(|entry| {
             let (id, rest) = self.names[entry.name_offset as usize..].split_at(entry.id_length.into());
+            let (metadata, tail) =
+                self.metadata[entry.metadata_offset as usize..].split_at(entry.metadata_length.into());
             Row {
                 id,
                 app: &rest[..entry.app_length.into()],
                 address: entry.address,
                 state: entry.state,
                 weight: entry.weight,
-                metadata: &self.metadata[entry.metadata_offset as usize..][..entry.metadata_length.into()],
+                metadata,
+                health: &tail[..entry.health_length.into()],
                 version: entry.version,
                 checksum: 0,
             }

@@ -8,6 +8,7 @@ use axum::extract::State;
 use serde::Deserialize;
 use utoipa::IntoParams;
 use zroute_client::{ExplainedInstance, Explanation, QuarantineEntry, Route, Verdict};
+use zroute_proto::{CheckFailure, Health};
 use zroute_table::Row;
 
 use super::error::ApiResult;
@@ -110,6 +111,17 @@ fn describe_verdict(verdict: Verdict, node: &str, row: &Row<'_>) -> String {
             format!("the owner {node} is masked: this node has not caught up with it")
         }
         Verdict::HostRebooted => format!("the host of {node} rebooted, and the row has not been written since"),
+        Verdict::Expired => {
+            let ttl_seconds = Health::decode(row.health).ttl_seconds.unwrap_or_default();
+            format!("the lease has expired: the row was not written again within ttl_seconds ({ttl_seconds})")
+        }
+        Verdict::Unhealthy => {
+            let Health { check, failure, .. } = Health::decode(row.health);
+            let path = check.and_then(|check| check.http_path);
+            let (scheme, path) = path.map_or(("tcp", ""), |path| ("http", path));
+            let failure = failure.unwrap_or(CheckFailure::Pending);
+            format!("the check of {scheme}://{}{path} on {node} does not pass: {failure}", row.address)
+        }
         Verdict::Muted => format!("the owner {node} is muted on this node"),
     }
 }
@@ -127,5 +139,7 @@ fn convert_row(owner: &OwnerView, row: &Row<'_>) -> Route {
         node: owner.node.clone(),
         region: owner.region.clone(),
         version: row.version,
+        ttl_seconds: None,
+        check: None,
     }
 }

@@ -114,7 +114,17 @@ fn write_routes(body: &mut Vec<u8>, app: &str, buffer: &InstanceBuffer, is_stale
     }
     for instance in buffer.iter() {
         let zroute_table::InstanceRef { id, node, region, address, weight, version, metadata, .. } = instance;
-        let row = Row { id, app, address, state: zroute_table::State::Running, weight, metadata, version, checksum: 0 };
+        let row = Row {
+            id,
+            app,
+            address,
+            state: zroute_table::State::Running,
+            weight,
+            metadata,
+            health: &[],
+            version,
+            checksum: 0,
+        };
         body.push(b'{');
         write_route_fields(body, &row, node, region);
         body.extend_from_slice(b"},");

@@ -72,7 +72,16 @@ fn print_commit(session: &mut Session, version: u64, summary: &str) -> Result<Ou
 pub(super) async fn put_instance(session: &mut Session, arguments: PutArguments) -> Result<Outcome, Error> {
     let PutArguments { id, app, address, state, weight, metadata } = arguments;
     let summary = format!("Wrote {id}: {app} {address} {state}");
-    let row = Row { id, app, address, state, weight, metadata: metadata.into_iter().collect() };
+    let row = Row {
+        id,
+        app,
+        address,
+        state,
+        weight,
+        metadata: metadata.into_iter().collect(),
+        ttl_seconds: None,
+        check: None,
+    };
     let version = session.client.commit_transaction(&[Change::Upsert(row)]).await?;
     print_commit(session, version, &summary)
 }

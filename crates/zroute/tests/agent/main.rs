@@ -10,4 +10,5 @@ mod invalid_writes;
 mod lifecycle;
 mod rows;
 mod storage;
+mod upgrade;
 mod watch;

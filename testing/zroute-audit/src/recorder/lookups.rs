@@ -63,6 +63,8 @@ pub(super) fn look_up_app(node: &Node, app: &str) -> Vec<(RowKey, Stamp)> {
             node: instance.node().to_owned(),
             region: instance.region().to_owned(),
             version: instance.version,
+            ttl_seconds: None,
+            check: None,
         };
         node.observe_route(&route, true, Source::SharedMemory, start)
     };

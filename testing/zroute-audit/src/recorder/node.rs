@@ -152,7 +152,7 @@ impl Node {
         if route.app == LIVENESS_APP {
             return None;
         }
-        let Route { id, app, address, state, weight, metadata, node, region, version } = route;
+        let Route { id, app, address, state, weight, metadata, node, region, version, .. } = route;
         let written = self.host.model.decode_address(address.ip()).filter(|&(key, stamp)| {
             let owner = &self.host.plan.nodes[usize::from(key.owner)];
             let is_equal = |row: Row| {

@@ -192,6 +192,8 @@ impl Dataset {
             state,
             weight: self.get_weight(row, generation),
             metadata: BTreeMap::from([("release".to_owned(), format!("v{generation}"))]),
+            ttl_seconds: None,
+            check: None,
         })
     }
 

@@ -67,10 +67,10 @@ impl<'a> TableAuditor<'a> {
 #[cfg(test)]
 pub(crate) fn build_route(dataset: &Dataset, row: u32, generation: u32, version: u64) -> Route {
     let Change::Upsert(written) = dataset.build_change(row, generation) else { panic!("row {row} is deleted") };
-    let zroute_client::Row { id, app, address, state, weight, metadata } = written;
+    let zroute_client::Row { id, app, address, state, weight, metadata, .. } = written;
     let owner = dataset.get_owner(row);
     let (node, region) = (dataset.node_names[owner].clone(), dataset.region_names[dataset.node_regions[owner]].clone());
-    Route { id, app, address, state, weight, metadata, node, region, version }
+    Route { id, app, address, state, weight, metadata, node, region, version, ttl_seconds: None, check: None }
 }
 
 #[cfg(test)]

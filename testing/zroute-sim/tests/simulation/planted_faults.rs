@@ -37,7 +37,7 @@ fn save_row(simulation: &Simulation, key: Key) -> SavedRow {
         id,
         app,
         metadata,
-        row: Row { id: "", app: "", metadata: &[], address, state, weight, version, checksum },
+        row: Row { id: "", app: "", metadata: &[], address, state, weight, version, checksum, health: &[] },
     }
 }
 

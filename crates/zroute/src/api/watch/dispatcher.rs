@@ -83,10 +83,14 @@ impl Dispatcher {
                 }
             }
             // An unreadable owner's rows are sent as a page when it becomes readable.
-            if let Some(&CapturedRow { ref app, address, state, weight, ref metadata, version }) = row.as_ref()
+            if let Some(&CapturedRow { ref app, address, state, weight, ref metadata, ref health, version }) =
+                row.as_ref()
                 && owner.is_readable
             {
-                self.append_upsert(owner, &Row { id, app, address, state, weight, metadata, version, checksum: 0 });
+                self.append_upsert(
+                    owner,
+                    &Row { id, app, address, state, weight, metadata, health, version, checksum: 0 },
+                );
             }
         }
         self.queue_pending_text(owner.id);

@@ -110,6 +110,8 @@ impl<'a> Entry<'a> {
             state: self.parse_string("state", "\"starting\", \"running\", \"draining\" or \"stopped\"")?,
             weight: weight.map_or(DEFAULT_WEIGHT, NonZeroU16::get),
             metadata: self.parse_metadata()?,
+            ttl_seconds: None,
+            check: None,
         })
     }
 }

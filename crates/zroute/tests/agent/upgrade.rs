@@ -1,0 +1,65 @@
+//! A data directory that release 0.1.0 wrote.
+//!
+//! `fixtures/data-0.1.0` is the directory of a killed agent, and `fixtures/data-0.1.0.jsonl` is that agent's last
+//! listing. The log has a checkpoint with rows, deletes and a drain, and then five frames.
+
+use std::fs;
+use std::path::Path;
+
+use rustix::process::Signal;
+use zroute_client::{Instance, InstanceFilter};
+
+use crate::harness::{TestAgent, wait_until};
+
+const RELEASED_DIGEST: &str = "cf9864cbe59411b6";
+/// The address of `syd-1` in the fixture's `members.json`.
+const RELEASED_PEER_ADDRESS: &str = "127.77.0.2:7401";
+
+/// Starts `nrt-1` on the fixture without a seed, and returns it with the peer that its member list names.
+pub(crate) async fn start_upgraded_fleet() -> (TestAgent, TestAgent) {
+    let peer = TestAgent::new("syd-1").with_flag("bootstrap", true).start().await;
+    let agent = TestAgent::new("nrt-1").with_flag("boot-id", "fixture");
+    let fixture = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/agent/fixtures/data-0.1.0");
+    fs::create_dir(agent.get_path("data")).unwrap();
+    for file in fs::read_dir(&fixture).unwrap().map(Result::unwrap) {
+        fs::write(agent.get_path("data").join(file.file_name()), fs::read(file.path()).unwrap()).unwrap();
+    }
+    let members = fs::read_to_string(fixture.join("members.json")).unwrap();
+    let members = members.replace(RELEASED_PEER_ADDRESS, &peer.status.gossip_address);
+    fs::write(agent.get_path("data/members.json"), members).unwrap();
+    (agent.start().await, peer)
+}
+
+async fn list_sorted_instances(agent: &TestAgent) -> Vec<Instance> {
+    let filter = InstanceFilter { node: Some("nrt-1".into()), ..InstanceFilter::default() };
+    let mut instances = agent.client.list_instances(&filter).await.unwrap().collect().await.unwrap();
+    instances.sort_by(|left, right| left.id.cmp(&right.id));
+    instances
+}
+
+#[tokio::test]
+async fn released_data_directory_opens_whole_and_replicates() {
+    let lines = include_str!("fixtures/data-0.1.0.jsonl").lines();
+    let mut expected: Vec<Instance> = lines.map(|line| serde_json::from_str(line).unwrap()).collect();
+    expected.sort_by(|left, right| left.id.cmp(&right.id));
+
+    let (agent, peer) = start_upgraded_fleet().await;
+    assert_eq!(list_sorted_instances(&agent).await, expected);
+    let status = agent.client.get_status().await.unwrap();
+    assert_eq!((status.digest.as_str(), status.drained, status.warnings), (RELEASED_DIGEST, true, vec![]));
+    let (_, quarantine) = agent.send_request("GET", "/v1/quarantine", "").await;
+    assert_eq!(quarantine["entries"][0]["time"], "2027-01-08T16:39:24.040Z");
+    wait_until("the peer has the rows", async || list_sorted_instances(&peer).await == expected).await;
+
+    let (_, members) = agent.send_request("GET", "/v1/members", "").await;
+    let peer_member = members["members"].as_array().unwrap().iter().find(|member| member["node"] == "syd-1");
+    assert_eq!(peer_member.unwrap()["verdict"], "muted");
+
+    agent.client.set_drained(false).await.unwrap();
+    let log = fs::read(agent.get_path("data/rows.log")).unwrap();
+    assert_eq!(log[..12], *b"ZROUTLOG\x02\0\0\0");
+    let agent = agent.restart(Signal::KILL).await;
+    expected.iter_mut().for_each(|instance| instance.routable = instance.state == zroute_client::State::Running);
+    assert_eq!(list_sorted_instances(&agent).await, expected);
+    peer.wait_for_routes("web", &["web-1", "web-2", "web-4"]).await;
+}
