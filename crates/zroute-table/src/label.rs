@@ -46,6 +46,14 @@ impl Label {
         &self.0[..usize::from(self.0[MAX_LABEL_BYTES]) & MAX_LABEL_BYTES]
     }
 
+    /// Returns the text, followed by zeros.
+    #[inline]
+    pub(crate) fn to_padded_bytes(self) -> [u8; MAX_LABEL_BYTES + 1] {
+        let mut bytes = self.0;
+        bytes[MAX_LABEL_BYTES] = 0;
+        bytes
+    }
+
     #[inline]
     pub(crate) fn as_str(&self) -> &str {
         decode_text(self.as_bytes())

@@ -31,6 +31,7 @@
 //! | Another one after a failed connection | [`Reader::pick_next`] |
 //! | Several instances with their metadata, nearest first | [`Reader::lookup`] |
 //! | The same without allocation, for one region or in a stable order | [`Reader::lookup_into`] |
+//! | Either, by region, ID or metadata, or in the order of a key | [`Reader::pick_selected`], [`Reader::lookup_selected_into`] |
 //! | Polling for changes | [`Reader::get_table_stamp`], [`Reader::get_app_stamp`] |
 //! | The apps | [`Reader::list_apps`] |
 //!
@@ -58,6 +59,7 @@ mod writer;
 pub use error::{CapacityError, LookupError, OpenError};
 pub use reader::{
     Instance, InstanceBuffer, InstanceRef, MAX_EXCLUDED_ROUTES, Order, Query, Reader, Route, STALE_TIMEOUT, Scope,
+    Selection,
 };
 pub use row::{
     HealthVerdict, MAX_HEALTH_BYTES, MAX_METADATA_BYTES, MAX_OWNERS, MAX_REGIONS, MAX_ROWS, OwnerIndex, RegionIndex,

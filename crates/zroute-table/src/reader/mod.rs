@@ -5,6 +5,7 @@ mod lookup;
 mod pick;
 mod random;
 mod route;
+mod selection;
 mod snapshot;
 mod source;
 #[cfg(test)]
@@ -26,6 +27,7 @@ pub use self::{
     lookup::{Order, Query, Scope},
     pick::MAX_EXCLUDED_ROUTES,
     route::{Instance, InstanceRef, Route},
+    selection::Selection,
 };
 use self::{
     random::mix_bits,

@@ -54,6 +54,18 @@ pub(super) fn pick_route(
         *result = None;
         return snapshot.get_certainty_of_absence();
     };
+    load_route(snapshot, region, owner, record, result)?;
+    Ok(certainty)
+}
+
+#[inline(always)]
+pub(super) fn load_route(
+    snapshot: &Snapshot<'_>,
+    region: u8,
+    owner: u16,
+    record: Record<'_>,
+    result: &mut Option<Route>,
+) -> ReadResult<()> {
     let route = result.insert(Route {
         address: record.load_address(),
         weight: record.header.get_weight(),
@@ -65,8 +77,14 @@ pub(super) fn pick_route(
     });
     record.load_id(&mut route.id)?;
     snapshot.load_node_name(owner, &mut route.node)?;
-    snapshot.load_region_name(region, &mut route.region)?;
-    Ok(certainty)
+    snapshot.load_region_name(region, &mut route.region)
+}
+
+/// Draws one row by weight from a subtree that is not a root list. Returns `None` if its owner is not routable.
+pub(super) fn sample_entry(snapshot: &Snapshot<'_>, rows: RegionSubtree, random: u64) -> ReadResult<Option<Entry>> {
+    let pick = RegionPick { snapshot, region: rows.region, excluded: &[] };
+    let entry = pick.sample(rows.subtree, 1, reduce_to_range(random, rows.subtree.total.get_weight()))?;
+    Ok(entry.filter(|entry| snapshot.is_routable_in(entry.get_owner(), rows.region)))
 }
 
 /// Returns the certainty of a lookup of all the routes below `root`.

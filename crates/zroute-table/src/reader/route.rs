@@ -34,6 +34,20 @@ impl Route {
     pub fn region(&self) -> &str {
         self.region.as_str()
     }
+
+    /// For `libzroute`: the owner's index, and the ID, node and region as C strings.
+    #[doc(hidden)]
+    #[inline]
+    pub fn to_raw_parts(&self) -> (u16, [[u8; 64]; 3]) {
+        (self.owner, [self.id.to_padded_bytes(), self.node.to_padded_bytes(), self.region.to_padded_bytes()])
+    }
+
+    /// For `libzroute`: a route that is good only for excluding an instance from a pick.
+    #[doc(hidden)]
+    pub fn for_exclusion(owner: u16, id: &str) -> Option<Self> {
+        let (address, node, region) = (SocketAddr::from(([0; 4], 0)), Label::EMPTY, Label::EMPTY);
+        Some(Self { address, weight: 0, version: 0, owner, id: Label::new(id)?, node, region })
+    }
 }
 
 /// A [`Route`], to which it dereferences, with its metadata and the rank of its region.

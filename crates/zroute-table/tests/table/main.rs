@@ -8,4 +8,5 @@ mod health;
 mod incomplete;
 mod model;
 mod routing;
+mod selection;
 mod stress;

@@ -1,0 +1,270 @@
+//! The first matching rows of one region in a weighted order: rendezvous hashing that can skip whole owners.
+//!
+//! Each row has a score, an exponential variate with the row's weight as its rate, from a hash of the seed, the node's
+//! name and the ID. Lower scores come first. Nothing local to one table, such as an index or the trie's shape, enters it.
+//!
+//! In a large region the scores of each owner's rows are shifted, so that the lowest equals a variate with their total
+//! weight as its rate. The exponential distribution is memoryless, so the scores keep their joint distribution. That
+//! variate needs no row, and bounds the owner's scores from below, so most owners' rows are never read.
+//!
+//! Keys move if this order changes, so it must stay the same between releases. `journal/selection.md` has the options.
+
+use std::{cmp::Reverse, collections::BinaryHeap, ops::Range};
+
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::filter::RowFilter;
+use crate::{
+    error::{InvalidRead, ReadResult},
+    label::Label,
+    layout::{
+        hash_label,
+        record::{Record, prefetch_record},
+        trie::{Branch, Entry, FIRST_ID_LEVEL, Key, Kind, MIXED_OWNERS, Subtree, Total, load_list},
+    },
+    reader::{
+        MAX_RETAINED_INSTANCES,
+        pick::sample_entry,
+        random::{mix_bits, reduce_to_range},
+        snapshot::{RegionSubtree, Snapshot},
+    },
+    shared_memory::WORD_BYTES,
+};
+
+/// Each seed has its own row count in this range above which scores are shifted, so that no single change moves all keys.
+const SHIFT_THRESHOLDS: Range<u64> = 256..1024;
+/// Without a key, a search for up to this many rows first draws [`SAMPLES_PER_ROW`] random rows for each.
+const MAX_SAMPLED_ROWS: usize = 64;
+const SAMPLES_PER_ROW: usize = 32;
+
+/// The bits of a score that is not negative, which order as the score does.
+type Score = u64;
+
+/// One owner's rows. If `subtree` is a list, it may also have rows of other owners.
+#[derive(Clone, Copy)]
+struct Group {
+    subtree: Subtree,
+    level: usize,
+}
+
+/// The rows with the lowest scores so far.
+#[derive(Default)]
+struct LowestRows(BinaryHeap<(Score, Entry)>);
+
+impl LowestRows {
+    fn admits_score(&self, score: f64, limit: usize) -> bool {
+        self.0.len() < limit || self.0.peek().is_some_and(|&(highest, _)| score.to_bits() < highest)
+    }
+
+    fn insert_row(&mut self, score: f64, entry: Entry, limit: usize) {
+        self.0.push((score.to_bits(), entry));
+        if self.0.len() > limit {
+            self.0.pop();
+        }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Scratch {
+    groups: Vec<Group>,
+    /// Each group's lowest possible score, its index and the hash of its owner.
+    queue: BinaryHeap<Reverse<(Score, usize, u64)>>,
+    region_rows: LowestRows,
+    group_rows: LowestRows,
+    entries: Vec<Entry>,
+    metadata: Vec<[u8; WORD_BYTES]>,
+}
+
+impl Scratch {
+    /// Frees what a lookup with a high limit has allocated.
+    pub(super) fn release_excess_memory(&mut self) {
+        if self.region_rows.0.capacity().max(self.group_rows.0.capacity()) > 2 * MAX_RETAINED_INSTANCES {
+            *self = Self::default();
+        }
+    }
+}
+
+fn compute_score(hash: u64, weight: u64) -> f64 {
+    let uniform = ((hash >> 12) as f64 + 0.5) / (1_u64 << 52) as f64;
+    -uniform.ln() / weight as f64
+}
+
+pub(super) struct Ranking<'a> {
+    pub(super) snapshot: &'a Snapshot<'a>,
+    pub(super) filter: RowFilter<'a>,
+    pub(super) scratch: &'a mut Scratch,
+    pub(super) seed: u64,
+    pub(super) is_keyed: bool,
+    /// The rows and owners that may still be examined.
+    pub(super) visit_budget: usize,
+}
+
+impl Ranking<'_> {
+    /// Returns the first `limit` matching rows in order, or `None` if that exceeds the budget.
+    pub(super) fn rank_region(&mut self, region: RegionSubtree, limit: usize) -> ReadResult<Option<&[Entry]>> {
+        let is_complete = self.sample_rows(region, limit)? || self.score_rows(region, limit)?;
+        Ok(is_complete.then_some(&self.scratch.entries))
+    }
+
+    /// Draws rows by weight, which is faster than scoring them if many match. Returns whether it found `limit` rows.
+    fn sample_rows(&mut self, region: RegionSubtree, limit: usize) -> ReadResult<bool> {
+        let row_count = region.subtree.total.get_row_count();
+        if self.is_keyed || self.filter.id.is_some() || limit > MAX_SAMPLED_ROWS.min(row_count) {
+            return Ok(false);
+        }
+        self.scratch.entries.clear();
+        let mut random = self.seed;
+        for _ in 0..row_count.min(limit * SAMPLES_PER_ROW).min(self.visit_budget) {
+            self.visit_budget -= 1;
+            random = mix_bits(random);
+            let Some(entry) = sample_entry(self.snapshot, region, random)? else { continue };
+            let (record, mut id) = (Record::load(self.snapshot.words, entry.get_offset())?, Label::EMPTY);
+            record.load_id(&mut id)?;
+            let Scratch { entries, metadata, .. } = self.scratch;
+            if !entries.contains(&entry) && self.filter.matches_row(record, &id, metadata)? {
+                entries.push(entry);
+                if entries.len() == limit {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
+    }
+
+    /// Returns whether the budget sufficed.
+    fn score_rows(&mut self, region: RegionSubtree, limit: usize) -> ReadResult<bool> {
+        self.scratch.groups.clear();
+        self.collect_groups(region.region, region.subtree, 1)?;
+        if !self.spend_budget(self.scratch.groups.len()) {
+            return Ok(false);
+        }
+        let Scratch { groups, queue, region_rows, .. } = self.scratch;
+        let row_count: usize = groups.iter().map(|group| group.subtree.total.get_row_count()).sum();
+        let threshold = SHIFT_THRESHOLDS.start
+            + reduce_to_range(mix_bits(self.seed), SHIFT_THRESHOLDS.end - SHIFT_THRESHOLDS.start);
+        // A search by ID does not read an owner's other rows, on which the shift depends.
+        let is_shifted = row_count as u64 > threshold && self.filter.id.is_none();
+        queue.clear();
+        region_rows.0.clear();
+        for (index, Group { subtree, .. }) in groups.iter().enumerate() {
+            let mut node = Label::EMPTY;
+            self.snapshot.load_node_name(subtree.owner, &mut node)?;
+            let owner_hash = xxh3_64_with_seed(node.as_bytes(), self.seed);
+            let bound = if is_shifted { compute_score(owner_hash, subtree.total.get_weight()) } else { 0.0 };
+            queue.push(Reverse((bound.to_bits(), index, owner_hash)));
+        }
+        while let Some(Reverse((bound, index, owner_hash))) = self.scratch.queue.pop()
+            && self.scratch.region_rows.admits_score(f64::from_bits(bound), limit)
+        {
+            let group = self.scratch.groups[index];
+            self.scratch.group_rows.0.clear();
+            let mut scan = GroupScan { owner: group.subtree.owner, owner_hash, limit, lowest_score: f64::INFINITY };
+            if !self.scan_rows(&mut scan, group.subtree, group.level)? {
+                return Ok(false);
+            }
+            let Scratch { group_rows, region_rows, .. } = self.scratch;
+            for (score, entry) in group_rows.0.drain() {
+                let score = f64::from_bits(score);
+                let score = if is_shifted { f64::from_bits(bound) + (score - scan.lowest_score) } else { score };
+                region_rows.insert_row(score, entry, limit);
+            }
+        }
+        let Scratch { region_rows, entries, .. } = self.scratch;
+        entries.clear();
+        entries.extend(std::iter::from_fn(|| region_rows.0.pop()).map(|(_, entry)| entry));
+        entries.reverse();
+        Ok(true)
+    }
+
+    fn spend_budget(&mut self, visit_count: usize) -> bool {
+        self.visit_budget.checked_sub(visit_count).map(|rest| self.visit_budget = rest).is_some()
+    }
+
+    /// Finds the routable owners.
+    fn collect_groups(&mut self, region: u8, subtree: Subtree, level: usize) -> ReadResult<()> {
+        if subtree.owner != MIXED_OWNERS {
+            if self.snapshot.is_routable_in(subtree.owner, region) {
+                self.snapshot.prefetch_owner(subtree.owner);
+                self.scratch.groups.push(Group { subtree, level });
+            }
+        } else if subtree.link.get_kind() == Kind::List {
+            let mut entries = load_list(self.snapshot.words, subtree.link)?.iter().map(Entry).peekable();
+            while let Some(owner) = entries.peek().map(|entry| entry.get_owner()) {
+                let owned = std::iter::from_fn(|| entries.next_if(|entry| entry.get_owner() == owner));
+                let total = owned.fold(Total::default(), |total, entry| total + entry.to_subtree().total);
+                if self.snapshot.is_routable_in(owner, region) {
+                    self.scratch.groups.push(Group { subtree: Subtree { owner, total, ..subtree }, level });
+                }
+            }
+        } else if level < FIRST_ID_LEVEL {
+            self.snapshot.validate()?;
+            let branch = Branch::load(self.snapshot.words, subtree.link, level)?;
+            for index in 0..branch.len() {
+                self.collect_groups(region, branch.load_child(index)?, level + 1)?;
+            }
+        } else {
+            return Err(InvalidRead);
+        }
+        Ok(())
+    }
+
+    /// Scores the owner's rows in `subtree`, or with an ID only those on its path. Returns whether the budget sufficed.
+    fn scan_rows(&mut self, scan: &mut GroupScan, subtree: Subtree, level: usize) -> ReadResult<bool> {
+        let words = self.snapshot.words;
+        if subtree.link.get_kind() != Kind::Branch && !self.spend_budget(subtree.total.get_row_count()) {
+            return Ok(false);
+        }
+        match subtree.link.get_kind() {
+            Kind::Record => self.score_row(scan, subtree.to_entry())?,
+            Kind::List => {
+                let owner = scan.owner;
+                let entries = load_list(words, subtree.link)?.iter().map(Entry);
+                let mut entries = entries.filter(|entry| entry.get_owner() == owner);
+                entries.clone().for_each(|entry| prefetch_record(words, entry.get_offset()));
+                entries.try_for_each(|entry| self.score_row(scan, entry))?;
+            }
+            Kind::Branch => {
+                self.snapshot.validate()?;
+                let branch = Branch::load(words, subtree.link, level)?;
+                let mut children = 0..branch.len();
+                if let Some(id) = &self.filter.id {
+                    let key = Key::new(0, scan.owner, hash_label(id.as_bytes(), self.snapshot.seed));
+                    children = branch.find_by_digit(key.get_digit(level)).map_or(0..0, |index| index..index + 1);
+                } else if subtree.total.get_row_count() > self.visit_budget {
+                    return Ok(false);
+                }
+                for index in children {
+                    if !self.scan_rows(scan, branch.load_child(index)?, level + 1)? {
+                        return Ok(false);
+                    }
+                }
+            }
+        }
+        Ok(true)
+    }
+
+    #[inline]
+    fn score_row(&mut self, scan: &mut GroupScan, entry: Entry) -> ReadResult<()> {
+        let (record, mut id) = (Record::load(self.snapshot.words, entry.get_offset())?, Label::EMPTY);
+        record.load_id(&mut id)?;
+        if self.filter.id.as_ref().is_some_and(|expected| *expected != id) {
+            return Ok(());
+        }
+        let score = compute_score(xxh3_64_with_seed(id.as_bytes(), scan.owner_hash), entry.get_weight());
+        scan.lowest_score = scan.lowest_score.min(score);
+        let Scratch { group_rows, metadata, .. } = self.scratch;
+        if group_rows.admits_score(score, scan.limit) && self.filter.matches_row(record, &id, metadata)? {
+            group_rows.insert_row(score, entry, scan.limit);
+        }
+        Ok(())
+    }
+}
+
+/// The state of the pass over one owner's rows.
+struct GroupScan {
+    owner: u16,
+    owner_hash: u64,
+    limit: usize,
+    /// Among all rows, matching or not, so that a filter does not change the order of the rows that it admits.
+    lowest_score: f64,
+}
