@@ -35,7 +35,7 @@ pub enum WatchEvent {
         /// Nearest first.
         order: Vec<String>,
     },
-    /// The agent's table became stale or fresh.
+    /// The agent's table became stale or fresh. While it is stale, the line repeats in place of the heartbeat.
     Freshness {
         /// Whether `GET /v1/routes` answers 503.
         stale: bool,
@@ -47,6 +47,8 @@ pub enum WatchEvent {
         /// Whether `GET /v1/routes` answers 503.
         stale: bool,
     },
+    /// The agent runs and its table is fresh. After `synced`, it arrives at least once a second.
+    Heartbeat,
     /// The reader fell behind. It must discard its state; a new snapshot follows.
     Reset,
     /// A line from a newer agent, which a client can ignore.

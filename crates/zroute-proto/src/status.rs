@@ -89,6 +89,8 @@ pub struct MemberView<'a> {
     pub min_routable_version: u64,
     /// First version of the epoch that this node holds, or 0.
     pub epoch: u64,
+    /// Digest of the version and content of each of its rows.
+    pub digest: u64,
     /// The versions that this node has seen.
     pub versions: &'a VersionSet,
     /// Its changes that this node has applied from transactions.
@@ -189,6 +191,7 @@ impl Node {
             is_drained: member.drain.is_drained,
             min_routable_version: member.replica.epoch.min_routable_version,
             epoch: member.replica.epoch.start,
+            digest: member.replica.digest,
             versions: &member.replica.versions,
             change_count: member.change_count,
             links: &member.record.links,

@@ -15,6 +15,7 @@ use super::Agent;
 use super::feed::Feed;
 use super::handle::{CommandQueues, MAX_QUEUED_COMMANDS};
 use super::log_thread::LogWrite;
+use super::page_cache::PageCache;
 use super::peer_errors::PeerErrors;
 use super::trace::Trace;
 use super::watchdog::Heartbeat;
@@ -46,6 +47,7 @@ pub(crate) struct Driver {
     pub(super) outputs: DriverOutputs,
     pub(super) key_fingerprints: Vec<String>,
     pub(super) peer_errors: PeerErrors,
+    pub(super) page_cache: PageCache,
     /// The start of the log write that is outstanding.
     pub(super) log_write_time: Option<Time>,
     /// The id of the current survey and where its answers go.
@@ -73,6 +75,7 @@ impl Driver {
             outputs,
             key_fingerprints: Vec::new(),
             peer_errors: PeerErrors::default(),
+            page_cache: PageCache::default(),
             log_write_time: None,
             survey: None,
             pending_writes: HashMap::new(),

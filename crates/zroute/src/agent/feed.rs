@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, Weak, mpsc};
 
-use zroute_proto::{NodeId, RowChange};
+use zroute_proto::{NodeId, RowChange, Time};
 
 use super::page::{OwnerView, RowPage};
 use crate::api::watch::{ChangeCounts, WatchQueue};
@@ -28,6 +28,8 @@ pub(crate) enum FeedItem {
     Freshness {
         stale: bool,
     },
+    /// The table is fresh.
+    Heartbeat,
     /// Items were dropped.
     Overflow,
 }
@@ -66,6 +68,8 @@ pub(super) struct PublishedState {
     pub(super) owners: HashMap<NodeId, OwnerView>,
     pub(super) regions: Vec<String>,
     pub(super) stale: bool,
+    /// When they were last told whether the table is fresh.
+    pub(super) freshness_time: Time,
 }
 
 pub(super) struct Feed {

@@ -22,9 +22,11 @@ mod logging;
 mod maintenance;
 mod metrics;
 mod page;
+mod page_cache;
 mod peer_errors;
+mod publishing;
 mod quarantine;
-mod row_queries;
+mod row_reads;
 mod startup;
 mod supervisor;
 mod trace;
@@ -49,8 +51,9 @@ use self::frontends::Frontends;
 pub(crate) use self::handle::{ProtocolHandle, ProtocolStopped};
 pub(crate) use self::metrics::{Metrics, Sample};
 pub(crate) use self::page::{OwnerView, RowFilter, RowPage};
+pub(crate) use self::page_cache::{CONTENDED_HOLD_TIMEOUT, PageBudget};
 pub(crate) use self::quarantine::Quarantine;
-pub(crate) use self::row_queries::PageRead;
+pub(crate) use self::row_reads::{PageBatch, ScanCursor};
 use crate::api::ApiState;
 use crate::config::{AgentArguments, LogFormat};
 
@@ -63,6 +66,7 @@ pub(crate) struct Agent {
     pub(crate) directory: DataDirectory,
     pub(crate) api: ApiState,
     pub(crate) frontends: Frontends,
+    pub(crate) page_budget: PageBudget,
     /// The fields of the status that never change.
     constant_status: Status,
     start_time: Instant,

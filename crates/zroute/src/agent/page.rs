@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use zroute_client::{MemberStatus, Verdict};
-use zroute_proto::NodeId;
+use zroute_proto::{MemberView, NodeId};
 use zroute_table::{HealthVerdict, Row, State};
 
 /// The state of an owner that decides whether its rows are read and routed.
@@ -37,7 +37,7 @@ impl OwnerView {
 }
 
 /// Selects the rows that match every given field.
-#[derive(Debug, Default)]
+#[derive(Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct RowFilter {
     pub(crate) id: Option<String>,
     pub(crate) app: Option<String>,
@@ -50,8 +50,9 @@ pub(crate) struct RowFilter {
 }
 
 impl RowFilter {
-    pub(super) fn matches_region(&self, region: &str) -> bool {
-        self.region.as_ref().is_none_or(|expected| expected == region)
+    pub(super) fn matches_owner(&self, member: &MemberView<'_>) -> bool {
+        (member.is_readable || self.includes_unreadable)
+            && self.region.as_ref().is_none_or(|region| region == member.region)
     }
 
     pub(super) fn matches_row(&self, owner: &OwnerView, row: &Row<'_>) -> bool {
@@ -80,9 +81,9 @@ struct Entry {
 /// Rows of one owner at one instant, in three allocations.
 pub(crate) struct RowPage {
     pub(crate) owner: OwnerView,
-    entries: Vec<Entry>,
-    names: String,
-    metadata: Vec<u8>,
+    entries: Box<[Entry]>,
+    names: Box<str>,
+    metadata: Box<[u8]>,
 }
 
 impl RowPage {
@@ -106,7 +107,12 @@ impl RowPage {
                 state: row.state,
             }
         });
-        Self { owner, entries: entries.collect(), names, metadata }
+        Self { owner, entries: entries.collect(), names: names.into(), metadata: metadata.into() }
+    }
+
+    pub(super) fn get_byte_count(&self) -> usize {
+        let name_bytes = self.owner.node.len() + self.owner.region.len() + self.names.len();
+        size_of::<Self>() + size_of_val(&*self.entries) + name_bytes + self.metadata.len()
     }
 
     pub(crate) fn get_row_count(&self) -> usize {

@@ -130,6 +130,7 @@ pub(super) fn start_agent(
         directory,
         api: ApiState::new(access, muted_nodes),
         frontends,
+        page_budget: Default::default(),
         constant_status,
         start_time,
         is_ready: false.into(),
@@ -152,7 +153,8 @@ pub(super) fn start_agent(
     spawn_thread(&mut tasks, "protocol", move || driver.run(command_queues, &heartbeat))?;
     let log_agent = agent.clone();
     spawn_thread(&mut tasks, "log", move || run_log_thread(&log_agent, &log_receiver, settings.disk_stall_file))?;
-    spawn_thread(&mut tasks, "watch", move || run_dispatcher(feed_receiver))?;
+    let watch_agent = agent.clone();
+    spawn_thread(&mut tasks, "watch", move || run_dispatcher(&watch_agent, feed_receiver))?;
     if let Some(trace) = trace.clone() {
         spawn_thread(&mut tasks, "trace", move || trace.flush_periodically())?;
     }

@@ -80,7 +80,7 @@ impl Collector {
 }
 
 async fn explain_rows(agent: Arc<Agent>, name: &str, filter: RowFilter, limit: usize) -> ApiResult<Json<Explanation>> {
-    let scan = Scan::start(agent.clone(), RowFilter { includes_unreadable: true, ..filter }).await?;
+    let scan = Scan::start(agent.clone(), RowFilter { includes_unreadable: true, ..filter })?;
     let Collector { instance_count, routable_count, mut instances, owners, .. } =
         scan.fold_rows(Collector { limit, ..Collector::default() }, Collector::add_row).await?;
     let get_key = |instance: &ExplainedInstance| {

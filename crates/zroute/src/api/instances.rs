@@ -15,7 +15,8 @@ use super::JSON_LINES;
 use super::error::{ApiError, ApiResult, quote_value};
 use super::json::{visit_metadata, write_instance_line};
 use super::parameters::{EXPECTED_STATES, Query, parse_limit, parse_optional_name, parse_state};
-use super::scan::{Scan, StreamError, StreamSender};
+use super::scan::Scan;
+use super::stream::{StreamError, StreamSender};
 use crate::agent::{Agent, OwnerView, RowFilter};
 
 /// Bounds the memory of an app search.
@@ -44,7 +45,7 @@ pub(super) async fn list_instances(
     Query(filter): Query<InstanceFilter>,
 ) -> ApiResult<Response> {
     let (sender, response) = StreamSender::create(&agent, JSON_LINES)?;
-    let mut scan = Scan::start(agent, parse_filter(filter)?).await?;
+    let mut scan = Scan::start(agent, parse_filter(filter)?)?;
     tokio::spawn(async move {
         while let Some(batch) = scan.read_batch().await? {
             sender.send_batch(batch, write_instance_line, 0).await?;
@@ -95,12 +96,12 @@ pub(super) async fn list_prometheus_targets(
     let filter = parse_filter(filter)?;
     agent.check_fresh()?;
     let (sender, response) = StreamSender::create(&agent, "application/json")?;
-    let mut scan = Scan::start(agent, RowFilter { requires_routable: filter.state.is_none(), ..filter }).await?;
+    let mut scan = Scan::start(agent, RowFilter { requires_routable: filter.state.is_none(), ..filter })?;
     tokio::spawn(async move {
         sender.send_chunk(b"[".into()).await?;
         let mut is_first = true;
         while let Some(batch) = scan.read_batch().await? {
-            let skipped_byte_count = usize::from(!batch.pages.is_empty() && std::mem::take(&mut is_first));
+            let skipped_byte_count = usize::from(std::mem::take(&mut is_first));
             sender.send_batch(batch, write_target_group, skipped_byte_count).await?;
         }
         sender.send_chunk(b"]".into()).await?;
@@ -129,7 +130,7 @@ pub(super) async fn search_apps(
 ) -> ApiResult<Json<Apps>> {
     let limit = parse_limit(parameters.limit, 100)?.min(MAX_LISTED_APPS);
     let search = parameters.search.unwrap_or_default().trim().to_ascii_lowercase();
-    let scan = Scan::start(agent, RowFilter { app_substring: Some(search.clone()), ..RowFilter::default() }).await?;
+    let scan = Scan::start(agent, RowFilter { app_substring: Some(search.clone()), ..RowFilter::default() })?;
     // The key is whether the name differs from `search`, then the name. The map keeps the `limit + 1` lowest keys, and
     // one that was dropped can never be among them again.
     let counts = BTreeMap::<(bool, String), (u64, u64)>::new();

@@ -14,11 +14,13 @@ mod routes;
 mod scan;
 mod server;
 mod status;
+mod stream;
 pub(crate) mod watch;
 mod writes;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 
 use axum::http::{Method, StatusCode, Uri};
 use axum::{Json, Router};
@@ -34,7 +36,6 @@ pub(crate) use self::access::AccessPolicy;
 use self::body::BodyBudget;
 use self::error::{ApiError, ApiResult, quote_value};
 pub(crate) use self::parse::WRITABLE_FIELDS;
-use self::scan::ScanBudget;
 pub(crate) use self::server::Listener;
 use crate::agent::Agent;
 
@@ -44,7 +45,9 @@ const JSON_LINES: &str = "application/x-ndjson";
 pub(crate) struct ApiState {
     pub(crate) access: AccessPolicy,
     body_budget: BodyBudget,
-    scan_budget: ScanBudget,
+    stream_permits: Arc<Semaphore>,
+    /// The memory of all watchers' queues.
+    queued_watch_bytes: Arc<AtomicUsize>,
     write_permits: Arc<Semaphore>,
     large_lookup_permits: Arc<Semaphore>,
     sample_permits: Semaphore,
@@ -59,7 +62,8 @@ impl ApiState {
         Self {
             access,
             body_budget: BodyBudget::new(),
-            scan_budget: ScanBudget::new(),
+            stream_permits: Semaphore::new(stream::MAX_CONCURRENT_STREAMS).into(),
+            queued_watch_bytes: Arc::default(),
             write_permits: Semaphore::new(writes::MAX_PENDING_WRITES as usize).into(),
             large_lookup_permits: Semaphore::new(routes::MAX_CONCURRENT_LARGE_LOOKUPS).into(),
             sample_permits: Semaphore::new(watch::top::MAX_CONCURRENT_SAMPLES),

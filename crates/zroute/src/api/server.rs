@@ -22,6 +22,7 @@ use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream, UnixListener, UnixStream};
 use tokio::runtime::Handle;
@@ -43,6 +44,8 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
 /// How long unread input is discarded before a close. An immediate close would reset the connection, and the client
 /// would lose the error response to the body that it is still sending.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(5);
+/// Without this bound, the kernel buffers megabytes for each stream whose client does not read.
+const MAX_UNSENT_BYTES: u32 = 16 << 10;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 pub(crate) enum Listener {
@@ -133,7 +136,7 @@ trait Stream: AsyncRead + AsyncWrite + Unpin + Send + Sized + 'static {
 
     fn deregister_socket(self) -> io::Result<OwnedFd>;
 
-    /// Registers `socket` with the current runtime.
+    /// Registers `socket` with the current runtime, for requests other than plain lookups.
     fn register_socket(socket: OwnedFd) -> io::Result<Self>;
 }
 
@@ -145,6 +148,7 @@ impl Stream for TcpStream {
     }
 
     fn register_socket(socket: OwnedFd) -> io::Result<Self> {
+        SockRef::from(&socket).set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
         Self::from_std(socket.into())
     }
 }
@@ -201,6 +205,10 @@ impl Connection {
         let connection = http1::Builder::new()
             .timer(TokioTimer::new())
             .header_read_timeout(IDLE_TIMEOUT)
+            // A client may shut down its sending side and still read the response.
+            .half_close(true)
+            // Otherwise hyper may copy a stream's chunks into a buffer of its own.
+            .writev(true)
             .max_buf_size(MAX_CONNECTION_BUFFER_BYTES)
             .serve_connection(TokioIo::new(&mut stream), service);
         if let Err(error) = connection.await {

@@ -110,9 +110,13 @@ pub(super) async fn print_instances(session: &mut Session, arguments: InstancesA
 
 pub(super) async fn print_changes(session: &mut Session, arguments: WatchArguments) -> Result<Outcome, Error> {
     let mut stream = session.client.watch_changes(arguments.app.as_deref(), !arguments.no_snapshot).await?;
+    let mut is_stale = false;
     while let Some(event) = stream.next().await? {
-        if event == WatchEvent::Unknown {
-            continue;
+        match event {
+            WatchEvent::Unknown | WatchEvent::Heartbeat => continue,
+            WatchEvent::Freshness { stale } if stale == is_stale => continue,
+            WatchEvent::Freshness { stale } | WatchEvent::Synced { stale, .. } => is_stale = stale,
+            _ => {}
         }
         session.output.print_result(&event, |output| {
             output.print_line(format_args!(
@@ -144,6 +148,7 @@ fn format_event(event: &WatchEvent) -> String {
         WatchEvent::Freshness { stale } => format!("table    {}", format_freshness(*stale)),
         WatchEvent::Synced { stale, .. } => format!("synced   the table is {}", format_freshness(*stale)),
         WatchEvent::Reset => "reset    this reader fell behind; a new snapshot follows".to_owned(),
+        WatchEvent::Heartbeat => "heartbeat".to_owned(),
         WatchEvent::Unknown => "unknown".to_owned(),
     }
 }

@@ -91,6 +91,20 @@ async fn a_body_is_no_request_and_a_close_is_honored() {
 }
 
 #[tokio::test]
+async fn a_client_that_half_closes_gets_the_response_to_its_write() {
+    let agent = TestAgent::start_single().await;
+    let body = r#"{"app": "web", "address": "10.0.0.1:80", "state": "running"}"#;
+    let request =
+        format!("PUT /v1/instances/a HTTP/1.1\r\nhost: localhost\r\ncontent-length: {}\r\n\r\n{body}", body.len());
+    let Connection(mut stream) = Connection::open(&agent).await;
+    stream.write_all(request.as_bytes()).await.unwrap();
+    stream.shutdown().await.unwrap();
+    let mut response = String::new();
+    stream.read_to_string(&mut response).await.unwrap();
+    assert!(response.starts_with("HTTP/1.1 200") && response.contains(r#"{"version":"#), "{response:?}");
+}
+
+#[tokio::test]
 async fn a_replaced_token_ends_the_lookups_of_an_open_connection() {
     let agent = TestAgent::new("nrt-1").with_flag("bootstrap", true).with_file("api-token-file", TOKEN).start().await;
     let request = LOOKUP.replace("host:", &format!("authorization: Bearer {TOKEN}\r\nhost:"));

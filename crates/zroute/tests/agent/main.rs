@@ -9,6 +9,7 @@ mod harness;
 mod invalid_writes;
 mod lifecycle;
 mod rows;
+mod slow_readers;
 mod storage;
 mod upgrade;
 mod watch;

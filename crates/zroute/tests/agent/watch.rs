@@ -25,7 +25,15 @@ impl Mirror {
     }
 
     async fn read_event(&mut self) -> WatchEvent {
-        let event = tokio::time::timeout(TIMEOUT, self.stream.next()).await.expect("no event").unwrap().unwrap();
+        let skip_heartbeats = async {
+            loop {
+                match self.stream.next().await.unwrap().unwrap() {
+                    WatchEvent::Heartbeat => {}
+                    event => break event,
+                }
+            }
+        };
+        let event = tokio::time::timeout(TIMEOUT, skip_heartbeats).await.expect("no event");
         match event.clone() {
             WatchEvent::Upsert(instance) => {
                 let key = (instance.node.clone(), instance.id.clone());
@@ -43,7 +51,7 @@ impl Mirror {
                 self.rows.clear();
                 (self.is_synced, self.reset_count) = (false, self.reset_count + 1);
             }
-            WatchEvent::Member { .. } | WatchEvent::Freshness { .. } => {}
+            WatchEvent::Member { .. } | WatchEvent::Freshness { .. } | WatchEvent::Heartbeat => {}
             WatchEvent::Unknown => panic!("the client does not know a line"),
         }
         event
@@ -175,4 +183,38 @@ async fn slow_reader_is_reset_and_delays_neither_writes_nor_other_watchers() {
     slow_mirror.read_until(|mirror| mirror.has_row("last")).await;
     assert_eq!((slow_mirror.reset_count, other_mirror.reset_count), (1, 0));
     assert_eq!(slow_mirror.rows.values().filter(|row| row.weight == 12).count(), 5000);
+}
+
+#[tokio::test]
+async fn idle_watch_has_heartbeats_only_while_the_table_is_fresh() {
+    let founder = TestAgent::start_single().await;
+    let agent = founder.start_peer("syd-1").await;
+    let mut stream = agent.client.watch_changes(Some("web"), true).await.unwrap();
+    let mut read_until = async |is_expected: fn(&WatchEvent) -> bool| {
+        let (mut skipped_events, deadline) = (Vec::new(), tokio::time::Instant::now() + TIMEOUT);
+        loop {
+            let event = tokio::time::timeout_at(deadline, stream.next()).await.expect("no event").unwrap().unwrap();
+            if is_expected(&event) {
+                return skipped_events;
+            }
+            skipped_events.push(event);
+        }
+    };
+    assert_eq!(read_until(|event| matches!(event, WatchEvent::Synced { stale: false, .. })).await, []);
+    for _ in 0..3 {
+        read_until(|event| *event == WatchEvent::Heartbeat).await;
+    }
+
+    // After a long pause the agent is stale until it has caught up, which its paused peer delays.
+    for paused_agent in [&agent, &founder] {
+        paused_agent.send_signal(Signal::STOP);
+    }
+    tokio::time::sleep(2 * zroute_table::STALE_TIMEOUT).await;
+    agent.send_signal(Signal::CONT);
+    read_until(|event| *event == WatchEvent::Freshness { stale: true }).await;
+    let mut stale_events = read_until(|event| *event == WatchEvent::Freshness { stale: true }).await;
+    founder.send_signal(Signal::CONT);
+    stale_events.extend(read_until(|event| *event == WatchEvent::Freshness { stale: false }).await);
+    assert!(!stale_events.contains(&WatchEvent::Heartbeat), "{stale_events:?}");
+    read_until(|event| *event == WatchEvent::Heartbeat).await;
 }

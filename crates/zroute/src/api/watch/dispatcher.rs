@@ -10,11 +10,11 @@ use zroute_table::Row;
 
 use super::ChangeCounts;
 use super::queue::{Chunk, WatchQueue};
-use crate::agent::{FeedItem, FeedReceiver, OwnerView, RowPage, Subscriber};
+use crate::agent::{Agent, FeedItem, FeedReceiver, OwnerView, RowPage, Subscriber};
 use crate::api::json::{encode_event_line, encode_member_line, write_delete_line, write_upsert_line};
-use crate::api::scan::CHUNK_BYTES;
+use crate::api::stream::CHUNK_BYTES;
 
-/// Above this total for all watchers, the one with the longest queue is reset.
+/// Above this total for all watchers, those that have been behind for longest are reset.
 const MAX_TOTAL_QUEUED_BYTES: usize = 64 << 20;
 /// The key of the watchers without a filter. No app has this name.
 const ALL_APPS: &str = "";
@@ -30,8 +30,9 @@ struct Dispatcher {
 }
 
 /// Runs until the protocol thread ends.
-pub(crate) fn run_dispatcher(feed: FeedReceiver) -> anyhow::Result<()> {
-    let mut dispatcher = Dispatcher::default();
+pub(crate) fn run_dispatcher(agent: &Agent, feed: FeedReceiver) -> anyhow::Result<()> {
+    let mut dispatcher =
+        Dispatcher { total_queued_bytes: agent.api.queued_watch_bytes.clone(), ..Dispatcher::default() };
     while let Some((sequence, item)) = feed.receive_item() {
         dispatcher.feed_sequence = sequence;
         dispatcher.handle_item(item);
@@ -50,6 +51,7 @@ impl Dispatcher {
             FeedItem::Freshness { stale } => {
                 self.broadcast_line(None, &encode_event_line(&WatchEvent::Freshness { stale }));
             }
+            FeedItem::Heartbeat => self.broadcast_line(None, &encode_event_line(&WatchEvent::Heartbeat)),
             FeedItem::Overflow => self.iter_queues().for_each(|queue| queue.mark_lagged()),
         }
     }
@@ -138,10 +140,16 @@ impl Dispatcher {
     ) {
         let chunk = Arc::new(Chunk::new(self.feed_sequence, owner, text, &self.total_queued_bytes));
         queues.into_iter().filter_map(Weak::upgrade).for_each(|queue| queue.push_chunk(&chunk));
-        if self.total_queued_bytes.load(Ordering::Relaxed) > MAX_TOTAL_QUEUED_BYTES
-            && let Some(queue) = self.iter_queues().max_by_key(|queue| queue.get_byte_count())
-        {
-            queue.mark_lagged();
+        self.enforce_total_limit();
+    }
+
+    fn enforce_total_limit(&self) {
+        let is_over_limit = || self.total_queued_bytes.load(Ordering::Relaxed) > MAX_TOTAL_QUEUED_BYTES;
+        if is_over_limit() {
+            let queues = self.iter_queues().filter_map(|queue| Some((queue.get_backlog_start_time()?, queue)));
+            let mut queues: Vec<_> = queues.collect();
+            queues.sort_unstable_by_key(|(start_time, _)| *start_time);
+            queues.into_iter().take_while(|_| is_over_limit()).for_each(|(_, queue)| queue.mark_lagged());
         }
     }
 

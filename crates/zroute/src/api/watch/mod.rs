@@ -8,7 +8,6 @@ mod dispatcher;
 mod queue;
 pub(super) mod top;
 
-use std::collections::HashMap;
 use std::sync::Arc;
 
 use axum::extract::State;
@@ -16,7 +15,6 @@ use axum::response::Response;
 use serde::Deserialize;
 use utoipa::IntoParams;
 use zroute_client::WatchEvent;
-use zroute_proto::NodeId;
 
 pub(crate) use self::dispatcher::run_dispatcher;
 pub(crate) use self::queue::WatchQueue;
@@ -25,7 +23,8 @@ use super::JSON_LINES;
 use super::error::{ApiError, ApiResult};
 use super::json::{encode_event_line, encode_member_line, write_upsert_line};
 use super::parameters::{Query, parse_optional_name};
-use super::scan::{Scan, StreamError, StreamSender};
+use super::scan::Scan;
+use super::stream::{StreamError, StreamSender};
 use crate::agent::{Agent, RowFilter, Subscriber};
 
 #[derive(Deserialize, IntoParams)]
@@ -51,7 +50,7 @@ pub(super) async fn watch_changes(
     let watcher = Watcher { agent, app, sender };
     tokio::spawn(async move {
         tokio::select! {
-            _ = watcher.run(parameters.snapshot.unwrap_or(true)) => {}
+            () = watcher.run(parameters.snapshot.unwrap_or(true)) => {}
             () = watcher.sender.wait_until_closed() => {}
         }
     });
@@ -65,57 +64,44 @@ struct Watcher {
 }
 
 impl Watcher {
-    async fn run(&self, mut needs_snapshot: bool) -> Result<(), StreamError> {
+    async fn run(&self, mut needs_snapshot: bool) {
         while self.stream_changes(needs_snapshot).await == Err(StreamError::Lagged) {
             self.agent.metrics.watch_resets.increment();
-            self.sender.wait_until_writable().await?;
-            self.sender.send_chunk(encode_event_line(&WatchEvent::Reset)).await?;
+            self.sender.wait_until_writable().await;
+            // After a timeout the line is still pending, and the new snapshot's first chunk waits for it.
+            if self.sender.send_chunk(encode_event_line(&WatchEvent::Reset)).await == Err(StreamError::Closed) {
+                break;
+            }
             needs_snapshot = true;
         }
-        Ok(())
     }
 
     async fn stream_changes(&self, needs_snapshot: bool) -> Result<(), StreamError> {
-        let queue = Arc::new(WatchQueue::default());
+        let queue = Arc::new(WatchQueue::new(self.agent.api.queued_watch_bytes.clone()));
         let subscriber = Subscriber::Watcher { app: self.app.clone(), queue: Arc::downgrade(&queue) };
         let subscribe = self.agent.protocol.run_query(|driver| driver.subscribe_to_changes(subscriber));
         let (_subscription, synced) = subscribe.await.map_err(ApiError::from)?;
-        let mut snapshot_sequences = if needs_snapshot { self.send_snapshot(&queue).await? } else { HashMap::new() };
+        if needs_snapshot {
+            self.send_snapshot(&queue).await?;
+        }
         self.sender.send_chunk(encode_event_line(&synced)).await?;
         loop {
-            let mut is_past_snapshot = false;
-            let last_snapshot_sequence = snapshot_sequences.values().max().copied().unwrap_or(0);
-            let text = queue.take_text(|chunk| {
-                is_past_snapshot = chunk.feed_sequence > last_snapshot_sequence;
-                chunk
-                    .owner
-                    .and_then(|owner| snapshot_sequences.get(&owner))
-                    .is_none_or(|&seen| chunk.feed_sequence > seen)
-            });
-            self.sender.send_chunk(text.await?).await?;
-            if is_past_snapshot {
-                snapshot_sequences = HashMap::new();
-            }
+            self.sender.send_chunk(queue.take_text().await?).await?;
         }
     }
 
-    /// Returns the position in the feed at which each owner was read.
-    async fn send_snapshot(&self, queue: &WatchQueue) -> Result<HashMap<NodeId, u64>, StreamError> {
-        let mut scan =
-            Scan::start(self.agent.clone(), RowFilter { app: self.app.clone(), ..RowFilter::default() }).await?;
-        let mut sequences = HashMap::new();
+    async fn send_snapshot(&self, queue: &WatchQueue) -> Result<(), StreamError> {
+        let mut scan = Scan::start(self.agent.clone(), RowFilter { app: self.app.clone(), ..RowFilter::default() })?;
         while let Some(batch) = scan.read_batch().await? {
-            if queue.has_lagged() {
-                return Err(StreamError::Lagged);
-            }
-            sequences.extend(batch.owners.iter().map(|&owner| (owner, batch.feed_sequence)));
-            let unroutable_owners = batch.pages.iter().map(|page| &page.owner).filter(|owner| !owner.is_routable());
-            let member_lines: Vec<u8> = unroutable_owners.flat_map(encode_member_line).collect();
+            let owners = || batch.copies.iter().map(|copy| &copy.pages[0].owner);
+            queue.record_snapshot(owners().map(|owner| owner.id), batch.feed_sequence)?;
+            let member_lines: Vec<u8> =
+                owners().filter(|owner| !owner.is_routable()).flat_map(encode_member_line).collect();
             if !member_lines.is_empty() {
                 self.sender.send_chunk(member_lines).await?;
             }
             self.sender.send_batch(batch, write_upsert_line, 0).await?;
         }
-        Ok(sequences)
+        Ok(())
     }
 }

@@ -1,0 +1,129 @@
+//! Bounds the memory of the pages that readers hold, and shares large ones between readers.
+//!
+//! A response has each owner's rows from one instant, so it holds a copy of them while its client reads. Small copies are
+//! bounded for each reader. Large ones count toward one limit, and readers of the same rows share one.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+
+use tokio::sync::watch;
+use zroute_proto::NodeId;
+use zroute_table::Row;
+
+use super::page::{OwnerView, RowFilter, RowPage};
+
+/// A copy of at most this size does not count toward the limit, and never waits.
+const MAX_SMALL_COPY_BYTES: usize = 8 << 10;
+/// No large copy starts while this many bytes are held.
+const MAX_LARGE_COPY_BYTES: usize = 64 << 20;
+/// A copy is split, so that no allocation grows with the owner.
+const ROWS_PER_PAGE: usize = 128;
+/// How long a large copy may wait for its client while another reader waits for memory.
+pub(crate) const CONTENDED_HOLD_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The memory of all large copies, and the readers that wait for it.
+#[derive(Default)]
+pub(crate) struct PageBudget {
+    used_bytes: watch::Sender<usize>,
+    waiter_count: watch::Sender<usize>,
+}
+
+/// Adds an amount to a counter until it is dropped.
+struct CounterGuard {
+    counter: watch::Sender<usize>,
+    amount: usize,
+}
+
+impl CounterGuard {
+    fn new(counter: &watch::Sender<usize>, amount: usize) -> Self {
+        counter.send_modify(|value| *value += amount);
+        Self { counter: counter.clone(), amount }
+    }
+}
+
+impl Drop for CounterGuard {
+    fn drop(&mut self) {
+        self.counter.send_modify(|value| *value -= self.amount);
+    }
+}
+
+impl PageBudget {
+    pub(crate) async fn wait_for_capacity(&self) {
+        let _waiter = CounterGuard::new(&self.waiter_count, 1);
+        let _ = self.used_bytes.subscribe().wait_for(|&bytes| bytes < MAX_LARGE_COPY_BYTES).await;
+    }
+
+    pub(crate) async fn wait_until_contended(&self) {
+        let _ = self.waiter_count.subscribe().wait_for(|&count| count > 0).await;
+    }
+}
+
+/// The matching rows of one owner at one instant.
+pub(crate) struct OwnerCopy {
+    /// None of them is empty.
+    pub(crate) pages: Vec<RowPage>,
+    pub(super) byte_count: usize,
+    charge: Option<CounterGuard>,
+}
+
+impl OwnerCopy {
+    pub(crate) fn is_large(&self) -> bool {
+        self.charge.is_some()
+    }
+}
+
+struct CacheEntry {
+    owner: OwnerView,
+    /// The digest of all of the owner's rows when they were copied.
+    digest: u64,
+    copy_time: Instant,
+    copy: Weak<OwnerCopy>,
+}
+
+/// The large copies that readers hold.
+#[derive(Default)]
+pub(super) struct PageCache {
+    entries: HashMap<(NodeId, Arc<RowFilter>), CacheEntry>,
+}
+
+impl PageCache {
+    /// Returns a copy of those of `rows` that match `filter`, or `None` if it needs memory that `budget` does not have.
+    pub(super) fn copy_rows<'a>(
+        &mut self,
+        budget: &PageBudget,
+        (owner, digest): (OwnerView, u64),
+        filter: &Arc<RowFilter>,
+        rows: impl Iterator<Item = Row<'a>>,
+    ) -> Option<Arc<OwnerCopy>> {
+        let key = (owner.id, filter.clone());
+        let shared_copy = self.entries.get(&key).filter(|entry| {
+            // Otherwise a succession of slow readers could keep a copy for ever.
+            let is_expired = *budget.waiter_count.borrow() > 0 && entry.copy_time.elapsed() > CONTENDED_HOLD_TIMEOUT;
+            entry.owner == owner && entry.digest == digest && !is_expired
+        });
+        if let Some(copy) = shared_copy.and_then(|entry| entry.copy.upgrade()) {
+            return Some(copy);
+        }
+        let mut rows = rows.filter(|row| filter.matches_row(&owner, row)).peekable();
+        let (mut pages, mut byte_count) = (Vec::new(), 0);
+        while rows.peek().is_some() {
+            let page = RowPage::new(owner.clone(), rows.by_ref().take(ROWS_PER_PAGE));
+            byte_count += page.get_byte_count();
+            pages.push(page);
+            if byte_count > MAX_SMALL_COPY_BYTES && *budget.used_bytes.borrow() >= MAX_LARGE_COPY_BYTES {
+                return None;
+            }
+        }
+        drop(rows);
+        pages.shrink_to_fit();
+        let charge = (byte_count > MAX_SMALL_COPY_BYTES).then(|| CounterGuard::new(&budget.used_bytes, byte_count));
+        let copy = Arc::new(OwnerCopy { pages, byte_count, charge });
+        if copy.is_large() {
+            self.entries.retain(|_, entry| entry.copy.strong_count() > 0);
+            self.entries
+                .insert(key, CacheEntry { owner, digest, copy_time: Instant::now(), copy: Arc::downgrade(&copy) });
+        }
+        Some(copy)
+    }
+}
