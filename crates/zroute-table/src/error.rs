@@ -26,6 +26,12 @@ pub enum CapacityError {
     },
 }
 
+impl From<CapacityError> for io::Error {
+    fn from(error: CapacityError) -> Self {
+        Self::new(io::ErrorKind::StorageFull, error)
+    }
+}
+
 /// A file cannot be read as a route table.
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages describe the variants and their fields")]

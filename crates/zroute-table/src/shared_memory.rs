@@ -172,10 +172,16 @@ fn store_word(word: &AtomicU64, value: u64, ordering: Ordering) {
 pub(crate) struct MemoryWriter(Arc<Memory>);
 
 impl MemoryWriter {
-    /// Maps `file`, which must be new, empty and written by nothing else.
+    /// Maps `file`, which nothing else may write.
     pub(crate) fn map_file(file: File) -> io::Result<Self> {
         let mapping = MmapOptions::new().len(MAX_WORD_COUNT * WORD_BYTES).map_raw(&file)?;
-        Ok(Self(Arc::new(Memory(Storage::Mapped { mapping, file, word_count: AtomicUsize::new(0) }))))
+        let memory = Memory(Storage::Mapped { mapping, file, word_count: AtomicUsize::new(0) });
+        memory.refresh_length()?;
+        // The file may be a sparse copy.
+        if let (Some(file), word_count @ 1..) = (memory.get_file(), memory.get_words().len()) {
+            allocate_words(file, 0..word_count)?;
+        }
+        Ok(Self(Arc::new(memory)))
     }
 
     pub(crate) fn create_private() -> Self {
@@ -188,6 +194,9 @@ impl MemoryWriter {
             return Err(io::ErrorKind::FileTooLarge.into());
         }
         let words = self.get_words();
+        if word_count <= words.len() {
+            return Ok(None);
+        }
         if let Some(file) = self.0.get_file() {
             allocate_words(file, words.len()..word_count)?;
             return self.0.refresh_length().map(|()| None);
@@ -219,6 +228,14 @@ impl MemoryWriter {
     pub(crate) fn store_all(&mut self, start: usize, values: impl IntoIterator<Item = u64>) {
         for (word, value) in self.get_words().0[start..].iter().zip(values) {
             store_word(word, value, Ordering::Relaxed);
+        }
+    }
+
+    /// Copies `word_count` words between ranges that do not overlap.
+    pub(crate) fn copy_words(&mut self, source: usize, destination: usize, word_count: usize) {
+        let words = self.get_words().0;
+        for (from, to) in words[source..][..word_count].iter().zip(&words[destination..][..word_count]) {
+            store_word(to, from.load(Ordering::Relaxed), Ordering::Relaxed);
         }
     }
 

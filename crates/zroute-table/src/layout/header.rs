@@ -14,8 +14,8 @@ pub(crate) const SUPERSEDED: usize = 2;
 pub(crate) const SEED: usize = 3;
 /// [`read_clock_ms`] at the last renewal, or zero before the first and after an expiry.
 pub(crate) const RENEWAL_TIME: usize = 4;
-/// The [`Span`](super::Span) of the directory's buckets.
-pub(crate) const DIRECTORY: usize = 5;
+/// Always `u64::MAX`. Format 1 had its directory here, so its readers get an error from a file that was overwritten.
+pub(crate) const FORMAT_1_DIRECTORY: usize = 5;
 /// The [`Span`](super::Span) of the owner table.
 pub(crate) const OWNERS: usize = 6;
 /// The [`Span`](super::Span) of the region table.
@@ -28,8 +28,15 @@ pub(crate) const UNLINKED_COUNT: usize = 9;
 pub(crate) const RECLAIMED_COUNT: usize = 10;
 /// The file has at least this many words.
 pub(crate) const FILE_WORD_COUNT: usize = 11;
+/// The [`Span`](super::Span) of the directory's buckets.
+pub(crate) const DIRECTORY: usize = 12;
 /// Counts the commits that changed routes. It has its own cache line, which lookups do not read.
 pub(crate) const COMMIT_SEQUENCE: usize = 16;
+/// The [`Span`](super::Span) of the record map, which follows the last block. Its bit `i` is set if a row's current
+/// record starts at word `i`. Only a writer that reopens the table reads it.
+pub(crate) const RECORD_MAP: usize = 17;
+/// The [`Span`](super::Span) of the bytes of [`Writer::set_table_state`](crate::Writer::set_table_state).
+pub(crate) const TABLE_STATE: usize = 18;
 pub(crate) const WORD_COUNT: usize = 24;
 
 /// Reads the clock that all processes of a host share. The coarse clock costs a fifth of the precise one.

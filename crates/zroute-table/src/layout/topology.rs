@@ -1,6 +1,7 @@
 //! The owner table, the region table and the names that they point to.
 //!
-//! The owner table of capacity `n` is `n` [`OwnerState`]s followed by `n` name slots. The region table is one
+//! The owner table of capacity `n` is `n` [`OwnerState`]s followed by `n` name slots and `n` sets of
+//! [`OwnerField`]s. The region table is one
 //! [`RegionEntry`] for each region, followed by their names. A name is a [`Span`] of bytes at a word offset.
 
 use super::Span;
@@ -18,6 +19,25 @@ pub(crate) const NAME_SLOT_WORDS: usize = 4;
 #[inline]
 pub(crate) fn get_name_slot(owners: Span, owner: usize) -> usize {
     owners.offset.next_multiple_of(NAME_SLOT_WORDS) + owners.count + owner * NAME_SLOT_WORDS
+}
+
+/// The words of an owner that only writers read.
+#[derive(Clone, Copy)]
+pub(crate) enum OwnerField {
+    MinRoutableVersion,
+    Watermark,
+    /// The [`Span`] of the bytes of [`Writer::set_owner_state`](crate::Writer::set_owner_state).
+    SavedState,
+    /// Nonzero once the owner's removal has begun.
+    IsRemoved,
+}
+
+pub(crate) const OWNER_FIELD_COUNT: usize = 4;
+
+/// Returns the offset of an owner's first [`OwnerField`].
+#[inline]
+pub(crate) fn get_owner_fields(owners: Span, owner: usize) -> usize {
+    get_name_slot(owners, owners.count) + owner * OWNER_FIELD_COUNT
 }
 
 /// From the low bit: an owner's region (8), whether its rows are not last known routes (1), and the topology sequence
@@ -98,6 +118,8 @@ pub(crate) struct RegionEntry {
     /// Lets a lookup skip a region that is cut off without visiting its owners.
     pub(crate) has_routable_owner: bool,
     pub(crate) has_last_known_owner: bool,
+    /// The region was removed, and its index may be reused.
+    pub(crate) is_unused: bool,
     pub(crate) region_at_rank: u8,
 }
 
@@ -108,6 +130,7 @@ impl RegionEntry {
             | u64::from(self.region_at_rank) << 48
             | u64::from(self.has_routable_owner) << 56
             | u64::from(self.has_last_known_owner) << 57
+            | u64::from(self.is_unused) << 58
     }
 
     #[inline]
@@ -118,6 +141,7 @@ impl RegionEntry {
             region_at_rank: (word >> 48) as u8,
             has_routable_owner: word >> 56 & 1 != 0,
             has_last_known_owner: word >> 57 & 1 != 0,
+            is_unused: word >> 58 & 1 != 0,
         }
     }
 }

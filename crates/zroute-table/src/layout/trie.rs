@@ -39,6 +39,18 @@ impl Key {
         Self(u64::from(region) << 46 | (owner & 31) << 41 | (owner >> 5 & 511) << 32 | u64::from(id_hash))
     }
 
+    /// Returns the digits above `level`, which all rows of a subtree at that level share.
+    #[inline]
+    pub(crate) fn get_prefix(self, level: usize) -> u64 {
+        level.checked_sub(1).map_or(0, |parent_level| self.0 >> DIGIT_SHIFTS[parent_level])
+    }
+
+    /// Returns the prefix of the child with `digit` of a branch at `level`.
+    #[inline]
+    pub(crate) fn extend_prefix(prefix: u64, level: usize, digit: u16) -> Option<u64> {
+        (digit >> DIGIT_WIDTHS[level] == 0).then_some(prefix << DIGIT_WIDTHS[level] | u64::from(digit))
+    }
+
     #[inline]
     pub(crate) fn get_digit(self, level: usize) -> u16 {
         (self.0 >> DIGIT_SHIFTS[level]) as u16 & ((1 << DIGIT_WIDTHS[level]) - 1)
@@ -128,7 +140,7 @@ impl Entry {
 }
 
 /// A sum of weights (high 40 bits) and a row count (low 24 bits).
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Total(pub(crate) u64);
 
 impl Total {

@@ -1,9 +1,12 @@
 //! Inserting apps into the directory, removing them, and growing it.
 
-use super::heap::Heap;
+use super::{
+    heap::Heap,
+    validation::{Blocks, Validation, require},
+};
 use crate::layout::{
     Span,
-    directory::{BUCKET_SLOTS, BUCKET_WORDS, EMPTY_SLOT, decode_slot, iter_slots, probe_buckets},
+    directory::{BUCKET_SLOTS, BUCKET_WORDS, EMPTY_SLOT, decode_slot, get_home_bucket, iter_slots, probe_buckets},
     header,
 };
 
@@ -13,8 +16,8 @@ const MAX_APPS_PER_BUCKET: usize = 5;
 #[derive(Default)]
 pub(super) struct Directory {
     pub(super) buckets: Span,
-    /// The start of the allocation, which is larger than `buckets` so that they can be aligned to cache lines.
-    block_offset: usize,
+    /// The allocation, which may be larger than `buckets` so that they are aligned to cache lines.
+    block: Span,
     app_count: usize,
 }
 
@@ -27,6 +30,49 @@ fn get_next_bucket_count(bucket_count: usize) -> usize {
 }
 
 impl Directory {
+    /// Claims the buckets of a previous writer, and checks that every slot can be found. It stores nothing.
+    pub(super) fn load(heap: &Heap, blocks: &mut Blocks) -> Validation<Self> {
+        let buckets = Span::decode(heap.memory.load(header::DIRECTORY));
+        let block = Span { count: buckets.count * BUCKET_WORDS, ..buckets };
+        require(buckets.offset.is_multiple_of(BUCKET_WORDS), "the directory is not aligned")?;
+        blocks.claim(block.offset, block.count)?;
+        let mut directory = Self { buckets, block, app_count: 0 };
+        directory.app_count = directory.iter_apps(heap).count();
+        let is_reachable = |(offset, count)| heap.memory.load(offset) >= count;
+        require(directory.count_overflows(heap).all(is_reachable), "an overflow count of the directory is too low")?;
+        Ok(directory)
+    }
+
+    /// Corrects the overflow counts, which an interrupted insertion or removal leaves too high.
+    pub(super) fn resume(&self, heap: &mut Heap) {
+        for (offset, count) in self.count_overflows(heap) {
+            if heap.memory.load(offset) != count {
+                heap.memory.publish(offset, count);
+            }
+        }
+    }
+
+    /// Yields the offset and content of each slot that is in use.
+    pub(super) fn iter_apps<'a>(&self, heap: &'a Heap) -> impl Iterator<Item = (usize, u64)> + use<'a> {
+        iter_slots(self.buckets, 0).map(|offset| (offset, heap.memory.load(offset))).filter(|slot| slot.1 != EMPTY_SLOT)
+    }
+
+    /// Yields the offset of each bucket's overflow count, and its right value.
+    fn count_overflows(&self, heap: &Heap) -> impl Iterator<Item = (usize, u64)> + use<> {
+        let (start, mut differences) = (self.buckets.offset, vec![0_i64; self.buckets.count]);
+        for (offset, slot) in self.iter_apps(heap) {
+            let home = (get_home_bucket(self.buckets, decode_slot(slot).0) - start) / BUCKET_WORDS;
+            let bucket = (offset - start) / BUCKET_WORDS;
+            differences[home] += 1;
+            differences[bucket] -= 1;
+            differences[0] += i64::from(bucket < home);
+        }
+        differences.into_iter().enumerate().scan(0, move |count, (bucket, difference)| {
+            *count += difference;
+            Some((start + bucket * BUCKET_WORDS + BUCKET_SLOTS, *count as u64))
+        })
+    }
+
     /// Returns the words that inserting `app_count` more apps would allocate.
     pub(super) fn get_growth_word_count(&self, app_count: usize) -> usize {
         let (mut bucket_count, mut word_count) = (self.buckets.count, 0);
@@ -78,9 +124,9 @@ impl Directory {
         }
         heap.memory.publish(header::DIRECTORY, buckets.encode());
         if self.buckets.count > 0 {
-            heap.retire(self.block_offset, get_block_size(self.buckets.count));
+            heap.retire(self.block.offset, self.block.count);
         }
-        (self.buckets, self.block_offset) = (buckets, block_offset);
+        (self.buckets, self.block) = (buckets, Span { offset: block_offset, count: get_block_size(count) });
     }
 }
 

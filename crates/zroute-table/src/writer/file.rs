@@ -5,7 +5,7 @@ use std::{
     io::{self, Read},
     os::{
         fd::AsRawFd,
-        unix::fs::{FileExt, OpenOptionsExt, PermissionsExt},
+        unix::fs::{FileExt, MetadataExt, OpenOptionsExt, PermissionsExt},
     },
     path::Path,
 };
@@ -36,13 +36,39 @@ pub(super) fn announce_file(memory: &Memory, path: &Path) -> io::Result<()> {
 
 /// The staging name is fixed, so a file that a kill left there is removed by the next start.
 fn stage_file(memory: &Memory, path: &Path) -> io::Result<()> {
-    let (file, staging_path) = (memory.get_file().ok_or(io::ErrorKind::InvalidInput)?, get_staging_path(path));
-    match fs::metadata(&staging_path) {
-        Ok(metadata) if memory.maps_file(&metadata) => return Ok(()),
-        Ok(_) => open_previous_table(&staging_path).and_then(|_| fs::remove_file(&staging_path))?,
-        Err(_) => {}
+    let staging_path = get_staging_path(path);
+    if fs::metadata(&staging_path).is_ok_and(|metadata| memory.maps_file(&metadata)) {
+        return Ok(());
     }
-    Ok(linkat(CWD, format!("/proc/self/fd/{}", file.as_raw_fd()), CWD, &staging_path, AtFlags::SYMLINK_FOLLOW)?)
+    remove_staged_table(path)?;
+    link_file(memory, &staging_path)
+}
+
+/// Removes the table that was to replace the one at `path`, if there is one.
+pub(super) fn remove_staged_table(path: &Path) -> io::Result<()> {
+    let staging_path = get_staging_path(path);
+    if staging_path.exists() {
+        open_previous_table(&staging_path).and_then(|_| fs::remove_file(&staging_path))
+    } else {
+        Ok(())
+    }
+}
+
+/// Gives a file from [`create_unnamed_file`] a name, which must be unused.
+pub(super) fn link_file(memory: &Memory, path: &Path) -> io::Result<()> {
+    let file = memory.get_file().ok_or(io::ErrorKind::InvalidInput)?;
+    Ok(linkat(CWD, format!("/proc/self/fd/{}", file.as_raw_fd()), CWD, path, AtFlags::SYMLINK_FOLLOW)?)
+}
+
+/// Opens the table at `path` for further writing. It must belong to this user, and no other may be able to write it.
+pub(super) fn open_own_table(path: &Path) -> io::Result<File> {
+    let file = open_previous_table(path)?.ok_or(io::ErrorKind::NotFound)?;
+    let metadata = file.metadata()?;
+    if metadata.uid() != rustix::process::geteuid().as_raw() || metadata.mode() & 0o022 != 0 {
+        return Err(io::Error::new(io::ErrorKind::PermissionDenied, format!("another user can write {path:?}")));
+    }
+    remove_staged_table(path)?;
+    Ok(file)
 }
 
 pub(super) fn publish_file(memory: &Memory, path: &Path) -> io::Result<()> {

@@ -15,12 +15,13 @@ use std::{
 use arc_swap::ArcSwap;
 
 use super::{
+    bit_set::BitSet,
     block_cache::{BlockCache, PrefetchCounts},
     free_space::FreeSpace,
 };
 use crate::{
     CapacityError,
-    layout::header,
+    layout::{Span, header},
     shared_memory::{Memory, MemoryWriter, WORD_BYTES},
 };
 
@@ -39,11 +40,15 @@ const RETAINED_WORDS_PER_APP_ROW: usize = 2;
 const RECLAIM_BATCH_BLOCKS: usize = 512;
 /// No reservation can use these words. They serve the calls that succeed on a full file system, which return them.
 const SLACK_WORDS: usize = 8192;
+/// No counter of the header reaches this in a valid table.
+pub(super) const MAX_COUNTER: u64 = 1 << 53;
 
 pub(super) struct Heap {
     pub(super) memory: MemoryWriter,
     /// Tells in-process readers where the memory is, since an anonymous table moves when it grows.
     pub(super) current_memory: Arc<ArcSwap<Memory>>,
+    /// See [`header::RECORD_MAP`]. Blocks end at its offset.
+    record_map: Span,
     free_space: FreeSpace,
     cache: BlockCache,
     /// The offset and size of each retired block, oldest first.
@@ -62,11 +67,13 @@ pub(super) struct Heap {
 }
 
 impl Heap {
-    pub(super) fn new(memory: MemoryWriter) -> Result<Self, CapacityError> {
+    /// Returns a heap without blocks or capacity. Call [`Self::clear`] or [`Self::adopt`] next.
+    pub(super) fn new(memory: MemoryWriter) -> Self {
         let is_file = memory.get_memory().get_file().is_some();
-        let mut heap = Self {
+        Self {
             current_memory: Arc::new(ArcSwap::new(memory.get_memory().clone())),
             memory,
+            record_map: Span::default(),
             free_space: FreeSpace::new(header::WORD_COUNT),
             cache: BlockCache::default(),
             retired: VecDeque::new(),
@@ -78,14 +85,56 @@ impl Heap {
             max_word_count: None,
             live_word_count: header::WORD_COUNT,
             min_retained_word_count: if is_file { MIN_FILE_RETAINED_WORDS } else { MIN_PRIVATE_RETAINED_WORDS },
-        };
-        heap.extend_top(0)?;
-        Ok(heap)
+        }
+    }
+
+    /// Forgets everything but the memory and its limit, as the end of the process would.
+    pub(super) fn restart(self) -> Self {
+        Self { current_memory: self.current_memory, max_word_count: self.max_word_count, ..Self::new(self.memory) }
+    }
+
+    /// Frees all of the memory. If it has a header, that must already refer to no block.
+    pub(super) fn clear(&mut self) -> Result<(), CapacityError> {
+        if self.memory.get_words().len() > 0 {
+            self.invalidate_predecessor_reads();
+        }
+        self.grow(header::WORD_COUNT)
+    }
+
+    /// Frees the words that are not in `used`.
+    pub(super) fn adopt(&mut self, used: &BitSet) {
+        self.invalidate_predecessor_reads();
+        self.record_map = Span::decode(self.memory.load(header::RECORD_MAP));
+        let mut gaps = used.list_gaps(self.record_map.offset);
+        let last_gap = gaps.pop_if(|&mut (offset, size)| offset + size == self.record_map.offset);
+        self.free_space = FreeSpace::new(last_gap.map_or(self.record_map.offset, |gap| gap.0));
+        self.live_word_count = self.free_space.top - gaps.iter().map(|gap| gap.1).sum::<usize>();
+        self.free_space.release_all(&mut self.memory, &gaps);
+    }
+
+    /// Reads in progress may be in blocks that the previous writer had retired.
+    fn invalidate_predecessor_reads(&mut self) {
+        let count = self.memory.load(header::UNLINKED_COUNT).min(MAX_COUNTER);
+        (self.unlinked_count, self.reclaimed_count) = (count, count);
+        self.invalidate_reads();
+    }
+
+    /// Declares whether the record at `offset` is its row's current one, after all earlier stores.
+    #[inline]
+    pub(super) fn mark_record(&mut self, offset: usize, is_current: bool) {
+        let index = self.record_map.offset + offset / 64;
+        let word = self.memory.load(index) & !(1 << (offset % 64)) | u64::from(is_current) << (offset % 64);
+        self.memory.publish(index, word);
+    }
+
+    #[inline]
+    pub(super) fn prefetch_mark(&self, offset: usize) {
+        self.memory.get_words().prefetch(self.record_map.offset + offset / 64);
     }
 
     /// Returns the bytes of the file that are in use or between used blocks, plus the private bookkeeping.
     pub(super) fn get_used_bytes(&self) -> usize {
-        self.free_space.top * WORD_BYTES
+        (self.free_space.top + self.record_map.count) * WORD_BYTES
             + self.free_space.get_private_bytes()
             + self.cache.get_private_bytes()
             + self.retired.capacity() * size_of::<(u32, u32)>()
@@ -94,6 +143,15 @@ impl Heap {
     /// Makes room for `word_count` words of records and trie nodes, and for arrays of `array_word_count` words.
     /// All retired blocks must be unreachable.
     pub(super) fn reserve(&mut self, word_count: usize, array_word_count: usize) -> Result<(), CapacityError> {
+        self.reserve_from_slack(word_count.saturating_add(SLACK_WORDS), array_word_count)
+    }
+
+    /// Like [`Self::reserve`], but it may count on the words that reservations leave free.
+    pub(super) fn reserve_from_slack(
+        &mut self,
+        word_count: usize,
+        array_word_count: usize,
+    ) -> Result<(), CapacityError> {
         // Private memory without a limit cannot fail to grow later, and growing it early would waste memory.
         if self.memory.get_memory().get_file().is_none() && self.max_word_count.is_none() {
             return Ok(());
@@ -101,7 +159,7 @@ impl Heap {
         // An array may be cut from a listed block, so it counts against both.
         let get_shortfall = |heap: &Self| {
             word_count
-                .saturating_add(array_word_count + SLACK_WORDS)
+                .saturating_add(array_word_count)
                 .saturating_sub(heap.free_space.usable_word_count)
                 .max(array_word_count)
         };
@@ -125,6 +183,16 @@ impl Heap {
     pub(super) fn allocate(&mut self, size: usize) -> usize {
         self.live_word_count += size;
         self.cache.take(size).unwrap_or_else(|| self.allocate_uncached(size))
+    }
+
+    /// Allocates a block of any size outside a commit, or fails.
+    pub(super) fn try_allocate(&mut self, size: usize) -> Result<usize, CapacityError> {
+        let Err(error) = self.reserve(0, size) else { return Ok(self.allocate(size)) };
+        // There is no space at the top, but a free block may be large enough.
+        self.reserve(size, 0)?;
+        let offset = self.free_space.take_listed(&mut self.memory, size).ok_or(error)?;
+        self.live_word_count += size;
+        Ok(offset)
     }
 
     /// Prefetches the blocks that the next allocations of `sizes` will get, after those in `counts`.
@@ -248,11 +316,14 @@ impl Heap {
     #[inline]
     fn extend_top(&mut self, word_count: usize) -> Result<(), CapacityError> {
         let needed = self.free_space.top.saturating_add(word_count);
-        if needed <= self.memory.get_words().len() { Ok(()) } else { self.grow(needed) }
+        if needed <= self.record_map.offset { Ok(()) } else { self.grow(needed) }
     }
 
     #[cold]
     fn grow(&mut self, needed: usize) -> Result<(), CapacityError> {
+        // The new record map must not overlap the old one, which stays valid until it is replaced.
+        let needed = needed.max(self.record_map.offset + self.record_map.count);
+        let needed = needed.saturating_add(needed.div_ceil(64));
         let word_count = match self.memory.get_memory().get_file() {
             Some(_) => needed.checked_next_multiple_of(FILE_GROWTH_WORDS).unwrap_or(needed),
             None => needed + (needed / 2).min(needed / 16 + 1024),
@@ -263,13 +334,27 @@ impl Heap {
             return Err(CapacityError::Storage { byte_count, cause: io::ErrorKind::StorageFull.into() });
         }
         let previous = self.memory.grow(word_count).map_err(|cause| CapacityError::Storage { byte_count, cause })?;
-        self.memory.publish(header::FILE_WORD_COUNT, word_count as u64);
-        if let Some(mut previous) = previous {
-            self.current_memory.store(self.memory.get_memory().clone());
-            if previous.get_words().len() > 0 {
-                previous.publish(header::SUPERSEDED, 1);
-            }
-        }
+        self.move_record_map();
+        previous.into_iter().for_each(|mut previous| self.supersede_memory(&mut previous));
         Ok(())
+    }
+
+    /// Moves the record map to the end of the memory.
+    fn move_record_map(&mut self) {
+        let (old, word_count) = (self.record_map, self.memory.get_words().len());
+        let count = word_count.div_ceil(65);
+        self.record_map = Span { offset: word_count - count, count };
+        self.memory.publish(header::FILE_WORD_COUNT, word_count as u64);
+        self.memory.copy_words(old.offset, self.record_map.offset, old.count);
+        self.memory.store_all(self.record_map.offset + old.count, std::iter::repeat_n(0, count - old.count));
+        self.memory.publish(header::RECORD_MAP, self.record_map.encode());
+    }
+
+    /// Sends the readers of `previous` to `self.memory`, which is a copy of it.
+    pub(super) fn supersede_memory(&mut self, previous: &mut MemoryWriter) {
+        self.current_memory.store(self.memory.get_memory().clone());
+        if previous.get_words().len() > 0 {
+            previous.publish(header::SUPERSEDED, 1);
+        }
     }
 }

@@ -1,35 +1,36 @@
 //! The table's one writer, which is also the agent's row store.
 
+mod bit_set;
 mod block_cache;
 mod commit;
+mod creation;
 mod directory;
 mod file;
 mod free_space;
 mod heap;
+mod id_index;
 mod prefetch;
 mod removal;
+mod reopen;
+#[cfg(test)]
+mod reopen_tests;
 mod rows;
+mod saved_state;
 #[cfg(test)]
 pub(crate) mod tests;
 mod topology;
 mod trie;
+mod validation;
 
-use std::{
-    fmt,
-    hash::{BuildHasher, RandomState},
-    io,
-    path::{Path, PathBuf},
-    time::Instant,
-};
+use std::{fmt, io, path::PathBuf, time::Instant};
 
+pub use self::topology::OwnerInfo;
 use self::{directory::Directory, heap::Heap, prefetch::PathScratch, rows::RowStore, topology::Topology, trie::Tries};
 use crate::{
     CapacityError, MAX_OWNERS, MAX_ROWS, OwnerIndex, OwnerVisibility, Reader, RegionIndex, Row,
-    layout::{header, record::MAX_FIXED_WORDS},
-    shared_memory::{MemoryWriter, WORD_BYTES},
+    layout::{header, record::MAX_FIXED_WORDS, topology::OwnerField},
+    shared_memory::WORD_BYTES,
 };
-
-const ANONYMOUS_SEED: u64 = 0x7a72_6f75_7465;
 
 /// Stores rows and keeps the route index that [`Reader`]s see.
 ///
@@ -45,43 +46,16 @@ pub struct Writer {
     directory: Directory,
     topology: Topology,
     path_scratch: PathScratch,
-    /// Where [`Self::publish`] will put the file.
-    unpublished_path: Option<PathBuf>,
+    /// Where the file is, or where [`Self::publish`] will put it.
+    path: Option<PathBuf>,
+    is_published: bool,
 }
 
 impl Writer {
-    /// Creates an empty table with mode 0640. Readers of `path` keep the previous table until [`Self::publish`].
-    ///
-    /// Fails if `path` holds something other than a route table, or if its directory does not exist.
-    pub fn create(path: impl AsRef<Path>) -> io::Result<Self> {
-        let path = std::path::absolute(path)?;
-        let memory = MemoryWriter::map_file(file::create_unnamed_file(&path)?)?;
-        let writer = Self::initialize(memory, RandomState::new().hash_one(&path), Some(path.clone()))?;
-        file::announce_file(writer.heap.memory.get_memory(), &path)?;
-        Ok(writer)
-    }
-
-    /// Creates a table in private memory, about 3 KiB when empty. Equal histories give equal tables.
-    pub fn create_anonymous() -> io::Result<Self> {
-        Self::initialize(MemoryWriter::create_private(), ANONYMOUS_SEED, None)
-    }
-
-    fn initialize(memory: MemoryWriter, seed: u64, unpublished_path: Option<PathBuf>) -> io::Result<Self> {
-        let mut heap = Heap::new(memory).map_err(|error| io::Error::new(io::ErrorKind::StorageFull, error))?;
-        heap.memory.store(header::MAGIC, u64::from_le_bytes(header::MAGIC_BYTES));
-        heap.memory.store(header::VERSION, header::FORMAT_VERSION);
-        heap.memory.store(header::SEED, seed);
+    fn from_heap(heap: Heap) -> Self {
         let (tries, directory, topology, path_scratch) = Default::default();
-        Ok(Self { heap, rows: RowStore::new(seed), tries, directory, topology, path_scratch, unpublished_path })
-    }
-
-    /// Atomically replaces the previous table at the path; open readers follow. Later calls do nothing.
-    pub fn publish(&mut self) -> io::Result<()> {
-        if let Some(path) = &self.unpublished_path {
-            file::publish_file(self.heap.memory.get_memory(), path)?;
-        }
-        self.unpublished_path = None;
-        Ok(())
+        let rows = RowStore::new(heap.memory.load(header::SEED));
+        Self { heap, rows, tries, directory, topology, path_scratch, path: None, is_published: false }
     }
 
     /// Returns a reader of this table, published or not, that shares the writer's mapping.
@@ -116,6 +90,16 @@ impl Writer {
         self.topology.add_region(&mut self.heap, name)
     }
 
+    /// Removes a region unless it has an owner, and returns whether it did. [`Self::add_region`] may reuse the index.
+    pub fn remove_region(&mut self, region: RegionIndex) -> bool {
+        self.topology.remove_region(&mut self.heap, region)
+    }
+
+    /// Returns the index and name of each region, nearest first.
+    pub fn iter_regions(&self) -> impl Iterator<Item = (RegionIndex, &str)> {
+        self.topology.iter_regions()
+    }
+
     /// Ranks the regions, nearest first. Regions that are left out follow in their previous order.
     pub fn set_region_order(&mut self, order: &[RegionIndex]) {
         self.topology.set_region_order(&mut self.heap, order);
@@ -131,17 +115,18 @@ impl Writer {
     /// Adds an owner, which is hidden at first.
     pub fn add_owner(&mut self, node: &str, region: RegionIndex) -> Result<OwnerIndex, CapacityError> {
         let owner = self.topology.add_owner(&mut self.heap, node, region)?;
-        self.rows.add_owner(owner, region);
+        self.rows.add_owner(owner, region, 0);
         Ok(owner)
     }
 
     /// Deletes an owner with its rows, and commits. Its index may be returned again by [`Self::add_owner`].
     pub fn remove_owner(&mut self, owner: OwnerIndex) {
         self.set_owner_visibility(owner, OwnerVisibility::Hidden);
-        self.rows.delete_all_rows(&self.heap, owner);
+        self.heap.memory.publish(self.get_field_offset(owner, OwnerField::IsRemoved), 1);
+        self.rows.delete_all_rows(&mut self.heap, owner);
         self.commit();
         self.rows.remove_owner(owner);
-        self.topology.release_owner(&self.heap, owner);
+        self.topology.release_owner(&mut self.heap, owner);
     }
 
     /// Changes what lookups do with the owner's committed rows, at once and in constant time.
@@ -160,7 +145,18 @@ impl Writer {
     ///
     /// A new value costs a pass over the owner's rows. With a lower one, each counts as a change for [`Self::reserve`].
     pub fn set_min_routable_version(&mut self, owner: OwnerIndex, version: u64) {
+        self.heap.memory.publish(self.get_field_offset(owner, OwnerField::MinRoutableVersion), version);
         self.rows.set_min_routable_version(&self.heap, owner, version);
+    }
+
+    /// Returns the last value of [`Self::set_min_routable_version`], which is zero at first.
+    pub fn get_min_routable_version(&self, owner: OwnerIndex) -> u64 {
+        self.rows.get_owner(owner).min_routable_version
+    }
+
+    /// Returns the owners in the order of their indexes.
+    pub fn iter_owners(&self) -> impl Iterator<Item = OwnerInfo<'_>> {
+        self.topology.iter_owners(&self.heap)
     }
 
     /// Returns a row, including uncommitted changes.
@@ -230,7 +226,7 @@ impl Writer {
 
     /// Deletes a row, if it exists.
     pub fn delete_row(&mut self, owner: OwnerIndex, id: &str) {
-        self.rows.delete_row(&self.heap, owner, id);
+        self.rows.delete_row(&mut self.heap, owner, id);
     }
 
     /// From the next commit, keeps a row stored but out of every lookup, until it is replaced or deleted.

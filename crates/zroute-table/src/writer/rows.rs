@@ -1,9 +1,8 @@
 //! The row records, and the writer's private index from owner and ID to record.
 
 use arrayvec::ArrayVec;
-use hashbrown::{HashTable, hash_table};
 
-use super::{block_cache::PrefetchCounts, heap::Heap, trie::Toggle};
+use super::{block_cache::PrefetchCounts, heap::Heap, id_index::IdIndex, trie::Toggle};
 use crate::{
     OwnerIndex, RegionIndex, Row,
     label::{are_labels_equal, pack_words},
@@ -18,9 +17,9 @@ use crate::{
 pub(super) struct Owner {
     pub(super) region: RegionIndex,
     pub(super) record_word_count: usize,
-    min_routable_version: u64,
+    pub(super) min_routable_version: u64,
     /// The offsets of the owner's records, by the hash of their ID.
-    records: HashTable<u32>,
+    records: IdIndex,
 }
 
 #[derive(Default)]
@@ -79,25 +78,19 @@ fn is_indexed(heap: &Heap, offset: usize, min_routable_version: u64) -> bool {
     is_serving && version >= min_routable_version && !is_withdrawn(heap, offset)
 }
 
-/// `HashTable` takes its bucket from the low bits of a hash and its tag from the high bits.
-fn widen_hash(id_hash: u32) -> u64 {
-    u64::from(id_hash) << 32 | u64::from(id_hash)
-}
-
-/// Moves an index to a table for `capacity` rows. Unlike `HashTable`'s own growth, this overlaps the reads of the IDs.
-fn resize_index(records: &mut HashTable<u32>, heap: &Heap, seed: u64, capacity: usize) {
-    let rehash = |&offset: &u32| widen_hash(hash_label(get_id(heap, offset), seed));
-    let previous = std::mem::replace(records, HashTable::with_capacity(capacity));
+/// Moves an index to a table for `capacity` rows.
+fn resize_index(records: &mut IdIndex, heap: &Heap, seed: u64, capacity: usize) {
+    let previous = std::mem::replace(records, IdIndex::with_capacity(capacity));
     for offset in prefetch_ahead(heap, &previous) {
-        records.insert_unique(rehash(&offset), offset, rehash);
+        records.insert(hash_label(get_id(heap, offset), seed), offset);
     }
 }
 
 /// Yields the offsets in `records`, and prefetches the records that come next.
-fn prefetch_ahead<'a>(heap: &'a Heap, records: &'a HashTable<u32>) -> impl Iterator<Item = u32> {
-    let mut upcoming = records.iter().map(|&offset| prefetch_record(heap.memory.get_words(), offset as usize));
+fn prefetch_ahead<'a>(heap: &'a Heap, records: &'a IdIndex) -> impl Iterator<Item = u32> {
+    let mut upcoming = records.iter_offsets().map(|offset| prefetch_record(heap.memory.get_words(), offset as usize));
     upcoming.by_ref().take(PREFETCH_DISTANCE).for_each(drop);
-    records.iter().copied().inspect(move |_| upcoming.next().unwrap_or_default())
+    records.iter_offsets().inspect(move |_| upcoming.next().unwrap_or_default())
 }
 
 impl RowStore {
@@ -116,15 +109,19 @@ impl RowStore {
         self.owners.reserve_exact(owner_count.saturating_sub(self.owners.len()));
     }
 
-    pub(super) fn add_owner(&mut self, owner: OwnerIndex, region: RegionIndex) {
+    pub(super) fn add_owner(&mut self, owner: OwnerIndex, region: RegionIndex, min_routable_version: u64) {
         let index = usize::from(owner.0);
         self.owners.resize_with(self.owners.len().max(index + 1), || None);
         self.owners[index] =
-            Some(Owner { region, record_word_count: 0, min_routable_version: 0, records: HashTable::new() });
+            Some(Owner { region, record_word_count: 0, min_routable_version, records: IdIndex::default() });
     }
 
     pub(super) fn get_owner(&self, owner: OwnerIndex) -> &Owner {
         self.owners[usize::from(owner.0)].as_ref().expect(VALID_OWNER)
+    }
+
+    pub(super) fn has_owner(&self, owner: OwnerIndex) -> bool {
+        self.owners.get(usize::from(owner.0)).is_some_and(Option::is_some)
     }
 
     /// Panics unless `owner` is in use.
@@ -137,7 +134,7 @@ impl RowStore {
     }
 
     pub(super) fn get_row_count(&self, owner: OwnerIndex) -> usize {
-        self.get_owner(owner).records.len()
+        self.get_owner(owner).records.get_row_count()
     }
 
     pub(super) fn get_row<'a>(&self, heap: &'a Heap, owner: OwnerIndex, id: &str) -> Option<Row<'a>> {
@@ -146,8 +143,8 @@ impl RowStore {
 
     #[inline]
     fn find_record(&self, heap: &Heap, owner: OwnerIndex, id: &str) -> Option<usize> {
-        let hash = widen_hash(hash_label(id.as_bytes(), self.seed));
-        let &offset = self.get_owner(owner).records.find(hash, |&offset| has_id(heap, offset, id.as_bytes()))?;
+        let hash = hash_label(id.as_bytes(), self.seed);
+        let (_, offset) = self.get_owner(owner).records.find(hash, |offset| has_id(heap, offset, id.as_bytes()))?;
         Some(offset as usize)
     }
 
@@ -168,12 +165,13 @@ impl RowStore {
         let (words, mut counts) = (heap.memory.get_words(), PrefetchCounts::default());
         loop {
             let searches: ArrayVec<_, PREFETCH_BATCH_ROWS> = (keys.by_ref().take(PREFETCH_BATCH_ROWS))
-                .map(|(owner, id)| (owner, widen_hash(hash_label(id.as_bytes(), self.seed))))
+                .map(|(owner, id)| (owner, hash_label(id.as_bytes(), self.seed)))
                 .collect();
             let offsets: ArrayVec<u32, PREFETCH_BATCH_ROWS> = (searches.iter())
-                .filter_map(|&(owner, hash)| self.get_owner(owner).records.iter_hash(hash).next().copied())
+                .filter_map(|&(owner, hash)| self.get_owner(owner).records.find(hash, |_| true).map(|found| found.1))
                 .collect();
             offsets.iter().for_each(|&offset| prefetch_record(words, offset as usize));
+            offsets.iter().for_each(|&offset| heap.prefetch_mark(offset as usize));
             // A row's next record probably has the size of its current one.
             let mut sizes: ArrayVec<_, PREFETCH_BATCH_ROWS> = offsets
                 .iter()
@@ -197,56 +195,105 @@ impl RowStore {
         encode_record(header, row, &mut self.record_bytes);
         let offset = heap.allocate(header.get_word_count());
         heap.memory.store_all(offset, pack_words(&self.record_bytes));
+        heap.mark_record(offset, true);
 
-        let (seed, id) = (self.seed, row.id.as_bytes());
-        let id_hash = hash_label(id, seed);
-        let Owner { region, record_word_count, min_routable_version, records } = self.get_owner_mut(owner);
-        *record_word_count += header.get_word_count();
-        let (key, min_routable_version) = (Key::new(region.0, owner.0, id_hash), *min_routable_version);
-        let previous_size = records.allocation_size();
-        if records.len() == records.capacity() {
-            resize_index(records, heap, seed, records.len() + records.len() / 8 + 1);
-        }
-        let rehash = |_: &u32| unreachable!("the index has spare capacity");
-        let replaced = match records.entry(widen_hash(id_hash), |&offset| has_id(heap, offset, id), rehash) {
-            hash_table::Entry::Occupied(mut entry) => Some(std::mem::replace(entry.get_mut(), offset as u32)),
-            hash_table::Entry::Vacant(entry) => {
-                entry.insert(offset as u32);
-                None
-            }
-        };
-        self.index_byte_count = records.allocation_size() + self.index_byte_count - previous_size;
-        self.row_count += 1;
-        if let Some(replaced) = replaced {
-            self.discard_record(heap, replaced as usize, min_routable_version);
+        let id_hash = hash_label(row.id.as_bytes(), self.seed);
+        let Owner { region, min_routable_version, .. } = *self.get_owner(owner);
+        if let Some(replaced) = self.insert_record(heap, header, offset, row.id.as_bytes(), id_hash) {
+            self.discard_record(heap, replaced, min_routable_version);
         }
         if row.is_serving() && row.version >= min_routable_version {
-            let app_hash = hash_label(row.app.as_bytes(), seed);
-            self.toggles.push(Toggle { app_hash, key, entry: Entry::from_record(header, offset), is_removal: false });
-            self.pending_insertion_count += 1;
+            let (app_hash, key) = (hash_label(row.app.as_bytes(), self.seed), Key::new(region.0, owner.0, id_hash));
+            self.push_toggle(Toggle { app_hash, key, entry: Entry::from_record(header, offset), is_removal: false });
         }
     }
 
-    pub(super) fn delete_row(&mut self, heap: &Heap, owner: OwnerIndex, id: &str) {
+    /// Adds a record to its owner's index, and returns the one with the same ID, which the caller must discard.
+    #[inline(always)]
+    fn insert_record(
+        &mut self,
+        heap: &Heap,
+        header: RecordHeader,
+        offset: usize,
+        id: &[u8],
+        id_hash: u32,
+    ) -> Option<usize> {
+        let Owner { record_word_count, records, .. } =
+            self.owners[usize::from(header.get_owner())].as_mut().expect(VALID_OWNER);
+        *record_word_count += header.get_word_count();
+        self.row_count += 1;
+        if let Some((position, replaced)) = records.find(id_hash, |offset| has_id(heap, offset, id)) {
+            records.replace(position, offset as u32);
+            return Some(replaced as usize);
+        }
+        let (previous_size, row_count) = (records.get_byte_count(), records.get_row_count());
+        if row_count == records.get_capacity() {
+            resize_index(records, heap, self.seed, row_count + row_count / 4 + 1);
+        }
+        records.insert(id_hash, offset as u32);
+        self.index_byte_count += records.get_byte_count() - previous_size;
+        None
+    }
+
+    /// Sizes the index of an owner without rows for `row_count` of them.
+    pub(super) fn reserve_rows(&mut self, owner: OwnerIndex, row_count: usize) {
+        let records = IdIndex::with_capacity(row_count);
+        self.index_byte_count += records.get_byte_count();
+        self.get_owner_mut(owner).records = records;
+    }
+
+    #[inline]
+    fn push_toggle(&mut self, toggle: Toggle) {
+        self.pending_insertion_count += usize::from(!toggle.is_removal);
+        self.toggles.push(toggle);
+    }
+
+    /// Indexes a validated current record of a previous writer, and queues the change that its trie still lacks.
+    pub(super) fn adopt_record(&mut self, heap: &mut Heap, offset: usize, is_in_trie: bool) {
+        let (header, id) = (get_record(heap, offset).0, get_id(heap, offset as u32));
+        let id_hash = hash_label(id, self.seed);
+        let min_routable_version = self.get_owner(OwnerIndex(header.get_owner())).min_routable_version;
+        if is_indexed(heap, offset, min_routable_version) != is_in_trie {
+            self.push_toggle(Toggle { is_removal: is_in_trie, ..self.create_toggle(heap, offset) });
+        }
+        // A kill within an upsert leaves both records. No reader has seen that change, so either may stay.
+        let Some(mut other) = self.insert_record(heap, header, offset, id, id_hash) else { return };
+        let get_version = |offset| decode_record(get_record(heap, offset).1).version;
+        if get_version(other) > get_version(offset) {
+            let Owner { records, .. } = self.get_owner_mut(OwnerIndex(header.get_owner()));
+            let (position, _) = records.find(id_hash, |found| found as usize == offset).expect("it was inserted");
+            records.replace(position, std::mem::replace(&mut other, offset) as u32);
+        }
+        self.discard_record(heap, other, min_routable_version);
+    }
+
+    /// Queues the removal of a validated record that a previous writer had replaced or deleted, but left in its trie.
+    pub(super) fn adopt_replaced_record(&mut self, heap: &Heap, offset: usize) {
+        self.push_toggle(Toggle { is_removal: true, ..self.create_toggle(heap, offset) });
+        self.replaced_records.push((offset as u32, get_record(heap, offset).0.get_word_count() as u32));
+    }
+
+    pub(super) fn delete_row(&mut self, heap: &mut Heap, owner: OwnerIndex, id: &str) {
         let (seed, id) = (self.seed, id.as_bytes());
         let Owner { min_routable_version, records, .. } = self.get_owner_mut(owner);
-        let Ok(entry) = records.find_entry(widen_hash(hash_label(id, seed)), |&offset| has_id(heap, offset, id)) else {
-            return;
-        };
-        let (offset, min_routable_version) = (entry.remove().0, *min_routable_version);
-        let previous_size = records.allocation_size();
-        if records.num_buckets() > 8 * (records.len() + 8) {
-            resize_index(records, heap, seed, 2 * records.len());
+        let (id_hash, min_routable_version) = (hash_label(id, seed), *min_routable_version);
+        let Some((position, offset)) = records.find(id_hash, |offset| has_id(heap, offset, id)) else { return };
+        records.remove(id_hash, position);
+        let previous_size = records.get_byte_count();
+        if records.get_capacity() > 6 * (records.get_row_count() + 8) {
+            resize_index(records, heap, seed, 2 * records.get_row_count());
         }
-        self.index_byte_count -= previous_size - records.allocation_size();
+        self.index_byte_count -= previous_size - records.get_byte_count();
         self.discard_record(heap, offset as usize, min_routable_version);
     }
 
-    pub(super) fn delete_all_rows(&mut self, heap: &Heap, owner: OwnerIndex) {
+    pub(super) fn delete_all_rows(&mut self, heap: &mut Heap, owner: OwnerIndex) {
         let owner = self.get_owner_mut(owner);
         let (records, min_routable_version) = (std::mem::take(&mut owner.records), owner.min_routable_version);
-        self.index_byte_count -= records.allocation_size();
-        for offset in prefetch_ahead(heap, &records) {
+        self.index_byte_count -= records.get_byte_count();
+        let mut upcoming = records.iter_offsets().skip(PREFETCH_DISTANCE);
+        for offset in records.iter_offsets() {
+            upcoming.next().inspect(|&next| prefetch_record(heap.memory.get_words(), next as usize));
             self.discard_record(heap, offset as usize, min_routable_version);
         }
     }
@@ -282,7 +329,8 @@ impl RowStore {
         }
     }
 
-    fn discard_record(&mut self, heap: &Heap, offset: usize, min_routable_version: u64) {
+    fn discard_record(&mut self, heap: &mut Heap, offset: usize, min_routable_version: u64) {
+        heap.mark_record(offset, false);
         if is_indexed(heap, offset, min_routable_version) {
             self.toggles.push(Toggle { is_removal: true, ..self.create_toggle(heap, offset) });
         }

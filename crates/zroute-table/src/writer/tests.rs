@@ -27,7 +27,7 @@ struct Observer {
     store_count: usize,
 }
 
-thread_local!(static STORE_HOOK: RefCell<Option<Box<dyn FnMut()>>> = const { RefCell::new(None) });
+thread_local!(pub(super) static STORE_HOOK: RefCell<Option<Box<dyn FnMut()>>> = const { RefCell::new(None) });
 thread_local!(static OBSERVER: RefCell<Option<Observer>> = const { RefCell::new(None) });
 
 /// Checks that each app has either its previous or its next routes, and never returns to the previous ones.

@@ -8,7 +8,7 @@ use crate::layout::trie::{
 };
 
 /// The most words of the nodes on the path of one row.
-const MAX_PATH_WORDS: usize = 2048;
+pub(super) const MAX_PATH_WORDS: usize = 2048;
 /// The most words that one insertion adds, when it bursts a list. A burst less than quadruples the list's words.
 const MAX_BURST_WORDS_PER_ROW: usize = 128;
 /// The most words of trie nodes for each new row.

@@ -16,7 +16,7 @@ fn format_app(index: usize) -> String {
 }
 
 /// Writes rows until not even one more can be reserved, and returns their number.
-fn fill_table(writer: &mut Writer, owners: &[OwnerIndex]) -> usize {
+pub(crate) fn fill_table(writer: &mut Writer, owners: &[OwnerIndex]) -> usize {
     let mut row_count = 0;
     for batch_size in [1000, 50, 1] {
         while writer.reserve(batch_size, batch_size * 20).is_ok() {

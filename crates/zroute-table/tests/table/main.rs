@@ -7,6 +7,7 @@ mod full;
 mod health;
 mod incomplete;
 mod model;
+mod restart;
 mod routing;
 mod selection;
 mod stress;

@@ -4,6 +4,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     net::{Ipv4Addr, Ipv6Addr, SocketAddr},
     ops::Range,
+    path::PathBuf,
 };
 
 use proptest::prelude::*;
@@ -43,7 +44,12 @@ enum Operation {
         owner: usize,
         region: u8,
     },
+    Withdraw {
+        owners: Range<usize>,
+        ids: Range<usize>,
+    },
     Commit,
+    Reopen,
 }
 
 fn generate_range(start: usize, length: usize) -> impl Strategy<Value = Range<usize>> {
@@ -68,7 +74,9 @@ fn generate_operation() -> impl Strategy<Value = Operation> {
         1 => (0..4_usize, 0..2000_u64).prop_map(|(owner, age)| Operation::SetMinVersion { owner, age }),
         1 => (regions, 0..=REGION_COUNT).prop_map(|(order, count)| Operation::SetRegionOrder(order[..count].into())),
         1 => (0..4_usize, 0..REGION_COUNT as u8).prop_map(|(owner, region)| Operation::ReplaceOwner { owner, region }),
+        2 => rows().prop_map(|(owners, ids)| Operation::Withdraw { owners, ids }),
         6 => Just(Operation::Commit),
+        2 => Just(Operation::Reopen),
     ]
 }
 
@@ -81,11 +89,12 @@ struct ModelRow {
     weight: u16,
     metadata: Vec<u8>,
     version: u64,
+    is_withdrawn: bool,
 }
 
 impl ModelRow {
     fn as_row(&self) -> Row<'_> {
-        let Self { id, app, address, state, weight, metadata, version } = self;
+        let Self { id, app, address, state, weight, metadata, version, .. } = self;
         let checksum = !(*version as u32);
         Row {
             id,
@@ -118,6 +127,7 @@ type Summary = (u8, String, String, String, SocketAddr, u16, u64, Vec<u8>);
 struct Harness {
     writer: Writer,
     reader: Reader,
+    path: Option<PathBuf>,
     owners: Vec<ModelOwner>,
     region_order: Vec<u8>,
     version: u64,
@@ -131,12 +141,13 @@ fn format_app(index: usize) -> String {
 }
 
 impl Harness {
-    fn new(mut writer: Writer, reader: Reader) -> Self {
+    fn new(mut writer: Writer, reader: Reader, path: Option<PathBuf>) -> Self {
         for region in 0..REGION_COUNT {
             assert_eq!(writer.add_region(&format!("region-{region}")).unwrap(), RegionIndex(region as u8));
         }
         let region_order = (0..REGION_COUNT as u8).collect();
-        let mut harness = Self { writer, reader, owners: vec![], region_order, version: 0, previous: BTreeMap::new() };
+        let mut harness =
+            Self { writer, reader, path, owners: vec![], region_order, version: 0, previous: BTreeMap::new() };
         for index in 0..OWNER_COUNT {
             let owner = harness.add_owner((index * index % 7 % REGION_COUNT) as u8);
             harness.owners.push(owner);
@@ -175,6 +186,7 @@ impl Harness {
                             weight: [1, 100, u16::MAX][version as usize % 3],
                             metadata: (0..metadata_length).map(|index| (index as u64 + version) as u8).collect(),
                             version,
+                            is_withdrawn: false,
                         };
                         self.writer.upsert_row(owner.index, &row.as_row());
                         assert_eq!(self.writer.get_row(owner.index, &row.id), Some(row.as_row()));
@@ -214,6 +226,20 @@ impl Harness {
                 self.owners[owner] = self.add_owner(region);
                 self.commit_model();
             }
+            Operation::Withdraw { owners, ids } => {
+                for owner in &mut self.owners[owners] {
+                    for id in ids.clone().map(|id| format!("{id:0>length$}", length = id % 64)) {
+                        self.writer.withdraw_row(owner.index, &id);
+                        owner.rows.entry(id).and_modify(|row| row.is_withdrawn = true);
+                    }
+                }
+            }
+            Operation::Reopen => {
+                let previous = std::mem::replace(&mut self.writer, Writer::create_anonymous().unwrap());
+                self.writer =
+                    self.path.as_ref().map_or_else(|| Writer::reopen_anonymous(previous), Writer::reopen).unwrap();
+                self.commit_model();
+            }
             Operation::Commit => {
                 self.writer.commit();
                 self.commit_model();
@@ -224,7 +250,8 @@ impl Harness {
 
     fn commit_model(&mut self) {
         for owner in &mut self.owners {
-            let is_routed = |row: &&ModelRow| row.state == State::Running && row.version >= owner.min_version;
+            let is_routed =
+                |row: &&ModelRow| row.state == State::Running && row.version >= owner.min_version && !row.is_withdrawn;
             owner.committed = owner.rows.values().filter(is_routed).cloned().collect();
         }
     }
@@ -321,8 +348,8 @@ impl Harness {
     }
 }
 
-fn check_history(writer: Writer, reader: Reader, operations: &[Operation]) {
-    let mut harness = Harness::new(writer, reader);
+fn check_history(writer: Writer, reader: Reader, path: Option<PathBuf>, operations: &[Operation]) {
+    let mut harness = Harness::new(writer, reader, path);
     for operation in operations.iter().chain([&Operation::Commit]) {
         harness.apply(operation);
         harness.check();
@@ -336,7 +363,7 @@ proptest! {
     fn anonymous_table_matches_plain_maps(operations in prop::collection::vec(generate_operation(), 1..60)) {
         let writer = Writer::create_anonymous().unwrap();
         let reader = writer.create_reader().unwrap();
-        check_history(writer, reader, &operations);
+        check_history(writer, reader, None, &operations);
     }
 
     #[test]
@@ -345,6 +372,6 @@ proptest! {
         let path = directory.path().join("table");
         let mut writer = Writer::create(&path).unwrap();
         writer.publish().unwrap();
-        check_history(writer, Reader::open(&path).unwrap(), &operations);
+        check_history(writer, Reader::open(&path).unwrap(), Some(path), &operations);
     }
 }

@@ -1,12 +1,19 @@
 //! Writing the owner table and the region table.
 
-use super::heap::Heap;
+mod adoption;
+
+use super::{
+    heap::Heap,
+    saved_state::{load_bytes, store_bytes},
+};
 use crate::{
     CapacityError, MAX_OWNERS, MAX_REGIONS, OwnerIndex, OwnerVisibility, RegionIndex,
-    label::{MAX_LABEL_BYTES, pack_words},
+    label::{MAX_LABEL_BYTES, decode_text, pack_words},
     layout::{
         Span, header,
-        topology::{NAME_SLOT_WORDS, OwnerState, RegionEntry, get_name_slot},
+        topology::{
+            NAME_SLOT_WORDS, OWNER_FIELD_COUNT, OwnerField, OwnerState, RegionEntry, get_name_slot, get_owner_fields,
+        },
     },
     shared_memory::WORD_BYTES,
 };
@@ -17,8 +24,24 @@ const MIN_OWNER_CAPACITY: usize = 8;
 /// Keeps the low bit of the topology sequence, which tells whether rows are missing.
 const SEQUENCE_STEP: u64 = 2;
 
+/// An owner, as [`Writer::iter_owners`](crate::Writer::iter_owners) describes it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct OwnerInfo<'a> {
+    /// Identifies the owner in the writer's methods.
+    pub index: OwnerIndex,
+    /// The name of the node.
+    pub node: &'a str,
+    /// The node's region.
+    pub region: RegionIndex,
+    /// The name of that region.
+    pub region_name: &'a str,
+    /// What lookups do with the owner's rows.
+    pub visibility: OwnerVisibility,
+}
+
 struct Region {
     name: String,
+    is_unused: bool,
     /// The number of owners of each [`OwnerVisibility`].
     owner_counts: [usize; 3],
 }
@@ -28,6 +51,7 @@ impl Region {
         RegionEntry {
             has_routable_owner: self.owner_counts[OwnerVisibility::Routable as usize] > 0,
             has_last_known_owner: self.owner_counts[OwnerVisibility::LastKnown as usize] > 0,
+            is_unused: self.is_unused,
             ..entry
         }
     }
@@ -60,24 +84,70 @@ fn fits_name_slot(byte_count: usize) -> bool {
 }
 
 fn get_owner_table_size(capacity: usize) -> usize {
-    get_name_slot(Span { offset: 1, count: capacity }, capacity)
+    get_owner_fields(Span { offset: 1, count: capacity }, capacity)
 }
 
 impl Topology {
     pub(super) fn add_region(&mut self, heap: &mut Heap, name: &str) -> Result<RegionIndex, CapacityError> {
         check_name(name);
-        if let Some(index) = self.regions.iter().position(|region| region.name == name) {
+        if let Some(index) = self.regions.iter().position(|region| !region.is_unused && region.name == name) {
             return Ok(RegionIndex(index as u8));
         }
-        if self.regions.len() == MAX_REGIONS {
+        let index = self.regions.iter().position(|region| region.is_unused).unwrap_or(self.regions.len());
+        if index == MAX_REGIONS {
             return Err(CapacityError::Regions);
         }
         heap.reserve(0, self.region_table_size + 1 + MAX_NAME_WORDS)?;
-        let index = self.regions.len() as u8;
-        self.regions.push(Region { name: name.to_owned(), owner_counts: [0; 3] });
-        self.region_order.push(index);
+        let region = Region { name: name.to_owned(), is_unused: false, owner_counts: [0; 3] };
+        self.regions.splice(index..self.regions.len().min(index + 1), [region]);
+        let previous_order = self.region_order.clone();
+        self.region_order.retain(|&region| usize::from(region) != index);
+        self.region_order.push(index as u8);
         self.write_region_table(heap);
-        Ok(RegionIndex(index))
+        if !self.region_order.starts_with(&previous_order) {
+            self.advance_sequence(heap, SEQUENCE_STEP);
+        }
+        Ok(RegionIndex(index as u8))
+    }
+
+    pub(super) fn remove_region(&mut self, heap: &mut Heap, index: RegionIndex) -> bool {
+        let region = &mut self.regions[usize::from(index.0)];
+        if region.owner_counts != [0; 3] {
+            return false;
+        }
+        // The entry keeps its name until the next copy of the table, which comes before the name can be added again.
+        (region.name, region.is_unused) = (String::new(), true);
+        self.publish_region_flags(heap, usize::from(index.0));
+        true
+    }
+
+    /// Yields the regions, nearest first.
+    pub(super) fn iter_regions(&self) -> impl Iterator<Item = (RegionIndex, &str)> {
+        let regions = self.region_order.iter().map(|&index| (RegionIndex(index), &self.regions[usize::from(index)]));
+        regions.filter(|(_, region)| !region.is_unused).map(|(index, region)| (index, region.name.as_str()))
+    }
+
+    pub(super) fn iter_owners<'a>(&'a self, heap: &'a Heap) -> impl Iterator<Item = OwnerInfo<'a>> {
+        (0..self.assigned_owner_count).filter_map(|owner| {
+            let index = OwnerIndex(owner as u16);
+            let state = Some(self.load_state(heap, index)).filter(|state| state.0 != OwnerState::UNUSED.0)?;
+            Some(OwnerInfo {
+                index,
+                node: decode_text(load_bytes(heap, get_name_slot(self.owner_table, owner))),
+                region: RegionIndex(state.get_region()),
+                region_name: &self.regions[usize::from(state.get_region())].name,
+                visibility: state.get_visibility(),
+            })
+        })
+    }
+
+    #[inline]
+    pub(super) fn get_field_offset(&self, owner: OwnerIndex, field: OwnerField) -> usize {
+        get_owner_fields(self.owner_table, usize::from(owner.0)) + field as usize
+    }
+
+    fn has_region(&self, index: u8) -> bool {
+        self.regions.get(usize::from(index)).is_some_and(|region| !region.is_unused)
     }
 
     pub(super) fn set_region_order(&mut self, heap: &mut Heap, order: &[RegionIndex]) {
@@ -97,7 +167,7 @@ impl Topology {
         node: &str,
         region: RegionIndex,
     ) -> Result<OwnerIndex, CapacityError> {
-        assert!(usize::from(region.0) < self.regions.len(), "{region:?} was not returned by add_region");
+        assert!(self.has_region(region.0), "{region:?} was not returned by add_region");
         check_name(node);
         let is_full = self.released_owners.is_empty() && self.assigned_owner_count == self.owner_table.count;
         if is_full && self.assigned_owner_count == MAX_OWNERS {
@@ -107,13 +177,15 @@ impl Topology {
             self.reserve_owners(heap, (self.owner_table.count * 2).max(MIN_OWNER_CAPACITY))?;
         }
         heap.reserve(MAX_NAME_WORDS, 0)?;
-        let owner = self.released_owners.pop().map(|owner| self.clear_name(heap, owner)).unwrap_or_else(|| {
+        // A read in progress could pair the rows of a released index with its new name.
+        let owner = self.released_owners.pop().inspect(|_| heap.invalidate_reads()).unwrap_or_else(|| {
             self.assigned_owner_count += 1;
             OwnerIndex(self.assigned_owner_count as u16 - 1)
         });
         let slot = get_name_slot(self.owner_table, usize::from(owner.0));
         let offset = if fits_name_slot(node.len()) { slot + 1 } else { heap.allocate(get_name_size(node.len())) };
         heap.memory.store_all(offset, pack_words(node.as_bytes()));
+        heap.memory.store_all(get_owner_fields(self.owner_table, usize::from(owner.0)), [0; OWNER_FIELD_COUNT]);
         heap.memory.publish(slot, Span { offset, count: node.len() }.encode());
         heap.memory.publish(self.owner_table.offset + usize::from(owner.0), OwnerState::new_hidden(region.0).0);
         self.regions[usize::from(region.0)].owner_counts[OwnerVisibility::Hidden as usize] += 1;
@@ -130,9 +202,15 @@ impl Topology {
     }
 
     /// Makes the index of a hidden owner without rows available for reuse.
-    pub(super) fn release_owner(&mut self, heap: &Heap, owner: OwnerIndex) {
+    pub(super) fn release_owner(&mut self, heap: &mut Heap, owner: OwnerIndex) {
         let region = self.load_state(heap, owner).get_region();
         self.regions[usize::from(region)].owner_counts[OwnerVisibility::Hidden as usize] -= 1;
+        store_bytes(heap, self.get_field_offset(owner, OwnerField::SavedState), &[]).expect("no bytes need no space");
+        heap.memory.publish(self.owner_table.offset + usize::from(owner.0), OwnerState::UNUSED.0);
+        let name = Span::decode(heap.memory.load(get_name_slot(self.owner_table, usize::from(owner.0))));
+        if !fits_name_slot(name.count) {
+            heap.retire(name.offset, get_name_size(name.count));
+        }
         self.released_owners.push(owner);
     }
 
@@ -176,25 +254,16 @@ impl Topology {
         heap.memory.publish(header::TOPOLOGY_SEQUENCE, self.sequence);
     }
 
-    /// Prepares a released index for another owner. A read in progress could pair old rows with the new name.
-    fn clear_name(&self, heap: &mut Heap, owner: OwnerIndex) -> OwnerIndex {
-        heap.invalidate_reads();
-        let name = Span::decode(heap.memory.load(get_name_slot(self.owner_table, usize::from(owner.0))));
-        if !fits_name_slot(name.count) {
-            heap.retire(name.offset, get_name_size(name.count));
-        }
-        owner
-    }
-
     fn grow_owner_table(&mut self, heap: &mut Heap, capacity: usize) {
         let (old, new) =
             (self.owner_table, Span { offset: heap.allocate(get_owner_table_size(capacity)), count: capacity });
         let memory = &mut heap.memory;
         memory.store_all(new.offset, std::iter::repeat_n(OwnerState::UNUSED.0, capacity));
+        memory.copy_words(old.offset, new.offset, old.count);
+        memory.copy_words(get_owner_fields(old, 0), get_owner_fields(new, 0), old.count * OWNER_FIELD_COUNT);
         for owner in 0..old.count {
-            memory.store(new.offset + owner, memory.load(old.offset + owner));
             let (old_slot, new_slot) = (get_name_slot(old, owner), get_name_slot(new, owner));
-            (0..NAME_SLOT_WORDS).for_each(|index| memory.store(new_slot + index, memory.load(old_slot + index)));
+            memory.copy_words(old_slot, new_slot, NAME_SLOT_WORDS);
             let name = Span::decode(memory.load(old_slot));
             if fits_name_slot(name.count) {
                 memory.store(new_slot, Span { offset: new_slot + 1, ..name }.encode());
@@ -213,11 +282,12 @@ impl Topology {
         let size = self.regions.iter().map(|region| 1 + get_name_size(region.name.len())).sum();
         let table = Span { offset: heap.allocate(size), count: self.regions.len() };
         let mut name_offset = table.offset + table.count;
-        for (rank, index) in self.region_order.iter().map(|&region| usize::from(region)).enumerate() {
-            let region @ Region { name, .. } = &self.regions[index];
+        let mut ranks = [0; MAX_REGIONS];
+        self.region_order.iter().enumerate().for_each(|(rank, &region)| ranks[usize::from(region)] = rank as u8);
+        for (index, region @ Region { name, .. }) in self.regions.iter().enumerate() {
             let entry = RegionEntry {
                 name: Span { offset: name_offset, count: name.len() },
-                rank: rank as u8,
+                rank: ranks[index],
                 region_at_rank: self.region_order[index],
                 ..RegionEntry::decode(0)
             };

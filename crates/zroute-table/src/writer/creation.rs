@@ -1,0 +1,106 @@
+//! Creating an empty table, and giving a table its path.
+
+use std::{
+    hash::{BuildHasher, RandomState},
+    io,
+    path::Path,
+};
+
+use super::{Writer, file, heap::Heap};
+use crate::{
+    layout::header,
+    shared_memory::{MemoryWriter, WORD_BYTES},
+};
+
+const ANONYMOUS_SEED: u64 = 0x7a72_6f75_7465;
+
+impl Writer {
+    /// Creates an empty table with mode 0640. Readers of `path` keep the previous table until [`Self::publish`].
+    ///
+    /// Fails if `path` holds something other than a route table, or if its directory does not exist.
+    pub fn create(path: impl AsRef<Path>) -> io::Result<Self> {
+        Self::create_with_capacity(path, 0)
+    }
+
+    /// Like [`Self::create`], with space for `byte_count` bytes, such as those that a start cannot do without.
+    ///
+    /// If the previous table leaves too little space, the new one overwrites it and is published at once. Its readers
+    /// then have a stale, empty table, or [`LookupError::Corrupt`](crate::LookupError::Corrupt) if their format is older.
+    pub fn create_with_capacity(path: impl AsRef<Path>, byte_count: usize) -> io::Result<Self> {
+        let path = std::path::absolute(path)?;
+        let seed = RandomState::new().hash_one(&path);
+        let initialize = |memory| -> io::Result<Self> {
+            let mut writer = Self::initialize(memory, seed)?;
+            writer.heap.reserve(byte_count / WORD_BYTES, 0)?;
+            Ok(Self { path: Some(path.clone()), ..writer })
+        };
+        file::remove_staged_table(&path)?;
+        match initialize(MemoryWriter::map_file(file::create_unnamed_file(&path)?)?) {
+            Ok(writer) => file::announce_file(writer.heap.memory.get_memory(), &path).map(|()| writer),
+            Err(error) => {
+                let previous = file::open_own_table(&path).and_then(MemoryWriter::map_file).ok();
+                let previous = previous.and_then(empty_previous_table).ok_or(error)?;
+                Ok(Self { is_published: true, ..initialize(previous)? })
+            }
+        }
+    }
+
+    /// Creates a table in private memory, about 3 KiB when empty. Equal histories give equal tables.
+    pub fn create_anonymous() -> io::Result<Self> {
+        Self::initialize(MemoryWriter::create_private(), ANONYMOUS_SEED)
+    }
+
+    fn initialize(memory: MemoryWriter, seed: u64) -> io::Result<Self> {
+        let mut heap = Heap::new(memory);
+        heap.clear()?;
+        heap.memory.store(header::SEED, seed);
+        heap.memory.store(header::FORMAT_1_DIRECTORY, u64::MAX);
+        heap.memory.store(header::MAGIC, u64::from_le_bytes(header::MAGIC_BYTES));
+        heap.memory.publish(header::VERSION, header::FORMAT_VERSION);
+        Ok(Self::from_heap(heap))
+    }
+
+    /// Atomically replaces the previous table at the path; open readers follow. Later calls do nothing.
+    pub fn publish(&mut self) -> io::Result<()> {
+        if let Some(path) = self.path.as_ref().filter(|_| !self.is_published) {
+            file::publish_file(self.heap.memory.get_memory(), path)?;
+        }
+        self.is_published = true;
+        Ok(())
+    }
+
+    /// If the published file has been deleted, moves the table to a copy at its path and returns true. Open readers
+    /// follow. Otherwise it costs one `stat`. After an error, such as no space for the copy, the table is unchanged.
+    pub fn restore_path(&mut self) -> io::Result<bool> {
+        let Some(path) = self.path.as_ref().filter(|_| self.is_published) else { return Ok(false) };
+        if path.try_exists()? {
+            return Ok(false);
+        }
+        // A file that has lost its last name cannot be given another.
+        let mut copy = MemoryWriter::map_file(file::create_unnamed_file(path)?)?;
+        let words = self.heap.memory.get_words();
+        copy.grow(words.len())?;
+        copy.store_all(0, words.iter());
+        file::link_file(copy.get_memory(), path)?;
+        let mut previous = std::mem::replace(&mut self.heap.memory, copy);
+        self.heap.supersede_memory(&mut previous);
+        // A reader that cannot reach the copy misses the changes from here on.
+        previous.publish(header::RENEWAL_TIME, 0);
+        Ok(true)
+    }
+}
+
+/// Makes a table stale and then empty for its readers. Returns `None` if its format is unknown.
+fn empty_previous_table(mut memory: MemoryWriter) -> Option<MemoryWriter> {
+    let version = memory.get_words().slice(0, header::WORD_COUNT).and_then(|words| words.load(header::VERSION)).ok()?;
+    if !(1..=header::FORMAT_VERSION).contains(&version) {
+        return None;
+    }
+    memory.publish(header::RENEWAL_TIME, 0);
+    memory.publish(header::FORMAT_1_DIRECTORY, u64::MAX);
+    // Without its record map, a table that is only partly emptied cannot be reopened.
+    let words = [header::RECORD_MAP, header::DIRECTORY, header::OWNERS, header::REGIONS, header::TABLE_STATE];
+    let counters = [header::TOPOLOGY_SEQUENCE, header::COMMIT_SEQUENCE, header::SUPERSEDED];
+    words.into_iter().chain(counters).for_each(|word| memory.publish(word, 0));
+    Some(memory)
+}

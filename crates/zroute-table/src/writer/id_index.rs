@@ -1,0 +1,121 @@
+//! A private hash table from the IDs of one owner to the offsets of their records.
+//!
+//! It has any number of buckets, where a table of a power of two is a third empty on average. As in the directory, a
+//! bucket is one cache line and counts the entries that overflowed past it.
+
+const BUCKET_SLOTS: usize = 12;
+const MAX_ROWS_PER_BUCKET: usize = 10;
+/// Offset 0 is in the header, so it is never a record.
+const EMPTY: u32 = 0;
+
+#[derive(Clone, Default)]
+#[repr(C, align(64))]
+struct Bucket {
+    /// Eight bits of the hash of each slot's ID, or zero for an empty slot.
+    tags: [u8; BUCKET_SLOTS],
+    overflow_count: u32,
+    offsets: [u32; BUCKET_SLOTS],
+}
+
+impl Bucket {
+    /// Returns a bit for each slot that has `tag`.
+    #[inline]
+    fn match_tag(&self, tag: u8) -> u32 {
+        self.tags.iter().enumerate().fold(0, |matches, (index, &found)| matches | u32::from(found == tag) << index)
+    }
+}
+
+#[inline]
+fn get_tag(id_hash: u32) -> u8 {
+    ((id_hash >> 24) as u8).max(1)
+}
+
+/// The indexes of a bucket and of a slot in it.
+#[derive(Clone, Copy)]
+pub(super) struct Position(usize, usize);
+
+#[derive(Default)]
+pub(super) struct IdIndex {
+    buckets: Box<[Bucket]>,
+    row_count: usize,
+}
+
+impl IdIndex {
+    pub(super) fn with_capacity(row_count: usize) -> Self {
+        Self { buckets: vec![Bucket::default(); row_count.div_ceil(MAX_ROWS_PER_BUCKET)].into(), row_count: 0 }
+    }
+
+    pub(super) fn get_row_count(&self) -> usize {
+        self.row_count
+    }
+
+    pub(super) fn get_capacity(&self) -> usize {
+        self.buckets.len() * MAX_ROWS_PER_BUCKET
+    }
+
+    pub(super) fn get_byte_count(&self) -> usize {
+        size_of_val(&*self.buckets)
+    }
+
+    /// Yields the index of every bucket, in probing order. The remainder spreads rows that arrive in the order of
+    /// another index with the same seed, which the high bits would put in adjacent buckets.
+    #[inline]
+    fn probe_buckets(&self, id_hash: u32) -> impl Iterator<Item = usize> + use<> {
+        let count = self.buckets.len();
+        let home = id_hash.checked_rem(count as u32).unwrap_or(0) as usize;
+        (home..home + count).map(move |index| if index < count { index } else { index - count })
+    }
+
+    /// Returns the first entry that may have `id_hash` and whose offset satisfies `has_id`.
+    #[inline]
+    pub(super) fn find(&self, id_hash: u32, has_id: impl Fn(u32) -> bool) -> Option<(Position, u32)> {
+        for index in self.probe_buckets(id_hash) {
+            let bucket = &self.buckets[index];
+            let mut matches = bucket.match_tag(get_tag(id_hash));
+            while matches != 0 {
+                let slot = matches.trailing_zeros() as usize;
+                if has_id(bucket.offsets[slot]) {
+                    return Some((Position(index, slot), bucket.offsets[slot]));
+                }
+                matches &= matches - 1;
+            }
+            if bucket.overflow_count == 0 {
+                break;
+            }
+        }
+        None
+    }
+
+    /// Adds an ID that is not in the index, which must be below its capacity.
+    #[inline]
+    pub(super) fn insert(&mut self, id_hash: u32, offset: u32) {
+        self.row_count += 1;
+        for index in self.probe_buckets(id_hash) {
+            let bucket = &mut self.buckets[index];
+            let slot = bucket.match_tag(0).trailing_zeros() as usize;
+            if slot < BUCKET_SLOTS {
+                (bucket.tags[slot], bucket.offsets[slot]) = (get_tag(id_hash), offset);
+                return;
+            }
+            bucket.overflow_count += 1;
+        }
+        unreachable!("the index grows before it is full");
+    }
+
+    #[inline]
+    pub(super) fn replace(&mut self, Position(bucket, slot): Position, offset: u32) {
+        self.buckets[bucket].offsets[slot] = offset;
+    }
+
+    pub(super) fn remove(&mut self, id_hash: u32, Position(bucket, slot): Position) {
+        self.row_count -= 1;
+        (self.buckets[bucket].tags[slot], self.buckets[bucket].offsets[slot]) = (0, EMPTY);
+        for index in self.probe_buckets(id_hash).take_while(|&index| index != bucket) {
+            self.buckets[index].overflow_count -= 1;
+        }
+    }
+
+    pub(super) fn iter_offsets(&self) -> impl Iterator<Item = u32> {
+        self.buckets.iter().flat_map(|bucket| &bucket.offsets).copied().filter(|&offset| offset != EMPTY)
+    }
+}

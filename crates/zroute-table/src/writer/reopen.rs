@@ -1,0 +1,170 @@
+//! Adopting the table of a previous writer in place.
+//!
+//! The record map says which rows exist, and the tries say what readers see. They differ by the changes that the
+//! previous writer had not committed, so those are committed here. Every word that neither reaches is free.
+
+use std::{io, path::Path};
+
+use super::{
+    Writer,
+    bit_set::{BitSet, iter_set_bits},
+    directory::Directory,
+    file,
+    heap::{Heap, MAX_COUNTER},
+    topology::Topology,
+    trie::{MAX_PATH_WORDS, normalize_toggles},
+    validation::{Blocks, TrieValidator, Validation, require},
+};
+use crate::{
+    CapacityError, MAX_OWNERS, MAX_ROWS,
+    layout::{Span, directory::decode_slot, header, record::prefetch_record, topology::OwnerField},
+    shared_memory::MemoryWriter,
+};
+
+/// The roots that are requested from memory ahead of the one being checked.
+const PREFETCH_DISTANCE: usize = 8;
+
+/// What the validation of a table found.
+struct Inventory {
+    blocks: Blocks,
+    current_offsets: Vec<u32>,
+    indexed_records: BitSet,
+    replaced_records: Vec<usize>,
+}
+
+/// Returns the record map.
+fn check_header(heap: &Heap) -> Validation<Span> {
+    let words = heap.memory.get_words();
+    let header = words.slice(0, header::WORD_COUNT)?;
+    require(header.load(header::MAGIC)?.to_le_bytes() == header::MAGIC_BYTES, "it is not a route table")?;
+    require(header.load(header::VERSION)? == header::FORMAT_VERSION, "it has another format version")?;
+    require(header.load(header::SUPERSEDED)? == 0, "a newer table was about to replace it")?;
+    require(header.load(header::FILE_WORD_COUNT)? <= words.len() as u64, "it is truncated")?;
+    let (unlinked_count, reclaimed_count) =
+        (header.load(header::UNLINKED_COUNT)?, header.load(header::RECLAIMED_COUNT)?);
+    let largest_counter = unlinked_count.max(header.load(header::COMMIT_SEQUENCE)?);
+    require(reclaimed_count <= unlinked_count && largest_counter < MAX_COUNTER, "a counter is out of range")?;
+    let map = Span::decode(header.load(header::RECORD_MAP)?);
+    let is_map_valid = map.offset >= header::WORD_COUNT && map.count == (map.offset + map.count).div_ceil(65);
+    require(is_map_valid && map.offset + map.count <= words.len(), "the record map is out of bounds")?;
+    Ok(map)
+}
+
+impl Writer {
+    /// Continues the table that a previous writer published at `path`, in the same file. That writer must have ended,
+    /// at any instruction. Open readers are not disturbed, and the time of the last renewal stays.
+    ///
+    /// Everything stays as that writer left it, and the changes that it had made but not committed are committed. The
+    /// file's structure is validated, but not the values in rows or saved states. After an error, call [`Self::create`].
+    pub fn reopen(path: impl AsRef<Path>) -> io::Result<Self> {
+        let path = std::path::absolute(path)?;
+        let memory = MemoryWriter::map_file(file::open_own_table(&path)?)?;
+        memory.get_memory().populate_from(0);
+        Ok(Self { path: Some(path), is_published: true, ..Self::adopt(Heap::new(memory))? })
+    }
+
+    /// Does to the table of `previous` what a kill and [`Self::reopen`] do to a file. Its readers and limit stay.
+    pub fn reopen_anonymous(previous: Self) -> io::Result<Self> {
+        Self::adopt(previous.heap.restart())
+    }
+
+    pub(super) fn adopt(heap: Heap) -> io::Result<Self> {
+        let record_map = check_header(&heap)?;
+        let mut writer = Self::from_heap(heap);
+        let inventory = writer.load_structures(record_map)?;
+        let Self { heap, rows, tries, directory, topology, .. } = &mut writer;
+        heap.adopt(&inventory.blocks.used);
+        topology.resume(heap);
+        directory.resume(heap);
+        // An interrupted commit has published some apps under the next sequence.
+        tries.commit_sequence = heap.memory.load(header::COMMIT_SEQUENCE) + 1;
+        heap.memory.publish(header::COMMIT_SEQUENCE, tries.commit_sequence);
+        for offset in inventory.current_offsets.into_iter().map(|offset| offset as usize) {
+            rows.adopt_record(heap, offset, inventory.indexed_records.contains(offset));
+        }
+        inventory.replaced_records.into_iter().for_each(|offset| rows.adopt_replaced_record(heap, offset));
+        writer.commit_interrupted_changes()?;
+
+        let owners = writer.iter_owners().map(|owner| owner.index);
+        let is_removed =
+            |&owner: &_| writer.heap.memory.load(writer.get_field_offset(owner, OwnerField::IsRemoved)) != 0;
+        Vec::from_iter(owners.filter(is_removed)).into_iter().for_each(|owner| writer.remove_owner(owner));
+        Ok(writer)
+    }
+
+    /// Validates all structures and fills the private state of all but the heap and the rows. It stores nothing.
+    fn load_structures(&mut self, record_map: Span) -> Validation<Inventory> {
+        let (heap, words, end) = (&self.heap, self.heap.memory.get_words(), record_map.offset);
+        let mut blocks = Blocks::new(end);
+        blocks.claim_bytes(heap.memory.load(header::TABLE_STATE))?;
+        self.topology = Topology::load(heap, &mut blocks)?;
+        self.directory = Directory::load(heap, &mut blocks)?;
+        for owner in self.topology.iter_owners(heap) {
+            let version = heap.memory.load(self.topology.get_field_offset(owner.index, OwnerField::MinRoutableVersion));
+            self.rows.add_owner(owner.index, owner.region, version);
+        }
+
+        let (mut current_offsets, mut current_records) = (Vec::new(), BitSet::new(end));
+        let mut row_counts = vec![0; MAX_OWNERS];
+        for offset in iter_set_bits(words.slice(record_map.offset, record_map.count)?.iter()) {
+            row_counts[usize::from(blocks.claim_record(heap, &self.rows, offset)?.get_owner())] += 1;
+            current_records.insert_range(offset, 1);
+            current_offsets.push(offset as u32);
+        }
+        require(current_offsets.len() <= MAX_ROWS, "there are too many rows")?;
+        for owner in self.topology.iter_owners(heap) {
+            self.rows.reserve_rows(owner.index, row_counts[usize::from(owner.index.0)]);
+        }
+
+        let mut validator = TrieValidator {
+            heap,
+            rows: &self.rows,
+            blocks: &mut blocks,
+            current_records: &current_records,
+            indexed_records: BitSet::new(end),
+            replaced_records: Vec::new(),
+            node_word_count: 0,
+            app: None,
+        };
+        let mut slots = Vec::from_iter(self.directory.iter_apps(heap).map(|(_, slot)| slot));
+        slots.sort_unstable();
+        let (mut largest_app, mut previous_hash, mut apps_with_hash) = ((0, 0), 0, Vec::new());
+        for (index, (app_hash, root)) in slots.iter().copied().map(decode_slot).enumerate() {
+            slots
+                .get(index + PREFETCH_DISTANCE)
+                .inspect(|&&slot| prefetch_record(words, decode_slot(slot).1.get_offset()));
+            let (app, row_count) = validator.check_app(app_hash, root)?;
+            if std::mem::replace(&mut previous_hash, app_hash) != app_hash {
+                apps_with_hash.clear();
+            }
+            require(!apps_with_hash.contains(&app), "an app has two tries")?;
+            apps_with_hash.push(app);
+            largest_app = largest_app.max((row_count, app_hash));
+        }
+        let TrieValidator { indexed_records, replaced_records, node_word_count, .. } = validator;
+        self.tries.word_count = node_word_count;
+        self.heap.record_app_size(largest_app.1, largest_app.0);
+        Ok(Inventory { blocks, current_offsets, indexed_records, replaced_records })
+    }
+
+    /// The interrupted commit may have used so much of its reservation that the rest cannot be reserved again as a
+    /// whole. It still fits, so it is then checked and applied row by row.
+    fn commit_interrupted_changes(&mut self) -> Result<(), CapacityError> {
+        if self.reserve(0, 0).is_err() {
+            let mut toggles = std::mem::take(&mut self.rows.toggles);
+            let replaced_records = std::mem::take(&mut self.rows.replaced_records);
+            normalize_toggles(&mut toggles);
+            self.heap.reserve_from_slack(MAX_PATH_WORDS, 0)?;
+            for row in toggles.chunk_by(|left, right| (left.app_hash, left.key) == (right.app_hash, right.key)) {
+                let insertion_count = row.iter().filter(|toggle| !toggle.is_removal).count();
+                let word_count = self.tries.get_commit_word_count(insertion_count, 0) + MAX_PATH_WORDS;
+                self.heap.reserve_from_slack(word_count, self.directory.get_growth_word_count(insertion_count))?;
+                self.rows.toggles.extend(row);
+                self.commit();
+            }
+            self.rows.replaced_records = replaced_records;
+        }
+        self.commit();
+        Ok(())
+    }
+}

@@ -1,0 +1,219 @@
+//! Reopens a copy of the table after every single store of the writer, and copies with damaged words.
+
+use std::{cell::RefCell, collections::BTreeMap, rc::Rc};
+
+use proptest::prelude::*;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::{Writer, heap::Heap, tests::STORE_HOOK};
+use crate::{LookupError, OwnerIndex, OwnerVisibility, Row, State, layout::header, shared_memory::MemoryWriter};
+
+/// Every fact that must survive, by name.
+type Facts = BTreeMap<String, String>;
+
+fn reopen_words(words: &[u64]) -> std::io::Result<Writer> {
+    let mut memory = MemoryWriter::create_private();
+    memory.grow(words.len()).unwrap();
+    memory.store_all(0, words.iter().copied());
+    Writer::adopt(Heap::new(memory))
+}
+
+fn list_facts(writer: &Writer) -> Facts {
+    let mut facts = Facts::from([("state".to_owned(), format!("{:?}", writer.get_table_state()))]);
+    facts.extend(writer.iter_regions().map(|(index, name)| (format!("region {name}"), format!("{index:?}"))));
+    for owner in writer.iter_owners() {
+        let (index, node) = (owner.index, owner.node);
+        facts.insert(node.to_owned(), format!("{owner:?}"));
+        facts.insert(format!("{node} state"), format!("{:?}", writer.get_owner_state(index)));
+        let words = (writer.get_owner_watermark(index), writer.get_min_routable_version(index));
+        facts.insert(format!("{node} words"), format!("{words:?}"));
+        let describe_row =
+            |row: Row<'_>| format!("{} {} {}", row.version, row.app, writer.is_row_withdrawn(index, row.id));
+        facts.extend(writer.iter_rows(index).map(|row| (format!("{node} row {}", row.id), describe_row(row))));
+    }
+    facts
+}
+
+/// Checks that lookups return exactly the stored rows that should be routed. It makes all owners routable.
+fn check_routes(writer: &mut Writer) {
+    let (reader, mut expected) = (writer.create_reader().unwrap(), Vec::new());
+    for owner in Vec::from_iter(writer.iter_owners().map(|owner| owner.index)) {
+        writer.set_owner_visibility(owner, OwnerVisibility::Routable);
+        let is_routed = |row: &Row<'_>| {
+            row.is_serving()
+                && row.version >= writer.get_min_routable_version(owner)
+                && !writer.is_row_withdrawn(owner, row.id)
+        };
+        // A damaged name may have upper-case letters, which no lookup matches.
+        let rows = writer.iter_rows(owner).filter(is_routed).filter(|row| row.app == row.app.to_ascii_lowercase());
+        expected.extend(rows.map(|row| (row.app.to_owned(), row.id.to_owned(), row.version)));
+    }
+    let mut actual = Vec::new();
+    for app in reader.list_apps().or_else(LookupError::into_last_known).unwrap() {
+        let instances = reader.lookup(&app, usize::MAX).or_else(LookupError::into_last_known).unwrap();
+        let instances = instances.iter().filter(|_| app == app.to_ascii_lowercase());
+        actual.extend(instances.map(|instance| (app.clone(), instance.id().to_owned(), instance.version)));
+    }
+    expected.sort();
+    actual.sort();
+    assert_eq!(actual, expected);
+}
+
+/// Makes one call that is chosen by `step`, unless it needs space that the table lacks.
+fn apply_step(writer: &mut Writer, step: u64) {
+    let [kind, owner, id, value, ..] = xxh3_64(&step.to_le_bytes()).to_le_bytes().map(usize::from);
+    let owners = Vec::from_iter(writer.iter_owners().map(|owner| (owner.index, owner.region)));
+    if owners.len() < 3 || kind < 6 {
+        if let Ok(region) = writer.add_region(&format!("region-{}", value % 4)) {
+            _ = writer.add_owner(&format!("{step:n>length$}", length = id % 64), region);
+        }
+        return;
+    }
+    let ((owner, region), id) = (owners[(owner % owners.len()).min(id % owners.len())], (id % 64).to_string());
+    match kind {
+        6..8 => writer.remove_owner(owners[owners.len() - 1].0),
+        8..10 => (0..4).for_each(|index| _ = writer.remove_region(crate::RegionIndex(index.min(region.0)))),
+        10..13 => writer.set_region_order(&[region]),
+        13..17 => _ = writer.set_owner_state(owner, &vec![step as u8; value % 40]),
+        17..19 => _ = writer.set_table_state(&vec![step as u8; value % 40]),
+        19..22 => writer.set_owner_watermark(owner, step),
+        22..24 if writer.reserve(64, 0).is_ok() => writer.set_min_routable_version(owner, step.saturating_sub(200)),
+        24..32 => {
+            let visibilities = [OwnerVisibility::Hidden, OwnerVisibility::LastKnown, OwnerVisibility::Routable];
+            writer.set_owner_visibility(owner, visibilities[value % 3]);
+        }
+        32..56 => writer.withdraw_row(owner, &id),
+        56..80 => writer.delete_row(owner, &id),
+        80..120 => writer.commit(),
+        _ if writer.reserve(1, 64).is_ok() => {
+            let (address, app) = (([127, 0, 0, 1], 80).into(), &(value % 64).saturating_sub(40).to_string());
+            let (state, metadata) = (if value < 32 { State::Stopped } else { State::Running }, &[7; 16][..value % 16]);
+            let row =
+                Row { id: &id, app, address, state, weight: 1, metadata, health: &[], version: step, checksum: 0 };
+            writer.upsert_row(owner, &row);
+        }
+        _ => {}
+    }
+}
+
+fn create_table(step_count: u64) -> Writer {
+    let mut writer = Writer::create_anonymous().unwrap();
+    (0..step_count).for_each(|step| apply_step(&mut writer, step));
+    writer
+}
+
+/// Runs `change`, and checks that a kill after any of its stores leaves each fact at its previous or its next value.
+fn check_kills(writer: &mut Writer, change: impl FnOnce(&mut Writer)) -> usize {
+    let (memory, outcomes) = (writer.heap.current_memory.clone(), Rc::new(RefCell::new(Vec::new())));
+    let (before, hook_outcomes) = (list_facts(writer), outcomes.clone());
+    STORE_HOOK.set(Some(Box::new(move || {
+        let mut reopened = reopen_words(&Vec::from_iter(memory.load().get_words().iter())).unwrap();
+        hook_outcomes.borrow_mut().push(list_facts(&reopened));
+        check_routes(&mut reopened);
+    })));
+    change(writer);
+    STORE_HOOK.set(None);
+    let (after, outcomes) = (list_facts(writer), outcomes.take());
+    for outcome in &outcomes {
+        for name in before.keys().chain(after.keys()).chain(outcome.keys()) {
+            let value = outcome.get(name);
+            // A removal begins by hiding the owner.
+            let is_intermediate = value.is_some_and(|value| value.contains("Hidden") && !after.contains_key(name));
+            assert!(value == before.get(name) || value == after.get(name) || is_intermediate, "{name} is {value:?}");
+        }
+    }
+    assert!(outcomes.last().is_none_or(|last| *last == after));
+    outcomes.len()
+}
+
+#[test]
+fn kill_after_any_store_loses_nothing() {
+    let mut writer = Writer::create_anonymous().unwrap();
+    let store_count: usize = (0..700).map(|step| check_kills(&mut writer, |writer| apply_step(writer, step))).sum();
+    assert!(store_count > 5000, "{store_count} stores");
+}
+
+#[test]
+fn kill_after_any_store_of_a_removal_in_place_loses_nothing() {
+    let mut writer = create_table(700);
+    writer.commit();
+    writer.set_capacity_limit(Some(0));
+    writer.set_table_state(&[]).unwrap();
+    for size in [4096, 512, 64, 8] {
+        while writer.heap.try_allocate(size).is_ok() {}
+    }
+    let ids = Vec::from_iter(writer.iter_rows(OwnerIndex(0)).map(|row| row.id.to_owned()));
+    ids.iter().for_each(|id| writer.withdraw_row(OwnerIndex(0), id));
+    let sequence = writer.tries.commit_sequence;
+    check_kills(&mut writer, Writer::commit);
+    assert!(writer.tries.commit_sequence > sequence + 10, "the rows were not removed one by one");
+}
+
+#[test]
+fn kill_during_a_reopen_loses_nothing() {
+    let mut writer = create_table(700);
+    (0..64).for_each(|id| writer.delete_row(OwnerIndex(0), &id.to_string()));
+    check_kills(&mut writer, |writer| {
+        let hook = STORE_HOOK.take();
+        let previous = std::mem::replace(writer, Writer::create_anonymous().unwrap());
+        STORE_HOOK.set(hook);
+        *writer = Writer::reopen_anonymous(previous).unwrap();
+    });
+}
+
+#[test]
+fn reopen_is_deterministic_and_leaks_no_space() {
+    let run_history = || {
+        let mut writer = create_table(0);
+        for step in 0..6000 {
+            apply_step(&mut writer, step);
+            if step % 20 == 0 {
+                writer = Writer::reopen_anonymous(writer).unwrap();
+            }
+        }
+        Vec::from_iter(writer.heap.memory.get_words().iter())
+    };
+    let words = run_history();
+    assert!(words == run_history());
+    assert!(words.len() <= create_table(6000).heap.memory.get_words().len() * 5 / 4);
+}
+
+/// A damaged table is either refused, or works like any other from then on.
+fn check_damaged_table(words: &[u64]) {
+    let Ok(mut writer) = reopen_words(words) else { return };
+    check_routes(&mut writer);
+    (1000..1100).for_each(|step| apply_step(&mut writer, step));
+    writer.commit();
+    check_routes(&mut writer);
+    check_routes(&mut Writer::reopen_anonymous(writer).unwrap());
+}
+
+#[test]
+fn damage_to_any_word_is_refused_or_harmless() {
+    let mut words = Vec::from_iter(create_table(500).heap.memory.get_words().iter());
+    for index in 0..words.len() {
+        let (original, random) = (words[index], xxh3_64(&index.to_le_bytes()));
+        let bits = if index < header::WORD_COUNT { 0..64 } else { random % 64..random % 64 + 1 };
+        for damaged in bits.map(|bit| original ^ 1 << bit).chain([original.wrapping_add(1), random]) {
+            words[index] = damaged;
+            check_damaged_table(&words);
+        }
+        words[index] = original;
+    }
+}
+
+proptest! {
+    #[test]
+    fn mix_of_two_versions_of_a_table_is_refused_or_harmless(
+        step_counts in [0..600_u64, 0..600_u64],
+        ranges in prop::collection::vec(any::<(prop::sample::Index, u8)>(), 1..4),
+    ) {
+        let [mut words, other] = step_counts.map(|count| Vec::from_iter(create_table(count).heap.memory.get_words().iter()));
+        for (start, length) in ranges {
+            let pairs = words.iter_mut().zip(&other);
+            let start = start.index(pairs.len());
+            pairs.skip(start).take(length.into()).for_each(|(word, other)| *word = *other);
+        }
+        check_damaged_table(&words);
+    }
+}

@@ -1,0 +1,81 @@
+//! The opaque state that a writer keeps in the table for its successor.
+
+use super::{Writer, heap::Heap};
+use crate::{
+    CapacityError, OwnerIndex,
+    label::pack_words,
+    layout::{Span, header, topology::OwnerField},
+    shared_memory::WORD_BYTES,
+};
+
+/// Returns the bytes whose [`Span`] is in the word `pointer`.
+pub(super) fn load_bytes(heap: &Heap, pointer: usize) -> &[u8] {
+    let span = Span::decode(heap.memory.load(pointer));
+    &heap.memory.get_bytes(span.offset, span.count.div_ceil(WORD_BYTES))[..span.count]
+}
+
+pub(super) fn store_bytes(heap: &mut Heap, pointer: usize, bytes: &[u8]) -> Result<(), CapacityError> {
+    assert!(u32::try_from(bytes.len()).is_ok(), "the state has {} bytes, expected less than 4 GiB", bytes.len());
+    let old = Span::decode(heap.memory.load(pointer));
+    let (old_size, size) = (old.count.div_ceil(WORD_BYTES), bytes.len().div_ceil(WORD_BYTES));
+    let (offset, reused_size) = match if size == 0 { Ok(0) } else { heap.try_allocate(size) } {
+        Ok(offset) => (offset, 0),
+        Err(error) if size > old_size => return Err(error),
+        Err(_) => {
+            heap.memory.store(pointer, 0);
+            // A successor must not find the previous span with some of the new bytes.
+            std::sync::atomic::fence(std::sync::atomic::Ordering::Release);
+            (old.offset, size)
+        }
+    };
+    heap.memory.store_all(offset, pack_words(bytes));
+    heap.memory.publish(pointer, Span { offset, count: bytes.len() }.encode());
+    if old_size > reused_size {
+        heap.retire(old.offset + reused_size, old_size - reused_size);
+        heap.finish_update();
+    }
+    Ok(())
+}
+
+impl Writer {
+    /// Replaces the owner's saved state, which is empty at first. It may use up an earlier [`Self::reserve`].
+    ///
+    /// After a kill, [`Self::reopen`] finds the previous or the new state. A state that is no longer than the previous
+    /// one is always stored: if there is no space for both it overwrites that one, and a kill meanwhile leaves it empty.
+    pub fn set_owner_state(&mut self, owner: OwnerIndex, state: &[u8]) -> Result<(), CapacityError> {
+        let pointer = self.get_field_offset(owner, OwnerField::SavedState);
+        store_bytes(&mut self.heap, pointer, state)
+    }
+
+    /// Returns the last value of [`Self::set_owner_state`].
+    pub fn get_owner_state(&self, owner: OwnerIndex) -> &[u8] {
+        load_bytes(&self.heap, self.get_field_offset(owner, OwnerField::SavedState))
+    }
+
+    /// Saves one word for the owner, which is zero at first. A successor that finds it also finds all earlier changes.
+    #[inline]
+    pub fn set_owner_watermark(&mut self, owner: OwnerIndex, watermark: u64) {
+        self.heap.memory.publish(self.get_field_offset(owner, OwnerField::Watermark), watermark);
+    }
+
+    /// Returns the last value of [`Self::set_owner_watermark`].
+    pub fn get_owner_watermark(&self, owner: OwnerIndex) -> u64 {
+        self.heap.memory.load(self.get_field_offset(owner, OwnerField::Watermark))
+    }
+
+    /// Like [`Self::set_owner_state`], for the whole table.
+    pub fn set_table_state(&mut self, state: &[u8]) -> Result<(), CapacityError> {
+        store_bytes(&mut self.heap, header::TABLE_STATE, state)
+    }
+
+    /// Returns the last value of [`Self::set_table_state`].
+    pub fn get_table_state(&self) -> &[u8] {
+        load_bytes(&self.heap, header::TABLE_STATE)
+    }
+
+    #[inline]
+    pub(super) fn get_field_offset(&self, owner: OwnerIndex, field: OwnerField) -> usize {
+        self.rows.check_owner(owner);
+        self.topology.get_field_offset(owner, field)
+    }
+}

@@ -1,0 +1,172 @@
+//! Checking the blocks, records and tries of a previous writer like untrusted input. Nothing here stores to the table.
+
+use std::io;
+
+use zroute_sys::decode_utf8;
+
+use super::{
+    bit_set::BitSet,
+    heap::Heap,
+    rows::{RowStore, get_app},
+    trie::{get_node_block_size, summarize_branch, summarize_list},
+};
+use crate::{
+    MAX_METADATA_BYTES, MAX_ROWS, OwnerIndex,
+    error::InvalidRead,
+    label::are_labels_equal,
+    layout::{
+        Span, hash_label, header,
+        record::{Record, RecordHeader, prefetch_record},
+        trie::{Branch, Entry, Key, Kind, Link, Subtree, load_list},
+    },
+    shared_memory::WORD_BYTES,
+};
+
+/// Why a table cannot be reopened.
+pub(super) struct Defect(&'static str);
+
+pub(super) type Validation<T> = Result<T, Defect>;
+
+impl From<&'static str> for Defect {
+    fn from(description: &'static str) -> Self {
+        Self(description)
+    }
+}
+
+impl From<InvalidRead> for Defect {
+    fn from(_: InvalidRead) -> Self {
+        Self("an offset or a length is out of range")
+    }
+}
+
+impl From<Defect> for io::Error {
+    fn from(Defect(description): Defect) -> Self {
+        Self::new(io::ErrorKind::InvalidData, format!("the route table cannot be reopened: {description}"))
+    }
+}
+
+#[inline]
+pub(super) fn require(condition: bool, defect: &'static str) -> Validation<()> {
+    if condition { Ok(()) } else { Err(Defect(defect)) }
+}
+
+/// The words that belong to a block. Each can be claimed once, which also bounds every traversal.
+pub(super) struct Blocks {
+    pub(super) used: BitSet,
+    end: usize,
+}
+
+impl Blocks {
+    /// `end` is at least the length of the header, and within the memory.
+    pub(super) fn new(end: usize) -> Self {
+        let mut used = BitSet::new(end);
+        used.insert_range(0, header::WORD_COUNT);
+        Self { used, end }
+    }
+
+    #[inline]
+    pub(super) fn claim(&mut self, offset: usize, size: usize) -> Validation<()> {
+        require(offset + size <= self.end, "a block is out of bounds")?;
+        require(self.used.insert_range(offset, size), "two blocks overlap")
+    }
+
+    /// Claims the bytes of an encoded [`Span`].
+    pub(super) fn claim_bytes(&mut self, span: u64) -> Validation<()> {
+        let span = Span::decode(span);
+        self.claim(span.offset, span.count.div_ceil(WORD_BYTES))
+    }
+
+    /// Checks and claims the record at `offset`.
+    pub(super) fn claim_record(&mut self, heap: &Heap, rows: &RowStore, offset: usize) -> Validation<RecordHeader> {
+        let header = Record::load(heap.memory.get_words(), offset)?.header;
+        self.claim(offset, header.get_word_count())?;
+        let bytes = heap.memory.get_bytes(offset, header.get_word_count());
+        let [app, id, metadata, end] = header.get_text_offsets();
+        require(
+            header.get_weight() > 0 && end - metadata <= MAX_METADATA_BYTES,
+            "a row's weight or length is invalid",
+        )?;
+        require(decode_utf8(&bytes[app..id]).and(decode_utf8(&bytes[id..metadata])).is_some(), "a label is not UTF-8")?;
+        require(rows.has_owner(OwnerIndex(header.get_owner())), "a row has no owner")?;
+        Ok(header)
+    }
+}
+
+/// Checks tries, after the current records have been claimed.
+pub(super) struct TrieValidator<'a> {
+    pub(super) heap: &'a Heap,
+    pub(super) rows: &'a RowStore,
+    pub(super) blocks: &'a mut Blocks,
+    pub(super) current_records: &'a BitSet,
+    /// The records that are in a trie.
+    pub(super) indexed_records: BitSet,
+    /// Those of them that were replaced or deleted without a commit.
+    pub(super) replaced_records: Vec<usize>,
+    pub(super) node_word_count: usize,
+    /// The app of the trie that is being checked, once one of its records has been.
+    pub(super) app: Option<&'a [u8]>,
+}
+
+impl<'a> TrieValidator<'a> {
+    /// Returns the name and the row count of the app.
+    pub(super) fn check_app(&mut self, app_hash: u32, root: Link) -> Validation<(&'a [u8], usize)> {
+        let row_count = self.check_subtree(root, 0, 0)?.total.get_row_count();
+        let app = self.app.take().filter(|app| hash_label(app, self.rows.seed) == app_hash);
+        Ok((app.ok_or("an app has the wrong hash")?, row_count))
+    }
+
+    /// Returns the summary that the parent must have. All keys of the subtree must start with `prefix`.
+    fn check_subtree(&mut self, link: Link, level: usize, prefix: u64) -> Validation<Subtree> {
+        let (words, offset) = (self.heap.memory.get_words(), link.get_offset());
+        match link.get_kind() {
+            Kind::Record => Ok(self.check_row(offset, level, prefix)?.to_subtree()),
+            Kind::List => {
+                let entries = Vec::from_iter(load_list(words, link)?.iter().map(Entry));
+                self.claim_node(offset, entries.len())?;
+                require(entries.len() > 1 && entries.is_sorted(), "a list is too short or not sorted")?;
+                entries.iter().for_each(|entry| prefetch_record(words, entry.get_offset()));
+                for &entry in &entries {
+                    require(
+                        self.check_row(entry.get_offset(), level, prefix)? == entry,
+                        "an entry differs from its row",
+                    )?;
+                }
+                Ok(summarize_list(offset, &entries))
+            }
+            Kind::Branch => {
+                let children = Branch::load(words, link, level)?.iter_children().collect::<Result<Vec<_>, _>>()?;
+                self.claim_node(offset, 2 * children.len())?;
+                require(children.is_sorted_by(|left, right| left.0 < right.0), "a branch is not sorted")?;
+                for &(digit, child) in &children {
+                    let prefix = Key::extend_prefix(prefix, level, digit).ok_or("a digit is out of range")?;
+                    let actual = self.check_subtree(child.link, level + 1, prefix)?;
+                    require(
+                        (actual.owner, actual.total) == (child.owner, child.total),
+                        "a branch has a wrong summary",
+                    )?;
+                }
+                Ok(summarize_branch(offset, &children))
+            }
+        }
+    }
+
+    fn claim_node(&mut self, offset: usize, body_word_count: usize) -> Validation<()> {
+        let size = get_node_block_size(1 + body_word_count);
+        self.node_word_count += size;
+        self.blocks.claim(offset, size)
+    }
+
+    fn check_row(&mut self, offset: usize, level: usize, prefix: u64) -> Validation<Entry> {
+        if !self.current_records.contains(offset) {
+            self.blocks.claim_record(self.heap, self.rows, offset)?;
+            self.replaced_records.push(offset);
+            require(self.replaced_records.len() <= MAX_ROWS, "there are too many rows")?;
+        }
+        require(self.indexed_records.insert_range(offset, 1), "a row is indexed twice")?;
+        let app = get_app(self.heap, offset);
+        require(are_labels_equal(self.app.get_or_insert(app), app), "a trie has rows of two apps")?;
+        let toggle = self.rows.create_toggle(self.heap, offset);
+        require(toggle.key.get_prefix(level) == prefix, "a row is on the wrong path")?;
+        Ok(toggle.entry)
+    }
+}
