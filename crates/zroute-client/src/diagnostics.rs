@@ -1,5 +1,7 @@
 //! Answers to an operator's questions.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 use crate::Route;
@@ -78,6 +80,9 @@ pub struct Explanation {
     pub routable_count: u64,
     /// Quarantined updates that mention the id or app, or that came from one of the owners.
     pub quarantine: Vec<QuarantineEntry>,
+    /// Up to 100 owners whose current rows this node may lack, such as muted and masked ones, each with the cause.
+    #[serde(default)]
+    pub missing_owners: BTreeMap<String, Verdict>,
 }
 
 /// Rejected updates with the same reason, source and detail.
@@ -152,4 +157,7 @@ pub struct Apps {
     pub apps: Vec<AppSummary>,
     /// Whether more apps match.
     pub truncated: bool,
+    /// Up to 100 owners whose current rows this node may lack, such as muted and masked ones, each with the cause.
+    #[serde(default)]
+    pub missing_owners: BTreeMap<String, Verdict>,
 }

@@ -102,6 +102,11 @@ fn read_frame_size(bytes: &[u8]) -> Option<usize> {
 }
 
 impl Replay {
+    /// Returns the name of the node that wrote the log, unless its checkpoint is unreadable.
+    pub fn get_node(&self) -> Option<&str> {
+        self.checkpoint.as_ref().map(|checkpoint| checkpoint.node.as_str())
+    }
+
     fn read_frame(&mut self, payload: &[u8]) -> Result<(), InputError> {
         if self.checkpoint.is_none() {
             let raw = read_block(&Bytes::copy_from_slice(payload), Channel::Sync.get_max_message_bytes())?;

@@ -1,7 +1,7 @@
 //! The UDP socket, with segmentation and receive offload.
 
 use std::io::{self, IoSliceMut};
-use std::net::{SocketAddr, UdpSocket};
+use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::os::fd::{AsFd, BorrowedFd};
 
 use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
@@ -24,10 +24,12 @@ pub(crate) struct Socket {
     socket: UdpSocket,
     state: UdpSocketState,
     pub(crate) address: SocketAddr,
+    /// The source of packets to peers that this side dialled, if the socket is bound to a wildcard address.
+    dial_ip: Option<IpAddr>,
 }
 
 impl Socket {
-    pub(crate) fn bind(address: SocketAddr) -> io::Result<Self> {
+    pub(crate) fn bind(address: SocketAddr, advertise_address: Option<SocketAddr>) -> io::Result<Self> {
         let socket = UdpSocket::bind(address)?;
         let state = UdpSocketState::new((&socket).into())?;
         state.set_send_buffer_size((&socket).into(), KERNEL_BUFFER_BYTES)?;
@@ -39,12 +41,20 @@ impl Socket {
                  {KERNEL_BUFFER_BYTES} to avoid packet loss during large transfers"
             );
         }
-        Ok(Self { address: socket.local_addr()?, socket, state })
+        let dial_ip = advertise_address.map(|advertised| advertised.ip().to_canonical());
+        let dial_ip = dial_ip.filter(|&ip| address.ip().is_unspecified() && is_local_ip(ip));
+        Ok(Self { address: socket.local_addr()?, socket, state, dial_ip })
     }
 
     pub(crate) fn get_max_batch_packets(&self) -> usize {
         self.state.max_gso_segments().min(MAX_BATCH_PACKETS)
     }
+}
+
+/// Returns whether packets can have the source `ip`. Behind a NAT, the advertised address is not one of this host's.
+fn is_local_ip(ip: IpAddr) -> bool {
+    // `connect` sends nothing. It checks the source, which `bind` does not under `ip_nonlocal_bind`.
+    UdpSocket::bind((ip, 0)).and_then(|socket| socket.connect(socket.local_addr()?)).is_ok()
 }
 
 impl PacketSender for Socket {
@@ -58,7 +68,7 @@ impl PacketSender for Socket {
             ecn: None,
             contents: batch.bytes,
             segment_size: (batch.bytes.len() > batch.segment_bytes).then_some(batch.segment_bytes),
-            src_ip: batch.route.local_ip,
+            src_ip: batch.route.local_ip.or(self.dial_ip.filter(|ip| ip.is_ipv4() == batch.route.address.is_ipv4())),
         };
         self.state.try_send((&self.socket).into(), &transmit)
     }

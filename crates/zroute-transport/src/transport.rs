@@ -59,7 +59,7 @@ impl Transport {
     /// Binds the socket and starts to accept connections.
     pub fn bind(config: TransportConfig) -> Result<Self, BindError> {
         let to_socket_error = |cause| BindError::Socket { address: config.address, cause };
-        let socket = Arc::new(Socket::bind(config.address).map_err(to_socket_error)?);
+        let socket = Arc::new(Socket::bind(config.address, config.advertise_address).map_err(to_socket_error)?);
         let waker = Waker::new().map_err(to_socket_error)?;
         let emulator = config.emulation_path.as_ref().map(|path| {
             Emulator::open(path, socket.clone(), config.advertise_address.unwrap_or(socket.address))

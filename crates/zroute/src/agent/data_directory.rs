@@ -1,9 +1,9 @@
 //! The data directory: its lock, its identity and its small state files.
 
-use std::fs::{self, DirBuilder, File, OpenOptions, TryLockError};
+use std::fs::{self, DirBuilder, File, OpenOptions, Permissions, TryLockError};
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 
@@ -11,9 +11,13 @@ use anyhow::{Context, bail, ensure};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::log_file::archive_foreign_log;
+
 const STATE_FORMAT_VERSION: u32 = 1;
 const IDENTITY_FILE: &str = "identity.json";
 const LOCK_FILE: &str = "lock";
+/// Whoever can read a file can lock it, and so keep the agent from starting.
+const LOCK_FILE_MODE: u32 = 0o600;
 pub(super) const LOG_FILE: &str = "rows.log";
 pub(super) const CONTACTS_FILE: &str = "members.json";
 pub(super) const QUARANTINE_FILE: &str = "quarantine.json";
@@ -53,6 +57,7 @@ impl DataDirectory {
                 }
                 None => {
                     sync_ancestors(&directory.path)?;
+                    archive_foreign_log(&directory.get_file_path(LOG_FILE), node).context(LOG_FILE)?;
                     directory.save_state(IDENTITY_FILE, &Identity { node: node.to_owned() })?;
                 }
             }
@@ -107,7 +112,8 @@ impl DataDirectory {
 
 /// Locks `path` until the returned file is closed or the process ends.
 pub(super) fn lock_file(path: &Path) -> anyhow::Result<File> {
-    let mut file = OpenOptions::new().create(true).truncate(false).write(true).open(path)?;
+    let mut file = OpenOptions::new().create(true).truncate(false).write(true).mode(LOCK_FILE_MODE).open(path)?;
+    file.set_permissions(Permissions::from_mode(LOCK_FILE_MODE))?;
     match file.try_lock() {
         Ok(()) => {}
         Err(TryLockError::WouldBlock) => {

@@ -15,6 +15,7 @@ use super::Agent;
 use super::feed::Feed;
 use super::handle::{CommandQueues, MAX_QUEUED_COMMANDS};
 use super::log_thread::LogWrite;
+use super::member_log::MemberLog;
 use super::page_cache::PageCache;
 use super::peer_errors::PeerErrors;
 use super::trace::Trace;
@@ -52,6 +53,7 @@ pub(crate) struct Driver {
     pub(super) log_write_time: Option<Time>,
     /// The id of the current survey and where its answers go.
     pub(super) survey: Option<(u64, async_mpsc::Sender<(NodeId, SurveyReport)>)>,
+    member_log: MemberLog,
     pending_writes: HashMap<WriteId, WriteCallback>,
     next_write_id: u64,
     /// The time of the last [`Node::advance`]. Freshness counts from it, since the process may have been paused since.
@@ -78,6 +80,7 @@ impl Driver {
             page_cache: PageCache::default(),
             log_write_time: None,
             survey: None,
+            member_log: MemberLog::default(),
             pending_writes: HashMap::new(),
             next_write_id: 0,
             advance_time: Time::ZERO,
@@ -165,6 +168,9 @@ impl Driver {
             self.write_renewal();
         }
         self.maintain_feed();
+        if self.agent.is_ready() {
+            self.member_log.log_changes(now, &self.node, self.agent.get_node_name());
+        }
     }
 
     fn write_renewal(&mut self) {

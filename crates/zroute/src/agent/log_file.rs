@@ -38,6 +38,18 @@ pub(super) fn replay_log(path: &Path) -> anyhow::Result<(Option<Replay>, Option<
     Ok((Some(replay), warning))
 }
 
+/// Renames the log at `path` if a node other than `node` wrote it. Its rows stay that node's, so they are not loaded.
+pub(super) fn archive_foreign_log(path: &Path, node: &str) -> anyhow::Result<()> {
+    let Some(bytes) = read_if_present(path)? else { return Ok(()) };
+    if let Some(previous_node) = log::replay(&bytes)?.get_node().filter(|&previous_node| previous_node != node) {
+        let archive_path = path.with_added_extension(format!("foreign-{:016x}", xxhash_rust::xxh3::xxh3_64(&bytes)));
+        fs::rename(path, &archive_path)?;
+        sync_parent_directory(path)?;
+        tracing::warn!(previous_node, ?archive_path, "claimed the data directory of another node, and kept its log");
+    }
+    Ok(())
+}
+
 /// Gives the file a second name, which needs no free space. [`LogFile`] never modifies a file that it did not create.
 fn retain_file(path: &Path, copy_path: &Path) -> io::Result<()> {
     match fs::hard_link(path, copy_path) {

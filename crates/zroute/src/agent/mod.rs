@@ -20,6 +20,7 @@ mod log_file;
 mod log_thread;
 mod logging;
 mod maintenance;
+mod member_log;
 mod metrics;
 mod page;
 mod page_cache;

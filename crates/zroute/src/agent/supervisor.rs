@@ -1,6 +1,9 @@
 //! The main thread of a running agent: signals, the watchdog, the service manager and the shutdown.
 
 use std::fs::{self, File};
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::net::{SocketAddr, UnixDatagram};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -140,7 +143,14 @@ impl Supervisor {
 }
 
 fn notify_service_manager(state: NotifyState<'_>) {
-    if let Err(error) = sd_notify::notify(&[state]) {
+    let Some(name) = std::env::var_os("NOTIFY_SOCKET") else { return };
+    // `sd_notify::notify` does not support the abstract namespace, which sd_notify(3) marks with `@`.
+    let address = match name.as_bytes().strip_prefix(b"@") {
+        Some(abstract_name) => SocketAddr::from_abstract_name(abstract_name),
+        None => SocketAddr::from_pathname(&name),
+    };
+    let send = |address| UnixDatagram::unbound()?.send_to_addr(format!("{state}\n").as_bytes(), &address);
+    if let Err(error) = address.and_then(send) {
         tracing::warn!(%error, "cannot notify the service manager");
     }
 }

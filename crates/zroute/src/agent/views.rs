@@ -11,8 +11,9 @@ use super::{Agent, Driver, OwnerView, Sample};
 
 /// A log write that takes longer is reported as a warning.
 const DISK_STALL_THRESHOLD: Duration = Duration::from_secs(5);
+const MAX_MISSING_OWNERS: usize = 100;
 
-fn get_verdict(member: &MemberView<'_>) -> Verdict {
+pub(super) fn get_verdict(member: &MemberView<'_>) -> Verdict {
     match member.unroutable_reason {
         None => Verdict::Routable,
         Some(UnroutableReason::Dead) => Verdict::Dead,
@@ -107,6 +108,15 @@ impl Driver {
             dead_seconds: member.dead_for.map(|duration| duration.as_secs()),
         };
         self.node.iter_members().map(convert_member).collect()
+    }
+
+    /// Returns the first owners by name whose changes this node does not have or does not use.
+    pub(crate) fn list_missing_owners(&self) -> BTreeMap<String, Verdict> {
+        let owners =
+            self.node.iter_members().filter(|member| !member.is_readable || get_verdict(member) == Verdict::Masked);
+        let mut owners: Vec<_> = owners.map(|member| (member.node, get_verdict(&member))).collect();
+        owners.sort_unstable_by_key(|&(node, _)| node);
+        owners.into_iter().take(MAX_MISSING_OWNERS).map(|(node, verdict)| (node.to_owned(), verdict)).collect()
     }
 
     pub(super) fn list_region_order(&self) -> Vec<String> {

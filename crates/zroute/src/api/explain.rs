@@ -90,7 +90,8 @@ async fn explain_rows(agent: Arc<Agent>, name: &str, filter: RowFilter, limit: u
     instances.truncate(limit);
     let mut quarantine = agent.quarantine.list_entries();
     quarantine.retain(|entry| owners.contains(&entry.source) || mentions_name(entry, name));
-    Ok(Json(Explanation { instances, instance_count, routable_count, quarantine }))
+    let missing_owners = agent.protocol.run_query(|driver| driver.list_missing_owners()).await?;
+    Ok(Json(Explanation { instances, instance_count, routable_count, quarantine, missing_owners }))
 }
 
 fn mentions_name(entry: &QuarantineEntry, name: &str) -> bool {

@@ -130,7 +130,8 @@ pub(super) async fn search_apps(
 ) -> ApiResult<Json<Apps>> {
     let limit = parse_limit(parameters.limit, 100)?.min(MAX_LISTED_APPS);
     let search = parameters.search.unwrap_or_default().trim().to_ascii_lowercase();
-    let scan = Scan::start(agent, RowFilter { app_substring: Some(search.clone()), ..RowFilter::default() })?;
+    let filter = RowFilter { app_substring: Some(search.clone()), includes_unreadable: true, ..RowFilter::default() };
+    let scan = Scan::start(agent.clone(), filter)?;
     // The key is whether the name differs from `search`, then the name. The map keeps the `limit + 1` lowest keys, and
     // one that was dropped can never be among them again.
     let counts = BTreeMap::<(bool, String), (u64, u64)>::new();
@@ -151,5 +152,6 @@ pub(super) async fn search_apps(
     let (counts, ..) = counts.await?;
     let truncated = counts.len() > limit;
     let to_summary = |((_, app), (instance_count, routable_count))| AppSummary { app, instance_count, routable_count };
-    Ok(Json(Apps { apps: counts.into_iter().take(limit).map(to_summary).collect(), truncated }))
+    let missing_owners = agent.protocol.run_query(|driver| driver.list_missing_owners()).await?;
+    Ok(Json(Apps { apps: counts.into_iter().take(limit).map(to_summary).collect(), truncated, missing_owners }))
 }

@@ -75,9 +75,11 @@ pub(super) async fn print_explanation(session: &mut Session, arguments: ExplainA
 }
 
 fn print_explanation_text(output: &mut Output, kind: &str, name: &str, explanation: &Explanation) -> io::Result<()> {
-    let Explanation { instances, instance_count, routable_count, quarantine } = explanation;
-    if *instance_count == 0 {
+    let Explanation { instances, instance_count, routable_count, quarantine, missing_owners } = explanation;
+    if *instance_count == 0 && missing_owners.is_empty() {
         output.print_line(format_args!("This agent holds no row for {name}. It was never written, or was deleted."))?;
+    } else if *instance_count == 0 {
+        output.print_line(format_args!("This agent holds no row for {name}."))?;
     } else {
         let verdict = if *routable_count > 0 { "is routed" } else { "is not routed" };
         let row_count = format_count(instance_count, "row");
@@ -96,6 +98,15 @@ fn print_explanation_text(output: &mut Output, kind: &str, name: &str, explanati
         if omitted_count > 0 {
             output.print_line(format_args!("{omitted_count} more not shown; raise --limit to list them."))?;
         }
+    }
+    if !missing_owners.is_empty() {
+        output.print_line("")?;
+        output.print_line("This agent may lack current rows of these owners:")?;
+        let mut table = Table::with_header(&["OWNER", "CAUSE"]);
+        for (node, verdict) in missing_owners {
+            table.push_row(&[node, &verdict.as_str()]);
+        }
+        output.print_table(&table)?;
     }
     if !quarantine.is_empty() {
         output.print_line("")?;

@@ -2,10 +2,12 @@
 
 use std::fs;
 use std::net::{TcpListener, UdpSocket};
+use std::os::unix::fs::PermissionsExt;
 
 use rustix::process::Signal;
+use zroute_client::InstanceFilter;
 
-use crate::harness::{KEY, TestAgent, create_command, create_row};
+use crate::harness::{KEY, TIMEOUT, TestAgent, create_command, create_row};
 
 const CONFIG: &str =
     "# Tokyo\nnode = \"nrt-1\"\nregion = \"nrt\"\n\ndata-dir = \"data\"\nbootstrap = true\njoin = []\n";
@@ -104,6 +106,49 @@ async fn locked_or_foreign_data_directory_is_refused_and_unchanged() {
     owner.stop(Signal::TERM).await;
     assert_contains(&get_error("nrt-2").await, &["belongs to node \"nrt-1\"", "\"nrt-2\""]);
     assert_eq!(owner.start().await.get_route_ids("web").await, ["a"]);
+}
+
+#[tokio::test]
+async fn deleting_the_identity_claims_the_directory_and_keeps_the_previous_log() {
+    let mut agent = TestAgent::start_single().await;
+    agent.client.put_instance(&create_row("a", "web")).await.unwrap();
+    fs::remove_file(agent.get_path("data/identity.json")).unwrap();
+    agent = agent.restart(Signal::TERM).await;
+    assert_eq!(agent.get_route_ids("web").await, ["a"]);
+
+    agent.stop(Signal::TERM).await;
+    let previous_log = fs::read(agent.get_path("data/rows.log")).unwrap();
+    fs::remove_file(agent.get_path("data/identity.json")).unwrap();
+    let agent = agent.with_flag("node", "nrt-2").start().await;
+    agent.client.put_instance(&create_row("b", "web")).await.unwrap();
+    let own_rows = InstanceFilter { node: Some("nrt-2".into()), ..Default::default() };
+    assert_eq!(agent.list_ids(own_rows).await, ["b"]);
+    let mut files = fs::read_dir(agent.get_path("data")).unwrap();
+    assert!(files.any(|entry| fs::read(entry.unwrap().path()).is_ok_and(|bytes| bytes == previous_log)));
+}
+
+#[tokio::test]
+async fn readers_of_the_table_cannot_open_a_lock_file() {
+    let agent = TestAgent::new("nrt-1").with_flag("bootstrap", true);
+    fs::write(agent.get_path("table.lock"), "").unwrap();
+    fs::set_permissions(agent.get_path("table.lock"), fs::Permissions::from_mode(0o640)).unwrap();
+    let agent = agent.start().await;
+    for name in ["table.lock", "data/lock"] {
+        assert_eq!(fs::metadata(agent.get_path(name)).unwrap().permissions().mode() & 0o777, 0o600, "{name}");
+    }
+}
+
+#[tokio::test]
+async fn wildcard_bind_dials_from_the_advertised_address_unless_it_is_translated() {
+    // The last address is of TEST-NET-1, which no host has. Nothing is sent to it.
+    for (advertised_ip, expected_source) in [("127.0.9.9", "127.0.9.9"), ("192.0.2.1", "127.0.0.1")] {
+        let seed = tokio::net::UdpSocket::bind("127.0.0.1:0").await.unwrap();
+        let agent = TestAgent::new("nrt-1").with_flag("gossip-addr", "0.0.0.0:0");
+        let agent = agent.with_flag("advertise-addr", format!("{advertised_ip}:7401"));
+        let _agent = agent.with_flag("join", seed.local_addr().unwrap()).spawn().await;
+        let (_, source) = tokio::time::timeout(TIMEOUT, seed.recv_from(&mut [0; 2048])).await.unwrap().unwrap();
+        assert_eq!(source.ip().to_string(), expected_source);
+    }
 }
 
 #[tokio::test]

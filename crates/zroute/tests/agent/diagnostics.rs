@@ -3,10 +3,12 @@
 use std::time::Duration;
 
 use rustix::process::Signal;
-use serde_json::Value;
+use serde_json::{Value, json};
 use zroute_client::{InstanceFilter, MemberStatus, Row, Verdict};
 
-use crate::harness::{TestAgent, create_row, create_stopped_row, create_upserts, get_refusal, wait_for, wait_until};
+use crate::harness::{
+    TestAgent, create_command, create_row, create_stopped_row, create_upserts, get_refusal, wait_for, wait_until,
+};
 
 async fn wait_for_verdict(agent: &TestAgent, id: &str, expected: Verdict) {
     wait_until(&format!("the verdict on {id} is {expected:?}"), async || {
@@ -72,6 +74,74 @@ async fn muted_owner_stays_unroutable_across_a_restart() {
     assert!(agent.get_route_ids("web").await.is_empty());
     agent.client.set_muted("nrt-1", false).await.unwrap();
     agent.wait_for_routes("web", &["a", "b"]).await;
+}
+
+#[tokio::test]
+async fn muted_owner_is_named_where_its_rows_are_missing() {
+    let owner = TestAgent::start_single().await;
+    let mut agent = owner.start_peer("syd-1").await;
+    owner.client.put_instance(&create_row("early", "web")).await.unwrap();
+    agent.wait_for_routes("web", &["early"]).await;
+    assert!(agent.client.explain_instance("late").await.unwrap().missing_owners.is_empty());
+    agent.client.set_muted("nrt-1", true).await.unwrap();
+    owner.client.put_instance(&create_row("late", "db")).await.unwrap();
+    let (_, apps) = agent.send_request("GET", "/v1/apps", "").await;
+    assert_eq!(apps["apps"], json!([{"app": "web", "instance_count": 1, "routable_count": 0}]));
+
+    for _ in 0..2 {
+        for path in ["/v1/explain/late", "/v1/apps/db/explain", "/v1/apps"] {
+            assert_eq!(agent.send_request("GET", path, "").await.1["missing_owners"], json!({"nrt-1": "muted"}));
+        }
+        let output = create_command().args(["explain", "late", "--api-addr", &agent.status.api_address]).output();
+        let text = String::from_utf8(output.unwrap().stdout).unwrap();
+        assert!(text.contains("nrt-1") && text.contains("muted") && !text.contains("never written"), "{text}");
+        agent = agent.restart(Signal::KILL).await;
+    }
+}
+
+/// Waits until the log lines with `message` have counted `member_count` members, and returns those lines' fields.
+async fn wait_for_member_lines(agent: &TestAgent, message: &str, member_count: u64) -> Vec<Value> {
+    wait_for(&format!("the log has {message:?} for {member_count} members"), async || {
+        let log = agent.read_log();
+        let lines = log.lines().filter_map(|line| serde_json::from_str::<Value>(line).ok());
+        let lines: Vec<_> = lines.filter(|line| line["message"] == message).collect();
+        (lines.iter().filter_map(|line| line["count"].as_u64()).sum::<u64>() >= member_count).then_some(lines)
+    })
+    .await
+}
+
+#[tokio::test]
+async fn log_names_members_that_die_and_return_and_summarizes_many() {
+    let agent = TestAgent::new("nrt-1").with_flag("bootstrap", true).with_flag("log-format", "json").start().await;
+    let mut peers = Vec::new();
+    for index in 10..22 {
+        peers.push(agent.start_peer(&format!("syd-{index}")).await);
+    }
+    wait_for_member_lines(&agent, "members are alive", 12).await;
+    peers.iter().for_each(|peer| peer.send_signal(Signal::KILL));
+    let lines = wait_for_member_lines(&agent, "members are dead", 12).await;
+    assert!(lines.len() < 12 && lines.iter().all(|line| line["regions"] == "syd"), "{lines:?}");
+    assert!(lines.iter().any(|line| line["nodes"].as_str().unwrap().contains("syd-10")), "{lines:?}");
+
+    agent.client.remove_member("syd-10").await.unwrap();
+    assert_eq!(wait_for_member_lines(&agent, "members are purged", 1).await[0]["nodes"], "syd-10");
+    let _peer = peers.pop().unwrap().restart(Signal::KILL).await;
+    assert_eq!(wait_for_member_lines(&agent, "members have returned", 1).await[0]["nodes"], "syd-21");
+}
+
+#[tokio::test]
+async fn log_names_a_member_that_is_masked() {
+    let agent = TestAgent::new("nrt-1").with_flag("bootstrap", true).with_flag("log-format", "json").start().await;
+    let owner = agent.start_peer("syd-1").await;
+    owner.client.put_instance(&create_row("a", "web")).await.unwrap();
+    agent.wait_for_routes("web", &["a"]).await;
+    // After it is unmuted, the owner is masked until it answers.
+    agent.client.set_muted("syd-1", true).await.unwrap();
+    owner.send_signal(Signal::STOP);
+    agent.client.set_muted("syd-1", false).await.unwrap();
+    assert_eq!(wait_for_member_lines(&agent, "members are masked", 1).await[0]["nodes"], "syd-1");
+    owner.send_signal(Signal::CONT);
+    assert_eq!(wait_for_member_lines(&agent, "members are no longer masked", 1).await[0]["nodes"], "syd-1");
 }
 
 #[tokio::test]

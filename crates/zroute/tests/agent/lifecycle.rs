@@ -1,6 +1,8 @@
 //! The process: signals, the service manager, the watchdog, logs and staleness.
 
 use std::fs;
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::SocketAddr;
 use std::process::Stdio;
 use std::time::Duration;
 
@@ -31,11 +33,26 @@ async fn sigterm_exits_with_success_despite_an_open_watch_and_a_stalled_write() 
 
 #[tokio::test]
 async fn service_manager_is_notified() {
-    let agent = TestAgent::new("nrt-1").with_flag("bootstrap", true);
-    let socket_path = agent.get_path("notify");
-    let socket = UnixDatagram::bind(&socket_path).unwrap();
-    let mut agent = agent
-        .with_variable("NOTIFY_SOCKET", socket_path.display())
+    let directory = tempfile::tempdir().unwrap();
+    assert_notifications_arrive(&directory.path().join("notify").display().to_string()).await;
+}
+
+#[tokio::test]
+async fn service_manager_is_notified_on_an_abstract_socket() {
+    assert_notifications_arrive(&format!("@zroute-test-{:x}", rand::random::<u64>())).await;
+}
+
+async fn assert_notifications_arrive(socket_name: &str) {
+    let address = match socket_name.strip_prefix('@') {
+        Some(abstract_name) => SocketAddr::from_abstract_name(abstract_name),
+        None => SocketAddr::from_pathname(socket_name),
+    };
+    let socket = std::os::unix::net::UnixDatagram::bind_addr(&address.unwrap()).unwrap();
+    socket.set_nonblocking(true).unwrap();
+    let socket = UnixDatagram::from_std(socket).unwrap();
+    let mut agent = TestAgent::new("nrt-1")
+        .with_flag("bootstrap", true)
+        .with_variable("NOTIFY_SOCKET", socket_name)
         .with_variable("WATCHDOG_USEC", 30_000_000)
         .start()
         .await;
