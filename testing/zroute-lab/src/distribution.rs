@@ -13,7 +13,9 @@ pub(crate) struct Distribution {
 
 #[derive(Serialize, Deserialize)]
 struct Buckets {
-    counts: Vec<(u64, u64)>,
+    /// Each value minus the previous one, and the counts apart from them: both compress far better this way.
+    steps: Vec<u64>,
+    counts: Vec<u64>,
     max: u64,
 }
 
@@ -46,15 +48,23 @@ impl Distribution {
 
 impl From<Distribution> for Buckets {
     fn from(Distribution { histogram, max }: Distribution) -> Self {
-        let counts = histogram.iter_recorded().map(|bucket| (bucket.value_iterated_to(), bucket.count_at_value()));
-        Self { counts: counts.collect(), max }
+        let mut previous = 0;
+        let (steps, counts) = (histogram.iter_recorded())
+            .map(|bucket| (bucket.value_iterated_to(), bucket.count_at_value()))
+            .map(|(value, count)| (value - std::mem::replace(&mut previous, value), count))
+            .unzip();
+        Self { steps, counts, max }
     }
 }
 
 impl From<Buckets> for Distribution {
-    fn from(Buckets { counts, max }: Buckets) -> Self {
+    fn from(Buckets { steps, counts, max }: Buckets) -> Self {
         let mut distribution = Self { max, ..Self::default() };
-        counts.into_iter().for_each(|(value, count)| distribution.histogram.saturating_record_n(value, count));
+        let mut value = 0u64;
+        for (step, count) in steps.into_iter().zip(counts) {
+            value = value.saturating_add(step);
+            distribution.histogram.saturating_record_n(value, count);
+        }
         distribution
     }
 }

@@ -19,7 +19,7 @@ use crate::sections::SectionStatistics;
 use crate::time::Micros;
 
 /// Names the format and its version.
-const FILE_HEADER: &[u8] = b"zroute-lab result 3\n";
+const FILE_HEADER: &[u8] = b"zroute-lab result 4\n";
 const MAX_EXAMPLE_COUNT: usize = 5;
 
 /// A count of violations, with the first few described.
@@ -55,6 +55,8 @@ pub(crate) enum WriteClass {
     Flood,
     /// Only in reports: ordinary writes after a heal, counted for the nodes on the owner's side of the former cut.
     SameSide,
+    /// Only in reports: the ordinary writes that stop an instance, during and after an overload.
+    Stop,
 }
 
 /// An acknowledged write that has a sampled version.
@@ -62,6 +64,8 @@ pub(crate) enum WriteClass {
 pub(crate) struct WriteRecord {
     pub(crate) owner: usize,
     pub(crate) class: WriteClass,
+    /// An ordinary change that deletes its row or makes it draining or stopped.
+    pub(crate) is_stop: bool,
     pub(crate) first_version: u64,
     pub(crate) last_version: u64,
     pub(crate) scheduled: Micros,
@@ -220,8 +224,10 @@ pub(crate) struct FaultObservation {
 pub(crate) struct RoutabilityLog {
     /// By fault.
     pub(crate) faults: Vec<FaultObservation>,
-    /// By phase: a healthy owner became unroutable on a node, or a running node's table became stale.
+    /// By phase: a healthy owner became unroutable on a node.
     pub(crate) flaps: Vec<Violations>,
+    /// By phase: a running node's table, or its answer for a healthy owner, became stale.
+    pub(crate) stale_tables: Vec<Violations>,
     pub(crate) canary_routes: Violations,
 }
 
@@ -355,7 +361,7 @@ impl History {
 
     /// Writes a result file.
     pub fn write_file(&self, path: &Path) -> Result<()> {
-        let mut encoder = GzEncoder::new(FILE_HEADER.to_vec(), Compression::default());
+        let mut encoder = GzEncoder::new(FILE_HEADER.to_vec(), Compression::best());
         encoder.write_all(&postcard::to_stdvec(self)?)?;
         std::fs::write(path, encoder.finish()?).with_context(|| format!("cannot write {}", path.display()))
     }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 /// P4's limit.
 pub(crate) const LATENCY_LIMIT: Duration = Duration::from_millis(5);
 /// Only the longest stalls of a window are kept. All are counted.
-const MAX_RECORDED_STALLS: usize = 1000;
+const MAX_RECORDED_STALLS: usize = 50;
 
 /// One thread's totals, or their change over a batch of sections.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

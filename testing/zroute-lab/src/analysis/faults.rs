@@ -45,6 +45,7 @@ pub(crate) struct OutageFigures {
 pub(crate) struct FaultFigures {
     pub(crate) label: String,
     pub(crate) flap_count: u64,
+    pub(crate) stale_count: u64,
     pub(crate) outages: Vec<OutageFigures>,
     pub(crate) restart_count: usize,
     /// From the start of a process until it was ready.
@@ -63,10 +64,10 @@ pub(super) fn summarize_faults(run: &Run, propagation: &PropagationAnalysis<'_>)
             .collect();
         let outages = schedule.faults.iter().enumerate();
         let outages = outages.filter(|(_, fault)| fault.phase == phase && matches!(fault.kind, Kind::Kill | Kind::Cut));
-        let flaps = run.histories.iter().filter_map(|history| history.routability.flaps.get(phase));
         FaultFigures {
             label: format!("{} {}", phase + 1, schedule.phases[phase].phase.text),
-            flap_count: flaps.map(|flaps| flaps.count).sum(),
+            flap_count: run.count_violations(phase, |log| &log.flaps),
+            stale_count: run.count_violations(phase, |log| &log.stale_tables),
             outages: outages.map(|(index, fault)| summarize_outage(run, propagation, index, fault)).collect(),
             restart_count: ready_times.len(),
             ready_p50_seconds: select_quantile(&mut ready_times, 0.5).map(convert_delay_to_seconds),

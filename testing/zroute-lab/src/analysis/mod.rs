@@ -2,6 +2,7 @@
 
 pub(crate) mod clocks;
 pub(crate) mod faults;
+pub(crate) mod overload;
 pub(crate) mod promises;
 pub(crate) mod propagation;
 #[cfg(test)]
@@ -16,10 +17,11 @@ use serde::Serialize;
 
 use self::clocks::{ClockSummary, Clocks};
 use self::faults::FaultFigures;
+use self::overload::OverloadFigures;
 use self::promises::{Check, Verdict};
 use self::propagation::PropagationAnalysis;
 use self::windows::{Quantiles, WindowFigures};
-use crate::history::{History, LookupLog, TrafficSample, WriteLog};
+use crate::history::{History, LookupLog, RoutabilityLog, TrafficSample, Violations, WriteLog};
 use crate::plan::{Experiment, Scenario};
 use crate::time::{Micros, SECOND, convert_to_seconds};
 
@@ -56,6 +58,12 @@ impl Run {
         Ok(Self { experiment, clocks: Clocks::build(&histories)?, histories, writes, lookups })
     }
 
+    /// Sums the violations of `phase` over all hosts.
+    fn count_violations(&self, phase: usize, select: fn(&RoutabilityLog) -> &Vec<Violations>) -> u64 {
+        let by_host = self.histories.iter().filter_map(|history| select(&history.routability).get(phase));
+        by_host.map(|violations| violations.count).sum()
+    }
+
     /// Sums `get_bytes` over all hosts and the whole seconds of `time`.
     fn sum_traffic(&self, time: &Range<Micros>, get_bytes: impl Fn(&TrafficSample) -> u64) -> u64 {
         let (first, end) = ((time.start / SECOND) as usize, (time.end / SECOND) as usize);
@@ -86,6 +94,7 @@ pub struct Report {
     pub(crate) probe_delay: Quantiles,
     pub(crate) windows: Vec<WindowFigures>,
     pub(crate) faults: Vec<FaultFigures>,
+    pub(crate) overloads: Vec<OverloadFigures>,
     pub(crate) checks: Vec<Check>,
 }
 
@@ -119,6 +128,7 @@ impl Report {
                 .map(|index| windows::summarize_window(&run, index, &propagation))
                 .collect(),
             faults: faults::summarize_faults(&run, &analysis),
+            overloads: overload::summarize_overloads(&run, &analysis, &propagation),
             checks: Vec::new(),
         };
         report.checks = promises::run_checks(&run, &report);

@@ -3,7 +3,9 @@
 use serde::Serialize;
 
 use super::{Report, Run};
-use crate::history::{History, Violations};
+use crate::history::{History, Violations, WriteClass};
+use crate::plan::phase::Kind;
+use crate::plan::schedule::LimitedChanges;
 
 const P3_MOST_NODES_MS: f64 = 2000.0;
 const P3_ALL_NODES_MS: f64 = 10_000.0;
@@ -50,13 +52,14 @@ pub(super) fn run_checks(run: &Run, report: &Report) -> Vec<Check> {
     let answers = &run.lookups.answers;
     let mut flaps = merge_violations(run.histories.iter().flat_map(|history| &history.routability.flaps));
     flaps.merge(&answers.missing_routes);
+    let stale_tables = merge_violations(run.histories.iter().flat_map(|history| &history.routability.stale_tables));
     let errors =
         merge_violations(run.histories.iter().map(|history| &history.errors).chain([&run.writes.unacknowledged]));
     vec![
         check_durability(run),
         Check::new("P2 monotonicity", answers.answer_count, "answers", answers.regressions.clone()),
         check_propagation(run, report),
-        check_lookups(report),
+        check_lookups(run, report),
         check_quarantine(run),
         Check::new(
             "P6 stops",
@@ -68,6 +71,7 @@ pub(super) fn run_checks(run: &Run, report: &Report) -> Vec<Check> {
         check_convergence(run, report),
         Check::new("answers match writes", answers.answer_count, "answers", answers.corrupt.clone()),
         Check::new("no route flaps", run.experiment.placements.len() as u64, "tables polled", flaps),
+        Check::new("no stale tables", run.experiment.placements.len() as u64, "tables polled", stale_tables),
         Check::new("repeats take no version", run.writes.repeat_count, "repeats", run.writes.versioned_repeats.clone()),
         Check::new("traces match probes", report.probe_count, "probes", run.lookups.early_traces.clone()),
         Check::new("run completed", run.histories.len() as u64, "hosts", errors),
@@ -95,12 +99,18 @@ fn check_durability(run: &Run) -> Check {
     Check::new("P1 durability", audits().map(|audit| audit.row_count).sum(), "rows compared", violations)
 }
 
-/// P3: on a healthy network every change reaches 99% of the nodes in 2 s and all in 10 s.
+/// P3: on a healthy network every change reaches 99% of the running nodes in 2 s and all in 10 s, whichever other
+/// nodes fail. Under overload, every stop does.
 fn check_propagation(run: &Run, report: &Report) -> Check {
     let (mut violations, mut sample_count) = (Violations::default(), 0);
     let windows = report.windows.iter().zip(&run.experiment.schedule.windows);
-    for (figures, window) in windows.filter(|(_, window)| window.is_healthy) {
-        for group in &figures.propagation {
+    for (figures, window) in windows {
+        let is_limited = |class| match window.limited_changes {
+            LimitedChanges::All => class != WriteClass::Stop,
+            LimitedChanges::Stops => class == WriteClass::Stop,
+            LimitedChanges::None => false,
+        };
+        for group in figures.propagation.iter().filter(|group| is_limited(group.class)) {
             sample_count += group.sample_count as u64;
             if group.p100_ms > P3_MOST_NODES_MS || group.max_ms > P3_ALL_NODES_MS {
                 let (label, most, all, slowest) = (&window.label, group.p100_ms, group.max_ms, &group.slowest);
@@ -112,7 +122,8 @@ fn check_propagation(run: &Run, report: &Report) -> Check {
 }
 
 /// P4: no lookup takes over 5 ms. One that is late only because its thread had no core neither passes nor fails.
-fn check_lookups(report: &Report) -> Check {
+/// Nor do stalls, if calls also stall in an idle phase, which is the control.
+fn check_lookups(run: &Run, report: &Report) -> Check {
     let mut violations = Violations::default();
     for window in report.windows.iter().filter(|window| window.lookups.calls.stalled_count > 0) {
         violations.record(|| format!("{}: {} calls took over 5 ms", window.label, window.lookups.calls.stalled_count));
@@ -122,6 +133,13 @@ fn check_lookups(report: &Report) -> Check {
     let late_count: u64 = lookups().map(|figures| figures.over_5ms_count + figures.skipped_count).sum();
     if late_count > 0 {
         check.add_doubt(&format!("{late_count} were over 5 ms after their scheduled time"));
+    }
+    let schedule = &run.experiment.schedule;
+    let windows = report.windows.iter().zip(&schedule.windows);
+    let mut idle_windows = windows.filter(|(_, window)| schedule.phases[window.phase].phase.kind == Kind::Idle);
+    if idle_windows.any(|(figures, _)| figures.lookups.calls.stalled_count > 0) {
+        check.add_doubt("calls stalled in the idle control too");
+        check.verdict = Verdict::Inconclusive;
     }
     check
 }

@@ -100,11 +100,15 @@ impl<'a> PropagationAnalysis<'a> {
     pub(super) fn summarize(&self) -> Vec<Propagation> {
         let mut groups = BTreeMap::<_, Samples>::new();
         let mut bulk_changes = BTreeMap::<_, Trace>::new();
+        let schedule = &self.run.experiment.schedule;
         for record in &self.run.writes.records {
-            let Some(window) = self.run.experiment.schedule.find_window(record.scheduled) else { continue };
+            let Some(window) = schedule.find_window(record.scheduled) else { continue };
             let trace = self.build_trace(record);
             if record.class != WriteClass::Bulk {
                 self.add_sample(groups.entry((window, record.class)).or_default(), &trace, None);
+                if record.is_stop && schedule.phases[schedule.windows[window].phase].phase.kind.may_overload() {
+                    self.add_sample(groups.entry((window, WriteClass::Stop)).or_default(), &trace, None);
+                }
                 if let Some(cut) = self.find_healed_cut(window) {
                     self.add_sample(groups.entry((window, WriteClass::SameSide)).or_default(), &trace, Some(cut));
                 }
@@ -123,7 +127,8 @@ impl<'a> PropagationAnalysis<'a> {
         groups.map(|((window, class), samples)| self.summarize_group(window, class, samples)).collect()
     }
 
-    /// Returns the time by which every running node had every sampled change that was committed during `cut`.
+    /// Returns the time by which every running node had every sampled change that was committed during `cut`,
+    /// which is the period of a cut or an overload.
     pub(super) fn find_catch_up_time(&self, cut: &Range<Micros>) -> Option<Micros> {
         let records = self.run.writes.records.iter();
         let during_cut =
@@ -134,6 +139,26 @@ impl<'a> PropagationAnalysis<'a> {
             (0..trace.arrivals.len()).filter(is_running).map(|node| trace.arrivals[node]).max()
         };
         traces.filter_map(get_last_arrival).max()
+    }
+
+    /// Returns the time from which, until `time.end`, the ordinary changes of each second had a p99 of at most
+    /// `floor_ratio` times its floor. It is [`NEVER`] if those of the last second had not, and `None` without samples.
+    pub(super) fn find_recovery_time(&self, time: &Range<Micros>, floor_ratio: f64) -> Option<Micros> {
+        let mut seconds = BTreeMap::<_, Samples>::new();
+        let records = self.run.writes.records.iter();
+        for record in records.filter(|record| record.class == WriteClass::Ordinary && time.contains(&record.scheduled))
+        {
+            self.add_sample(seconds.entry(record.scheduled / SECOND).or_default(), &self.build_trace(record), None);
+        }
+        let last_second = *seconds.last_key_value()?.0;
+        let last_slow_second = seconds.into_iter().rev().find_map(|(second, mut samples)| {
+            let (p99, floor) = (select_quantile(&mut samples.from_commit, 0.99)?, samples.floors.iter().max()?);
+            (p99 as f64 > floor_ratio * *floor as f64).then_some(second)
+        });
+        Some(
+            last_slow_second
+                .map_or(time.start, |second| if second == last_second { NEVER } else { (second + 1) * SECOND }),
+        )
     }
 
     fn build_trace(&self, record: &WriteRecord) -> Trace {

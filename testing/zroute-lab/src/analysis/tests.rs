@@ -35,6 +35,7 @@ fn build_host_history(
         history.writes.records.extend(nodes.contains(&0).then_some(WriteRecord {
             owner: 0,
             class: WriteClass::Ordinary,
+            is_stop: false,
             first_version: version,
             last_version: version,
             scheduled: time + clock_offset - 2 * MILLISECOND,
@@ -129,6 +130,73 @@ fn p3_fails_when_a_change_is_slow_or_never_arrives() {
     assert_eq!(list_failures_with_arrival(1, None), ["P3 propagation"]);
 }
 
+/// Reports a run of `phase` in which node 0 makes `writes`: the commit time, whether it is a stop, and the delay to
+/// every other node.
+fn build_report_of_writes(phase: &str, writes: &[(Micros, bool, Micros)]) -> Report {
+    let mut history = build_host_history(&Experiment::create_for_test(&[phase]), 0, 0, |_, _| None);
+    let mut arrivals = Arrivals::new(12, 12);
+    history.writes.records.clear();
+    for (version, &(time, is_stop, delay)) in (1..).zip(writes) {
+        (0..12).for_each(|node| arrivals.record(0, version..=version, node, time + if node == 0 { 0 } else { delay }));
+        let (first_version, last_version, scheduled, acknowledged) = (version, version, time, time);
+        let class = WriteClass::Ordinary;
+        history.writes.records.push(WriteRecord {
+            owner: 0,
+            class,
+            is_stop,
+            first_version,
+            last_version,
+            scheduled,
+            acknowledged,
+        });
+    }
+    history.arrivals = arrivals.encode_segments();
+    history.routability.faults.clear();
+    Report::build(vec![history]).unwrap()
+}
+
+#[test]
+fn p3_judges_the_running_nodes_during_node_faults() {
+    for kind in ["pause", "kill", "starve", "stall-disk", "node-loss", "restart", "rolling-restart"] {
+        let phase = format!("{kind}:region=fra,nodes=1");
+        let list_failures = |delay| build_report_of_writes(&phase, &[(2 * SECOND, false, delay)]).list_failed_checks();
+        assert_eq!(list_failures(1900 * MILLISECOND), [""; 0], "{kind}");
+        assert_eq!(list_failures(2300 * MILLISECOND), ["P3 propagation"], "{kind}");
+    }
+}
+
+#[test]
+fn an_overload_may_delay_changes_but_not_stops_and_its_recovery_is_timed() {
+    let (fast, slow) = (100 * MILLISECOND, 4 * SECOND);
+    let writes = [(5, true, fast), (10, false, slow), (11, false, fast), (13, false, slow), (20, false, fast)];
+    let mut writes = writes.map(|(second, is_stop, delay)| (second * SECOND, is_stop, delay));
+    let report = build_report_of_writes("overload", &writes);
+    assert_eq!(report.list_failed_checks(), [""; 0]);
+    let figures = &report.overloads[0];
+    assert_eq!((figures.slowest_stop_ms, figures.normal_seconds), (Some(100.0), Some(3.0)));
+    assert_eq!(figures.drained_seconds, Some(3.0));
+    assert_eq!(build_report_of_writes("overload", &writes[..4]).overloads[0].normal_seconds, Some(f64::INFINITY));
+    writes[0].2 = slow;
+    assert_eq!(build_report_of_writes("overload", &writes).list_failed_checks(), ["P3 propagation"]);
+}
+
+#[test]
+fn p4_is_inconclusive_only_if_calls_stall_in_the_idle_phase_too() {
+    for (stalled_counts, expected) in
+        [([0, 1], Verdict::Failed), ([1, 1], Verdict::Inconclusive), ([1, 0], Verdict::Inconclusive)]
+    {
+        let mut history =
+            build_host_history(&Experiment::create_for_test(&["idle", "steady"]), 0, 0, get_timely_arrival);
+        history
+            .lookups
+            .windows
+            .iter_mut()
+            .zip(stalled_counts)
+            .for_each(|(window, count)| window.calls.stalled_count = count);
+        assert_eq!(Report::build(vec![history]).unwrap().checks[3].verdict, expected);
+    }
+}
+
 #[test]
 fn p4_fails_on_a_stalled_call_and_does_not_pass_on_a_late_one() {
     assert_eq!(list_failures(|history, _| history.lookups.windows[1].calls.stalled_count = 1), ["P4 lookups"]);
@@ -205,27 +273,43 @@ fn a_result_file_is_read_back_and_a_damaged_one_is_refused() {
     assert!(History::read_file(&path).is_err());
 }
 
-#[test]
-fn one_of_fifty_result_files_of_the_reference_fleet_is_under_a_megabyte() {
+/// Returns the size of one host's result file for 3,000 nodes, with independent delays of up to `max_delay`. They compress
+/// worse than real ones.
+fn measure_result_file(scenario: Scenario, host_count: usize, change_count: u64, max_delay: Micros) -> u64 {
     use rand::{RngExt, SeedableRng};
 
-    let scenario = Experiment::create_for_test(&["steady:duration=120,rate=2000"]).plan.scenario;
     let scenario = Scenario { node_count: 3000, row_count: 400_000, regions: Vec::new(), ..scenario };
-    let experiment = Plan::create_distributed(scenario, vec!["a".parse().unwrap(); 50], 10_000).expand().unwrap();
-    let mut random = rand::rngs::Xoshiro256PlusPlus::seed_from_u64(1);
-    let mut arrivals = Arrivals::new(3000, 60);
-    for number in 0..121 * 2000 / experiment.schedule.stride {
+    let experiment =
+        Plan::create_distributed(scenario, vec!["a".parse().unwrap(); host_count], 10_000).expand().unwrap();
+    let (mut random, node_count) = (rand::rngs::Xoshiro256PlusPlus::seed_from_u64(1), 3000usize.div_ceil(host_count));
+    let mut arrivals = Arrivals::new(3000, node_count);
+    for number in 0..change_count / experiment.schedule.stride {
         let (owner, time) = (random.random_range(0..3000), random.random_range(0..120 * SECOND));
         let sample = (1 << 46) + ((owner as u64) << 20) + number;
-        // Independent delays of up to 15 ms compress worse than real ones.
-        for node in 0..60 {
-            arrivals.record(owner, sample..=sample, node, time + random.random_range(0..15 * MILLISECOND));
+        for node in 0..node_count {
+            arrivals.record(owner, sample..=sample, node, time + random.random_range(0..max_delay));
         }
     }
     let file = tempfile::NamedTempFile::new().unwrap();
     History { arrivals: arrivals.encode_segments(), ..History::create(&experiment, 0) }
         .write_file(file.path())
         .unwrap();
-    let byte_count = file.as_file().metadata().unwrap().len();
+    file.as_file().metadata().unwrap().len()
+}
+
+#[test]
+fn one_of_fifty_result_files_of_the_reference_fleet_is_under_a_megabyte() {
+    let scenario = Experiment::create_for_test(&["steady:duration=120,rate=2000"]).plan.scenario;
+    let byte_count = measure_result_file(scenario, 50, 121 * 2000, 15 * MILLISECOND);
     assert!(byte_count < 800_000, "{byte_count} bytes leave under 200 kB for the rest of the history");
+}
+
+#[test]
+fn one_of_eighty_result_files_is_under_650_kb_after_an_overload() {
+    let scenario = Experiment::create_for_test(&["overload:duration=60,peak=50000"]).plan.scenario;
+    let byte_count = measure_result_file(scenario, 80, 60 * 50_000, 20 * SECOND);
+    assert!(
+        byte_count < 650_000,
+        "{byte_count} bytes leave too little of 800 kB for the rest of the history and the log"
+    );
 }

@@ -32,6 +32,10 @@ pub struct Scenario {
     /// The number of rows written before the first phase
     #[arg(long = "rows", default_value_t = 400_000, value_parser = value_parser!(u32).range(..=50_000_000))]
     pub row_count: u32,
+    /// Use 12-byte app names, sequential addresses and one short metadata value, which compress better than real rows
+    #[arg(long)]
+    #[serde(default)]
+    pub short_rows: bool,
     /// Changes per second in the whole fleet
     #[arg(long, default_value_t = 2000, value_parser = value_parser!(u32).range(..=1_000_000))]
     pub change_rate: u32,
@@ -168,6 +172,7 @@ impl Experiment {
             node_count: 12,
             regions: ["iad", "fra", "syd"].map(String::from).into(),
             row_count: 4000,
+            short_rows: false,
             change_rate: 200,
             lookup_rate: 1000,
             phases: phases.iter().map(|&text| text.to_owned()).collect(),

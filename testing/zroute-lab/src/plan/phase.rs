@@ -20,6 +20,7 @@ pub(crate) enum Kind {
     BulkSpread,
     Burst,
     Flood,
+    Overload,
     Repeat,
     Malformed,
     Cut,
@@ -30,6 +31,18 @@ pub(crate) enum Kind {
     Kill,
     Restart,
     RollingRestart,
+}
+
+impl Kind {
+    pub(crate) fn is_fault(self) -> bool {
+        use Kind::{Cut, Kill, NodeLoss, Pause, Restart, RollingRestart, StallDisk, Starve};
+        matches!(self, Cut | Pause | Starve | StallDisk | NodeLoss | Kill | Restart | RollingRestart)
+    }
+
+    /// Whether the phase may offer more load than the fleet can carry.
+    pub(crate) fn may_overload(self) -> bool {
+        matches!(self, Self::Overload | Self::Burst | Self::Flood)
+    }
 }
 
 /// The number of nodes that a fault hits.
@@ -59,6 +72,8 @@ pub(crate) struct Phase {
     pub(crate) loss_percent: f64,
     pub(crate) cap_megabits: u32,
     pub(crate) region: Option<String>,
+    /// The level of the flooding tree whose nodes a fault hits. The hubs are level 0.
+    pub(crate) level: Option<u32>,
     pub(crate) nodes: NodeCount,
     pub(crate) row_count: Option<u32>,
     pub(crate) peak_rate: u32,
@@ -78,14 +93,15 @@ impl Phase {
             Kind::BulkOwner | Kind::BulkSpread => (3, 3, &["rows"]),
             Kind::Burst => (5, 10, &["peak", "rows"]),
             Kind::Flood => (15, 2, &["rows", "connections"]),
+            Kind::Overload => (10, 20, &["peak"]),
             Kind::Repeat => (10, 0, &["interval"]),
             Kind::Malformed => (10, 0, &[]),
             Kind::Cut => (30, 20, &["region", "nodes", "quiet"]),
-            Kind::Pause => (4, 6, &["region", "nodes"]),
-            Kind::StallDisk => (15, 5, &["region", "nodes"]),
-            Kind::Starve | Kind::NodeLoss => (15, 5, &["region", "nodes", "percent"]),
-            Kind::Kill => (16, 10, &["region", "nodes", "disk"]),
-            Kind::Restart => (10, 0, &["region", "nodes", "disk"]),
+            Kind::Pause => (4, 6, &["region", "level", "nodes"]),
+            Kind::StallDisk => (15, 5, &["region", "level", "nodes"]),
+            Kind::Starve | Kind::NodeLoss => (15, 5, &["region", "level", "nodes", "percent"]),
+            Kind::Kill => (16, 10, &["region", "level", "nodes", "disk"]),
+            Kind::Restart => (10, 0, &["region", "level", "nodes", "disk"]),
             Kind::RollingRestart => (30, 10, &["region", "nodes"]),
         };
         let phase = Self {
@@ -97,13 +113,14 @@ impl Phase {
             loss_percent: 0.0,
             cap_megabits: if kind == Kind::Cut { 100 } else { 0 },
             region: None,
+            level: None,
             nodes: match kind {
                 Kind::RollingRestart => NodeCount::Percent(100.0),
                 Kind::Cut | Kind::Kill | Kind::Restart => NodeCount::Exact(1),
                 _ => NodeCount::Percent(10.0),
             },
             row_count: None,
-            peak_rate: 200_000,
+            peak_rate: if kind == Kind::Overload { 20_000 } else { 200_000 },
             connection_count: 32,
             interval_ms: 2000,
             percent: if kind == Kind::Starve { 5.0 } else { 20.0 },
@@ -122,6 +139,7 @@ impl Phase {
             "loss" => self.loss_percent = parse_number(without_unit('%'), 0.0..=100.0)?,
             "cap" => self.cap_megabits = parse_number(value, 0..=100_000)?,
             "region" => self.region = Some(value.to_owned()),
+            "level" => self.level = Some(parse_number(value, 0..=4)?),
             "nodes" if value.ends_with('%') => {
                 self.nodes = NodeCount::Percent(parse_number(without_unit('%'), 0.0..=100.0)?);
             }
@@ -164,7 +182,7 @@ impl FromStr for Phase {
             ensure!(keys.contains(&key), "phase {text:?}: unknown key {key:?}: expected one of {}", keys.join(", "));
             phase.set_value(key, value).with_context(|| format!("phase {text:?}: invalid {key} {value:?}"))?;
         }
-        if phase.region.is_some() && kind != Kind::Cut && !settings.contains("nodes=") {
+        if (phase.region.is_some() || phase.level.is_some()) && kind != Kind::Cut && !settings.contains("nodes=") {
             phase.nodes = NodeCount::Percent(100.0);
         }
         Ok(phase)

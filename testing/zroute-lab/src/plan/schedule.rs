@@ -6,7 +6,8 @@ use anyhow::{Result, ensure};
 use rand::SeedableRng;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::SliceRandom;
-use zroute_fleet::{Disk, Topology};
+use zroute_fleet::{Disk, Layout, Topology};
+use zroute_proto::NodeId;
 
 use super::phase::{Kind, Phase};
 use super::{Placement, Scenario};
@@ -16,12 +17,19 @@ use crate::time::{Micros, SECOND};
 const LEAD_IN: Micros = SECOND;
 /// The bound on sampled transactions times nodes. An arrival takes under a byte in a result file.
 const MAX_ARRIVAL_COUNT: f64 = 36e6;
+/// Under overload a host's arrivals lie seconds apart and take up to 3 bytes. So each counts this often toward that bound,
+/// in a phase that may overload the fleet or that exceeds [`REFERENCE_CHANGE_RATE`].
+const OVERLOAD_ARRIVAL_WEIGHT: f64 = 3.0;
+const REFERENCE_CHANGE_RATE: u32 = 2000;
 /// The flooding owner's versions are sampled this much less often, since its rate has no planned bound.
 const FLOOD_STRIDE_FACTOR: u64 = 64;
 /// Hosts inject faults by their own clocks, which may differ by this much.
 pub(crate) const CLOCK_MARGIN: Micros = SECOND / 5;
 /// How long after a death or cut has ended its nodes may still be unroutable.
 pub(crate) const UNROUTABLE_MARGIN: Micros = 15 * SECOND;
+/// The shape of a region's flooding tree, from `docs/protocol.md`.
+const HUB_COUNT: usize = 2;
+const TREE_FANOUT: usize = 8;
 const DEFAULT_BULK_ROW_COUNT: u32 = 100_000;
 
 /// A phase with its times. Its condition holds during `active`; its loss and cap also last until `end`.
@@ -41,8 +49,18 @@ pub(crate) struct ScheduledPhase {
 pub(crate) struct Window {
     pub(crate) label: String,
     pub(crate) time: Range<Micros>,
-    /// No fault, cap or heavy loss applies, so P3 does.
+    pub(crate) phase: usize,
+    /// No fault, overload, cap or heavy loss applies.
     pub(crate) is_healthy: bool,
+    /// The changes to which P3's limits apply, on the running nodes.
+    pub(crate) limited_changes: LimitedChanges,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum LimitedChanges {
+    All,
+    Stops,
+    None,
 }
 
 /// A fault of one kind on a set of nodes. A restart has an empty `time`. For a cut, `nodes` is one side.
@@ -134,22 +152,18 @@ impl Schedule {
         let start = self.end;
         let active = start + LEAD_IN..start + LEAD_IN + Micros::from(phase.duration_seconds) * SECOND;
         self.end = active.end + Micros::from(phase.recovery_seconds) * SECOND;
-        let has_fault = !matches!(
-            phase.kind,
-            Kind::Idle
-                | Kind::Steady
-                | Kind::BulkOwner
-                | Kind::BulkSpread
-                | Kind::Burst
-                | Kind::Flood
-                | Kind::Repeat
-                | Kind::Malformed
-        );
-        let is_healthy = !has_fault && phase.cap_megabits == 0 && phase.loss_percent <= 5.0;
+        let limited_changes = match phase.kind {
+            _ if phase.loss_percent > 5.0 => LimitedChanges::None,
+            Kind::Overload => LimitedChanges::Stops,
+            _ if phase.kind == Kind::Cut || phase.cap_megabits > 0 => LimitedChanges::None,
+            _ => LimitedChanges::All,
+        };
+        let is_healthy = limited_changes == LimitedChanges::All && !phase.kind.is_fault();
         let index = self.phases.len();
         for (label, time) in [(phase.text.as_str(), active.clone()), ("recovery", active.end..self.end)] {
             if !time.is_empty() {
-                self.windows.push(Window { label: format!("{} {label}", index + 1), time, is_healthy });
+                let label = format!("{} {label}", index + 1);
+                self.windows.push(Window { label, time, phase: index, is_healthy, limited_changes });
             }
         }
         let row_count = phase.row_count.unwrap_or(match phase.kind {
@@ -174,7 +188,11 @@ impl Schedule {
         let partition = |region: Option<usize>| -> (Vec<usize>, Vec<usize>) {
             (0..placements.len()).partition(|&node| region.is_none_or(|region| placements[node].region == region))
         };
+        let levels = compute_tree_levels(topology, placements);
+        let has_level = |&node: &usize| phase.level.is_none_or(|level| levels[node] == level);
+        ensure!(partition(region).0.iter().any(has_level), "phase {:?}: no node is at that level", phase.text);
         let mut choose_nodes = |mut nodes: Vec<usize>| {
+            nodes.retain(has_level);
             nodes.shuffle(random);
             nodes.truncate(phase.nodes.resolve(nodes.len()));
             nodes
@@ -211,7 +229,7 @@ impl Schedule {
         Ok(())
     }
 
-    /// Estimates the number of transactions that contain a sampled version.
+    /// Estimates the number of transactions that contain a sampled version, weighted by their size in a result file.
     fn estimate_sample_count(&self) -> f64 {
         let (stride, node_count) = (self.stride as f64, self.owners_by_rate.len() as f64);
         let estimate_phase = |entry: &ScheduledPhase| {
@@ -221,11 +239,36 @@ impl Schedule {
                 + match entry.phase.kind {
                     Kind::BulkSpread => node_count.min(row_count / stride),
                     Kind::Burst => burst_count / stride.max(row_count),
+                    Kind::Overload => burst_count / stride,
                     _ => 0.0,
                 }
         };
-        self.phases.iter().map(estimate_phase).sum()
+        let get_weight = |entry: &ScheduledPhase| {
+            let may_overload = entry.phase.kind.may_overload() || entry.change_rate > REFERENCE_CHANGE_RATE;
+            if may_overload { OVERLOAD_ARRIVAL_WEIGHT } else { 1.0 }
+        };
+        self.phases.iter().map(|entry| estimate_phase(entry) * get_weight(entry)).sum()
     }
+}
+
+/// Returns each node's level in its region's flooding tree while all nodes run.
+fn compute_tree_levels(topology: &Topology, placements: &[Placement]) -> Vec<u32> {
+    let mut levels = Vec::new();
+    for nodes in placements.chunk_by(|first, second| first.region == second.region) {
+        let region = &topology.get_regions()[nodes[0].region];
+        let ids: Vec<_> =
+            (0..nodes.len()).map(|number| NodeId::from_name(&Layout::format_node_name(region, number))).collect();
+        levels.extend(ids.iter().map(|id| {
+            let rank = ids.iter().filter(|other| *other < id).count();
+            let (mut level, mut level_end) = (0, HUB_COUNT);
+            while rank >= level_end {
+                level += 1;
+                level_end += TREE_FANOUT.pow(level);
+            }
+            level
+        }));
+    }
+    levels
 }
 
 #[cfg(test)]
@@ -240,6 +283,20 @@ mod tests {
         assert_eq!(cut.time, 12 * SECOND..612 * SECOND);
         assert!(cut.nodes.iter().all(|&node| experiment.get_node_name(node).starts_with("iad-")));
         assert!(cut.separates(deaths.nodes[0], deaths.nodes[1]));
+    }
+
+    #[test]
+    fn a_level_selects_the_nodes_of_those_ranks() {
+        let scenario = Experiment::create_for_test(&["kill:region=iad,level=0"]).plan.scenario;
+        let phases = ["kill:region=iad,level=0", "pause:region=iad,level=1", "pause:level=0"].map(String::from).into();
+        let experiment = Plan::create_local(Scenario { node_count: 60, phases, ..scenario.clone() }).expand().unwrap();
+        let mut ranked_nodes: Vec<_> = (0..experiment.node_counts[0]).collect();
+        ranked_nodes.sort_by_key(|&node| NodeId::from_name(&experiment.get_node_name(node)));
+        let faults = &experiment.schedule.faults;
+        assert_eq!(faults.iter().map(|fault| fault.nodes.len()).collect::<Vec<_>>(), [2, 8, 6]);
+        assert!(ranked_nodes[..2].iter().all(|&node| faults[0].contains(node)));
+        assert!(ranked_nodes[2..10].iter().all(|&node| faults[1].contains(node)));
+        assert!(Plan::create_local(Scenario { phases: vec!["kill:level=2".into()], ..scenario }).expand().is_err());
     }
 
     #[test]

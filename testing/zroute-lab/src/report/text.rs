@@ -4,6 +4,7 @@ use comfy_table::{CellAlignment, Table, presets};
 
 use crate::Report;
 use crate::analysis::faults::{FaultFigures, OutageFigures};
+use crate::analysis::overload::{NORMAL_FLOOR_RATIO, OverloadFigures};
 use crate::analysis::promises::Verdict;
 use crate::analysis::propagation::Propagation;
 use crate::analysis::windows::WindowFigures;
@@ -21,6 +22,7 @@ impl Report {
             self.format_cost(),
             self.format_load(),
             self.faults.iter().map(format_fault).collect(),
+            self.overloads.iter().map(format_overload).collect(),
             self.format_checks(),
         ];
         sections.into_iter().filter(|section| !section.is_empty()).collect::<Vec<_>>().join("\n")
@@ -168,6 +170,7 @@ pub(super) fn format_group_label(window: &WindowFigures, group: &Propagation) ->
         WriteClass::StopAfterBulk => " (the next stop)",
         WriteClass::Burst => " (the burst)",
         WriteClass::SameSide => " (same side)",
+        WriteClass::Stop => " (stops)",
         WriteClass::Flood => " (the flood)",
     };
     format!("{}{suffix}", window.label)
@@ -188,7 +191,7 @@ pub(super) fn format_table(header: &str, rows: impl Iterator<Item = Vec<String>>
 }
 
 fn format_fault(phase: &FaultFigures) -> String {
-    let mut text = format!("{}: {} route flaps\n", phase.label, phase.flap_count);
+    let mut text = format!("{}: {} route flaps, {} stale tables\n", phase.label, phase.flap_count, phase.stale_count);
     text.extend(phase.outages.iter().map(format_outage));
     if let (Some(median), Some(max)) = (phase.ready_p50_seconds, phase.ready_max_seconds) {
         text += &format!(
@@ -196,6 +199,18 @@ fn format_fault(phase: &FaultFigures) -> String {
             phase.restart_count
         );
     }
+    text
+}
+
+fn format_overload(phase: &OverloadFigures) -> String {
+    let mut text = format!("{}: {} route flaps, {} stale tables\n", phase.label, phase.flap_count, phase.stale_count);
+    text.extend(phase.slowest_stop_ms.map(|time| format!("    every stop on 99% of nodes within {time:.1} ms\n")));
+    text.extend(
+        phase.drained_seconds.map(|time| format!("    all its changes everywhere {time:.2} s after the end\n")),
+    );
+    let describe_recovery =
+        |time| format!("    p99 within {NORMAL_FLOOR_RATIO} times the floor {time:.0} s after the end\n");
+    text.extend(phase.normal_seconds.map(describe_recovery));
     text
 }
 

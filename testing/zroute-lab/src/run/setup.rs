@@ -18,7 +18,7 @@ use crate::time::{Clock, Micros, convert_to_seconds};
 
 const LOAD_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The bound on a host's saved log. Each agent gets an equal part, filled from the end of its own log.
-const MAX_LOG_BYTES: usize = 200_000;
+const MAX_LOG_BYTES: usize = 60_000;
 
 pub(super) fn get_trace_path(agent: &Agent) -> PathBuf {
     agent.table_path.with_extension("trace")

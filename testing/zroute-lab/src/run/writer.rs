@@ -257,10 +257,13 @@ impl Writer {
         for (part, first_version) in changes.chunks(part_length).zip(first_version..) {
             let last_version = first_version + part.len() as u64 - 1;
             if !get_sample_range(first_version, last_version, schedule.get_stride(owner)).is_empty() {
-                let scheduled = part[0].scheduled;
+                let (scheduled, (row, generation)) = (part[0].scheduled, self.model.rows[part[0].index]);
+                let state = self.share.dataset.get_state(row, generation);
+                let is_stop = class == WriteClass::Ordinary && !matches!(state, Some(State::Running | State::Starting));
                 self.log.records.push(WriteRecord {
                     owner,
                     class,
+                    is_stop,
                     first_version,
                     last_version,
                     scheduled,

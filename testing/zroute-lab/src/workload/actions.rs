@@ -78,6 +78,10 @@ pub(crate) fn generate_actions(
             let rate = f64::from(entry.phase.peak_rate) / f64::from(entry.row_count) / node_count;
             add_poisson(Action::Burst(entry.row_count), rate, active.start, active.end);
         }
+        Kind::Overload => {
+            let added_rate = entry.phase.peak_rate.saturating_sub(entry.change_rate);
+            add_poisson(Action::Change, f64::from(added_rate) * share, active.start, active.end);
+        }
         Kind::Malformed => add_poisson(Action::Malformed, MALFORMED_RATE / node_count, active.start, active.end),
         Kind::BulkOwner if owner == schedule.get_bulk_owner() => {
             actions.push((active.start, Action::BulkOwner(entry.row_count)));

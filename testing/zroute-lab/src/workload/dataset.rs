@@ -22,12 +22,53 @@ const MAX_LARGE_APP_ROW_COUNT: u32 = 100_000;
 /// The large app's position in the order of popularity, from 0.
 const LARGE_APP_RANK: usize = 2;
 const ID_LENGTH: usize = 14;
+const MAX_NAME_BYTES: usize = 31;
+/// An app's name is two of these and 8 random hexadecimal digits.
+const NAME_WORDS: [&str; 32] = [
+    "api",
+    "auth",
+    "backend",
+    "billing",
+    "cache",
+    "catalog",
+    "checkout",
+    "customer",
+    "dashboard",
+    "edge",
+    "events",
+    "frontend",
+    "gateway",
+    "images",
+    "ingest",
+    "inventory",
+    "mailer",
+    "metrics",
+    "mobile",
+    "orders",
+    "payments",
+    "postgres",
+    "preview",
+    "production",
+    "queue",
+    "reports",
+    "scheduler",
+    "search",
+    "staging",
+    "storage",
+    "web",
+    "worker",
+];
+/// An address holds its row's index times the first of these. Their product is 1 modulo 2^32.
+const ROW_MULTIPLIERS: (u32, u32) = (0x9e37_79b1, 0x0e8b_2f51);
+
+const _: () = assert!(ROW_MULTIPLIERS.0.wrapping_mul(ROW_MULTIPLIERS.1) == 1);
 
 /// An app, whose instances are a range of rows.
 #[derive(Clone, Debug)]
 pub(crate) struct App {
     /// Inline, since a second cache miss would count toward each lookup's time.
-    name: [u8; 12],
+    name: [u8; MAX_NAME_BYTES],
+    name_length: u8,
     pub(crate) rows: Range<u32>,
     /// Bit `r` is set if region `r` has an instance that is running in every generation.
     pub(crate) stable_regions: u64,
@@ -35,7 +76,7 @@ pub(crate) struct App {
 
 impl App {
     pub(crate) fn get_name(&self) -> &str {
-        str::from_utf8(&self.name).expect("names are ASCII")
+        str::from_utf8(&self.name[..self.name_length.into()]).expect("names are ASCII")
     }
 }
 
@@ -44,6 +85,7 @@ impl App {
 #[derive(Debug)]
 pub(crate) struct Dataset {
     salt: u64,
+    has_short_rows: bool,
     pub(crate) apps: Vec<App>,
     pub(crate) node_names: Vec<String>,
     pub(crate) node_regions: Vec<usize>,
@@ -70,6 +112,7 @@ impl Dataset {
 
         let mut dataset = Self {
             salt: random.random(),
+            has_short_rows: scenario.short_rows,
             apps: Vec::new(),
             node_names: (0..nodes.len()).map(|node| experiment.get_node_name(node)).collect(),
             node_regions: experiment.placements.iter().map(|placement| placement.region).collect(),
@@ -96,8 +139,14 @@ impl Dataset {
         let stable_rows = rows.clone().filter(|&row| self.is_stable(row));
         let stable_regions = stable_rows.fold(0, |mask, row| mask | 1 << self.node_regions[self.get_owner(row)]);
         // Multiplication by an odd number is a bijection, so names are distinct.
-        let name = format!("app-{:08x}", (start ^ self.salt as u32).wrapping_mul(0x9e37_79b1));
-        self.apps.push(App { name: name.as_bytes().try_into().expect("names have 12 bytes"), rows, stable_regions });
+        let suffix = (start ^ self.salt as u32).wrapping_mul(0x9e37_79b1);
+        let [first, second] =
+            [0, 8].map(|shift| NAME_WORDS[(mix_bits(suffix.into()) >> shift) as usize % NAME_WORDS.len()]);
+        let text =
+            if self.has_short_rows { format!("app-{suffix:08x}") } else { format!("{first}-{second}-{suffix:08x}") };
+        let mut name = [0; MAX_NAME_BYTES];
+        name[..text.len()].copy_from_slice(text.as_bytes());
+        self.apps.push(App { name, name_length: text.len() as u8, rows, stable_regions });
         start + row_count
     }
 
@@ -165,7 +214,8 @@ impl Dataset {
 
     pub(crate) fn build_address(&self, row: u32, generation: u32) -> SocketAddr {
         let network = u128::from(self.hash_row(row, 0) >> 32);
-        let bits = 0xfdaa << 112 | network << 64 | u128::from(row) << 32 | u128::from(generation);
+        let row_bits = if self.has_short_rows { row } else { row.wrapping_mul(ROW_MULTIPLIERS.0) };
+        let bits = 0xfdaa << 112 | network << 64 | u128::from(row_bits) << 32 | u128::from(generation);
         SocketAddr::new(Ipv6Addr::from(bits).into(), 8080)
     }
 
@@ -177,7 +227,8 @@ impl Dataset {
     /// Returns the row and generation that `address` names if the row exists, and ignores its other bits.
     pub(crate) fn split_address(&self, address: SocketAddr) -> Option<(u32, u32)> {
         let IpAddr::V6(ip) = address.ip() else { return None };
-        let (row, generation) = ((ip.to_bits() >> 32) as u32, ip.to_bits() as u32);
+        let (row_bits, generation) = ((ip.to_bits() >> 32) as u32, ip.to_bits() as u32);
+        let row = if self.has_short_rows { row_bits } else { row_bits.wrapping_mul(ROW_MULTIPLIERS.1) };
         ((row as usize) < self.owners.len()).then_some((row, generation))
     }
 
@@ -185,15 +236,21 @@ impl Dataset {
     pub(crate) fn build_change(&self, row: u32, generation: u32) -> Change {
         let id = String::from_utf8_lossy(&self.format_id(row)).into_owned();
         let Some(state) = self.get_state(row, generation) else { return Change::Delete { id } };
+        let app = self.find_app(row);
+        let mut metadata = BTreeMap::from([("release".to_owned(), format!("v{generation}"))]);
+        // Half of the apps name their image, which the instances of one release share.
+        if !self.has_short_rows && self.hash_row(app.rows.start, 0) >> 8 & 1 == 1 {
+            metadata.insert("image".to_owned(), format!("{:012x}", self.hash_row(app.rows.start, generation) >> 16));
+        }
         Change::Upsert(Row {
             id,
-            app: self.find_app(row).get_name().to_owned(),
+            app: app.get_name().to_owned(),
             address: self.build_address(row, generation),
             state,
             weight: self.get_weight(row, generation),
-            metadata: BTreeMap::from([("release".to_owned(), format!("v{generation}"))]),
             ttl_seconds: None,
             check: None,
+            metadata,
         })
     }
 
