@@ -66,4 +66,4 @@ pub use row::{
     Row, State,
 };
 pub use visibility::OwnerVisibility;
-pub use writer::{OwnerInfo, Writer};
+pub use writer::{OwnerInfo, RowCursor, Writer};

@@ -27,10 +27,16 @@ pub(crate) fn get_home_bucket(directory: Span, app_hash: u32) -> usize {
 /// Yields the offset of every bucket, in probing order.
 #[inline]
 pub(crate) fn probe_buckets(directory: Span, app_hash: u32) -> impl Iterator<Item = usize> {
+    probe_from(directory, get_home_bucket(directory, app_hash))
+}
+
+/// Yields the offset of every bucket, from the one at `home` on.
+#[inline]
+pub(crate) fn probe_from(directory: Span, home: usize) -> impl Iterator<Item = usize> {
     let end = directory.offset + directory.count * BUCKET_WORDS;
     let advance =
         move |bucket: &usize| Some(if bucket + BUCKET_WORDS == end { directory.offset } else { bucket + BUCKET_WORDS });
-    std::iter::successors(Some(get_home_bucket(directory, app_hash)), advance).take(directory.count)
+    std::iter::successors(Some(home), advance).take(directory.count)
 }
 
 /// Calls `visit` with the offset and link of each slot that has `app_hash`, until it returns a value.

@@ -6,8 +6,11 @@ use super::{
 };
 use crate::layout::{
     Span,
-    directory::{BUCKET_SLOTS, BUCKET_WORDS, EMPTY_SLOT, decode_slot, get_home_bucket, iter_slots, probe_buckets},
+    directory::{
+        BUCKET_SLOTS, BUCKET_WORDS, EMPTY_SLOT, decode_slot, get_home_bucket, iter_slots, probe_buckets, probe_from,
+    },
     header,
+    trie::Link,
 };
 
 /// The directory grows by half when it has this many apps for each bucket of seven slots.
@@ -55,6 +58,30 @@ impl Directory {
     /// Yields the offset and content of each slot that is in use.
     pub(super) fn iter_apps<'a>(&self, heap: &'a Heap) -> impl Iterator<Item = (usize, u64)> + use<'a> {
         iter_slots(self.buckets, 0).map(|offset| (offset, heap.memory.load(offset))).filter(|slot| slot.1 != EMPTY_SLOT)
+    }
+
+    /// Yields the hash and root of each app, in ascending order of hash from `start` on.
+    pub(super) fn iter_sorted_slots<'a>(
+        &self,
+        heap: &'a Heap,
+        start: u32,
+    ) -> impl Iterator<Item = (u32, Link)> + use<'a> {
+        let buckets = self.buckets;
+        let homes =
+            (get_home_bucket(buckets, start)..buckets.offset + buckets.count * BUCKET_WORDS).step_by(BUCKET_WORDS);
+        homes.flat_map(move |home| {
+            let mut slots = Vec::new();
+            for bucket in probe_from(buckets, home) {
+                let is_selected = |&(app_hash, _): &_| app_hash >= start && get_home_bucket(buckets, app_hash) == home;
+                let words = (bucket..bucket + BUCKET_SLOTS).map(|offset| heap.memory.load(offset));
+                slots.extend(words.filter(|&slot| slot != EMPTY_SLOT).map(decode_slot).filter(is_selected));
+                if heap.memory.load(bucket + BUCKET_SLOTS) == 0 {
+                    break;
+                }
+            }
+            slots.sort_unstable_by_key(|slot| slot.0);
+            slots
+        })
     }
 
     /// Yields the offset of each bucket's overflow count, and its right value.

@@ -1,5 +1,6 @@
 //! The table's one writer, which is also the agent's row store.
 
+mod app_rows;
 mod bit_set;
 mod block_cache;
 mod commit;
@@ -24,7 +25,7 @@ mod validation;
 
 use std::{fmt, io, path::PathBuf, time::Instant};
 
-pub use self::topology::OwnerInfo;
+pub use self::{app_rows::RowCursor, topology::OwnerInfo};
 use self::{directory::Directory, heap::Heap, prefetch::PathScratch, rows::RowStore, topology::Topology, trie::Tries};
 use crate::{
     CapacityError, MAX_OWNERS, MAX_ROWS, OwnerIndex, OwnerVisibility, Reader, RegionIndex, Row,

@@ -57,6 +57,9 @@ fn check_routes(writer: &mut Writer) {
     expected.sort();
     actual.sort();
     assert_eq!(actual, expected);
+    let apps = Vec::from_iter(writer.iter_apps(None));
+    assert!(apps.iter().all(|&(app, row_count)| writer.iter_app_rows(app, None).count() == row_count));
+    assert_eq!(apps.iter().map(|app| app.1).sum::<usize>(), writer.get_total_row_count());
 }
 
 /// Makes one call that is chosen by `step`, unless it needs space that the table lacks.

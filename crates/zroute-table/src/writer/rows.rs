@@ -1,5 +1,7 @@
 //! The row records, and the writer's private index from owner and ID to record.
 
+use std::collections::BTreeSet;
+
 use arrayvec::ArrayVec;
 
 use super::{block_cache::PrefetchCounts, heap::Heap, id_index::IdIndex, trie::Toggle};
@@ -22,6 +24,20 @@ pub(super) struct Owner {
     records: IdIndex,
 }
 
+/// A row that is stored but in no trie.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct UnroutedRow {
+    pub(super) app_hash: u32,
+    pub(super) key: Key,
+    pub(super) offset: u32,
+}
+
+impl From<Toggle> for UnroutedRow {
+    fn from(Toggle { app_hash, key, entry, .. }: Toggle) -> Self {
+        Self { app_hash, key, offset: entry.get_offset() as u32 }
+    }
+}
+
 #[derive(Default)]
 pub(super) struct RowStore {
     pub(super) seed: u64,
@@ -32,6 +48,7 @@ pub(super) struct RowStore {
     pub(super) pending_insertion_count: usize,
     /// The offset and size of each record that the next commit retires.
     pub(super) replaced_records: Vec<(u32, u32)>,
+    pub(super) unrouted_rows: BTreeSet<UnroutedRow>,
     owners: Vec<Option<Owner>>,
     index_byte_count: usize,
     record_bytes: Vec<u8>,
@@ -45,7 +62,7 @@ const PREFETCH_BATCH_ROWS: usize = 32;
 const VALID_OWNER: &str = "the owner index was returned by add_owner and not removed";
 
 #[inline(always)]
-fn get_record(heap: &Heap, offset: usize) -> (RecordHeader, &[u8]) {
+pub(super) fn get_record(heap: &Heap, offset: usize) -> (RecordHeader, &[u8]) {
     let header = RecordHeader(heap.memory.load(offset));
     (header, heap.memory.get_bytes(offset, header.get_word_count()))
 }
@@ -99,7 +116,9 @@ impl RowStore {
     }
 
     pub(super) fn get_private_bytes(&self) -> usize {
+        // The nodes of a B-tree are about two thirds full.
         self.index_byte_count
+            + self.unrouted_rows.len() * size_of::<UnroutedRow>() * 3 / 2
             + self.owners.capacity() * size_of::<Owner>()
             + self.toggles.capacity() * size_of::<Toggle>()
             + self.replaced_records.capacity() * size_of::<(u32, u32)>()
@@ -155,7 +174,7 @@ impl RowStore {
     pub(super) fn withdraw_row(&mut self, heap: &mut Heap, owner: OwnerIndex, id: &str) {
         let Some(offset) = self.find_record(heap, owner, id) else { return };
         if is_indexed(heap, offset, self.get_owner(owner).min_routable_version) {
-            self.toggles.push(Toggle { is_removal: true, ..self.create_toggle(heap, offset) });
+            self.set_routed(heap, offset, false);
         }
         heap.memory.store(offset, heap.memory.load(offset) | WITHDRAWN_FLAG);
     }
@@ -202,9 +221,12 @@ impl RowStore {
         if let Some(replaced) = self.insert_record(heap, header, offset, row.id.as_bytes(), id_hash) {
             self.discard_record(heap, replaced, min_routable_version);
         }
+        let (app_hash, key) = (hash_label(row.app.as_bytes(), self.seed), Key::new(region.0, owner.0, id_hash));
+        let toggle = Toggle { app_hash, key, entry: Entry::from_record(header, offset), is_removal: false };
         if row.is_serving() && row.version >= min_routable_version {
-            let (app_hash, key) = (hash_label(row.app.as_bytes(), self.seed), Key::new(region.0, owner.0, id_hash));
-            self.push_toggle(Toggle { app_hash, key, entry: Entry::from_record(header, offset), is_removal: false });
+            self.push_toggle(toggle);
+        } else {
+            self.unrouted_rows.insert(toggle.into());
         }
     }
 
@@ -253,8 +275,10 @@ impl RowStore {
         let (header, id) = (get_record(heap, offset).0, get_id(heap, offset as u32));
         let id_hash = hash_label(id, self.seed);
         let min_routable_version = self.get_owner(OwnerIndex(header.get_owner())).min_routable_version;
-        if is_indexed(heap, offset, min_routable_version) != is_in_trie {
-            self.push_toggle(Toggle { is_removal: is_in_trie, ..self.create_toggle(heap, offset) });
+        match (is_indexed(heap, offset, min_routable_version), is_in_trie) {
+            (true, true) => {}
+            (false, false) => _ = self.unrouted_rows.insert(self.create_toggle(heap, offset).into()),
+            (is_routed, _) => self.set_routed(heap, offset, is_routed),
         }
         // A kill within an upsert leaves both records. No reader has seen that change, so either may stay.
         let Some(mut other) = self.insert_record(heap, header, offset, id, id_hash) else { return };
@@ -308,13 +332,20 @@ impl RowStore {
         if previous == version {
             return;
         }
-        let mut toggles = std::mem::take(&mut self.toggles);
         let offsets = prefetch_ahead(heap, &self.get_owner(owner).records).map(|offset| offset as usize);
         let changed = offsets.filter(|&offset| is_indexed(heap, offset, previous) != is_indexed(heap, offset, version));
-        let (is_removal, previous_length) = (version > previous, toggles.len());
-        toggles.extend(changed.map(|offset| Toggle { is_removal, ..self.create_toggle(heap, offset) }));
-        self.pending_insertion_count += if is_removal { 0 } else { toggles.len() - previous_length };
-        self.toggles = toggles;
+        Vec::from_iter(changed).into_iter().for_each(|offset| self.set_routed(heap, offset, version < previous));
+    }
+
+    /// Moves a current record between its trie and `unrouted_rows`.
+    fn set_routed(&mut self, heap: &Heap, offset: usize, is_routed: bool) {
+        let toggle = Toggle { is_removal: !is_routed, ..self.create_toggle(heap, offset) };
+        self.push_toggle(toggle);
+        if is_routed {
+            self.unrouted_rows.remove(&toggle.into())
+        } else {
+            self.unrouted_rows.insert(toggle.into())
+        };
     }
 
     pub(super) fn create_toggle(&self, heap: &Heap, offset: usize) -> Toggle {
@@ -331,8 +362,11 @@ impl RowStore {
 
     fn discard_record(&mut self, heap: &mut Heap, offset: usize, min_routable_version: u64) {
         heap.mark_record(offset, false);
+        let toggle = Toggle { is_removal: true, ..self.create_toggle(heap, offset) };
         if is_indexed(heap, offset, min_routable_version) {
-            self.toggles.push(Toggle { is_removal: true, ..self.create_toggle(heap, offset) });
+            self.toggles.push(toggle);
+        } else {
+            self.unrouted_rows.remove(&toggle.into());
         }
         let header = RecordHeader(heap.memory.load(offset));
         self.replaced_records.push((offset as u32, header.get_word_count() as u32));

@@ -1,5 +1,6 @@
 //! Tests of the route table through its public interface.
 
+mod app_rows;
 mod capacity;
 mod files;
 mod fixture;
