@@ -71,15 +71,32 @@ impl TestTable {
     }
 
     pub(crate) fn write_row(&self, node: &str, id: &str, app: &str, address: &str, state: State, weight: u16) {
+        let address = address.parse().unwrap();
+        self.commit_row(
+            node,
+            Row { id, app, address, state, weight, metadata: &[], version: 0, checksum: 0, health: &[] },
+        );
+    }
+
+    /// Commits `row` with the next version.
+    pub(crate) fn commit_row(&self, node: &str, row: Row<'_>) {
         let table = &mut *self.state.lock().unwrap();
         let owner = table.get_owner(node);
         table.version += 1;
-        let address = address.parse().unwrap();
-        let row =
-            Row { id, app, address, state, weight, metadata: &[], version: table.version, checksum: 0, health: &[] };
-        table.writer.reserve(1, id.len() + app.len()).unwrap();
-        table.writer.upsert_row(owner, &row);
+        table.writer.reserve(1, row.id.len() + row.app.len() + row.metadata.len()).unwrap();
+        table.writer.upsert_row(owner, &Row { version: table.version, ..row });
         table.writer.commit();
+    }
+
+    /// Makes the rows of `node` last known routes.
+    pub(crate) fn set_node_unconfirmed(&self, node: &str) {
+        let table = &mut *self.state.lock().unwrap();
+        let owner = table.get_owner(node);
+        table.writer.set_owner_visibility(owner, OwnerVisibility::LastKnown);
+    }
+
+    pub(crate) fn set_rows_missing(&self, are_rows_missing: bool) {
+        self.state.lock().unwrap().writer.set_rows_missing(are_rows_missing);
     }
 
     pub(crate) fn set_node_alive(&self, node: &str, is_alive: bool) {

@@ -1,6 +1,6 @@
 //! Authoritative DNS for `zroute.internal`, answered from the route table over UDP and TCP.
 //!
-//! [`DnsServer::start`] binds both sockets and serves them until the server is dropped. Every query
+//! [`DnsServer::start`] serves a pair of sockets until the server is dropped. Every query
 //! reads the table and nothing is cached, so an answer is never older than the table.
 //! `docs/dns.md` lists the names and response codes.
 
@@ -16,7 +16,7 @@ mod tcp;
 mod udp;
 mod zone;
 
-pub use server::DnsServer;
+pub use server::{DnsServer, DnsSockets};
 pub use statistics::DnsStatistics;
 pub use tcp::MAX_TCP_CONNECTIONS;
 pub use zone::MAX_ANSWER_INSTANCES;

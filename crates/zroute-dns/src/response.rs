@@ -4,12 +4,13 @@
 //! because every owner name is at a known offset, which avoids a search and an allocation per label
 //! (see `journal/frontends.md`).
 
-use std::net::{IpAddr, SocketAddr};
+use std::net::IpAddr;
 
 use hickory_proto::ProtoError;
 use hickory_proto::op::{Edns, Header, HeaderCounts, Metadata, Query};
 use hickory_proto::rr::{DNSClass, Record, RecordType};
 use hickory_proto::serialize::binary::{BinEncodable, BinEncoder};
+use zroute_table::InstanceRef;
 
 use crate::name::{ZONE_WIRE_NAME, write_target_name};
 
@@ -85,8 +86,8 @@ impl ResponseWriter {
 
     /// Returns an upper bound on the number of answers of `record_type` for `app` that fit.
     pub(crate) fn estimate_capacity(&self, record_type: RecordType, app: &str) -> usize {
-        /// The fixed fields, then a target with a region of one letter, without the letters of the app.
-        const MIN_SERVICE_LENGTH: usize = 18 + 20 + ZONE_WIRE_NAME.len();
+        /// The fixed fields, then a target with an ID and a region of one letter, without the letters of the app.
+        const MIN_SERVICE_LENGTH: usize = 18 + 14 + ZONE_WIRE_NAME.len();
         let min_answer_length = match record_type {
             RecordType::SRV => MIN_SERVICE_LENGTH + app.len(),
             RecordType::AAAA => 28,
@@ -120,7 +121,8 @@ impl ResponseWriter {
     }
 
     /// Adds an SRV answer if it fits, and its target's address to the additional section if that fits too.
-    pub(crate) fn add_service(&mut self, priority: u16, weight: u16, address: SocketAddr, region: &str, app: &str) {
+    pub(crate) fn add_service(&mut self, priority: u16, weight: u16, instance: &InstanceRef<'_>, app: &str) {
+        let address = instance.address;
         let mut target_offset = 0;
         write_pointer(&mut self.message, HEADER_LENGTH);
         write_record(&mut self.message, RecordType::SRV, |output| {
@@ -129,7 +131,7 @@ impl ResponseWriter {
             }
             target_offset = output.len();
             // RFC 2782 forbids compression of the target.
-            write_target_name(output, address, region, app);
+            write_target_name(output, instance, app);
         });
 
         if target_offset <= MAX_POINTER_OFFSET {

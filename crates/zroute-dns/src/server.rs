@@ -4,10 +4,11 @@ use std::io;
 use std::net::{SocketAddr, TcpListener, UdpSocket};
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
 
 use tokio::sync::watch;
 use tokio::task::LocalSet;
-use zroute_table::Reader;
+use zroute_table::HistoryReader;
 
 use crate::responder::Responder;
 use crate::statistics::{Counters, DnsStatistics};
@@ -18,6 +19,29 @@ use crate::zone::Zone;
 /// For port 0: how many ephemeral TCP ports are tried before giving up on one that is also free for UDP.
 const MAX_BIND_ATTEMPTS: usize = 16;
 
+/// The two sockets of one address.
+#[derive(Debug)]
+pub struct DnsSockets {
+    /// A bound socket.
+    pub udp: UdpSocket,
+    /// A listening socket.
+    pub tcp: TcpListener,
+}
+
+impl DnsSockets {
+    /// Binds `address` for UDP and TCP. Port 0 selects a port that is free for both.
+    pub fn bind(address: SocketAddr) -> io::Result<Self> {
+        let mut attempt_count = 1;
+        loop {
+            let tcp = TcpListener::bind(address)?;
+            match UdpSocket::bind(tcp.local_addr()?) {
+                Err(_) if address.port() == 0 && attempt_count < MAX_BIND_ATTEMPTS => attempt_count += 1,
+                result => return Ok(Self { udp: result?, tcp }),
+            }
+        }
+    }
+}
+
 /// A running DNS server with one thread for UDP and one for TCP. Dropping it stops both.
 pub struct DnsServer {
     address: SocketAddr,
@@ -27,10 +51,10 @@ pub struct DnsServer {
 }
 
 impl DnsServer {
-    /// Binds `address` for UDP and TCP (port 0 selects a free port) and answers from `table`.
-    /// The response is SERVFAIL for as long as the table is not fresh.
-    pub fn start(address: SocketAddr, table: Reader) -> io::Result<Self> {
-        let (socket, listener) = bind_sockets(address)?;
+    /// Answers from `table`. The response is SERVFAIL for as long as the table is not fresh, but queries stay queued in
+    /// the sockets until it first is, for at most `startup_timeout`.
+    pub fn start(sockets: DnsSockets, table: HistoryReader, startup_timeout: Duration) -> io::Result<Self> {
+        let DnsSockets { udp: socket, tcp: listener } = sockets;
         configure_socket(&socket)?;
         listener.set_nonblocking(true)?;
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
@@ -46,8 +70,14 @@ impl DnsServer {
         let mut tcp_shutdown = udp_shutdown.clone();
         let mut server = Self { address: socket.local_addr()?, counters: counters.clone(), shutdown, threads: vec![] };
 
-        server.spawn_thread("dns-udp", move || serve_udp(&socket, udp_responder, &udp_shutdown))?;
+        let deadline = Instant::now() + startup_timeout;
+        let (udp_table, tcp_table) = (table.clone(), table);
+        server.spawn_thread("dns-udp", move || {
+            udp_table.wait_until_fresh(deadline);
+            serve_udp(&socket, udp_responder, &udp_shutdown);
+        })?;
         server.spawn_thread("dns-tcp", move || {
+            tcp_table.wait_until_fresh(deadline);
             LocalSet::new().block_on(&runtime, async {
                 tokio::select! {
                     () = serve_tcp(listener, tcp_responder, counters) => {}
@@ -80,17 +110,6 @@ impl Drop for DnsServer {
         for thread in self.threads.drain(..) {
             // The panic hook has already reported a panic of the thread.
             let _ = thread.join();
-        }
-    }
-}
-
-fn bind_sockets(address: SocketAddr) -> io::Result<(UdpSocket, TcpListener)> {
-    let mut attempt_count = 1;
-    loop {
-        let listener = TcpListener::bind(address)?;
-        match UdpSocket::bind(listener.local_addr()?) {
-            Err(_) if address.port() == 0 && attempt_count < MAX_BIND_ATTEMPTS => attempt_count += 1,
-            result => return Ok((result?, listener)),
         }
     }
 }

@@ -29,6 +29,7 @@ pub(crate) fn configure_socket(socket: &UdpSocket) -> io::Result<()> {
     } else {
         setsockopt(socket, sockopt::Ipv6RecvPacketInfo, &ip.is_unspecified())?;
     }
+    socket.set_nonblocking(false)?;
     socket.set_read_timeout(Some(SHUTDOWN_POLL_INTERVAL))
 }
 

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use foldhash::HashSet;
 use hickory_proto::op::{Query as Question, ResponseCode};
 use hickory_proto::rr::{DNSClass, RecordType};
-use zroute_table::{InstanceBuffer, LookupError, Order, Query, Reader, Scope};
+use zroute_table::{HistoryReader, InstanceBuffer, LookupError, Order, Query, Scope};
 
 use crate::name::{ParsedName, Prefix, hash_address, parse_name};
 use crate::response::{ResponseWriter, Section};
@@ -13,9 +13,8 @@ use crate::response::{ResponseWriter, Section};
 /// Most instances that an answer is drawn from, also over TCP. It bounds the work per query.
 pub const MAX_ANSWER_INSTANCES: usize = 256;
 
-/// Numbers of instances among which an SRV target is searched, in turn. A target is one of its region's first
-/// [`MAX_ANSWER_INSTANCES`]; the last limit allows for instances added since the SRV answer.
-const TARGET_SEARCH_LIMITS: [usize; 3] = [8, 64, 2 * MAX_ANSWER_INSTANCES];
+/// HAProxy divides an SRV weight by this, rounding up.
+const WEIGHT_SCALE: u16 = 256;
 
 /// Whether the queried name exists, or an error if the table cannot tell.
 type NameResult = Result<bool, LookupError<()>>;
@@ -26,7 +25,7 @@ pub(crate) struct Zone {
 }
 
 impl Zone {
-    pub(crate) fn new(table: Reader) -> Self {
+    pub(crate) fn new(table: HistoryReader) -> Self {
         let apps = AppRecords { table, instances: InstanceBuffer::default(), written: HashSet::default() };
         Self { name_buffer: String::new(), apps }
     }
@@ -49,7 +48,7 @@ impl Zone {
             ParsedName::App { app, scope, prefix } => {
                 self.apps.write_answers(&AppQuestion { app, scope, prefix, record_type, rotation }, writer)
             }
-            _ if !self.apps.table.is_fresh() => return ResponseCode::ServFail,
+            _ if !self.apps.table.get_table().is_fresh() => return ResponseCode::ServFail,
             ParsedName::Nonexistent => Ok(false),
             ParsedName::Apex => {
                 match record_type {
@@ -75,7 +74,7 @@ impl Zone {
 struct AppQuestion<'a> {
     app: &'a str,
     scope: Scope<'a>,
-    prefix: Prefix,
+    prefix: Prefix<'a>,
     record_type: RecordType,
     rotation: u16,
 }
@@ -88,7 +87,7 @@ impl AppQuestion<'_> {
 }
 
 struct AppRecords {
-    table: Reader,
+    table: HistoryReader,
     instances: InstanceBuffer,
     /// The addresses in the answer so far. A record set has no duplicates (RFC 2181, section 5).
     written: HashSet<SocketAddr>,
@@ -102,7 +101,10 @@ impl AppRecords {
             (Prefix::None, SRV) | (Prefix::Service, SRV | ANY) => {
                 self.fill_response(question, writer, Self::write_services)
             }
-            (Prefix::Target(hash), _) => self.write_target(question, hash, writer),
+            (Prefix::Target { id, region, hash }, _) => {
+                self.table.lookup_id_into(question.app, region, id, &mut self.instances)?;
+                Ok(hash.map_or(!self.instances.is_empty(), |hash| self.write_target(question, hash, writer)))
+            }
             _ => self.load_instances(question, 1),
         }
     }
@@ -151,31 +153,26 @@ impl AppRecords {
 
     fn write_services(&mut self, question: &AppQuestion<'_>, writer: &mut ResponseWriter) {
         let (mut priority, mut previous_rank) = (0, None);
+        let max_weight = self.instances.iter().map(|instance| instance.weight).fold(1, u16::max);
+        let weight_scale = WEIGHT_SCALE.min(u16::MAX / max_weight);
         for instance in self.instances.iter().filter(|instance| self.written.insert(instance.address)) {
             if previous_rank.replace(instance.region_rank).is_some_and(|rank| rank != instance.region_rank) {
                 priority += 1;
             }
-            writer.add_service(priority, instance.weight, instance.address, instance.region, question.app);
+            writer.add_service(priority, instance.weight * weight_scale, &instance, question.app);
             if writer.is_truncated() {
                 break;
             }
         }
     }
 
-    fn write_target(&mut self, question: &AppQuestion<'_>, hash: u64, writer: &mut ResponseWriter) -> NameResult {
-        for limit in TARGET_SEARCH_LIMITS {
-            self.load_instances(question, limit)?;
-            let mut addresses = self.instances.iter().map(|instance| instance.address);
-            if let Some(address) = addresses.find(|&address| hash_address(address) == hash) {
-                if question.accepts_address(address) {
-                    writer.add_address(address.ip());
-                }
-                return Ok(true);
-            }
-            if self.instances.len() < limit {
-                break;
-            }
+    /// Returns whether one of the loaded instances has the address with this `hash`.
+    fn write_target(&self, question: &AppQuestion<'_>, hash: u32, writer: &mut ResponseWriter) -> bool {
+        let address =
+            self.instances.iter().map(|instance| instance.address).find(|&address| hash_address(address) == hash);
+        if let Some(address) = address.filter(|&address| question.accepts_address(address)) {
+            writer.add_address(address.ip());
         }
-        Ok(false)
+        address.is_some()
     }
 }

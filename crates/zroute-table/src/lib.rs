@@ -58,8 +58,8 @@ mod writer;
 
 pub use error::{CapacityError, LookupError, OpenError};
 pub use reader::{
-    Instance, InstanceBuffer, InstanceRef, MAX_EXCLUDED_ROUTES, Order, Query, Reader, Route, STALE_TIMEOUT, Scope,
-    Selection,
+    HistoryReader, Instance, InstanceBuffer, InstanceRef, MAX_EXCLUDED_ROUTES, Order, Query, Reader, Route,
+    STALE_TIMEOUT, Scope, Selection,
 };
 pub use row::{
     HealthVerdict, MAX_HEALTH_BYTES, MAX_METADATA_BYTES, MAX_OWNERS, MAX_REGIONS, MAX_ROWS, OwnerIndex, RegionIndex,

@@ -1,16 +1,17 @@
-//! Endpoint resources, which are read and encoded once for all the streams that subscribe to them.
+//! Endpoint resources, which are polled, read and encoded once for all the streams that subscribe to them.
 
 use std::collections::HashMap;
-use std::sync::{Arc, Mutex, OnceLock, PoisonError, Weak};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError, Weak};
 
 use envoy_types::pb::google::protobuf::Any;
-use zroute_table::{LookupError, Reader};
+use tokio::sync::Notify;
+use zroute_table::{HistoryReader, LookupError, Reader};
 
-use crate::endpoints::Tier;
-use crate::resources::build_load_assignment;
+use crate::endpoints::{Tier, intersect_tiers, read_tiers};
+use crate::resources::{build_load_assignment, parse_app};
 
-/// The result of [`Reader::get_app_stamp`].
-pub(crate) type Stamp = Result<u64, LookupError<u64>>;
+/// Whether the table is fresh, and the result of [`Reader::get_app_stamp`].
+type Stamp = (bool, Result<u64, LookupError<u64>>);
 
 /// The content of one endpoint resource.
 pub(crate) struct Assignment {
@@ -19,52 +20,118 @@ pub(crate) struct Assignment {
 }
 
 impl Assignment {
-    pub(crate) fn new(tiers: Vec<Tier>) -> Arc<Self> {
-        Arc::new(Self { tiers, encoded: OnceLock::new() })
-    }
-
     /// `name` must be the same in every call.
     pub(crate) fn encode(&self, name: &str) -> Any {
         self.encoded.get_or_init(|| build_load_assignment(name, &self.tiers)).clone()
     }
 }
 
-/// The latest assignment of each resource name, for as long as a stream holds it.
-#[derive(Clone, Default)]
-pub(crate) struct AssignmentCache(Arc<Mutex<HashMap<String, CacheEntry>>>);
+/// The latest assignment of each resource name that a stream subscribes to.
+#[derive(Clone)]
+pub(crate) struct AssignmentCache {
+    table: HistoryReader,
+    entries: Arc<Mutex<HashMap<String, Weak<Mutex<Entry>>>>>,
+}
 
-struct CacheEntry {
-    stamp: u64,
-    assignment: Weak<Assignment>,
+#[derive(Default)]
+struct Entry {
+    /// Empty if the name cannot denote an app; the resource then has no endpoint.
+    app: String,
+    /// `None` while nothing is known about the app.
+    assignment: Option<Arc<Assignment>>,
+    /// The stamp that describes `assignment`.
+    stamp: Option<Stamp>,
+    /// The subscribed streams, by the address of their `Notify`.
+    subscribers: HashMap<usize, Arc<Notify>>,
+}
+
+/// One stream's subscription to one resource name.
+pub(crate) struct AssignmentHandle {
+    entry: Arc<Mutex<Entry>>,
+    subscriber_key: usize,
 }
 
 impl AssignmentCache {
-    pub(crate) fn get_assignment(&self, name: &str, stamp: u64) -> Option<Arc<Assignment>> {
-        let entries = self.0.lock().unwrap_or_else(PoisonError::into_inner);
-        entries.get(name).filter(|entry| entry.stamp == stamp)?.assignment.upgrade()
+    pub(crate) fn new(table: HistoryReader) -> Self {
+        Self { table, entries: Arc::default() }
     }
 
-    pub(crate) fn insert_assignment(&self, name: &str, stamp: u64, assignment: &Arc<Assignment>) {
-        let mut entries = self.0.lock().unwrap_or_else(PoisonError::into_inner);
-        // Unused entries go before the map would grow, which bounds it by the subscribed names.
-        if entries.len() == entries.capacity() {
-            entries.retain(|_, entry| entry.assignment.strong_count() > 0);
-            let used_count = entries.len();
-            entries.shrink_to(2 * used_count);
-            entries.reserve(used_count);
-        }
-        entries.insert(name.to_owned(), CacheEntry { stamp, assignment: Arc::downgrade(assignment) });
+    pub(crate) fn get_table(&self) -> &Reader {
+        self.table.get_table()
     }
+
+    /// Notifies `subscriber` of each change of the resource `name`, until the handle is dropped.
+    pub(crate) fn subscribe(&self, name: &str, subscriber: &Arc<Notify>) -> AssignmentHandle {
+        let mut entries = lock(&self.entries);
+        let entry = entries.get(name).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let entry = Arc::new(Mutex::new(Entry { app: parse_app(name).unwrap_or_default(), ..Entry::default() }));
+            entries.insert(name.to_owned(), Arc::downgrade(&entry));
+            entry
+        });
+        let subscriber_key = Arc::as_ptr(subscriber).addr();
+        lock(&entry).refresh_assignment(&self.table);
+        lock(&entry).subscribers.insert(subscriber_key, subscriber.clone());
+        AssignmentHandle { entry, subscriber_key }
+    }
+
+    /// Compares every subscribed resource with the table, and removes the others.
+    pub(crate) fn refresh_assignments(&self) {
+        lock(&self.entries)
+            .retain(|_, entry| entry.upgrade().map(|entry| lock(&entry).refresh_assignment(&self.table)).is_some());
+    }
+}
+
+impl Entry {
+    fn refresh_assignment(&mut self, table: &HistoryReader) {
+        if self.stamp.as_ref().is_some_and(|stamp| *stamp == get_stamp(table.get_table(), &self.app)) {
+            return;
+        }
+        let (result, stamp) = read_with_stamp(table.get_table(), &self.app, || read_tiers(table, &self.app));
+        // Freshness can change and change back without a trace in the stamps.
+        self.stamp = stamp.filter(|(is_fresh, _)| *is_fresh == result.is_ok());
+        let tiers = match (result, &self.assignment) {
+            (Ok(tiers), _) => tiers,
+            // A stale table may have missed a stop, so it adds nothing. What it knows to be gone is still removed.
+            (Err(LookupError::Stale(last_known)), Some(previous)) => intersect_tiers(&previous.tiers, &last_known),
+            (Err(_), _) => return,
+        };
+        if self.assignment.as_ref().is_none_or(|previous| previous.tiers != tiers) {
+            self.assignment = Some(Arc::new(Assignment { tiers, encoded: OnceLock::new() }));
+            self.subscribers.values().for_each(|subscriber| subscriber.notify_one());
+        }
+    }
+}
+
+impl AssignmentHandle {
+    /// Returns the latest assignment, which is the same allocation until it changes.
+    pub(crate) fn get_assignment(&self) -> Option<Arc<Assignment>> {
+        lock(&self.entry).assignment.clone()
+    }
+}
+
+impl Drop for AssignmentHandle {
+    fn drop(&mut self) {
+        lock(&self.entry).subscribers.remove(&self.subscriber_key);
+    }
+}
+
+/// Locks `mutex`, also after a panic of another task.
+pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+fn get_stamp(table: &Reader, app: &str) -> Stamp {
+    (table.is_fresh(), table.get_app_stamp(app))
 }
 
 /// Calls `read`, and returns the stamp of `app` that describes its result, unless the table changed meanwhile.
 ///
 /// A stamp from before the read is not enough. An app without instances always has the same one, so the stop of an instance
 /// that started during the read would go unnoticed.
-pub(crate) fn read_with_stamp<T>(table: &Reader, app: &str, read: impl FnOnce() -> T) -> (T, Option<Stamp>) {
-    let (table_stamp, app_stamp) = (table.get_table_stamp(), table.get_app_stamp(app));
+fn read_with_stamp<T>(table: &Reader, app: &str, read: impl FnOnce() -> T) -> (T, Option<Stamp>) {
+    let (table_stamp, app_stamp) = (table.get_table_stamp(), get_stamp(table, app));
     let result = read();
-    let is_unchanged = table.get_app_stamp(app) == app_stamp && table.get_table_stamp() == table_stamp;
+    let is_unchanged = get_stamp(table, app) == app_stamp && table.get_table_stamp() == table_stamp;
     (result, is_unchanged.then_some(app_stamp))
 }
 
@@ -81,15 +148,20 @@ mod tests {
             table.stop_instance("nrt-1", "a", "shop");
         };
         assert_eq!(read_with_stamp(&table.reader, "shop", start_and_stop).1, None);
-        assert_eq!(read_with_stamp(&table.reader, "shop", || ()).1, Some(table.reader.get_app_stamp("shop")));
+        assert_eq!(read_with_stamp(&table.reader, "shop", || ()).1, Some(get_stamp(&table.reader, "shop")));
     }
 
     #[test]
     fn the_cache_keeps_only_assignments_that_are_in_use() {
-        let (cache, used) = (AssignmentCache::default(), Assignment::new(Vec::new()));
-        cache.insert_assignment("used", 1, &used);
-        (0..10_000).for_each(|index| cache.insert_assignment(&index.to_string(), 1, &Assignment::new(Vec::new())));
-        assert!(cache.0.lock().unwrap().len() < 10);
-        assert!(cache.get_assignment("used", 1).is_some() && cache.get_assignment("used", 2).is_none());
+        let table = TestTable::create();
+        let cache = AssignmentCache::new(HistoryReader::new(table.reader.clone()));
+        let handle = cache.subscribe("used", &Arc::default());
+        for index in 0..10_000 {
+            cache.subscribe(&index.to_string(), &Arc::default());
+            cache.subscribe("used", &Arc::default());
+        }
+        cache.refresh_assignments();
+        assert!(lock(&cache.entries).keys().eq(["used"]));
+        assert_eq!(lock(&handle.entry).subscribers.len(), 1);
     }
 }

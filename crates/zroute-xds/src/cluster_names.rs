@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use envoy_types::pb::envoy::config::core::v3::Node;
 use envoy_types::pb::google::protobuf::{Value, value::Kind};
 use tonic::Status;
-use zroute_table::Reader;
+use zroute_table::{LookupError, Reader};
 
 use crate::resources::parse_app;
 use crate::subscription::MAX_RESOURCE_NAMES;
@@ -43,6 +43,10 @@ impl WildcardClusters {
         Ok(Self { names: Some(names), is_configured: true, ..Self::default() })
     }
 
+    pub(crate) fn is_configured(&self) -> bool {
+        self.is_configured
+    }
+
     pub(crate) fn get_names(&self) -> Option<&BTreeSet<String>> {
         self.names.as_ref()
     }
@@ -50,15 +54,20 @@ impl WildcardClusters {
     /// Lists the table's apps if that is due, and returns whether they changed.
     ///
     /// With too many apps the list stays as it is. Ending the stream would also end the endpoint updates.
-    pub(crate) fn refresh_names(&mut self, table: &Reader) -> bool {
-        if self.is_configured || self.next_listing_time.is_some_and(|time| Instant::now() < time) {
+    ///
+    /// Absence deletes a cluster, so while the table may lack apps, the list also has `client_clusters`, and is not made
+    /// until they are known.
+    pub(crate) fn refresh_names(&mut self, table: &Reader, client_clusters: Option<&BTreeSet<String>>) -> bool {
+        if self.next_listing_time.is_some_and(|time| Instant::now() < time) {
             return false;
         }
         let stamp = table.get_table_stamp().ok();
-        if stamp.is_none() || stamp == self.listed_stamp {
+        if stamp.is_none() || stamp == self.listed_stamp || (table.are_rows_missing() && client_clusters.is_none()) {
             return false;
         }
-        let Ok(apps) = table.list_apps() else { return false };
+        let result = table.list_apps();
+        let has_every_app = result.is_ok();
+        let Ok(apps) = result.or_else(LookupError::into_last_known) else { return false };
         self.listed_stamp = stamp;
         if apps.len() > MAX_RESOURCE_NAMES {
             tracing::warn!(
@@ -70,7 +79,9 @@ impl WildcardClusters {
             return false;
         }
         self.next_listing_time = Some(Instant::now() + LISTING_INTERVAL);
-        let previous_names = self.names.replace(apps.into_iter().collect());
+        let retained_names =
+            client_clusters.into_iter().flatten().filter(|name| !has_every_app && parse_app(name).is_some());
+        let previous_names = self.names.replace(apps.into_iter().chain(retained_names.cloned()).collect());
         previous_names != self.names
     }
 }

@@ -4,65 +4,34 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use envoy_types::pb::google::protobuf::Any;
-use zroute_table::{LookupError, Reader};
+use tokio::sync::Notify;
 
-use crate::assignments::{Assignment, AssignmentCache, Stamp, read_with_stamp};
-use crate::endpoints::{intersect_tiers, read_tiers};
-use crate::resources::parse_app;
+use crate::assignments::{Assignment, AssignmentCache, AssignmentHandle};
 
 /// A response ends after this many bytes, well below gRPC's default limit of 4 MiB. The rest follows.
 const MAX_RESPONSE_BYTES: usize = 1 << 20;
 
 /// One subscribed resource name.
-#[derive(Default)]
 struct Resource {
-    /// `None` if the name cannot denote an app; the resource is then empty.
-    app: Option<String>,
+    handle: AssignmentHandle,
+    /// `None` if the resource is to be sent even if it is unchanged.
     sent: Option<Arc<Assignment>>,
-    /// The app's stamp when it was last compared with `sent`.
-    stamp: Option<Stamp>,
-    needs_resend: bool,
     /// Set after the rejection of a response with several resources. This one may be the cause.
     needs_own_response: bool,
 }
 
 impl Resource {
     /// Returns the assignment to send, if the client needs any, and records it as sent.
-    fn take_update(&mut self, name: &str, table: &Reader, cache: &AssignmentCache) -> Option<&Assignment> {
-        let assignment = self.read_assignment(name, table, cache)?;
-        let is_needed = self.needs_resend || self.sent.as_ref().is_none_or(|sent| sent.tiers != assignment.tiers);
-        Some(&**self.sent.insert(assignment)).filter(|_| is_needed)
-    }
-
-    /// Returns `None` if the app is unchanged, or if nothing is known about it.
-    fn read_assignment(&mut self, name: &str, table: &Reader, cache: &AssignmentCache) -> Option<Arc<Assignment>> {
-        let app = self.app.as_deref().unwrap_or_default();
-        let stamp = table.get_app_stamp(app);
-        if self.stamp.as_ref() == Some(&stamp) {
-            return None;
-        }
-        if let Some(assignment) = stamp.as_ref().ok().and_then(|&stamp| cache.get_assignment(name, stamp)) {
-            self.stamp = Some(stamp);
-            return Some(assignment);
-        }
-        let (result, stamp) = read_with_stamp(table, app, || read_tiers(table, app));
-        // Freshness can change and change back without a trace in the stamps.
-        self.stamp = stamp.filter(|stamp| stamp.is_ok() == result.is_ok());
-        let tiers = match result {
-            Ok(tiers) => tiers,
-            // A stale table may have missed a stop, so it adds nothing. What it knows to be gone is still removed.
-            Err(LookupError::Stale(last_known)) => intersect_tiers(&self.sent.as_ref()?.tiers, &last_known),
-            Err(LookupError::Corrupt) => return None,
-        };
-        let assignment = Assignment::new(tiers);
-        if let Some(Ok(stamp)) = self.stamp {
-            cache.insert_assignment(name, stamp, &assignment);
-        }
-        Some(assignment)
+    fn take_update(&mut self) -> Option<Arc<Assignment>> {
+        let assignment = self.handle.get_assignment()?;
+        let previous = self.sent.replace(assignment.clone());
+        let is_unchanged =
+            previous.is_some_and(|sent| Arc::ptr_eq(&sent, &assignment) || sent.tiers == assignment.tiers);
+        (!is_unchanged).then_some(assignment)
     }
 }
 
-/// The endpoint resources of one stream. A scan compares each with the table, and may span several responses.
+/// The endpoint resources of one stream. A scan compares each with the cache, and may span several responses.
 #[derive(Default)]
 pub(crate) struct EndpointUpdates {
     resources: BTreeMap<String, Resource>,
@@ -73,11 +42,15 @@ pub(crate) struct EndpointUpdates {
 }
 
 impl EndpointUpdates {
-    pub(crate) fn set_names(&mut self, names: &BTreeSet<String>) {
+    /// `changes` is notified when a scan should be scheduled.
+    pub(crate) fn set_names(&mut self, names: &BTreeSet<String>, cache: &AssignmentCache, changes: &Arc<Notify>) {
         self.resources.retain(|name, _| names.contains(name));
         for name in names {
             if !self.resources.contains_key(name) {
-                self.resources.insert(name.clone(), Resource { app: parse_app(name), ..Resource::default() });
+                self.resources.insert(
+                    name.clone(),
+                    Resource { handle: cache.subscribe(name, changes), sent: None, needs_own_response: false },
+                );
                 self.is_scan_due = true;
             }
         }
@@ -90,8 +63,7 @@ impl EndpointUpdates {
     /// Sends the resource `name` again even if it is unchanged.
     pub(crate) fn schedule_resend(&mut self, name: &str) {
         if let Some(resource) = self.resources.get_mut(name) {
-            resource.needs_resend = true;
-            resource.stamp = None;
+            resource.sent = None;
             self.is_scan_due = true;
         }
     }
@@ -109,7 +81,7 @@ impl EndpointUpdates {
     }
 
     /// Returns the resources of the next response, or none if the client is up to date.
-    pub(crate) fn collect_updates(&mut self, table: &Reader, cache: &AssignmentCache) -> Vec<Any> {
+    pub(crate) fn collect_updates(&mut self) -> Vec<Any> {
         let (mut updates, mut byte_count) = (Vec::new(), 0);
         while updates.is_empty()
             && let Some(cursor) =
@@ -121,12 +93,12 @@ impl EndpointUpdates {
                     self.scan_cursor = Some(name.clone());
                     break;
                 }
-                let Some(assignment) = resource.take_update(name, table, cache) else { continue };
+                let Some(assignment) = resource.take_update() else { continue };
                 let update = assignment.encode(name);
                 byte_count += if resource.needs_own_response { MAX_RESPONSE_BYTES } else { update.value.len() };
                 updates.push(update);
                 self.last_response_names.push(name.clone());
-                (resource.needs_resend, resource.needs_own_response) = (false, false);
+                resource.needs_own_response = false;
             }
         }
         updates

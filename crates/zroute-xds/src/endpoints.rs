@@ -3,21 +3,30 @@
 use std::collections::HashSet;
 use std::net::SocketAddr;
 
-use zroute_table::{InstanceBuffer, LookupError, Order, Query, Reader, Scope};
+use zroute_table::{HistoryReader, InstanceBuffer, LookupError, Order, Query, Scope};
 
 /// Most endpoints of one app. A larger app is sent as a stable subset of its nearest instances.
 pub const MAX_ENDPOINTS_PER_APP: usize = 1000;
 
+/// Most encoded bytes of metadata of one app's endpoints. With it, a response stays below gRPC's default limit of 4 MiB.
+const MAX_METADATA_BYTES_PER_APP: usize = 2 << 20;
+
+/// Upper bound on the bytes that protobuf adds to a key and its value.
+const METADATA_ENTRY_OVERHEAD: usize = 12;
+
 /// Envoy rejects a priority above 128.
 const MAX_TIERS: usize = 128;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Endpoint {
-    pub(crate) address: SocketAddr,
     pub(crate) weight: u16,
+    pub(crate) address: SocketAddr,
+    pub(crate) id: String,
+    pub(crate) node: String,
+    pub(crate) metadata: Vec<(String, String)>,
 }
 
-/// The endpoints of one region, sorted and never empty.
+/// The endpoints of one region, sorted by weight and never empty.
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) struct Tier {
     pub(crate) region: String,
@@ -26,19 +35,27 @@ pub(crate) struct Tier {
 
 /// Returns the routable instances of `app` by region, nearest first. gRPC rejects a repeated address,
 /// so only the nearest instance at each address is kept.
-pub(crate) fn read_tiers(table: &Reader, app: &str) -> Result<Vec<Tier>, LookupError<Vec<Tier>>> {
+pub(crate) fn read_tiers(table: &HistoryReader, app: &str) -> Result<Vec<Tier>, LookupError<Vec<Tier>>> {
     let mut instances = InstanceBuffer::default();
     let query = Query { limit: MAX_ENDPOINTS_PER_APP, scope: Scope::All, order: Order::Stable };
     let result = table.lookup_into(app, query, &mut instances);
 
     let mut addresses = HashSet::with_capacity(instances.len());
     let mut tiers = Vec::<Tier>::new();
+    let mut metadata_bytes = 0;
     for instance in instances.iter() {
         let address = SocketAddr::new(instance.address.ip().to_canonical(), instance.address.port());
         if !addresses.insert(address) {
             continue;
         }
-        let endpoint = Endpoint { address, weight: instance.weight };
+        let metadata =
+            Vec::from_iter(instance.decode_metadata().into_iter().map(|(key, value)| (key.into(), value.into())));
+        metadata_bytes += instance.metadata.len() + METADATA_ENTRY_OVERHEAD * metadata.len();
+        if metadata_bytes > MAX_METADATA_BYTES_PER_APP {
+            break;
+        }
+        let endpoint =
+            Endpoint { weight: instance.weight, address, id: instance.id.into(), node: instance.node.into(), metadata };
         match tiers.last_mut() {
             Some(tier) if tier.region == instance.region => tier.endpoints.push(endpoint),
             _ => tiers.push(Tier { region: instance.region.to_owned(), endpoints: vec![endpoint] }),

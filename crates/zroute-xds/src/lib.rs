@@ -1,6 +1,6 @@
 //! An xDS management server for Envoy and gRPC: state-of-the-world ADS, answered from the route table.
 //!
-//! [`XdsServer::start`] binds the socket and serves it on one thread until the server is dropped.
+//! [`XdsServer::start`] serves a listening socket on one thread until the server is dropped.
 //! `docs/xds.md` describes the resources and the protocol behavior.
 
 #![forbid(unsafe_code)]
@@ -9,6 +9,7 @@ mod assignments;
 mod cluster_names;
 mod endpoint_updates;
 mod endpoints;
+mod quota;
 mod resources;
 mod server;
 mod service;
@@ -20,7 +21,7 @@ mod subscription;
 mod test_table;
 
 pub use endpoints::MAX_ENDPOINTS_PER_APP;
+pub use quota::MAX_STREAMS;
 pub use server::XdsServer;
-pub use service::MAX_STREAMS;
 pub use statistics::XdsStatistics;
 pub use subscription::MAX_RESOURCE_NAMES;

@@ -1,9 +1,9 @@
 //! The four xDS resources of an app: listener, route configuration, cluster and endpoints.
 
-use envoy_types::pb::envoy::config::cluster::v3::{Cluster, cluster};
+use envoy_types::pb::envoy::config::cluster::v3::{CircuitBreakers, Cluster, circuit_breakers, cluster};
 use envoy_types::pb::envoy::config::core::v3::{
-    Address, AggregatedConfigSource, ApiVersion, ConfigSource, HealthStatus, Locality, SocketAddress, address,
-    config_source, socket_address,
+    Address, AggregatedConfigSource, ApiVersion, ConfigSource, HealthStatus, Locality, Metadata, SocketAddress,
+    address, config_source, socket_address,
 };
 use envoy_types::pb::envoy::config::endpoint::v3 as endpoint_config;
 use envoy_types::pb::envoy::config::listener::v3::{ApiListener, Listener};
@@ -15,10 +15,16 @@ use envoy_types::pb::envoy::extensions::filters::network::http_connection_manage
     HttpConnectionManager, HttpFilter, Rds, http_connection_manager, http_filter,
 };
 use envoy_types::pb::envoy::r#type::v3::Percent;
-use envoy_types::pb::google::protobuf::{Any, UInt32Value};
+use envoy_types::pb::google::protobuf::{Any, Struct, UInt32Value, Value, value::Kind};
 use envoy_types::util::pack_any;
 
 use crate::endpoints::{Endpoint, Tier};
+
+/// The value of every circuit breaker threshold, at which it never trips. Some clients read it as a signed number.
+const UNLIMITED_THRESHOLD: u32 = 1_000_000_000;
+
+/// The namespace of endpoint metadata that Envoy's subset load balancer reads.
+const METADATA_NAMESPACE: &str = "envoy.lb";
 
 /// A struct expression for the generated types, which are `#[non_exhaustive]`. Other fields have their defaults.
 macro_rules! message {
@@ -103,7 +109,16 @@ pub(crate) fn build_route(name: &str, app: &str) -> Any {
 
 /// Builds a round-robin cluster whose endpoints have the same resource name.
 pub(crate) fn build_cluster(name: &str) -> Any {
+    let unlimited = Some(message!(UInt32Value { value: UNLIMITED_THRESHOLD }));
+    let thresholds = message!(circuit_breakers::Thresholds {
+        max_connections: unlimited,
+        max_pending_requests: unlimited,
+        max_requests: unlimited,
+        max_retries: unlimited,
+    });
     pack_any(message!(Cluster {
+        // By default a client fails requests beyond 1,024 in progress, and retries beyond 3.
+        circuit_breakers: Some(message!(CircuitBreakers { thresholds: vec![thresholds] })),
         name: name.to_owned(),
         cluster_discovery_type: Some(cluster::ClusterDiscoveryType::Type(cluster::DiscoveryType::Eds.into())),
         eds_cluster_config: Some(message!(cluster::EdsClusterConfig { eds_config: Some(build_config_source()) })),
@@ -116,15 +131,23 @@ pub(crate) fn build_cluster(name: &str) -> Any {
     }))
 }
 
-/// Builds the endpoints of a cluster, with one locality per tier and the tier's index as its priority.
+/// Builds the endpoints of a cluster, with the index of a tier as its priority.
+///
+/// gRPC reads only the weights of localities and Envoy only those of endpoints. The two agree because a locality has the
+/// endpoints of one weight, and the sum of their weights.
 pub(crate) fn build_load_assignment(name: &str, tiers: &[Tier]) -> Any {
-    let localities = tiers.iter().zip(0..).map(|(tier, priority)| {
-        message!(endpoint_config::LocalityLbEndpoints {
-            locality: Some(message!(Locality { region: tier.region.clone() })),
-            lb_endpoints: tier.endpoints.iter().map(build_endpoint).collect(),
-            // gRPC ignores a locality without a weight.
-            load_balancing_weight: Some(message!(UInt32Value { value: 1 })),
-            priority: priority,
+    let localities = tiers.iter().zip(0..).flat_map(|(tier, priority)| {
+        tier.endpoints.chunk_by(|left, right| left.weight == right.weight).map(move |endpoints| {
+            let weight = u32::from(endpoints[0].weight);
+            message!(endpoint_config::LocalityLbEndpoints {
+                locality: Some(message!(Locality {
+                    region: tier.region.clone(),
+                    sub_zone: format!("weight-{weight}")
+                })),
+                lb_endpoints: endpoints.iter().map(build_endpoint).collect(),
+                load_balancing_weight: Some(message!(UInt32Value { value: weight * endpoints.len() as u32 })),
+                priority: priority,
+            })
         })
     });
     pack_any(message!(endpoint_config::ClusterLoadAssignment {
@@ -139,6 +162,7 @@ fn build_endpoint(endpoint: &Endpoint) -> endpoint_config::LbEndpoint {
         port_specifier: Some(socket_address::PortSpecifier::PortValue(endpoint.address.port().into())),
     });
     message!(endpoint_config::LbEndpoint {
+        metadata: Some(build_metadata(endpoint)),
         health_status: HealthStatus::Healthy.into(),
         load_balancing_weight: Some(message!(UInt32Value { value: endpoint.weight.into() })),
         host_identifier: Some(endpoint_config::lb_endpoint::HostIdentifier::Endpoint(message!(
@@ -146,6 +170,16 @@ fn build_endpoint(endpoint: &Endpoint) -> endpoint_config::LbEndpoint {
                 address: Some(message!(Address { address: Some(address::Address::SocketAddress(socket_address)) })),
             }
         ))),
+    })
+}
+
+fn build_metadata(endpoint: &Endpoint) -> Metadata {
+    let row_entries = endpoint.metadata.iter().map(|(key, value)| (key.as_str(), value));
+    let entries = row_entries.chain([("zroute.id", &endpoint.id), ("zroute.node", &endpoint.node)]);
+    let fields =
+        entries.map(|(key, value)| (key.to_owned(), message!(Value { kind: Some(Kind::StringValue(value.clone())) })));
+    message!(Metadata {
+        filter_metadata: [(METADATA_NAMESPACE.to_owned(), message!(Struct { fields: fields.collect() }))].into()
     })
 }
 

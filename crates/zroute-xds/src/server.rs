@@ -1,9 +1,9 @@
 //! The socket, thread and HTTP/2 connections of the xDS server.
 
+use std::collections::VecDeque;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
@@ -13,20 +13,17 @@ use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{Semaphore, oneshot};
-use tokio::time::{sleep, timeout};
-use zroute_table::Reader;
+use tokio::sync::oneshot;
+use tokio::time::sleep;
+use zroute_table::HistoryReader;
 
 use crate::assignments::AssignmentCache;
-use crate::service::{DiscoveryService, MAX_STREAMS};
+use crate::quota::{MAX_STREAMS, StreamQuota};
+use crate::service::{ConnectionInfo, DiscoveryService, POLL_INTERVAL};
 use crate::statistics::{SharedStatistics, XdsStatistics};
 
-/// Most open connections; further ones wait in the listen backlog. It exceeds [`MAX_STREAMS`] so that
-/// a client over that limit receives a status that names it.
-const MAX_CONNECTIONS: usize = MAX_STREAMS + 16;
-
-/// A connection without a request in this time is closed.
-const FIRST_REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+/// Most open connections. One more closes the oldest that has no stream with a request, of which there always is one.
+const MAX_CONNECTIONS: usize = MAX_STREAMS + 1024;
 
 /// Interval of HTTP/2 pings, and the time allowed for their replies.
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(30);
@@ -44,10 +41,8 @@ pub struct XdsServer {
 }
 
 impl XdsServer {
-    /// Binds `address` (port 0 selects a free port) and serves `table` over plain-text gRPC.
-    /// Endpoints are withheld until the table is fresh.
-    pub fn start(address: SocketAddr, table: Reader) -> io::Result<Self> {
-        let listener = std::net::TcpListener::bind(address)?;
+    /// Serves `table` over plain-text gRPC on `listener`. Endpoints are withheld until the table is fresh.
+    pub fn start(listener: std::net::TcpListener, table: HistoryReader) -> io::Result<Self> {
         let address = listener.local_addr()?;
         listener.set_nonblocking(true)?;
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
@@ -57,14 +52,17 @@ impl XdsServer {
         };
 
         let statistics = SharedStatistics::default();
+        let cache = AssignmentCache::new(table);
         let service = GrpcService::new(DiscoveryService {
-            table,
-            cache: AssignmentCache::default(),
+            cache: cache.clone(),
             statistics: statistics.clone(),
+            pending_streams: StreamQuota::default(),
+            active_streams: StreamQuota::default(),
         });
         let (shutdown_sender, shutdown_receiver) = oneshot::channel();
         let thread = thread::Builder::new().name("xds".to_owned()).spawn(move || {
             runtime.spawn(accept_connections(listener, service));
+            runtime.spawn(poll_table(cache));
             let _ = runtime.block_on(shutdown_receiver);
         })?;
         Ok(Self { address, statistics, running: Some((shutdown_sender, thread)) })
@@ -91,42 +89,53 @@ impl Drop for XdsServer {
     }
 }
 
-async fn accept_connections(listener: TcpListener, service: GrpcService) {
-    let permits = Arc::new(Semaphore::new(MAX_CONNECTIONS));
-    while let Ok(permit) = permits.clone().acquire_owned().await {
-        match listener.accept().await {
-            Ok((stream, peer)) => {
-                let connection = serve_connection(stream, service.clone());
-                tokio::spawn(async move {
-                    if let Err(error) = connection.await {
-                        tracing::debug!(%peer, %error, "xDS connection failed");
-                    }
-                    drop(permit);
-                });
-            }
-            Err(error) => {
-                tracing::warn!(%error, "cannot accept an xDS connection");
-                sleep(ACCEPT_RETRY_DELAY).await;
-            }
-        }
+async fn poll_table(cache: AssignmentCache) {
+    loop {
+        sleep(POLL_INTERVAL).await;
+        cache.refresh_assignments();
     }
 }
 
-async fn serve_connection(stream: TcpStream, service: GrpcService) -> io::Result<()> {
+async fn accept_connections(listener: TcpListener, service: GrpcService) {
+    let mut connections = VecDeque::<(tokio::task::JoinHandle<()>, Arc<()>)>::new();
+    loop {
+        let (stream, peer) = match listener.accept().await {
+            Ok(accepted) => accepted,
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept an xDS connection");
+                sleep(ACCEPT_RETRY_DELAY).await;
+                continue;
+            }
+        };
+        connections.retain(|(task, _)| !task.is_finished());
+        if connections.len() >= MAX_CONNECTIONS
+            && let Some(index) = connections.iter().position(|(_, references)| Arc::strong_count(references) == 1)
+            && let Some((task, _)) = connections.remove(index)
+        {
+            task.abort();
+        }
+        let references = Arc::default();
+        let info = ConnectionInfo { peer, stream_references: Arc::downgrade(&references) };
+        let connection = serve_connection(stream, info, service.clone());
+        let task = tokio::spawn(async move {
+            if let Err(error) = connection.await {
+                tracing::debug!(%peer, %error, "xDS connection failed");
+            }
+        });
+        connections.push_back((task, references));
+    }
+}
+
+async fn serve_connection(stream: TcpStream, info: ConnectionInfo, service: GrpcService) -> io::Result<()> {
     stream.set_nodelay(true)?;
-    let has_request = AtomicBool::new(false);
     let service = TowerToHyperService::new(service);
-    let service = service_fn(|request| {
-        has_request.store(true, Ordering::Relaxed);
+    let service = service_fn(|mut request: hyper::Request<_>| {
+        request.extensions_mut().insert(info.clone());
         service.call(request)
     });
     let mut builder = http2::Builder::new(TokioExecutor::new());
     builder.timer(TokioTimer::new()).keep_alive_interval(KEEP_ALIVE_INTERVAL).keep_alive_timeout(KEEP_ALIVE_INTERVAL);
-    let mut connection = std::pin::pin!(builder.serve_connection(TokioIo::new(stream), service));
-    let result = match timeout(FIRST_REQUEST_TIMEOUT, &mut connection).await {
-        Ok(result) => result,
-        Err(_) if has_request.load(Ordering::Relaxed) => connection.await,
-        Err(elapsed) => return Err(elapsed.into()),
-    };
-    result.map_err(io::Error::other)
+    // A client queues a stream beyond the HTTP/2 limit without an error, so the only limit is that of `StreamQuota`.
+    builder.max_concurrent_streams(None);
+    builder.serve_connection(TokioIo::new(stream), service).await.map_err(io::Error::other)
 }

@@ -1,27 +1,28 @@
 //! The protocol state of one ADS stream, without I/O.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use envoy_types::pb::envoy::service::discovery::v3::{DiscoveryRequest, DiscoveryResponse};
 use envoy_types::pb::google::protobuf::Any;
+use tokio::sync::Notify;
 use tonic::Status;
-use zroute_table::Reader;
 
-use crate::assignments::{AssignmentCache, Stamp};
+use crate::assignments::AssignmentCache;
 use crate::cluster_names::WildcardClusters;
 use crate::endpoint_updates::EndpointUpdates;
 use crate::resources::{ResourceType, build_cluster, build_listener, build_route, parse_app};
-use crate::statistics::SharedStatistics;
+use crate::statistics::{SharedStatistics, is_logged_occurrence};
 use crate::subscription::{Acknowledgement, Subscription};
 
 /// Most characters of a client's node ID or error message that are logged.
 const MAX_QUOTED_CHARACTERS: usize = 512;
 
-/// Pass each request to `handle_request` and call `handle_timer` periodically. After either, call
-/// `poll_response` until it returns `None`. An error is the final status of the stream.
+/// Pass each request to `handle_request` and call `handle_change` when `changes` is notified. After either, and periodically
+/// while `lists_apps`, call `poll_response` until it returns `None`. An error is the final status of the stream.
 pub(crate) struct Session {
-    table: Reader,
     cache: AssignmentCache,
+    changes: Arc<Notify>,
     statistics: SharedStatistics,
     /// From the first request that carries a node, which need be the only one.
     node_id: Option<String>,
@@ -30,21 +31,22 @@ pub(crate) struct Session {
     wildcard_clusters: WildcardClusters,
     sent_clusters: BTreeSet<String>,
     endpoints: EndpointUpdates,
-    table_stamp: Option<Stamp>,
+    /// Whether the client has clusters from an earlier stream, and has not yet named them in an endpoint request.
+    has_unknown_clusters: Option<bool>,
 }
 
 impl Session {
-    pub(crate) fn new(table: Reader, cache: AssignmentCache, statistics: SharedStatistics) -> Self {
+    pub(crate) fn new(cache: AssignmentCache, changes: Arc<Notify>, statistics: SharedStatistics) -> Self {
         Self {
-            table,
             cache,
+            changes,
             statistics,
             node_id: None,
             subscriptions: ResourceType::ALL.map(Subscription::new),
             wildcard_clusters: WildcardClusters::default(),
             sent_clusters: BTreeSet::new(),
             endpoints: EndpointUpdates::default(),
-            table_stamp: None,
+            has_unknown_clusters: None,
         }
     }
 
@@ -62,13 +64,17 @@ impl Session {
 
         match resource_type {
             ResourceType::Endpoints => {
-                self.endpoints.set_names(subscription.get_names());
+                self.endpoints.set_names(subscription.get_names(), &self.cache, &self.changes);
+                self.has_unknown_clusters = Some(false);
                 if acknowledgement == Acknowledgement::Rejected {
                     self.endpoints.handle_rejection();
                 }
             }
             ResourceType::Cluster if !subscription.is_wildcard() => {
                 self.sent_clusters.retain(|name| subscription.get_names().contains(name));
+            }
+            ResourceType::Cluster => {
+                self.has_unknown_clusters.get_or_insert(!request.version_info.is_empty());
             }
             _ => {}
         }
@@ -78,12 +84,23 @@ impl Session {
         Ok(())
     }
 
-    pub(crate) fn handle_timer(&mut self) {
-        let stamp = Some(self.table.get_table_stamp());
-        if stamp != self.table_stamp {
-            self.table_stamp = stamp;
-            self.endpoints.schedule_scan();
-        }
+    pub(crate) fn handle_change(&mut self) {
+        self.endpoints.schedule_scan();
+    }
+
+    /// Returns the client's node ID in quotes.
+    pub(crate) fn get_node_id(&self) -> &str {
+        self.node_id.as_deref().unwrap_or("without a node")
+    }
+
+    pub(crate) fn count_names(&self) -> usize {
+        self.sent_clusters.len()
+            + self.subscriptions.iter().map(|subscription| subscription.get_names().len()).sum::<usize>()
+    }
+
+    /// Whether the client's clusters are all the apps of the table.
+    pub(crate) fn lists_apps(&self) -> bool {
+        self.subscriptions[ResourceType::Cluster as usize].is_wildcard() && !self.wildcard_clusters.is_configured()
     }
 
     pub(crate) fn poll_response(&mut self) -> Option<DiscoveryResponse> {
@@ -93,9 +110,7 @@ impl Session {
             }
             let resources = match resource_type {
                 ResourceType::Cluster => self.collect_clusters(),
-                ResourceType::Endpoints => {
-                    Some(self.endpoints.collect_updates(&self.table, &self.cache)).filter(|updates| !updates.is_empty())
-                }
+                ResourceType::Endpoints => Some(self.endpoints.collect_updates()).filter(|updates| !updates.is_empty()),
                 ResourceType::Listener => self.collect_constant_resources(resource_type, build_listener),
                 ResourceType::Route => self.collect_constant_resources(resource_type, build_route),
             };
@@ -120,7 +135,10 @@ impl Session {
 
     fn collect_clusters(&mut self) -> Option<Vec<Any>> {
         let subscription = &self.subscriptions[ResourceType::Cluster as usize];
-        let has_changed = subscription.is_wildcard() && self.wildcard_clusters.refresh_names(&self.table);
+        let endpoint_names = self.subscriptions[ResourceType::Endpoints as usize].get_names();
+        let client_clusters = Some(endpoint_names).filter(|_| self.has_unknown_clusters != Some(true));
+        let has_changed =
+            self.lists_apps() && self.wildcard_clusters.refresh_names(self.cache.get_table(), client_clusters);
         if !has_changed && !subscription.needs_response() {
             return None;
         }
@@ -137,16 +155,14 @@ impl Session {
     }
 
     fn report_rejection(&self, resource_type: ResourceType, message: &str) {
-        let node_id = self.node_id.as_deref().unwrap_or("without a node");
+        let node_id = self.get_node_id();
         let description = format!("xDS client {node_id} rejected {}: {}", resource_type.as_url(), quote_text(message));
         let nack_count = self.statistics.access(|statistics| {
             statistics.last_nack = Some(description.clone());
             statistics.nack_count += 1;
             statistics.nack_count
         });
-        // A client that rejects every push would otherwise fill the log.
-        const ALWAYS_LOGGED_NACKS: u64 = 32;
-        if nack_count <= ALWAYS_LOGGED_NACKS || nack_count.is_power_of_two() {
+        if is_logged_occurrence(nack_count) {
             tracing::warn!(nack_count, "{description}");
         }
     }

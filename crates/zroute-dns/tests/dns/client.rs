@@ -2,13 +2,20 @@
 
 use std::io::{Read, Write};
 use std::net::{TcpStream, UdpSocket};
+use std::time::Duration;
 
 use hickory_proto::op::{Edns, Message, MessageType, OpCode, Query, ResponseCode};
 use hickory_proto::rr::rdata::SRV;
 use hickory_proto::rr::{Name, RData, RecordType};
-use zroute_dns::DnsServer;
+use zroute_dns::{DnsServer, DnsSockets};
+use zroute_table::HistoryReader;
 
 use crate::table::{TEST_TIMEOUT, TestTable};
+
+pub(crate) fn start_server(address: &str, table: &TestTable) -> DnsServer {
+    let sockets = DnsSockets::bind(address.parse().unwrap()).unwrap();
+    DnsServer::start(sockets, HistoryReader::new(table.reader.clone()), Duration::ZERO).unwrap()
+}
 
 pub(crate) struct Fixture {
     pub(crate) table: TestTable,
@@ -22,7 +29,7 @@ impl Fixture {
     }
 
     pub(crate) fn serve_table(table: TestTable) -> Self {
-        let server = DnsServer::start("127.0.0.1:0".parse().unwrap(), table.reader.clone()).unwrap();
+        let server = start_server("127.0.0.1:0", &table);
         let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
         socket.connect(server.get_address()).unwrap();
         socket.set_read_timeout(Some(TEST_TIMEOUT)).unwrap();

@@ -6,7 +6,7 @@ use hickory_proto::op::{Message, MessageType, OpCode, ResponseCode};
 use hickory_proto::rr::DNSClass;
 use hickory_proto::rr::RecordType::{A, AXFR, SRV};
 use proptest::prelude::*;
-use zroute_dns::{DnsServer, MAX_TCP_CONNECTIONS};
+use zroute_dns::{DnsSockets, MAX_TCP_CONNECTIONS};
 
 use crate::client::*;
 
@@ -104,7 +104,7 @@ fn idle_tcp_connections_are_evicted_and_lock_nobody_out() {
 #[test]
 fn an_address_in_use_is_an_error() {
     let fixture = Fixture::start();
-    let error = DnsServer::start(fixture.server.get_address(), fixture.table.reader.clone()).err().unwrap();
+    let error = DnsSockets::bind(fixture.server.get_address()).unwrap_err();
     assert_eq!(error.kind(), std::io::ErrorKind::AddrInUse);
 }
 
@@ -149,7 +149,7 @@ fn a_padded_tcp_request_of_any_length_is_answered() {
 #[test]
 fn a_server_on_every_address_answers_from_the_queried_one() {
     let fixture = Fixture::start();
-    let server = DnsServer::start("0.0.0.0:0".parse().unwrap(), fixture.table.reader.clone()).unwrap();
+    let server = start_server("0.0.0.0:0", &fixture.table);
     // A connected socket drops a response from another address.
     fixture.socket.connect(("127.0.0.2", server.get_address().port())).unwrap();
     assert_negative(&fixture.query("shop", A), ResponseCode::NXDomain);

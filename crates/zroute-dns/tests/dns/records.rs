@@ -29,7 +29,7 @@ fn the_app_name_has_the_nearest_region_with_ttl_zero() {
     for name in ["_http._tcp.shop", "shop"] {
         let services = list_services(&fixture.query(name, SRV));
         let fields: BTreeSet<_> = services.iter().map(|srv| (srv.priority, srv.weight, srv.port)).collect();
-        assert_eq!(fields, [(0, 300, 80), (0, 100, 81)].into());
+        assert_eq!(fields, [(0, 300 * 218, 80), (0, 100 * 218, 81)].into());
     }
 }
 
@@ -84,15 +84,29 @@ fn a_target_resolves_to_its_additional_record_until_its_instance_stops() {
 #[test]
 fn nxdomain_is_only_for_names_with_nothing_at_or_below_them() {
     let fixture = start_with_three_regions();
-    for (name, record_type) in
-        [("shop", MX), ("shop", SOA), ("_tcp.shop", SRV), ("_tcp.all.shop", A), ("_http._tcp.shop", A)]
-    {
+    for (name, record_type) in [
+        ("shop", MX),
+        ("shop", SOA),
+        ("_tcp.shop", SRV),
+        ("_tcp.all.shop", A),
+        ("_http._tcp.shop", A),
+        ("a.nrt.shop", A),
+    ] {
         assert_negative(&fixture.query(name, record_type), NoError);
     }
     let long_name = ["a"; 100].join(".");
-    for name in
-        ["other", "lax.shop", "mars.shop", "_tcp.other", "_ftp._tcp.shop", "x.nrt.shop", "*", "nrt\\.shop", &long_name]
-    {
+    for name in [
+        "other",
+        "lax.shop",
+        "mars.shop",
+        "_tcp.other",
+        "_ftp._tcp.shop",
+        "x.nrt.shop",
+        "00000000.a.nrt.shop",
+        "*",
+        "nrt\\.shop",
+        &long_name,
+    ] {
         assert_negative(&fixture.query(name, A), NXDomain);
     }
 }
@@ -158,4 +172,50 @@ fn an_unready_or_stale_table_gives_servfail_without_records() {
     fixture.table.set_fresh(false);
     assert_failures();
     assert_eq!(fixture.server.get_statistics().server_failure_count, 10);
+}
+
+#[test]
+fn srv_weights_keep_their_ratio_and_are_multiples_of_256_where_that_fits() {
+    let fixture = Fixture::start();
+    fixture.table.write_row("nrt-1", "light", "shop", "10.0.0.1:80", State::Running, 1);
+    for (weight, expected_weights) in [(99, [256, 99 * 256]), (1000, [65, 65_000]), (u16::MAX, [1, u16::MAX])] {
+        fixture.table.write_row("nrt-1", "heavy", "shop", "10.0.0.2:80", State::Running, weight);
+        let weights: BTreeSet<_> = list_services(&fixture.query("shop", SRV)).iter().map(|srv| srv.weight).collect();
+        assert_eq!(weights, expected_weights.into());
+    }
+}
+
+#[test]
+fn the_backup_name_has_the_second_nearest_region_or_else_the_only_one() {
+    let fixture = start_with_three_regions();
+    assert_eq!(list_services(&fixture.query("_http._tcp.backup.all.shop", SRV))[0].port, 82);
+    fixture.table.set_node_alive("syd-1", false);
+    assert_eq!(list_answers(&fixture.query("backup.all.shop", A)), ["10.0.3.1"]);
+    fixture.table.stop_instance("ams-1", "d", "shop");
+    assert_eq!(list_answers(&fixture.query("backup.all.shop", A)), ["10.0.0.1"]);
+    assert_negative(&fixture.query("backup.all.other", A), NXDomain);
+}
+
+#[test]
+fn an_incomplete_table_gives_last_known_routes_and_servfail_only_for_a_name_that_never_had_one() {
+    let table = TestTable::create();
+    table.start_instance("syd-1", "unqueried", "blog", "10.0.1.9:80");
+    let fixture = Fixture::serve_table(table);
+    fixture.table.start_instance("syd-1", "a", "shop", "10.0.1.1:80");
+    fixture.table.start_instance("syd-1", "b", "shop", "10.0.1.2:80");
+    fixture.table.set_node_unconfirmed("syd-1");
+    fixture.table.set_rows_missing(true);
+    assert_eq!(list_sorted_answers(&fixture.query("shop", A)), ["10.0.1.1", "10.0.1.2"]);
+    for name in ["other", "ams.shop"] {
+        assert_eq!(fixture.query(name, A).metadata.response_code, ServFail, "{name}");
+    }
+
+    fixture.table.stop_instance("syd-1", "a", "shop");
+    assert_eq!(list_answers(&fixture.query("shop", A)), ["10.0.1.2"]);
+    fixture.table.stop_instance("syd-1", "b", "shop");
+    // A proxy may have this app's instance from the agent's previous process.
+    fixture.table.stop_instance("syd-1", "unqueried", "blog");
+    for name in ["shop", "backup.all.shop", "blog"] {
+        assert_negative(&fixture.query(name, A), NXDomain);
+    }
 }

@@ -8,11 +8,11 @@ use zroute_dns::MAX_ANSWER_INSTANCES;
 
 use crate::client::*;
 
-/// Instance `iN` has port N + 1.
+/// Instance `iN` has port N + 1. N has six digits, so that all SRV records have the same length.
 fn start_instances(fixture: &Fixture, region: &str, app: &str, indexes: std::ops::Range<usize>) {
     for index in indexes {
         let address = format!("10.0.{}.{}:{}", index / 256, index % 256, index + 1);
-        fixture.table.start_instance(&format!("{region}-{}", index % 7), &format!("i{index}"), app, &address);
+        fixture.table.start_instance(&format!("{region}-{}", index % 7), &format!("i{index:06}"), app, &address);
     }
 }
 
@@ -64,7 +64,7 @@ fn a_stop_replaces_few_members_of_the_subset() {
     let mut replaced_count = 0;
     for _ in 0..50 {
         let index = usize::from(subset.pop_first().unwrap()) - 1;
-        fixture.table.stop_instance(&format!("nrt-{}", index % 7), &format!("i{index}"), "shop");
+        fixture.table.stop_instance(&format!("nrt-{}", index % 7), &format!("i{index:06}"), "shop");
         let next_subset = collect_ports(&fixture.exchange_udp(&request));
         assert!(!next_subset.contains(&(index as u16 + 1)));
         replaced_count += subset.difference(&next_subset).count();
@@ -74,13 +74,16 @@ fn a_stop_replaces_few_members_of_the_subset() {
 }
 
 #[test]
-fn every_target_of_a_large_app_resolves() {
-    let fixture = Fixture::start();
+fn every_target_of_a_large_app_resolves_also_on_another_server() {
+    let (fixture, other_fixture) = (Fixture::start(), Fixture::start());
     start_instances(&fixture, "nrt", "shop", 0..5000);
+    start_instances(&other_fixture, "nrt", "shop", 0..5000);
     let response = fixture.exchange_tcp(&build_query("shop", SRV));
     assert_eq!(response.answers.len(), MAX_ANSWER_INSTANCES);
     for (service, additional) in list_services(&response).iter().zip(&response.additionals) {
-        assert_eq!(fixture.query(&service.target.to_ascii(), A).answers, std::slice::from_ref(additional));
+        for fixture in [&fixture, &other_fixture] {
+            assert_eq!(fixture.query(&service.target.to_ascii(), A).answers, std::slice::from_ref(additional));
+        }
     }
 }
 
@@ -91,7 +94,7 @@ fn the_longest_names_fit_in_512_bytes_and_in_a_tcp_message() {
     for index in 0..300 {
         fixture.table.start_instance(
             &format!("{region}-1"),
-            &format!("i{index}"),
+            &format!("i{index:062}"),
             &app,
             &format!("[fdaa::{index}]:80"),
         );
@@ -99,7 +102,7 @@ fn the_longest_names_fit_in_512_bytes_and_in_a_tcp_message() {
     let request = build_query(&format!("_http._tcp.{region}.{app}"), SRV);
     assert_eq!(fixture.exchange_udp(&request).answers.len(), 1);
     let response = fixture.exchange_tcp(&request);
-    assert!(!response.metadata.truncation && response.answers.len() > 150);
+    assert!(!response.metadata.truncation && response.answers.len() > 130);
     for (service, additional) in list_services(&response).iter().zip(&response.additionals) {
         assert_eq!((&service.target, AAAA), (&additional.name, additional.record_type()));
     }

@@ -1,6 +1,7 @@
 //! Lock-free reads of the table.
 
 mod buffer;
+mod history;
 mod lookup;
 mod pick;
 mod random;
@@ -24,6 +25,7 @@ use arc_swap::{ArcSwap, Guard};
 
 pub use self::{
     buffer::InstanceBuffer,
+    history::HistoryReader,
     lookup::{Order, Query, Scope},
     pick::MAX_EXCLUDED_ROUTES,
     route::{Instance, InstanceRef, Route},

@@ -1,6 +1,7 @@
 //! A scripted ADS client.
 
 use std::collections::BTreeMap;
+use std::net::TcpListener;
 
 use envoy_types::pb::envoy::config::core::v3::{address, socket_address};
 use envoy_types::pb::envoy::config::endpoint::v3::{ClusterLoadAssignment, LbEndpoint, lb_endpoint};
@@ -9,7 +10,9 @@ use envoy_types::pb::envoy::service::discovery::v3::{DiscoveryRequest, Discovery
 use prost::{Message, Name};
 use tokio::sync::mpsc;
 use tokio_stream::wrappers::UnboundedReceiverStream;
+use tonic::transport::Channel;
 use tonic::{Status, Streaming};
+use zroute_table::HistoryReader;
 use zroute_xds::XdsServer;
 
 use crate::table::{TEST_TIMEOUT, TestTable};
@@ -20,7 +23,20 @@ pub(crate) const LISTENERS: &str = "type.googleapis.com/envoy.config.listener.v3
 pub(crate) const ROUTES: &str = "type.googleapis.com/envoy.config.route.v3.RouteConfiguration";
 
 pub(crate) fn start_server(table: &TestTable) -> XdsServer {
-    XdsServer::start("127.0.0.1:0".parse().unwrap(), table.reader.clone()).unwrap()
+    XdsServer::start(TcpListener::bind("127.0.0.1:0").unwrap(), HistoryReader::new(table.reader.clone())).unwrap()
+}
+
+pub(crate) async fn open_connection(server: &XdsServer) -> AggregatedDiscoveryServiceClient<Channel> {
+    AggregatedDiscoveryServiceClient::connect(format!("http://{}", server.get_address())).await.unwrap()
+}
+
+pub(crate) async fn wait_until_no_stream(server: &XdsServer) {
+    let wait_for_closes = async {
+        while server.get_statistics().stream_count > 0 {
+            tokio::time::sleep(std::time::Duration::from_millis(5)).await;
+        }
+    };
+    tokio::time::timeout(TEST_TIMEOUT, wait_for_closes).await.unwrap();
 }
 
 pub(crate) struct AdsClient {
@@ -31,16 +47,15 @@ pub(crate) struct AdsClient {
 }
 
 impl AdsClient {
-    pub(crate) async fn try_connect(server: &XdsServer) -> Result<Self, Status> {
-        let mut client =
-            AggregatedDiscoveryServiceClient::connect(format!("http://{}", server.get_address())).await.unwrap();
+    pub(crate) async fn open_stream(mut connection: AggregatedDiscoveryServiceClient<Channel>) -> Self {
         let (requests, receiver) = mpsc::unbounded_channel();
-        let responses = client.stream_aggregated_resources(UnboundedReceiverStream::new(receiver)).await?.into_inner();
-        Ok(Self { requests, responses, names: BTreeMap::new(), probe_count: 0 })
+        let call = connection.stream_aggregated_resources(UnboundedReceiverStream::new(receiver));
+        let responses = tokio::time::timeout(TEST_TIMEOUT, call).await.unwrap().unwrap().into_inner();
+        Self { requests, responses, names: BTreeMap::new(), probe_count: 0 }
     }
 
     pub(crate) async fn connect(server: &XdsServer) -> Self {
-        Self::try_connect(server).await.unwrap()
+        Self::open_stream(open_connection(server).await).await
     }
 
     /// Sends a request with the current names of `type_url`, after `modify` has changed it.

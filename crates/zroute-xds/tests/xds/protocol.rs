@@ -8,7 +8,7 @@ use tonic::Code;
 use zroute_xds::{MAX_RESOURCE_NAMES, MAX_STREAMS, XdsServer};
 
 use crate::client::*;
-use crate::table::{TEST_TIMEOUT, TestTable};
+use crate::table::TestTable;
 
 async fn start_with_subscription(apps: &[&str]) -> (TestTable, XdsServer, AdsClient) {
     let table = TestTable::create();
@@ -128,22 +128,27 @@ async fn a_large_update_is_split_below_the_default_message_limit() {
 }
 
 #[tokio::test]
-async fn names_and_streams_are_bounded() {
+async fn names_and_streams_are_bounded_and_one_client_cannot_exclude_another() {
     let table = TestTable::create();
     let server = start_server(&table);
-    let mut clients = Vec::new();
+    let (connection, mut clients) = (open_connection(&server).await, Vec::new());
+    let open_stream = async |node_id: &str| {
+        let mut client = AdsClient::open_stream(connection.clone()).await;
+        client.send_request(LISTENERS, |request| request.node.get_or_insert_default().id = node_id.to_owned());
+        client.try_receive().await.map(|_| client)
+    };
     for _ in 0..MAX_STREAMS {
-        clients.push(AdsClient::connect(&server).await);
+        clients.push(open_stream("large").await.unwrap());
     }
-    assert_eq!(AdsClient::try_connect(&server).await.err().unwrap().code(), Code::ResourceExhausted);
+    let status = open_stream("large").await.err().unwrap();
+    assert!(status.code() == Code::ResourceExhausted && status.message().contains("\"large\""), "{status}");
+    clients.push(open_stream("small").await.unwrap());
+    assert_eq!(clients[MAX_STREAMS - 1].try_receive().await.unwrap_err().code(), Code::ResourceExhausted);
+    assert_eq!(server.get_statistics().eviction_count, 2);
+
     clients[0].subscribe(ENDPOINTS, &Vec::from_iter(0..=MAX_RESOURCE_NAMES));
     assert_eq!(clients[0].try_receive().await.unwrap_err().code(), Code::ResourceExhausted);
 
     drop(clients);
-    let wait_for_closes = async {
-        while server.get_statistics().stream_count > 0 {
-            tokio::time::sleep(std::time::Duration::from_millis(5)).await;
-        }
-    };
-    tokio::time::timeout(TEST_TIMEOUT, wait_for_closes).await.unwrap();
+    wait_until_no_stream(&server).await;
 }

@@ -1,5 +1,7 @@
 //! The content of the resources.
 
+use std::collections::BTreeMap;
+
 use envoy_types::pb::envoy::config::cluster::v3::Cluster;
 use envoy_types::pb::envoy::config::endpoint::v3::ClusterLoadAssignment;
 use envoy_types::pb::envoy::config::listener::v3::Listener;
@@ -10,7 +12,7 @@ use envoy_types::pb::envoy::extensions::filters::network::http_connection_manage
 use envoy_types::pb::google::protobuf::{ListValue, Value, value::Kind};
 use prost::Message;
 use tonic::Code;
-use zroute_table::{State, Writer};
+use zroute_table::{Row, State, Writer};
 use zroute_xds::{MAX_ENDPOINTS_PER_APP, MAX_RESOURCE_NAMES};
 
 use crate::client::*;
@@ -165,4 +167,96 @@ async fn a_wildcard_over_too_many_apps_needs_the_list_in_the_node_metadata() {
     list.values = ["App1", "future"].map(|app| create_value(Kind::StringValue(app.to_owned()))).into();
     subscribe_with_app_list(&client, Kind::ListValue(list));
     assert_eq!(accept_cluster_names(&mut client).await, ["app1", "future"]);
+}
+
+#[tokio::test]
+async fn a_locality_has_the_endpoints_of_one_weight_and_the_sum_of_their_weights() {
+    let table = TestTable::create();
+    for (port, weight) in [(1, 99), (2, 1), (3, 99)] {
+        table.write_row("nrt-1", &format!("i{port}"), "shop", &format!("10.0.0.1:{port}"), State::Running, weight);
+    }
+    let server = start_server(&table);
+    let mut client = AdsClient::connect(&server).await;
+    client.subscribe(ENDPOINTS, &["shop"]);
+    let assignment = client.accept::<ClusterLoadAssignment>().await.remove(0);
+    assert_eq!(describe_assignment(&assignment), "shop; 0 nrt 10.0.0.1:2*1; 0 nrt 10.0.0.1:1*99 10.0.0.1:3*99");
+    let [light, heavy] = &assignment.endpoints[..] else { panic!("expected two localities") };
+    assert_eq!([light, heavy].map(|locality| locality.load_balancing_weight.unwrap().value), [1, 198]);
+    assert_ne!(light.locality, heavy.locality);
+}
+
+#[tokio::test]
+async fn an_endpoint_has_its_id_and_metadata_and_large_metadata_fits_in_a_response() {
+    let table = TestTable::create();
+    let commit_row = |port: u16, app, metadata: &BTreeMap<String, &str>| {
+        let (id, address, metadata) =
+            (&format!("i{port}"), ([10, 0, 0, 1], port).into(), &postcard::to_stdvec(metadata).unwrap());
+        table.commit_row(
+            "nrt-1",
+            Row { id, app, address, state: State::Running, weight: 1, metadata, version: 0, checksum: 0, health: &[] },
+        );
+    };
+    let server = start_server(&table);
+    let mut client = AdsClient::connect(&server).await;
+    client.subscribe(ENDPOINTS, &["shop"]);
+    client.accept_endpoints().await;
+    for release in ["v1", "v2"] {
+        commit_row(1, "shop", &[("release".to_owned(), release), ("zroute.id".to_owned(), "other")].into());
+        let endpoint =
+            client.accept::<ClusterLoadAssignment>().await.remove(0).endpoints.remove(0).lb_endpoints.remove(0);
+        let expected_fields = [("release", release), ("zroute.id", "i1"), ("zroute.node", "nrt-1")]
+            .map(|(key, value)| (key.to_owned(), create_value(Kind::StringValue(value.to_owned()))));
+        assert_eq!(endpoint.metadata.unwrap().filter_metadata["envoy.lb"].fields, expected_fields.into());
+    }
+
+    let metadata = (0..500).map(|key| (format!("{key:x}"), "")).collect();
+    (2..=1001).for_each(|port| commit_row(port, "large", &metadata));
+    client.subscribe(ENDPOINTS, &["large"]);
+    assert!(client.accept::<ClusterLoadAssignment>().await[0].endpoints[0].lb_endpoints.len() > 200);
+}
+
+#[tokio::test]
+async fn an_incomplete_table_sends_last_known_endpoints_and_nothing_for_an_app_that_never_had_one() {
+    let table = TestTable::create();
+    table.start_instance("syd-1", "a", "shop", "10.0.1.1:80");
+    table.start_instance("syd-1", "b", "shop", "10.0.1.2:80");
+    table.set_node_unconfirmed("syd-1");
+    table.set_rows_missing(true);
+    let server = start_server(&table);
+    let mut client = AdsClient::connect(&server).await;
+    client.subscribe(ENDPOINTS, &["other", "shop"]);
+    assert_eq!(client.accept_endpoints().await, ["shop; 0 syd 10.0.1.1:80*100 10.0.1.2:80*100"]);
+    table.stop_instance("syd-1", "a", "shop");
+    assert_eq!(client.accept_endpoints().await, ["shop; 0 syd 10.0.1.2:80*100"]);
+
+    // The last instance stops while the client is disconnected.
+    drop(client);
+    wait_until_no_stream(&server).await;
+    table.stop_instance("syd-1", "b", "shop");
+    let mut client = AdsClient::connect(&server).await;
+    client.subscribe(ENDPOINTS, &["other", "shop"]);
+    assert_eq!(client.accept_endpoints().await, ["shop"]);
+    client.assert_no_response().await;
+    table.set_rows_missing(false);
+    assert_eq!(client.accept_endpoints().await, ["other"]);
+}
+
+#[tokio::test]
+async fn a_wildcard_on_an_incomplete_table_deletes_none_of_the_clusters_of_a_reconnecting_client() {
+    let table = TestTable::create();
+    table.start_instance("nrt-1", "a", "shop", "10.0.0.1:80");
+    table.set_rows_missing(true);
+    let server = start_server(&table);
+    let (mut new_client, mut client) = (AdsClient::connect(&server).await, AdsClient::connect(&server).await);
+    new_client.send_request(CLUSTERS, |_| {});
+    assert_eq!(accept_cluster_names(&mut new_client).await, ["shop"]);
+
+    client.send_request(CLUSTERS, |request| request.version_info = "7".to_owned());
+    client.assert_no_response().await;
+    client.subscribe(ENDPOINTS, &["other"]);
+    assert_eq!(accept_cluster_names(&mut client).await, ["other", "shop"]);
+    table.set_rows_missing(false);
+    let mut responses = [client.try_receive().await.unwrap(), client.try_receive().await.unwrap()];
+    responses.sort_by_key(|response| response.type_url != CLUSTERS);
+    assert!(decode_resources::<Cluster>(&responses[0]).iter().map(|cluster| &cluster.name).eq(["shop"]));
 }

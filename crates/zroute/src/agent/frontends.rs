@@ -1,11 +1,13 @@
 //! The DNS and xDS servers, which read only the route table. One that is not configured has no thread and no state.
 
+use std::cell::LazyCell;
 use std::io;
-use std::net::SocketAddr;
+use std::net::{SocketAddr, TcpListener};
+use std::time::Duration;
 
 use anyhow::Context;
-use zroute_dns::{DnsServer, DnsStatistics};
-use zroute_table::Reader;
+use zroute_dns::{DnsServer, DnsSockets, DnsStatistics};
+use zroute_table::{HistoryReader, Reader};
 use zroute_xds::{XdsServer, XdsStatistics};
 
 use super::Sample;
@@ -19,9 +21,12 @@ pub(crate) struct Frontends {
 impl Frontends {
     /// Binds the configured servers. `table` is stale until the agent is ready.
     pub(super) fn start(settings: &Settings, table: &Reader) -> anyhow::Result<Self> {
+        let table = LazyCell::new(|| HistoryReader::new(table.clone()));
+        let start_dns = |address| DnsServer::start(DnsSockets::bind(address)?, table.clone(), Duration::ZERO);
+        let start_xds = |address| XdsServer::start(TcpListener::bind(address)?, table.clone());
         Ok(Self {
-            dns: start_server("dns-addr", settings.dns_addr, |address| DnsServer::start(address, table.clone()))?,
-            xds: start_server("xds-addr", settings.xds_addr, |address| XdsServer::start(address, table.clone()))?,
+            dns: start_server("dns-addr", settings.dns_addr, start_dns)?,
+            xds: start_server("xds-addr", settings.xds_addr, start_xds)?,
         })
     }
 
@@ -65,10 +70,11 @@ fn create_dns_samples(statistics: &DnsStatistics) -> [Sample; 6] {
     ]
 }
 
-fn create_xds_samples(statistics: &XdsStatistics) -> [Sample; 3] {
+fn create_xds_samples(statistics: &XdsStatistics) -> [Sample; 4] {
     [
         Sample::new("xds_streams", "Open ADS streams.", statistics.stream_count as u64),
         Sample::new("xds_responses_total", "xDS responses sent.", statistics.response_count),
+        Sample::new("xds_evictions_total", "ADS streams closed at the limit.", statistics.eviction_count),
         Sample::new("xds_nacks_total", "xDS responses that a client rejected.", statistics.nack_count),
     ]
 }
