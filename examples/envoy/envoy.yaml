@@ -49,11 +49,18 @@ static_resources:
                                   safe_regex: { regex: "[a-z0-9-]+" }
                           route:
                             cluster_header: ":authority"
-                            # Sends the request to another instance after a failed connection.
+                            # Sends the request to another instance after a failed connection, and to the next
+                            # region after every two attempts.
                             retry_policy:
                               retry_on: connect-failure
-                              num_retries: 2
-                              host_selection_retry_max_attempts: 5
+                              num_retries: 5
+                              retry_priority:
+                                name: envoy.retry_priorities.previous_priorities
+                                typed_config:
+                                  "@type": type.googleapis.com/envoy.extensions.retry.priority.previous_priorities.v3.PreviousPrioritiesConfig
+                                  update_frequency: 2
+                              # High enough to find an instance with a small share of the weight.
+                              host_selection_retry_max_attempts: 1000
                               retry_host_predicate:
                                 - name: envoy.retry_host_predicates.previous_hosts
                                   typed_config:

@@ -1,9 +1,10 @@
 //! HTTP servers that stand for an app's instances.
 
 use std::convert::Infallible;
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, SocketAddr};
 
 use anyhow::Result;
+use futures_util::FutureExt;
 use hyper::Response;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
@@ -14,12 +15,24 @@ use tokio::net::TcpListener;
 ///
 /// It keeps running after its row stops, so that a retry in a proxy cannot hide a wrong route.
 pub(crate) async fn start_backend(name: String) -> Result<SocketAddr> {
-    let listener = TcpListener::bind("127.0.0.1:0").await?;
+    start_delayed_backend(name, (Ipv4Addr::LOCALHOST, 0).into(), || std::future::ready(())).await
+}
+
+/// Like [`start_backend`], but on `address`, and each response waits for a future from `delay`.
+pub(crate) async fn start_delayed_backend<F: Future<Output = ()> + Send + 'static>(
+    name: String,
+    address: SocketAddr,
+    delay: impl Fn() -> F + Clone + Send + 'static,
+) -> Result<SocketAddr> {
+    let listener = TcpListener::bind(address).await?;
     let address = listener.local_addr()?;
     tokio::spawn(async move {
         while let Ok((stream, _)) = listener.accept().await {
-            let name = name.clone();
-            let service = service_fn(move |_| std::future::ready(Ok::<_, Infallible>(Response::new(name.clone()))));
+            let (name, delay) = (name.clone(), delay.clone());
+            let service = service_fn(move |_| {
+                let response = Response::new(name.clone());
+                delay().map(|()| Ok::<_, Infallible>(response))
+            });
             tokio::spawn(http1::Builder::new().serve_connection(TokioIo::new(stream), service));
         }
     });

@@ -3,6 +3,8 @@
 #![forbid(unsafe_code)]
 
 mod backend;
+mod cases;
+mod clients;
 mod dataset;
 mod failover;
 mod fixture;
@@ -10,9 +12,9 @@ mod generator;
 mod http;
 mod latencies;
 mod lookups;
+mod monitor;
 mod process;
 mod pushes;
-#[cfg(test)]
 #[path = "../../../tests/support/table.rs"]
 mod test_table;
 mod testbed;
@@ -26,6 +28,8 @@ use clap::Parser;
 enum Command {
     /// Check that real proxies follow stops and deaths, and measure the delay that each adds
     Failover(failover::Arguments),
+    /// Check that real proxies fail no request and honor weights while a healthy instance exists
+    Cases(cases::Arguments),
     /// Check the example proxy under load while the fleet changes and its agent is paused and killed
     Traffic(traffic::Arguments),
     /// Measure the throughput and latency of HTTP and DNS lookups
@@ -41,6 +45,7 @@ async fn main() -> anyhow::Result<()> {
     process::raise_file_limit()?;
     match Command::parse() {
         Command::Failover(arguments) => failover::run_test(&arguments).await,
+        Command::Cases(arguments) => cases::run_cases(&arguments).await,
         Command::Traffic(arguments) => traffic::run_test(&arguments).await,
         Command::Lookups(arguments) => lookups::run_benchmark(&arguments).await,
         Command::Isolation(arguments) => lookups::isolation::run_benchmark(&arguments).await,

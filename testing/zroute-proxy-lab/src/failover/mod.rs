@@ -1,8 +1,5 @@
 //! Real proxies in Tokyo follow an app through stops, a server's death and a restart of their agent.
 
-mod clients;
-mod monitor;
-
 use std::collections::BTreeMap;
 use std::fs;
 use std::time::{Duration, Instant};
@@ -12,14 +9,11 @@ use zroute_client::{Change, Row, State};
 use zroute_fleet::Disk;
 use zroute_table::{InstanceBuffer, Query, Reader, Scope};
 
-use self::clients::{Client, start_grpc_backend};
-use self::monitor::{Monitor, Transition};
 use crate::backend::start_backend;
+use crate::clients::{Client, GRPC_APP, HTTP_APP, start_grpc_backend};
+use crate::monitor::{Monitor, Transition};
 use crate::process::Process;
 use crate::testbed::{SETUP_TIMEOUT, Testbed, wait_until};
-
-const HTTP_APP: &str = "checkout";
-const GRPC_APP: &str = "checkout-grpc";
 
 /// Nearest first.
 const REGIONS: [(&str, usize); 3] = [("nrt", 2), ("syd", 1), ("gru", 1)];

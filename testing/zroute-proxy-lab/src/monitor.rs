@@ -5,7 +5,7 @@ use std::sync::mpsc::{self, Receiver};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use super::clients::Probe;
+use crate::clients::Probe;
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(5);
 
@@ -20,12 +20,12 @@ struct Sample {
     instances: Result<Vec<String>, String>,
 }
 
-pub(super) struct Monitor {
+pub(crate) struct Monitor {
     running: Option<(Receiver<Sample>, JoinHandle<()>)>,
 }
 
 impl Monitor {
-    pub(super) fn start(mut probe: Probe) -> Self {
+    pub(crate) fn start(mut probe: Probe) -> Self {
         let (sender, receiver) = mpsc::sync_channel(MAX_QUEUED_SAMPLES);
         let mut take_sample =
             move || Sample { start_time: Instant::now(), instances: probe().map_err(|error| format!("{error:#}")) };
@@ -38,7 +38,7 @@ impl Monitor {
     }
 
     /// Passes the new samples to `transition`.
-    pub(super) fn drain_samples(&self, transition: &mut Transition) {
+    pub(crate) fn drain_samples(&self, transition: &mut Transition) {
         self.running
             .iter()
             .flat_map(|(receiver, _)| receiver.try_iter())
@@ -56,20 +56,20 @@ impl Drop for Monitor {
 }
 
 /// One client's move to the instances that the table has shown since `table_time`.
-pub(super) struct Transition {
+pub(crate) struct Transition {
     expected_instances: &'static [&'static str],
     table_time: Instant,
     last_sample_time: Instant,
     /// The instances reached since the last wrong answer.
     reached_instances: BTreeSet<String>,
     /// The time from `table_time` to the start of the last request with a wrong answer, and that answer.
-    pub(super) last_wrong_answer: Option<(Duration, String)>,
+    pub(crate) last_wrong_answer: Option<(Duration, String)>,
     /// Requests that reached no instance although the app should have one.
-    pub(super) failure_count: usize,
+    pub(crate) failure_count: usize,
 }
 
 impl Transition {
-    pub(super) fn new(expected_instances: &'static [&'static str], table_time: Instant) -> Self {
+    pub(crate) fn new(expected_instances: &'static [&'static str], table_time: Instant) -> Self {
         let reached_instances = BTreeSet::new();
         Self {
             expected_instances,
@@ -81,12 +81,12 @@ impl Transition {
         }
     }
 
-    pub(super) fn get_delay(&self) -> Duration {
+    pub(crate) fn get_delay(&self) -> Duration {
         self.last_wrong_answer.as_ref().map_or(Duration::ZERO, |(delay, _)| *delay)
     }
 
     /// Whether requests have reached every expected instance and nothing else for [`SETTLE_DURATION`].
-    pub(super) fn is_settled(&self) -> bool {
+    pub(crate) fn is_settled(&self) -> bool {
         self.reached_instances.len() == self.expected_instances.len()
             && self.last_sample_time >= self.table_time + self.get_delay() + SETTLE_DURATION
     }
