@@ -10,6 +10,7 @@ use std::{path::PathBuf, time::Instant};
 
 use anyhow::Result;
 use clap::{Parser, ValueEnum, value_parser};
+use zroute_table::Writer;
 
 use crate::dataset::{Dataset, Table};
 
@@ -54,6 +55,11 @@ fn main() -> Result<()> {
     let mut table = Table::create(&path, Dataset::new(arguments.rows as usize))?;
     println!("loaded {} rows in {:.2?}", arguments.rows, start.elapsed());
     updates::print_memory(&table, "after loading");
+    let start = Instant::now();
+    let previous = std::mem::replace(&mut table.writer, Writer::reopen(&path)?);
+    println!("reopened in {:.1?}", start.elapsed());
+    anyhow::ensure!(table.writer.get_total_row_count() == previous.get_total_row_count(), "the reopen lost rows");
+    drop(previous);
     if arguments.only != Some(Part::Updates) {
         lookups::measure_lookups(&mut table, &path, &arguments)?;
     }

@@ -25,6 +25,8 @@ use super::watchdog::Heartbeat;
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(200);
 /// The renewal waits this long for a wake-up that has another cause.
 const RENEWAL_SLACK: Duration = Duration::from_millis(50);
+/// The time after a failure to restore a deleted table file until the next attempt, which copies the table.
+const RESTORE_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 /// No further query starts in an iteration after this time.
 const QUERY_SLICE: Duration = Duration::from_micros(250);
 /// A stopping agent keeps flooding for this long, so that the writes that it has just acknowledged reach a peer.
@@ -59,6 +61,7 @@ pub(crate) struct Driver {
     /// The time of the last [`Node::advance`]. Freshness counts from it, since the process may have been paused since.
     advance_time: Time,
     next_renewal_time: Time,
+    next_restore_time: Time,
     stop_time: Option<Time>,
 }
 
@@ -85,6 +88,7 @@ impl Driver {
             next_write_id: 0,
             advance_time: Time::ZERO,
             next_renewal_time: Time::ZERO,
+            next_restore_time: Time::ZERO,
             stop_time: None,
         };
         driver.describe_keys(keys);
@@ -170,6 +174,21 @@ impl Driver {
         self.maintain_feed();
         if self.agent.is_ready() {
             self.member_log.log_changes(now, &self.node, self.agent.get_node_name());
+        }
+        if now >= self.next_restore_time {
+            self.restore_table_path(now);
+        }
+    }
+
+    fn restore_table_path(&mut self, now: Time) {
+        let path = &self.agent.constant_status.table_path;
+        match self.node.table_mut().restore_path() {
+            Ok(false) => {}
+            Ok(true) => tracing::warn!(?path, "recreated the deleted table file"),
+            Err(error) => {
+                self.next_restore_time = now + RESTORE_RETRY_INTERVAL;
+                tracing::warn!(?path, %error, "cannot recreate the deleted table file, so no new reader can open it");
+            }
         }
     }
 

@@ -5,6 +5,7 @@ use std::process::Command;
 
 use rustix::process::{Pid, Resource, Rlimit, Signal, prlimit};
 use zroute_client::{Change, InstanceFilter, Row, Verdict};
+use zroute_table::{LookupError, Reader};
 
 use crate::harness::{TestAgent, create_row, create_stopped_row, get_refusal, wait_until};
 
@@ -174,4 +175,23 @@ async fn rows_are_unroutable_after_a_host_reboot_until_written_again() {
     agent.client.put_instance(&create_row("b", "web")).await.unwrap();
     assert_eq!(agent.get_route_ids("web").await, ["b"]);
     assert_eq!(agent.client.explain_instance("a").await.unwrap().instances[0].verdict, Verdict::HostRebooted);
+}
+
+#[tokio::test]
+async fn deleted_table_file_is_recreated_for_old_and_new_readers() {
+    let agent = TestAgent::start_single().await;
+    let path = agent.get_path("table");
+    agent.client.put_instance(&create_row("a", "web")).await.unwrap();
+    let old_reader = Reader::open(&path).unwrap();
+    fs::remove_file(&path).unwrap();
+    wait_until("the table file exists", async || path.exists()).await;
+
+    agent.client.put_instance(&create_row("b", "web")).await.unwrap();
+    agent.client.delete_instance("a").await.unwrap();
+    for reader in [old_reader, Reader::open(&path).unwrap()] {
+        wait_until("the table is fresh", async || reader.is_fresh()).await;
+        let instances = reader.lookup("web", 8).or_else(LookupError::into_last_known).unwrap();
+        assert_eq!(Vec::from_iter(instances.iter().map(|instance| instance.id())), ["b"]);
+    }
+    assert_eq!(agent.get_route_ids("web").await, ["b"]);
 }
