@@ -10,6 +10,7 @@ use zroute_table::{Reader, Writer};
 use crate::disk::Disk;
 use crate::faulty_owner::FaultyOwner;
 use crate::network::{Endpoint, Input, Outbox, VirtualNetwork};
+use crate::processor::Processor;
 use crate::{HostIndex, Random, Time};
 
 /// The wall clock at virtual time zero, in January 2027.
@@ -66,6 +67,8 @@ pub(crate) struct Host {
     pub(crate) faulty_owner: Option<FaultyOwner>,
     /// The time of the earliest entry for this host in the fleet's timer queue.
     pub(crate) timer_time: Time,
+    /// With `None`, work takes no CPU time and the socket buffer has no limit.
+    pub(crate) processor: Option<Processor>,
     random: Random,
 }
 
@@ -83,6 +86,7 @@ impl Host {
             is_starved: false,
             faulty_owner: None,
             timer_time: Time::MAX,
+            processor: None,
             random,
         }
     }
@@ -118,7 +122,9 @@ impl Host {
     }
 
     pub(crate) fn push_input(&mut self, input: Input) {
-        if let Some(process) = &mut self.process {
+        if let Some(process) = &mut self.process
+            && self.processor.as_mut().is_none_or(|processor| processor.admit_input(&input))
+        {
             process.inputs.push_back(input);
         }
     }
@@ -145,6 +151,9 @@ impl Host {
         let clock = process.read_clock(now);
         let node = &mut process.node;
         let input_count = process.inputs.len().min(MAX_INPUTS_PER_STEP);
+        if let Some(processor) = &mut self.processor {
+            processor.begin_step(process.inputs.range(..input_count));
+        }
         for input in process.inputs.drain(..input_count) {
             match input {
                 Input::Connected(connection) => node.handle_connected(clock, connection),
@@ -194,5 +203,9 @@ impl Host {
         } else {
             now
         };
+        if let Some(processor) = &mut self.processor {
+            let duration = processor.finish_step(&process.node, self.outbox.count_packets(), process.inputs.iter());
+            process.runnable_time = process.runnable_time.max(now + duration);
+        }
     }
 }

@@ -15,6 +15,7 @@ mod health;
 mod history;
 mod host;
 mod network;
+mod processor;
 mod queue;
 mod random_scenario;
 pub mod scale;

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use clap::{Parser, Subcommand};
 use rayon::prelude::*;
-use zroute_sim::scale::{self, HealOptions, ScaleOptions};
+use zroute_sim::scale::{self, HealOptions, OverloadOptions, ScaleOptions};
 use zroute_sim::{RandomScenario, run_seed};
 
 /// With glibc's allocator, blocks that one thread allocates and another frees took a fifth of a large fleet's time.
@@ -60,6 +60,8 @@ enum Command {
     Scale(ScaleOptions),
     /// Measures the heal of a long cut of the largest region. Exits with 1 if a promise is broken.
     Heal(HealOptions),
+    /// Measures an overload with limited CPU and bandwidth. Exits with 1 if a healthy server is unrouted or a table is stale.
+    Overload(OverloadOptions),
 }
 
 fn run_seeds(first_seed: u64, seed_count: u64, is_selected: impl Fn(u64) -> bool) -> anyhow::Result<()> {
@@ -127,6 +129,12 @@ fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         }
         Command::Replay { seed, trace } => replay_seed(seed, trace),
         Command::Heal(options) => scale::measure_heal(&options, |line| println!("{line}")).map(drop),
+        Command::Overload(options) => {
+            let report = scale::measure_overload(&options, |line| println!("{line}"))?;
+            anyhow::ensure!(report.flap_count == 0, "healthy servers were unrouted {} times", report.flap_count);
+            anyhow::ensure!(report.stale_count == 0, "{} tables were stale", report.stale_count);
+            Ok(())
+        }
         Command::Scale(options) => scale::measure_fleet(&options, |line| println!("{line}")).map(drop),
     }
 }

@@ -119,6 +119,11 @@ pub(super) struct Shaper {
 }
 
 impl Shaper {
+    /// Returns how long a datagram would wait for the earlier datagrams.
+    pub(super) fn get_datagram_backlog(&self, now: Time) -> Duration {
+        self.datagrams_busy_until.saturating_sub(now)
+    }
+
     /// Occupies the link for `duration` after everything queued, and returns when the segment has passed.
     pub(super) fn reserve_segment(&mut self, now: Time, duration: Duration) -> Time {
         self.busy_until = self.busy_until.max(now) + duration;

@@ -32,6 +32,15 @@ impl Outbox {
         self.commands.iter().any(|command| matches!(command, Command::Close(closed) if *closed == connection))
     }
 
+    /// Returns the number of packets that the datagrams and messages fill.
+    pub(crate) fn count_packets(&self) -> usize {
+        let count_packets = |command: &Command| match command {
+            Command::SendMessage(_, _, message) => message.len().div_ceil(MAX_DATAGRAM_BYTES),
+            _ => 1,
+        };
+        self.commands.iter().map(count_packets).sum()
+    }
+
     pub(crate) fn iter_datagrams_mut(&mut self) -> impl Iterator<Item = &mut Bytes> {
         self.commands.iter_mut().filter_map(|command| match command {
             Command::SendDatagram(_, datagram) => Some(datagram),

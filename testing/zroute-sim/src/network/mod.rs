@@ -1,5 +1,6 @@
 //! The virtual network: connections, datagrams and reliable channels between hosts.
 
+mod access_links;
 mod channels;
 mod conditions;
 mod connections;
@@ -9,8 +10,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rand::RngExt;
-use zroute_proto::{Channel, ConnectionId};
+use zroute_proto::{Channel, ConnectionId, MAX_DATAGRAM_BYTES};
 
+pub(crate) use self::access_links::AccessLinks;
 use self::conditions::Shaper;
 pub use self::conditions::{LinkEffect, LinkFault, NetworkProfile};
 pub(crate) use self::conditions::{LinkFaults, PathFaults};
@@ -37,6 +39,10 @@ pub(crate) enum Input {
 }
 
 impl Input {
+    pub(crate) fn count_packets(&self) -> usize {
+        if let Self::Message(_, _, message) = self { message.len().div_ceil(MAX_DATAGRAM_BYTES) } else { 1 }
+    }
+
     pub(crate) fn get_connection(&self) -> Option<ConnectionId> {
         match self {
             Self::Connected(connection)
@@ -100,6 +106,8 @@ pub(crate) struct VirtualNetwork {
     pub(crate) topology: Topology,
     pub(crate) profile: NetworkProfile,
     pub(crate) faults: LinkFaults,
+    /// With `None`, a host's bandwidth has no limit.
+    pub(crate) access_links: Option<AccessLinks>,
     /// Reports that the simulation has not yet passed to their hosts.
     pub(crate) inputs: Vec<(HostIndex, Input)>,
     random: Random,
@@ -119,6 +127,7 @@ impl VirtualNetwork {
         Self {
             profile,
             faults: LinkFaults::default(),
+            access_links: None,
             inputs: Vec::new(),
             random,
             events: EventQueue::new(),
@@ -232,6 +241,9 @@ impl VirtualNetwork {
             Payload::Close => 0,
         };
         let byte_count = payload_bytes + PACKET_OVERHEAD_BYTES;
+        if self.access_links.as_mut().is_some_and(|links| !links.admit_datagram(now, source, destination)) {
+            return;
+        }
         self.count_traffic(source, destination, 1, byte_count);
         let departure = self.reserve_bandwidth(now, source, destination, byte_count, true);
         if self.draw_event(self.get_loss(source, destination)) {
@@ -281,7 +293,7 @@ impl VirtualNetwork {
         damaged.into()
     }
 
-    /// Returns when `byte_count` bytes have passed the bandwidth caps of both regions.
+    /// Returns when `byte_count` bytes have passed the bandwidth caps of both hosts and both regions.
     fn reserve_bandwidth(
         &mut self,
         now: Time,
@@ -290,17 +302,17 @@ impl VirtualNetwork {
         byte_count: usize,
         is_datagram: bool,
     ) -> Time {
+        let reserve = if is_datagram { Shaper::reserve_datagram } else { Shaper::reserve_segment };
+        let links = self.access_links.as_mut();
+        let departure =
+            links.map_or(now, |links| links.reserve_bandwidth(now, source, destination, byte_count, reserve));
         let (egress, ingress) = (self.topology.get_region(source), self.topology.get_region(destination));
         let Some(bits_per_second) = self.profile.region_bits_per_second.filter(|_| egress != ingress) else {
-            return now;
+            return departure;
         };
         let duration = get_transmission_time(byte_count, bits_per_second);
-        let reserve = if is_datagram { Shaper::reserve_datagram } else { Shaper::reserve_segment };
-        reserve(&mut self.egress_shapers[egress], now, duration).max(reserve(
-            &mut self.ingress_shapers[ingress],
-            now,
-            duration,
-        ))
+        let egress_time = reserve(&mut self.egress_shapers[egress], now, duration);
+        departure.max(egress_time).max(reserve(&mut self.ingress_shapers[ingress], now, duration))
     }
 
     fn count_traffic(&mut self, source: HostIndex, destination: HostIndex, packet_count: usize, byte_count: usize) {

@@ -1,9 +1,11 @@
 //! Measures a large fleet on the reference topology: cold start, propagation, traffic, deaths and a heal.
 //!
-//! All times are virtual. They include network delay, batching and timeouts, and no CPU time.
+//! All times are virtual. They include network delay, batching and timeouts, and CPU time only in
+//! [`measure_overload`].
 
 mod driver;
 mod heal;
+mod overload;
 mod propagation;
 mod record_pool;
 pub(crate) mod traffic;
@@ -18,6 +20,7 @@ use zroute_proto::{Node, NodeId, Tuning};
 
 use self::driver::Driver;
 pub use self::heal::{HealOptions, HealReport, measure_heal};
+pub use self::overload::{OverloadOptions, OverloadReport, measure_overload};
 pub use self::propagation::Propagation;
 use self::propagation::PropagationRecorder;
 use crate::fleet::Fleet;

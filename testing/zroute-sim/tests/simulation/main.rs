@@ -6,5 +6,6 @@ mod load;
 mod partitions;
 mod planted_faults;
 mod regressions;
+mod resource_limits;
 mod seeds;
 mod support;

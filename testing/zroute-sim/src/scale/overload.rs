@@ -1,0 +1,210 @@
+//! Offers a fleet with limited CPU and bandwidth more load than it can carry, and follows it second by second.
+
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use rand::seq::index::sample;
+use rand::{RngExt, SeedableRng};
+use zroute_proto::{ChangeSetBuilder, Node, Tuning, Write};
+use zroute_table::State;
+
+use super::driver::Driver;
+use super::propagation::PropagationRecorder;
+use super::traffic::TrafficMeter;
+use super::{SETTLING_TIME, configure_rank_order, measure_ordered_start, wait_for_convergence};
+use crate::fleet::Fleet;
+use crate::network::AccessLinks;
+use crate::processor::Processor;
+use crate::workload::{APP_NAMES, push_row};
+use crate::{FleetOptions, HostIndex, Random, Topology};
+
+const TIME_STEP: Duration = Duration::from_millis(1);
+const SECOND: Duration = Duration::from_secs(1);
+/// The reference fleet's rows for each owner, and the exponent of its Zipf distribution of changes over owners.
+const KEYS_PER_OWNER: usize = 133;
+const OWNER_SKEW: f64 = 1.1;
+/// This much metadata makes a transaction of one row as large as one of the lab's.
+const PADDING_BYTES: usize = 36;
+const NORMAL_RATE: u32 = 2000;
+const LEAD_IN_SECONDS: u32 = 2;
+const REPORTED_COUNTERS: [(&str, &str); 8] = [
+    ("retransmitted_datagrams", "resent"),
+    ("parent_failovers", "failovers"),
+    ("duplicate_items", "duplicates"),
+    ("merged_entries", "merged"),
+    ("issued_records", "records"),
+    ("withdrawn_links", "withdrawn"),
+    ("member_deaths", "deaths"),
+    ("suspicion_timeouts", "timeouts"),
+];
+
+fn parse_core_share(text: &str) -> Result<f64, &'static str> {
+    text.parse().ok().filter(|value| (0.001..=1.0).contains(value)).ok_or("expected a number from 0.001 to 1")
+}
+
+/// Parameters of [`measure_overload`].
+#[derive(Clone, Debug, clap::Parser)]
+pub struct OverloadOptions {
+    /// The regions, separated by commas.
+    #[arg(long, value_delimiter = ',', default_value = "iad,fra,syd")]
+    pub regions: Vec<String>,
+    /// Number of nodes in each region.
+    #[arg(long, default_value_t = 76, value_parser = clap::value_parser!(u16).range(1..=1000))]
+    pub region_nodes: u16,
+    /// Changes per second during the overload. There are 2,000 before and after it.
+    #[arg(long, default_value_t = 20_000, value_parser = clap::value_parser!(u32).range(1..=1_000_000))]
+    pub rate: u32,
+    /// Seconds of overload.
+    #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u32).range(1..3600))]
+    pub seconds: u32,
+    /// Seconds of normal load after it.
+    #[arg(long, default_value_t = 15, value_parser = clap::value_parser!(u32).range(0..3600))]
+    pub recovery_seconds: u32,
+    /// The fraction of a core that each node's protocol thread gets.
+    #[arg(long, default_value_t = 1.0, value_parser = parse_core_share)]
+    pub core_share: f64,
+    /// Size of each node's socket buffer in KiB. Linux allows 416 by default.
+    #[arg(long, default_value_t = 8192, value_parser = clap::value_parser!(u32).range(4..))]
+    pub socket_buffer_kib: u32,
+    /// Bandwidth of each access link in Mbit/s, in each direction, with a 100 ms tail-drop queue.
+    #[arg(long, default_value_t = 10_000, value_parser = clap::value_parser!(u32).range(1..))]
+    pub link_megabits: u32,
+    /// Number of nodes that share an access link.
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
+    pub nodes_per_link: u16,
+    /// Seed of all random choices.
+    #[arg(long, default_value_t = 0)]
+    pub seed: u64,
+    /// Flooding parameters as KEY=VALUE,..., as for the agent.
+    #[arg(long)]
+    pub tuning: Option<Tuning>,
+}
+
+/// The results of [`measure_overload`].
+#[derive(Clone, Debug, PartialEq)]
+pub struct OverloadReport {
+    /// For the changes of each second, the 99th percentile of the time until 99% of the nodes had applied them.
+    pub tails: Vec<Duration>,
+    /// Datagrams dropped by the access links.
+    pub link_drop_count: u64,
+    /// Datagrams dropped by full socket buffers.
+    pub socket_drop_count: u64,
+    /// The times that a node unrouted a healthy member.
+    pub flap_count: u64,
+    /// The most nodes that were not fresh at the end of one second.
+    pub stale_count: usize,
+}
+
+/// Writes single rows at exponentially distributed intervals for one second. `cumulative_weights` is by owner.
+fn run_load(driver: &mut Driver, owners: &[HostIndex], cumulative_weights: &[f64], rate: u32) -> anyhow::Result<()> {
+    let (mut time, end) = (driver.fleet.now, driver.fleet.now + SECOND);
+    while time < end {
+        driver.run_until(time)?;
+        let weight = driver.random.random::<f64>() * cumulative_weights[owners.len() - 1];
+        let owner = owners[cumulative_weights.partition_point(|&sum| sum < weight)];
+        let (key, revision) = (driver.random.random_range(0..KEYS_PER_OWNER), driver.random.random_range(1..1 << 20));
+        let mut builder = ChangeSetBuilder::default();
+        push_row(&mut builder, key, revision, State::Running, (owner + key) % APP_NAMES.len(), PADDING_BYTES)?;
+        driver.submit_write(owner, Write::Changes(builder.finish()?));
+        time += Duration::from_secs_f64(-(1.0 - driver.random.random::<f64>()).ln() / f64::from(rate));
+    }
+    driver.run_until(end)
+}
+
+fn iter_processors(fleet: &Fleet) -> impl Iterator<Item = &Processor> {
+    fleet.hosts.iter().filter_map(|host| host.processor.as_ref())
+}
+
+/// Returns the drops at the access links and at the sockets.
+fn count_drops(fleet: &Fleet) -> [u64; 2] {
+    let link_drop_count = fleet.network.access_links.as_ref().map_or(0, |links| links.dropped_datagram_count);
+    [link_drop_count, iter_processors(fleet).map(|processor| processor.dropped_datagram_count).sum()]
+}
+
+/// Returns the kilobytes sent, the applied changes, the drops and [`REPORTED_COUNTERS`], summed over the fleet.
+fn collect_totals(driver: &Driver) -> Vec<u64> {
+    let kilobytes = driver.collect_traffic().iter().map(|traffic| traffic.byte_count).sum::<u64>() / 2000;
+    let counters = REPORTED_COUNTERS.map(|(name, _)| driver.sum_counter(name));
+    [&[kilobytes, driver.sum_counter("applied_changes")][..], &count_drops(&driver.fleet), &counters].concat()
+}
+
+fn count_flaps(driver: &Driver) -> u64 {
+    driver.sum_counter("member_deaths") + driver.sum_counter("suspicion_timeouts")
+}
+
+fn start_fleet(options: &OverloadOptions) -> anyhow::Result<Driver> {
+    let known_regions = Topology::get_reference_region_names();
+    for (index, name) in options.regions.iter().enumerate() {
+        let is_valid = known_regions.contains(&name.as_str()) && !options.regions[..index].contains(name);
+        ensure!(is_valid, "region {name:?} is unknown or listed twice");
+    }
+    let host_counts: Vec<_> = options.regions.iter().map(|name| (name.as_str(), options.region_nodes.into())).collect();
+    let mut fleet_options = FleetOptions::new(options.seed, Topology::new(&host_counts));
+    fleet_options.time_step = Some(TIME_STEP);
+    let mut driver = Driver::new(Fleet::new(&fleet_options), Random::seed_from_u64(!options.seed), false);
+    driver.fleet.hosts.iter_mut().for_each(|host| host.config.tuning = options.tuning.unwrap_or_default());
+    let hosts = configure_rank_order(&mut driver.fleet);
+    measure_ordered_start(&mut driver, SECOND, hosts)?;
+    driver.run_for(SETTLING_TIME)?;
+
+    let fleet = &mut driver.fleet;
+    let processor = Processor::new(options.core_share, (options.socket_buffer_kib as usize) << 10);
+    fleet.hosts.iter_mut().for_each(|host| host.processor = Some(processor.clone()));
+    let bits_per_second = u64::from(options.link_megabits) * 1_000_000;
+    fleet.network.access_links =
+        Some(AccessLinks::new(fleet.hosts.len(), options.nodes_per_link.into(), bits_per_second));
+    Ok(driver)
+}
+
+/// Runs the overload, and passes a line of text to `report` for each second. Fails if the tables do not converge.
+pub fn measure_overload(options: &OverloadOptions, mut report: impl FnMut(&str)) -> anyhow::Result<OverloadReport> {
+    let mut driver = start_fleet(options)?;
+    let (host_count, start, initial_flap_count) = (driver.fleet.hosts.len(), driver.fleet.now, count_flaps(&driver));
+    let owners = sample(&mut driver.random, host_count, host_count).into_vec();
+    let add_weight = |sum: &mut f64, rank: usize| {
+        *sum += (rank as f64).powf(-OWNER_SKEW);
+        Some(*sum)
+    };
+    let cumulative_weights: Vec<_> = (1..=host_count).scan(0.0, add_weight).collect();
+    driver.recorder = Some(PropagationRecorder::default());
+    report(&format!("{options:?}; all figures are simulated"));
+    let names =
+        ["sent kB", "applied", "link drop", "sock drop"].into_iter().chain(REPORTED_COUNTERS.map(|pair| pair.1));
+    let header: String = names.map(|name| format!("{name:>11}")).collect();
+    report(&format!("second    rate  CPU % busiest stale{header}"));
+
+    let overload = LEAD_IN_SECONDS..LEAD_IN_SECONDS + options.seconds;
+    let mut stale_count = 0;
+    for second in 0..overload.end + options.recovery_seconds {
+        let rate = if overload.contains(&second) { options.rate } else { NORMAL_RATE };
+        let previous_totals = collect_totals(&driver);
+        let previous_times: Vec<_> = iter_processors(&driver.fleet).map(|processor| processor.used_time).collect();
+        if second == overload.start {
+            driver.fleet.meter = Some(TrafficMeter::default());
+        }
+        run_load(&mut driver, &owners, &cumulative_weights, rate)?;
+
+        let used_times = iter_processors(&driver.fleet).zip(previous_times);
+        let percents: Vec<_> =
+            used_times.map(|(processor, time)| (processor.used_time - time).as_secs_f64() * 100.0).collect();
+        let (mean, busiest) =
+            (percents.iter().sum::<f64>() / host_count as f64, percents.iter().copied().fold(0.0, f64::max));
+        let nodes = driver.fleet.hosts.iter().filter_map(|host| Some(&host.process.as_ref()?.node));
+        let stale = nodes.filter(|node: &&Node| !node.is_fresh()).count();
+        stale_count = stale_count.max(stale);
+        let totals = collect_totals(&driver).into_iter().zip(previous_totals);
+        let cells: String = totals.map(|(total, previous)| format!("{:11}", total - previous)).collect();
+        report(&format!("{second:6}{rate:8}{mean:7.1}{busiest:8.1}{stale:6}{cells}"));
+        if second + 1 == overload.end {
+            report(&format!("{:10}{}", "delivered", driver.fleet.meter.take().unwrap_or_default()));
+        }
+    }
+    let end = driver.fleet.now;
+    let convergence_time = wait_for_convergence(&mut driver, end, host_count)?;
+    let tails = driver.recorder.take().context("the recorder is missing")?.list_tails(start, SECOND);
+    let ([link_drop_count, socket_drop_count], flap_count) =
+        (count_drops(&driver.fleet), count_flaps(&driver) - initial_flap_count);
+    report(&format!("p99 by second: {tails:.1?}"));
+    report(&format!("{flap_count} route flaps; tables equal {convergence_time:.1?} after the last change"));
+    Ok(OverloadReport { tails, link_drop_count, socket_drop_count, flap_count, stale_count })
+}
