@@ -175,6 +175,17 @@ impl Node {
         self.create_view(self.members.get(id)?)
     }
 
+    /// Returns the member whose rows have `index`, unless it is purged.
+    pub fn get_member_by_index(&self, index: OwnerIndex) -> Option<MemberView<'_>> {
+        self.create_view(self.members.get_by_index(index)?)
+    }
+
+    /// Like [`Self::iter_members`], in ascending order of index from `first_index`.
+    pub fn iter_members_from(&self, first_index: u16) -> impl Iterator<Item = MemberView<'_>> {
+        (first_index..self.members.get_index_end() as u16)
+            .filter_map(|index| self.get_member_by_index(OwnerIndex(index)))
+    }
+
     fn create_view<'a>(&self, member: &'a Member) -> Option<MemberView<'a>> {
         (!member.is_purged).then(|| MemberView {
             id: member.id,

@@ -28,6 +28,15 @@ pub struct RowCursor {
     id: Label,
 }
 
+impl RowCursor {
+    /// Returns the position after every row that this row's owner has or may get.
+    #[must_use]
+    pub fn skip_owner(self) -> Self {
+        // The low 32 bits of a key are the hash of the ID, and every ID sorts after the empty one.
+        Self { key: Key((self.key.0 | u64::from(u32::MAX)) + 1), id: Label::EMPTY }
+    }
+}
+
 /// A subtree that is still to be listed.
 enum Pending {
     Row(Key, usize),

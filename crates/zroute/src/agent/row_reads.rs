@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use zroute_proto::{MemberView, NodeId};
-use zroute_table::OwnerIndex;
+use zroute_proto::{MemberView, Node, NodeId};
+use zroute_table::{Row, RowCursor};
 
 use super::Driver;
 use super::page::{RowFilter, RowPage};
@@ -19,7 +19,10 @@ const ROWS_PER_OWNER_VISIT: usize = 4;
 /// The position of a scan between two owners. It stays valid whatever changes.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct ScanCursor {
-    last_owner: Option<OwnerIndex>,
+    /// In a scan of all members.
+    next_owner_index: u16,
+    /// In a scan of one app.
+    app_position: Option<RowCursor>,
 }
 
 /// The matching rows of consecutive owners.
@@ -38,36 +41,61 @@ impl PageBatch {
     }
 }
 
+/// An owner that may have matching rows.
+struct OwnerVisit<'a> {
+    /// `None` if the owner is purged.
+    member: Option<MemberView<'a>>,
+    /// A superset of the matching rows.
+    rows: Box<dyn Iterator<Item = Row<'a>> + 'a>,
+    next_cursor: ScanCursor,
+}
+
+/// Returns the first owner from `cursor`, through the most selective index that `filter` allows.
+fn find_next_owner<'a>(node: &'a Node, filter: &'a RowFilter, cursor: ScanCursor) -> Option<OwnerVisit<'a>> {
+    let table = node.table();
+    let member = match (&filter.node, &filter.id, &filter.app) {
+        (Some(name), ..) => {
+            node.get_member(NodeId::from_name(name)).filter(|member| member.index.0 >= cursor.next_owner_index)?
+        }
+        (None, None, Some(app)) => {
+            let mut rows = table.iter_app_rows(app, cursor.app_position).peekable();
+            let &(position, owner, _) = rows.peek()?;
+            return Some(OwnerVisit {
+                member: node.get_member_by_index(owner),
+                rows: Box::new(rows.map_while(move |(_, row_owner, row)| (row_owner == owner).then_some(row))),
+                next_cursor: ScanCursor { app_position: Some(position.skip_owner()), ..cursor },
+            });
+        }
+        (None, ..) => node.iter_members_from(cursor.next_owner_index).next()?,
+    };
+    let rows: Box<dyn Iterator<Item = _>> = match &filter.id {
+        Some(id) => Box::new(table.get_row(member.index, id).into_iter()),
+        None => Box::new(table.iter_rows(member.index)),
+    };
+    let next_cursor = ScanCursor { next_owner_index: member.index.0 + 1, ..cursor };
+    Some(OwnerVisit { member: Some(member), rows, next_cursor })
+}
+
 impl Driver {
     /// Returns the batch at `cursor`, or `None` if its first owner needs memory that the page budget does not have.
     pub(crate) fn read_batch(&mut self, filter: &Arc<RowFilter>, mut cursor: ScanCursor) -> Option<PageBatch> {
-        let Self { node, page_cache, agent, outputs, .. } = self;
-        let table = node.table();
-        let members: Box<dyn Iterator<Item = MemberView<'_>>> = match &filter.node {
-            Some(name) => Box::new(node.get_member(NodeId::from_name(name)).into_iter()),
-            None => Box::new(node.iter_members()),
-        };
-        let last_owner = cursor.last_owner;
-        let members = members.filter(|member| Some(member.index) > last_owner && filter.matches_owner(member));
-        let mut batch = PageBatch { copies: Vec::new(), feed_sequence: outputs.feed.sequence, next_cursor: None };
+        let mut batch = PageBatch { copies: Vec::new(), feed_sequence: self.outputs.feed.sequence, next_cursor: None };
         let (mut visited_row_count, mut byte_count) = (0, 0);
-        for member in members {
+        while let Some(OwnerVisit { member, rows, next_cursor }) = find_next_owner(&self.node, filter, cursor) {
             if visited_row_count >= BATCH_VISITED_ROWS || byte_count >= BATCH_BYTES {
                 return Some(PageBatch { next_cursor: Some(cursor), ..batch });
             }
-            let rows: Box<dyn Iterator<Item = _>> = match &filter.id {
-                Some(id) => Box::new(table.get_row(member.index, id).into_iter()),
-                None => Box::new(table.iter_rows(member.index)),
-            };
-            let rows = rows.inspect(|_| visited_row_count += 1);
-            let owner = (create_owner_view(&member), member.digest);
-            let Some(copy) = page_cache.copy_rows(&agent.page_budget, owner, filter, rows) else {
-                return (!batch.copies.is_empty()).then_some(PageBatch { next_cursor: Some(cursor), ..batch });
-            };
+            if let Some(member) = member.filter(|member| filter.matches_owner(member)) {
+                let rows = rows.inspect(|_| visited_row_count += 1);
+                let owner = (create_owner_view(&member), member.digest);
+                let Some(copy) = self.page_cache.copy_rows(&self.agent.page_budget, owner, filter, rows) else {
+                    return (!batch.copies.is_empty()).then_some(PageBatch { next_cursor: Some(cursor), ..batch });
+                };
+                byte_count += copy.byte_count;
+                batch.copies.extend((!copy.pages.is_empty()).then_some(copy));
+            }
             visited_row_count += ROWS_PER_OWNER_VISIT;
-            byte_count += copy.byte_count;
-            batch.copies.extend((!copy.pages.is_empty()).then_some(copy));
-            cursor.last_owner = Some(member.index);
+            cursor = next_cursor;
         }
         Some(batch)
     }

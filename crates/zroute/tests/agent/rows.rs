@@ -1,9 +1,9 @@
 //! Valid writes, and the endpoints that read rows.
 
 use serde_json::json;
-use zroute_client::{Change, InstanceFilter, Row};
+use zroute_client::{Change, InstanceFilter, Row, State};
 
-use crate::harness::{TestAgent, create_row, create_stopped_row, create_upserts, get_refusal};
+use crate::harness::{TestAgent, create_row, create_stopped_row, create_upserts, get_refusal, wait_until};
 
 #[tokio::test]
 async fn written_row_is_read_back_with_its_owner_and_version() {
@@ -156,4 +156,33 @@ async fn a_bulk_write_counts_once_toward_the_quota_while_it_is_applied() {
     };
     tokio::join!(write_bulk, write_rows);
     assert!(agent.client.get_status().await.unwrap().row_count > 100_000);
+}
+
+#[tokio::test]
+async fn rows_of_one_app_equal_those_in_the_whole_table() {
+    let mut agents = vec![TestAgent::start_single().await];
+    for node in ["nrt-2", "syd-1", "syd-2", "ams-1"] {
+        agents.push(agents[0].start_peer(node).await);
+    }
+    for (agent, row_count) in agents.iter().zip([2000, 1, 0, 7, 900]) {
+        let create_mixed_row = |index: usize| Row {
+            state: State::ALL[(index + 1) % 4],
+            ..create_row(&format!("{}-{index}", agent.status.node), ["web", "db", "web"][index % 3])
+        };
+        agent.client.replace_instances(&(0..row_count).map(create_mixed_row).collect::<Vec<_>>()).await.unwrap();
+    }
+    let client = &agents[2].client;
+    wait_until("the rows arrive", async || client.get_status().await.unwrap().row_count == 2908).await;
+    client.set_muted("syd-2", true).await.unwrap();
+    let all_rows = client.list_instances(&InstanceFilter::default()).await.unwrap().collect().await.unwrap();
+    assert_eq!(all_rows.len(), 2901);
+    for (app, region) in [("web", None), ("db", None), ("web", Some("ams")), ("absent", None)] {
+        let rows = all_rows.iter().filter(|row| row.app == app && region.is_none_or(|region| row.region == region));
+        let mut expected: Vec<_> = rows.map(|row| row.id.clone()).collect();
+        expected.sort();
+        let filter = InstanceFilter { app: Some(app.into()), region: region.map(Into::into), ..Default::default() };
+        assert_eq!(agents[2].list_ids(filter).await, expected, "{app} in {region:?}");
+    }
+    // The explanation also counts the muted owner's two rows.
+    assert_eq!(client.explain_app("db", 1).await.unwrap().instance_count, 667 + 300 + 2);
 }
