@@ -97,6 +97,7 @@ pub(super) fn fill_buffer(
     Ok(certainty)
 }
 
+#[inline(always)]
 fn select_items(
     snapshot: &Snapshot<'_>,
     app: &[u8],

@@ -41,8 +41,12 @@ pub(super) fn pick_route(
     let found = find_slot(words, snapshot.directory, hash_label(app, snapshot.seed), |_, link| {
         let root = snapshot.load_root(link)?;
         // The name is compared in the picked record, which saves reading another one.
-        let (picked, certainty) =
-            snapshot.select_routes(|snapshot| pick_entry(snapshot, root, random, excluded, keys))?;
+        let (picked, certainty) = match pick_entry(snapshot, root, random, excluded, keys)? {
+            Some(picked) => (Some(picked), Certainty::Known),
+            None => {
+                snapshot.select_last_known_routes(move |snapshot| pick_entry(snapshot, root, random, excluded, keys))?
+            }
+        };
         let Some((region, entry)) = picked else {
             return Ok(snapshot.load_first_record(link)?.has_app(app)?.then_some(None));
         };
@@ -97,7 +101,7 @@ pub(super) fn compute_excluded_key(route: &Route, seed: u64) -> Key {
     Key::new(0, route.owner, hash_label(route.id.as_bytes(), seed))
 }
 
-#[inline]
+#[inline(always)]
 fn pick_entry(
     snapshot: &Snapshot<'_>,
     root: Subtree,

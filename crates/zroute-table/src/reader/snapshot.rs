@@ -99,14 +99,16 @@ impl<'a> Snapshot<'a> {
     ) -> ReadResult<(Option<T>, Certainty)> {
         match select(self)? {
             Some(found) => Ok((Some(found), Certainty::Known)),
-            None => self.select_last_known_routes(&mut select),
+            None => self.select_last_known_routes(select),
         }
     }
 
+    /// The second half of [`Self::select_routes`].
     #[cold]
+    #[inline(never)]
     pub(super) fn select_last_known_routes<T>(
         &self,
-        select: &mut dyn FnMut(&Self) -> ReadResult<Option<T>>,
+        select: impl FnOnce(&Self) -> ReadResult<Option<T>>,
     ) -> ReadResult<(Option<T>, Certainty)> {
         // An owner that was just seen to be no longer routable must be seen as last known, with its region's flag.
         fence(Ordering::Acquire);

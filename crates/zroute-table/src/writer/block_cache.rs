@@ -64,8 +64,15 @@ impl BlockCache {
         Some(offset as usize)
     }
 
-    /// Prefetches the blocks that [`Self::take`] will return for `sizes`, after those in `counts`.
-    pub(super) fn prefetch(&self, words: Words<'_>, sizes: &[usize], counts: &mut PrefetchCounts) {
+    /// Prefetches the blocks that [`Self::take`] will return for `sizes`, after those in `counts`, and calls `visit`
+    /// with their offsets.
+    pub(super) fn prefetch(
+        &self,
+        words: Words<'_>,
+        sizes: &[usize],
+        counts: &mut PrefetchCounts,
+        visit: impl Fn(usize),
+    ) {
         for sizes in sizes.chunks(PREFETCH_BATCH_BLOCKS) {
             let mut blocks = ArrayVec::<_, PREFETCH_BATCH_BLOCKS>::new();
             for &size in sizes {
@@ -77,6 +84,7 @@ impl BlockCache {
             }
             blocks.iter().for_each(|&(offset, _)| words.prefetch(offset));
             blocks.iter().for_each(|&(offset, size)| words.prefetch_range(offset, size));
+            blocks.iter().for_each(|&(offset, _)| visit(offset));
         }
     }
 

@@ -195,9 +195,10 @@ impl Heap {
         Ok(offset)
     }
 
-    /// Prefetches the blocks that the next allocations of `sizes` will get, after those in `counts`.
-    pub(super) fn prefetch_allocations(&self, sizes: &[usize], counts: &mut PrefetchCounts) {
-        self.cache.prefetch(self.memory.get_words(), sizes, counts);
+    /// Prefetches the blocks that the next allocations of `sizes` will get, after those in `counts`, and calls
+    /// `visit` with their offsets.
+    pub(super) fn prefetch_allocations(&self, sizes: &[usize], counts: &mut PrefetchCounts, visit: impl Fn(usize)) {
+        self.cache.prefetch(self.memory.get_words(), sizes, counts, visit);
     }
 
     /// Tries every source of used memory before it touches new pages.

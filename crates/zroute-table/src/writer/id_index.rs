@@ -66,6 +66,12 @@ impl IdIndex {
         (home..home + count).map(move |index| if index < count { index } else { index - count })
     }
 
+    /// Loads the home bucket of `id_hash`, and returns a value that depends on it.
+    #[inline]
+    pub(super) fn load_home_bucket(&self, id_hash: u32) -> u32 {
+        self.probe_buckets(id_hash).next().map_or(0, |index| self.buckets[index].overflow_count)
+    }
+
     /// Returns the first entry that may have `id_hash` and whose offset satisfies `has_id`.
     #[inline]
     pub(super) fn find(&self, id_hash: u32, has_id: impl Fn(u32) -> bool) -> Option<(Position, u32)> {

@@ -94,7 +94,7 @@ impl Writer {
                 break;
             }
         }
-        self.heap.prefetch_allocations(sizes, &mut Default::default());
+        self.heap.prefetch_allocations(sizes, &mut Default::default(), |_| {});
         Ok(())
     }
 }

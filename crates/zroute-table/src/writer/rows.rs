@@ -186,6 +186,9 @@ impl RowStore {
             let searches: ArrayVec<_, PREFETCH_BATCH_ROWS> = (keys.by_ref().take(PREFETCH_BATCH_ROWS))
                 .map(|(owner, id)| (owner, hash_label(id.as_bytes(), self.seed)))
                 .collect();
+            // A search branches on its bucket, which would keep the next search's miss from starting.
+            let buckets = searches.iter().map(|&(owner, hash)| self.get_owner(owner).records.load_home_bucket(hash));
+            std::hint::black_box(buckets.fold(0, u32::wrapping_add));
             let offsets: ArrayVec<u32, PREFETCH_BATCH_ROWS> = (searches.iter())
                 .filter_map(|&(owner, hash)| self.get_owner(owner).records.find(hash, |_| true).map(|found| found.1))
                 .collect();
@@ -197,7 +200,7 @@ impl RowStore {
                 .map(|&offset| RecordHeader(heap.memory.load(offset as usize)).get_word_count())
                 .collect();
             sizes.extend((offsets.len()..searches.len()).map(|_| self.record_bytes.len() / WORD_BYTES));
-            heap.prefetch_allocations(&sizes, &mut counts);
+            heap.prefetch_allocations(&sizes, &mut counts, |offset| heap.prefetch_mark(offset));
             if !searches.is_full() {
                 return;
             }
