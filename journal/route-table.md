@@ -142,3 +142,73 @@ reclaim through the same calls, and use no new `madvise` or mapping.
 
 Random signals do not find a window of two adjacent stores. The last test was added for that: it reads every app after
 each single store of the writer.
+
+## Incomplete tables
+
+A lookup that finds no live route makes a second pass over the same root for last known owners. A fresh empty answer is a
+claim about every owner at once, so these designs failed on paper:
+
+| Design | Counterexample |
+| --- | --- |
+| Store an owner's state, then advance the sequence, as before | A writer that is paused between the two leaves an owner neither routable nor last known for a read of the old sequence |
+| Validate only the sequence that follows the store | A read takes the old root; a commit moves the app to a live owner; the old owner is hidden; the read finds nothing |
+| A header word for "rows missing", loaded after the rows | A read finds no app; the rows are committed; the word is cleared |
+
+The sequence now rises before and after each change of visibility, its low bit says that rows are missing, and a read without
+a live route is repeated if it moved. The rules apply to what a call selects, not to the whole app: otherwise a lookup of
+one region, or `pick_next` after the live routes, would give a fresh empty answer that the node does not know.
+
+## Stops without space
+
+A stop copies a trie path. A fixed reserve does not cover any number of them: the copies come from the reserve, and the freed
+nodes are small holes between records that stay. So when a commit's removals do not fit, each moves readers to a temporary
+copy of its path, rewrites the path in its own blocks, where it always fits, and moves readers back. That uses 16 KiB at most
+and returns all of it. A tombstone that readers check was rejected, since the weights above it would be wrong.
+
+## Reopening
+
+| Way to find the rows | Verdict |
+| --- | --- |
+| The tries alone | They lack stopped and withdrawn rows |
+| A second trie for those | A withdrawal would need space, and a row would move between two tries in two stores |
+| The ID index in the file | Its growth needs reserved space, for owners that `reserve` is not told |
+| A heap that can be walked | Splitting and coalescing take several stores |
+| A bitmap of current records, at the end of the file | Built: 1.6% of the file and two stores for each change |
+
+A change updates the bitmap before its commit touches a trie, so after a kill the two differ by exactly the uncommitted changes,
+which the successor commits. The tries are validated and kept, since rebuilding them under readers needs space for both.
+`kill_after_any_store_loses_nothing` reopens a copy after every store, and `damage_to_any_word_is_refused_or_harmless`
+changes every word. The model test found the one fault: validation assumed region names in index order, and they were in rank order.
+
+The bitmap and the owners' saved words took the reference table to 44.7 MiB, past its test's 44. The ID index became a table of
+our own with any number of buckets, which brought the memory after loading back to 41.0 MiB (41.1 before).
+
+If the old table is unusable and leaves no space, the new one overwrites it. Punching holes in it was rejected: a reader that
+touches a hole on a full tmpfs gets `SIGBUS`. A deleted file is restored by a copy, because Linux cannot link it again.
+
+### Cost
+
+Formats 1 and 2 in one process, alternating every 1,000 calls or every commit, 400,000 rows. Each cell is the median in ns,
+old / new, of one of three runs at a load average of about 50.
+
+| Case | Run 1 | Run 2 | Run 3 |
+| --- | --- | --- | --- |
+| `pick`, cached app of one | 118 / 120 | 119 / 121 | 108 / 109 |
+| `pick`, cached app of two | 153 / 158 | 155 / 157 | 130 / 131 |
+| `pick`, app of 100,000 | 340 / 312 | 346 / 326 | 247 / 218 |
+| `pick`, flat | 945 / 960 | 872 / 897 | 812 / 754 |
+| `lookup_into`, cached app of one | 169 / 179 | 168 / 179 | 148 / 166 |
+| A change, one in a commit | 2,994 / 2,874 | 2,453 / 2,354 | 2,985 / 2,624 |
+| A change, 20 in a commit | 1,004 / 984 | 947 / 937 | 970 / 915 |
+| The same, half of them stops | 1,006 / 1,359 | 951 / 1,291 | 926 / 1,164 |
+
+Two first versions were slower. Passing the pick as a closure to both passes cost 11 to 15 ns. Without prefetches of the index's
+bucket and of the new record's bitmap word, a change in a commit of 20 cost 160 ns more. Stops pay for the B-tree of
+unrouted rows, which lists an app's rows in any state at about 36 bytes for each such row.
+
+## One miss for a pick
+
+Not built. The record must then be found from the app's hash alone. A commit needs a second place for the new copy, and reuse
+is delayed, so buckets that hold records of varying size would be about half empty, against a memory target that is already
+missed. Two record offsets in one directory slot would save the list's miss for apps of two instances, a fifth of the misses
+of a flat pick, but leave too few bits for the hash.
