@@ -84,9 +84,17 @@ impl Scratch {
     }
 }
 
+fn to_uniform(hash: u64) -> f64 {
+    ((hash >> 12) as f64 + 0.5) / (1_u64 << 52) as f64
+}
+
 fn compute_score(hash: u64, weight: u64) -> f64 {
-    let uniform = ((hash >> 12) as f64 + 0.5) / (1_u64 << 52) as f64;
-    -uniform.ln() / weight as f64
+    -to_uniform(hash).ln() / weight as f64
+}
+
+/// A lower bound of [`compute_score`] without the logarithm, and a close one for the low scores that matter.
+fn estimate_score(hash: u64, weight: u64) -> f64 {
+    (1.0 - to_uniform(hash)) / weight as f64
 }
 
 pub(super) struct Ranking<'a> {
@@ -250,9 +258,13 @@ impl Ranking<'_> {
         if self.filter.id.as_ref().is_some_and(|expected| *expected != id) {
             return Ok(());
         }
-        let score = compute_score(xxh3_64_with_seed(id.as_bytes(), scan.owner_hash), entry.get_weight());
-        scan.lowest_score = scan.lowest_score.min(score);
+        let hash = xxh3_64_with_seed(id.as_bytes(), scan.owner_hash);
         let Scratch { group_rows, metadata, .. } = self.scratch;
+        if !group_rows.admits_score(estimate_score(hash, entry.get_weight()), scan.limit) {
+            return Ok(());
+        }
+        let score = compute_score(hash, entry.get_weight());
+        scan.lowest_score = scan.lowest_score.min(score);
         if group_rows.admits_score(score, scan.limit) && self.filter.matches_row(record, &id, metadata)? {
             group_rows.insert_row(score, entry, scan.limit);
         }
