@@ -1,0 +1,3 @@
+module zroute
+
+go 1.24

@@ -1,0 +1,129 @@
+// An example reverse proxy that sends each request to the nearest live instance of the app in its Host header.
+//
+// The request headers X-Zroute-Region, X-Zroute-Instance and X-Zroute-Release restrict the instances, and the cookie
+// "session" keeps a user on one of them.
+package main
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"log"
+	"net"
+	"net/http"
+	"net/http/httputil"
+	"strings"
+	"time"
+
+	"zroute"
+)
+
+// maxAttempts is the most instances that one request tries.
+const maxAttempts = 4
+
+// A router is an [http.RoundTripper] that chooses each request's destination.
+type router struct {
+	table     *zroute.Table
+	transport *http.Transport
+}
+
+func createQuery(request *http.Request) zroute.Query {
+	query := zroute.Query{Region: request.Header.Get("X-Zroute-Region"), ID: request.Header.Get("X-Zroute-Instance")}
+	if release := request.Header.Get("X-Zroute-Release"); release != "" {
+		query.Metadata = map[string]string{"release": release}
+	}
+	if cookie, err := request.Cookie("session"); err == nil {
+		query.Key = cookie.Value
+	}
+	return query
+}
+
+// canRetry reports whether the instance cannot have acted on request, or acting twice is harmless.
+func canRetry(request *http.Request, err error) bool {
+	var networkError *net.OpError
+	isUnsent := errors.As(err, &networkError) && networkError.Op == "dial"
+	isSafe := request.Body == nil && (request.Method == http.MethodGet || request.Method == http.MethodHead)
+	return request.Context().Err() == nil && (isUnsent || isSafe)
+}
+
+func (r *router) RoundTrip(request *http.Request) (*http.Response, error) {
+	app := request.Host
+	if end := strings.IndexAny(app, ".:"); end >= 0 {
+		app = app[:end]
+	}
+	query := createQuery(request)
+	var failedRoutes []zroute.Route
+	var failure error
+	for len(failedRoutes) < maxAttempts {
+		// Each attempt reads the table again, so a retry never goes to an instance that has stopped meanwhile.
+		route, err := r.table.PickNext(app, query, failedRoutes)
+		// While the agent is down, most last known routes are still right.
+		isStale := errors.Is(err, zroute.ErrStale)
+		if err != nil && !isStale {
+			if failure == nil {
+				failure = err
+			}
+			break
+		}
+		attempt := request.Clone(request.Context())
+		attempt.URL.Scheme, attempt.URL.Host = "http", route.Address().String()
+		if request.Body != nil {
+			// The transport closes the body after a failed connection, and the next attempt needs it.
+			attempt.Body = io.NopCloser(request.Body)
+		}
+		response, err := r.transport.RoundTrip(attempt)
+		if err == nil {
+			if isStale {
+				response.Header.Set("X-Zroute-Stale", "true")
+			}
+			return response, nil
+		}
+		failure = fmt.Errorf("instance %s failed: %w", route.ID(), err)
+		if !canRetry(request, err) {
+			break
+		}
+		failedRoutes = append(failedRoutes, route)
+	}
+	return nil, failure
+}
+
+func writeError(writer http.ResponseWriter, _ *http.Request, err error) {
+	status := http.StatusBadGateway
+	if errors.Is(err, zroute.ErrNoRoute) {
+		status = http.StatusServiceUnavailable
+	} else if errors.Is(err, zroute.ErrArgument) {
+		status = http.StatusBadRequest
+	}
+	http.Error(writer, err.Error(), status)
+}
+
+func main() {
+	tablePath := flag.String("table-path", "/run/zroute/table", "the agent's route table")
+	listenAddress := flag.String("listen-addr", "127.0.0.1:8080", "the address to serve on")
+	flag.Parse()
+
+	table, err := zroute.Open(*tablePath)
+	if err != nil {
+		log.Fatal(err)
+	}
+	transport := &http.Transport{
+		// About three round trips between the most distant regions.
+		DialContext:           (&net.Dialer{Timeout: time.Second}).DialContext,
+		ResponseHeaderTimeout: 30 * time.Second,
+		IdleConnTimeout:       30 * time.Second,
+		MaxIdleConnsPerHost:   512,
+		DisableCompression:    true,
+	}
+	proxy := &httputil.ReverseProxy{
+		Rewrite:      (*httputil.ProxyRequest).SetXForwarded,
+		Transport:    &router{table, transport},
+		ErrorHandler: writeError,
+	}
+	listener, err := net.Listen("tcp", *listenAddress)
+	if err != nil {
+		log.Fatal(err)
+	}
+	fmt.Println("listening on", listener.Addr())
+	log.Fatal((&http.Server{Handler: proxy, ReadHeaderTimeout: 30 * time.Second}).Serve(listener))
+}
