@@ -191,7 +191,7 @@ pub struct Contacts {
 
 /// What the driver read from its environment before the start.
 pub struct Startup {
-    /// An empty, unpublished table.
+    /// An empty, unpublished table, or the previous process's if [`crate::can_resume_table`] accepts it.
     pub table: Writer,
     /// The replayed log, if the file exists.
     pub replay: Option<Replay>,
@@ -199,6 +199,8 @@ pub struct Startup {
     pub contacts: Option<Contacts>,
     /// Wall-clock time. It only makes reuse of versions unlikely where disk and peers know nothing.
     pub unix_time_us: u64,
+    /// The host's monotonic clock, which also runs between two processes.
+    pub host_time: Duration,
     /// Hash of the kernel's boot ID.
     pub boot_id: u64,
     /// Seed of all random choices. It must differ between starts.

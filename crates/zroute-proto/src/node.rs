@@ -25,6 +25,7 @@ use crate::membership::regions::Regions;
 use crate::network::{Channel, ConnectionId, Network};
 use crate::owner::Owner;
 use crate::rejection::InputError;
+use crate::saved_state::SavedState;
 use crate::startup::Lifecycle;
 use crate::sync::Synchronization;
 use crate::timers::{NEVER, Time, Timer, Timers, millis};
@@ -68,6 +69,12 @@ pub struct Node {
     pub(crate) withdrawal_received_at: Option<Time>,
     /// The start of the oldest suspicion of a routed member, as of the last update of liveness.
     pub(crate) oldest_suspicion_at: Time,
+    /// From this time on the node has heard peers for long enough to know who is dead. `NEVER` while it hears none.
+    pub(crate) deaths_verified_at: Time,
+    /// The members whose [`Visibility::may_lack_rows`](crate::membership::visibility::Visibility) is set.
+    pub(crate) incomplete_owner_count: usize,
+    pub(crate) refused_members: HashSet<NodeId>,
+    pub(crate) saved_state: SavedState,
     pub(crate) own_record: OwnRecordState,
     pub(crate) record_interner: RecordInterner,
     pub(crate) links: BTreeMap<ConnectionId, Link>,
@@ -89,12 +96,13 @@ impl Node {
         let report = |field, value: &str, source| StartError::InvalidName { field, value: value.into(), source };
         config.node = parse_label(&config.node).map_err(|error| report("node", &config.node, error))?;
         config.region = parse_region(&config.region).map_err(|error| report("region", &config.region, error))?;
-        let Startup { mut table, replay, contacts, unix_time_us, boot_id, seed } = startup;
+        let Startup { mut table, replay, contacts, unix_time_us, host_time, boot_id, seed } = startup;
         let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed);
         let id = NodeId::from_name(&config.node);
-        let mut regions = Regions::default();
+        let mut regions = Regions::new(&mut table, &config.region)?;
         let region = regions.add(&mut table, &config.region)?;
-        let own_index = table.add_owner(&config.node, region)?;
+        let resumed_index = table.iter_owners().next().map(|owner| owner.index);
+        let own_index = resumed_index.map_or_else(|| table.add_owner(&config.node, region), Ok)?;
         let record = LinkRecord {
             node: config.node.clone(),
             region: config.region.clone(),
@@ -121,6 +129,10 @@ impl Node {
             topology_backoff: (1, now),
             withdrawal_received_at: None,
             oldest_suspicion_at: NEVER,
+            deaths_verified_at: NEVER,
+            incomplete_owner_count: 0,
+            refused_members: HashSet::default(),
+            saved_state: SavedState::new(now, host_time, boot_id),
             own_record: OwnRecordState::default(),
             record_interner: Box::new(Arc::new),
             links: BTreeMap::new(),
@@ -137,7 +149,8 @@ impl Node {
             config,
             rng,
         };
-        node.restore_log(replay.unwrap_or_default())?;
+        node.restore_state(replay.unwrap_or_default())?;
+        node.save_state();
         for timer in [Timer::Hello, Timer::Topology, Timer::Peering, Timer::Startup, Timer::AntiEntropy] {
             node.timers.schedule(timer, now);
         }
@@ -237,6 +250,7 @@ impl Node {
         self.run_if_due(Timer::Messages, Self::send_batched_messages);
         self.flush_live_items(network);
         self.flush_outbox(network);
+        self.save_state();
         let has_maintenance = self.store.table.run_maintenance();
         self.timers.get_next_deadline().min(if has_maintenance { now } else { NEVER })
     }

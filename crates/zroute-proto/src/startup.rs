@@ -13,30 +13,23 @@ use crate::link::{PROBE_TIMEOUT, WITHDRAWAL_TIMEOUT};
 use crate::membership::member::Member;
 use crate::node::Node;
 use crate::sync::confirmation::Confirmation;
-use crate::timers::{Time, Timer, millis};
+use crate::timers::{NEVER, Time, Timer, millis};
 use crate::wire::Phase;
 
 const CHECK_INTERVAL: Duration = millis(50);
 /// A node with stored state goes on after this long without a fleet, or with only a part of it.
 const FLEET_TIMEOUT: Duration = millis(10_000);
-/// A node whose name is still alive at another address after this long refuses to start. A dead one is gone by then.
+/// A node that has heard for this long that its name is alive at another address refuses to start. A dead one is gone.
 const NAME_CONFLICT_TIMEOUT: Duration = millis(12_000);
 /// A bootstrap node with an empty disk gives its seeds this long to show that the cluster exists.
 const BOOTSTRAP_WAIT: Duration = millis(3000);
 /// Time for which a node prefers a ready neighbor, which holds its rows, to one that is itself catching up.
 const READY_NEIGHBOR_WAIT: Duration = millis(1500);
-/// Time without an answer or a merge after which silent owners no longer hold up the others.
-const SILENT_OWNER_TIMEOUT: Duration = millis(3000);
-/// The same while an awaited owner has finished its own start and has working links, so that its answer is only late.
-const RESPONSIVE_OWNER_TIMEOUT: Duration = millis(8000);
-/// The same while a fetch is in flight, and the limit for a stream of progress that involves no awaited owner.
-const STALLED_TIMEOUT: Duration = millis(20_000);
-/// The waits of a start add up on slow paths. This long after it has met the running fleet, a node outside a cold start
-/// goes on as soon as nothing has progressed for [`OVERDUE_QUIET_TIME`].
-const START_TIMEOUT: Duration = millis(17_000);
-const OVERDUE_QUIET_TIME: Duration = millis(1000);
-/// After a long pause, owners that fail one after another keep the table stale for at most this long.
-const RESUME_TIMEOUT: Duration = millis(8000);
+/// A catch-up ends when no awaited owner has been confirmed for this long. The table then stays incomplete for the rest.
+const PROGRESS_TIMEOUT: Duration = millis(3000);
+/// Time for which a catch-up waits for the answers of owners that have working links. A frozen table, which is stale for
+/// all apps meanwhile, waits no longer for their rows either.
+const ANSWER_TIMEOUT: Duration = millis(8000);
 /// A node also waits for the owners that its link map shows as alive within this time, since the first map can be
 /// incomplete, and a region's chains to the others may have led through this node's previous links.
 const MAP_SETTLING_TIME: Duration = millis(3000);
@@ -45,13 +38,22 @@ const COLD_START_JOINER_COUNT: usize = 16;
 /// Time that a node gives its disk to store the rows that it has recovered. A node with a failed disk still serves.
 const CHECKPOINT_WAIT: Duration = millis(3000);
 
+/// Peers' reports that this node's name is alive at another address.
+#[derive(Clone, Copy, Debug)]
+struct NameConflict {
+    address: SocketAddr,
+    /// The run times of the first and the last report.
+    first_reported_at: Duration,
+    last_reported_at: Duration,
+}
+
 #[derive(Debug)]
 pub(crate) struct Lifecycle {
     pub phase: Phase,
     /// The node has checked its name, so it issues link records.
     pub is_joined: bool,
     pub is_fresh: bool,
-    /// After a long pause, other owners' routability stays as it was, so that stale lookups keep the last routes.
+    /// After a restart or a long pause, routability stays as it was, so that lookups keep the last routes.
     pub is_frozen: bool,
     pub is_fenced: bool,
     pub started_at: Time,
@@ -59,18 +61,14 @@ pub(crate) struct Lifecycle {
     stalled_time: Duration,
     /// The start, or the end of the last long pause.
     pub resumed_at: Time,
-    /// The address at which this node's name is alive, before it has joined.
-    pub name_conflict: Option<SocketAddr>,
+    name_conflict: Option<NameConflict>,
     /// Live members at the last run, or `None` for an empty disk.
     stored_alive_count: Option<usize>,
     /// The most advanced phase among the neighbors whose link map and heads this node has received.
     best_neighbor_phase: Option<Phase>,
-    /// The run time at which a ready neighbor first did so, or an owner first answered.
-    fleet_met_at: Option<Duration>,
     /// The awaited owners of the current catch-up that remain, and the run time at which that number last fell.
     awaited: Option<(usize, Duration)>,
-    /// The run times of the last answer or merge, and of the beginning of the current catch-up.
-    progress_at: Duration,
+    /// The run time at which the current catch-up began.
     catch_up_started_at: Duration,
     /// The run time at which the node began to wait for its first checkpoint.
     checkpoint_awaited_at: Option<Duration>,
@@ -96,9 +94,7 @@ impl Lifecycle {
             name_conflict: None,
             stored_alive_count,
             best_neighbor_phase: None,
-            fleet_met_at: None,
             awaited: None,
-            progress_at: Duration::ZERO,
             catch_up_started_at: Duration::ZERO,
             checkpoint_awaited_at: None,
             awaits_entries: false,
@@ -110,13 +106,11 @@ impl Lifecycle {
         now - self.started_at - self.stalled_time
     }
 
-    pub(crate) fn record_fleet_contact(&mut self, now: Time) {
-        let run_time = self.get_run_time(now);
-        self.fleet_met_at.get_or_insert(run_time);
-    }
-
-    pub(crate) fn record_progress(&mut self, now: Time) {
-        self.progress_at = self.get_run_time(now);
+    /// Records a peer's report that this node's name is alive at `address`, or at no other address.
+    pub(crate) fn observe_own_name(&mut self, now: Time, address: Option<SocketAddr>) {
+        let last_reported_at = self.get_run_time(now);
+        let first_reported_at = self.name_conflict.map_or(last_reported_at, |conflict| conflict.first_reported_at);
+        self.name_conflict = address.map(|address| NameConflict { address, first_reported_at, last_reported_at });
     }
 }
 
@@ -125,9 +119,6 @@ impl Node {
     pub(crate) fn record_map_sync(&mut self, phase: Phase) {
         if self.lifecycle.phase == Phase::Joining {
             self.lifecycle.best_neighbor_phase = self.lifecycle.best_neighbor_phase.max(Some(phase));
-            if phase == Phase::Ready {
-                self.lifecycle.record_fleet_contact(self.now);
-            }
             self.timers.schedule(Timer::Startup, self.now);
         }
     }
@@ -148,11 +139,12 @@ impl Node {
             return;
         }
         let lifecycle = &mut self.lifecycle;
-        (lifecycle.resumed_at, lifecycle.fleet_met_at) = (self.now, None);
+        lifecycle.resumed_at = self.now;
         if self.members.len() == 1 {
             return;
         }
-        (lifecycle.is_fresh, lifecycle.is_frozen, lifecycle.awaited) = (false, lifecycle.phase == Phase::Ready, None);
+        (lifecycle.is_fresh, lifecycle.awaited, self.deaths_verified_at) = (false, None, NEVER);
+        lifecycle.is_frozen |= lifecycle.phase == Phase::Ready;
         // Neighbors of higher rank consider this node dead, and would find it only by a probe.
         self.peering.restart_search();
         for index in self.members.list_indexes() {
@@ -180,10 +172,13 @@ impl Node {
     }
 
     fn advance_joining(&mut self) {
-        let (lifecycle, uptime) = (&self.lifecycle, self.lifecycle.get_run_time(self.now));
-        if let Some(address) = lifecycle.name_conflict.filter(|_| !lifecycle.is_joined) {
-            if uptime >= NAME_CONFLICT_TIMEOUT {
-                self.fence(address);
+        let uptime = self.lifecycle.get_run_time(self.now);
+        // A node that is cut off learns nothing more. If the other process lives, one of the two exits after the heal.
+        self.lifecycle.name_conflict.take_if(|conflict| uptime >= conflict.last_reported_at + FLEET_TIMEOUT);
+        let lifecycle = &self.lifecycle;
+        if let Some(conflict) = lifecycle.name_conflict.filter(|_| !lifecycle.is_joined) {
+            if conflict.last_reported_at >= conflict.first_reported_at + NAME_CONFLICT_TIMEOUT {
+                self.fence(conflict.address);
             }
             return;
         }
@@ -214,6 +209,9 @@ impl Node {
         };
         if (can_start_alone || (has_whole_map && reachable_count > 1)) && is_disk_checked {
             self.lifecycle.phase = Phase::CatchingUp;
+            // Only a neighbor that has finished its own start can say that the name is new.
+            let is_name_checked = self.lifecycle.best_neighbor_phase.is_none_or(|phase| phase == Phase::Ready);
+            self.saved_state.has_full_history |= is_name_checked && !self.is_restart();
             Arc::make_mut(&mut self.members[self.own_index].record).is_established = true;
             self.timers.schedule(Timer::OwnRecord, self.now);
             self.invalidate_own_record();
@@ -222,12 +220,11 @@ impl Node {
         }
     }
 
-    /// Waits for the owners that are alive now. Apart from [`MAP_SETTLING_TIME`], later ones do not prolong the wait.
+    /// Waits for the owners that may be alive now. Apart from [`MAP_SETTLING_TIME`], later ones do not prolong the wait.
     fn begin_catch_up(&mut self) {
-        self.members.iter_mut().for_each(|member| member.is_awaited = member.is_alive());
+        self.members.iter_mut().for_each(|member| member.is_awaited = member.may_be_alive());
         let (run_time, lifecycle) = (self.lifecycle.get_run_time(self.now), &mut self.lifecycle);
-        (lifecycle.progress_at, lifecycle.catch_up_started_at) = (run_time, run_time);
-        lifecycle.awaited = Some((usize::MAX, run_time));
+        (lifecycle.awaited, lifecycle.catch_up_started_at) = (Some((usize::MAX, run_time)), run_time);
     }
 
     /// Adds the owners that the node has found since its catch-up began. Returns whether it should wait for more.
@@ -249,21 +246,13 @@ impl Node {
 
     /// Returns whether the disk or a peer shows that an earlier process has had this node's name.
     pub(crate) fn is_restart(&self) -> bool {
-        self.lifecycle.stored_alive_count.is_some() || self.sync.holders.has_predecessor
+        self.lifecycle.stored_alive_count.is_some()
+            || self.saved_state.previous_incarnation.is_some()
+            || self.sync.holders.has_predecessor
     }
 
     fn is_cold_start(&self) -> bool {
         self.own_record.pacing.get_peak_joiner_count() >= COLD_START_JOINER_COUNT
-    }
-
-    fn is_catch_up_overdue(&self, run_time: Duration) -> bool {
-        let lifecycle = &self.lifecycle;
-        let is_start_overdue = lifecycle.phase == Phase::CatchingUp
-            && lifecycle.fleet_met_at.is_some_and(|met_at| run_time >= met_at + START_TIMEOUT)
-            && run_time >= lifecycle.progress_at + OVERDUE_QUIET_TIME
-            && !self.is_cold_start();
-        let is_resume_overdue = lifecycle.is_frozen && run_time >= lifecycle.catch_up_started_at + RESUME_TIMEOUT;
-        (is_start_overdue || is_resume_overdue) && !self.has_fetch_in_flight()
     }
 
     /// Returns whether the first table should wait, because the rows that it has recovered are not yet on disk.
@@ -279,7 +268,8 @@ impl Node {
         if self.is_saving_recovered_rows() {
             return;
         }
-        let expects_peers = self.lifecycle.stored_alive_count.is_some_and(|alive_count| alive_count > 1);
+        let expects_peers = self.lifecycle.stored_alive_count.is_some_and(|alive_count| alive_count > 1)
+            || self.members.iter().any(|member| member.is_death_unverified);
         if self.lifecycle.awaited.is_none() {
             if expects_peers && self.graph.count_reachable() == 1 {
                 // Known members are out of reach, so the node accepts writes and serves lookups only as stale.
@@ -288,28 +278,29 @@ impl Node {
             self.begin_catch_up();
         }
         let (run_time, is_map_unsettled) = (self.lifecycle.get_run_time(self.now), self.extend_catch_up());
-        let is_remaining = |member: &&Member| {
-            member.is_awaited && member.is_alive() && !member.is_muted && member.confirmation != Confirmation::Confirmed
-        };
+        let is_remaining =
+            |member: &&Member| member.is_awaited && member.may_be_alive() && !member.is_muted && !member.is_current();
         let remaining_count = self.members.iter().filter(is_remaining).count();
         let previous = self.lifecycle.awaited.filter(|(count, _)| *count <= remaining_count);
-        let (_, fell_at) = *self.lifecycle.awaited.insert(previous.unwrap_or((remaining_count, run_time)));
+        let (_, last_progress_at) = *self.lifecycle.awaited.insert(previous.unwrap_or((remaining_count, run_time)));
         let is_complete = remaining_count == 0 && !is_map_unsettled && self.regions.is_measured(&self.graph);
-        let quiet_since = if remaining_count == 0 { fell_at } else { self.lifecycle.progress_at };
-        let is_responsive =
-            |member: &Member| member.record.is_established && self.graph.has_working_chain(member.index);
-        let is_silent = run_time >= quiet_since + SILENT_OWNER_TIMEOUT
-            && (remaining_count == 0 || !self.has_fetch_in_flight())
-            && (run_time >= quiet_since + RESPONSIVE_OWNER_TIMEOUT
-                || !self.members.iter().filter(is_remaining).any(is_responsive));
-        if !is_complete && !is_silent && !self.is_catch_up_overdue(run_time) && run_time < fell_at + STALLED_TIMEOUT {
+        let is_answer_due = |member: &Member| {
+            matches!(member.confirmation, Confirmation::Asking(_))
+                && member.record.is_established
+                && self.graph.has_working_chain(member.index)
+        };
+        let is_progressing = run_time < last_progress_at + PROGRESS_TIMEOUT;
+        let should_wait = if run_time < self.lifecycle.catch_up_started_at + ANSWER_TIMEOUT {
+            is_progressing || self.members.iter().filter(is_remaining).any(is_answer_due)
+        } else {
+            let is_fetched = |member: &Member| matches!(member.confirmation, Confirmation::Answered { .. });
+            is_progressing && !self.lifecycle.is_frozen && self.members.iter().filter(is_remaining).all(is_fetched)
+        };
+        if !is_complete && should_wait {
             return;
         }
         (self.lifecycle.is_fresh, self.lifecycle.awaited) = (true, None);
-        if std::mem::take(&mut self.lifecycle.is_frozen) {
-            self.members.list_indexes().into_iter().for_each(|index| self.update_visibility(index));
-            self.schedule_topology();
-        }
+        self.unfreeze_visibility();
         self.timers.schedule(Timer::Contacts, self.now);
         self.publish_table();
     }

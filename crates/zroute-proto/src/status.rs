@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use zroute_table::{OwnerIndex, Writer};
+use zroute_table::{OwnerIndex, OwnerVisibility, Writer};
 
 use crate::counters::Counter;
 use crate::data::label::NodeId;
@@ -11,7 +11,7 @@ use crate::data::version_set::VersionSet;
 use crate::encoding::hash_pair;
 use crate::membership::member::Member;
 use crate::node::Node;
-use crate::timers::Time;
+use crate::timers::{NEVER, Time};
 use crate::wire::{Notice, Phase, RecordLink};
 
 /// A summary of a node's state.
@@ -21,6 +21,10 @@ pub struct Status {
     pub phase: Phase,
     /// Whether lookups may be served as current.
     pub is_fresh: bool,
+    /// Owners that may run instances which this node does not route. An app without a route is stale meanwhile.
+    pub incomplete_owner_count: usize,
+    /// Whether the node has members and hears none of them.
+    pub is_isolated: bool,
     /// Rows held, whether or not they are readable.
     pub row_count: usize,
     /// Digest of every held row's owner, version and content.
@@ -52,6 +56,8 @@ pub enum UnroutableReason {
     Muted,
     /// The owner has lost versions that this node holds, and has not yet recovered them.
     OwnerRecovering,
+    /// A change that the owner has committed exceeds this budget here.
+    OverBudget(&'static str),
     /// This node has not caught up with the owner since its own start.
     Masked,
     /// An operator has drained the owner.
@@ -81,7 +87,9 @@ pub struct MemberView<'a> {
     pub is_readable: bool,
     /// Whether lookups return its running rows.
     pub is_routable: bool,
-    /// Why they do not.
+    /// Whether lookups return them as stale, for an app that has no other route.
+    pub is_last_known: bool,
+    /// Why they are not routed.
     pub unroutable_reason: Option<UnroutableReason>,
     /// Whether it is drained, even if another reason applies too.
     pub is_drained: bool,
@@ -126,6 +134,11 @@ impl Node {
         &mut self.store.table
     }
 
+    /// Ends the node as a kill would, and returns the table that it leaves behind.
+    pub fn into_table(self) -> Writer {
+        self.store.table
+    }
+
     /// Starts or stops the events that report changes to rows, members and the region order.
     pub fn set_change_capture(&mut self, is_enabled: bool) {
         self.store.captured = is_enabled.then(Vec::new);
@@ -138,6 +151,9 @@ impl Node {
         Status {
             phase: self.lifecycle.phase,
             is_fresh: self.lifecycle.is_fresh,
+            incomplete_owner_count: self.count_incomplete_owners(),
+            is_isolated: self.deaths_verified_at == NEVER
+                && self.members.iter().any(|member| member.is_death_unverified),
             row_count: self.store.table.get_total_row_count(),
             digest: owner_digests
                 .map(|member| hash_pair(member.replica.digest, member.id.0))
@@ -145,7 +161,10 @@ impl Node {
             alive_count: count_members(|member| member.is_alive),
             dead_count: count_members(|member| !member.is_alive),
             unconfirmed_count: count_members(|member| {
-                matches!(member.unroutable_reason, Some(UnroutableReason::Masked | UnroutableReason::CatchingUp))
+                matches!(
+                    member.unroutable_reason,
+                    Some(UnroutableReason::OverBudget(_) | UnroutableReason::Masked | UnroutableReason::CatchingUp)
+                )
             }),
             fetch_count: self.sync.fetches.len(),
             link_count: self.links.values().filter(|link| link.is_working).count(),
@@ -196,8 +215,9 @@ impl Node {
             is_alive: member.is_alive(),
             dead_for: member.get_dead_time(self.now),
             is_readable: member.visibility.is_readable,
-            is_routable: member.visibility.is_routable,
-            unroutable_reason: (!member.visibility.is_routable)
+            is_routable: member.visibility.is_routable(),
+            is_last_known: member.visibility.routes == OwnerVisibility::LastKnown,
+            unroutable_reason: (!member.visibility.is_routable())
                 .then(|| member.get_unroutable_reason().unwrap_or(UnroutableReason::CatchingUp)),
             is_drained: member.drain.is_drained,
             min_routable_version: member.replica.epoch.min_routable_version,
@@ -216,7 +236,8 @@ impl Node {
         let id = NodeId::from_name(node);
         let has_changed = id != self.id && if is_muted { self.muted.insert(id) } else { self.muted.remove(&id) };
         if let Some(member) = self.members.get_mut(id).filter(|_| has_changed) {
-            member.is_muted = is_muted;
+            // The rows of a muted owner fall behind the stops that this node forwards, so they are never last known.
+            (member.is_muted, member.is_monotonic) = (is_muted, false);
             let index = member.index;
             if member.is_alive() {
                 self.require_confirmation(index, self.now);

@@ -14,6 +14,12 @@ pub enum Action {
     Stop(HostIndex),
     /// Kills the agent and changes the kernel's boot ID.
     Reboot(HostIndex),
+    /// Deletes the table of a stopped agent. A reboot does so too, and a start with a disk that has lost writes.
+    DeleteTable(HostIndex),
+    /// Makes the table survive the next loss of the disk.
+    KeepTable(HostIndex),
+    /// Begins or ends a lack of space on the table's file system.
+    SetTableFull(HostIndex, bool),
     /// Freezes the agent. Its packets wait in the socket buffer.
     Pause(HostIndex),
     /// Ends a pause.

@@ -98,7 +98,7 @@ impl Fleet {
     }
 
     pub(crate) fn end_process(&mut self, host: HostIndex, is_graceful: bool) {
-        self.hosts[host].process = None;
+        self.hosts[host].end_process();
         self.network.unbind(self.now, host, is_graceful);
     }
 

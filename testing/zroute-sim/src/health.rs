@@ -74,6 +74,8 @@ pub(crate) struct HostHealth {
     /// When the disk's current or last fault began and ended.
     pub(crate) disk_fault_start: Time,
     pub(crate) disk_fault_end: Time,
+    /// When the table's file system was last full.
+    pub(crate) table_fault_end: Time,
     /// When no running host had this host's address, nor this host the address of one.
     pub(crate) undiscoverable_end: Time,
     /// The seeds and stored contacts with which the process started.
@@ -178,6 +180,11 @@ impl Health {
             health.disk_fault_start = now;
         }
         update_end(&mut health.disk_fault_end, now, is_faulty);
+    }
+
+    pub(crate) fn record_table_fault(&mut self, now: Time, host: HostIndex, is_full: bool) {
+        update_end(&mut self.hosts[host].table_fault_end, now, is_full);
+        self.last_change_time = now;
     }
 
     pub(crate) fn record_link_faults(&mut self, now: Time, faults: &LinkFaults) {

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use rand::{RngExt, SeedableRng};
-use zroute_proto::{Config, Event, Node, Startup, Write, WriteId};
+use zroute_proto::{Config, Event, Node, Startup, Write, WriteId, can_resume_table};
 use zroute_table::{Reader, Writer};
 
 use crate::disk::Disk;
@@ -28,6 +28,8 @@ pub(crate) struct Process {
     pub(crate) reader: Reader,
     pub(crate) is_paused: bool,
     pub(crate) is_ready: bool,
+    /// The process has continued from its predecessor's table, which proxies read from the start.
+    pub(crate) has_resumed_table: bool,
     /// When the driver last renewed the table's freshness.
     pub(crate) renewal_time: Option<Time>,
     /// By how much that renewal was backdated.
@@ -57,6 +59,10 @@ pub(crate) struct Host {
     pub(crate) config: Config,
     pub(crate) disk: Disk,
     pub(crate) process: Option<Process>,
+    /// The published table, while no process runs.
+    pub(crate) table: Option<Writer>,
+    pub(crate) keeps_table: bool,
+    pub(crate) is_table_full: bool,
     pub(crate) outbox: Outbox,
     /// The node's events that the driver does not handle itself.
     pub(crate) events: Vec<Event>,
@@ -78,6 +84,9 @@ impl Host {
             config,
             disk: Disk::new(Random::from_rng(&mut random)),
             process: None,
+            table: None,
+            keeps_table: false,
+            is_table_full: false,
             outbox: Outbox::new(index),
             events: Vec::new(),
             start_count: 0,
@@ -92,13 +101,17 @@ impl Host {
     }
 
     pub(crate) fn start_process(&mut self, now: Time) -> anyhow::Result<()> {
-        let table = Writer::create_anonymous()?;
+        let previous_table = self.table.take().map(Writer::reopen_anonymous).transpose()?;
+        let previous_table = previous_table.filter(|table| can_resume_table(table, &self.config, self.boot_id));
+        let has_resumed_table = previous_table.is_some();
+        let table = previous_table.map_or_else(Writer::create_anonymous, Ok)?;
         let reader = table.create_reader()?;
         let startup = Startup {
             table,
             replay: self.disk.files.log.as_deref().map(zroute_proto::log::replay).transpose()?,
             contacts: self.disk.files.contacts.clone(),
             unix_time_us: (UNIX_ORIGIN_US + now.as_micros() as i64 + self.clock_offset_us) as u64,
+            host_time: now,
             boot_id: self.boot_id,
             seed: self.random.random(),
         };
@@ -109,6 +122,7 @@ impl Host {
             reader,
             is_paused: false,
             is_ready: false,
+            has_resumed_table,
             renewal_time: None,
             renewal_backdating: Duration::ZERO,
             clock_origin,
@@ -118,7 +132,23 @@ impl Host {
             runnable_time: now,
             busy_step_count: 0,
         });
+        self.set_table_full(self.is_table_full);
         Ok(())
+    }
+
+    pub(crate) fn end_process(&mut self) {
+        if let Some(process) = self.process.take().filter(|process| process.is_ready || process.has_resumed_table) {
+            let mut table = process.node.into_table();
+            table.set_capacity_limit(None);
+            self.table = Some(table);
+        }
+    }
+
+    pub(crate) fn set_table_full(&mut self, is_full: bool) {
+        self.is_table_full = is_full;
+        if let Some(process) = &mut self.process {
+            process.node.table_mut().set_capacity_limit(is_full.then_some(0));
+        }
     }
 
     pub(crate) fn push_input(&mut self, input: Input) {

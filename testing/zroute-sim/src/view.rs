@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use zroute_table::{InstanceBuffer, LookupError, Query};
+use zroute_table::{InstanceBuffer, LookupError, OwnerVisibility, Query};
 
 use crate::history::{Key, OwnerHistory};
 use crate::host::Process;
@@ -14,16 +14,20 @@ pub(crate) struct ObservedRow {
     pub(crate) revision: usize,
     pub(crate) version: u64,
     pub(crate) is_routed: bool,
+    /// A lookup returns the row as stale, because its app has no other route.
+    pub(crate) is_last_known: bool,
 }
 
 /// What one node shows of one owner.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct OwnerView {
-    /// Rises when the node drops its copy of the owner, by a restart or a purge.
+    /// Rises when the node drops its copy of the owner, by the loss of its table or a purge.
     pub(crate) generation: u32,
     pub(crate) is_known: bool,
     pub(crate) is_alive: bool,
     pub(crate) is_readable: bool,
+    pub(crate) is_routable: bool,
+    pub(crate) is_drained: bool,
     /// The rows held, by key, whether or not they are readable.
     pub(crate) rows: Vec<Option<ObservedRow>>,
     /// A row that matches no write, or a route that matches no row.
@@ -62,7 +66,7 @@ impl fmt::Display for OwnerView {
                 " k{key}=r{}@{}{}",
                 row.revision,
                 row.version,
-                if row.is_routed { "(routed)" } else { "" }
+                [["", "(last known)"], ["(routed)"; 2]][usize::from(row.is_routed)][usize::from(row.is_last_known)]
             )
         })
     }
@@ -70,13 +74,16 @@ impl fmt::Display for OwnerView {
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct NodeView {
-    /// Whether the process has published its table. Nothing else is observed before that.
+    /// Whether the process has published its table. Before that, only a resumed table is observed.
     pub(crate) is_ready: bool,
+    /// The first scan of the ready process.
     pub(crate) first_scan_time: Time,
     pub(crate) first_renewal_time: Time,
     pub(crate) last_renewal_time: Time,
     pub(crate) fresh_until: Time,
     pub(crate) digest: u64,
+    /// Whether an app without a route gets a stale answer, and not a fresh empty one.
+    pub(crate) is_incomplete: bool,
     pub(crate) owners: Vec<OwnerView>,
     /// The table's mutation count at the last scan, or `None` if a member has changed since.
     pub(crate) mutation_count: Option<u64>,
@@ -89,9 +96,9 @@ impl NodeView {
         Self { owners: vec![OwnerView::default(); host_count], ..Self::default() }
     }
 
-    /// Forgets the table of a process that has ended. Proxies can still read it, but it no longer changes.
+    /// Forgets the view of a process that has ended. Proxies can still read its table, but that no longer changes.
     pub(crate) fn reset(&mut self) {
-        self.owners.iter_mut().for_each(|owner| owner.reset(owner.generation + 1));
+        self.owners.iter_mut().for_each(|owner| owner.reset(owner.generation));
         *self = Self { owners: std::mem::take(&mut self.owners), ..Self::default() };
     }
 }
@@ -113,7 +120,7 @@ impl Scanner {
         histories: &[OwnerHistory],
         view: &mut NodeView,
     ) -> Vec<HostIndex> {
-        let is_first_scan = view.first_scan_time.is_zero();
+        let is_first_scan = view.is_ready && view.first_scan_time.is_zero();
         if is_first_scan {
             view.first_scan_time = now;
         }
@@ -124,13 +131,16 @@ impl Scanner {
             let index = parse_index(member.node).expect("every member is a simulated host");
             let (owner, history) = (&mut view.owners[index], &histories[index]);
             (owner.is_known, owner.is_alive, owner.is_readable) = (true, member.is_alive, member.is_readable);
+            owner.is_routable = process.node.table().get_owner_visibility(member.index) == OwnerVisibility::Routable;
+            owner.is_drained = member.is_drained;
             for row in process.node.table().iter_rows(member.index) {
                 let Some((key, revision)) = identify_row(history, &row) else {
                     owner.unknown_row = Some(format!("{row:?}"));
                     continue;
                 };
                 owner.rows.resize(owner.rows.len().max(key + 1), None);
-                owner.rows[key] = Some(ObservedRow { revision, version: row.version, is_routed: false });
+                owner.rows[key] =
+                    Some(ObservedRow { revision, version: row.version, is_routed: false, is_last_known: false });
             }
         }
         for (app, app_name) in APP_NAMES.iter().enumerate() {
@@ -142,12 +152,12 @@ impl Scanner {
                 let (owner, key) = (&mut view.owners[index], parse_index(route.id).unwrap_or(usize::MAX));
                 match owner.rows.get_mut(key).and_then(Option::as_mut) {
                     Some(row)
-                        if !row.is_routed
+                        if !(row.is_routed || row.is_last_known)
                             && route.version == row.version
                             && route.address == get_address(key, row.revision)
                             && histories[index].keys[key].revisions[row.revision].app == app =>
                     {
-                        row.is_routed = true;
+                        (row.is_routed, row.is_last_known) = (owner.is_routable, !owner.is_routable);
                     }
                     _ => owner.unknown_row = Some(format!("{route:?}")),
                 }
@@ -156,6 +166,7 @@ impl Scanner {
         for (owner, previous) in view.owners.iter_mut().zip(&self.previous) {
             owner.generation += u32::from(previous.is_known && !owner.is_known);
         }
+        view.is_incomplete = process.reader.are_rows_missing();
         view.digest = process.node.get_status().digest;
         view.mutation_count = Some(process.node.table().get_mutation_count());
         (0..view.owners.len()).filter(|&owner| is_first_scan || view.owners[owner] != self.previous[owner]).collect()

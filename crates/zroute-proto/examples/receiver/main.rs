@@ -53,7 +53,15 @@ enum Input {
 fn create_node(table: Writer) -> anyhow::Result<Node> {
     let mut config = Config::new("receiver", format_region(0), ([127, 0, 0, 1], 1).into());
     config.bootstrap = true;
-    let startup = Startup { table, replay: None, contacts: None, unix_time_us: EPOCH, boot_id: 0, seed: 1 };
+    let startup = Startup {
+        table,
+        replay: None,
+        contacts: None,
+        unix_time_us: EPOCH,
+        host_time: Default::default(),
+        boot_id: 0,
+        seed: 1,
+    };
     let mut node = Node::new(config, startup, NOW)?;
     node.handle_connected(NOW, PARENT);
     Ok(node)

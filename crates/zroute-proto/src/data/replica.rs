@@ -123,7 +123,7 @@ impl Replica {
     }
 
     /// Updates the digest and the byte count for replacing `previous` with `row`. Returns false if both are `None`.
-    fn account_replacement(&mut self, previous: Option<Row<'_>>, row: Option<&Row<'_>>) -> bool {
+    pub(crate) fn account_replacement(&mut self, previous: Option<Row<'_>>, row: Option<&Row<'_>>) -> bool {
         if let Some(previous) = previous {
             self.digest = self.digest.wrapping_sub(hash_row(&previous));
             self.row_bytes = self.row_bytes.saturating_sub(Change::from(previous).count_bytes());

@@ -12,7 +12,6 @@ use crate::data::version_set::Coverage;
 use crate::event::Event;
 use crate::limits::{MAX_ATOMIC_CHANGES, MAX_OWNER_BYTES, MAX_OWNER_ROWS, MAX_REPLICA_TOMBSTONES, MAX_VERSION_RANGES};
 use crate::node::Node;
-use crate::rejection::RejectionReason;
 use crate::sync::confirmation::Confirmation;
 use crate::sync::fetch::{FLOOD_GRACE, MERGE_GRACE};
 use crate::timers::{Timer, millis};
@@ -31,6 +30,8 @@ pub(super) struct StagedTransaction {
     /// Versions and encoded changes that remain.
     next_version: u64,
     next_offset: usize,
+    /// A slice has found no space, so the owner is masked and the transaction's stops have taken effect.
+    is_deferred: bool,
 }
 
 impl StagedTransaction {
@@ -50,7 +51,7 @@ impl Node {
             return self.flooding.live.push((index, transaction));
         }
         let next_version = transaction.header.get_versions().start;
-        let staged = StagedTransaction { index, transaction, next_version, next_offset: 0 };
+        let staged = StagedTransaction { index, transaction, next_version, next_offset: 0, is_deferred: false };
         self.members[index].staged_bytes += staged.count_bytes();
         self.flooding.staged_bytes += staged.count_bytes();
         self.flooding.staged.push_back(staged);
@@ -83,7 +84,7 @@ impl Node {
                 if index == self.own_index {
                     self.queue_transaction(index, transaction, Class::Bulk);
                 } else {
-                    self.defer_transaction(index, &transaction.header, "table space");
+                    self.defer_transaction(index, &transaction.header, "table space", &transaction.changes);
                 }
             }
         }
@@ -115,7 +116,13 @@ impl Node {
                     Some(length) => {
                         (staged.next_version, staged.next_offset) = (versions.end, staged.next_offset + length)
                     }
-                    None => delay = millis(100),
+                    None => {
+                        if !std::mem::replace(&mut staged.is_deferred, true) {
+                            let Transaction { header, changes } = &staged.transaction;
+                            self.defer_transaction(staged.index, header, "table space", changes);
+                        }
+                        delay = millis(100);
+                    }
                 }
                 if staged.next_version < end {
                     if staged.next_offset > 0 && staged.index != self.own_index {
@@ -157,7 +164,7 @@ impl Node {
             return false;
         }
         let excess = self.find_excess(index, transaction);
-        excess.inspect(|budget| self.defer_transaction(index, header, budget)).is_none()
+        excess.inspect(|budget| self.defer_transaction(index, header, budget, &transaction.changes)).is_none()
     }
 
     /// Returns the budget that a transaction exceeds. Stops and deletes of existing rows add nothing, so they pass.
@@ -207,15 +214,17 @@ impl Node {
         budgets.into_iter().find(|&(_, added, used, limit)| is_exceeded(added, used, limit)).map(|(name, ..)| name)
     }
 
-    pub(super) fn defer_transaction(&mut self, index: OwnerIndex, header: &TransactionHeader, budget: &str) {
-        self.report_excess(index, budget);
+    /// Leaves a transaction to sync. `changes` are its changes if they have been validated, and otherwise empty.
+    pub(super) fn defer_transaction(
+        &mut self,
+        index: OwnerIndex,
+        header: &TransactionHeader,
+        budget: &'static str,
+        changes: &[u8],
+    ) {
         let coverage = Coverage { epoch: header.epoch, versions: header.get_versions().into() };
+        self.defer_changes(index, &coverage, budget, header.get_versions().zip(ChangeIter(changes)));
         self.request_fetch(index, &coverage, FLOOD_GRACE, None);
-    }
-
-    pub(crate) fn report_excess(&mut self, index: OwnerIndex, budget: &str) {
-        let error = RejectionReason::OverBudget.with_detail(format!("deferred: over the budget for {budget}"));
-        self.reject(Some(self.members[index].id), error, &[]);
     }
 
     /// Applies the first changes of `encoded` under `versions`, without a commit.
@@ -229,6 +238,7 @@ impl Node {
         let member = &mut self.members[index];
         let replica = &mut member.replica;
         let (watermark, tombstone_count) = (replica.get_watermark(), replica.tombstones.len());
+        let is_in_order = versions.start == watermark && watermark >= replica.versions.get_end();
         let mut batch = SmallVec::<[Change<'_>; BATCH_CHANGES]>::new();
         for first_version in versions.clone().step_by(BATCH_CHANGES) {
             batch.clear();
@@ -247,7 +257,13 @@ impl Node {
         replica.versions.insert(versions.clone());
         member.change_count += change_count as u64;
         self.counters.applied_changes += change_count as u64;
-        self.report_applied(index, [versions.clone()]);
+        if is_in_order {
+            self.saved_state.mark_advanced(index);
+        } else {
+            self.saved_state.mark_changed(index);
+        }
+        self.queue_row_events(index, [versions.clone()]);
+        self.check_deferral(index);
         let replica = &mut self.members[index].replica;
         if index == self.own_index {
             self.timers.schedule(Timer::Owner, self.now);
@@ -267,8 +283,14 @@ impl Node {
         Some(encoded.len() - changes.0.len())
     }
 
-    /// Queues the events for changes to one owner's rows. The driver sees them after the commit.
+    /// Reports any change to one owner's replica to the driver and to the saved state.
     pub(crate) fn report_applied(&mut self, index: OwnerIndex, ranges: impl IntoIterator<Item = Range<u64>>) {
+        self.saved_state.mark_changed(index);
+        self.queue_row_events(index, ranges);
+    }
+
+    /// Queues the events for changes to one owner's rows. The driver sees them after the commit.
+    fn queue_row_events(&mut self, index: OwnerIndex, ranges: impl IntoIterator<Item = Range<u64>>) {
         let owner = self.members[index].id;
         if let Some(captured) = self.store.captured.as_mut().filter(|captured| !captured.is_empty()) {
             self.events.push_back(Event::RowsChanged { owner, changes: std::mem::take(captured) });

@@ -5,6 +5,7 @@
 
 mod apply;
 pub(crate) mod bulk;
+pub(crate) mod deferral;
 mod forward;
 mod offers;
 mod parts;

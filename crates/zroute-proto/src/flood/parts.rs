@@ -142,7 +142,7 @@ impl Node {
             return Ok(());
         }
         if !self.flooding.partial.has_room(index) {
-            self.defer_transaction(index, &header, "incomplete transactions");
+            self.defer_transaction(index, &header, "incomplete transactions", &[]);
             return Ok(());
         }
         let sender = self.links.get(&connection).and_then(|link| link.peer);

@@ -174,7 +174,7 @@ impl Node {
                 (is_staged && !self.has_staging_room(index, staged_bytes)).then_some("staged bytes")
             };
         if let Some(budget) = excess {
-            self.defer_transaction(index, &header, budget);
+            self.defer_transaction(index, &header, budget, &[]);
             return Ok(());
         }
         match sealed.start_validation() {

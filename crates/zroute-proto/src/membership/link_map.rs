@@ -3,6 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use zroute_table::{CapacityError, OwnerIndex, RegionIndex};
+
 use super::member::{Liveness, Member};
 use super::record_pacing::{RecordChange, RecordPacing};
 use crate::data::label::{NodeId, is_label};
@@ -75,7 +77,7 @@ impl Node {
         let published = &self.get_own_member().record.links;
         let is_published = |id: NodeId| published.iter().any(|link| link.id == id && link.is_working);
         // A neighbor that is restarting has routes to lose, and a new one has none.
-        let has_routes = |member: &Member| member.record.is_established || member.visibility.is_routable;
+        let has_routes = |member: &Member| member.record.is_established || member.visibility.is_routable();
         let lacks_chain = |member: &Member| has_routes(member) && !self.graph.has_working_chain(member.index);
         let mut neighbors = self.adjacencies.keys().copied().filter(|id| self.find_working_link(*id).is_some());
         neighbors.any(|id| self.members.get(id).is_some_and(lacks_chain) && !is_published(id))
@@ -169,14 +171,28 @@ impl Node {
         self.add_member(id, entry)
     }
 
+    fn add_owner(&mut self, record: &LinkRecord) -> Result<(RegionIndex, OwnerIndex), CapacityError> {
+        let region = self.regions.add(&mut self.store.table, &record.region)?;
+        Ok((region, self.store.table.add_owner(&record.node, region)?))
+    }
+
     fn add_member(&mut self, id: NodeId, entry: MapEntry) -> Result<bool, InputError> {
         let dead_for = millis(entry.dead_for_ms.unwrap_or(0));
         if entry.dead_for_ms.is_some() && dead_for >= self.config.retention {
             return Ok(false);
         }
-        let (table, record) = (&mut self.store.table, (self.record_interner)(entry.record));
-        let (region, index) = (self.regions.add(table, &record.region))
-            .and_then(|region| Ok((region, table.add_owner(&record.node, region)?)))
+        let record = (self.record_interner)(entry.record);
+        let result = self.add_owner(&record).or_else(|_| {
+            // Purged members give way to one that may have rows.
+            let purged = self.members.iter().filter(|member| member.is_purged).map(|member| member.index);
+            purged.collect::<Vec<_>>().into_iter().for_each(|index| self.forget_member(index));
+            self.add_owner(&record)
+        });
+        self.set_member_refused(
+            id,
+            entry.dead_for_ms.is_none() && matches!(result, Err(CapacityError::Storage { .. })),
+        );
+        let (region, index) = result
             .map_err(|error| RejectionReason::OverBudget.with_detail(format!("member {:?}: {error}", record.node)))?;
         let mut member = Member::new(id, index, region, record, Some(Liveness::Dead { as_of: self.now, dead_for }));
         (member.is_removed, member.is_muted) = (entry.is_removed, self.muted.contains(&id));
@@ -196,7 +212,9 @@ impl Node {
         let is_other_process = other.incarnation != own.record.incarnation;
         self.sync.holders.has_predecessor |= is_other_process;
         if !self.lifecycle.is_joined && other.address != own.record.address {
-            self.lifecycle.name_conflict = entry.dead_for_ms.is_none().then_some(other.address);
+            let has_ended =
+                entry.dead_for_ms.is_some() || self.saved_state.previous_incarnation == Some(other.incarnation);
+            self.lifecycle.observe_own_name(self.now, (!has_ended).then_some(other.address));
         }
         self.recover_drain(other.drain);
         let own = &mut self.members[self.own_index];

@@ -1,14 +1,16 @@
-//! Death, return and purge of members, and what lookups see of them.
+//! Death, return and purge of members.
 
 use std::time::Duration;
 
-use zroute_table::{OwnerIndex, OwnerVisibility};
+use zroute_table::OwnerIndex;
 
 use super::graph::Graph;
-use super::member::{Liveness, Member, Visibility};
+use super::member::{Liveness, Member};
 use crate::data::replica::Replica;
 use crate::event::Event;
+use crate::link::WITHDRAWAL_TIMEOUT;
 use crate::node::Node;
+use crate::saved_state::clear_owner_state;
 use crate::sync::confirmation::Confirmation;
 use crate::timers::{NEVER, Time, Timer, millis};
 
@@ -17,6 +19,8 @@ const DEATH_DELAY: Duration = millis(1500);
 /// It must also have had no working chain for this long. A record that restores one is never paced, so this is the time
 /// that such a record has to arrive, whatever other records overtake it.
 const MIN_SUSPICION_TIME: Duration = millis(4000);
+/// A node that has heard peers for this long would have heard of every member that is alive.
+const VERIFICATION_TIME: Duration = WITHDRAWAL_TIMEOUT;
 /// Least time between two passes over the members that no update of the topology has caused.
 const MIN_LIVENESS_INTERVAL: Duration = millis(20);
 /// Least time between two updates of the topology, plus [`TOPOLOGY_INTERVAL_PER_MEMBER`] for each member.
@@ -70,7 +74,10 @@ impl Node {
         self.timers.cancel(Timer::Liveness);
         self.peering.dead_members.clear();
         self.record_witnessed_members();
-        let mut deadline = NEVER;
+        let hears_peer = self.links.values().any(|link| link.is_working);
+        self.deaths_verified_at =
+            if hears_peer { self.deaths_verified_at.min(self.now + VERIFICATION_TIME) } else { NEVER };
+        let mut deadline = if self.deaths_verified_at > self.now { self.deaths_verified_at } else { NEVER };
         for index in self.members.list_indexes() {
             deadline = deadline.min(self.update_member_liveness(index));
         }
@@ -84,7 +91,7 @@ impl Node {
         let (now, member) = (self.now, &mut self.members[index]);
         match (member.liveness, self.graph.is_reachable(index)) {
             (Liveness::Dead { .. }, true) => {
-                (member.liveness, member.is_purged) = (Liveness::Reachable, false);
+                (member.liveness, member.is_purged, member.is_death_unverified) = (Liveness::Reachable, false, false);
                 self.confirm_returned_owner(index);
                 self.update_visibility(index);
             }
@@ -106,7 +113,7 @@ impl Node {
             return deadline.min(dead_at);
         }
         member.liveness = Liveness::Dead { as_of: now, dead_for: Duration::ZERO };
-        (member.confirmation, member.suspicion) = (Confirmation::Needed, None);
+        (member.confirmation, member.suspicion, member.is_death_unverified) = (Confirmation::Needed, None, true);
         self.counters.member_deaths += 1;
         self.timers.schedule(Timer::Peering, now);
         self.timers.schedule_throttled(Timer::Contacts, CONTACTS_INTERVAL);
@@ -114,6 +121,8 @@ impl Node {
     }
 
     fn update_dead_member(&mut self, index: OwnerIndex) -> Time {
+        let member = &mut self.members[index];
+        member.is_death_unverified &= self.now < self.deaths_verified_at && !member.is_removed;
         self.update_visibility(index);
         self.save_lost_state(index);
         self.expire_dead_member(index)
@@ -143,21 +152,22 @@ impl Node {
 
     fn purge_rows(&mut self, index: OwnerIndex) {
         let member = &mut self.members[index];
-        (member.is_purged, member.was_confirmed, member.confirmation) = (true, false, Confirmation::Needed);
+        (member.is_purged, member.confirmation) = (true, Confirmation::Needed);
+        (member.is_monotonic, member.has_dropped_rows, member.is_death_unverified) = (false, true, false);
         (member.ahead_of_epoch, member.lost_state) = (None, None);
-        self.store.table.set_owner_visibility(index, OwnerVisibility::Hidden);
-        self.clear_replica(index);
         self.update_visibility(index);
+        self.clear_replica(index);
     }
 
     /// Forgets the rows and versions of an owner that is not routed.
     pub(super) fn clear_replica(&mut self, index: OwnerIndex) {
         self.discard_transactions(index);
         self.discard_fetch(index);
+        clear_owner_state(&mut self.store.table, index);
         let member = &mut self.members[index];
         member.replica.delete_rows_where(&mut self.store, |_| true);
         member.replica.enter_epoch(&mut self.store, Default::default());
-        (member.replica, member.quarantined) = (Replica::new(member.id, index), None);
+        (member.replica, member.quarantined, member.deferral) = (Replica::new(member.id, index), None, None);
         self.store.table.commit();
         self.report_applied(index, []);
     }
@@ -165,38 +175,8 @@ impl Node {
     pub(super) fn forget_member(&mut self, index: OwnerIndex) {
         self.purge_rows(index);
         self.store.table.remove_owner(index);
+        let region = self.members[index].region;
         self.members.remove(index);
-    }
-
-    /// Publishes whether an owner's rows are routed and read.
-    pub(crate) fn update_visibility(&mut self, index: OwnerIndex) {
-        let member = &mut self.members[index];
-        if self.lifecycle.is_frozen && index != self.own_index && member.accepts_rows() {
-            return;
-        }
-        let visibility = Visibility {
-            is_alive: member.is_alive(),
-            is_readable: member.was_confirmed && !member.is_recovery_pending() && member.accepts_rows(),
-            is_routable: member.get_unroutable_reason().is_none(),
-            is_purged: member.is_purged,
-            min_routable_version: member.replica.epoch.min_routable_version,
-        };
-        let previous = std::mem::replace(&mut member.visibility, visibility);
-        if previous.is_routable != visibility.is_routable {
-            self.store.table.set_owner_visibility(
-                index,
-                if visibility.is_routable { OwnerVisibility::Routable } else { OwnerVisibility::Hidden },
-            );
-        }
-        if previous != visibility {
-            self.report_member_change(index);
-        }
-    }
-
-    pub(super) fn report_member_change(&mut self, index: OwnerIndex) {
-        if self.store.captured.is_some() {
-            let member = &self.members[index];
-            self.events.push_back(Event::MemberChanged { id: member.id, node: member.record.node.clone() });
-        }
+        self.regions.remove_if_empty(&mut self.store.table, region);
     }
 }

@@ -7,13 +7,14 @@ use std::time::Duration;
 use zroute_table::{OwnerIndex, RegionIndex};
 
 use super::suspicion::Suspicion;
+use super::visibility::Visibility;
 use crate::data::label::NodeId;
 use crate::data::replica::Replica;
 use crate::data::snapshot::Snapshot;
 use crate::data::version_set::Coverage;
 use crate::encoding::HashMap;
+use crate::flood::deferral::Deferral;
 use crate::rate_limiter::RateLimiter;
-use crate::status::UnroutableReason;
 use crate::sync::confirmation::Confirmation;
 use crate::timers::Time;
 use crate::wire::{DrainState, LinkRecord, MapEntry};
@@ -37,17 +38,7 @@ pub(crate) enum Liveness {
     },
 }
 
-/// What lookups and readers were last told about an owner.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) struct Visibility {
-    pub is_alive: bool,
-    pub is_readable: bool,
-    pub is_routable: bool,
-    pub is_purged: bool,
-    pub min_routable_version: u64,
-}
-
-/// It takes 256 bytes on every node. State that only a few members have at a time is boxed.
+/// Every node has one for each member. State that only a few members have at a time is boxed.
 #[derive(Debug)]
 pub(crate) struct Member {
     pub id: NodeId,
@@ -61,8 +52,14 @@ pub(crate) struct Member {
     pub staged_bytes: usize,
     /// Versions that the owner sealed with invalid content. A later epoch voids them.
     pub quarantined: Option<Box<Coverage>>,
-    /// This node has caught up with the owner since its own start, so reading the rows shows no version going back.
-    pub was_confirmed: bool,
+    /// Committed changes that do not fit here.
+    pub deferral: Option<Box<Deferral>>,
+    /// The replica includes all that this node has ever shown of the owner, so reading it shows no version going back.
+    pub is_monotonic: bool,
+    /// This node has dropped rows of the owner that it had shown.
+    pub has_dropped_rows: bool,
+    /// The member counts as dead, but this node has not heard its peers for long enough to know.
+    pub is_death_unverified: bool,
     /// A later epoch of the owner that lacks versions which the replica holds.
     pub ahead_of_epoch: Option<u64>,
     /// That epoch and the replica's state, while they are kept outside the table because the owner is dead.
@@ -100,7 +97,10 @@ impl Member {
             change_count: 0,
             staged_bytes: 0,
             quarantined: None,
-            was_confirmed: false,
+            deferral: None,
+            is_monotonic: false,
+            has_dropped_rows: false,
+            is_death_unverified: false,
             ahead_of_epoch: None,
             lost_state: None,
             is_muted: false,
@@ -108,7 +108,7 @@ impl Member {
             is_removed: false,
             is_awaited: false,
             liveness: dead.unwrap_or(Liveness::Reachable),
-            visibility: Visibility::default(),
+            visibility: Visibility::HIDDEN,
             drain: record.drain,
             record,
             suspicion: None,
@@ -158,23 +158,6 @@ impl Member {
     /// This node's own rows are shared only once it has opened an epoch, since recovery may still change them.
     fn record_is_shareable(&self) -> bool {
         self.confirmation != Confirmation::OwnRecovery
-    }
-
-    /// Returns why none of the owner's rows is routed.
-    pub(crate) fn get_unroutable_reason(&self) -> Option<UnroutableReason> {
-        if !self.is_alive() {
-            Some(UnroutableReason::Dead)
-        } else if self.is_muted {
-            Some(UnroutableReason::Muted)
-        } else if self.is_recovery_pending() {
-            Some(UnroutableReason::OwnerRecovering)
-        } else if !self.was_confirmed {
-            Some(UnroutableReason::Masked)
-        } else if self.drain.is_drained {
-            Some(UnroutableReason::Drained)
-        } else {
-            (self.confirmation != Confirmation::Confirmed).then_some(UnroutableReason::CatchingUp)
-        }
     }
 
     pub(crate) fn quarantine(&mut self, rejected: &Coverage) {

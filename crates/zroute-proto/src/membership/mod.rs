@@ -12,3 +12,4 @@ pub(crate) mod regions;
 mod relay_tree;
 pub(crate) mod segments;
 mod suspicion;
+pub(crate) mod visibility;

@@ -16,7 +16,7 @@ const RTT_HOLD_TIME: Duration = millis(10_000);
 /// One in this many members, the farthest from a region, does not count toward the far end of the fleet.
 const OUTLIER_DIVISOR: usize = 50;
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 struct Region {
     name: String,
     rtt_ms: Option<u16>,
@@ -35,17 +35,36 @@ pub(crate) struct Regions {
 }
 
 impl Regions {
+    /// Returns the regions of `table` in its order, with `own_name` first.
+    pub(crate) fn new(table: &mut Writer, own_name: &str) -> Result<Self, CapacityError> {
+        let names: Vec<String> = table.iter_regions().map(|(_, name)| name.to_owned()).collect();
+        let mut regions = Self::default();
+        regions.add(table, own_name)?;
+        names.iter().try_for_each(|name| regions.add(table, name).map(drop))?;
+        Ok(regions)
+    }
+
     /// Returns the index of a region, which ranks last if it is new.
     pub(crate) fn add(&mut self, table: &mut Writer, name: &str) -> Result<RegionIndex, CapacityError> {
         let index = table.add_region(name)?;
-        if usize::from(index.0) == self.regions.len() {
-            let rtt_ms = self.regions.is_empty().then_some(0);
-            self.regions.push(Region { name: name.to_owned(), rtt_ms, unlinked_at: None, lead_time: Duration::ZERO });
+        if !self.order.contains(&index) {
+            let position = usize::from(index.0);
+            self.regions.resize_with(self.regions.len().max(position + 1), Region::default);
+            self.regions[position] =
+                Region { name: name.to_owned(), rtt_ms: self.order.is_empty().then_some(0), ..Region::default() };
             self.order.push(index);
         }
         Ok(index)
     }
 
+    /// Frees the index of a region if it has no member.
+    pub(super) fn remove_if_empty(&mut self, table: &mut Writer, index: RegionIndex) {
+        if table.remove_region(index) {
+            self.order.retain(|other| *other != index);
+        }
+    }
+
+    /// Returns the highest index plus one.
     pub(crate) fn len(&self) -> usize {
         self.regions.len()
     }

@@ -143,7 +143,7 @@ impl Node {
 impl Member {
     /// Returns since when the member has been routed with no working chain and no sign of life.
     pub(super) fn get_unverified_time(&self) -> Time {
-        let suspicion = self.suspicion.as_ref().filter(|_| self.visibility.is_routable);
+        let suspicion = self.suspicion.as_ref().filter(|_| self.visibility.is_routable());
         suspicion.map_or(NEVER, |suspicion| suspicion.since)
     }
 }

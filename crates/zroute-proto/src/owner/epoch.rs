@@ -8,7 +8,9 @@ use super::plan::Growth;
 use crate::data::change::Change;
 use crate::data::change_set::ChangeSet;
 use crate::data::label::NodeId;
+use crate::data::replica::Replica;
 use crate::data::snapshot::{Epoch, Snapshot};
+use crate::data::store::Store;
 use crate::data::version_set::{Coverage, VersionSet};
 use crate::limits::{MAX_ATOMIC_CHANGES, VERSION_LIMIT};
 use crate::membership::link_map::SEQUENCE_LIMIT;
@@ -140,6 +142,14 @@ impl Node {
         }
     }
 
+    /// Recovers what the previous process has shown in `store` and the log lacks.
+    pub(crate) fn recover_from_table(&mut self, shown: &Replica, store: &Store) {
+        if !self.get_own_member().replica.get_coverage().includes(&shown.get_coverage()) {
+            self.sync.holders.is_disk_behind |= !self.get_own_member().replica.versions.is_superset(&shown.versions);
+            self.recover_rows(&shown.build_snapshot(store, &VersionSet::default(), 0));
+        }
+    }
+
     fn recover_rows(&mut self, snapshot: &Snapshot) {
         let highest_version =
             snapshot.versions.get_end().max(snapshot.epoch.start).max(snapshot.epoch.min_routable_version);
@@ -165,10 +175,7 @@ impl Node {
         self.store.table.commit();
         self.counters.recovered_snapshots += 1;
         self.report_applied(self.own_index, []);
-        tracing::warn!(
-            entry_count = snapshot.sent.count_versions(),
-            "recovered changes that the log lacked from a peer"
-        );
+        tracing::warn!(entry_count = snapshot.sent.count_versions(), "recovered changes that the log lacked");
     }
 
     /// Adopts a drain state of this node that a peer holds, if it is later than its own.
@@ -253,7 +260,7 @@ impl Node {
         }
         (epochs.opened_at, epochs.is_epoch_requested, epochs.has_abandoned_versions) = (self.now, false, false);
         (owner.next_version, owner.committed_end, owner.log.needs_checkpoint) = (start, start, true);
-        (member.confirmation, member.was_confirmed) = (Confirmation::Confirmed, true);
+        (member.confirmation, member.is_monotonic) = (Confirmation::Confirmed, true);
         let notice = Notice::EpochOpened { head: member.to_head(), epoch };
         self.flood_notice(&notice, self.id, None);
         self.update_visibility(self.own_index);

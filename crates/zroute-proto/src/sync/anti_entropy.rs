@@ -17,6 +17,7 @@ use crate::membership::member::Member;
 use crate::network::{Channel, ConnectionId};
 use crate::node::Node;
 use crate::rejection::RejectionReason;
+use crate::saved_state::RESTORED_SEQUENCE;
 use crate::timers::{Timer, millis};
 use crate::wire::{Differences, Head, MapEntry, Message, Notice, Payload, Phase};
 
@@ -49,6 +50,8 @@ impl Node {
     /// Iterates over the members whose entries this node shares.
     fn iter_shared_members(&self) -> impl Iterator<Item = &Member> {
         self.members.iter().filter(|member| match member.get_dead_time(self.now) {
+            // A joining node asks for the whole map, as if it had restored no member.
+            Some(_) if member.record.sequence == RESTORED_SEQUENCE && !self.lifecycle.is_joined => false,
             Some(dead_for) => dead_for < self.config.retention,
             None => member.id != self.id || self.lifecycle.is_joined,
         })
@@ -94,7 +97,7 @@ impl Node {
     pub(super) fn is_regional_source(&self, member: &Member) -> bool {
         self.lifecycle.is_fresh
             && member.region == self.get_own_member().region
-            && member.was_confirmed
+            && member.is_monotonic
             && member.can_serve()
     }
 
@@ -239,7 +242,7 @@ impl Node {
                 self.handle_ahead_peer(peer.id, &head.coverage);
             }
         } else {
-            let grace = if member.visibility.is_routable { FLOOD_GRACE } else { Duration::ZERO };
+            let grace = if member.is_current() { FLOOD_GRACE } else { Duration::ZERO };
             self.request_fetch(index, &head.coverage, grace, Some(connection));
         }
     }

@@ -1,8 +1,8 @@
 //! Confirmation that a replica has caught up with its owner.
 //!
-//! A node does not store other owners' rows, so after a restart it cannot know what it had seen. It asks each owner
-//! what it has committed, and neither routes nor reads that owner's rows until it has them all. The owner answers
-//! after the restart, so the answer covers everything seen before it.
+//! A node that has not run has missed changes, and after a reboot it does not even know what it had seen. It asks each
+//! owner what it has committed, and gives no fresh route to that owner until it has all of it. The owner answers after
+//! the restart, so the answer covers everything seen before it.
 
 use std::time::Duration;
 
@@ -161,20 +161,20 @@ impl Node {
         }
         member.drain = member.drain.max(head.drain);
         member.confirmation = Confirmation::Answered { target: Box::new(head.coverage.clone()) };
-        self.lifecycle.record_fleet_contact(self.now);
-        self.lifecycle.record_progress(self.now);
         self.request_fetch(index, &head.coverage, MERGE_GRACE, None);
         self.check_confirmation(index);
+        self.update_visibility(index);
     }
 
     /// Unmasks a live owner whose answer the replica now covers. The table must have no uncommitted rows of it.
     pub(crate) fn check_confirmation(&mut self, index: OwnerIndex) {
+        self.check_deferral(index);
         let member = &mut self.members[index];
         if let Confirmation::Answered { target } = &member.confirmation
             && member.replica.covers(target)
             && member.is_alive()
         {
-            (member.confirmation, member.was_confirmed) = (Confirmation::Confirmed, true);
+            (member.confirmation, member.is_monotonic) = (Confirmation::Confirmed, true);
             self.update_visibility(index);
         }
     }

@@ -192,10 +192,6 @@ impl Node {
         }
     }
 
-    pub(crate) fn has_fetch_in_flight(&self) -> bool {
-        self.sync.fetches.values().any(|fetch| fetch.in_flight.is_some())
-    }
-
     pub(crate) fn send_fetch_requests(&mut self) {
         let mut fetches = std::mem::take(&mut self.sync.fetches);
         let mut requests = BTreeMap::<ConnectionId, Vec<FetchRequest>>::new();
@@ -222,7 +218,7 @@ impl Node {
         requests: &mut BTreeMap<ConnectionId, Vec<FetchRequest>>,
     ) -> bool {
         let (now, member) = (self.now, &self.members[index]);
-        let is_needed_for_routing = member.is_alive() && (member.is_ahead() || !member.visibility.is_routable);
+        let is_needed_for_routing = member.is_alive() && !member.is_current();
         if !member.accepts_rows() || (fetch.attempt_count >= MAX_ATTEMPTS && !is_needed_for_routing) {
             return false;
         }
@@ -232,7 +228,7 @@ impl Node {
         }
         if member.replica.covers(&fetch.target) {
             fetch.target = std::mem::take(&mut fetch.next_target);
-            let grace = if member.visibility.is_routable { FLOOD_GRACE } else { MERGE_GRACE };
+            let grace = if member.is_current() { FLOOD_GRACE } else { MERGE_GRACE };
             (fetch.started_at, fetch.attempt_count, fetch.wait_count) = (now, 0, 0);
             fetch.due_at = fetch.bulk_expected_until.max(now + grace);
             return !member.replica.covers(&fetch.target);

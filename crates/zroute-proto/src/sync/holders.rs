@@ -13,7 +13,7 @@ use crate::membership::graph::HUB_COUNT;
 use crate::membership::member::Member;
 use crate::node::Node;
 use crate::timers::{NEVER, Time, Timer, millis};
-use crate::wire::Payload;
+use crate::wire::{Payload, Phase};
 
 const RETRY_INTERVAL: Duration = millis(600);
 /// Longest wait for answers, and for the rows that they announce. The node can still recover those afterwards.
@@ -96,7 +96,8 @@ impl Node {
     pub(crate) fn handle_holder_query(&mut self, owner: NodeId, incarnation: u64) {
         // After a long pause this node cannot speak for its region until it has caught up. The owner asks again.
         // State that it has saved outside the table is restored as soon as it sees the owner alive.
-        if self.lifecycle.is_frozen || self.members.get(owner).is_some_and(|member| member.lost_state.is_some()) {
+        let has_resumed = self.lifecycle.is_frozen && self.lifecycle.phase == Phase::Ready;
+        if has_resumed || self.members.get(owner).is_some_and(|member| member.lost_state.is_some()) {
             return;
         }
         let member = self.members.get(owner).filter(|member| member.accepts_rows());

@@ -164,7 +164,6 @@ impl Node {
         member.replica.drop_tombstones_below(member.replica.get_watermark());
         member.quarantined.take_if(|quarantined| quarantined.epoch < epoch);
         member.ahead_of_epoch.take_if(|later_epoch| *later_epoch <= epoch);
-        self.lifecycle.record_progress(self.now);
         self.check_confirmation(index);
         self.update_visibility(index);
     }

@@ -130,7 +130,7 @@ impl Node {
             Stage::Loading(cursor) => return self.load_slice(index, snapshot, cursor),
         };
         let member = &self.members[index];
-        let is_first_merge = !member.was_confirmed && member.replica.get_coverage() == Default::default();
+        let is_first_merge = !member.is_monotonic && member.replica.get_coverage() == Default::default();
         match validation {
             Ok(false) => None,
             Ok(true) if !is_first_merge => Some(self.merge_valid_snapshot(index, snapshot)),

@@ -205,3 +205,18 @@ fn transaction_that_returns_after_the_duplicate_filter_has_expired_is_not_forwar
     fixture.run_for(50);
     assert!(!fixture.list_sent_items().contains(&transaction));
 }
+
+#[test]
+fn regions_of_purged_members_give_way_to_a_new_region() {
+    let mut fixture = Fixture::start();
+    for index in 0..300 {
+        let node = format!("{index:03}-1");
+        let mut entry = create_entry(&node, 1, std::iter::empty());
+        fixture.send_message(HEALTHY, &Message::Entries(vec![entry.clone()]));
+        fixture.run_for(0);
+        assert!(fixture.node.get_member(NodeId::from_name(&node)).is_some(), "{node} was refused");
+        entry.is_removed = true;
+        fixture.send_message(HEALTHY, &Message::Entries(vec![entry]));
+        fixture.run_for(100);
+    }
+}

@@ -118,7 +118,15 @@ impl Fixture {
         config.bootstrap = true;
         configure(&mut config);
         let (table, now) = (Writer::create_anonymous().unwrap(), Duration::from_secs(1));
-        let startup = Startup { table, replay, contacts: None, unix_time_us: EPOCH, boot_id: 0, seed: 1 };
+        let startup = Startup {
+            table,
+            replay,
+            contacts: None,
+            unix_time_us: EPOCH,
+            host_time: Default::default(),
+            boot_id: 0,
+            seed: 1,
+        };
         let node = Node::new(config, startup, now)?;
         let (network, rejections, log_file, last_nonce, relayed_parts, next_sequences) = Default::default();
         let (renamed_peers, next_hello_at) = (BTreeSet::new(), Time::MAX);

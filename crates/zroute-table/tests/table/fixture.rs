@@ -1,17 +1,10 @@
-//! Tables, rows and child processes for tests.
+//! Tables and rows for tests.
 
-use std::{
-    env,
-    net::SocketAddr,
-    path::{Path, PathBuf},
-    process::{Child, Command, Stdio},
-    thread,
-    time::{Duration, Instant},
-};
+use std::net::SocketAddr;
 
 use zroute_table::{OwnerIndex, OwnerVisibility, Reader, Row, State, Writer};
 
-const TIMEOUT: Duration = Duration::from_secs(120);
+pub(crate) use crate::process::{TestProcess, run_on_tmpfs, wait_until};
 
 pub(crate) fn create_row<'a>(id: &'a str, app: &'a str) -> Row<'a> {
     let address = SocketAddr::from(([0xfdaa, 0, 0, 0, 0, 0, 0, 1], 8080));
@@ -34,58 +27,4 @@ pub(crate) fn create_anonymous_table(owner_count: usize, region_count: usize) ->
     let mut writer = Writer::create_anonymous().unwrap();
     let (owners, reader) = (add_owners(&mut writer, owner_count, region_count), writer.create_reader().unwrap());
     (writer, reader, owners)
-}
-
-pub(crate) fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
-    let start = Instant::now();
-    while !condition() {
-        assert!(start.elapsed() < TIMEOUT, "timeout waiting until {description}");
-        thread::sleep(Duration::from_micros(200));
-    }
-}
-
-/// Runs `test` in a process with its own mount namespace, on the directory of a new tmpfs of `size`.
-pub(crate) fn run_on_tmpfs(size: &str, test: impl FnOnce(&Path)) {
-    if let Some((_, directory)) = TestProcess::get_role() {
-        return test(&directory);
-    }
-    let (directory, mut shell) = (tempfile::tempdir().unwrap(), Command::new("unshare"));
-    shell.args(["--map-root-user", "--mount", "sh"]);
-    let mount = format!("mount -t tmpfs -o size={size} tmpfs \"$TABLE_TEST_DIRECTORY\" || exit");
-    let mut child = TestProcess::spawn_shell(shell, "tmpfs", directory.path(), &mount);
-    wait_until("the test's process exits", || child.0.try_wait().unwrap().is_some());
-    assert!(child.0.wait().unwrap().success());
-}
-
-/// The current test, running again in another process with a role. It is killed when dropped.
-pub(crate) struct TestProcess(pub(crate) Child);
-
-impl TestProcess {
-    /// `shell_setup` runs in a shell that then becomes the test.
-    pub(crate) fn spawn(role: &str, directory: &Path, shell_setup: &str) -> Self {
-        Self::spawn_shell(Command::new("sh"), role, directory, shell_setup)
-    }
-
-    fn spawn_shell(mut command: Command, role: &str, directory: &Path, shell_setup: &str) -> Self {
-        command.arg("-c").arg(format!("{shell_setup}\nexec \"$0\" \"$@\"")).arg(env::current_exe().unwrap());
-        command.args(["--exact", thread::current().name().unwrap(), "--nocapture"]);
-        command.env("TABLE_TEST_ROLE", role).env("TABLE_TEST_DIRECTORY", directory);
-        Self(command.stdin(Stdio::piped()).stdout(Stdio::null()).spawn().unwrap())
-    }
-
-    /// In a spawned process, returns its role and directory, and arranges for it to exit with its parent.
-    pub(crate) fn get_role() -> Option<(String, PathBuf)> {
-        let role = (env::var("TABLE_TEST_ROLE").ok()?, env::var_os("TABLE_TEST_DIRECTORY")?.into());
-        thread::spawn(|| {
-            std::io::stdin().lines().for_each(drop);
-            std::process::exit(1);
-        });
-        Some(role)
-    }
-}
-
-impl Drop for TestProcess {
-    fn drop(&mut self) {
-        self.0.kill().and_then(|()| self.0.wait()).unwrap();
-    }
 }

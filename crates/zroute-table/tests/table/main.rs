@@ -8,6 +8,8 @@ mod full;
 mod health;
 mod incomplete;
 mod model;
+#[path = "../../../../tests/support/process.rs"]
+mod process;
 mod restart;
 mod routing;
 mod selection;

@@ -74,6 +74,11 @@ impl MemberLog {
         self.next_comparison_time = now + COMPARISON_INTERVAL;
         let mut changes = BTreeMap::<Transition, Vec<(&str, &str)>>::new();
         for member in node.iter_members().filter(|member| member.node != own_name) {
+            // A new member counts as dead until a link to it is known.
+            if member.dead_for.is_some_and(|time| time < COMPARISON_INTERVAL) && !self.members.contains_key(&member.id)
+            {
+                continue;
+            }
             let condition = get_condition(&member);
             let previous = self.members.get_mut(&member.id).map(|known| {
                 known.seen_time = now;

@@ -72,6 +72,8 @@ pub(crate) struct Agent {
     constant_status: Status,
     start_time: Instant,
     is_ready: AtomicBool,
+    /// The table is the previous process's, so it answers lookups before the agent is ready.
+    pub(crate) has_resumed_table: bool,
     /// Conditions outside the protocol that need an operator's attention, by topic.
     warnings: Mutex<BTreeMap<&'static str, String>>,
 }

@@ -2,18 +2,20 @@
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
+use std::io::ErrorKind;
 use std::path::Path;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
 use tracing_appender::non_blocking::ErrorCounter;
 use zroute_client::Status;
-use zroute_proto::{Config, Node, PROTOCOL_VERSION, Startup};
+use zroute_proto::{Config, Node, PROTOCOL_VERSION, Startup, can_resume_table};
 use zroute_table::Writer;
 use zroute_transport::{ClusterKeys, Transport, TransportConfig};
 
@@ -90,14 +92,16 @@ pub(super) fn start_agent(
     let bind_listeners = async { settings.api_addr.iter().map(Listener::bind).collect::<anyhow::Result<_>>() };
     let (listeners, api_addresses): (Vec<_>, Vec<_>) = runtimes.lookups.block_on(bind_listeners)?;
     let table_path = std::path::absolute(settings.table_path.clone().unwrap_or(directory.get_default_table_path()))?;
-    let (writer, table_lock) = create_table(&table_path, settings.table_path.is_some())
-        .with_context(|| format!("table-path {table_path:?}"))?;
-    let table = writer.create_reader()?;
+    let (config, boot_id) = (create_config(&settings, &transport), read_boot_id(&settings)?);
+    let (writer, table_lock) =
+        open_table(&table_path, settings.table_path.is_some(), &directory.get_file_path(LOG_FILE), &config, boot_id)
+            .with_context(|| format!("table-path {table_path:?}"))?;
+    let (table, has_resumed_table) = (writer.create_reader()?, writer.iter_owners().next().is_some());
     let frontends = Frontends::start(&settings, &table)?;
     let open_trace = |path| Trace::open(path).map(Arc::new).with_context(|| format!("trace-file {path:?}"));
     let trace = settings.trace_file.as_deref().map(open_trace).transpose()?;
     let muted_nodes: BTreeSet<String> = directory.load_state(MUTED_FILE)?.unwrap_or_default();
-    let (mut node, corruption_warning) = create_node(&settings, &directory, &transport, writer)?;
+    let (mut node, corruption_warning) = create_node(config, boot_id, &directory, writer)?;
     let start_time = Instant::now();
     muted_nodes.iter().for_each(|name| node.set_muted(name, true));
 
@@ -134,6 +138,7 @@ pub(super) fn start_agent(
         constant_status,
         start_time,
         is_ready: false.into(),
+        has_resumed_table,
         warnings: Default::default(),
     });
     agent.set_warning("corrupt-log", corruption_warning);
@@ -180,20 +185,31 @@ pub(super) fn start_agent(
     })
 }
 
+/// Continues from the previous process's table if it is valid, and otherwise creates one.
+///
 /// The data directory's lock already covers the default path.
-fn create_table(path: &Path, needs_lock: bool) -> anyhow::Result<(Writer, Option<File>)> {
+fn open_table(
+    path: &Path,
+    needs_lock: bool,
+    log_path: &Path,
+    config: &Config,
+    boot_id: u64,
+) -> anyhow::Result<(Writer, Option<File>)> {
     // The lock comes first, since creating a table displaces one that another agent has staged.
     let lock = needs_lock.then(|| lock_file(&path.with_added_extension("lock"))).transpose()?;
-    Ok((Writer::create(path)?, lock))
+    match Writer::reopen(path) {
+        Ok(table) if can_resume_table(&table, config, boot_id) => return Ok((table, lock)),
+        Ok(_) => tracing::info!("starting without the previous table, which is of another node or boot"),
+        // Creating the table reports a file that is not a table.
+        Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::AlreadyExists) => {}
+        Err(error) => tracing::warn!(%error, "starting without the previous table"),
+    }
+    // A row takes more space in the table than in the log.
+    let log_bytes = fs::metadata(log_path).map_or(0, |metadata| metadata.len() as usize);
+    Ok((Writer::create_with_capacity(path, 2 * log_bytes)?, lock))
 }
 
-/// Returns the state machine, whose clock starts at zero, and a warning if the log was corrupt.
-fn create_node(
-    settings: &Settings,
-    directory: &DataDirectory,
-    transport: &Transport,
-    table: Writer,
-) -> anyhow::Result<(Node, Option<String>)> {
+fn create_config(settings: &Settings, transport: &Transport) -> Config {
     let advertised_address = settings.advertise_addr.unwrap_or(transport.get_local_address());
     let mut config = Config::new(&settings.node, &settings.region, advertised_address);
     config.bootstrap = settings.bootstrap;
@@ -204,17 +220,33 @@ fn create_node(
     config.tuning = settings.tuning.unwrap_or_default();
     config.max_table_rows = settings.max_table_rows.map_or(config.max_table_rows, |count| count as usize);
     config.trace_transactions = settings.trace_file.is_some();
+    config
+}
+
+/// Returns the hash of the kernel's boot ID.
+fn read_boot_id(settings: &Settings) -> anyhow::Result<u64> {
     let boot_id = match &settings.boot_id {
         Some(boot_id) => boot_id.clone(),
         None => fs::read_to_string(BOOT_ID_PATH).with_context(|| format!("cannot read {BOOT_ID_PATH}"))?,
     };
+    Ok(xxhash_rust::xxh3::xxh3_64(boot_id.trim().as_bytes()))
+}
+
+/// Returns the state machine, whose clock starts at zero, and a warning if the log was corrupt.
+fn create_node(
+    config: Config,
+    boot_id: u64,
+    directory: &DataDirectory,
+    table: Writer,
+) -> anyhow::Result<(Node, Option<String>)> {
     let (replay, corruption_warning) = replay_log(&directory.get_file_path(LOG_FILE))?;
     let startup = Startup {
         table,
         replay,
         contacts: directory.load_replaceable_state(CONTACTS_FILE),
         unix_time_us: get_unix_time().as_micros() as u64,
-        boot_id: xxhash_rust::xxh3::xxh3_64(boot_id.trim().as_bytes()),
+        host_time: clock_gettime(ClockId::Boottime).try_into()?,
+        boot_id,
         seed: rand::random(),
     };
     Ok((Node::new(config, startup, Duration::ZERO)?, corruption_warning))

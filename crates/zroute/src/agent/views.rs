@@ -19,9 +19,12 @@ pub(super) fn get_verdict(member: &MemberView<'_>) -> Verdict {
         Some(UnroutableReason::Dead) => Verdict::Dead,
         Some(UnroutableReason::Muted) => Verdict::Muted,
         Some(UnroutableReason::Drained) => Verdict::Drained,
-        Some(UnroutableReason::Masked | UnroutableReason::CatchingUp | UnroutableReason::OwnerRecovering) => {
-            Verdict::Masked
-        }
+        Some(
+            UnroutableReason::OverBudget(_)
+            | UnroutableReason::Masked
+            | UnroutableReason::CatchingUp
+            | UnroutableReason::OwnerRecovering,
+        ) => Verdict::Masked,
     }
 }
 
@@ -65,6 +68,7 @@ impl Driver {
         if log_wait >= DISK_STALL_THRESHOLD {
             warnings.push(format!("the disk has not completed a write to the log for {} s", log_wait.as_secs()));
         }
+        warnings.extend(self.describe_incomplete_table(&status).filter(|_| is_ready));
         if status.voided_transaction_count > 0 {
             let count = status.voided_transaction_count;
             warnings
@@ -87,6 +91,25 @@ impl Driver {
             uptime_seconds: self.get_time().as_secs(),
             ..self.agent.constant_status.clone()
         }
+    }
+
+    /// Returns why apps without a route get a stale answer, if they do.
+    fn describe_incomplete_table(&self, status: &zroute_proto::Status) -> Option<String> {
+        let describe_excess = |member: MemberView<'_>| match member.unroutable_reason {
+            Some(UnroutableReason::OverBudget(budget)) => {
+                Some(format!("changes of {} exceed the budget for {budget}", member.node))
+            }
+            _ => None,
+        };
+        let owner_count = status.incomplete_owner_count;
+        let cause = if status.is_isolated {
+            "this node hears none of its peers".to_owned()
+        } else {
+            (owner_count > 0)
+                .then(|| self.node.iter_members().find_map(describe_excess))?
+                .unwrap_or_else(|| format!("this node has not caught up with {owner_count} of the servers"))
+        };
+        Some(format!("the table is incomplete, so apps without a live route get stale answers: {cause}"))
     }
 
     fn get_pending_log_duration(&self) -> Duration {

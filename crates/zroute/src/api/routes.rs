@@ -98,7 +98,9 @@ fn fill_buffer(
     parameters: RouteParameters,
     buffer: &mut InstanceBuffer,
 ) -> ApiResult<bool> {
-    agent.check_ready()?;
+    if !agent.has_resumed_table {
+        agent.check_ready()?;
+    }
     match agent.table.lookup_into(app, zroute_table::Query { limit, ..Default::default() }, buffer) {
         Ok(()) => Ok(false),
         Err(LookupError::Stale(())) if parameters.stale == Some(true) => Ok(true),

@@ -23,6 +23,8 @@ async fn wait_for_verdict(agent: &TestAgent, id: &str, expected: Verdict) {
 #[tokio::test]
 async fn explanation_follows_state_drain_death_and_removal() {
     let agent = TestAgent::start_single().await;
+    // A node that hears no peer does not conclude that the owner is dead.
+    let _witness = agent.start_peer("syd-3").await;
     let mut owner = agent.start_peer("syd-1").await;
     owner.client.replace_instances(&[create_row("a", "web"), create_stopped_row("b", "web")]).await.unwrap();
     wait_for_verdict(&agent, "a", Verdict::Routable).await;
@@ -45,7 +47,7 @@ async fn explanation_follows_state_drain_death_and_removal() {
     let member = &agent.client.get_members().await.unwrap()[1];
     assert_eq!((&*member.node, member.status, member.row_count), ("syd-1", MemberStatus::Dead, 2));
     agent.client.remove_member("syd-1").await.unwrap();
-    wait_until("the member is purged", async || agent.client.get_members().await.unwrap().len() == 1).await;
+    wait_until("the member is purged", async || agent.client.get_members().await.unwrap().len() == 2).await;
     assert!(agent.list_ids(InstanceFilter::default()).await.is_empty());
 }
 

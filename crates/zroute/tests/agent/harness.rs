@@ -217,16 +217,25 @@ impl TestAgent {
         (response.status().as_u16(), response.json().await.unwrap())
     }
 
-    /// Returns the sorted ids of the app's routes.
-    pub(crate) async fn get_route_ids(&self, app: &str) -> Vec<String> {
-        let routes = self.client.get_routes(app, 1_000_000, false).await.unwrap().routes;
-        let mut ids: Vec<_> = routes.into_iter().map(|route| route.id).collect();
+    /// Returns whether the answer for the app is stale, and the sorted ids of its routes.
+    pub(crate) async fn get_answer(&self, app: &str) -> (bool, Vec<String>) {
+        let answer = self.client.get_routes(app, 1_000_000, true).await.unwrap();
+        let mut ids: Vec<_> = answer.routes.into_iter().map(|route| route.id).collect();
         ids.sort();
+        (answer.stale, ids)
+    }
+
+    /// Returns the sorted ids of the app's routes, which must be fresh.
+    pub(crate) async fn get_route_ids(&self, app: &str) -> Vec<String> {
+        let (is_stale, ids) = self.get_answer(app).await;
+        assert!(!is_stale, "the answer for {app} is stale: {ids:?}");
         ids
     }
 
+    /// Waits for a fresh answer with exactly `expected`.
     pub(crate) async fn wait_for_routes(&self, app: &str, expected: &[&str]) {
-        wait_until(&format!("{app} routes to {expected:?}"), async || self.get_route_ids(app).await == expected).await;
+        let is_expected = async || matches!(self.get_answer(app).await, (false, ids) if ids == expected);
+        wait_until(&format!("{app} routes to {expected:?}"), is_expected).await;
     }
 
     /// Returns the sorted ids of the matching rows.

@@ -66,9 +66,12 @@ async fn torn_tail_is_dropped() {
     let mut agent = TestAgent::start_single().await;
     agent.client.put_instance(&create_row("a", "web")).await.unwrap();
     agent.client.put_instance(&create_row("b", "web")).await.unwrap();
+    let table_path = agent.client.get_status().await.unwrap().table_path;
     agent.stop(Signal::KILL).await;
     let log = fs::read(agent.get_path("data/rows.log")).unwrap();
     fs::write(agent.get_path("data/rows.log"), &log[..log.len() - 3]).unwrap();
+    // The power loss that tears a log also ends the table.
+    fs::remove_file(table_path).unwrap();
 
     let agent = agent.start().await;
     agent.client.put_instance(&create_row("c", "web")).await.unwrap();

@@ -12,7 +12,8 @@ use crate::harness::{FLAP_OBSERVATION_TIME, Harness, NODES, PROPAGATION_LIMIT, S
 
 const OWNER: &str = "syd-1";
 
-/// Saves the owner's disk between two sets of writes, calls `damage` on the stopped agent and starts it with `disk`.
+/// Saves the owner's disk between two sets of writes, calls `damage` on the stopped agent and starts it with `disk`
+/// and without its table.
 async fn assert_rows_are_recovered(harness: &Harness, disk: Disk, damage: impl FnOnce() -> Result<()>) -> Result<()> {
     let owner = harness.get_agent(OWNER);
     for id in ["kept", "stopped", "deleted"] {
@@ -28,6 +29,7 @@ async fn assert_rows_are_recovered(harness: &Harness, disk: Disk, damage: impl F
     harness.set_affected_nodes(&[OWNER]);
     owner.kill()?;
     damage()?;
+    fs::remove_file(&owner.table_path)?;
     drop(suspended_writer);
     harness.restart_agent(OWNER, disk).await?;
     assert_eq!(harness.lookup_ids(OWNER, "web")?, ["created", "kept"].map(String::from).into());

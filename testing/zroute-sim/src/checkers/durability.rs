@@ -53,18 +53,12 @@ impl Checker for DurabilityChecker {
         Promise::Durability
     }
 
-    fn check_view(
-        &mut self,
-        evidence: &Evidence,
-        observer: HostIndex,
-        owner: HostIndex,
-        previous: &OwnerView,
-    ) -> CheckResult {
+    fn check_view(&mut self, evidence: &Evidence, observer: HostIndex, owner: HostIndex, _: &OwnerView) -> CheckResult {
         let (history, view) = (&evidence.owners[owner], evidence.get_view(observer, owner));
         if observer != owner || !view.is_readable {
             return Ok(());
         }
-        if !previous.is_known {
+        if evidence.views[owner].first_scan_time == evidence.now {
             check_recovery(evidence, owner)?;
         }
         let shown_revisions = self.shown_revisions.entry((owner, history.lost_periods.len())).or_default();

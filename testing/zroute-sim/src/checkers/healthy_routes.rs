@@ -16,7 +16,8 @@ fn check_first_table(evidence: &Evidence, observer: HostIndex, owner: HostIndex)
     if evidence.is_fresh(observer)
         && evidence.has_clear_start(observer, start)
         && evidence.has_run_since(owner, start)
-        && !(view.is_alive && view.is_readable)
+        && !evidence.is_masked_for_space(observer, owner, start)
+        && !(view.is_alive && view.is_readable && (view.is_routable || view.is_drained))
     {
         return Err(format!("n{observer} published its table without the healthy n{owner}: {view}"));
     }
@@ -30,6 +31,7 @@ fn check_pair(evidence: &Evidence, observer: HostIndex, owner: HostIndex) -> Che
         || component != evidence.stable_components[owner]
         || !evidence.is_fresh(observer)
         || history.is_duplicated
+        || evidence.is_masked_for_space(observer, owner, evidence.now - STABILITY_WINDOW)
     {
         return Ok(());
     }

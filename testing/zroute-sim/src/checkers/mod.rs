@@ -1,6 +1,7 @@
 //! One checker for each promise. A checker sees only the clients' history, the true state of the faults, and what
 //! each node's table shows.
 
+mod answers;
 mod availability;
 mod convergence;
 mod dead_servers;
@@ -43,6 +44,8 @@ pub enum Promise {
     Convergence,
     /// The instances of a healthy, reachable server are always routed.
     HealthyRoutes,
+    /// A table that may lack a running instance gives no fresh empty answer.
+    Answers,
     /// No node panics, fences itself without a duplicate name, or refuses an intact log.
     NoCrash,
 }
@@ -120,6 +123,13 @@ impl Evidence {
         self.owners[host].has_lost_disk() && !self.is_fresh(host) && !(0..self.views.len()).any(is_contact)
     }
 
+    /// Whether `observer` has lacked table space since `start`, and therefore gives no fresh answer about `owner`.
+    fn is_masked_for_space(&self, observer: HostIndex, owner: HostIndex, start: Time) -> bool {
+        self.health.hosts[observer].table_fault_end > start
+            && self.views[observer].is_incomplete
+            && !self.get_view(observer, owner).has_routes()
+    }
+
     /// Whether the agent of `host` has run without an outage since `start`.
     fn has_run_since(&self, host: HostIndex, start: Time) -> bool {
         self.health.hosts[host].outage_end <= start
@@ -188,6 +198,7 @@ pub(crate) fn create_checkers() -> Vec<Box<dyn Checker>> {
         Box::new(dead_servers::DeadServerChecker),
         Box::<propagation::PropagationChecker>::default(),
         Box::new(healthy_routes::HealthyRouteChecker),
+        Box::new(answers::AnswerChecker),
         Box::new(convergence::ConvergenceChecker),
     ]
 }

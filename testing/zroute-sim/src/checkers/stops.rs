@@ -1,5 +1,6 @@
 //! P6: a node never routes to an instance at a revision older than a stop that it has seen, also across its restarts.
-//! A delete, any state but `running`, and a reboot of the owner's host all count as stops.
+//! A delete, any state but `running`, and a reboot of the owner's host all count as stops, and last known routes
+//! count as routes.
 
 use zroute_table::State;
 
@@ -54,8 +55,8 @@ impl Checker for StopChecker {
             seen_key.stop = seen_key.stop.max(stop.map(|stop| (stop, view.generation)));
             seen_key.row = view.get_revision(key).map(|revision| (revision, view.generation));
         }
-        for (key, row) in view.iter_rows().filter(|(_, row)| row.is_routed) {
-            if !view.is_readable {
+        for (key, row) in view.iter_rows().filter(|(_, row)| row.is_routed || row.is_last_known) {
+            if row.is_routed && !view.is_readable {
                 return Err(format!("n{observer} routes to n{owner}/k{key} while that owner is masked"));
             }
             if let Some((stop, _)) = seen.keys[key].stop.filter(|&(stop, _)| row.revision <= stop) {

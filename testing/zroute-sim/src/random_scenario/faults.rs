@@ -32,6 +32,8 @@ pub(super) enum FaultKind {
     Removal,
     StaleRecovery,
     OverlappingOutage,
+    FullTable,
+    FleetRestartWithDiskLoss,
 }
 
 impl RandomScenario {
@@ -76,6 +78,9 @@ impl RandomScenario {
         let end = if self.random.random() { Action::Kill(host) } else { Action::Stop(host) };
         let disk = if self.random.random() { DiskState::Current } else { DiskState::Torn };
         self.add_pair(start, duration, end, Action::Start(host, disk));
+        if self.random.random_bool(0.3) {
+            self.schedule.push((start + duration / 2, Action::DeleteTable(host)));
+        }
     }
 
     /// Draws a group around a random host, without `host`.
@@ -141,10 +146,28 @@ impl RandomScenario {
             }
             FaultKind::DiskLoss => {
                 self.schedule.push((self.random.random_range(Duration::ZERO..start), Action::BackUpDisk(host)));
+                if self.random.random_bool(0.3) {
+                    self.schedule.push((start, Action::KeepTable(host)));
+                }
                 let states = [DiskState::Old, DiskState::Old, DiskState::Empty, DiskState::Corrupt];
                 let state = *states.choose(&mut self.random).expect("the list is not empty");
                 let end = if self.random.random_bool(0.2) { Action::Reboot(host) } else { Action::Kill(host) };
                 self.add_pair(start, duration, end, Action::Start(host, state));
+            }
+            FaultKind::FleetRestartWithDiskLoss => {
+                self.schedule.push((self.random.random_range(Duration::ZERO..start), Action::BackUpDisk(host)));
+                if self.random.random() {
+                    self.schedule.push((start, Action::KeepTable(host)));
+                }
+                for member in all_hosts {
+                    let lost_state = if self.random.random() { DiskState::Old } else { DiskState::Empty };
+                    let state = if member == host { lost_state } else { DiskState::Current };
+                    let downtime = duration + self.draw_duration(0.001, 3.0);
+                    self.add_pair(start, downtime, Action::Kill(member), Action::Start(member, state));
+                }
+            }
+            FaultKind::FullTable => {
+                self.add_pair(start, duration, Action::SetTableFull(host, true), Action::SetTableFull(host, false));
             }
             FaultKind::Reboot => {
                 self.add_pair(start, duration, Action::Reboot(host), Action::Start(host, DiskState::Torn))

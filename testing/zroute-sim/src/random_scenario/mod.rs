@@ -116,7 +116,10 @@ impl RandomScenario {
         if random.random_bool(0.2) {
             kinds.extend([FaultKind::DiskLoss, FaultKind::Partition]);
         }
-        if kinds.contains(&FaultKind::DiskLoss) || kinds.contains(&FaultKind::StaleRecovery) {
+        if [FaultKind::DiskLoss, FaultKind::StaleRecovery, FaultKind::FleetRestartWithDiskLoss]
+            .iter()
+            .any(|kind| kinds.contains(kind))
+        {
             // An owner that has lost its log and reaches no holder of its versions has only the clock to go by.
             kinds.retain(|&kind| kind != FaultKind::ClockStep);
         } else if random.random_bool(0.15) {

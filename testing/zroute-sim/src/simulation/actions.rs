@@ -5,7 +5,7 @@ use zroute_proto::WriteId;
 use super::Simulation;
 use crate::faulty_owner::FaultyOwner;
 use crate::health::ProcessState;
-use crate::workload::format_node_name;
+use crate::workload::{format_node_name, parse_index};
 use crate::{Action, ClientWrite, DiskMode, DiskState, HostIndex, Promise, Topology, Violation};
 
 impl Simulation {
@@ -24,8 +24,15 @@ impl Simulation {
             Action::Reboot(host) => {
                 self.end_agent(host, false);
                 self.fleet.hosts[host].boot_id += 1;
+                self.fleet.hosts[host].table = None;
                 self.evidence.owners[self.host_owners[host]].record_reboot(now);
                 self.evidence.health.record_long_outage(now, host);
+            }
+            Action::DeleteTable(host) => hosts[host].table = None,
+            Action::KeepTable(host) => hosts[host].keeps_table = true,
+            Action::SetTableFull(host, is_full) => {
+                hosts[host].set_table_full(is_full);
+                health.record_table_fault(now, host, is_full);
             }
             Action::Pause(host) => self.change_process_state(host, ProcessState::Running, ProcessState::Paused),
             Action::Resume(host) => self.change_process_state(host, ProcessState::Paused, ProcessState::Running),
@@ -107,6 +114,9 @@ impl Simulation {
         }
         let kept_until = simulated_host.disk.prepare_start(disk);
         if let Some(kept_until) = kept_until.filter(|_| simulated_host.start_count > 0) {
+            if !std::mem::take(&mut simulated_host.keeps_table) {
+                simulated_host.table = None;
+            }
             self.evidence.owners[self.host_owners[host]].record_disk_loss(now, kept_until);
             self.evidence.health.record_long_outage(now, host);
         }
@@ -118,9 +128,17 @@ impl Simulation {
         let result = self.fleet.start_process(host);
         result
             .map_err(|error| self.create_violation(Promise::NoCrash, format!("n{host} does not start: {error:#}")))?;
-        self.get_node_mut(host).expect("the process has started").set_change_capture(true);
+        let node = self.get_node_mut(host).expect("the process has started");
+        node.set_change_capture(true);
+        // Without a table, a node knows only itself, and that only from the log.
+        let kept_owners: Vec<_> = node.iter_members().filter_map(|member| parse_index(member.node)).collect();
+        let has_resumed_table =
+            self.fleet.hosts[host].process.as_ref().is_some_and(|process| process.has_resumed_table);
+        for (owner, view) in self.evidence.views[host].owners.iter_mut().enumerate() {
+            view.generation += u32::from(!has_resumed_table || !kept_owners.contains(&owner));
+        }
         self.evidence.health.record_process_state(now, host, ProcessState::Running);
-        Ok(())
+        self.scan_table(host, true)
     }
 
     fn end_agent(&mut self, host: HostIndex, is_graceful: bool) {

@@ -177,7 +177,9 @@ impl Simulation {
         }
         let view = &mut self.evidence.views[host];
         if let Some(process) = &self.fleet.hosts[host].process {
-            view.is_ready = process.is_ready;
+            if std::mem::replace(&mut view.is_ready, process.is_ready) != process.is_ready {
+                view.mutation_count = None;
+            }
             if let Some(time) = process.renewal_time.filter(|_| !view.is_renewal_ignored) {
                 if time > view.fresh_until {
                     view.first_renewal_time = time;
@@ -199,7 +201,8 @@ impl Simulation {
     /// Updates and checks the view of `host` if its table has changed. Skips a large table unless `is_required`.
     fn scan_table(&mut self, host: HostIndex, is_required: bool) -> Result<(), Violation> {
         let view = &mut self.evidence.views[host];
-        let Some(process) = self.fleet.hosts[host].process.as_ref().filter(|_| view.is_ready) else { return Ok(()) };
+        let process = self.fleet.hosts[host].process.as_ref();
+        let Some(process) = process.filter(|process| view.is_ready || process.has_resumed_table) else { return Ok(()) };
         let table = process.node.table();
         if view.mutation_count == Some(table.get_mutation_count())
             || !is_required && table.get_total_row_count() > MAX_CONTINUOUSLY_SCANNED_ROWS

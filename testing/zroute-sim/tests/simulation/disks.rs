@@ -16,9 +16,10 @@ fn recover_across_partition(simulation: &mut Simulation, disk: DiskState) -> Tes
     let lost_version = simulation.commit_write(OWNER, ClientWrite::set_state([2, 3, 4], State::Running))?;
     simulation.run_until_converged()?;
 
-    // The whole region restarts behind the cut, so only other regions hold the lost versions.
+    // The whole region restarts behind the cut without its tables, so only other regions hold the lost versions.
     simulation.isolate_hosts(0, &OWNER_REGION)?;
     simulation.apply_to_hosts(&OWNER_REGION, Action::Kill)?;
+    simulation.apply_to_hosts(&OWNER_REGION, Action::DeleteTable)?;
     let get_disk = |host| if host == OWNER { disk } else { DiskState::Current };
     simulation.apply_to_hosts(&OWNER_REGION, |host| Action::Start(host, get_disk(host)))?;
     simulation.wait_until(seconds(20.0), |simulation| simulation.is_fresh(OWNER))?;

@@ -74,7 +74,9 @@ fn durability_checker_detects_a_disk_that_discards_writes() {
         simulation.isolate_hosts(0, &[OWNER])?;
         simulation.apply_action(Action::SetDiskMode(OWNER, DiskMode::Discarding))?;
         simulation.start_instance(OWNER, 2)?;
-        simulation.restart_agent(OWNER, DiskState::Current)
+        simulation.apply_action(Action::Kill(OWNER))?;
+        simulation.apply_action(Action::DeleteTable(OWNER))?;
+        simulation.apply_action(Action::Start(OWNER, DiskState::Current))
     });
 }
 
@@ -85,10 +87,11 @@ fn recover_rows(simulation: &mut Simulation, mode: DiskMode) -> TestResult {
     simulation.wait_until(seconds(5.0), |simulation| simulation.is_fresh(OWNER)).map(drop)
 }
 
-/// Restarts every agent, so that only the log of [`OWNER`] can hold its rows, and deletes that log unnoticed.
+/// Restarts every agent without its table, so that only the log of [`OWNER`] can hold its rows, and deletes that log unnoticed.
 fn restart_fleet_without_log(simulation: &mut Simulation) -> TestResult {
     let hosts = simulation.list_hosts();
     simulation.apply_to_hosts(&hosts, Action::Kill)?;
+    simulation.apply_to_hosts(&hosts, Action::DeleteTable)?;
     simulation.apply_action(Action::SetDiskMode(OWNER, DiskMode::Healthy))?;
     simulation.plant_log_loss(OWNER);
     simulation.apply_to_hosts(&hosts, |host| Action::Start(host, DiskState::Current))

@@ -179,7 +179,11 @@ async fn rows_above_the_budget_are_deferred_whole_and_stops_still_pass() {
     wait_until("sync is deferred too", async || fleet.wait_for_entry("over_budget", "table rows").await.count >= 2)
         .await;
     write_peer_rows(&fleet, vec!["early0".into()], State::Stopped).await;
-    wait_for_peer_routes(&fleet, &["early1"]).await;
+    // The owner is masked, so its remaining row is only last known.
+    for agent in &fleet.agents {
+        wait_until("the stop has arrived", async || agent.get_answer("faulty").await == (true, vec!["early1".into()]))
+            .await;
+    }
     fleet.check_propagation().await;
     for agent in fleet.finish().await {
         assert_eq!(agent.client.get_status().await.unwrap().row_count, 6);
@@ -203,9 +207,9 @@ async fn muted_owner_is_ignored_on_one_agent_only_and_caught_up_when_unmuted() {
     assert_eq!(agent.client.get_status().await.unwrap().row_count, 5);
     agent.client.set_muted(NAME, false).await.unwrap();
     wait_until("the unmuted owner is routed", async || {
-        let ids = agent.get_route_ids("faulty").await;
+        let (is_stale, ids) = agent.get_answer("faulty").await;
         assert!(ids.is_empty() || ids == ["b"], "the routes were {ids:?}");
-        !ids.is_empty()
+        !is_stale && !ids.is_empty()
     })
     .await;
     fleet.finish().await;

@@ -107,8 +107,15 @@ impl FaultyPeer {
             let config = Config { seeds: vec![target], ..Config::new(NAME, "nrt", transport.get_local_address()) };
             let (table, unix_time_us) =
                 (Writer::create_anonymous().unwrap(), SystemTime::UNIX_EPOCH.elapsed().unwrap().as_micros() as u64);
-            let startup =
-                Startup { table, replay: None, contacts: None, unix_time_us, boot_id: 0, seed: rand::random() };
+            let startup = Startup {
+                table,
+                replay: None,
+                contacts: None,
+                unix_time_us,
+                host_time: Default::default(),
+                boot_id: 0,
+                seed: rand::random(),
+            };
             let (node, start_time) = (Node::new(config, startup, Duration::ZERO).unwrap(), Instant::now());
             let (connections, create_input, sent_count) = Default::default();
             let mut state = PeerState { node, transport, start_time, target, connections, create_input, sent_count };

@@ -71,6 +71,7 @@ fn survivors_converge_when_an_owner_dies_before_it_voids_a_quarantined_transacti
         let (rejecter, holder, owner) = (0, 1, 2);
         simulation.apply_action(Action::Pause(rejecter))?;
         simulation.apply_action(Action::Kill(holder))?;
+        simulation.apply_action(Action::DeleteTable(holder))?;
         simulation.apply_action(Action::InvalidateNextTransaction(owner))?;
         simulation.stop_instance(owner, 0)?;
         // The restarted holder gets the valid row in a snapshot.

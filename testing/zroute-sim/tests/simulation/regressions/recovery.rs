@@ -46,7 +46,9 @@ fn drain_that_the_disk_lost_returns_from_peers_across_a_partition() -> TestResul
         simulation.commit_write(1, ClientWrite::Drain(true))?;
         simulation.run_until_converged()?;
         simulation.isolate_hosts(0, &[0, 1])?;
-        simulation.restart_agent(0, DiskState::Current)?;
+        simulation.apply_action(Action::Kill(0))?;
+        simulation.apply_action(Action::DeleteTable(0))?;
+        simulation.apply_action(Action::Start(0, DiskState::Current))?;
         simulation.restart_agent(1, DiskState::Old)?;
         simulation.run_until_converged()?;
         assert_eq!(simulation.get_routed_keys(0, 1), INITIAL_KEYS);
@@ -199,6 +201,7 @@ fn replacement_on_an_empty_disk_also_deletes_the_rows_of_a_backup_that_is_restor
     run_scenario(&[("nrt", 2)], |simulation| {
         simulation.apply_action(Action::BackUpDisk(1))?;
         simulation.apply_to_hosts(&[0, 1], Action::Kill)?;
+        simulation.apply_action(Action::DeleteTable(0))?;
         simulation.apply_action(Action::Start(0, DiskState::Current))?;
         simulation.apply_action(Action::Start(1, DiskState::Empty))?;
         simulation.run_until_converged()?;

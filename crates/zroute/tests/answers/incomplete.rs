@@ -1,0 +1,139 @@
+//! A node gives a fresh route, or a fresh empty answer, only if it knows.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, ensure};
+use zroute_client::{Change, State};
+use zroute_fleet::{Disk, Fleet};
+
+use crate::fixture::{
+    Answer, OBSERVATION_TIME, Proxy, STEP_TIMEOUT, create_fleet, create_row, start_fleet, wait_for_warning, wait_until,
+    write_rows,
+};
+use crate::process::run_on_tmpfs;
+
+/// Runs `test` on three agents, of which the last has its table, at the given path, on a tmpfs of `size`.
+fn run_with_small_tmpfs(size: &str, test: impl AsyncFnOnce(&Fleet, PathBuf) -> Result<()>) {
+    run_on_tmpfs(size, |directory| {
+        let run = async {
+            let (fleet, table_path) = (create_fleet(&[("iad", 3)])?, directory.join("table"));
+            fleet.get_agents()[2].set_extra_arguments([Path::new("--table-path"), &table_path]);
+            fleet.start_all()?;
+            fleet.wait_until_ready(STEP_TIMEOUT).await?;
+            test(&fleet, table_path).await
+        };
+        tokio::runtime::Runtime::new().unwrap().block_on(run).unwrap();
+    });
+}
+
+#[test]
+fn full_tmpfs_masks_only_the_owner_that_does_not_fit_and_applies_its_stops() {
+    run_with_small_tmpfs("4m", async |fleet, table_path| {
+        let [owner, bystander, observer] = fleet.get_agents() else { unreachable!() };
+        let ids: Vec<_> = (0..50).map(|index| format!("old-{index}")).collect();
+        let set_old_rows = |state| ids.iter().map(move |id| Change::Upsert(create_row(id, "old", state)));
+        owner.client.commit_transaction(&set_old_rows(State::Running).collect::<Vec<_>>()).await?;
+        owner.client.put_instance(&create_row("kept", "kept", State::Running)).await?;
+        bystander.client.put_instance(&create_row("other", "other", State::Running)).await?;
+        let proxy = Proxy::open(&table_path)?;
+        proxy.wait_for_answer("kept", Answer::fresh(&["kept"])).await?;
+        proxy.wait_for_answer("other", Answer::fresh(&["other"])).await?;
+        proxy.wait_for_answer("old", Answer::fresh(&ids.iter().map(String::as_str).collect::<Vec<_>>())).await?;
+
+        let filler_path = table_path.with_file_name("filler");
+        fs::write(&filler_path, vec![1; 4 << 20]).expect_err("the file system has less space");
+        let create_large_row = |index| {
+            let mut row = create_row(&format!("new-{index}"), "new", State::Running);
+            row.metadata.insert("key".into(), "v".repeat(1000));
+            Change::Upsert(row)
+        };
+        let changes: Vec<_> = (0..900).map(create_large_row).chain(set_old_rows(State::Stopped)).collect();
+        owner.client.commit_transaction(&changes).await?;
+        proxy.wait_for_answer("old", Answer::stale(&[])).await?;
+        assert_eq!(proxy.look_up("kept"), Answer::stale(&["kept"]));
+        assert_eq!(proxy.look_up("new"), Answer::stale(&[]));
+        assert_eq!(proxy.look_up("other"), Answer::fresh(&["other"]));
+        wait_for_warning(observer, "table space").await?;
+
+        fs::remove_file(filler_path)?;
+        proxy.wait_for_answer("old", Answer::fresh(&[])).await?;
+        assert!(matches!(proxy.look_up("new"), Answer::Fresh(ids) if ids.len() == 900));
+        assert_eq!(observer.client.get_status().await?.warnings, [""; 0]);
+        Ok(())
+    });
+}
+
+#[test]
+fn restart_needs_no_space_for_a_second_table() {
+    run_with_small_tmpfs("24m", async |fleet, table_path| {
+        let [owner, _, observer] = fleet.get_agents() else { unreachable!() };
+        write_rows(owner, "app", 75_000, 8).await?;
+        write_rows(observer, "own", 75_000, 8).await?;
+        let proxy = Proxy::open(&table_path)?;
+        proxy.wait_for_answer("app-74999", Answer::fresh(&["app-74999"])).await?;
+        assert!(fs::metadata(&table_path)?.len() > 12 << 20);
+
+        observer.restart(Disk::Current)?;
+        proxy.assert_routes_stay("app-74999", &["app-74999"], OBSERVATION_TIME).await;
+        observer.wait_until_ready(STEP_TIMEOUT).await?;
+        owner.client.put_instance(&create_row("later", "later", State::Running)).await?;
+        proxy.wait_for_answer("later", Answer::fresh(&["later"])).await?;
+        assert_eq!(proxy.look_up("own-0"), Answer::fresh(&["own-0"]));
+        assert_eq!(observer.client.get_status().await?.row_count, 150_001);
+        Ok(())
+    });
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn start_on_a_slow_link_serves_the_small_owner_and_is_stale_for_the_large_one() -> Result<()> {
+    let fleet = start_fleet(&[("iad", 2), ("ord", 1)]).await?;
+    let [large_owner, small_owner, observer] = fleet.get_agents() else { unreachable!() };
+    observer.kill()?;
+    fs::remove_file(&observer.table_path)?;
+    write_rows(large_owner, "large", 100_000, 100).await?;
+    small_owner.client.put_instance(&create_row("small", "small", State::Running)).await?;
+    wait_until(async || {
+        ensure!(small_owner.client.get_status().await?.row_count == 100_001, "the rows have not arrived");
+        Ok(())
+    })
+    .await?;
+
+    fleet.get_network().set_egress_cap(0, Some(1_000_000));
+    observer.start()?;
+    observer.wait_until_ready(STEP_TIMEOUT).await?;
+    let proxy = Proxy::open(&observer.table_path)?;
+    proxy.wait_for_answer("small", Answer::fresh(&["small"])).await?;
+    // At this rate the large owner's rows take over a minute.
+    assert_eq!(proxy.look_up("large-0"), Answer::stale(&[]));
+    assert!(observer.client.get_routes("large-0", 8, false).await.is_err());
+    wait_for_warning(observer, "incomplete").await?;
+
+    fleet.get_network().set_egress_cap(0, None);
+    proxy.wait_for_answer("large-0", Answer::fresh(&["large-0"])).await?;
+    proxy.wait_for_answer("unknown", Answer::fresh(&[])).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn node_that_hears_no_peer_keeps_its_last_known_routes() -> Result<()> {
+    let fleet = start_fleet(&[("iad", 3)]).await?;
+    let [returning, dying, observer] = fleet.get_agents() else { unreachable!() };
+    let proxy = Proxy::open(&observer.table_path)?;
+    for (agent, app) in [(returning, "returning"), (dying, "dying"), (observer, "local")] {
+        agent.client.put_instance(&create_row(app, app, State::Running)).await?;
+        proxy.wait_for_answer(app, Answer::fresh(&[app])).await?;
+    }
+
+    returning.pause()?;
+    dying.pause()?;
+    proxy.assert_routes_stay("dying", &["dying"], OBSERVATION_TIME).await;
+    proxy.wait_for_answer("dying", Answer::stale(&["dying"])).await?;
+    assert_eq!(proxy.look_up("local"), Answer::fresh(&["local"]));
+    assert!(observer.client.get_routes("dying", 8, false).await.is_err());
+    assert_eq!(observer.client.get_routes("dying", 8, true).await?.routes.len(), 1);
+    wait_for_warning(observer, "hears none").await?;
+
+    returning.resume()?;
+    proxy.wait_for_answer("returning", Answer::fresh(&["returning"])).await?;
+    proxy.wait_for_answer("dying", Answer::fresh(&[])).await
+}

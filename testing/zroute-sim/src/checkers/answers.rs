@@ -1,0 +1,49 @@
+//! A fresh table that calls itself complete lacks no instance of a server that it considers alive. A node that hears
+//! no peer does not conclude that a server is dead.
+
+use std::time::Duration;
+
+use zroute_table::State;
+
+use super::{CheckResult, Checker, Evidence, Promise};
+use crate::HostIndex;
+use crate::view::{ObservedRow, OwnerView};
+
+/// A node that has had no path to any running peer for this long knows that it hears none.
+const ISOLATION_TIME: Duration = Duration::from_secs(5);
+
+pub(super) struct AnswerChecker;
+
+impl Checker for AnswerChecker {
+    fn get_promise(&self) -> Promise {
+        Promise::Answers
+    }
+
+    fn check_view(
+        &mut self,
+        evidence: &Evidence,
+        observer: HostIndex,
+        owner: HostIndex,
+        previous: &OwnerView,
+    ) -> CheckResult {
+        let (history, view) = (&evidence.owners[owner], evidence.get_view(observer, owner));
+        if !evidence.is_fresh(observer) || evidence.views[observer].is_incomplete || view.is_routable {
+            return Ok(());
+        }
+        let is_running =
+            |(key, row): (usize, ObservedRow)| history.keys[key].revisions[row.revision].state == Some(State::Running);
+        if view.is_alive && !view.is_drained && view.iter_rows().any(is_running) {
+            return Err(format!("n{observer} has a complete table without the live n{owner}: {view}"));
+        }
+        let last_contact = (0..evidence.views.len())
+            .filter(|&peer| peer != observer)
+            .map(|peer| evidence.health.get_death_time(observer, peer))
+            .max()
+            .unwrap_or_default();
+        let has_died = previous.is_alive && view.is_known && !view.is_alive;
+        if has_died && last_contact < evidence.now - ISOLATION_TIME {
+            return Err(format!("n{observer} hears no peer, and has a complete table without n{owner}"));
+        }
+        Ok(())
+    }
+}
