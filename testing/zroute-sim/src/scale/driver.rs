@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{bail, ensure};
 use rand::RngExt;
 use rayon::prelude::*;
-use zroute_proto::{ChangeSetBuilder, Event, Node, Status, Write, WriteId};
+use zroute_proto::{ChangeSetBuilder, Event, Node, Status, Write, WriteError, WriteId};
 use zroute_table::State;
 
 use super::propagation::PropagationRecorder;
@@ -26,6 +26,8 @@ pub(super) struct Driver {
     pub(super) recorder: Option<PropagationRecorder>,
     /// When to print the next line of progress, if at all.
     progress_time: Option<Time>,
+    /// The writes that owners have refused because of their rate. With `None`, a refusal is an error.
+    pub(super) refused_write_count: Option<u64>,
     write_count: usize,
     record_pool: Arc<RecordPool>,
 }
@@ -33,7 +35,15 @@ pub(super) struct Driver {
 impl Driver {
     pub(super) fn new(fleet: Fleet, random: Random, prints_progress: bool) -> Self {
         let progress_time = prints_progress.then_some(fleet.now + PROGRESS_INTERVAL);
-        Self { fleet, random, recorder: None, progress_time, write_count: 0, record_pool: Arc::default() }
+        Self {
+            fleet,
+            random,
+            recorder: None,
+            progress_time,
+            refused_write_count: None,
+            write_count: 0,
+            record_pool: Arc::default(),
+        }
     }
 
     /// Starts an agent that takes the least memory for each member.
@@ -62,6 +72,11 @@ impl Driver {
                                 owner,
                                 first_version..=last_version,
                             );
+                        }
+                        (Event::WriteDone { result: Err(WriteError::RateLimited { .. }), .. }, _)
+                            if let Some(count) = &mut self.refused_write_count =>
+                        {
+                            *count += 1
                         }
                         (Event::WriteDone { result: Err(error), .. }, _) => bail!("a write to n{host} failed: {error}"),
                         (Event::Fenced(message), _) => bail!("n{host} exited: {message}"),

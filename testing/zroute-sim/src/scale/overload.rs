@@ -166,7 +166,7 @@ pub fn measure_overload(options: &OverloadOptions, mut report: impl FnMut(&str))
         Some(*sum)
     };
     let cumulative_weights: Vec<_> = (1..=host_count).scan(0.0, add_weight).collect();
-    driver.recorder = Some(PropagationRecorder::default());
+    (driver.recorder, driver.refused_write_count) = (Some(PropagationRecorder::default()), Some(0));
     report(&format!("{options:?}; all figures are simulated"));
     let names =
         ["sent kB", "applied", "link drop", "sock drop"].into_iter().chain(REPORTED_COUNTERS.map(|pair| pair.1));
@@ -204,6 +204,7 @@ pub fn measure_overload(options: &OverloadOptions, mut report: impl FnMut(&str))
     let tails = driver.recorder.take().context("the recorder is missing")?.list_tails(start, SECOND);
     let ([link_drop_count, socket_drop_count], flap_count) =
         (count_drops(&driver.fleet), count_flaps(&driver) - initial_flap_count);
+    report(&format!("{} writes were refused", driver.refused_write_count.unwrap_or(0)));
     report(&format!("p99 by second: {tails:.1?}"));
     report(&format!("{flap_count} route flaps; tables equal {convergence_time:.1?} after the last change"));
     Ok(OverloadReport { tails, link_drop_count, socket_drop_count, flap_count, stale_count })
