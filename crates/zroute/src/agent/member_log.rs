@@ -85,6 +85,10 @@ impl MemberLog {
                 std::mem::replace(&mut known.condition, condition)
             });
             if previous.is_none() {
+                // The record of a joining member can arrive before a link to it, which is no death.
+                if condition == Condition::Dead {
+                    continue;
+                }
                 let (node, region) = (member.node.into(), member.region.into());
                 self.members.insert(member.id, KnownMember { node, region, condition, seen_time: now });
             }

@@ -62,12 +62,13 @@ fn read_memory_mib(agent: &TestAgent, field: &str) -> usize {
 async fn slow_readers_of_a_large_table_block_no_other_reader() {
     let agent = start_large_agent().await;
     let mut readers = JoinSet::new();
-    for path in ["/v1/watch", "/v1/instances"].repeat(3) {
+    for path in [["/v1/watch"; 3], ["/v1/instances"; 3]].concat() {
         readers.spawn(read_slowly(open_stream(&agent, path, "\"id\"").await));
     }
     assert_tiny_app_is_served(&agent).await;
     assert_eq!(agent.list_ids(InstanceFilter::default()).await.len(), ROW_COUNT + 1);
-    // Each of them needs over 300 s for its rows.
+    // Each slow reader needs over 300 s for its rows, so a reader that had to wait for one would have ended it.
+    assert_eq!(agent.get_metric("zroute_watch_resets_total").await, 0.0);
     assert!(readers.try_join_next().is_none(), "a slow reader was disconnected");
 }
 
