@@ -34,7 +34,7 @@ impl Channel {
         match self {
             Self::Control => 4 << 20,
             Self::Bulk => 80 << 20,
-            Self::Sync => 400 << 20,
+            Self::Sync => 20 << 20,
         }
     }
 }

@@ -1,6 +1,6 @@
 //! Limits on the work that one neighbor, and the notices of one member, can cause. A correct peer stays far below them.
 //!
-//! The budgets for stored rows are in `flood/apply.rs`. `docs/quarantine.md` lists all of them.
+//! The budgets for stored rows are in `storage.rs`. `docs/quarantine.md` lists all of them.
 
 use std::collections::BTreeMap;
 
@@ -14,14 +14,12 @@ use crate::network::{Channel, ConnectionId};
 use crate::node::Node;
 use crate::rate_limiter::{MemberLimiters, Rate, RateLimiter};
 use crate::rejection::{InputError, RejectionReason};
-use crate::wire::{FetchReply, LinkRecord, Message, Payload};
+use crate::wire::{LinkRecord, Message};
 
 /// Control and sync messages of one link. Above it the link is closed, since a reliable channel drops nothing.
 const MESSAGE_RATE: Rate = Rate { per_second: 5000, burst: 20_000 };
 /// Decompressed bytes of one neighbor's messages, over all its connections. Above it the link is closed too.
 const DECODE_RATE: Rate = Rate { per_second: 8 << 20, burst: 32 << 20 };
-/// No single message empties a full bucket, so a large snapshot for a recovery closes no link.
-const MAX_MESSAGE_COST: usize = 24 << 20;
 /// A snapshot's entries are only copied, so this many of their bytes count as one. Requested ones do not count.
 const COPIED_BYTES_PER_DECODED_BYTE: usize = 16;
 /// Work for one link's requests, in units of the time to scan one row. Above it requests are ignored, and repeated.
@@ -85,12 +83,7 @@ impl Node {
         let cost = raw_bytes.saturating_sub(entry_bytes).min(MAX_STRUCTURE_BYTES)
             + raw_bytes.saturating_sub(requested_bytes) / COPIED_BYTES_PER_DECODED_BYTE;
         let peer = self.links.get(&connection).and_then(|link| link.peer);
-        self.flooding.budgets.decoding.charge(
-            self.now,
-            DECODE_RATE,
-            peer.map(|peer| peer.id),
-            cost.min(MAX_MESSAGE_COST),
-        );
+        self.flooding.budgets.decoding.charge(self.now, DECODE_RATE, peer.map(|peer| peer.id), cost);
         result
     }
 
@@ -100,7 +93,7 @@ impl Node {
         match message {
             Message::FetchReplies(replies) => {
                 for (owner, reply) in replies {
-                    let FetchReply::Snapshot(snapshot) = reply else { continue };
+                    let Some(snapshot) = reply.get_snapshot() else { continue };
                     entry_bytes += snapshot.entries.len();
                     if self.members.get_index(*owner).is_some_and(|index| self.is_fetch_in_flight(index, connection)) {
                         requested_bytes += snapshot.entries.len();
@@ -109,7 +102,7 @@ impl Node {
             }
             Message::Routed(messages) => {
                 for routed in messages {
-                    let Payload::SnapshotAnswer(snapshot) = &routed.payload else { continue };
+                    let Some(snapshot) = routed.payload.get_snapshot() else { continue };
                     entry_bytes += snapshot.entries.len();
                 }
             }

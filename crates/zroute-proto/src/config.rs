@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use zroute_table::Writer;
 
 use crate::data::label::InvalidLabel;
+use crate::limits::MAX_PAGE_BYTES;
 use crate::log::Replay;
 
 /// Bound on the flush intervals. A hello may leave one interval early, so they stay well below the hello interval.
@@ -34,10 +35,12 @@ pub struct Config {
     pub max_changes_per_second: u32,
     /// Number of changes that this node accepts at once above that rate.
     pub max_burst_changes: u32,
-    /// Fleet-wide row count above which this node refuses its own new rows. It defers peers' rows at 1.25 times this.
+    /// Fleet-wide row count above which this node refuses its own new rows beyond its fair share. It defers peers' rows at 1.25 times this.
     pub max_table_rows: usize,
     /// The same limit in bytes of the route table.
     pub max_table_bytes: usize,
+    /// Sizes for snapshots in pages.
+    pub page_limits: PageLimits,
     /// Emit [`crate::Event::Applied`].
     pub trace_transactions: bool,
     /// Flooding parameters.
@@ -58,9 +61,26 @@ impl Config {
             max_burst_changes: 500_000,
             max_table_rows: 8_000_000,
             max_table_bytes: 3 << 30,
+            page_limits: PageLimits::default(),
             trace_transactions: false,
             tuning: Tuning::default(),
         }
+    }
+}
+
+/// Sizes for snapshots in pages. Tests lower them, so that small owners take many pages.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PageLimits {
+    /// Size of the largest page that this node sends, at most [`MAX_PAGE_BYTES`].
+    pub max_page_bytes: usize,
+    /// Pages of one owner that are kept outside the table, so that lookups see their merge whole. An owner that is
+    /// further ahead is masked until its merge ends.
+    pub max_staged_bytes: usize,
+}
+
+impl Default for PageLimits {
+    fn default() -> Self {
+        Self { max_page_bytes: MAX_PAGE_BYTES, max_staged_bytes: 48 << 20 }
     }
 }
 

@@ -23,16 +23,20 @@ mod rejection;
 mod saved_state;
 mod startup;
 mod status;
+mod storage;
 mod sync;
 mod timers;
 pub mod wire;
 
-pub use config::{Config, Contacts, FloodingTopology, FlushPolicy, Redundancy, StartError, Startup, Tuning};
+pub use config::{
+    Config, Contacts, FloodingTopology, FlushPolicy, PageLimits, Redundancy, StartError, Startup, Tuning,
+};
 pub use counters::Counter;
 pub use data::change::{Change, Content, InvalidChange};
 pub use data::change_set::{ChangeSet, ChangeSetBuilder, Upsert};
 pub use data::health::{Check, CheckFailure, Health, MAX_CHECK_INTERVAL_SECONDS, MAX_TTL_SECONDS};
 pub use data::label::{InvalidLabel, NodeId, parse_label, parse_region};
+pub use data::page::{Page, PageRequest};
 pub use data::snapshot::{Epoch, Snapshot};
 pub use data::store::{CapturedRow, RowChange};
 pub use data::transaction::{SealedTransaction, Transaction, TransactionHeader};
@@ -43,6 +47,7 @@ pub use node::Node;
 pub use rejection::{InputError, RejectionReason};
 pub use saved_state::can_resume_table;
 pub use status::{MemberView, RemoveError, Status, UnroutableReason};
+pub use storage::Usage;
 pub use timers::Time;
 pub use wire::{PROTOCOL_VERSION, Phase, SurveyReport};
 use zroute_network as network;

@@ -1,5 +1,6 @@
 //! Limits that every node of a protocol version applies identically.
 
+use crate::encoding::MAX_STRUCTURE_BYTES;
 use crate::network::{Channel, MAX_DATAGRAM_BYTES};
 
 /// Longest instance id, app, node or region name.
@@ -18,6 +19,8 @@ pub const MAX_OWNER_BYTES: usize = 300 << 20;
 pub const MAX_ATOMIC_CHANGES: usize = 1000;
 /// A transaction whose encoding is longer than this travels in parts of this size.
 pub const PART_BYTES: usize = 32 << 10;
+/// Largest size of the entries in one reply to a fetch or a snapshot query.
+pub const MAX_PAGE_BYTES: usize = 2 << 20;
 /// Versions stay below this value, so that they are exact as JSON numbers.
 pub const VERSION_LIMIT: u64 = 1 << 53;
 
@@ -35,4 +38,4 @@ pub(crate) const MAX_WHOLE_ITEM_BYTES: usize = MAX_DATAGRAM_BYTES - 24;
 pub(crate) const MAX_LIVE_ITEM_BYTES: usize = 8 << 10;
 
 const _: () = assert!(MAX_TRANSACTION_BYTES + 1024 < Channel::Bulk.get_max_message_bytes());
-const _: () = assert!(MAX_OWNER_BYTES + 64 * MAX_SNAPSHOT_ENTRIES < Channel::Sync.get_max_message_bytes());
+const _: () = assert!(MAX_PAGE_BYTES + MAX_STRUCTURE_BYTES < Channel::Sync.get_max_message_bytes());

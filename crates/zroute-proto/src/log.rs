@@ -11,7 +11,7 @@ use crate::data::compression::{append_block, read_block};
 use crate::data::snapshot::{Snapshot, UnsortedSnapshot};
 use crate::data::transaction::{SealedTransaction, Transaction};
 use crate::encoding::{CHECKSUM_BYTES, append_checksum, decode, encode_into, verify_checksum};
-use crate::network::Channel;
+use crate::limits::{MAX_OWNER_BYTES, MAX_SNAPSHOT_ENTRIES};
 use crate::rejection::{InputError, contain_panic};
 use crate::wire::DrainState;
 
@@ -20,6 +20,8 @@ const MAGIC: &[u8; 8] = b"ZROUTLOG";
 pub const FORMAT_VERSION: u32 = 2;
 /// Format 1 is format 2 without leases and checks, so one decoder reads both. The first write replaces the file.
 const MIN_FORMAT_VERSION: u32 = 1;
+const MAX_CHECKPOINT_BYTES: usize = 400 << 20;
+const _: () = assert!(MAX_OWNER_BYTES + 64 * MAX_SNAPSHOT_ENTRIES < MAX_CHECKPOINT_BYTES);
 const FILE_HEADER_BYTES: usize = MAGIC.len() + 4 + CHECKSUM_BYTES;
 const FRAME_HEADER_BYTES: usize = 8 + CHECKSUM_BYTES;
 
@@ -109,7 +111,7 @@ impl Replay {
 
     fn read_frame(&mut self, payload: &[u8]) -> Result<(), InputError> {
         if self.checkpoint.is_none() {
-            let raw = read_block(&Bytes::copy_from_slice(payload), Channel::Sync.get_max_message_bytes())?;
+            let raw = read_block(&Bytes::copy_from_slice(payload), MAX_CHECKPOINT_BYTES)?;
             let checkpoint: Checkpoint = decode(&raw)?;
             checkpoint.snapshot.validate()?;
             self.checkpoint = Some(checkpoint);

@@ -2,7 +2,7 @@
 //!
 //! Values are postcard-encoded, so the order of fields and variants is part of [`PROTOCOL_VERSION`].
 
-mod encoder;
+mod fetch;
 mod part;
 mod validation;
 
@@ -12,11 +12,12 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-pub(crate) use self::encoder::MessageEncoder;
+pub use self::fetch::{FetchReply, FetchRequest};
 pub(crate) use self::part::PART_KIND;
 pub use self::part::Part;
-use crate::data::compression::read_block;
+use crate::data::compression::{append_block, read_block};
 use crate::data::label::NodeId;
+use crate::data::page::{Page, PageRequest};
 use crate::data::snapshot::{Epoch, Snapshot};
 use crate::data::version_set::{Coverage, VersionSet};
 use crate::encoding::{append_checksum, decode, encode_into, serialize_bytes, verify_checksum};
@@ -212,32 +213,6 @@ pub struct Differences {
     pub heads: Option<Vec<Head>>,
 }
 
-/// Asks a neighbor for a snapshot of one owner.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct FetchRequest {
-    /// The owner.
-    pub owner: NodeId,
-    /// What the requester has seen.
-    pub seen: Coverage,
-    /// The versions that it needs. A neighbor in the same epoch that has none of them sends no snapshot.
-    pub missing: VersionSet,
-}
-
-/// The answer to a [`FetchRequest`].
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum FetchReply {
-    /// The input of a merge.
-    Snapshot(Box<Snapshot>),
-    /// The sender has nothing that the requester needs.
-    Unavailable,
-    /// The sender is fetching or applying the owner's rows itself.
-    InProgress,
-    /// The requester holds versions that this later epoch of the owner lacks.
-    RequesterIsAhead(u64),
-    /// The sender has asked another region for the owner's rows or has received them, so it waits for nobody in its own.
-    Incoming,
-}
-
 /// How one node's table compares with the table of the node that started a survey.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SurveyReport {
@@ -266,9 +241,9 @@ pub enum Payload {
     Ahead(Coverage),
     /// Tells an owner that the source has quarantined these versions of the owner's epoch.
     Quarantined(Coverage),
-    /// Asks for a snapshot of this owner without these versions, for recovery or for repair of corruption.
-    SnapshotQuery(NodeId, VersionSet),
-    /// The answer to `SnapshotQuery`.
+    /// Asks for the next part of this owner's snapshot, for recovery or for repair of corruption.
+    SnapshotQuery(NodeId, PageRequest),
+    /// The last answer to `SnapshotQuery`.
     SnapshotAnswer(Box<Snapshot>),
     /// A survey's id, and the source's heads.
     SurveyQuery(u64, Vec<Head>),
@@ -280,6 +255,8 @@ pub enum Payload {
     HolderQuery(u64),
     /// The incarnation in the query, and the answer.
     HolderAnswer(u64, Coverage),
+    /// An answer to `SnapshotQuery` after which more remain.
+    SnapshotPage(Box<Page>),
 }
 
 /// A message that is forwarded along the link map, and split where the paths to its destinations diverge.
@@ -385,7 +362,7 @@ impl Notice {
 impl Message {
     /// Returns the compressed encoding with its checksum.
     pub fn encode(&self) -> Bytes {
-        MessageEncoder::new(self, 0).finish()
+        append_checksum(append_block(Vec::new(), &encode_into(Vec::new(), self))).into()
     }
 
     /// Verifies the checksum, decompresses within the limit of `channel`, decodes, and checks what a node would relay.

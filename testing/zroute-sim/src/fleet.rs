@@ -5,7 +5,7 @@ use std::time::Duration;
 use rand::SeedableRng;
 use rand::seq::index::sample;
 use rayon::prelude::*;
-use zroute_proto::Config;
+use zroute_proto::{Config, PageLimits};
 
 use crate::host::Host;
 use crate::network::{Input, VirtualNetwork};
@@ -31,6 +31,8 @@ pub struct FleetOptions {
     pub profile: NetworkProfile,
     /// Overrides the time after which a dead owner is purged.
     pub retention: Option<Duration>,
+    /// Sizes for snapshots in pages.
+    pub page_limits: PageLimits,
     /// Hosts run only at multiples of this interval, so that many run at once and can use several cores.
     /// It adds half its value to each hop's delay on average. With `None`, times are exact and one core is used.
     pub time_step: Option<Duration>,
@@ -41,7 +43,15 @@ pub struct FleetOptions {
 impl FleetOptions {
     /// Creates options for a network without loss and the default node configuration.
     pub fn new(seed: u64, topology: Topology) -> Self {
-        Self { seed, topology, profile: NetworkProfile::default(), retention: None, time_step: None, is_tracing: false }
+        Self {
+            seed,
+            topology,
+            profile: NetworkProfile::default(),
+            retention: None,
+            page_limits: PageLimits::default(),
+            time_step: None,
+            is_tracing: false,
+        }
     }
 }
 
@@ -74,6 +84,7 @@ impl Fleet {
             let mut config = Config::new(format_node_name(host), region.to_owned(), Topology::get_address(host));
             config.bootstrap = host == 0;
             config.seeds = seed_hosts.iter().map(|&seed| Topology::get_address(seed)).collect();
+            config.page_limits = options.page_limits;
             config.retention = options.retention.unwrap_or(config.retention);
             Host::new(host, config, Random::from_rng(&mut random))
         };

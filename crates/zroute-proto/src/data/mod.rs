@@ -6,6 +6,7 @@ pub(crate) mod compression;
 mod decoder;
 pub(crate) mod health;
 pub(crate) mod label;
+pub(crate) mod page;
 pub(crate) mod replica;
 pub(crate) mod snapshot;
 pub(crate) mod store;

@@ -9,6 +9,8 @@
 use std::ops::{Deref, DerefMut};
 
 use foldhash::fast::FixedState;
+use smallvec::SmallVec;
+use xxhash_rust::xxh3::xxh3_64;
 use zroute_table::{OwnerIndex, Row};
 
 use super::change::Change;
@@ -17,6 +19,9 @@ use super::snapshot::{Epoch, Snapshot, UnsortedSnapshot};
 use super::store::Store;
 use super::version_set::{Coverage, VersionSet};
 use crate::encoding::{HashMap, HashSet, hash_pair};
+
+/// Entries whose rows are prefetched together.
+pub(super) const PREFETCH_BATCH_ENTRIES: usize = 64;
 
 #[derive(Debug)]
 pub(crate) struct Replica {
@@ -29,6 +34,8 @@ pub(crate) struct Replica {
     /// Sum of the rows' id, app and metadata lengths.
     pub row_bytes: usize,
     pub tombstones: Tombstones,
+    /// The table holds pages of a snapshot, whose versions are recorded with its last reply.
+    pub is_loading: bool,
 }
 
 /// The version of each delete, by id. Most replicas have none, and then spend one word on it.
@@ -68,7 +75,7 @@ fn hash_row(row: &Row<'_>) -> u64 {
 impl Replica {
     pub(crate) fn new(owner: NodeId, index: OwnerIndex) -> Self {
         let (epoch, versions, tombstones) = Default::default();
-        Self { owner, index, epoch, versions, digest: 0, row_bytes: 0, tombstones }
+        Self { owner, index, epoch, versions, digest: 0, row_bytes: 0, tombstones, is_loading: false }
     }
 
     pub(crate) fn get_coverage(&self) -> Coverage {
@@ -180,13 +187,13 @@ impl Replica {
         UnsortedSnapshot { owner, epoch, versions, held, sent, entries, checksum }
     }
 
-    /// Returns whether every entry that `snapshot` omits has been seen here.
-    pub(crate) fn has_seen_omitted_entries(&self, snapshot: &Snapshot) -> bool {
-        self.versions.is_superset(&snapshot.held.difference(&snapshot.sent))
+    /// Returns whether every entry that `snapshot` omits has been seen here, or `received` in earlier pages.
+    pub(crate) fn has_seen_omitted_entries(&self, snapshot: &Snapshot, received: &VersionSet) -> bool {
+        self.versions.is_superset(&snapshot.held.difference(&snapshot.sent).difference(received))
     }
 
-    pub(crate) fn check_compatibility(&self, snapshot: &Snapshot) -> Compatibility {
-        if snapshot.epoch.start < self.epoch.start || !self.has_seen_omitted_entries(snapshot) {
+    pub(crate) fn check_compatibility(&self, snapshot: &Snapshot, received: &VersionSet) -> Compatibility {
+        if snapshot.epoch.start < self.epoch.start || !self.has_seen_omitted_entries(snapshot, received) {
             Compatibility::Outdated
         } else if snapshot.epoch.start > self.epoch.start && !snapshot.versions.is_superset(&self.versions) {
             Compatibility::ReplicaIsAhead
@@ -195,35 +202,39 @@ impl Replica {
         }
     }
 
-    /// The merge rule: apply the entries, drop rows that the sender has seen and no longer holds, unite the sets.
+    /// Applies entries of a snapshot without recording their versions.
     ///
     /// `accepts_new_row` tells by version whether to store a row whose key has no row here.
-    pub(crate) fn merge(&mut self, store: &mut Store, snapshot: &Snapshot, accepts_new_row: impl Fn(u64) -> bool) {
-        const PREFETCH_BATCH_ENTRIES: usize = 256;
-        let had_rows = store.table.get_row_count(self.index) > 0;
-        let index = self.index;
-        let mut upcoming_keys = snapshot.iter_entries().map(|(_, change)| (index, change.id));
-        for (position, (version, change)) in snapshot.iter_entries().enumerate() {
-            if had_rows && position % PREFETCH_BATCH_ENTRIES == 0 {
-                store.table.prefetch_rows(upcoming_keys.by_ref().take(PREFETCH_BATCH_ENTRIES));
-            }
-            if change.content.is_none()
-                || accepts_new_row(version)
-                || store.table.get_row(self.index, change.id).is_some()
-            {
-                self.apply_change(store, version, change);
+    pub(crate) fn apply_entries<'a>(
+        &mut self,
+        store: &mut Store,
+        entries: impl Iterator<Item = (u64, Change<'a>)>,
+        accepts_new_row: impl Fn(u64) -> bool,
+    ) {
+        let mut entries = entries.peekable();
+        while entries.peek().is_some() {
+            let batch: SmallVec<[_; PREFETCH_BATCH_ENTRIES]> = entries.by_ref().take(PREFETCH_BATCH_ENTRIES).collect();
+            store.table.prefetch_rows(batch.iter().map(|(_, change)| (self.index, change.id)));
+            for (version, change) in batch {
+                if change.content.is_none()
+                    || accepts_new_row(version)
+                    || store.table.get_row(self.index, change.id).is_some()
+                {
+                    self.apply_change(store, version, change);
+                }
             }
         }
+    }
+
+    /// The merge rule: apply the entries, drop rows that the sender has seen and no longer holds, unite the sets.
+    pub(crate) fn merge(&mut self, store: &mut Store, snapshot: &Snapshot, accepts_new_row: impl Fn(u64) -> bool) {
+        let had_rows = store.table.get_row_count(self.index) > 0;
+        self.apply_entries(store, snapshot.iter_entries(), accepts_new_row);
         if had_rows {
             self.delete_rows_where(store, |row| {
                 snapshot.versions.contains(row.version) && !snapshot.held.contains(row.version)
             });
         }
-        self.adopt_versions(store, snapshot);
-    }
-
-    /// The last step of a merge.
-    pub(crate) fn adopt_versions(&mut self, store: &mut Store, snapshot: &Snapshot) {
         self.versions.insert_all(&snapshot.versions);
         if snapshot.epoch.start > self.epoch.start {
             self.enter_epoch(store, snapshot.epoch);
@@ -233,38 +244,49 @@ impl Replica {
     /// Restores the owner's rows from a peer that holds versions which the owner's disk lost.
     ///
     /// The owner holds a tombstone for every delete from `tombstone_floor` on. Below it, a row with an unknown key
-    /// may have been deleted, so it is dropped.
-    pub(crate) fn recover(&mut self, store: &mut Store, snapshot: &Snapshot, tombstone_floor: &mut u64) {
+    /// may have been deleted, so it is dropped. `held_ids` has the hashes of the ids in earlier pages.
+    pub(crate) fn recover(
+        &mut self,
+        store: &mut Store,
+        snapshot: &Snapshot,
+        mut held_ids: HashSet<u64>,
+        tombstone_floor: &mut u64,
+    ) {
         let possible_deletes = snapshot.versions.difference(&self.versions).difference(&snapshot.held);
         self.merge(store, snapshot, |version| version >= *tombstone_floor);
         if !possible_deletes.is_empty() {
             // The lost versions may include a delete of any earlier row that the peer has never seen, unless the
             // peer holds the key.
-            let held_ids: HashSet<&str> = snapshot
-                .iter_entries()
-                .filter(|(_, change)| change.content.is_some())
-                .map(|(_, change)| change.id)
-                .collect();
+            let rows = snapshot.iter_entries().filter(|(_, change)| change.content.is_some());
+            held_ids.extend(rows.map(|(_, change)| xxh3_64(change.id.as_bytes())));
             // The peer's epoch alone is too high a limit: a failed write can take effect below an epoch that followed it.
             let doubt_end = possible_deletes.get_end().min(snapshot.epoch.start);
             *tombstone_floor = doubt_end.max(*tombstone_floor);
             self.delete_rows_where(store, |row| {
-                row.version < doubt_end && !snapshot.versions.contains(row.version) && !held_ids.contains(row.id)
+                row.version < doubt_end
+                    && !snapshot.versions.contains(row.version)
+                    && !held_ids.contains(&xxh3_64(row.id.as_bytes()))
             });
         }
     }
 
-    /// Makes the rows equal to a complete snapshot from the owner that covers this replica, whatever they are now.
-    pub(crate) fn overwrite(&mut self, store: &mut Store, snapshot: &Snapshot) {
-        let expected_versions: HashMap<&str, u64> =
-            snapshot.iter_entries().map(|(version, change)| (change.id, version)).collect();
-        self.delete_rows_where(store, |row| !expected_versions.contains_key(row.id));
-        for (version, change) in snapshot.iter_entries() {
+    /// Makes the rows with a version in `compared` equal to the entries of the owner's `snapshot`, whatever they are now.
+    pub(crate) fn overwrite_entries(&mut self, store: &mut Store, snapshot: &Snapshot, compared: &VersionSet) {
+        let entries = || snapshot.iter_entries().filter(|(version, _)| compared.contains(*version));
+        let expected_ids: HashMap<u64, &str> = entries().map(|(version, change)| (version, change.id)).collect();
+        self.delete_rows_where(store, |row| expected_ids.get(&row.version).is_some_and(|id| *id != row.id));
+        for (version, change) in entries() {
             let row = change.to_row(self.owner, version);
             if store.table.get_row(self.index, change.id) != row {
                 self.write_row(store, change.id, row.as_ref());
             }
         }
+    }
+
+    /// Ends a repair with the owner's last reply, which covers this replica.
+    pub(crate) fn overwrite(&mut self, store: &mut Store, snapshot: &Snapshot) {
+        self.overwrite_entries(store, snapshot, &snapshot.sent);
+        self.delete_rows_where(store, |row| !snapshot.held.contains(row.version));
         self.digest = store.table.iter_rows(self.index).map(|row| hash_row(&row)).fold(0, u64::wrapping_add);
         self.versions = snapshot.versions.clone();
         self.tombstones = Tombstones::default();

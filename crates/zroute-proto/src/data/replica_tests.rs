@@ -53,7 +53,7 @@ impl Peer {
     }
 
     fn merge(&mut self, snapshot: &Snapshot) {
-        if self.replica.check_compatibility(snapshot) == Compatibility::Mergeable {
+        if self.replica.check_compatibility(snapshot, &VersionSet::default()) == Compatibility::Mergeable {
             self.store.table.reserve(16, 1024).unwrap();
             self.replica.merge(&mut self.store, snapshot, |_| true);
             self.store.table.commit();
@@ -129,7 +129,7 @@ impl Model {
         let snapshot = self.replicas[sender].build_snapshot(&self.owner);
         if !self.owner.replica.versions.is_superset(&snapshot.versions) {
             self.owner.store.table.reserve(16, 1024).unwrap();
-            self.owner.replica.recover(&mut self.owner.store, &snapshot, &mut self.tombstone_floor);
+            self.owner.replica.recover(&mut self.owner.store, &snapshot, HashSet::default(), &mut self.tombstone_floor);
             self.owner.store.table.commit();
             self.open_epoch();
         }

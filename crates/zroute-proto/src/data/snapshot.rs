@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::change::{Change, ChangeIter, ChangeValidator};
 use super::label::NodeId;
-use super::version_set::{VersionSet, deserialize_version};
+use super::version_set::{Coverage, VersionSet, deserialize_version};
 use crate::limits::{MAX_ATOMIC_CHANGES, MAX_SNAPSHOT_ENTRIES, MAX_VERSION_RANGES, VERSION_LIMIT};
 use crate::rejection::{InputError, RejectionReason, contain_panic};
 
@@ -58,45 +58,21 @@ pub(crate) struct UnsortedSnapshot {
 
 impl UnsortedSnapshot {
     pub(crate) fn sort(self) -> Snapshot {
-        SnapshotSorter::new(self).finish()
-    }
-}
-
-/// [`UnsortedSnapshot::sort`] in slices.
-#[derive(Debug)]
-pub(crate) struct SnapshotSorter {
-    source: UnsortedSnapshot,
-    /// The first `moved_count` entries in version order.
-    entries: Vec<u8>,
-    moved_count: usize,
-}
-
-impl SnapshotSorter {
-    /// Sorts the versions.
-    pub(crate) fn new(mut source: UnsortedSnapshot) -> Self {
-        source.held.sort_unstable();
-        source.sent.sort_unstable_by_key(|(version, _)| *version);
-        Self { entries: Vec::with_capacity(source.entries.len()), source, moved_count: 0 }
-    }
-
-    /// Moves the next `max_count` entries to their positions. Returns whether none remains.
-    pub(crate) fn move_entries(&mut self, max_count: usize) -> bool {
-        for (_, range) in self.source.sent[self.moved_count..].iter().take(max_count) {
-            self.entries.extend_from_slice(&self.source.entries[range.clone()]);
-            self.moved_count += 1;
-        }
-        self.moved_count == self.source.sent.len()
-    }
-
-    pub(crate) fn finish(mut self) -> Snapshot {
-        self.move_entries(usize::MAX);
-        let UnsortedSnapshot { owner, epoch, versions, held, sent, checksum, .. } = self.source;
+        let Self { owner, epoch, versions, mut held, mut sent, entries, checksum } = self;
+        held.sort_unstable();
+        sent.sort_unstable_by_key(|(version, _)| *version);
+        let mut sorted = Vec::with_capacity(entries.len());
+        sent.iter().for_each(|(_, range)| sorted.extend_from_slice(&entries[range.clone()]));
         let (held, sent) = (held.into_iter().collect(), sent.into_iter().map(|(version, _)| version).collect());
-        Snapshot { owner, epoch, versions, held, sent, entries: self.entries.into(), checksum }
+        Snapshot { owner, epoch, versions, held, sent, entries: sorted.into(), checksum }
     }
 }
 
 impl Snapshot {
+    pub(crate) fn get_coverage(&self) -> Coverage {
+        Coverage { epoch: self.epoch.start, versions: self.versions.clone() }
+    }
+
     /// Iterates over the entries of a validated snapshot, with their versions.
     pub(crate) fn iter_entries(&self) -> impl Iterator<Item = (u64, Change<'_>)> {
         self.sent.iter().zip(ChangeIter(&self.entries))

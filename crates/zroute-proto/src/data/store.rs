@@ -36,13 +36,15 @@ pub struct RowChange {
 
 pub(crate) struct Store {
     pub table: Writer,
+    /// The size to which the table could grow when it was last measured.
+    pub capacity_bytes: usize,
     /// Changes since they were last taken, or `None` while nobody watches.
     pub captured: Option<Vec<RowChange>>,
 }
 
 impl Store {
     pub(crate) fn new(table: Writer) -> Self {
-        Self { table, captured: None }
+        Self { capacity_bytes: table.measure_capacity(), table, captured: None }
     }
 
     /// Upserts `row`, or deletes `id` if it is `None`.

@@ -198,7 +198,7 @@ pub(super) fn deserialize_version<'de, D: Deserializer<'de>>(deserializer: D) ->
     if version < VERSION_LIMIT { Ok(version) } else { Err(de::Error::custom("version exceeds its limit")) }
 }
 
-fn deserialize_seen_versions<'de, D: Deserializer<'de>>(deserializer: D) -> Result<VersionSet, D::Error> {
+pub(super) fn deserialize_seen_versions<'de, D: Deserializer<'de>>(deserializer: D) -> Result<VersionSet, D::Error> {
     let set = VersionSet::deserialize(deserializer)?;
     if set.0.len() <= MAX_VERSION_RANGES { Ok(set) } else { Err(de::Error::custom("version set has too many ranges")) }
 }

@@ -5,13 +5,14 @@ use std::ops::Range;
 use smallvec::SmallVec;
 use zroute_table::OwnerIndex;
 
-use super::{Class, MAX_OWNER_PENDING_BYTES, MAX_PENDING_BYTES};
+use super::{Class, Flooding, MAX_OWNER_PENDING_BYTES, MAX_PENDING_BYTES};
 use crate::data::change::{Change, ChangeIter, MAX_CHANGE_BYTES};
 use crate::data::transaction::{Transaction, TransactionHeader};
 use crate::data::version_set::Coverage;
 use crate::event::Event;
-use crate::limits::{MAX_ATOMIC_CHANGES, MAX_OWNER_BYTES, MAX_OWNER_ROWS, MAX_REPLICA_TOMBSTONES, MAX_VERSION_RANGES};
+use crate::limits::{MAX_ATOMIC_CHANGES, MAX_REPLICA_TOMBSTONES, MAX_VERSION_RANGES};
 use crate::node::Node;
+use crate::storage::Usage;
 use crate::sync::confirmation::Confirmation;
 use crate::sync::fetch::{FLOOD_GRACE, MERGE_GRACE};
 use crate::timers::{Timer, millis};
@@ -37,6 +38,18 @@ pub(super) struct StagedTransaction {
 impl StagedTransaction {
     fn count_bytes(&self) -> usize {
         self.transaction.changes.len() + STAGED_OVERHEAD_BYTES
+    }
+}
+
+impl Flooding {
+    /// Returns the most that the remaining slices of other owners' transactions can add to the table.
+    pub(crate) fn estimate_admitted_growth(&self) -> Usage {
+        let started =
+            self.staged.iter().filter(|staged| staged.next_offset > 0 && self.sliced_owners.contains(&staged.index));
+        started.take(self.sliced_owners.len()).fold(Usage::default(), |total, staged| {
+            let row_count = (staged.transaction.header.get_versions().end - staged.next_version) as usize;
+            total + Usage { row_count, byte_count: staged.transaction.changes.len() - staged.next_offset }
+        })
     }
 }
 
@@ -173,7 +186,9 @@ impl Node {
         if replica.versions.get_ranges().len() >= MAX_VERSION_RANGES - 1 {
             return Some("version gaps");
         }
-        if self.find_storage_excess(index, change_count, transaction.changes.len()).is_none()
+        if self
+            .find_storage_excess(index, Usage { row_count: change_count, byte_count: transaction.changes.len() })
+            .is_none()
             && replica.tombstones.len() + change_count <= MAX_REPLICA_TOMBSTONES
         {
             return None;
@@ -191,27 +206,7 @@ impl Node {
         if added_keys > 0 && replica.tombstones.len() + added_keys > MAX_REPLICA_TOMBSTONES {
             return Some("tombstones");
         }
-        self.find_storage_excess(index, added_rows, added_bytes)
-    }
-
-    /// Returns the receiver's budget that the added rows and bytes exceed.
-    ///
-    /// Each is above the limit that owners apply, since replicas see changes in any order.
-    pub(crate) fn find_storage_excess(
-        &self,
-        index: OwnerIndex,
-        row_count: usize,
-        byte_count: usize,
-    ) -> Option<&'static str> {
-        let (table, config) = (&self.store.table, &self.config);
-        let budgets = [
-            ("owner rows", row_count, table.get_row_count(index), MAX_OWNER_ROWS),
-            ("owner bytes", byte_count, self.members[index].replica.row_bytes, MAX_OWNER_BYTES),
-            ("table rows", row_count, table.get_total_row_count(), config.max_table_rows),
-            ("table bytes", byte_count, table.get_used_bytes(), config.max_table_bytes),
-        ];
-        let is_exceeded = |added: usize, used: usize, limit: usize| added > 0 && used + added > limit + limit / 4;
-        budgets.into_iter().find(|&(_, added, used, limit)| is_exceeded(added, used, limit)).map(|(name, ..)| name)
+        self.find_storage_excess(index, Usage { row_count: added_rows, byte_count: added_bytes })
     }
 
     /// Leaves a transaction to sync. `changes` are its changes if they have been validated, and otherwise empty.

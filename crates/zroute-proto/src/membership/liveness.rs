@@ -160,7 +160,7 @@ impl Node {
     }
 
     /// Forgets the rows and versions of an owner that is not routed.
-    pub(super) fn clear_replica(&mut self, index: OwnerIndex) {
+    pub(crate) fn clear_replica(&mut self, index: OwnerIndex) {
         self.discard_transactions(index);
         self.discard_fetch(index);
         clear_owner_state(&mut self.store.table, index);

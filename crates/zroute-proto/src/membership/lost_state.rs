@@ -21,7 +21,7 @@ impl Node {
     pub(super) fn save_lost_state(&mut self, index: OwnerIndex) {
         let member = &mut self.members[index];
         // While the table is frozen, the owner can be ahead and not yet masked.
-        if member.visibility.is_readable || member.is_death_unverified || member.staged_bytes > 0 {
+        if member.visibility.is_readable || member.is_death_unverified || member.is_partly_applied() {
             return;
         }
         let Some(later_epoch) = member.ahead_of_epoch.take() else { return };

@@ -152,7 +152,11 @@ impl Member {
 
     /// Returns whether the replica is in a state that peers may merge.
     pub(crate) fn can_serve(&self) -> bool {
-        self.accepts_rows() && !self.is_ahead() && self.replica.epoch.start != 0 && self.record_is_shareable()
+        self.accepts_rows()
+            && !self.is_ahead()
+            && self.replica.epoch.start != 0
+            && !self.replica.is_loading
+            && self.record_is_shareable()
     }
 
     /// This node's own rows are shared only once it has opened an epoch, since recovery may still change them.

@@ -42,7 +42,10 @@ impl Visibility {
 impl Member {
     /// Returns whether the replica follows the owner's commits.
     pub(crate) fn is_current(&self) -> bool {
-        self.confirmation == Confirmation::Confirmed && !self.is_recovery_pending() && self.deferral.is_none()
+        self.confirmation == Confirmation::Confirmed
+            && !self.is_recovery_pending()
+            && self.deferral.is_none()
+            && !self.replica.is_loading
     }
 
     /// Returns whether the member is alive, or counts as dead only because this node has heard no peer.
@@ -51,12 +54,17 @@ impl Member {
     }
 
     pub(crate) fn is_readable(&self) -> bool {
-        self.is_monotonic && !self.is_recovery_pending() && self.accepts_rows()
+        !self.is_masked() && !self.is_recovery_pending() && self.accepts_rows()
+    }
+
+    /// Returns whether the rows could show a version going back, or a part of a transaction.
+    fn is_masked(&self) -> bool {
+        !self.is_monotonic || self.replica.is_loading
     }
 
     /// Returns whether none of the rows may be routed, not even as last known.
     fn must_hide_rows(&self) -> bool {
-        !self.accepts_rows() || !self.is_monotonic || self.lost_state.is_some() || self.drain.is_drained
+        !self.accepts_rows() || self.is_masked() || self.lost_state.is_some() || self.drain.is_drained
     }
 
     /// Returns why none of the owner's rows is routed.
@@ -69,7 +77,7 @@ impl Member {
             Some(UnroutableReason::OwnerRecovering)
         } else if let Some(deferral) = &self.deferral {
             Some(UnroutableReason::OverBudget(deferral.budget))
-        } else if !self.is_monotonic {
+        } else if self.is_masked() {
             Some(UnroutableReason::Masked)
         } else if self.drain.is_drained {
             Some(UnroutableReason::Drained)

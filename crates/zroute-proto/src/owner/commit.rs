@@ -106,8 +106,8 @@ impl Node {
     pub(super) fn start_log_write(&mut self) {
         let (member, log) = (&self.members[self.own_index], &mut self.owner.log);
         // A checkpoint holds the table's rows, so it waits until those include every durable transaction.
-        let is_applied =
-            member.replica.versions.contains_range(&(member.replica.epoch.start..self.owner.committed_end));
+        let is_applied = !member.replica.is_loading
+            && member.replica.versions.contains_range(&(member.replica.epoch.start..self.owner.committed_end));
         if log.in_flight.is_some() || (log.needs_checkpoint && !is_applied) {
             return;
         }

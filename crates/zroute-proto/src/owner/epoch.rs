@@ -8,6 +8,7 @@ use super::plan::Growth;
 use crate::data::change::Change;
 use crate::data::change_set::ChangeSet;
 use crate::data::label::NodeId;
+use crate::data::page::Transfer;
 use crate::data::replica::Replica;
 use crate::data::snapshot::{Epoch, Snapshot};
 use crate::data::store::Store;
@@ -18,7 +19,7 @@ use crate::network::ConnectionId;
 use crate::node::Node;
 use crate::sync::confirmation::Confirmation;
 use crate::timers::{Time, Timer, millis};
-use crate::wire::{DrainState, Notice, Payload, Phase};
+use crate::wire::{DrainState, Notice, Phase};
 
 /// Time after which a request for recovery goes to another peer.
 const RECOVERY_TIMEOUT: Duration = millis(3000);
@@ -42,6 +43,7 @@ const MAX_RESTATED_RANGES: usize = 256;
 /// An unanswered request for this node's own rows.
 #[derive(Clone, Copy, Debug)]
 struct RecoveryRequest {
+    /// When it was first sent, or last answered with a page.
     first_sent_at: Time,
     retry_at: Time,
     /// The link on which it was last sent.
@@ -122,21 +124,42 @@ impl Node {
             // Rows that the peer has not seen are in doubt, and only its complete state tells which keys it holds.
             let has_rows_in_doubt = own.versions.difference(&held.versions).intersects(&(0..held.epoch).into());
             let seen = if has_rows_in_doubt { VersionSet::default() } else { own.versions };
-            self.send_routed(&[peer], Payload::SnapshotQuery(self.id, seen));
+            self.send_recovery_query(peer, seen);
         }
+    }
+
+    /// Restarts the timeouts of the request, after `peer` has answered it with a page.
+    pub(super) fn renew_recovery_request(&mut self, peer: NodeId) {
+        let (retry_at, connection) = (self.now + RECOVERY_TIMEOUT, self.find_route(peer, false));
+        self.owner.epochs.recovery_request = Some(RecoveryRequest { first_sent_at: self.now, retry_at, connection });
+        if self.lifecycle.phase != Phase::Joining {
+            self.timers.schedule(Timer::Owner, self.now);
+        }
+    }
+
+    pub(super) fn accepts_recovery_page(&self, page: &Snapshot) -> bool {
+        let epochs = &self.owner.epochs;
+        epochs.recovery_request.is_some() && epochs.recovery_snapshot.is_none() && self.is_recoverable(page)
+    }
+
+    /// Returns whether the versions that only `snapshot` has can lie below the next epoch.
+    fn is_recoverable(&self, snapshot: &Snapshot) -> bool {
+        let own = self.get_committed_coverage();
+        let is_below_epoch = snapshot.epoch.start < own.epoch
+            && (1..=own.epoch).contains(&snapshot.versions.difference(&own.versions).get_end());
+        let highest_version =
+            snapshot.versions.get_end().max(snapshot.epoch.start).max(snapshot.epoch.min_routable_version);
+        highest_version <= MAX_PEER_VERSION && (is_below_epoch || self.lifecycle.phase == Phase::Joining)
     }
 
     /// Handles a validated snapshot of this node's own rows.
     pub(crate) fn handle_recovery_snapshot(&mut self, snapshot: Snapshot) {
         self.owner.epochs.recovery_request = None;
-        let own = self.get_committed_coverage();
         if self.lifecycle.phase == Phase::Joining {
             self.recover_rows(&snapshot);
             self.sync.holders.repeat_queries(self.now);
             self.timers.schedule(Timer::Startup, self.now);
-        } else if snapshot.epoch.start < own.epoch
-            && (1..=own.epoch).contains(&snapshot.versions.difference(&own.versions).get_end())
-        {
+        } else if self.is_recoverable(&snapshot) {
             self.owner.epochs.recovery_snapshot = Some(snapshot);
             self.request_epoch();
         }
@@ -151,14 +174,30 @@ impl Node {
     }
 
     fn recover_rows(&mut self, snapshot: &Snapshot) {
-        let highest_version =
-            snapshot.versions.get_end().max(snapshot.epoch.start).max(snapshot.epoch.min_routable_version);
-        if highest_version > MAX_PEER_VERSION
-            || !self.get_own_member().replica.has_seen_omitted_entries(snapshot)
-            || self.reserve_for_merge(self.own_index, snapshot).is_err()
+        let mut transfer = std::mem::take(&mut self.owner.recovery.transfer);
+        if !transfer.is_continued_by(snapshot) {
+            transfer = Transfer::default();
+        }
+        if !self.is_recoverable(snapshot)
+            || !self.get_own_member().replica.has_seen_omitted_entries(snapshot, &transfer.received)
+            || self.reserve_for_pages(self.own_index, snapshot, &transfer).is_err()
         {
             return;
         }
+        self.owner.recovery.transfer = transfer;
+        self.raise_min_routable_version(snapshot);
+        let held_ids = self.apply_recovery_pages(snapshot);
+        let replica = &mut self.members[self.own_index].replica;
+        replica.recover(&mut self.store, snapshot, held_ids, &mut self.owner.tombstone_floor);
+        self.end_recovery_transfer();
+        self.store.table.commit();
+        self.counters.recovered_snapshots += 1;
+        self.report_applied(self.own_index, []);
+        tracing::warn!(entry_count = snapshot.held.count_versions(), "recovered changes that the log lacked");
+    }
+
+    /// Keeps rows of an earlier boot, which `snapshot` is about to restore, from being routable even for a moment.
+    pub(super) fn raise_min_routable_version(&mut self, snapshot: &Snapshot) {
         let (replica, epochs) = (&mut self.members[self.own_index].replica, &mut self.owner.epochs);
         let is_other_boot = snapshot.epoch.boot_id != epochs.boot_id;
         let peer_minimum =
@@ -168,14 +207,8 @@ impl Node {
         let own_minimum =
             if is_log_of_other_boot { replica.versions.get_end() } else { replica.epoch.min_routable_version };
         epochs.min_routable_version = epochs.min_routable_version.max(peer_minimum).max(own_minimum);
-        // Recovered rows of an earlier boot must not be routable even for a moment.
         replica
             .enter_epoch(&mut self.store, Epoch { min_routable_version: epochs.min_routable_version, ..replica.epoch });
-        replica.recover(&mut self.store, snapshot, &mut self.owner.tombstone_floor);
-        self.store.table.commit();
-        self.counters.recovered_snapshots += 1;
-        self.report_applied(self.own_index, []);
-        tracing::warn!(entry_count = snapshot.sent.count_versions(), "recovered changes that the log lacked");
     }
 
     /// Adopts a drain state of this node that a peer holds, if it is later than its own.
@@ -210,6 +243,11 @@ impl Node {
 
     /// Opens a requested epoch once no write is pending. Returns whether further writes may be planned.
     pub(super) fn advance_epoch(&mut self) -> bool {
+        if self.get_own_member().replica.is_loading && self.lifecycle.phase != Phase::Joining {
+            // Only an epoch ends a load whose peer has stopped answering.
+            self.owner.epochs.is_epoch_requested |= !self.is_recovering();
+            self.timers.schedule(Timer::Owner, self.now + RECOVERY_TIMEOUT);
+        }
         let epochs = &mut self.owner.epochs;
         let duplicate_wait_end = self.own_record.duplicate.map_or(Time::ZERO, |(_, seen_at)| seen_at + DUPLICATE_WAIT);
         let allowed_at = duplicate_wait_end.max(epochs.opened_at + MIN_EPOCH_INTERVAL);
@@ -237,6 +275,7 @@ impl Node {
     pub(crate) fn open_epoch(&mut self) {
         self.announce_bulk();
         self.sync.holders.discard_queries();
+        self.end_recovery_transfer();
         let (member, owner) = (&mut self.members[self.own_index], &mut self.owner);
         let (replica, epochs) = (&mut member.replica, &mut owner.epochs);
         let uptime_us = (self.now - self.lifecycle.started_at).as_micros() as u64;

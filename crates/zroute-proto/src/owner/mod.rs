@@ -5,6 +5,7 @@
 mod commit;
 mod epoch;
 mod plan;
+mod recovery_pages;
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -12,6 +13,7 @@ use std::ops::Range;
 use self::commit::LogState;
 use self::epoch::EpochState;
 use self::plan::{Growth, PendingRow, Plan};
+use self::recovery_pages::RecoveryTransfer;
 use crate::data::version_set::Coverage;
 use crate::encoding::HashMap;
 use crate::event::{Event, Write, WriteError, WriteId};
@@ -58,6 +60,7 @@ pub(crate) struct Owner {
     live_limiter: RateLimiter,
     log: LogState,
     epochs: EpochState,
+    recovery: RecoveryTransfer,
 }
 
 impl Owner {

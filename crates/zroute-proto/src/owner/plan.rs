@@ -11,9 +11,10 @@ use crate::data::compression::BlockWriter;
 use crate::data::transaction::{Transaction, TransactionHeader};
 use crate::encoding::{HashMap, HashSet};
 use crate::event::{Event, Write, WriteError, WriteId};
-use crate::limits::{MAX_ATOMIC_CHANGES, MAX_OWNER_BYTES, MAX_OWNER_ROWS, MAX_TRANSACTION_CHANGES};
+use crate::limits::{MAX_ATOMIC_CHANGES, MAX_TRANSACTION_CHANGES};
 use crate::node::Node;
 use crate::rate_limiter::Rate;
+use crate::storage::{Excess, Role, Usage};
 use crate::timers::Timer;
 use crate::wire::DrainState;
 
@@ -43,6 +44,12 @@ impl PendingRow {
 pub(super) struct Growth {
     row_count: isize,
     byte_count: isize,
+}
+
+impl Growth {
+    fn to_usage(self) -> Usage {
+        Usage { row_count: self.row_count.max(0) as usize, byte_count: self.byte_count.max(0) as usize }
+    }
 }
 
 /// The changes of a write that take a version. A large write is planned in slices.
@@ -263,27 +270,27 @@ impl Node {
         if !plan.changes.is_within_limits() {
             return Err(WriteError::TooLarge);
         }
-        let (planned, applied) = (self.get_planned_size(), self.get_applied_size());
-        let (table, config, growth) = (&mut self.store.table, &self.config, plan.growth);
-        let rows = (growth.row_count, planned.row_count - applied.row_count);
-        let bytes = (growth.byte_count, planned.byte_count - applied.byte_count);
-        let quotas = [
-            ("rows of this node", rows, table.get_row_count(self.own_index), MAX_OWNER_ROWS),
-            ("row bytes of this node", bytes, self.members[self.own_index].replica.row_bytes, MAX_OWNER_BYTES),
-            ("rows of the fleet", rows, table.get_total_row_count(), config.max_table_rows),
-            ("table bytes of the fleet", bytes, table.get_used_bytes(), config.max_table_bytes),
-        ];
-        for (name, (added, pending), used, limit) in quotas {
-            let total = used.saturating_add_signed(added + pending);
-            if plan.is_limited && added > 0 && total > limit {
-                return Err(WriteError::OverQuota(format!(
-                    "the write would raise the {name} to {total}; the limit is {limit}"
-                )));
-            }
+        let planned = self.get_planned_size();
+        let added = plan.growth.to_usage();
+        let budget = self.get_storage_budget(self.own_index).with_owner_usage(planned.to_usage());
+        if let Some(Excess { budget, total, limit }) =
+            budget.find_excess(Role::Owner, added).filter(|_| plan.is_limited)
+        {
+            let subject = match budget {
+                "owner rows" => "rows of this node",
+                "owner bytes" => "row bytes of this node",
+                "table rows" => "rows of the fleet",
+                "table bytes" => "table bytes of the fleet",
+                _ => "bytes in the route table's file system",
+            };
+            return Err(WriteError::OverQuota(format!(
+                "the write would raise the {subject} to {total}; the limit is {limit}"
+            )));
         }
+        let (table, config) = (&mut self.store.table, &self.config);
         if plan.is_limited {
             table
-                .reserve(growth.row_count.max(0) as usize, growth.byte_count.max(0) as usize)
+                .reserve(added.row_count, added.byte_count)
                 .map_err(|error| WriteError::OverQuota(format!("the route table cannot grow: {error}")))?;
             let rate =
                 Rate { per_second: config.max_changes_per_second.into(), burst: config.max_burst_changes.into() };

@@ -134,7 +134,7 @@ impl SavedState {
             }
             _ => None,
         };
-        (!member.is_purged && entry_count <= MAX_SAVED_ENTRIES).then(|| OwnerState {
+        (!member.is_purged && !replica.is_loading && entry_count <= MAX_SAVED_ENTRIES).then(|| OwnerState {
             address: member.record.address,
             drain: member.drain,
             death,

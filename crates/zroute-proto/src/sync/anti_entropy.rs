@@ -126,6 +126,7 @@ impl Node {
         let interval =
             self.add_jitter(if self.lifecycle.phase == Phase::Joining { FAST_ROUND_INTERVAL } else { ROUND_INTERVAL });
         self.timers.schedule(Timer::AntiEntropy, self.now + interval);
+        self.store.capacity_bytes = self.store.table.measure_capacity();
         self.expire_reverse_paths();
         self.expire_head_requests();
         self.report_lost_drains();

@@ -49,8 +49,10 @@ pub(crate) struct Fetch {
     bulk_expected_until: Time,
     /// A neighbor that is known to have the target.
     hint: Option<ConnectionId>,
+    /// The neighbor that has sent the last page, and is asked for the next.
+    page_source: Option<ConnectionId>,
     in_flight: Option<ConnectionId>,
-    /// The reply to the request in flight is a snapshot, which is in the merge queue.
+    /// The reply to the request in flight is a snapshot or a page, which is in the merge queue.
     is_merging: bool,
     /// An uplink has asked this node for the owner, so waiting for the parent could close a cycle.
     pub(super) is_awaited_by_uplink: bool,
@@ -104,6 +106,7 @@ impl Node {
             due_at: NEVER,
             bulk_expected_until: Time::ZERO,
             hint: None,
+            page_source: None,
             in_flight: None,
             is_merging: false,
             is_awaited_by_uplink: false,
@@ -183,7 +186,8 @@ impl Node {
     pub(super) fn describe_fetch(&self, index: OwnerIndex) -> FetchReply {
         let Some(fetch) = self.sync.fetches.get(&index) else { return FetchReply::Unavailable };
         let source = fetch.in_flight.and_then(|connection| self.links.get(&connection));
-        if fetch.is_merging || (fetch.attempt_count <= 2 && source.is_some_and(|link| !link.is_in_region())) {
+        let is_receiving = fetch.is_merging || (fetch.attempt_count <= 1 && self.sync.transfers.get(index).is_some());
+        if is_receiving || (fetch.attempt_count <= 2 && source.is_some_and(|link| !link.is_in_region())) {
             FetchReply::Incoming
         } else if fetch.attempt_count == 1 && (source.is_some() || fetch.wait_count > 0) {
             FetchReply::InProgress
@@ -195,13 +199,22 @@ impl Node {
     pub(crate) fn send_fetch_requests(&mut self) {
         let mut fetches = std::mem::take(&mut self.sync.fetches);
         let mut requests = BTreeMap::<ConnectionId, Vec<FetchRequest>>::new();
-        let mut deadline = NEVER;
+        let (mut deadline, mut ended_transfers) = (NEVER, Vec::new());
         fetches.retain(|&index, fetch| {
+            let member = &self.members[index];
+            let has_ended =
+                fetch.attempt_count >= MAX_ATTEMPTS || !member.accepts_rows() || member.replica.covers(&fetch.target);
+            if fetch.due_at <= self.now && has_ended && self.sync.transfers.get(index).is_some() {
+                ended_transfers.push(index);
+                deadline = self.now;
+                return true;
+            }
             let is_active = fetch.due_at > self.now || self.advance_fetch(index, fetch, &mut requests);
             deadline = deadline.min(if is_active { fetch.due_at } else { NEVER });
             is_active
         });
         self.sync.fetches = fetches;
+        ended_transfers.into_iter().for_each(|index| self.abandon_transfer(index));
         self.timers.schedule(Timer::Fetch, deadline.max(self.now + PASS_INTERVAL));
         for (connection, requests) in requests {
             for requests in requests.chunks(MAX_MESSAGE_REQUESTS) {
@@ -233,12 +246,16 @@ impl Node {
             fetch.due_at = fetch.bulk_expected_until.max(now + grace);
             return !member.replica.covers(&fetch.target);
         }
-        if member.staged_bytes > 0 || self.is_awaiting_hub_links(index, fetch) {
+        let is_first_request = fetch.page_source.is_none();
+        if (is_first_request && (member.staged_bytes > 0 || self.is_awaiting_hub_links(index, fetch)))
+            || self.is_awaiting_staging_room(index)
+        {
             fetch.due_at = now + MERGE_GRACE;
             return true;
         }
+        let member = &self.members[index];
         let is_bulk_arriving = self.flooding.bulk_received_at.is_some_and(|time| now < time + BULK_QUIET_TIME);
-        if is_bulk_arriving && !is_needed_for_routing && now < fetch.started_at + MAX_BULK_WAIT {
+        if is_bulk_arriving && is_first_request && !is_needed_for_routing && now < fetch.started_at + MAX_BULK_WAIT {
             fetch.due_at = now + BULK_QUIET_TIME;
             return true;
         }
@@ -249,11 +266,13 @@ impl Node {
         }
         let mut missing = fetch.target.versions.difference(&member.replica.versions);
         missing.fill_gaps_above(MAX_MISSING_RANGES);
-        let request = FetchRequest { owner: member.id, seen: member.replica.get_coverage(), missing };
+        let page = self.sync.transfers.request_page(now, index);
+        let request = FetchRequest { owner: member.id, seen: member.replica.get_coverage(), missing, page };
         if member.is_ahead() {
             self.send_routed(&[request.owner], Payload::Ahead(request.seen.clone()));
         }
-        match self.choose_source(index, fetch) {
+        let page_source = fetch.page_source.take().filter(|connection| self.is_link_working(*connection));
+        match page_source.or_else(|| self.choose_source(index, fetch)) {
             Some(connection) => {
                 (fetch.in_flight, fetch.due_at) = (Some(connection), now + REPLY_TIMEOUT);
                 requests.entry(connection).or_default().push(request);

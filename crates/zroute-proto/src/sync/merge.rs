@@ -1,12 +1,13 @@
-//! Admission of snapshots and new epochs into a replica, and repair of corrupted replicas.
+//! Admission of snapshots and new epochs into a replica.
 
+use std::ops::Add;
 use std::time::Duration;
 
 use zroute_table::{CapacityError, OwnerIndex};
 
 use super::fetch::MERGE_GRACE;
 use crate::data::change::Change;
-use crate::data::label::NodeId;
+use crate::data::page::Transfer;
 use crate::data::replica::Compatibility;
 use crate::data::snapshot::{Epoch, Snapshot};
 use crate::data::version_set::VersionSet;
@@ -14,17 +15,22 @@ use crate::limits::{MAX_REPLICA_TOMBSTONES, MAX_VERSION_RANGES};
 use crate::membership::member::Member;
 use crate::network::ConnectionId;
 use crate::node::Node;
-use crate::rejection::RejectionReason;
+use crate::storage::Usage;
 use crate::timers::{Timer, millis};
 use crate::wire::{Head, Payload};
 
-/// Least time between two requests for a repair, since each transfers all of an owner's rows.
-const REPAIR_INTERVAL: Duration = millis(2000);
 /// Interval at which a quarantine is reported again, and the least interval when there are new ones.
 const QUARANTINE_REPORT_INTERVAL: Duration = millis(500);
 const MIN_QUARANTINE_REPORT_INTERVAL: Duration = millis(100);
 /// Work for an owner without rows.
 const SCAN_BASE_WORK: usize = 100;
+
+impl Member {
+    /// Returns whether a transaction or a snapshot is being applied in slices.
+    pub(crate) fn is_partly_applied(&self) -> bool {
+        self.staged_bytes > 0 || self.replica.is_loading
+    }
+}
 
 impl Node {
     /// Enters an owner's new epoch. With equal versions and rows, the notice is a merge that has no entries.
@@ -32,7 +38,7 @@ impl Node {
         let Some(index) = self.members.get_index(head.owner).filter(|index| *index != self.own_index) else { return };
         // Transactions that arrived ahead of the notice belong to the previous epoch.
         self.apply_live_transactions();
-        let is_partly_applied = self.is_partly_applied(&self.members[index]);
+        let is_partly_applied = self.members[index].is_partly_applied();
         let member = &mut self.members[index];
         let replica = &mut member.replica;
         let is_equal = replica.versions == head.coverage.versions && replica.digest == head.digest;
@@ -48,45 +54,70 @@ impl Node {
 
     /// Makes room in the table for everything that merging `snapshot` can write.
     pub(crate) fn reserve_for_merge(&mut self, index: OwnerIndex, snapshot: &Snapshot) -> Result<(), CapacityError> {
+        self.reserve_for_pages(index, snapshot, &Transfer::default())
+    }
+
+    /// The same for a snapshot that follows the staged pages of `transfer`.
+    pub(crate) fn reserve_for_pages(
+        &mut self,
+        index: OwnerIndex,
+        snapshot: &Snapshot,
+        transfer: &Transfer,
+    ) -> Result<(), CapacityError> {
         let dropped_count =
             self.store.table.iter_rows(index).filter(|row| !snapshot.held.contains(row.version)).count();
-        self.store.table.reserve(snapshot.sent.count_versions() as usize + dropped_count, snapshot.entries.len())
+        let entries = measure_entries(snapshot, transfer);
+        self.store.table.reserve(entries.row_count + dropped_count, entries.byte_count)
     }
 
     /// Returns whether merging `snapshot` stays within the receiver's budgets, and if so makes room for it.
-    fn admit_snapshot(&mut self, index: OwnerIndex, snapshot: &Snapshot) -> bool {
-        let excess = self.find_gap_excess(index, snapshot).or_else(|| self.find_row_excess(index, snapshot));
-        let excess = excess.or_else(|| self.reserve_for_merge(index, snapshot).err().map(|_| "table space"));
-        excess.inspect(|budget| self.report_excess(index, budget)).is_none()
+    pub(super) fn admit_snapshot(&mut self, index: OwnerIndex, snapshot: &Snapshot, transfer: &Transfer) -> bool {
+        let excess = (self.find_tombstone_excess(index, snapshot, transfer))
+            .or_else(|| self.find_row_excess(index, snapshot, transfer))
+            .or_else(|| self.reserve_for_pages(index, snapshot, transfer).err().map(|_| "table space"));
+        let Some(budget) = excess else { return true };
+        transfer.get_pages().iter().chain([snapshot]).for_each(|page| self.defer_snapshot(index, page, budget));
+        false
+    }
+
+    /// Masks an owner until its replica has the versions of a snapshot or page that exceeds `budget`.
+    pub(super) fn defer_snapshot(&mut self, index: OwnerIndex, snapshot: &Snapshot, budget: &'static str) {
+        self.defer_changes(index, &snapshot.get_coverage(), budget, snapshot.iter_entries());
     }
 
     /// Checks what the replica must keep because of versions that it would still lack.
-    fn find_gap_excess(&self, index: OwnerIndex, snapshot: &Snapshot) -> Option<&'static str> {
+    pub(super) fn find_tombstone_excess(
+        &self,
+        index: OwnerIndex,
+        snapshot: &Snapshot,
+        transfer: &Transfer,
+    ) -> Option<&'static str> {
         let (replica, mut versions) = (&self.members[index].replica, snapshot.versions.clone());
         versions.insert_all(&replica.versions);
         if versions.get_ranges().len() > MAX_VERSION_RANGES {
             return Some("version gaps");
         }
-        if replica.tombstones.len() + snapshot.sent.count_versions() as usize <= MAX_REPLICA_TOMBSTONES {
+        if replica.tombstones.len() + measure_entries(snapshot, transfer).row_count <= MAX_REPLICA_TOMBSTONES {
             return None;
         }
-        let watermark = versions.find_gap(snapshot.epoch.start);
+        // A load keeps its tombstones until the last reply, wherever they lie.
+        let watermark = if replica.is_loading { 0 } else { versions.find_gap(snapshot.epoch.start) };
         let kept_count = replica.tombstones.values().filter(|version| **version >= watermark).count();
-        let deletes = snapshot.iter_entries().filter(|(_, change)| change.content.is_none());
-        let added_count = deletes.filter(|(version, _)| *version >= watermark).count();
+        let entries = transfer.iter_held_entries(snapshot).chain(snapshot.iter_entries());
+        let added_count = entries.filter(|(version, change)| change.content.is_none() && *version >= watermark).count();
         (added_count > 0 && kept_count + added_count > MAX_REPLICA_TOMBSTONES).then_some("tombstones")
     }
 
-    /// Checks the rows that `snapshot` sends, less those that it replaces or drops.
-    fn find_row_excess(&self, index: OwnerIndex, snapshot: &Snapshot) -> Option<&'static str> {
-        self.find_storage_excess(index, snapshot.sent.count_versions() as usize, snapshot.entries.len())?;
-        let add_change = |(rows, bytes): (usize, usize), change: Change<'_>| (rows + 1, bytes + change.count_bytes());
-        let upserts = snapshot.iter_entries().map(|(_, change)| change).filter(|change| change.content.is_some());
-        let (added_rows, added_bytes) = upserts.fold((0, 0), add_change);
-        let replaced_versions = snapshot.versions.difference(&snapshot.held.difference(&snapshot.sent));
+    /// Checks the rows that `snapshot` and its pages send, less those that they replace or drop.
+    fn find_row_excess(&self, index: OwnerIndex, snapshot: &Snapshot, transfer: &Transfer) -> Option<&'static str> {
+        self.find_storage_excess(index, measure_entries(snapshot, transfer))?;
+        let entries = transfer.iter_held_entries(snapshot).chain(snapshot.iter_entries());
+        let added = Usage::sum_upserts(entries.map(|(_, change)| change));
+        let mut kept_versions = snapshot.held.difference(&snapshot.sent);
+        transfer.get_pages().iter().for_each(|page| kept_versions = kept_versions.difference(&page.sent));
+        let replaced_versions = snapshot.versions.difference(&kept_versions);
         let replaced = self.store.table.iter_rows(index).filter(|row| replaced_versions.contains(row.version));
-        let (freed_rows, freed_bytes) = replaced.map(Change::from).fold((0, 0), add_change);
-        self.find_storage_excess(index, added_rows.saturating_sub(freed_rows), added_bytes.saturating_sub(freed_bytes))
+        self.find_storage_excess(index, added.saturating_sub(Usage::sum_upserts(replaced.map(Change::from))))
     }
 
     /// Returns the work for one pass over an owner's rows and versions.
@@ -98,58 +129,75 @@ impl Node {
             + replica.versions.get_ranges().len()
     }
 
-    /// Validates and merges a neighbor's snapshot in one step. Returns whether the replica has changed.
-    pub(super) fn merge_snapshot(&mut self, connection: ConnectionId, index: OwnerIndex, snapshot: &Snapshot) -> bool {
-        if let Err(error) = snapshot.validate() {
-            self.reject_from_link(connection, error, &snapshot.entries);
-            return false;
+    /// Validates and merges an unrequested snapshot in one step.
+    pub(super) fn merge_snapshot(&mut self, connection: ConnectionId, index: OwnerIndex, snapshot: &Snapshot) {
+        match snapshot.validate() {
+            Ok(()) => _ = self.merge_valid_snapshot(index, snapshot),
+            Err(error) => self.reject_from_link(connection, error, &snapshot.entries),
         }
-        self.merge_valid_snapshot(index, snapshot)
     }
 
+    /// Merges a snapshot and the pages before it in one commit. Returns whether the replica has changed.
     pub(super) fn merge_valid_snapshot(&mut self, index: OwnerIndex, snapshot: &Snapshot) -> bool {
-        let is_admitted = self.prepare_merge(index, snapshot);
-        if is_admitted {
-            let replica = &mut self.members[index].replica;
-            let new_versions = snapshot.versions.difference(&replica.versions);
-            replica.merge(&mut self.store, snapshot, |_| true);
-            self.publish_merge(index, snapshot, &new_versions);
+        if !self.prepare_merge(index, snapshot) {
+            return false;
         }
-        is_admitted
+        let (replica, transfer) =
+            (&mut self.members[index].replica, self.sync.transfers.remove(index).unwrap_or_default());
+        let new_versions = snapshot.versions.difference(&replica.versions);
+        replica.apply_entries(&mut self.store, transfer.iter_held_entries(snapshot), |_| true);
+        replica.merge(&mut self.store, snapshot, |_| true);
+        replica.is_loading = false;
+        self.counters.merged_entries += measure_entries(snapshot, &transfer).row_count as u64;
+        self.publish_merge(index, &new_versions);
+        true
     }
 
     /// Returns whether a valid snapshot is new, compatible and within the budgets, and if so makes room for it.
     pub(super) fn prepare_merge(&mut self, index: OwnerIndex, snapshot: &Snapshot) -> bool {
-        let member = &self.members[index];
+        if self.members[index].staged_bytes > 0 || !self.is_mergeable(index, snapshot) {
+            return false;
+        }
+        let Some(transfer) = self.sync.transfers.get_mut(index).map(std::mem::take) else {
+            return self.admit_snapshot(index, snapshot, &Transfer::default());
+        };
+        let is_admitted = self.admit_snapshot(index, snapshot, &transfer);
+        *self.sync.transfers.get_or_insert(index) = transfer;
+        is_admitted
+    }
+
+    /// Returns whether a valid snapshot or page is new, and compatible with the replica and with earlier pages.
+    pub(super) fn is_mergeable(&mut self, index: OwnerIndex, snapshot: &Snapshot) -> bool {
+        let (member, transfer) = (&self.members[index], self.sync.transfers.get(index));
         // A dead owner cannot void its versions, and another node may hold a valid copy of them.
         let covers_quarantine = member.quarantined.as_ref().filter(|_| member.is_alive()).is_some_and(|quarantined| {
             snapshot.epoch.start <= quarantined.epoch && snapshot.versions.intersects(&quarantined.versions)
         });
-        if !member.accepts_rows() || self.is_partly_applied(member) || covers_quarantine {
+        if !member.accepts_rows() || covers_quarantine {
             return false;
         }
-        let has_new_versions = !member.replica.versions.is_superset(&snapshot.versions);
-        match member.replica.check_compatibility(snapshot) {
-            Compatibility::Mergeable if has_new_versions || snapshot.epoch.start > member.replica.epoch.start => {}
-            Compatibility::Mergeable | Compatibility::Outdated => return false,
+        if let Some(transfer) = transfer.filter(|transfer| !transfer.is_continued_by(snapshot)) {
+            // Within an epoch another neighbor may be further on. A later epoch has lost what it lacks.
+            if snapshot.epoch.start > transfer.basis.epoch {
+                self.abandon_transfer(index);
+            }
+            return false;
+        }
+        let received = transfer.map(|transfer| transfer.received.clone()).unwrap_or_default();
+        match member.replica.check_compatibility(snapshot, &received) {
+            Compatibility::Mergeable => !member.replica.get_coverage().includes(&snapshot.get_coverage()),
+            Compatibility::Outdated => false,
             Compatibility::ReplicaIsAhead => {
                 self.mark_ahead(index, snapshot.epoch.start);
-                return false;
+                false
             }
         }
-        self.admit_snapshot(index, snapshot)
-    }
-
-    /// Returns whether a transaction or a snapshot of `member` is being applied in slices.
-    fn is_partly_applied(&self, member: &Member) -> bool {
-        member.staged_bytes > 0 || self.sync.merges.is_loading(member.index)
     }
 
     /// Shows a merge to lookups, watchers and the tree's neighbors.
-    pub(super) fn publish_merge(&mut self, index: OwnerIndex, snapshot: &Snapshot, new_versions: &VersionSet) {
+    fn publish_merge(&mut self, index: OwnerIndex, new_versions: &VersionSet) {
         let member = &self.members[index];
         self.counters.merged_snapshots += 1;
-        self.counters.merged_entries += snapshot.sent.count_versions();
         self.sync.merged_owners.push((member.id, member.replica.get_coverage()));
         self.timers.schedule_throttled(Timer::Messages, millis(10));
         // Lookups must not see a newly routable owner before its rows.
@@ -158,7 +206,7 @@ impl Node {
         self.finish_merge(index);
     }
 
-    fn finish_merge(&mut self, index: OwnerIndex) {
+    pub(super) fn finish_merge(&mut self, index: OwnerIndex) {
         let member = &mut self.members[index];
         let epoch = member.replica.epoch.start;
         member.replica.drop_tombstones_below(member.replica.get_watermark());
@@ -174,6 +222,9 @@ impl Node {
         // A late refusal can find the replica cleared, or holding rows of a first snapshot without their versions.
         if epoch <= member.replica.epoch.start || member.replica.versions.is_empty() || !member.accepts_rows() {
             return;
+        }
+        if member.replica.is_loading {
+            return self.abandon_transfer(index);
         }
         if member.ahead_of_epoch.replace(epoch).is_none() {
             let (owner, coverage) = (member.id, member.replica.get_coverage());
@@ -198,48 +249,11 @@ impl Node {
             self.timers.schedule(Timer::Quarantines, self.now + QUARANTINE_REPORT_INTERVAL);
         }
     }
+}
 
-    /// Asks the owner for all its rows, after a neighbor with the same versions has shown another digest.
-    pub(super) fn repair_corruption(&mut self, index: OwnerIndex) {
-        if self.sync.repair.is_some_and(|(_, requested_at)| self.now < requested_at + REPAIR_INTERVAL) {
-            return;
-        }
-        let owner = self.members[index].id;
-        self.sync.repair = Some((owner, self.now));
-        self.counters.digest_mismatches += 1;
-        let error = RejectionReason::DigestMismatch.with_detail("a neighbor has the same versions and different rows");
-        self.reject(Some(owner), error, &[]);
-        self.send_routed(&[owner], Payload::SnapshotQuery(owner, VersionSet::default()));
-    }
-
-    pub(super) fn handle_snapshot_query(&mut self, source: NodeId, owner: NodeId, seen: &VersionSet) {
-        // A replica that is ahead shares its state with the owner alone.
-        let can_answer = |member: &&Member| {
-            !self.is_partly_applied(member) && (member.can_serve() || (source == owner && member.accepts_rows()))
-        };
-        if let Some(member) = self.members.get(owner).filter(can_answer) {
-            let snapshot = self.build_peer_snapshot(member, seen);
-            self.send_routed(&[source], Payload::SnapshotAnswer(snapshot));
-        }
-    }
-
-    /// Handles a validated snapshot.
-    pub(super) fn handle_snapshot_answer(&mut self, source: NodeId, snapshot: Snapshot) {
-        if snapshot.owner == self.id {
-            return self.handle_recovery_snapshot(snapshot);
-        }
-        let is_requested = source == snapshot.owner && self.sync.repair.is_some_and(|(owner, _)| owner == source);
-        let Some(member) = self.members.get(source).filter(|member| is_requested && member.can_serve()) else { return };
-        let (index, replica) = (member.index, &member.replica);
-        let is_current = replica.epoch == snapshot.epoch && snapshot.versions.is_superset(&replica.versions);
-        if is_current && snapshot.sent == snapshot.held && member.staged_bytes == 0 && member.quarantined.is_none() {
-            let new_versions = snapshot.versions.difference(&replica.versions);
-            if self.admit_snapshot(index, &snapshot) {
-                self.members[index].replica.overwrite(&mut self.store, &snapshot);
-                self.store.table.commit();
-                self.report_applied(index, new_versions.get_ranges().iter().cloned());
-                self.finish_merge(index);
-            }
-        }
-    }
+/// Returns the number and the encoded size of the entries in `snapshot` and in the staged pages before it.
+fn measure_entries(snapshot: &Snapshot, transfer: &Transfer) -> Usage {
+    let measure =
+        |page: &Snapshot| Usage { row_count: page.sent.count_versions() as usize, byte_count: page.entries.len() };
+    transfer.get_pages().iter().map(measure).fold(measure(snapshot), Usage::add)
 }

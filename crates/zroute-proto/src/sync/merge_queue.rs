@@ -1,16 +1,15 @@
-//! Requested snapshots, which are validated and merged in slices between live work.
-//!
-//! A merge deletes by absence and cannot tell which changes shared a transaction, so lookups must see it whole. Only the
-//! first merge of an owner, which is masked until then, is therefore split. Small merges share a slice.
+//! Requested snapshots and pages, which are validated and merged in slices between live work. Small ones share a slice.
 
 use std::collections::VecDeque;
 
 use zroute_table::OwnerIndex;
 
 use super::serve::REPLY_WINDOW_BYTES;
+use super::transfers::PageAction;
+use crate::data::page::PageReply;
 use crate::data::snapshot::{EntryCursor, Snapshot, SnapshotValidator};
 use crate::data::version_set::VersionSet;
-use crate::limits::{MAX_ATOMIC_CHANGES, VERSION_LIMIT};
+use crate::limits::MAX_ATOMIC_CHANGES;
 use crate::network::{Channel, ConnectionId};
 use crate::node::Node;
 use crate::timers::Timer;
@@ -21,8 +20,8 @@ const MERGED_SLICE_ENTRIES: usize = MAX_ATOMIC_CHANGES;
 const VALIDATED_SLICE_ENTRIES: usize = 4 * MERGED_SLICE_ENTRIES;
 /// Scanned rows that take as long as one merged entry.
 const SCANNED_ROWS_PER_ENTRY: usize = 16;
-/// A snapshot that arrives while the queue holds this much is merged at once. A neighbor's window is far below it.
-const MAX_QUEUED_BYTES: usize = 64 << 20;
+/// While the queue holds this much, its replies are merged without a pause. A neighbor's window is far below it.
+const MAX_QUEUED_BYTES: usize = 4 * REPLY_WINDOW_BYTES;
 
 #[derive(Debug)]
 enum Stage {
@@ -33,53 +32,55 @@ enum Stage {
 }
 
 #[derive(Debug)]
-struct QueuedSnapshot {
+struct QueuedReply {
     connection: ConnectionId,
     index: OwnerIndex,
-    snapshot: Box<Snapshot>,
+    reply: PageReply,
     stage: Stage,
+}
+
+/// How the handling of a reply has ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum MergeOutcome {
+    Merged,
+    Refused,
+    /// The next page is to be requested on this link.
+    Continued(ConnectionId),
 }
 
 #[derive(Debug, Default)]
 pub(super) struct MergeQueue {
     /// At most one for each owner. Only the first is past [`Stage::Waiting`].
-    snapshots: VecDeque<QueuedSnapshot>,
+    replies: VecDeque<QueuedReply>,
     byte_count: usize,
 }
 
-impl MergeQueue {
-    pub(super) fn is_full(&self) -> bool {
-        self.byte_count >= MAX_QUEUED_BYTES
-    }
-
-    /// Returns whether the owner's replica holds part of a snapshot. It can then be neither served nor changed.
-    pub(super) fn is_loading(&self, index: OwnerIndex) -> bool {
-        self.snapshots.front().is_some_and(|first| first.index == index && matches!(first.stage, Stage::Loading(_)))
-    }
-}
-
 impl Node {
-    pub(super) fn queue_snapshot(&mut self, connection: ConnectionId, index: OwnerIndex, snapshot: Box<Snapshot>) {
-        self.sync.merges.byte_count += snapshot.count_bytes();
-        self.sync.merges.snapshots.push_back(QueuedSnapshot { connection, index, snapshot, stage: Stage::Waiting });
+    pub(super) fn queue_reply(&mut self, connection: ConnectionId, index: OwnerIndex, reply: PageReply) {
+        self.sync.merges.byte_count += reply.get_snapshot().count_bytes();
+        self.sync.merges.replies.push_back(QueuedReply { connection, index, reply, stage: Stage::Waiting });
         self.timers.schedule(Timer::Merge, self.now);
+        while self.sync.merges.byte_count >= MAX_QUEUED_BYTES {
+            self.merge_next_slice();
+        }
     }
 
     /// Ends the fetch of an owner whose rows are being purged.
     pub(crate) fn discard_fetch(&mut self, index: OwnerIndex) {
         self.sync.fetches.remove(&index);
-        let snapshots = &mut self.sync.merges.snapshots;
-        let position = snapshots.iter().position(|queued| queued.index == index);
-        if let Some(queued) = position.and_then(|position| snapshots.remove(position))
+        self.sync.transfers.remove(index);
+        let replies = &mut self.sync.merges.replies;
+        let position = replies.iter().position(|queued| queued.index == index);
+        if let Some(queued) = position.and_then(|position| replies.remove(position))
             && matches!(queued.stage, Stage::Waiting)
         {
-            self.release_queue_space(&queued);
+            self.release_queue_space(queued.connection, queued.reply.get_snapshot());
         }
     }
 
-    fn release_queue_space(&mut self, queued: &QueuedSnapshot) {
-        self.sync.merges.byte_count -= queued.snapshot.count_bytes();
-        self.acknowledge_snapshot(queued.connection, &queued.snapshot);
+    fn release_queue_space(&mut self, connection: ConnectionId, snapshot: &Snapshot) {
+        self.sync.merges.byte_count -= snapshot.count_bytes();
+        self.acknowledge_snapshot(connection, snapshot);
     }
 
     /// Returns a snapshot's share of the window to its sender, in few messages.
@@ -95,84 +96,124 @@ impl Node {
     pub(crate) fn merge_next_slice(&mut self) {
         let mut entry_count = 0;
         while entry_count < MERGED_SLICE_ENTRIES
-            && let Some(mut queued) = self.sync.merges.snapshots.pop_front()
+            && let Some(mut queued) = self.sync.merges.replies.pop_front()
         {
-            entry_count += queued.snapshot.sent.count_versions().min(MERGED_SLICE_ENTRIES as u64) as usize
+            entry_count += queued.reply.get_snapshot().sent.count_versions().min(MERGED_SLICE_ENTRIES as u64) as usize
                 + self.estimate_scan_work(queued.index) / SCANNED_ROWS_PER_ENTRY;
             match self.advance_merge(&mut queued) {
-                Some(has_merged) => self.complete_merge(queued.index, has_merged),
-                None => self.sync.merges.snapshots.push_front(queued),
+                Some(outcome) => self.complete_merge(queued.index, outcome),
+                None => self.sync.merges.replies.push_front(queued),
             }
         }
-        if self.sync.merges.snapshots.is_empty() {
-            self.sync.merges.snapshots = VecDeque::new();
+        if self.sync.merges.replies.is_empty() {
+            self.sync.merges.replies = VecDeque::new();
         } else {
             self.timers.schedule(Timer::Merge, self.now);
         }
     }
 
-    /// Takes one step. After the last, returns whether the replica has changed.
-    fn advance_merge(&mut self, queued: &mut QueuedSnapshot) -> Option<bool> {
-        let (index, snapshot) = (queued.index, &*queued.snapshot);
-        let is_large = snapshot.sent.count_versions() > MERGED_SLICE_ENTRIES as u64;
-        let validation = match &mut queued.stage {
+    /// Takes one step. Returns the outcome after the last.
+    fn advance_merge(&mut self, queued: &mut QueuedReply) -> Option<MergeOutcome> {
+        let QueuedReply { connection, index, reply, stage } = queued;
+        let snapshot = reply.get_snapshot();
+        let validation = match stage {
             Stage::Waiting => {
-                // The sender builds its next snapshot while this one is merged.
-                self.release_queue_space(queued);
-                if !is_large {
-                    return Some(self.merge_snapshot(queued.connection, index, snapshot));
+                // The sender builds its next reply while this one is merged.
+                self.release_queue_space(*connection, snapshot);
+                match snapshot.sent.count_versions() > MERGED_SLICE_ENTRIES as u64 {
+                    true => SnapshotValidator::new(snapshot)
+                        .map(|validator| *stage = Stage::Validating(validator))
+                        .map(|()| false),
+                    false => snapshot.validate().map(|()| true),
                 }
-                SnapshotValidator::new(snapshot)
-                    .map(|validator| queued.stage = Stage::Validating(validator))
-                    .map(|()| false)
             }
             Stage::Validating(validator) => validator.validate_slice(snapshot, VALIDATED_SLICE_ENTRIES),
-            Stage::Loading(cursor) => return self.load_slice(index, snapshot, cursor),
+            Stage::Loading(cursor) => return self.load_slice(*connection, *index, reply, cursor),
         };
-        let member = &self.members[index];
-        let is_first_merge = !member.is_monotonic && member.replica.get_coverage() == Default::default();
         match validation {
             Ok(false) => None,
-            Ok(true) if !is_first_merge => Some(self.merge_valid_snapshot(index, snapshot)),
-            Ok(true) if self.prepare_merge(index, snapshot) => {
-                queued.stage = Stage::Loading(EntryCursor::default());
-                None
-            }
-            Ok(true) => Some(false),
+            Ok(true) => self.merge_valid_reply(queued),
             Err(error) => {
-                self.reject_from_link(queued.connection, error, &snapshot.entries);
-                Some(false)
+                self.reject_from_link(*connection, error, &snapshot.entries);
+                Some(MergeOutcome::Refused)
             }
         }
     }
 
-    /// Stores the next entries of an owner's first snapshot. The replica has no epoch yet, so it applies no transaction.
-    fn load_slice(&mut self, index: OwnerIndex, snapshot: &Snapshot, cursor: &mut EntryCursor) -> Option<bool> {
+    fn merge_valid_reply(&mut self, queued: &mut QueuedReply) -> Option<MergeOutcome> {
+        let (connection, index) = (queued.connection, queued.index);
+        match &queued.reply {
+            PageReply::Page(page) => match self.admit_page(index, page) {
+                PageAction::Refuse => return Some(MergeOutcome::Refused),
+                PageAction::Wait => return Some(MergeOutcome::Continued(connection)),
+                PageAction::Stage => {
+                    let outcome = self.record_page(connection, index, &page.covered);
+                    if outcome != MergeOutcome::Refused {
+                        self.sync.transfers.stage_page(index, page.snapshot.clone());
+                    }
+                    return Some(outcome);
+                }
+                PageAction::Load => {}
+            },
+            PageReply::Last(snapshot) => {
+                if snapshot.sent.count_versions() <= MERGED_SLICE_ENTRIES as u64 || !self.loads_pages(index) {
+                    return Some(self.merge_last_reply(index, snapshot));
+                }
+                if !self.prepare_merge(index, snapshot) {
+                    return Some(MergeOutcome::Refused);
+                }
+                self.sync.transfers.get_or_insert(index).basis = snapshot.get_coverage();
+                self.start_loading(index);
+            }
+        }
+        queued.stage = Stage::Loading(EntryCursor::default());
+        None
+    }
+
+    fn record_page(&mut self, connection: ConnectionId, index: OwnerIndex, covered: &VersionSet) -> MergeOutcome {
+        if !self.sync.transfers.get_or_insert(index).record_page(self.now, covered) {
+            return MergeOutcome::Refused;
+        }
+        self.counters.merged_pages += 1;
+        MergeOutcome::Continued(connection)
+    }
+
+    fn merge_last_reply(&mut self, index: OwnerIndex, snapshot: &Snapshot) -> MergeOutcome {
+        if self.merge_valid_snapshot(index, snapshot) { MergeOutcome::Merged } else { MergeOutcome::Refused }
+    }
+
+    /// Stores the next entries of a masked owner.
+    fn load_slice(
+        &mut self,
+        connection: ConnectionId,
+        index: OwnerIndex,
+        reply: &PageReply,
+        cursor: &mut EntryCursor,
+    ) -> Option<MergeOutcome> {
+        let snapshot = reply.get_snapshot();
         let (entries, byte_count) = cursor.take_entries(snapshot, MERGED_SLICE_ENTRIES);
-        // Entering the epoch changes each row below its minimum routable version.
-        let count_unroutable =
-            || snapshot.sent.difference(&VersionSet::from(snapshot.epoch.min_routable_version..VERSION_LIMIT));
-        let change_count =
-            if entries.is_empty() { count_unroutable().count_versions() as usize } else { entries.len() };
-        let replica = &mut self.members[index].replica;
-        if self.store.table.reserve(change_count, byte_count).is_err() {
-            replica.delete_rows_where(&mut self.store, |_| true);
-            replica.tombstones = Default::default();
-            self.store.table.commit();
-            self.report_applied(index, []);
-            self.report_excess(index, "table space");
-            return Some(false);
-        }
         if entries.is_empty() {
-            replica.adopt_versions(&mut self.store, snapshot);
-            self.counters.sliced_merges += 1;
-            self.publish_merge(index, snapshot, &snapshot.versions);
-            return Some(true);
+            return Some(match reply {
+                PageReply::Page(page) => self.record_page(connection, index, &page.covered),
+                PageReply::Last(_) => self.finish_loading(index, snapshot),
+            });
         }
-        self.store.table.prefetch_rows(entries.iter().map(|(_, change)| (index, change.id)));
-        entries.into_iter().for_each(|(version, change)| replica.apply_change(&mut self.store, version, change));
+        if self.store.table.reserve(entries.len(), byte_count).is_err() {
+            self.defer_snapshot(index, snapshot, "table space");
+            return Some(MergeOutcome::Refused);
+        }
+        self.counters.merged_entries += entries.len() as u64;
+        self.members[index].replica.apply_entries(&mut self.store, entries.into_iter(), |_| true);
         self.store.table.commit();
         self.report_applied(index, []);
         None
+    }
+
+    /// Merges what remains of a last reply whose entries are in the table.
+    fn finish_loading(&mut self, index: OwnerIndex, snapshot: &Snapshot) -> MergeOutcome {
+        self.counters.sliced_merges += 1;
+        self.sync.transfers.get_or_insert(index).record_page(self.now, &snapshot.versions);
+        let (sent, entries, checksum) = Default::default();
+        self.merge_last_reply(index, &Snapshot { sent, entries, checksum, ..snapshot.clone() })
     }
 }

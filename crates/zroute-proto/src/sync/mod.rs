@@ -7,11 +7,13 @@ mod head_requests;
 mod holders;
 mod merge;
 mod merge_queue;
+mod repair;
 mod routing;
 mod serve;
 mod survey;
+mod transfers;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use zroute_table::OwnerIndex;
 
@@ -19,8 +21,10 @@ use self::fetch::Fetch;
 use self::head_requests::HeadRequests;
 use self::holders::Holders;
 use self::merge_queue::MergeQueue;
-use self::serve::LargeReply;
+use self::repair::Repair;
+use self::serve::SnapshotQuery;
 use self::survey::PendingSurvey;
+use self::transfers::Transfers;
 use crate::data::label::NodeId;
 use crate::data::version_set::Coverage;
 use crate::encoding::HashMap;
@@ -35,8 +39,9 @@ pub(crate) struct Synchronization {
     preferred_link: Option<ConnectionId>,
     /// The link whose fetch requests were served last.
     served_link: Option<ConnectionId>,
-    /// The large snapshot that is being encoded, and its receiver.
-    large_reply: Option<(ConnectionId, LargeReply)>,
+    /// Unanswered queries, at most one from each member.
+    snapshot_queries: VecDeque<SnapshotQuery>,
+    transfers: Transfers,
     merges: MergeQueue,
     /// Owners merged since the tree's neighbors were last told.
     merged_owners: Vec<(NodeId, Coverage)>,
@@ -52,8 +57,8 @@ pub(crate) struct Synchronization {
     reverse_paths: HashMap<NodeId, (ConnectionId, Time)>,
     /// The last nonce of a head query or survey. It starts at a random value, so no earlier process's answer matches.
     last_nonce: u64,
-    /// The owner that was last asked for a repair of corruption, and when.
-    repair: Option<(NodeId, Time)>,
+    /// The last repair of corruption.
+    repair: Option<Repair>,
     surveys: Vec<PendingSurvey>,
     /// The driver's text for survey answers.
     description: String,

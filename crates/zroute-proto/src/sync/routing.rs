@@ -4,8 +4,11 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 
+use super::serve::SnapshotQuery;
 use crate::budgets::{BYTES_PER_WORK_UNIT, count_encoded_bytes};
 use crate::data::label::NodeId;
+use crate::data::page::PageReply;
+use crate::data::snapshot::Snapshot;
 use crate::data::version_set::Coverage;
 use crate::event::Event;
 use crate::link::Direction;
@@ -23,16 +26,24 @@ const BATCH_INTERVAL: Duration = millis(4);
 const MAX_MESSAGE_DESTINATIONS: usize = 20_000;
 /// Encoded size of the messages that wait for one link's next batch. Further ones are dropped.
 const MAX_QUEUED_BYTES: usize = 3 << 20;
-/// Passes over an owner's rows that building a snapshot counts as.
-const SNAPSHOT_SCAN_COUNT: usize = 4;
 
 impl Payload {
+    /// Returns the entries of a snapshot or a page.
+    pub(crate) fn get_snapshot(&self) -> Option<&Snapshot> {
+        match self {
+            Self::SnapshotAnswer(snapshot) => Some(snapshot),
+            Self::SnapshotPage(page) => Some(&page.snapshot),
+            _ => None,
+        }
+    }
+
     fn is_answer(&self) -> bool {
-        matches!(self, Self::HeadAnswer(..) | Self::HolderAnswer(..) | Self::SnapshotAnswer(_) | Self::SurveyAnswer(..))
+        self.get_snapshot().is_some()
+            || matches!(self, Self::HeadAnswer(..) | Self::HolderAnswer(..) | Self::SurveyAnswer(..))
     }
 
     fn is_large(&self) -> bool {
-        matches!(self, Self::SnapshotAnswer(_) | Self::SurveyQuery(..))
+        self.get_snapshot().is_some() || matches!(self, Self::SurveyQuery(..))
     }
 }
 
@@ -76,19 +87,19 @@ impl Node {
         }
     }
 
-    /// Returns the work for a message that builds, scans or copies a large value, and 0 for any other.
+    /// Returns the work for a message that scans or copies a large value, and 0 for any other.
     fn estimate_routed_work(&self, message: &Routed) -> usize {
         let copy_count = message.destinations.len().min(self.links.len());
         let copy_work = || count_encoded_bytes(&message.payload) * copy_count / BYTES_PER_WORK_UNIT;
         let get_local_index = |owner| self.members.get_index(owner).filter(|_| message.destinations.contains(&self.id));
         match &message.payload {
-            Payload::SnapshotQuery(owner, _) => get_local_index(*owner).map_or(0, |index| {
-                let row_bytes = self.members[index].replica.row_bytes;
-                SNAPSHOT_SCAN_COUNT * self.estimate_scan_work(index) + row_bytes / BYTES_PER_WORK_UNIT
-            }),
             Payload::SnapshotAnswer(snapshot) => {
                 get_local_index(snapshot.owner).map_or_else(copy_work, |index| self.estimate_scan_work(index))
             }
+            // A repair scans the owner's rows for each page, and a recovery does not.
+            Payload::SnapshotPage(page) => get_local_index(page.snapshot.owner)
+                .filter(|index| *index != self.own_index)
+                .map_or_else(copy_work, |index| self.estimate_scan_work(index)),
             Payload::SurveyQuery(..) => copy_work(),
             _ => 0,
         }
@@ -100,7 +111,7 @@ impl Node {
             if work_units > 0 && !self.admit_work(connection, work_units) {
                 continue;
             }
-            if let Payload::SnapshotAnswer(snapshot) = &message.payload
+            if let Some(snapshot) = message.payload.get_snapshot()
                 && let Err(error) = snapshot.validate()
             {
                 self.reject_from_link(connection, error, &snapshot.entries);
@@ -130,8 +141,13 @@ impl Node {
             Payload::HolderQuery(incarnation) => self.handle_holder_query(source, incarnation),
             Payload::HolderAnswer(incarnation, held) => self.handle_holder_answer(source, incarnation, &held),
             Payload::Drain(drain) => self.recover_drain(drain),
-            Payload::SnapshotQuery(owner, seen) => self.handle_snapshot_query(source, owner, &seen),
-            Payload::SnapshotAnswer(snapshot) => self.handle_snapshot_answer(source, *snapshot),
+            Payload::SnapshotQuery(owner, request) => {
+                self.queue_snapshot_query(SnapshotQuery { source, owner, request })
+            }
+            Payload::SnapshotAnswer(snapshot) if snapshot.owner == self.id => self.handle_recovery_snapshot(*snapshot),
+            Payload::SnapshotAnswer(snapshot) => self.handle_repair_reply(source, &PageReply::Last(snapshot)),
+            Payload::SnapshotPage(page) if page.snapshot.owner == self.id => self.handle_recovery_page(source, *page),
+            Payload::SnapshotPage(page) => self.handle_repair_reply(source, &PageReply::Page(page)),
             Payload::SurveyQuery(survey, heads) => self.handle_survey_query(source, survey, heads),
             Payload::SurveyAnswer(survey, report) => {
                 self.events.push_back(Event::SurveyAnswer { survey, node: source, report: *report })

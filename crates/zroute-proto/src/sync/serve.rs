@@ -1,17 +1,21 @@
-//! Answers to fetch requests, built only as fast as each link drains.
+//! Answers to fetch requests, built only as fast as each link drains, and to snapshot queries.
+//!
+//! A reply is at most one page, and the request for the next joins the end of the queue, so owners take turns.
 
 use std::ops::Bound::{Excluded, Included, Unbounded};
 
 use zroute_table::MAX_OWNERS;
 
-use crate::data::snapshot::{Snapshot, SnapshotSorter, UnsortedSnapshot};
+use crate::data::label::NodeId;
+use crate::data::page::{PageReply, PageRequest};
+use crate::data::snapshot::Snapshot;
 use crate::data::version_set::VersionSet;
 use crate::link::Direction;
 use crate::membership::member::Member;
 use crate::network::{Channel, ConnectionId, Network};
 use crate::node::Node;
 use crate::timers::{Timer, millis};
-use crate::wire::{FetchReply, FetchRequest, Message, MessageEncoder};
+use crate::wire::{FetchReply, FetchRequest, Message, Payload};
 
 /// Work for one message, in bytes of entries. It bounds the time that either end spends on it.
 const MESSAGE_WORK_BYTES: usize = 96 << 10;
@@ -24,16 +28,14 @@ const TRANSPORT_QUEUE_BYTES: usize = 128 << 10;
 const MAX_QUEUED_RANGES: usize = 1 << 20;
 /// No further reply is built for a link while its neighbor has not consumed this many bytes of snapshots.
 pub(super) const REPLY_WINDOW_BYTES: usize = 4 << 20;
-/// The snapshot of an owner with more rows is sorted and compressed in separate slices.
-const MAX_UNSLICED_ROWS: usize = 4096;
+/// Snapshot queries that wait for their turn. Further ones are dropped, and their senders retry.
+const MAX_QUEUED_QUERIES: usize = 32;
 
-/// A [`Message::FetchReplies`] with one snapshot. Only copying its entries from the table must be one step.
 #[derive(Debug)]
-pub(super) enum LargeReply {
-    Copied(UnsortedSnapshot),
-    Sorting(SnapshotSorter),
-    Sorted(Box<Snapshot>),
-    Encoding(MessageEncoder),
+pub(super) struct SnapshotQuery {
+    pub source: NodeId,
+    pub owner: NodeId,
+    pub request: PageRequest,
 }
 
 impl Node {
@@ -52,36 +54,8 @@ impl Node {
         }
     }
 
-    /// Takes one step. Returns `None` once the message has been sent.
-    fn advance_large_reply(
-        &mut self,
-        network: &mut dyn Network,
-        connection: ConnectionId,
-        reply: LargeReply,
-    ) -> Option<LargeReply> {
-        match reply {
-            LargeReply::Copied(snapshot) => Some(LargeReply::Sorting(SnapshotSorter::new(snapshot))),
-            LargeReply::Sorting(mut sorter) => Some(match sorter.move_entries(MAX_UNSLICED_ROWS) {
-                true => LargeReply::Sorted(Box::new(sorter.finish())),
-                false => LargeReply::Sorting(sorter),
-            }),
-            LargeReply::Sorted(snapshot) => {
-                self.charge_reply_window(connection, &snapshot);
-                let capacity_bytes = snapshot.count_bytes();
-                let message = Message::FetchReplies(vec![(snapshot.owner, FetchReply::Snapshot(snapshot))]);
-                Some(LargeReply::Encoding(MessageEncoder::new(&message, capacity_bytes)))
-            }
-            LargeReply::Encoding(mut encoder) => {
-                if !encoder.compress_frame() {
-                    return Some(LargeReply::Encoding(encoder));
-                }
-                network.send_message(connection, Channel::Sync, encoder.finish());
-                None
-            }
-        }
-    }
-
-    pub(crate) fn handle_fetch_requests(&mut self, connection: ConnectionId, requests: Vec<FetchRequest>) {
+    pub(crate) fn handle_fetch_requests(&mut self, connection: ConnectionId, mut requests: Vec<FetchRequest>) {
+        requests.sort_by_key(|request| self.members.get(request.owner).map(|member| member.replica.row_bytes));
         let Some(link) = self.links.get_mut(&connection) else { return };
         if link.get_direction() == Some(Direction::Up) {
             for index in requests.iter().filter_map(|request| self.members.get_index(request.owner)) {
@@ -90,8 +64,12 @@ impl Node {
         }
         // An honest neighbor has at most one request per owner outstanding.
         let room = MAX_OWNERS.saturating_sub(link.fetch_queue.len());
-        let count_ranges =
-            |request: &FetchRequest| request.seen.versions.get_ranges().len() + request.missing.get_ranges().len();
+        let count_ranges = |request: &FetchRequest| {
+            [&request.seen.versions, &request.missing, &request.page.skipped]
+                .map(|set| set.get_ranges().len())
+                .iter()
+                .sum::<usize>()
+        };
         let mut range_count: usize = link.fetch_queue.iter().map(count_ranges).sum();
         link.fetch_queue.extend(requests.into_iter().take(room).take_while(|request| {
             range_count += count_ranges(request);
@@ -100,12 +78,11 @@ impl Node {
         self.timers.schedule(Timer::Serve, self.now);
     }
 
-    /// Sends one message, on the next link in turn that has requests and room.
+    /// Answers one query, and sends one message on the next link in turn that has requests and room.
     pub(crate) fn serve_fetch_requests(&mut self, network: &mut dyn Network) {
-        if let Some((connection, reply)) = self.sync.large_reply.take() {
-            self.sync.large_reply =
-                self.advance_large_reply(network, connection, reply).map(|reply| (connection, reply));
-            return self.timers.schedule(Timer::Serve, self.now);
+        if let Some(query) = self.sync.snapshot_queries.pop_front() {
+            self.answer_snapshot_query(query);
+            self.timers.schedule(Timer::Serve, self.now);
         }
         let last = self.sync.served_link.unwrap_or(ConnectionId(u64::MAX));
         let in_turn =
@@ -126,19 +103,14 @@ impl Node {
             && let Some(request) = self.links.get_mut(&connection).and_then(|link| link.fetch_queue.pop_front())
         {
             work_bytes += REPLY_BYTES;
-            match self.copy_requested_entries(&request) {
-                Ok(snapshot) if snapshot.held.len() > MAX_UNSLICED_ROWS => {
-                    self.sync.large_reply = Some((connection, LargeReply::Copied(snapshot)));
-                    break;
-                }
-                Ok(snapshot) => {
-                    work_bytes += snapshot.entries.len() + SCANNED_ROW_BYTES * snapshot.held.len();
-                    let snapshot = Box::new(snapshot.sort());
-                    self.charge_reply_window(connection, &snapshot);
-                    replies.push((request.owner, FetchReply::Snapshot(snapshot)));
-                }
-                Err(refusal) => replies.push((request.owner, refusal)),
+            let reply = self.build_fetch_reply(&request);
+            if let Some(snapshot) = reply.get_snapshot() {
+                let row_count =
+                    self.members.get(request.owner).map_or(0, |member| self.store.table.get_row_count(member.index));
+                work_bytes += snapshot.entries.len() + SCANNED_ROW_BYTES * row_count;
+                self.charge_reply_window(connection, snapshot);
             }
+            replies.push((request.owner, reply));
         }
         if let Some(link) = self.links.get_mut(&connection).filter(|link| link.fetch_queue.is_empty()) {
             link.fetch_queue = Default::default();
@@ -150,27 +122,53 @@ impl Node {
         self.timers.schedule(Timer::Serve, self.now);
     }
 
-    /// Returns the requested snapshot, or the reply that says why there is none.
-    fn copy_requested_entries(&self, request: &FetchRequest) -> Result<UnsortedSnapshot, FetchReply> {
-        let Some(member) = self.members.get(request.owner) else { return Err(FetchReply::Unavailable) };
+    fn build_fetch_reply(&self, request: &FetchRequest) -> FetchReply {
+        let Some(member) = self.members.get(request.owner) else { return FetchReply::Unavailable };
         let (replica, seen) = (&member.replica, &request.seen);
         let is_later_epoch = replica.epoch.start > seen.epoch;
         let has_missing_versions = || request.missing.difference(&seen.versions).intersects(&replica.versions);
-        if member.staged_bytes > 0 {
-            Err(FetchReply::InProgress)
+        if member.staged_bytes > 0 && request.page.skipped.is_empty() {
+            FetchReply::InProgress
         } else if !member.can_serve()
             || !(is_later_epoch || (replica.epoch.start == seen.epoch && has_missing_versions()))
         {
-            Err(self.describe_fetch(member.index))
+            self.describe_fetch(member.index)
         } else if is_later_epoch && !replica.versions.is_superset(&seen.versions) {
-            Err(FetchReply::RequesterIsAhead(replica.epoch.start))
+            FetchReply::RequesterIsAhead(replica.epoch.start)
         } else {
-            Ok(replica.copy_entries(&self.store, &seen.versions, replica.get_watermark()))
+            let mut skipped = seen.versions.clone();
+            skipped.insert_all(&request.page.skipped);
+            match self.build_page(member, &skipped, request.page.max_bytes) {
+                PageReply::Page(page) => FetchReply::Page(page),
+                PageReply::Last(snapshot) => FetchReply::Snapshot(snapshot),
+            }
         }
     }
 
-    /// Builds a snapshot for a peer. Tombstones below the watermark are implied by the version set.
-    pub(super) fn build_peer_snapshot(&self, member: &Member, seen: &VersionSet) -> Box<Snapshot> {
-        Box::new(member.replica.build_snapshot(&self.store, seen, member.replica.get_watermark()))
+    pub(super) fn queue_snapshot_query(&mut self, query: SnapshotQuery) {
+        let queries = &mut self.sync.snapshot_queries;
+        queries.retain(|queued| queued.source != query.source);
+        if queries.len() < MAX_QUEUED_QUERIES {
+            queries.push_back(query);
+            self.timers.schedule(Timer::Serve, self.now);
+        }
+    }
+
+    fn answer_snapshot_query(&mut self, SnapshotQuery { source, owner, request }: SnapshotQuery) {
+        // A replica that is ahead shares its state with the owner alone.
+        let can_answer = |member: &&Member| {
+            !member.is_partly_applied() && (member.can_serve() || (source == owner && member.accepts_rows()))
+        };
+        if let Some(member) = self.members.get(owner).filter(can_answer) {
+            let payload = match self.build_page(member, &request.skipped, request.max_bytes) {
+                PageReply::Page(page) => Payload::SnapshotPage(page),
+                PageReply::Last(snapshot) => Payload::SnapshotAnswer(snapshot),
+            };
+            self.send_routed(&[source], payload);
+        }
+    }
+
+    fn build_page(&self, member: &Member, skipped: &VersionSet, max_bytes: u32) -> PageReply {
+        member.replica.build_page(&self.store, skipped, self.config.page_limits.max_page_bytes.min(max_bytes as usize))
     }
 }

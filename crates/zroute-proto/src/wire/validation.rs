@@ -2,7 +2,7 @@
 
 use zroute_table::MAX_OWNERS;
 
-use super::{Message, NOTICE_KIND, OwnerHead, Payload, Routed};
+use super::{FetchReply, Message, NOTICE_KIND, OwnerHead, Payload, Routed};
 use crate::budgets::count_encoded_bytes;
 use crate::rejection::{InputError, RejectionReason};
 
@@ -45,6 +45,7 @@ impl Routed {
         check_limit("destinations", self.destinations.len(), if is_multicast { MAX_OWNERS } else { 1 })?;
         match &self.payload {
             Payload::HeadAnswer(_, head) => head.validate(),
+            Payload::SnapshotPage(page) => page.validate_sets(),
             Payload::SurveyQuery(_, heads) => {
                 check_limit("heads in a survey", heads.len(), MAX_OWNERS)?;
                 let range_count = heads.iter().map(|head| head.coverage.versions.get_ranges().len()).sum();
@@ -62,6 +63,10 @@ impl Message {
     pub(super) fn validate(&self) -> Result<(), InputError> {
         match self {
             Self::HeadReplies(replies) => replies.iter().try_for_each(|(.., head)| head.validate()),
+            Self::FetchReplies(replies) => replies.iter().try_for_each(|(_, reply)| match reply {
+                FetchReply::Page(page) => page.validate_sets(),
+                _ => Ok(()),
+            }),
             Self::Routed(messages) => messages.iter().try_for_each(Routed::validate),
             _ => Ok(()),
         }

@@ -8,16 +8,18 @@ use arbitrary::{Arbitrary, Unstructured};
 use bytes::Bytes;
 use zroute_proto::limits::VERSION_LIMIT;
 use zroute_proto::wire::*;
-use zroute_proto::{Change, Content, Coverage, Epoch, NodeId, Snapshot, TransactionHeader, VersionSet};
+use zroute_proto::{
+    Change, Content, Coverage, Epoch, NodeId, Page, PageRequest, Snapshot, TransactionHeader, Usage, VersionSet,
+};
 
 use crate::fixture::{EPOCH, NAMES, get_address, get_region};
-use crate::inputs::{create_snapshot, encode_changes};
+use crate::inputs::{create_snapshot, create_upsert, encode_changes};
 
 pub(crate) const DATAGRAM_KINDS: u8 = 4;
 pub(crate) const NOTICE_KINDS: u8 = 3;
 pub(crate) const MESSAGE_KINDS: u8 = 15;
-pub(crate) const PAYLOAD_KINDS: u8 = 11;
-pub(crate) const REPLY_KINDS: u8 = 5;
+pub(crate) const PAYLOAD_KINDS: u8 = 12;
+pub(crate) const REPLY_KINDS: u8 = 6;
 const ROW_IDS: [&str; 6] = ["a", "b", "c", "d", "e", "f"];
 
 pub(crate) struct Generator<'a> {
@@ -243,6 +245,22 @@ impl<'a> Generator<'a> {
         Part { position, part_count, content, ..part }
     }
 
+    fn draw_page(&mut self, owner: NodeId) -> Box<Page> {
+        let mut snapshot = *self.draw_snapshot(owner);
+        if !self.draw_is_invalid() {
+            let first_version = self.draw_versions().get_end().clamp(1, 1 << 40);
+            let entry = create_snapshot(owner, first_version, &[create_upsert("a", zroute_table::State::Running, 1)]);
+            snapshot.versions.insert_all(&entry.versions);
+            snapshot = Snapshot { epoch: snapshot.epoch, versions: snapshot.versions, ..entry };
+        }
+        let owner_usage = Usage { row_count: self.draw_number() as usize, byte_count: self.draw_number() as usize };
+        Box::new(Page { covered: snapshot.sent.clone(), snapshot, owner_usage })
+    }
+
+    fn draw_page_request(&mut self) -> PageRequest {
+        PageRequest { skipped: self.draw_versions(), max_bytes: self.draw_number() as u32 }
+    }
+
     fn draw_reply(&mut self, kind: u8) -> (NodeId, FetchReply) {
         let owner = self.draw_id();
         let reply = match kind {
@@ -250,7 +268,8 @@ impl<'a> Generator<'a> {
             1 => FetchReply::Unavailable,
             2 => FetchReply::InProgress,
             3 => FetchReply::RequesterIsAhead(self.draw_number()),
-            _ => FetchReply::Incoming,
+            4 => FetchReply::Incoming,
+            _ => FetchReply::Page(self.draw_page(owner)),
         };
         (owner, reply)
     }
@@ -262,12 +281,16 @@ impl<'a> Generator<'a> {
             1 => Payload::HeadAnswer(self.draw_nonce(), self.draw_owner_head()),
             2 => Payload::Ahead(self.draw_coverage()),
             3 => Payload::Quarantined(self.draw_coverage()),
-            4 => Payload::SnapshotQuery(self.draw_id(), self.draw_versions()),
+            4 => Payload::SnapshotQuery(self.draw_id(), self.draw_page_request()),
             5 => {
                 let owner = self.draw_id();
                 Payload::SnapshotAnswer(self.draw_snapshot(owner))
             }
             6 => Payload::SurveyQuery(self.draw_number(), self.draw_list(Self::draw_head)),
+            11 => {
+                let owner = self.draw_id();
+                Payload::SnapshotPage(self.draw_page(owner))
+            }
             8 => Payload::Drain(self.draw_drain()),
             9 => Payload::HolderQuery(self.draw_number()),
             10 => Payload::HolderAnswer(self.draw_number(), self.draw_coverage()),
@@ -307,6 +330,7 @@ impl<'a> Generator<'a> {
             3 => Message::Entries(self.draw_list(Self::draw_entry)),
             4 => Message::Notice(self.draw_item()),
             5 => Message::FetchRequests(self.draw_list(|generator| FetchRequest {
+                page: generator.draw_page_request(),
                 owner: generator.draw_id(),
                 seen: generator.draw_coverage(),
                 missing: generator.draw_versions(),

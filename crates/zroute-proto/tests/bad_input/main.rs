@@ -7,6 +7,7 @@ mod golden;
 mod inputs;
 mod large_writes;
 mod log;
+mod pages;
 mod parts;
 mod quarantine;
 mod requests;

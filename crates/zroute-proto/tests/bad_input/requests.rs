@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use zroute_proto::wire::{FetchReply, FetchRequest, Head, Message, Notice, Payload, Routed};
-use zroute_proto::{Channel, ConnectionId, Coverage, Epoch, NodeId, VersionSet};
+use zroute_proto::{Channel, ConnectionId, Coverage, Epoch, NodeId, PageRequest, VersionSet};
 
 use crate::fixture::{EPOCH, FAULTY, Fixture, HEALTHY, NAMES, NODE, create_entry, create_transaction, get_id};
 use crate::inputs::{create_ids, create_snapshot, create_upserts};
@@ -27,7 +27,10 @@ fn count_sent_messages(fixture: &mut Fixture, receiver: usize, predicate: fn(&Me
 fn repeated_snapshot_queries_get_few_answers_and_another_neighbor_gets_its_own() {
     let mut fixture = Fixture::start();
     fixture.write_rows(&create_ids("i", 20_000));
-    let query = Payload::SnapshotQuery(get_id(NODE), (EPOCH..EPOCH + 20_000).into());
+    let query = Payload::SnapshotQuery(
+        get_id(NODE),
+        PageRequest { skipped: (EPOCH..EPOCH + 20_000).into(), ..PageRequest::default() },
+    );
     let is_answer = |message: &Message| matches!(message, Message::Routed(routed) if matches!(routed[0].payload, Payload::SnapshotAnswer(_)));
     fixture.send_routed(FAULTY, NODE, query.clone(), 2000);
     assert!((1..=100).contains(&count_sent_messages(&mut fixture, FAULTY, is_answer)));
@@ -118,7 +121,8 @@ fn requested_snapshots_are_not_limited() {
 #[test]
 fn queued_fetch_requests_are_bounded() {
     let (mut fixture, seen) = (Fixture::start(), create_fragmented_coverage(0));
-    let request = FetchRequest { owner: get_id(NODE), seen, missing: VersionSet::default() };
+    let request =
+        FetchRequest { owner: get_id(NODE), seen, missing: VersionSet::default(), page: PageRequest::default() };
     let message = Message::FetchRequests(vec![request; 20]).encode();
     let retained_bytes =
         measure_retained_bytes(|| (0..30).for_each(|_| fixture.send_bytes(FAULTY, Channel::Control, message.clone())));

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use zroute_proto::wire::{FetchReply, FetchRequest, Message, Payload};
-use zroute_proto::{Coverage, NodeId, RejectionReason, Snapshot};
+use zroute_proto::{Coverage, NodeId, PageRequest, RejectionReason, Snapshot};
 
 use crate::fixture::{EPOCH, FAULTY, Fixture, HEALTHY, NODE, create_entry, get_id};
 use crate::inputs::{create_ids, create_snapshot, create_upserts};
@@ -41,9 +41,7 @@ fn start_partial_merge() -> Fixture {
 
 fn count_sent_snapshots(fixture: &mut Fixture) -> usize {
     let count_snapshots = |(_, message): (usize, Message)| match message {
-        Message::FetchReplies(replies) => {
-            replies.iter().filter(|(_, reply)| matches!(reply, FetchReply::Snapshot(_))).count()
-        }
+        Message::FetchReplies(replies) => replies.iter().filter(|(_, reply)| reply.get_snapshot().is_some()).count(),
         Message::Routed(routed) => {
             routed.iter().filter(|one| matches!(one.payload, Payload::SnapshotAnswer(_))).count()
         }
@@ -75,7 +73,12 @@ fn first_snapshot_is_stored_in_slices_and_its_versions_are_claimed_last() {
 #[test]
 fn partly_stored_snapshot_is_not_served() {
     let (mut fixture, owner) = (start_partial_merge(), NodeId::from_name(OWNER));
-    let request = FetchRequest { owner, seen: Coverage::default(), missing: (EPOCH..EPOCH + 1).into() };
+    let request = FetchRequest {
+        owner,
+        seen: Coverage::default(),
+        missing: (EPOCH..EPOCH + 1).into(),
+        page: PageRequest::default(),
+    };
     fixture.send_message(FAULTY, &Message::FetchRequests(vec![request]));
     assert_eq!(count_sent_snapshots(&mut fixture), 0);
 }
@@ -101,7 +104,12 @@ fn large_snapshot_with_a_bad_checksum_stores_no_row() {
 fn snapshots_wait_until_the_neighbor_has_consumed_earlier_ones() {
     let mut fixture = Fixture::start();
     fixture.write_rows(&create_ids("i", ROW_COUNT));
-    let request = FetchRequest { owner: get_id(NODE), seen: Coverage::default(), missing: (EPOCH..EPOCH + 1).into() };
+    let request = FetchRequest {
+        owner: get_id(NODE),
+        seen: Coverage::default(),
+        missing: (EPOCH..EPOCH + 1).into(),
+        page: PageRequest { max_bytes: u32::MAX, ..PageRequest::default() },
+    };
     fixture.send_message(FAULTY, &Message::FetchRequests(vec![request.clone(); 40]));
     let window_count = count_sent_snapshots(&mut fixture);
     assert!((2..20).contains(&window_count), "{window_count} snapshots were sent");

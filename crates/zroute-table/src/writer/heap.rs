@@ -22,7 +22,7 @@ use super::{
 use crate::{
     CapacityError,
     layout::{Span, header},
-    shared_memory::{Memory, MemoryWriter, WORD_BYTES},
+    shared_memory::{MAX_WORD_COUNT, Memory, MemoryWriter, WORD_BYTES},
 };
 
 /// A file grows by whole steps of 256 KiB.
@@ -138,6 +138,22 @@ impl Heap {
             + self.free_space.get_private_bytes()
             + self.cache.get_private_bytes()
             + self.retired.capacity() * size_of::<(u32, u32)>()
+    }
+
+    pub(super) fn get_live_bytes(&self) -> usize {
+        (self.live_word_count + self.record_map.count) * WORD_BYTES
+    }
+
+    pub(super) fn measure_capacity(&self) -> usize {
+        let statistics = self.memory.get_memory().get_file().and_then(|file| rustix::fs::fstatvfs(file).ok());
+        // A file system without a size, such as a ramfs, reports no blocks.
+        let free_bytes = statistics
+            .filter(|statistics| statistics.f_blocks > 0)
+            .map(|statistics| statistics.f_bavail.saturating_mul(statistics.f_frsize));
+        let free_words = free_bytes.map_or(MAX_WORD_COUNT, |byte_count| byte_count as usize / WORD_BYTES);
+        let word_count = self.memory.get_words().len();
+        let limit = self.max_word_count.unwrap_or(MAX_WORD_COUNT).min(MAX_WORD_COUNT);
+        (word_count + free_words).min(limit).max(word_count) * WORD_BYTES
     }
 
     /// Makes room for `word_count` words of records and trie nodes, and for arrays of `array_word_count` words.

@@ -197,6 +197,16 @@ impl Writer {
         self.heap.get_used_bytes() + self.rows.get_private_bytes()
     }
 
+    /// Returns the bytes of the file that are not free for reuse.
+    pub fn get_live_bytes(&self) -> usize {
+        self.heap.get_live_bytes()
+    }
+
+    /// Returns the size to which the file can grow, given the free space of its file system. It makes a system call.
+    pub fn measure_capacity(&self) -> usize {
+        self.heap.measure_capacity()
+    }
+
     /// Returns a counter that rises with every change that a lookup could observe.
     pub fn get_mutation_count(&self) -> u64 {
         self.tries.commit_sequence + self.heap.memory.load(header::TOPOLOGY_SEQUENCE)

@@ -4,6 +4,7 @@ mod access;
 mod configuration;
 mod connections;
 mod diagnostics;
+mod fair_share;
 mod faulty_peer;
 mod harness;
 mod invalid_writes;

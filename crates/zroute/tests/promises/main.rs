@@ -7,6 +7,7 @@ mod command;
 mod faults;
 mod harness;
 mod history;
+mod large_owners;
 mod load;
 mod restarts;
 mod runbook;

@@ -16,6 +16,8 @@ use crate::{Action, ClientWrite, HostIndex, Random};
 const SELECTED_LAST_DIGIT: u64 = 7;
 /// Distinguishes the random stream of the large writes from that of the rest of the scenario.
 const STREAM_MASK: u64 = 0x9e37_79b9_7f4a_7c15;
+/// About what a row without padding counts toward a page.
+const ROW_BYTES: usize = 60;
 /// Faults that can break a transfer. They are valid in combination with any other kind and any retention period.
 const INTERRUPTIONS: [FaultKind; 7] = [
     FaultKind::Restart,
@@ -68,6 +70,21 @@ impl RandomScenario {
             time += self.draw_duration(0.001, 8.0);
         }
         self.random = scenario_random;
+    }
+
+    /// In every third seed, makes the largest owner's snapshot take several pages, so that those meet every fault.
+    pub(super) fn limit_page_size(&mut self) {
+        let estimate_bytes = |(_, action): &(Duration, Action)| match action {
+            Action::Write(_, ClientWrite::Padded { keys, padding_bytes, .. }) => {
+                keys.len() * (ROW_BYTES + padding_bytes)
+            }
+            Action::Write(_, ClientWrite::Changes(changes)) => changes.len() * ROW_BYTES,
+            _ => 0,
+        };
+        if self.options.seed % 3 == 1 {
+            let largest_bytes = self.schedule.iter().map(estimate_bytes).fold(KEYS_PER_OWNER * ROW_BYTES, usize::max);
+            self.options.page_limits.max_page_bytes = largest_bytes / 3;
+        }
     }
 
     /// Adds small writes of `owner` from `start` on, which overtake its large transaction or snapshot.

@@ -143,6 +143,7 @@ impl RandomScenario {
         if Self::has_large_writes(seed) {
             scenario.add_large_writes(&targets, &kinds, fault_period);
         }
+        scenario.limit_page_size();
         scenario.schedule.sort_by_key(|(time, _)| *time);
         scenario
     }

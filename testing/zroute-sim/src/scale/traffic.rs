@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use zroute_proto::Channel;
-use zroute_proto::wire::{Datagram, FetchReply, Message, NOTICE_KIND, split_items};
+use zroute_proto::wire::{Datagram, Message, NOTICE_KIND, split_items};
 
 use crate::network::Input;
 
@@ -60,8 +60,7 @@ impl TrafficMeter {
                 add_bytes(get_message_kind(&message), bytes.len());
                 if let (Message::FetchReplies(replies), Some(count)) = (message, self.entry_counts.get_mut(direction)) {
                     for (_, reply) in replies {
-                        *count +=
-                            if let FetchReply::Snapshot(snapshot) = reply { snapshot.sent.count_versions() } else { 0 };
+                        *count += reply.get_snapshot().map_or(0, |snapshot| snapshot.sent.count_versions());
                     }
                 }
             }

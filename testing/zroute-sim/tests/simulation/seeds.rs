@@ -21,7 +21,9 @@ fn fixed_seeds_violate_no_promise() {
 fn fixed_seeds_of_two_cores_reach_parts_offers_and_sliced_merges() {
     let seeds: Vec<_> = (0..2 * SEEDS_PER_CORE).filter(|&seed| RandomScenario::has_large_writes(seed)).collect();
     let reports: Vec<_> = seeds.into_par_iter().map(|seed| run_seed(seed, false).unwrap()).collect();
-    for (name, min_seed_count) in [("assembled_transactions", 18), ("requested_bulk_items", 3), ("sliced_merges", 3)] {
+    for (name, min_seed_count) in
+        [("assembled_transactions", 18), ("requested_bulk_items", 3), ("sliced_merges", 3), ("merged_pages", 3)]
+    {
         let seed_count = reports.iter().filter(|report| report.counter_totals[name] > 0).count();
         assert!(seed_count >= min_seed_count, "{name} is above zero in {seed_count} of {} seeds", reports.len());
     }

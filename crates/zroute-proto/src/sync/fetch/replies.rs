@@ -5,10 +5,11 @@ use std::time::Duration;
 use zroute_table::OwnerIndex;
 
 use crate::data::label::NodeId;
-use crate::data::snapshot::Snapshot;
+use crate::data::page::PageReply;
 use crate::network::ConnectionId;
 use crate::node::Node;
-use crate::timers::{NEVER, millis};
+use crate::sync::merge_queue::MergeOutcome;
+use crate::timers::{NEVER, Timer, millis};
 use crate::wire::FetchReply;
 
 /// `InProgress` replies that do not count as attempts. The bound ends waits in a cycle.
@@ -21,40 +22,50 @@ impl Node {
             let index = self.members.get_index(owner).filter(|index| *index != self.own_index);
             match (index, reply) {
                 (Some(index), FetchReply::Snapshot(snapshot)) if snapshot.owner == owner => {
-                    self.handle_fetched_snapshot(connection, index, snapshot)
+                    self.handle_fetched_entries(connection, index, PageReply::Last(snapshot))
+                }
+                (Some(index), FetchReply::Page(page)) if page.snapshot.owner == owner => {
+                    self.handle_fetched_entries(connection, index, PageReply::Page(page))
                 }
                 (_, FetchReply::Snapshot(snapshot)) => self.acknowledge_snapshot(connection, &snapshot),
+                (_, FetchReply::Page(page)) => self.acknowledge_snapshot(connection, &page.snapshot),
                 (Some(index), reply) => self.handle_refusal(connection, index, &reply),
                 (None, _) => {}
             }
         }
     }
 
-    fn handle_fetched_snapshot(&mut self, connection: ConnectionId, index: OwnerIndex, snapshot: Box<Snapshot>) {
-        let Some(fetch) = self.sync.fetches.get_mut(&index).filter(|fetch| fetch.is_in_flight(connection)) else {
-            self.acknowledge_snapshot(connection, &snapshot);
-            // A reply that arrives after its request was sent elsewhere is as good as any.
-            if self.admit_work(connection, self.estimate_scan_work(index)) {
-                self.merge_snapshot(connection, index, &snapshot);
-            }
-            return;
-        };
-        (fetch.is_merging, fetch.due_at) = (true, NEVER);
-        if self.sync.merges.is_full() {
-            self.acknowledge_snapshot(connection, &snapshot);
-            let has_merged = self.merge_snapshot(connection, index, &snapshot);
-            self.complete_merge(index, has_merged);
-        } else {
-            self.queue_snapshot(connection, index, snapshot);
+    fn handle_fetched_entries(&mut self, connection: ConnectionId, index: OwnerIndex, reply: PageReply) {
+        if let Some(fetch) = self.sync.fetches.get_mut(&index).filter(|fetch| fetch.is_in_flight(connection)) {
+            (fetch.is_merging, fetch.due_at) = (true, NEVER);
+            return self.queue_reply(connection, index, reply);
+        }
+        self.acknowledge_snapshot(connection, reply.get_snapshot());
+        // A whole snapshot that arrives after its request was sent elsewhere is as good as any.
+        if let PageReply::Last(snapshot) = reply
+            && self.sync.transfers.get(index).is_none()
+            && self.admit_work(connection, self.estimate_scan_work(index))
+        {
+            self.merge_snapshot(connection, index, &snapshot);
         }
     }
 
-    /// Continues the fetch whose snapshot has been merged or dropped.
-    pub(in crate::sync) fn complete_merge(&mut self, index: OwnerIndex, has_merged: bool) {
+    /// Continues the fetch whose reply has been merged, kept or dropped.
+    pub(in crate::sync) fn complete_merge(&mut self, index: OwnerIndex, outcome: MergeOutcome) {
         let Some(fetch) = self.sync.fetches.get_mut(&index) else { return };
         (fetch.in_flight, fetch.is_merging, fetch.due_at) = (None, false, self.now);
-        if !has_merged {
-            fetch.back_off(self.now);
+        if let Some(transfer) = self.sync.transfers.get(index) {
+            // The fetch must outlast its transfer.
+            fetch.target.extend(&transfer.basis);
+            fetch.trim_targets(&self.members[index].replica.versions);
+        }
+        match outcome {
+            MergeOutcome::Merged => {}
+            MergeOutcome::Refused => fetch.back_off(self.now),
+            MergeOutcome::Continued(connection) => {
+                (fetch.page_source, fetch.attempt_count, fetch.wait_count) = (Some(connection), 1, 0);
+                self.timers.schedule(Timer::Fetch, self.now);
+            }
         }
         let due_at = fetch.due_at;
         self.schedule_fetch_pass(due_at);

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use rustix::process::Signal;
 use zroute_proto::limits::MAX_TRANSACTION_CHANGES;
 use zroute_proto::wire::{FetchReply, Message, Payload, Routed};
-use zroute_proto::{Channel, NodeId, TransactionHeader, VersionSet};
+use zroute_proto::{Channel, NodeId, PageRequest, TransactionHeader};
 use zroute_table::State;
 
 use self::fleet::Fleet;
@@ -75,7 +75,7 @@ async fn malformed_oversized_and_over_compressed_input_is_quarantined_within_the
     let (bomb, understated_bomb) = (create_block(&zeros, zeros.len(), 0), create_block(&zeros, 100_000, 0));
     drop(zeros);
     let owner = NodeId::from_name(NAME);
-    let long_list = Message::FetchReplies(vec![(owner, FetchReply::Unavailable); 14_000_000]).encode();
+    let long_list = Message::FetchReplies(vec![(owner, FetchReply::Unavailable); 2_200_000]).encode();
     let snapshot =
         create_snapshot(owner, 1, &[create_upsert("a", State::Running, 1), create_upsert("A", State::Running, 1)]);
     let payload = Payload::SnapshotAnswer(Box::new(snapshot));
@@ -128,7 +128,7 @@ fn create_endless_input(index: u64) -> Input {
         }
         3 => (Some(Channel::Sync), Bytes::new()),
         _ => {
-            let payload = Payload::SnapshotQuery(target, VersionSet::default());
+            let payload = Payload::SnapshotQuery(target, PageRequest { max_bytes: u32::MAX, ..PageRequest::default() });
             let query = Routed { source, destinations: vec![target].into(), hop_count: 0, payload };
             (Some(Channel::Control), Message::Routed(vec![query; 20]).encode())
         }

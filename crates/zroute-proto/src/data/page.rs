@@ -1,0 +1,242 @@
+//! The pages in which a snapshot travels, and the receiver's record of them.
+//!
+//! The sender keeps no state. It answers each request from its rows at that moment: with a [`Page`] of the lowest
+//! versions that the receiver lacks, or with a [`Snapshot`] once the rest fits. That snapshot lists every version that
+//! the sender holds, so together with the pages it is the sender's state at one instant.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::change::Change;
+use super::replica::{PREFETCH_BATCH_ENTRIES, Replica};
+use super::snapshot::Snapshot;
+use super::store::Store;
+use super::version_set::{Coverage, VersionSet, deserialize_seen_versions};
+use crate::limits::{MAX_PAGE_BYTES, MAX_VERSION_RANGES, VERSION_LIMIT};
+use crate::rejection::{InputError, RejectionReason};
+use crate::storage::Usage;
+use crate::timers::{Time, millis};
+
+/// Size of a transfer's first page, and the least size of later ones.
+const MIN_PAGE_BYTES: usize = 32 << 10;
+/// Pages are sized to arrive within this time, which is how long another owner's reply waits behind one.
+const PAGE_TIME: Duration = millis(1000);
+/// A short burst says little about a link's rate, so a page is at most this many times the previous one.
+const MAX_PAGE_GROWTH: usize = 8;
+/// Upper bound on an entry's encoding besides its id, app and metadata.
+const ENTRY_OVERHEAD_BYTES: usize = 32;
+
+/// What a receiver asks for next.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PageRequest {
+    /// Versions whose entries the reply leaves out.
+    #[serde(deserialize_with = "deserialize_seen_versions")]
+    pub skipped: VersionSet,
+    /// Size of the entries in the reply, which has at least one. The sender lowers it to [`MAX_PAGE_BYTES`].
+    pub max_bytes: u32,
+}
+
+impl Default for PageRequest {
+    fn default() -> Self {
+        Self { skipped: VersionSet::default(), max_bytes: MIN_PAGE_BYTES as u32 }
+    }
+}
+
+/// Some entries of a snapshot that does not fit in one reply.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Page {
+    /// The entries. Its `held` lists only them.
+    pub snapshot: Snapshot,
+    /// Versions that the page accounts for. The sender holds no entry of one that is not in the page.
+    #[serde(deserialize_with = "deserialize_seen_versions")]
+    pub covered: VersionSet,
+    /// All of the owner's rows at the sender, so that a receiver refuses at once what cannot fit.
+    pub owner_usage: Usage,
+}
+
+impl Page {
+    /// Checks the sets against each other. [`Snapshot::validate`] checks the entries.
+    pub(crate) fn validate_sets(&self) -> Result<(), InputError> {
+        let Snapshot { versions, held, sent, .. } = &self.snapshot;
+        if sent.is_empty() || held != sent || !self.covered.is_superset(sent) || !versions.is_superset(&self.covered) {
+            return Err(RejectionReason::Malformed.with_detail("a page's version sets contradict each other"));
+        }
+        Ok(())
+    }
+}
+
+/// The answer to a [`PageRequest`].
+#[derive(Debug)]
+pub(crate) enum PageReply {
+    Page(Box<Page>),
+    Last(Box<Snapshot>),
+}
+
+impl PageReply {
+    pub(crate) fn get_snapshot(&self) -> &Snapshot {
+        match self {
+            Self::Page(page) => &page.snapshot,
+            Self::Last(snapshot) => snapshot,
+        }
+    }
+}
+
+/// A row or a tombstone that a page may hold.
+struct EntryKey<'a> {
+    version: u64,
+    id: &'a str,
+    byte_count: usize,
+}
+
+impl Replica {
+    /// Builds the reply for a peer. Tombstones below the watermark are implied by the version set.
+    pub(crate) fn build_page(&self, store: &Store, skipped: &VersionSet, max_bytes: usize) -> PageReply {
+        let Some((keys, end)) = self.select_page_keys(store, skipped, max_bytes.min(MAX_PAGE_BYTES)) else {
+            return PageReply::Last(Box::new(self.build_snapshot(store, skipped, self.get_watermark())));
+        };
+        let (mut entries, mut checksum) = (Vec::new(), 0u32);
+        for batch in keys.chunks(PREFETCH_BATCH_ENTRIES) {
+            store.table.prefetch_rows(batch.iter().map(|key| (self.index, key.id)));
+            for &EntryKey { version, id, .. } in batch {
+                let row = store.table.get_row(self.index, id);
+                let change = row.map_or(Change { id, content: None }, Change::from);
+                change.encode(&mut entries);
+                checksum = checksum
+                    .wrapping_add(row.map_or_else(|| change.compute_checksum(self.owner, version), |row| row.checksum));
+            }
+        }
+        let sent: VersionSet = keys.iter().map(|key| key.version).collect();
+        let (owner, epoch, versions, held) = (self.owner, self.epoch, self.versions.clone(), sent.clone());
+        PageReply::Page(Box::new(Page {
+            snapshot: Snapshot { owner, epoch, versions, held, sent, entries: entries.into(), checksum },
+            covered: self.versions.difference(skipped).difference(&(end..VERSION_LIMIT).into()),
+            owner_usage: Usage { row_count: store.table.get_row_count(self.index), byte_count: self.row_bytes },
+        }))
+    }
+
+    /// Returns the entries that fit in `max_bytes` and the version of the next one, or `None` if all fit.
+    fn select_page_keys<'a>(
+        &'a self,
+        store: &'a Store,
+        skipped: &VersionSet,
+        max_bytes: usize,
+    ) -> Option<(Vec<EntryKey<'a>>, u64)> {
+        let row_count = store.table.get_row_count(self.index);
+        if self.tombstones.is_empty() && self.row_bytes + row_count * ENTRY_OVERHEAD_BYTES <= max_bytes {
+            return None;
+        }
+        let create_key = |version, change: Change<'a>| EntryKey {
+            version,
+            id: change.id,
+            byte_count: change.count_bytes() + ENTRY_OVERHEAD_BYTES,
+        };
+        let rows = store.table.iter_rows(self.index).map(|row| create_key(row.version, row.into()));
+        let watermark = self.get_watermark();
+        let tombstones = self.tombstones.iter().filter(|(_, version)| **version >= watermark);
+        let keys = rows.chain(tombstones.map(|(id, version)| create_key(*version, Change { id, content: None })));
+        let mut keys: Vec<_> = keys.filter(|key| !skipped.contains(key.version)).collect();
+        let max_count = max_bytes / ENTRY_OVERHEAD_BYTES + 2;
+        if keys.len() > max_count {
+            keys.select_nth_unstable_by_key(max_count, |key| key.version);
+            keys.truncate(max_count);
+        }
+        keys.sort_unstable_by_key(|key| key.version);
+        let mut byte_count = keys.first()?.byte_count;
+        let count = 1 + keys[1..].iter().position(|key| {
+            byte_count += key.byte_count;
+            byte_count > max_bytes
+        })?;
+        let end = keys[count].version;
+        keys.truncate(count);
+        Some((keys, end))
+    }
+}
+
+/// The pages that a receiver has of one snapshot.
+#[derive(Debug, Default)]
+pub(crate) struct Transfer {
+    /// The state of the last page's sender. A sender that lacks part of it may hold entries which the pages left out.
+    pub basis: Coverage,
+    /// Versions that the pages account for.
+    pub received: VersionSet,
+    /// The pages that are not in the table.
+    pages: Vec<Snapshot>,
+    staged_bytes: usize,
+    page_bytes: usize,
+    requested_at: Time,
+}
+
+impl Transfer {
+    /// Returns whether `snapshot` can follow the pages so far.
+    pub(crate) fn is_continued_by(&self, snapshot: &Snapshot) -> bool {
+        snapshot.epoch.start >= self.basis.epoch && snapshot.versions.is_superset(&self.basis.versions)
+    }
+
+    /// Returns the request for the next page.
+    pub(crate) fn request_page(&mut self, now: Time) -> PageRequest {
+        (self.requested_at, self.page_bytes) = (now, self.page_bytes.max(MIN_PAGE_BYTES));
+        PageRequest { skipped: self.received.clone(), max_bytes: self.page_bytes as u32 }
+    }
+
+    /// Records that the entries of `covered` are staged or loaded, and sizes the next page by the time that they took.
+    ///
+    /// Returns false, and changes nothing, if that is no progress or leaves too many ranges.
+    pub(crate) fn record_page(&mut self, now: Time, covered: &VersionSet) -> bool {
+        let mut received = self.received.clone();
+        received.insert_all(covered);
+        if received == self.received || received.get_ranges().len() > MAX_VERSION_RANGES {
+            return false;
+        }
+        let factor = PAGE_TIME.div_duration_f64(now - self.requested_at).min(MAX_PAGE_GROWTH as f64);
+        let page_bytes = self.page_bytes.max(MIN_PAGE_BYTES) as f64 * factor;
+        (self.received, self.page_bytes) = (received, (page_bytes as usize).min(MAX_PAGE_BYTES));
+        true
+    }
+
+    pub(crate) fn stage_page(&mut self, page: Snapshot) {
+        self.staged_bytes += page.count_bytes();
+        self.pages.push(page);
+    }
+
+    pub(crate) fn get_staged_bytes(&self) -> usize {
+        self.staged_bytes
+    }
+
+    pub(crate) fn get_pages(&self) -> &[Snapshot] {
+        &self.pages
+    }
+
+    pub(crate) fn take_pages(&mut self) -> Vec<Snapshot> {
+        self.staged_bytes = 0;
+        std::mem::take(&mut self.pages)
+    }
+
+    /// Iterates over the staged entries that the sender of `last` still holds.
+    pub(crate) fn iter_held_entries<'a>(&'a self, last: &'a Snapshot) -> impl Iterator<Item = (u64, Change<'a>)> {
+        let entries = self.pages.iter().flat_map(Snapshot::iter_entries);
+        entries.filter(|(version, _)| last.held.contains(*version))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the size of the tenth page on a link with this rate.
+    fn get_settled_page_bytes(bytes_per_second: f64) -> u32 {
+        let (mut transfer, mut now) = (Transfer::default(), Time::ZERO);
+        for version in 0..10 {
+            now += Duration::from_secs_f64(f64::from(transfer.request_page(now).max_bytes) / bytes_per_second);
+            assert!(transfer.record_page(now, &(version..version + 1).into()));
+        }
+        transfer.request_page(now).max_bytes
+    }
+
+    #[test]
+    fn page_size_follows_the_rate_of_the_link() {
+        assert_eq!(get_settled_page_bytes(1e3), MIN_PAGE_BYTES as u32);
+        assert!((124_000..126_000).contains(&get_settled_page_bytes(125e3)));
+        assert_eq!(get_settled_page_bytes(1e9), MAX_PAGE_BYTES as u32);
+    }
+}

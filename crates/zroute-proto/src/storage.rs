@@ -1,0 +1,230 @@
+//! How much of the route table each owner may use.
+//!
+//! Any owner may grow while the whole table is below its limit. Beyond that, only an owner within its fair share may.
+//! The shares add up to at most the limit again, and on a small file system to a part of it which other owners
+//! leave free. So no owner within its share is refused because of the others.
+
+use std::ops::Add;
+
+use serde::{Deserialize, Serialize};
+use zroute_table::{MAX_ROWS, OwnerIndex};
+
+use crate::data::change::Change;
+use crate::limits::{MAX_OWNER_BYTES, MAX_OWNER_ROWS};
+use crate::node::Node;
+
+/// Bytes of the table that a row takes besides its id, app and metadata.
+const ROW_OVERHEAD_BYTES: usize = 64;
+/// One part in this many of the file system stays free for the copies that a commit makes.
+const WORKING_SPACE_DIVISOR: usize = 8;
+/// At least one part in this many of the remainder is kept for the fair shares.
+const HEADROOM_DIVISOR: usize = 7;
+
+/// A number of rows and their size.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Usage {
+    /// Number of rows.
+    pub row_count: usize,
+    /// Sum of their id, app and metadata lengths.
+    pub byte_count: usize,
+}
+
+impl Usage {
+    /// Sums the upserts among `changes`.
+    pub(crate) fn sum_upserts<'a>(changes: impl Iterator<Item = Change<'a>>) -> Self {
+        let upserts = changes.filter(|change| change.content.is_some());
+        upserts.map(|change| Self { row_count: 1, byte_count: change.count_bytes() }).fold(Self::default(), Self::add)
+    }
+
+    pub(crate) fn saturating_sub(self, other: Self) -> Self {
+        let row_count = self.row_count.saturating_sub(other.row_count);
+        Self { row_count, byte_count: self.byte_count.saturating_sub(other.byte_count) }
+    }
+
+    fn estimate_table_bytes(self) -> usize {
+        self.byte_count.saturating_add(self.row_count.saturating_mul(ROW_OVERHEAD_BYTES))
+    }
+}
+
+impl Add for Usage {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        let row_count = self.row_count.saturating_add(other.row_count);
+        Self { row_count, byte_count: self.byte_count.saturating_add(other.byte_count) }
+    }
+}
+
+/// Who applies the limits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Role {
+    Owner,
+    /// A receiver sees changes in any order, and may count other members, so its limits are a quarter higher.
+    Receiver,
+}
+
+impl Role {
+    fn scale_limit(self, limit: usize) -> usize {
+        limit.saturating_add(if self == Self::Receiver { limit / 4 } else { 0 })
+    }
+}
+
+/// A limit that a growth would exceed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Excess {
+    pub budget: &'static str,
+    pub total: usize,
+    pub limit: usize,
+}
+
+/// The use of the table and its limits, as they apply to one owner.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct StorageBudget {
+    owner: Usage,
+    table_rows: usize,
+    /// The table's memory, and the part of its file that is not free for reuse.
+    table_bytes: usize,
+    live_bytes: usize,
+    max_table_rows: usize,
+    max_table_bytes: usize,
+    /// The size to which the table's file can grow.
+    capacity_bytes: usize,
+    member_count: usize,
+}
+
+impl StorageBudget {
+    /// Counts the owner as it will be once its admitted changes are stored.
+    pub(crate) fn with_owner_usage(self, planned: Usage) -> Self {
+        Self { owner: planned, ..self.with_table_growth(planned.saturating_sub(self.owner)) }
+    }
+
+    fn with_table_growth(self, pending: Usage) -> Self {
+        Self {
+            table_rows: self.table_rows.saturating_add(pending.row_count),
+            table_bytes: self.table_bytes.saturating_add(pending.estimate_table_bytes()),
+            live_bytes: self.live_bytes.saturating_add(pending.estimate_table_bytes()),
+            ..self
+        }
+    }
+
+    /// Returns the part of `capacity` that is open to all owners, and one owner's fair share. Scaled for a receiver,
+    /// that part and all shares together fit in `capacity`.
+    fn divide_capacity(&self, limit: usize, capacity: usize) -> (usize, usize) {
+        let capacity = capacity / 5 * 4;
+        let open = limit.min(capacity - capacity / HEADROOM_DIVISOR);
+        (open, limit.min(capacity - open) / self.member_count)
+    }
+
+    /// Returns the limit that the owner would exceed if it grew by `added`.
+    pub(crate) fn find_excess(&self, role: Role, added: Usage) -> Option<Excess> {
+        let scale = |limit| role.scale_limit(limit);
+        let grown = self.with_owner_usage(self.owner + added);
+        let (adds_rows, adds_bytes) = (added.row_count > 0, added.byte_count > 0);
+        let (max_rows, row_share) = self.divide_capacity(self.max_table_rows, MAX_ROWS);
+        let capacity_bytes = self.capacity_bytes - self.capacity_bytes / WORKING_SPACE_DIVISOR;
+        let (max_live_bytes, byte_share) = self.divide_capacity(self.max_table_bytes, capacity_bytes);
+        let exceeds_row_share = grown.owner.row_count > scale(row_share);
+        let exceeds_byte_share = grown.owner.estimate_table_bytes() > scale(byte_share);
+        let limits = [
+            ("owner rows", adds_rows, grown.owner.row_count, scale(MAX_OWNER_ROWS)),
+            ("owner bytes", adds_bytes, grown.owner.byte_count, scale(MAX_OWNER_BYTES)),
+            ("table rows", adds_rows && exceeds_row_share, grown.table_rows, scale(max_rows)),
+            ("table bytes", adds_bytes && exceeds_byte_share, grown.table_bytes, scale(self.max_table_bytes)),
+            ("table space", adds_bytes && exceeds_byte_share, grown.live_bytes, scale(max_live_bytes)),
+        ];
+        let is_exceeded = |&(_, applies, total, limit): &(_, bool, usize, usize)| applies && total > limit;
+        limits.into_iter().find(is_exceeded).map(|(budget, _, total, limit)| Excess { budget, total, limit })
+    }
+}
+
+impl Node {
+    pub(crate) fn get_owner_usage(&self, index: OwnerIndex) -> Usage {
+        Usage { row_count: self.store.table.get_row_count(index), byte_count: self.members[index].replica.row_bytes }
+    }
+
+    pub(crate) fn get_storage_budget(&self, index: OwnerIndex) -> StorageBudget {
+        let budget = StorageBudget {
+            owner: self.get_owner_usage(index),
+            table_rows: self.store.table.get_total_row_count(),
+            table_bytes: self.store.table.get_used_bytes(),
+            live_bytes: self.store.table.get_live_bytes(),
+            max_table_rows: self.config.max_table_rows,
+            max_table_bytes: self.config.max_table_bytes,
+            capacity_bytes: self.store.capacity_bytes,
+            member_count: self.members.len(),
+        };
+        budget.with_table_growth(self.flooding.estimate_admitted_growth())
+    }
+
+    /// Returns the receiver's budget that another owner exceeds if it grows by `added`.
+    pub(crate) fn find_storage_excess(&self, index: OwnerIndex, added: Usage) -> Option<&'static str> {
+        self.get_storage_budget(index).find_excess(Role::Receiver, added).map(|excess| excess.budget)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    const MEMBER_COUNT: usize = 13;
+    const EMPTY: StorageBudget = StorageBudget {
+        owner: Usage { row_count: 0, byte_count: 0 },
+        table_rows: 0,
+        table_bytes: 0,
+        live_bytes: 0,
+        max_table_rows: 13_000,
+        max_table_bytes: 3 << 30,
+        capacity_bytes: usize::MAX,
+        member_count: MEMBER_COUNT,
+    };
+
+    fn create_rows(row_count: usize, row_bytes: usize) -> Usage {
+        Usage { row_count, byte_count: row_count * row_bytes }
+    }
+
+    fn find_budget(budget: StorageBudget, role: Role, added: Usage) -> Option<&'static str> {
+        budget.find_excess(role, added).map(|excess| excess.budget)
+    }
+
+    #[test]
+    fn one_owner_may_use_the_whole_table() {
+        assert_eq!(find_budget(EMPTY, Role::Owner, create_rows(13_000, 10)), None);
+        assert_eq!(find_budget(EMPTY, Role::Owner, create_rows(13_001, 10)), Some("table rows"));
+        assert_eq!(find_budget(EMPTY, Role::Receiver, create_rows(16_250, 10)), None);
+        assert_eq!(find_budget(EMPTY, Role::Receiver, create_rows(16_251, 10)), Some("table rows"));
+    }
+
+    #[test]
+    fn full_table_admits_an_owner_up_to_its_share() {
+        let full = EMPTY.with_table_growth(create_rows(20_000, 200_000));
+        assert_eq!(find_budget(full, Role::Owner, create_rows(1000, 10)), None);
+        assert_eq!(find_budget(full, Role::Owner, create_rows(1001, 10)), Some("table rows"));
+        assert_eq!(find_budget(full, Role::Owner, create_rows(1000, 250_000)), Some("table bytes"));
+        assert_eq!(find_budget(full, Role::Receiver, create_rows(1250, 10)), None);
+    }
+
+    #[test]
+    fn change_that_adds_nothing_passes_every_limit() {
+        let full = StorageBudget { capacity_bytes: 0, ..EMPTY.with_owner_usage(create_rows(1 << 20, 1 << 20)) };
+        assert_eq!(find_budget(full, Role::Owner, Usage::default()), None);
+        assert_eq!(find_budget(full, Role::Owner, create_rows(1, 1)), Some("owner rows"));
+    }
+
+    proptest! {
+        #[test]
+        fn admitted_rows_fit_the_file_system(writes in prop::collection::vec((0..MEMBER_COUNT, 1..200usize), 0..2000)) {
+            let (mut table, mut owners) = (StorageBudget { capacity_bytes: 4 << 20, ..EMPTY }, [Usage::default(); MEMBER_COUNT]);
+            for (owner, row_count) in writes {
+                let (added, budget) = (create_rows(row_count, 500), StorageBudget { owner: owners[owner], ..table });
+                if budget.find_excess(Role::Receiver, added).is_none() {
+                    (table, owners[owner]) = (table.with_table_growth(added), owners[owner] + added);
+                } else {
+                    prop_assert!((owners[owner] + added).estimate_table_bytes() > (4 << 20) / 10 / MEMBER_COUNT);
+                }
+                prop_assert!(table.live_bytes <= table.capacity_bytes);
+            }
+        }
+    }
+}

@@ -1,0 +1,144 @@
+//! Later merges and repairs that take several pages.
+
+use zroute_proto::wire::{Differences, FetchReply, Head, Message, OwnerHead, Payload};
+use zroute_proto::{Change, Channel, Coverage, Page, Phase, Snapshot, Usage};
+use zroute_table::State;
+
+use crate::fixture::{EPOCH, FAULTY, Fixture, HEALTHY, NODE, create_transaction, get_id};
+use crate::inputs::{create_snapshot, create_upsert};
+
+/// The owner has written `kept`, `deleted` and `stopped` at the offsets 0 to 2, and the node has applied that.
+/// The node has missed `a`, `b` and `c` at 3 to 5, and the delete at 6.
+const OWNER: usize = HEALTHY;
+const END_OFFSET: u64 = 7;
+
+fn create_running(id: &str) -> Change<'_> {
+    create_upsert(id, State::Running, 1)
+}
+
+fn create_entries(offset: u64, id: &str) -> Snapshot {
+    let mut snapshot = create_snapshot(get_id(OWNER), EPOCH + offset, &[create_running(id)]);
+    (snapshot.epoch.start, snapshot.versions) = (EPOCH, (EPOCH..EPOCH + END_OFFSET).into());
+    snapshot
+}
+
+fn create_page(offset: u64, id: &str) -> Box<Page> {
+    let snapshot = create_entries(offset, id);
+    Box::new(Page { covered: snapshot.sent.clone(), snapshot, owner_usage: Usage { row_count: 5, byte_count: 50 } })
+}
+
+fn create_last_reply() -> Box<Snapshot> {
+    let held = [0, 2, 3, 4, 5].into_iter().map(|offset| EPOCH + offset).collect();
+    Box::new(Snapshot { held, ..create_entries(5, "c") })
+}
+
+fn send_reply(fixture: &mut Fixture, reply: FetchReply) {
+    fixture.send_message(OWNER, &Message::FetchReplies(vec![(get_id(OWNER), reply)]));
+    fixture.run_for(20);
+}
+
+fn list_routed_ids(fixture: &Fixture) -> Vec<String> {
+    let member = fixture.node.get_member(get_id(OWNER)).unwrap();
+    let rows = fixture.node.table().iter_rows(member.index);
+    let routed = rows.filter(|row| row.state == State::Running && member.unroutable_reason.is_none());
+    let mut ids = Vec::from_iter(routed.map(|row| row.id.to_owned()));
+    ids.sort();
+    ids
+}
+
+/// Returns a node that routes the owner's first rows and has asked it for the missed versions.
+fn start_fetch(max_staged_bytes: usize) -> Fixture {
+    let mut fixture = Fixture::start_with(|config| config.page_limits.max_staged_bytes = max_staged_bytes);
+    let head = OwnerHead { coverage: Coverage { epoch: EPOCH, ..Coverage::default() }, drain: Default::default() };
+    fixture.send_routed(OWNER, NODE, Payload::HeadAnswer(fixture.last_nonce, head), 1);
+    let transaction = create_transaction(OWNER, 0, &["kept", "deleted", "stopped"].map(create_running));
+    fixture.send_item(OWNER, &transaction);
+    let coverage = Coverage { epoch: EPOCH, versions: (EPOCH..EPOCH + END_OFFSET).into() };
+    fixture.send_message(OWNER, &Message::Merged(vec![(get_id(OWNER), coverage)]));
+    fixture.run_for(40);
+    assert_eq!(list_routed_ids(&fixture), ["deleted", "kept", "stopped"]);
+    fixture
+}
+
+fn send_both_pages(fixture: &mut Fixture) {
+    send_reply(fixture, FetchReply::Page(create_page(3, "a")));
+    send_reply(fixture, FetchReply::Page(create_page(4, "b")));
+}
+
+#[test]
+fn staged_pages_appear_with_the_last_reply_and_a_stop_overtakes_them() {
+    let mut fixture = start_fetch(1 << 20);
+    send_both_pages(&mut fixture);
+    fixture.send_item(OWNER, &create_transaction(OWNER, END_OFFSET, &[create_upsert("stopped", State::Stopped, 1)]));
+    fixture.run_for(0);
+    assert_eq!(list_routed_ids(&fixture), ["deleted", "kept"]);
+    send_reply(&mut fixture, FetchReply::Snapshot(create_last_reply()));
+    assert_eq!(list_routed_ids(&fixture), ["a", "b", "c", "kept"]);
+    assert_eq!(fixture.rejections, []);
+}
+
+#[test]
+fn staged_entry_that_the_sender_has_since_deleted_is_not_applied() {
+    let mut fixture = start_fetch(1 << 20);
+    send_both_pages(&mut fixture);
+    let mut last = create_last_reply();
+    last.versions.insert(EPOCH..EPOCH + END_OFFSET + 1);
+    last.held = last.held.difference(&(EPOCH + 3..EPOCH + 4).into());
+    send_reply(&mut fixture, FetchReply::Snapshot(last));
+    assert_eq!(list_routed_ids(&fixture), ["b", "c", "kept", "stopped"]);
+}
+
+#[test]
+fn last_reply_that_is_behind_the_pages_is_refused() {
+    let mut fixture = start_fetch(1 << 20);
+    send_both_pages(&mut fixture);
+    let versions = (EPOCH..EPOCH + END_OFFSET - 1).into();
+    send_reply(&mut fixture, FetchReply::Snapshot(Box::new(Snapshot { versions, ..*create_last_reply() })));
+    assert_eq!(list_routed_ids(&fixture), ["deleted", "kept", "stopped"]);
+}
+
+#[test]
+fn merge_above_the_staging_limit_masks_the_owner_until_the_last_reply() {
+    let mut fixture = start_fetch(1);
+    send_both_pages(&mut fixture);
+    assert_eq!((fixture.count_rows(OWNER), list_routed_ids(&fixture).len()), (5, 0));
+    assert_eq!(fixture.node.get_member(get_id(OWNER)).unwrap().versions.count_versions(), 3);
+    send_reply(&mut fixture, FetchReply::Snapshot(create_last_reply()));
+    assert_eq!(list_routed_ids(&fixture), ["a", "b", "c", "kept", "stopped"]);
+}
+
+#[test]
+fn load_that_a_later_epoch_does_not_continue_leaves_no_unrecorded_row() {
+    let mut fixture = start_fetch(1);
+    send_both_pages(&mut fixture);
+    send_reply(&mut fixture, FetchReply::RequesterIsAhead(2 * EPOCH));
+    let member = fixture.node.get_member(get_id(OWNER)).unwrap();
+    assert!(member.versions.is_empty() && !member.is_readable);
+    assert_eq!(fixture.count_rows(OWNER), 0);
+}
+
+#[test]
+fn repair_replaces_wrong_rows_page_by_page() {
+    let mut fixture = Fixture::start();
+    let wrong_rows = [
+        create_upsert("a", State::Stopped, 9),
+        create_running("misnamed"),
+        create_running("c"),
+        create_running("extra"),
+    ];
+    fixture.send_bytes(OWNER, Channel::Bulk, create_transaction(OWNER, 0, &wrong_rows));
+    fixture.run_for(0);
+    let coverage = Coverage { epoch: EPOCH, versions: (EPOCH..EPOCH + 4).into() };
+    let heads = Some(vec![Head { owner: get_id(OWNER), coverage, digest: 0 }]);
+    let differences = Differences { phase: Phase::Ready, entries: Vec::new(), entry_stamps: Vec::new(), heads };
+    fixture.send_message(FAULTY, &Message::Differences(differences));
+    for (offset, id) in [(0, "a"), (1, "b")] {
+        fixture.send_routed(OWNER, NODE, Payload::SnapshotPage(create_page(offset, id)), 1);
+    }
+    let last = Snapshot { held: (EPOCH..EPOCH + 3).into(), ..create_entries(2, "c") };
+    fixture.send_routed(OWNER, NODE, Payload::SnapshotAnswer(Box::new(last)), 1);
+    let rows = fixture.node.table().iter_rows(fixture.node.get_member(get_id(OWNER)).unwrap().index);
+    let mut rows = Vec::from_iter(rows.map(|row| (row.id, row.state)));
+    rows.sort_by_key(|row| row.0);
+    assert_eq!(rows, ["a", "b", "c"].map(|id| (id, State::Running)));
+}

@@ -1,0 +1,69 @@
+//! A small owner beside twelve that fill every table.
+
+use std::fs;
+use std::process::Command;
+
+use zroute_client::{Change, Row};
+
+use crate::harness::{TestAgent, create_row, create_upserts, get_refusal, wait_until};
+
+const LARGE_OWNER_COUNT: usize = 12;
+const SMALL_OWNER_ROWS: usize = 500;
+
+/// Starts an agent whose table is alone on a tmpfs of 16 MiB, in a mount namespace of its own.
+async fn start_on_small_tmpfs(agent: TestAgent) -> TestAgent {
+    let directory = agent.get_path("tmpfs");
+    fs::create_dir(&directory).unwrap();
+    let mut agent = agent.with_flag("table-path", directory.join("table").display());
+    let (agent_command, mut command) = (agent.create_command(), Command::new("unshare"));
+    command.args(["-rm", "sh", "-c", r#"mount -t tmpfs -o size=16m tmpfs "$0" && exec "$@""#]).arg(directory);
+    command.arg(agent_command.get_program()).args(agent_command.get_args());
+    command.stderr(fs::File::create(agent.get_path("stderr")).unwrap());
+    agent.spawn_command(command).await;
+    agent.wait_until_ready().await;
+    agent
+}
+
+/// Lets all agents but the first write until even one more row is refused. The first must then still be served.
+async fn assert_small_owner_is_admitted(start_agent: impl AsyncFn(TestAgent) -> TestAgent) {
+    let mut agents = vec![start_agent(TestAgent::new("nrt-0").with_flag("bootstrap", true)).await];
+    for index in 1..=LARGE_OWNER_COUNT {
+        let agent = TestAgent::new(&format!("nrt-{index}")).with_flag("join", &agents[0].status.gossip_address);
+        agents.push(start_agent(agent).await);
+    }
+    let create_change = |index: usize| {
+        let metadata = [("k".into(), "x".repeat(1000))].into();
+        Change::Upsert(Row { metadata, ..create_row(&format!("i{index}"), "large") })
+    };
+    for agent in &agents[1..] {
+        let mut row_count = 0;
+        for batch_rows in [1000, 100, 10, 1] {
+            let create_batch = |first: usize| Vec::from_iter((first..first + batch_rows).map(create_change));
+            let refusal = loop {
+                match agent.client.commit_transaction(&create_batch(row_count)).await {
+                    Ok(_) => row_count += batch_rows,
+                    result => break get_refusal(result),
+                }
+            };
+            assert_eq!(refusal.0, 507);
+        }
+    }
+    agents[0].client.commit_transaction(&create_upserts(SMALL_OWNER_ROWS, "small", 1)).await.unwrap();
+    for agent in &agents {
+        wait_until("the small owner's rows are routed", async || {
+            let answer = agent.client.get_routes("small", 1000, false).await;
+            answer.is_ok_and(|answer| answer.routes.len() == SMALL_OWNER_ROWS)
+        })
+        .await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn owner_within_its_share_is_admitted_at_the_row_limit() {
+    assert_small_owner_is_admitted(async |agent| agent.with_flag("max-table-rows", 10_000).start().await).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn owner_within_its_share_is_admitted_on_a_full_tmpfs() {
+    assert_small_owner_is_admitted(start_on_small_tmpfs).await;
+}

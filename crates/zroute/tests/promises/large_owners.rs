@@ -1,0 +1,160 @@
+//! Catch-up with owners whose rows take many pages. These fleets run without the background load.
+
+use std::fs;
+use std::ops::Range;
+
+use anyhow::{Context, Result, ensure};
+use rand::distr::{Alphanumeric, SampleString};
+use rustix::process::{Pid, Resource, Rlimit, prlimit};
+use zroute_client::{Change, Row, State, Verdict};
+use zroute_fleet::{Agent, Disk, Fleet, FleetOptions};
+
+use crate::command::BINARY;
+use crate::harness::{CONVERGENCE_LIMIT, STEP_TIMEOUT, create_row, wait_until};
+
+const TRANSACTION_ROWS: usize = 5000;
+/// The kernel refuses a replica more heap and stack than this.
+const MAX_DATA_BYTES: u64 = 512 << 20;
+/// Resident memory that a replica may use beside its table.
+const MAX_PRIVATE_MIB: u64 = 128;
+
+async fn start_fleet(regions: &[(&str, usize)]) -> Result<Fleet> {
+    let fleet = Fleet::create_on_loopback(&FleetOptions::new(BINARY), regions)?;
+    fleet.start_all()?;
+    fleet.wait_until_ready(STEP_TIMEOUT).await?;
+    Ok(fleet)
+}
+
+/// Writes rows of the app `large` whose metadata has `metadata_bytes` random characters.
+async fn write_rows(owner: &Agent, indexes: Range<usize>, metadata_bytes: usize) -> Result<()> {
+    let create_change = |index: usize| {
+        let metadata = [("k".into(), Alphanumeric.sample_string(&mut rand::rng(), metadata_bytes - 1))].into();
+        Change::Upsert(Row { app: "large".into(), metadata, ..create_row(&format!("i{index}"), State::Running) })
+    };
+    for chunk in Vec::from_iter(indexes).chunks(TRANSACTION_ROWS) {
+        owner.client.commit_transaction(&Vec::from_iter(chunk.iter().copied().map(create_change))).await?;
+    }
+    Ok(())
+}
+
+async fn get_counter(agent: &Agent, name: &str) -> Result<f64> {
+    let (metrics, series) = (agent.client.get_metrics().await?, format!("zroute_{name}_total "));
+    Ok(metrics.lines().find_map(|line| line.strip_prefix(&series)).context(series)?.parse()?)
+}
+
+async fn check_verdict(observer: &Agent, id: &str, is_expected: fn(Verdict) -> bool) -> Result<()> {
+    let verdict = observer.client.explain_instance(id).await?.instances.first().map(|instance| instance.verdict);
+    ensure!(verdict.is_some_and(is_expected), "{} explains {id} as {verdict:?}", observer.name);
+    Ok(())
+}
+
+fn limit_memory(agent: &Agent) -> Result<()> {
+    let process_id = Pid::from_raw(agent.get_process_id().context("the agent has exited")? as i32);
+    prlimit(process_id, Resource::Data, Rlimit { current: Some(MAX_DATA_BYTES), maximum: Some(MAX_DATA_BYTES) })?;
+    Ok(())
+}
+
+fn read_private_mib(agent: &Agent) -> Result<u64> {
+    let status =
+        fs::read_to_string(format!("/proc/{}/status", agent.get_process_id().context("the agent has exited")?))?;
+    let kibibytes = status.split_whitespace().skip_while(|word| *word != "RssAnon:").nth(1).context("no RssAnon")?;
+    Ok(kibibytes.parse::<u64>()? >> 10)
+}
+
+/// Waits until all agents hold the same `row_count` rows, and checks the memory of `replicas` meanwhile.
+async fn wait_for_equal_tables(fleet: &Fleet, replicas: &[Agent], row_count: u64) -> Result<()> {
+    let mut peak_mib = 0;
+    wait_until(CONVERGENCE_LIMIT, async || {
+        for replica in replicas {
+            peak_mib = peak_mib.max(read_private_mib(replica)?);
+        }
+        let mut tables = Vec::new();
+        for agent in fleet.get_agents() {
+            agent.client.check_ready().await?;
+            let status = agent.client.get_status().await?;
+            tables.push((status.row_count, status.digest));
+        }
+        ensure!(tables.iter().all(|table| table.0 == row_count && *table == tables[0]), "the tables are {tables:?}");
+        Ok(())
+    })
+    .await?;
+    println!("a replica used up to {peak_mib} MiB beside its table");
+    ensure!(peak_mib <= MAX_PRIVATE_MIB, "a replica used {peak_mib} MiB beside its table");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn largest_owner_is_served_merged_and_recovered_within_the_memory_bound() -> Result<()> {
+    let fleet = start_fleet(&[("nrt", 4)]).await?;
+    let [owner, replicas @ ..] = fleet.get_agents() else { unreachable!() };
+    replicas.iter().try_for_each(limit_memory)?;
+    write_rows(owner, 0..250_000, 1024).await?;
+    wait_for_equal_tables(&fleet, replicas, 250_000).await?;
+
+    // A first merge, then later merges below and above the staging limit.
+    let restarted = &replicas[0];
+    for rewritten_count in [None, Some(40_000), Some(100_000)] {
+        restarted.kill()?;
+        match rewritten_count {
+            Some(row_count) => write_rows(owner, 0..row_count, 1024).await?,
+            None => fs::remove_file(&restarted.table_path)?,
+        }
+        restarted.start()?;
+        limit_memory(restarted)?;
+        wait_for_equal_tables(&fleet, replicas, 250_000).await?;
+        ensure!(get_counter(restarted, "merged_pages").await? > 0.0);
+    }
+
+    let digest = owner.client.get_status().await?.digest;
+    owner.kill()?;
+    fs::remove_file(&owner.table_path)?;
+    owner.restart(Disk::Empty)?;
+    wait_for_equal_tables(&fleet, replicas, 250_000).await?;
+    ensure!(owner.client.get_status().await?.digest == digest, "the owner has recovered other rows");
+    Ok(())
+}
+
+/// The 100,000 rows take over a minute at this rate, so the order of arrival does not depend on the machine's load.
+#[tokio::test(flavor = "multi_thread")]
+async fn single_row_and_stop_overtake_a_large_merge_on_a_slow_link() -> Result<()> {
+    let fleet = start_fleet(&[("nrt", 2), ("syd", 1)]).await?;
+    let [large_owner, small_owner, observer] = fleet.get_agents() else { unreachable!() };
+    large_owner.client.put_instance(&create_row("stopped", State::Running)).await?;
+    wait_for_equal_tables(&fleet, &[], 1).await?;
+    observer.kill()?;
+    write_rows(large_owner, 0..100_000, 100).await?;
+    fleet.get_network().set_egress_cap(0, Some(1_000_000));
+
+    for (id, is_cold) in [("first", false), ("second", true)] {
+        small_owner.client.put_instance(&create_row(id, State::Running)).await?;
+        if is_cold {
+            observer.kill()?;
+            fs::remove_file(&observer.table_path)?;
+        }
+        observer.start()?;
+        wait_until(STEP_TIMEOUT, async || check_verdict(observer, id, |verdict| verdict == Verdict::Routable).await)
+            .await?;
+        wait_until(STEP_TIMEOUT, async || {
+            (get_counter(observer, "merged_pages").await? > 0.0).then_some(()).context("no page has arrived")
+        })
+        .await?;
+        if !is_cold {
+            large_owner.client.put_instance(&create_row("stopped", State::Stopped)).await?;
+            wait_until(STEP_TIMEOUT, async || {
+                let instances = observer.client.explain_instance("stopped").await?.instances;
+                ensure!(
+                    instances
+                        .iter()
+                        .any(|instance| instance.row.as_ref().is_some_and(|row| row.state == State::Stopped)),
+                    "the stop has not arrived"
+                );
+                Ok(())
+            })
+            .await?;
+        }
+        let row_count = observer.client.get_status().await?.row_count;
+        ensure!(row_count < 100_000, "the large merge has ended first, with {row_count} rows");
+    }
+    fleet.get_network().set_egress_cap(0, None);
+    wait_for_equal_tables(&fleet, &[], 100_003).await
+}
