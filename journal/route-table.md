@@ -165,6 +165,14 @@ nodes are small holes between records that stay. So when a commit's removals do 
 copy of its path, rewrites the path in its own blocks, where it always fits, and moves readers back. That uses 16 KiB at most
 and returns all of it. A tombstone that readers check was rejected, since the weights above it would be wrong.
 
+## Compaction
+
+A reservation counts only on free blocks above 16 KiB, since any record or node fits in those. So after a third of a full table's
+rows were deleted here and there, no larger write could be reserved, and with reopening a restart no longer cured that. A failed
+reservation now starts a sweep, in steps of 8 KiB from `run_maintenance`, that moves blocks out of the way of one growing free block.
+Moving rows by ordinary commits was rejected on paper: each copies a list of up to 416 bytes to move 80, and so uses contiguous space
+faster than the sweep gains it. The sweep changes the one link to a block in place, and a bit in node headers makes the heap walkable.
+
 ## Reopening
 
 | Way to find the rows | Verdict |
@@ -172,7 +180,7 @@ and returns all of it. A tombstone that readers check was rejected, since the we
 | The tries alone | They lack stopped and withdrawn rows |
 | A second trie for those | A withdrawal would need space, and a row would move between two tries in two stores |
 | The ID index in the file | Its growth needs reserved space, for owners that `reserve` is not told |
-| A heap that can be walked | Splitting and coalescing take several stores |
+| Walking the heap | Splitting and coalescing take several stores, so it cannot be walked after a kill |
 | A bitmap of current records, at the end of the file | Built: 1.6% of the file and two stores for each change |
 
 A change updates the bitmap before its commit touches a trie, so after a kill the two differ by exactly the uncommitted changes,

@@ -4,7 +4,7 @@
 //! Level 0 branches on the region, levels 1 and 2 on the owner, and the others on the hash of the ID. So one check of an
 //! owner's state accepts or skips all of its rows, and a change of routability rewrites nothing here.
 //!
-//! A list is a node header and its [`Entry`]s in ascending order. A branch is a node header, the cumulative [`Total`]
+//! A list is a node header and its [`Entry`]s in ascending order of owner. A branch is a node header, the cumulative [`Total`]
 //! of each child, and a word for each child, in ascending order of digit.
 
 use std::ops::{Add, Sub};
@@ -214,13 +214,19 @@ impl Subtree {
 }
 
 /// The commit sequence makes a root's header differ from that of any earlier root at the same offset.
-pub(crate) fn encode_node_header(length: usize, commit_sequence: u64) -> u64 {
-    commit_sequence << 16 | length as u64
+pub(crate) fn encode_node_header(length: usize, body_word_count: usize, commit_sequence: u64) -> u64 {
+    commit_sequence << 16 | u64::from(body_word_count != length) << 15 | length as u64
+}
+
+/// Returns the kind and the length of a node.
+#[inline]
+pub(crate) fn decode_node_header(word: u64) -> (Kind, usize) {
+    (if word >> 15 & 1 == 0 { Kind::List } else { Kind::Branch }, word as usize & 0x7fff)
 }
 
 #[inline]
 pub(crate) fn load_node_length(words: Words<'_>, link: Link) -> ReadResult<usize> {
-    let length = usize::from(words.load(link.get_offset())? as u16);
+    let length = decode_node_header(words.load(link.get_offset())?).1;
     if (1..=MAX_BRANCH_CHILDREN).contains(&length) { Ok(length) } else { Err(InvalidRead) }
 }
 

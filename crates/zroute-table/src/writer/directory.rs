@@ -20,7 +20,7 @@ const MAX_APPS_PER_BUCKET: usize = 5;
 pub(super) struct Directory {
     pub(super) buckets: Span,
     /// The allocation, which may be larger than `buckets` so that they are aligned to cache lines.
-    block: Span,
+    pub(super) block: Span,
     app_count: usize,
 }
 

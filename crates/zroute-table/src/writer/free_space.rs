@@ -4,6 +4,7 @@
 //! first, second and last word, and the next and previous block of its list in the low half of the first two. A free
 //! block of one word is in no list.
 
+use super::bit_set::iter_set_bits;
 use crate::shared_memory::MemoryWriter;
 
 /// Sizes below this have a class each; larger ones have eight classes for each power of two.
@@ -56,6 +57,29 @@ impl FreeSpace {
 
     pub(super) fn get_private_bytes(&self) -> usize {
         size_of_val(self.boundaries.as_slice())
+    }
+
+    /// Returns the size of the block that starts at `offset`, if it is free.
+    pub(super) fn get_block_size(&self, memory: &MemoryWriter, offset: usize) -> Option<usize> {
+        self.is_boundary(offset).then(|| load_size(memory, offset))
+    }
+
+    /// Returns the offset and size of each free block below the top, in ascending order.
+    pub(super) fn list_blocks(&self, memory: &MemoryWriter) -> Vec<(usize, usize)> {
+        let mut blocks = Vec::new();
+        for offset in iter_set_bits(self.boundaries.iter().copied()) {
+            if blocks.last().is_none_or(|&(start, size)| offset >= start + size) {
+                blocks.push((offset, load_size(memory, offset)));
+            }
+        }
+        blocks
+    }
+
+    /// Returns whether [`Self::take_listed`] finds `size` words even after `other_word_count` more have been taken.
+    pub(super) fn has_block(&self, size: usize, other_word_count: usize) -> bool {
+        // A block in the class of `size`, which spans an eighth of it, may be missed.
+        let class = get_class((size + size / 8 + UNUSABLE_WORDS).saturating_add(other_word_count));
+        self.find_occupied_class(class + 1).is_some()
     }
 
     /// Takes `size` words from the smallest class that has a large enough block.
@@ -146,7 +170,8 @@ impl FreeSpace {
         }
     }
 
-    fn unlink(&mut self, memory: &mut MemoryWriter, offset: usize, size: usize) {
+    /// Takes the free block at `offset`.
+    pub(super) fn unlink(&mut self, memory: &mut MemoryWriter, offset: usize, size: usize) {
         self.toggle_boundaries(offset, size);
         if size == 1 {
             return;

@@ -48,8 +48,8 @@ pub(super) struct Heap {
     /// Tells in-process readers where the memory is, since an anonymous table moves when it grows.
     pub(super) current_memory: Arc<ArcSwap<Memory>>,
     /// See [`header::RECORD_MAP`]. Blocks end at its offset.
-    record_map: Span,
-    free_space: FreeSpace,
+    pub(super) record_map: Span,
+    pub(super) free_space: FreeSpace,
     cache: BlockCache,
     /// The offset and size of each retired block, oldest first.
     retired: VecDeque<(u32, u32)>,
@@ -58,12 +58,14 @@ pub(super) struct Heap {
     recent_word_count: usize,
     unlinked_count: u64,
     reclaimed_count: u64,
-    live_word_count: usize,
+    pub(super) live_word_count: usize,
     min_retained_word_count: usize,
     /// The hash and routed row count of the largest app among those that were written since it last was.
     largest_app: (u32, usize),
     /// The memory does not grow beyond this.
     max_word_count: Option<usize>,
+    /// The size of the last reservation that failed, until a compaction has considered it.
+    pub(super) refused_word_count: Option<usize>,
 }
 
 impl Heap {
@@ -83,6 +85,7 @@ impl Heap {
             reclaimed_count: 0,
             largest_app: (0, 0),
             max_word_count: None,
+            refused_word_count: None,
             live_word_count: header::WORD_COUNT,
             min_retained_word_count: if is_file { MIN_FILE_RETAINED_WORDS } else { MIN_PRIVATE_RETAINED_WORDS },
         }
@@ -125,6 +128,14 @@ impl Heap {
         let index = self.record_map.offset + offset / 64;
         let word = self.memory.load(index) & !(1 << (offset % 64)) | u64::from(is_current) << (offset % 64);
         self.memory.publish(index, word);
+    }
+
+    /// Returns the offset of the last current record that starts at or before `offset`.
+    pub(super) fn find_previous_record(&self, offset: usize) -> Option<usize> {
+        (0..=offset / 64).rev().find_map(|index| {
+            let mask = if index == offset / 64 { u64::MAX >> (63 - offset % 64) } else { u64::MAX };
+            Some(index * 64 + (self.memory.load(self.record_map.offset + index) & mask).checked_ilog2()? as usize)
+        })
     }
 
     #[inline]
@@ -181,7 +192,11 @@ impl Heap {
         };
         self.extend_top(get_shortfall(self)).or_else(|_| {
             self.reclaim_all();
-            self.extend_top(get_shortfall(self))
+            if array_word_count > 0 && self.free_space.has_block(array_word_count, word_count) {
+                return Ok(());
+            }
+            let total = word_count.saturating_add(array_word_count);
+            self.extend_top(get_shortfall(self)).inspect_err(|_| self.refused_word_count = Some(total))
         })
     }
 

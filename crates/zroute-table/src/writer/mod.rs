@@ -4,6 +4,7 @@ mod app_rows;
 mod bit_set;
 mod block_cache;
 mod commit;
+mod compaction;
 mod creation;
 mod directory;
 mod file;
@@ -47,6 +48,8 @@ pub struct Writer {
     directory: Directory,
     topology: Topology,
     path_scratch: PathScratch,
+    /// Where a compaction continues.
+    sweep_cursor: Option<usize>,
     /// Where the file is, or where [`Self::publish`] will put it.
     path: Option<PathBuf>,
     is_published: bool,
@@ -56,7 +59,17 @@ impl Writer {
     fn from_heap(heap: Heap) -> Self {
         let (tries, directory, topology, path_scratch) = Default::default();
         let rows = RowStore::new(heap.memory.load(header::SEED));
-        Self { heap, rows, tries, directory, topology, path_scratch, path: None, is_published: false }
+        Self {
+            heap,
+            rows,
+            tries,
+            directory,
+            topology,
+            path_scratch,
+            sweep_cursor: None,
+            path: None,
+            is_published: false,
+        }
     }
 
     /// Returns a reader of this table, published or not, that shares the writer's mapping.
@@ -252,9 +265,11 @@ impl Writer {
     }
 
     /// Prepares one bounded batch of replaced blocks for reuse, which a later change would otherwise have to do.
+    /// After a failed reservation it joins scattered free blocks instead, if that lets a retry succeed. Do not call it
+    /// between a reservation and its changes.
     /// Returns whether more work may remain.
     pub fn run_maintenance(&mut self) -> bool {
-        self.heap.reclaim_surplus()
+        self.heap.reclaim_surplus() || self.compact_next_blocks()
     }
 }
 

@@ -65,7 +65,7 @@ fn write_path(
     path.iter().enumerate().rev().fold(None, |child, (path_index, node)| {
         let mut start_node = |heap: &mut Heap, length: usize, body_word_count: usize| {
             let offset = choose_offset(heap, path_index, get_node_block_size(1 + body_word_count));
-            heap.memory.store(offset, encode_node_header(length, commit_sequence));
+            heap.memory.store(offset, encode_node_header(length, body_word_count, commit_sequence));
             offset
         };
         match &node.content {

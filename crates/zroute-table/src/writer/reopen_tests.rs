@@ -153,6 +153,28 @@ fn kill_after_any_store_of_a_removal_in_place_loses_nothing() {
 }
 
 #[test]
+fn kill_after_any_store_of_a_compaction_loses_nothing() {
+    let mut writer = create_table(700);
+    writer.commit();
+    let facts = list_facts(&writer);
+    writer.sweep_cursor = Some(header::WORD_COUNT);
+    let store_count = check_kills(&mut writer, |writer| while writer.run_maintenance() {});
+    assert!(store_count > 1000 && list_facts(&writer) == facts, "{store_count} stores");
+}
+
+#[test]
+fn compaction_between_other_calls_changes_no_row() {
+    let [mut writer, mut control] = [0, 0].map(create_table);
+    for step in 0..6000 {
+        [&mut writer, &mut control].into_iter().for_each(|writer| apply_step(writer, step));
+        writer.sweep_cursor.get_or_insert(header::WORD_COUNT);
+        writer.run_maintenance();
+    }
+    assert_eq!(list_facts(&writer), list_facts(&control));
+    check_routes(&mut Writer::reopen_anonymous(writer).unwrap());
+}
+
+#[test]
 fn kill_during_a_reopen_loses_nothing() {
     let mut writer = create_table(700);
     (0..64).for_each(|id| writer.delete_row(OwnerIndex(0), &id.to_string()));
@@ -187,6 +209,8 @@ fn check_damaged_table(words: &[u64]) {
     check_routes(&mut writer);
     (1000..1100).for_each(|step| apply_step(&mut writer, step));
     writer.commit();
+    writer.sweep_cursor = Some(header::WORD_COUNT);
+    while writer.run_maintenance() {}
     check_routes(&mut writer);
     check_routes(&mut Writer::reopen_anonymous(writer).unwrap());
 }

@@ -67,7 +67,7 @@ fn merge_owners(mut owners: impl Iterator<Item = u16>) -> u16 {
     owners.next().filter(|&first| owners.all(|owner| owner == first)).unwrap_or(MIXED_OWNERS)
 }
 
-/// Returns what a parent holds about the list at `offset`. `entries` are sorted, and there is at least one.
+/// Returns what a parent holds about the list at `offset`. `entries` are sorted by owner, and there is at least one.
 pub(super) fn summarize_list(offset: usize, entries: &[Entry]) -> Subtree {
     Subtree {
         link: Link::new(Kind::List, offset),
@@ -150,6 +150,8 @@ impl TrieUpdate<'_> {
         }
         let Tries { entries, old_entries, toggled_entries, .. } = &mut *self.tries;
         std::mem::swap(entries, old_entries);
+        // A compaction may have changed the offsets.
+        old_entries.sort_unstable();
         // With this many toggles the result cannot be a list, so sorting them into one would be wasted.
         if toggles.len() <= old_entries.len() + MAX_LIST_ENTRIES || level == LEVEL_COUNT {
             toggled_entries.clear();
@@ -251,7 +253,7 @@ impl TrieUpdate<'_> {
         let size = get_node_block_size(1 + body_word_count);
         self.tries.word_count += size;
         let offset = self.heap.allocate(size);
-        self.heap.memory.store(offset, encode_node_header(length, self.tries.commit_sequence));
+        self.heap.memory.store(offset, encode_node_header(length, body_word_count, self.tries.commit_sequence));
         offset
     }
 

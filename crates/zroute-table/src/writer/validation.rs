@@ -17,7 +17,7 @@ use crate::{
     layout::{
         Span, hash_label, header,
         record::{Record, RecordHeader, prefetch_record},
-        trie::{Branch, Entry, Key, Kind, Link, Subtree, load_list},
+        trie::{Branch, Entry, Key, Kind, Link, Subtree, decode_node_header, load_list},
     },
     shared_memory::WORD_BYTES,
 };
@@ -122,8 +122,11 @@ impl<'a> TrieValidator<'a> {
             Kind::Record => Ok(self.check_row(offset, level, prefix)?.to_subtree()),
             Kind::List => {
                 let entries = Vec::from_iter(load_list(words, link)?.iter().map(Entry));
-                self.claim_node(offset, entries.len())?;
-                require(entries.len() > 1 && entries.is_sorted(), "a list is too short or not sorted")?;
+                self.claim_node(link, entries.len())?;
+                require(
+                    entries.len() > 1 && entries.is_sorted_by_key(|entry| entry.get_owner()),
+                    "a list is too short or not sorted",
+                )?;
                 entries.iter().for_each(|entry| prefetch_record(words, entry.get_offset()));
                 for &entry in &entries {
                     require(
@@ -135,7 +138,7 @@ impl<'a> TrieValidator<'a> {
             }
             Kind::Branch => {
                 let children = Branch::load(words, link, level)?.iter_children().collect::<Result<Vec<_>, _>>()?;
-                self.claim_node(offset, 2 * children.len())?;
+                self.claim_node(link, 2 * children.len())?;
                 require(children.is_sorted_by(|left, right| left.0 < right.0), "a branch is not sorted")?;
                 for &(digit, child) in &children {
                     let prefix = Key::extend_prefix(prefix, level, digit).ok_or("a digit is out of range")?;
@@ -150,7 +153,9 @@ impl<'a> TrieValidator<'a> {
         }
     }
 
-    fn claim_node(&mut self, offset: usize, body_word_count: usize) -> Validation<()> {
+    fn claim_node(&mut self, link: Link, body_word_count: usize) -> Validation<()> {
+        let (offset, kind) = (link.get_offset(), decode_node_header(self.heap.memory.load(link.get_offset())).0);
+        require(link.0 == Link::new(kind, offset).0, "a link has the wrong kind")?;
         let size = get_node_block_size(1 + body_word_count);
         self.node_word_count += size;
         self.blocks.claim(offset, size)

@@ -118,3 +118,29 @@ fn table_of_14_mib_is_rewritten_in_slices_on_a_tmpfs_of_24_mib() {
         }
     });
 }
+
+#[test]
+fn space_of_scattered_deletions_serves_large_reservations_after_maintenance() {
+    run_on_tmpfs("4m", |directory| {
+        let mut writer = Writer::create(directory.join("table")).unwrap();
+        let (owners, reader) = (add_owners(&mut writer, 101, 5), writer.create_reader().unwrap());
+        let row_count = fill_table(&mut writer, &owners);
+        (0..row_count).step_by(3).for_each(|index| writer.delete_row(owners[index % owners.len()], &index.to_string()));
+        writer.commit();
+        assert!(writer.reserve(50, 50 * 4096).is_err());
+        let mut expected = BTreeSet::from_iter((0..row_count).filter(|index| index % 3 != 0));
+        let mut next_index = 1;
+        while writer.run_maintenance() {
+            writer.withdraw_row(owners[next_index % owners.len()], &next_index.to_string());
+            writer.commit();
+            expected.remove(&next_index);
+            next_index += 37;
+        }
+        assert_eq!(list_routed_rows(&reader), expected);
+        writer.reserve(50, 50 * 4096).unwrap();
+        let mut writer = Writer::reopen_anonymous(writer).unwrap();
+        owners.iter().for_each(|&owner| writer.remove_owner(owner));
+        assert_eq!(list_routed_rows(&reader), BTreeSet::new());
+        assert!(writer.reserve(1000, 8 << 20).is_err() && !writer.run_maintenance());
+    });
+}

@@ -146,6 +146,25 @@ impl Topology {
         get_owner_fields(self.owner_table, usize::from(owner.0)) + field as usize
     }
 
+    /// Returns the offset and size of the owner table and of the region table.
+    pub(super) fn list_table_blocks(&self) -> [Span; 2] {
+        let owner_table_size =
+            if self.owner_table.count == 0 { 0 } else { get_owner_table_size(self.owner_table.count) };
+        [
+            Span { count: owner_table_size, ..self.owner_table },
+            Span { count: self.region_table_size, ..self.region_table },
+        ]
+    }
+
+    /// Yields the offset of the [`Span`] of each owner's saved state, and of each name that has its own block.
+    pub(super) fn iter_byte_pointers<'a>(&'a self, heap: &'a Heap) -> impl Iterator<Item = usize> {
+        self.iter_owners(heap).flat_map(|owner| {
+            let slot = get_name_slot(self.owner_table, usize::from(owner.index.0));
+            let name = (!fits_name_slot(owner.node.len())).then_some(slot);
+            name.into_iter().chain([self.get_field_offset(owner.index, OwnerField::SavedState)])
+        })
+    }
+
     fn has_region(&self, index: u8) -> bool {
         self.regions.get(usize::from(index)).is_some_and(|region| !region.is_unused)
     }

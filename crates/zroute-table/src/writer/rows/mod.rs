@@ -1,5 +1,7 @@
 //! The row records, and the writer's private index from owner and ID to record.
 
+mod adoption;
+
 use std::collections::BTreeSet;
 
 use arrayvec::ArrayVec;
@@ -273,31 +275,21 @@ impl RowStore {
         self.toggles.push(toggle);
     }
 
-    /// Indexes a validated current record of a previous writer, and queues the change that its trie still lacks.
-    pub(super) fn adopt_record(&mut self, heap: &mut Heap, offset: usize, is_in_trie: bool) {
-        let (header, id) = (get_record(heap, offset).0, get_id(heap, offset as u32));
-        let id_hash = hash_label(id, self.seed);
-        let min_routable_version = self.get_owner(OwnerIndex(header.get_owner())).min_routable_version;
-        match (is_indexed(heap, offset, min_routable_version), is_in_trie) {
-            (true, true) => {}
-            (false, false) => _ = self.unrouted_rows.insert(self.create_toggle(heap, offset).into()),
-            (is_routed, _) => self.set_routed(heap, offset, is_routed),
+    /// Replaces the current record at `offset` with its `copy` in the private indexes. Returns whether a trie has it.
+    pub(super) fn move_record(&mut self, heap: &Heap, offset: usize, copy: usize) -> bool {
+        let toggle = self.create_toggle(heap, offset);
+        self.redirect_id(OwnerIndex(toggle.entry.get_owner()), toggle.key.0 as u32, offset, copy);
+        let is_unrouted = self.unrouted_rows.remove(&toggle.into());
+        if is_unrouted {
+            self.unrouted_rows.insert(UnroutedRow { offset: copy as u32, ..toggle.into() });
         }
-        // A kill within an upsert leaves both records. No reader has seen that change, so either may stay.
-        let Some(mut other) = self.insert_record(heap, header, offset, id, id_hash) else { return };
-        let get_version = |offset| decode_record(get_record(heap, offset).1).version;
-        if get_version(other) > get_version(offset) {
-            let Owner { records, .. } = self.get_owner_mut(OwnerIndex(header.get_owner()));
-            let (position, _) = records.find(id_hash, |found| found as usize == offset).expect("it was inserted");
-            records.replace(position, std::mem::replace(&mut other, offset) as u32);
-        }
-        self.discard_record(heap, other, min_routable_version);
+        !is_unrouted
     }
 
-    /// Queues the removal of a validated record that a previous writer had replaced or deleted, but left in its trie.
-    pub(super) fn adopt_replaced_record(&mut self, heap: &Heap, offset: usize) {
-        self.push_toggle(Toggle { is_removal: true, ..self.create_toggle(heap, offset) });
-        self.replaced_records.push((offset as u32, get_record(heap, offset).0.get_word_count() as u32));
+    fn redirect_id(&mut self, owner: OwnerIndex, id_hash: u32, offset: usize, new_offset: usize) {
+        let records = &mut self.get_owner_mut(owner).records;
+        let (position, _) = records.find(id_hash, |found| found as usize == offset).expect("the record is current");
+        records.replace(position, new_offset as u32);
     }
 
     pub(super) fn delete_row(&mut self, heap: &mut Heap, owner: OwnerIndex, id: &str) {

@@ -1,0 +1,35 @@
+//! Indexing the validated records of a previous writer.
+
+use super::{RowStore, get_id, get_record, is_indexed};
+use crate::{
+    OwnerIndex,
+    layout::{hash_label, record::decode_record},
+    writer::{heap::Heap, trie::Toggle},
+};
+
+impl RowStore {
+    /// Indexes a validated current record of a previous writer, and queues the change that its trie still lacks.
+    pub(in crate::writer) fn adopt_record(&mut self, heap: &mut Heap, offset: usize, is_in_trie: bool) {
+        let (header, id) = (get_record(heap, offset).0, get_id(heap, offset as u32));
+        let id_hash = hash_label(id, self.seed);
+        let min_routable_version = self.get_owner(OwnerIndex(header.get_owner())).min_routable_version;
+        match (is_indexed(heap, offset, min_routable_version), is_in_trie) {
+            (true, true) => {}
+            (false, false) => _ = self.unrouted_rows.insert(self.create_toggle(heap, offset).into()),
+            (is_routed, _) => self.set_routed(heap, offset, is_routed),
+        }
+        // A kill within an upsert or a move leaves both records. No reader has seen a change, so either may stay.
+        let Some(mut other) = self.insert_record(heap, header, offset, id, id_hash) else { return };
+        let get_version = |offset| decode_record(get_record(heap, offset).1).version;
+        if (get_version(other), !is_in_trie) > (get_version(offset), false) {
+            self.redirect_id(OwnerIndex(header.get_owner()), id_hash, offset, std::mem::replace(&mut other, offset));
+        }
+        self.discard_record(heap, other, min_routable_version);
+    }
+
+    /// Queues the removal of a validated record that a previous writer had replaced or deleted, but left in its trie.
+    pub(in crate::writer) fn adopt_replaced_record(&mut self, heap: &Heap, offset: usize) {
+        self.push_toggle(Toggle { is_removal: true, ..self.create_toggle(heap, offset) });
+        self.replaced_records.push((offset as u32, get_record(heap, offset).0.get_word_count() as u32));
+    }
+}
