@@ -1,6 +1,6 @@
 //! Tables that cannot grow.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, thread};
 
 use zroute_table::{CapacityError, LookupError, OwnerIndex, OwnerVisibility, Reader, Row, Writer};
 
@@ -142,5 +142,35 @@ fn space_of_scattered_deletions_serves_large_reservations_after_maintenance() {
         owners.iter().for_each(|&owner| writer.remove_owner(owner));
         assert_eq!(list_routed_rows(&reader), BTreeSet::new());
         assert!(writer.reserve(1000, 8 << 20).is_err() && !writer.run_maintenance());
+    });
+}
+
+#[test]
+fn concurrent_reader_keeps_every_other_row_through_removals_in_place_and_compaction() {
+    run_on_tmpfs("2m", |directory| {
+        let mut writer = Writer::create(directory.join("table")).unwrap();
+        let (owners, reader) = (add_owners(&mut writer, 101, 5), writer.create_reader().unwrap());
+        let row_count = fill_table(&mut writer, &owners);
+        thread::scope(|scope| {
+            let changes = scope.spawn(|| {
+                for remainder in 1..4 {
+                    let indexes = (remainder..row_count).step_by(5);
+                    indexes.for_each(|index| writer.delete_row(owners[index % owners.len()], &index.to_string()));
+                    writer.commit();
+                    _ = writer.reserve(0, remainder * (150 << 10));
+                    while writer.run_maintenance() {}
+                    writer.reserve(0, remainder * (150 << 10)).unwrap();
+                }
+            });
+            for index in (5..row_count).step_by(10).cycle().take_while(|_| !changes.is_finished()) {
+                let app = format_app(index);
+                let instances = reader.lookup(&app, usize::MAX).or_else(LookupError::into_last_known).unwrap();
+                let indexes = Vec::from_iter(instances.iter().map(|instance| instance.id().parse().unwrap()));
+                assert!(indexes.contains(&index) && indexes.iter().all(|&other| format_app(other) == app));
+                let route = reader.pick("web", index as u64).or_else(LookupError::into_last_known).unwrap().unwrap();
+                let picked: usize = route.id().parse().unwrap();
+                assert_eq!((picked % 2, route.node()), (0, &*format!("node-{}", picked % owners.len())));
+            }
+        });
     });
 }
