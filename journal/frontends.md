@@ -85,6 +85,65 @@ The review against Envoy's protocol document and gRFC A27 found two faults:
 A27 asks for at least one endpoint in an assignment. An empty one is kept: grpcio accepts it, and it is the only way to
 withdraw an app's last instance.
 
+## Requests that failed although a healthy instance existed
+
+`zroute-proxy-lab cases` reproduced each fault on release 0.1.0 first. The machine was loaded, but these are counts.
+
+| Case | Before | Change | After |
+| --- | --- | --- | --- |
+| One of two instances refuses, 32 clients | Envoy failed 453 of 960 | Circuit breakers off | 0 |
+| 1,500 requests at once | gRPC failed 476; Envoy and nginx failed too | The same; nginx's `worker_connections` | 0 |
+| 1,000 gRPC channels | The 201st hung | No HTTP/2 stream limit, and a quota | All work |
+| Weights 99 and 1, 3,000 requests | gRPC and HAProxy sent 1,500 to the light one | A locality per weight; scaled SRV weights | 39 and 29 |
+| The nearest region refuses | HAProxy, nginx and Envoy failed all 960 | `backup.all.APP`; `retry_priority` | 0 |
+| SRV targets of 5,000 instances after a restart | 24 of 256 resolved | The ID in the name | 256 |
+
+- **Streams.** Raising the limit alone would have left one 25 ms timer per stream, and one process able to fill any limit. Now
+  one task polls the subscribed apps and wakes only their streams, and a full quota evicts from its largest user. Users are
+  told apart by `node.id`, because a process may have one connection for all its streams or one for each.
+- **Weights in gRPC.** One locality per endpoint would also work, but turns round robin into a random pick for the usual app
+  with equal weights. A custom balancing policy would depend on the client's language.
+- **SRV weights** are scaled by 256 and not to the full range, so that HAProxy gets the rows' exact weights, and a start or
+  stop does not change the other records.
+- **The next region** is `backup.all.APP` because any new label before `APP` could be a region. For an app in one region it
+  repeats that region: nginx logs an error for each NXDOMAIN, once a second. nginx could use `all.APP`, but its one backup
+  tier would mix all regions, and a nearest region of 256 instances would leave it empty. Envoy's outlier detection was not
+  used: with panic mode off, an app's only instance would stay ejected after it recovered.
+- **Targets.** The name held only a hash of the address, which was searched for among 512 instances in an order that differs
+  between processes. A full search costs milliseconds for a large app. A name that spells out the address needs no search, but
+  would resolve after a stop, and for any address at all. The table can find an ID directly.
+
+## A stale app
+
+HAProxy, nginx and Envoy keep their previous set after SERVFAIL or silence, so neither simple rule works. SERVFAIL for every
+stale app preserves an instance that the node has seen stopped. Always answering with the last known routes empties a backend
+when the agent has lost its table and the proxy has not.
+
+Last known routes, if there are any, are always right to send. The hard case is a stale app with none, which is either unknown
+or has just lost its last instance. The table cannot tell which, since a delete leaves no trace. `HistoryReader` can: it
+remembers the apps that were in the table at the start or have been answered since, and a route leaves the table only when the
+node has seen it end. Rejected:
+
+- One flag, "the table was once complete". It denies that an app exists while its only owner is still being fetched.
+- Tombstones for apps in the table. They cost every node space after a bulk delete, also nodes without DNS or xDS.
+
+What remains: an agent that lost its table, and learns of a stop but of no running instance of that app, answers SERVFAIL until
+its table is complete. The proxy may hold both the stopped instance and a running one of a missing owner, and neither protocol
+can remove one without naming the other.
+
+A wildcard cluster subscription has the same problem, since absence deletes a cluster. A reconnecting Envoy names its clusters
+in its endpoint request, so the list waits for that request and includes them until the table is complete.
+
+## Sockets across a restart
+
+Caddy resolves as requests arrive, so it fails them while the DNS port is closed. Socket units would repeat each address outside
+the settings. As the package's default they would open DNS and xDS for everyone, and the API on a port that an operator may have
+moved. With systemd's file descriptor store the agent binds what its settings say and inherits it by the same protocol, for one
+line in the unit.
+
+Keeping the socket is not enough, since the new process would answer the queued requests with SERVFAIL before it is ready. It
+leaves them queued until then, for at most the 5 s after which a table is stale anyway.
+
 ## Watch
 
 A change reaches 64 watchers in 1.2 ms at the median, and in 3 ms during bulk writes. Two costs remain:

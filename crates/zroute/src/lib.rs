@@ -7,4 +7,5 @@ mod api;
 pub mod cli;
 pub mod config;
 pub mod dev;
+mod socket_activation;
 mod status_page;

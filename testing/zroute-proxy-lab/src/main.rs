@@ -15,6 +15,7 @@ mod lookups;
 mod monitor;
 mod process;
 mod pushes;
+mod service_manager;
 #[path = "../../../tests/support/table.rs"]
 mod test_table;
 mod testbed;

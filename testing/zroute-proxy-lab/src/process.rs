@@ -26,6 +26,11 @@ impl Process {
         self.child.id()
     }
 
+    /// Ends the process with SIGKILL.
+    pub(crate) fn kill(&mut self) -> Result<()> {
+        Ok(self.child.kill()?)
+    }
+
     pub(crate) fn write_empty_line(&mut self) -> Result<()> {
         Ok(self.child.stdin.as_mut().expect("stdin is piped").write_all(b"\n")?)
     }

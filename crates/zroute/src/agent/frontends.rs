@@ -2,8 +2,7 @@
 
 use std::cell::LazyCell;
 use std::io;
-use std::net::{SocketAddr, TcpListener};
-use std::time::Duration;
+use std::net::{SocketAddr, TcpListener, UdpSocket};
 
 use anyhow::Context;
 use zroute_dns::{DnsServer, DnsSockets, DnsStatistics};
@@ -12,6 +11,7 @@ use zroute_xds::{XdsServer, XdsStatistics};
 
 use super::Sample;
 use crate::config::Settings;
+use crate::socket_activation::{SocketName, SocketStore};
 
 pub(crate) struct Frontends {
     dns: Option<DnsServer>,
@@ -20,14 +20,18 @@ pub(crate) struct Frontends {
 
 impl Frontends {
     /// Binds the configured servers. `table` is stale until the agent is ready.
-    pub(super) fn start(settings: &Settings, table: &Reader) -> anyhow::Result<Self> {
+    pub(super) fn start(settings: &Settings, table: &Reader, store: &mut SocketStore) -> anyhow::Result<Self> {
         let table = LazyCell::new(|| HistoryReader::new(table.clone()));
-        let start_dns = |address| DnsServer::start(DnsSockets::bind(address)?, table.clone(), Duration::ZERO);
-        let start_xds = |address| XdsServer::start(TcpListener::bind(address)?, table.clone());
-        Ok(Self {
-            dns: start_server("dns-addr", settings.dns_addr, start_dns)?,
-            xds: start_server("xds-addr", settings.xds_addr, start_xds)?,
-        })
+        let dns = start_server("dns-addr", settings.dns_addr, |address| {
+            DnsServer::start(acquire_dns_sockets(address, store)?, table.clone(), store.get_startup_timeout())
+        })?;
+        let xds = start_server("xds-addr", settings.xds_addr, |address| {
+            XdsServer::start(
+                store.acquire_socket(&SocketName::from_tcp(address), || TcpListener::bind(address))?,
+                table.clone(),
+            )
+        })?;
+        Ok(Self { dns, xds })
     }
 
     pub(super) fn get_dns_address(&self) -> Option<SocketAddr> {
@@ -42,6 +46,17 @@ impl Frontends {
         let dns_samples = self.dns.iter().flat_map(|server| create_dns_samples(&server.get_statistics()));
         dns_samples.chain(self.xds.iter().flat_map(|server| create_xds_samples(&server.get_statistics()))).collect()
     }
+}
+
+fn acquire_dns_sockets(address: SocketAddr, store: &mut SocketStore) -> io::Result<DnsSockets> {
+    // A port that the kernel selects is not that of the next process.
+    if address.port() == 0 {
+        return DnsSockets::bind(address);
+    }
+    Ok(DnsSockets {
+        tcp: store.acquire_socket(&SocketName::from_tcp(address), || TcpListener::bind(address))?,
+        udp: store.acquire_socket(&SocketName::from_udp(address), || UdpSocket::bind(address))?,
+    })
 }
 
 fn start_server<T>(

@@ -30,6 +30,7 @@ use super::{Agent, DataDirectory, Frontends, MUTED_FILE, Metrics, ProtocolHandle
 use super::{get_unix_time, maintenance};
 use crate::api::{AccessPolicy, ApiState, Listener, watch::run_dispatcher};
 use crate::config::{ApiListenAddress, Settings, read_tokens};
+use crate::socket_activation::SocketStore;
 
 const BOOT_ID_PATH: &str = "/proc/sys/kernel/random/boot_id";
 /// Threads that parse and encode large bodies. They exist only while they have work.
@@ -89,7 +90,10 @@ pub(super) fn start_agent(
         advertise_address: settings.advertise_addr,
         ..TransportConfig::new(settings.gossip_addr, keys.clone(), PROTOCOL_VERSION)
     })?;
-    let bind_listeners = async { settings.api_addr.iter().map(Listener::bind).collect::<anyhow::Result<_>>() };
+    let mut sockets = SocketStore::inherit_sockets(&settings)?;
+    let bind_listeners = async {
+        settings.api_addr.iter().map(|address| Listener::bind(address, &mut sockets)).collect::<anyhow::Result<_>>()
+    };
     let (listeners, api_addresses): (Vec<_>, Vec<_>) = runtimes.lookups.block_on(bind_listeners)?;
     let table_path = std::path::absolute(settings.table_path.clone().unwrap_or(directory.get_default_table_path()))?;
     let (config, boot_id) = (create_config(&settings, &transport), read_boot_id(&settings)?);
@@ -97,7 +101,7 @@ pub(super) fn start_agent(
         open_table(&table_path, settings.table_path.is_some(), &directory.get_file_path(LOG_FILE), &config, boot_id)
             .with_context(|| format!("table-path {table_path:?}"))?;
     let (table, has_resumed_table) = (writer.create_reader()?, writer.iter_owners().next().is_some());
-    let frontends = Frontends::start(&settings, &table)?;
+    let frontends = Frontends::start(&settings, &table, &mut sockets)?;
     let open_trace = |path| Trace::open(path).map(Arc::new).with_context(|| format!("trace-file {path:?}"));
     let trace = settings.trace_file.as_deref().map(open_trace).transpose()?;
     let muted_nodes: BTreeSet<String> = directory.load_state(MUTED_FILE)?.unwrap_or_default();
@@ -121,7 +125,9 @@ pub(super) fn start_agent(
     };
     let mut transient_paths = vec![directory.get_file_path(STATUS_FILE)];
     for address in &settings.api_addr {
-        if let ApiListenAddress::Unix(path) = address {
+        if let ApiListenAddress::Unix(path) = address
+            && !sockets.are_sockets_retained()
+        {
             transient_paths.push(path.clone());
         }
     }
@@ -168,8 +174,9 @@ pub(super) fn start_agent(
     tasks.spawn(super::allocator::trim_heaps());
     tasks.spawn(maintenance::persist_quarantine(agent.clone()));
     tasks.spawn(maintenance::persist_contacts(agent.clone(), contacts_receiver));
-    let servers =
-        listeners.into_iter().map(|listener| listener.serve(agent.clone(), runtimes.requests.handle().clone()));
+    let servers = listeners.into_iter().map(|listener| {
+        listener.serve(agent.clone(), runtimes.requests.handle().clone(), sockets.get_startup_timeout())
+    });
     let api_servers = servers.map(|server| runtimes.lookups.spawn(server).abort_handle()).collect();
     let watchdog_timeout = settings.watchdog_timeout;
     Ok(Supervisor {

@@ -1,16 +1,13 @@
 //! The main thread of a running agent: signals, the watchdog, the service manager and the shutdown.
 
 use std::fs::{self, File};
-use std::os::linux::net::SocketAddrExt;
-use std::os::unix::ffi::OsStrExt;
-use std::os::unix::net::{SocketAddr, UnixDatagram};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail};
-use sd_notify::NotifyState;
+use libsystemd::daemon::{NotifyState, watchdog_enabled};
 use tokio::signal::unix::Signal;
 use tokio::task::{AbortHandle, JoinSet, spawn_blocking};
 use tokio::time::{MissedTickBehavior, interval, timeout};
@@ -20,6 +17,7 @@ use super::startup::Runtimes;
 use super::trace::Trace;
 use super::watchdog::{CHECK_INTERVAL, Heartbeat, Progress, Watchdog};
 use super::{Agent, Driver};
+use crate::socket_activation::notify_service_manager;
 
 /// The time that each of the three steps of a shutdown may take, so that a stalled disk cannot prevent the exit.
 const SHUTDOWN_STEP_TIMEOUT: Duration = Duration::from_secs(2);
@@ -60,9 +58,9 @@ impl Supervisor {
     /// Returns after a stop signal, or with the reason for which the agent cannot continue.
     pub(super) async fn supervise(mut self, runtimes: &Runtimes) -> anyhow::Result<()> {
         // A unit that waited for the join would time out whenever the seeds are down. STATUS shows the progress.
-        notify_service_manager(NotifyState::Ready);
+        notify_service_manager(&[NotifyState::Ready], &[]);
         let result = self.watch_loops(runtimes).await;
-        notify_service_manager(NotifyState::Stopping);
+        notify_service_manager(&[NotifyState::Stopping], &[]);
         self.shut_down(result.is_ok()).await;
         result
     }
@@ -72,7 +70,7 @@ impl Supervisor {
         let mut watchdogs =
             [("protocol", &self.protocol_heartbeat), ("api-lookups", &lookup_heartbeat), ("api", &api_heartbeat)]
                 .map(|(name, heartbeat)| (name, Watchdog::new(heartbeat.clone(), self.watchdog_timeout)));
-        let has_service_watchdog = sd_notify::watchdog_enabled().is_some();
+        let has_service_watchdog = watchdog_enabled(false).is_some();
         let mut reported_status = "";
         let mut timer = interval(CHECK_INTERVAL);
         timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -96,7 +94,7 @@ impl Supervisor {
                 }
             }
             if have_all_advanced && has_service_watchdog {
-                notify_service_manager(NotifyState::Watchdog);
+                notify_service_manager(&[NotifyState::Watchdog], &[]);
             }
             for (runtime, heartbeat) in [(&runtimes.lookups, &lookup_heartbeat), (&runtimes.requests, &api_heartbeat)] {
                 let heartbeat = heartbeat.clone();
@@ -111,7 +109,7 @@ impl Supervisor {
                 (true, true) => "serving",
             };
             if std::mem::replace(&mut reported_status, status) != status {
-                notify_service_manager(NotifyState::Status(status));
+                notify_service_manager(&[NotifyState::Status(status.to_owned())], &[]);
             }
         }
     }
@@ -139,18 +137,5 @@ impl Supervisor {
             clean_up.await
         };
         let _ = timeout(SHUTDOWN_STEP_TIMEOUT, finish_files).await;
-    }
-}
-
-fn notify_service_manager(state: NotifyState<'_>) {
-    let Some(name) = std::env::var_os("NOTIFY_SOCKET") else { return };
-    // `sd_notify::notify` does not support the abstract namespace, which sd_notify(3) marks with `@`.
-    let address = match name.as_bytes().strip_prefix(b"@") {
-        Some(abstract_name) => SocketAddr::from_abstract_name(abstract_name),
-        None => SocketAddr::from_pathname(&name),
-    };
-    let send = |address| UnixDatagram::unbound()?.send_to_addr(format!("{state}\n").as_bytes(), &address);
-    if let Err(error) = address.and_then(send) {
-        tracing::warn!(%error, "cannot notify the service manager");
     }
 }

@@ -6,11 +6,12 @@
 use std::convert::Infallible;
 use std::fs::{self, Permissions};
 use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::{FileTypeExt, PermissionsExt};
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use axum::Router;
@@ -22,9 +23,9 @@ use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use socket2::SockRef;
+use socket2::{Domain, SockRef, Socket, Type};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpSocket, TcpStream, UnixListener, UnixStream};
+use tokio::net::{TcpListener, TcpStream, UnixListener, UnixStream};
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use zroute_client::ApiAddress;
@@ -33,6 +34,7 @@ use super::access::SocketKind;
 use super::{create_router, direct_lookups, routes};
 use crate::agent::Agent;
 use crate::config::ApiListenAddress;
+use crate::socket_activation::{SocketName, SocketStore};
 
 /// For each listener, so that the clients of one cannot exclude those of another. Further connections wait in the
 /// kernel's backlog.
@@ -46,6 +48,7 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
 const LINGER_TIMEOUT: Duration = Duration::from_secs(5);
 /// Without this bound, the kernel buffers megabytes for each stream whose client does not read.
 const MAX_UNSENT_BYTES: u32 = 16 << 10;
+const READY_POLL_INTERVAL: Duration = Duration::from_millis(2);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 pub(crate) enum Listener {
@@ -55,39 +58,40 @@ pub(crate) enum Listener {
 
 impl Listener {
     /// Binds `address` on the current tokio runtime, and returns the listener with the address that clients use.
-    pub(crate) fn bind(address: &ApiListenAddress) -> anyhow::Result<(Self, ApiAddress)> {
+    pub(crate) fn bind(address: &ApiListenAddress, store: &mut SocketStore) -> anyhow::Result<(Self, ApiAddress)> {
         grow_descriptor_table();
-        Self::open_socket(address).with_context(|| match address {
+        Self::open_socket(address, store).with_context(|| match address {
             ApiListenAddress::Tcp(address) => format!("cannot listen on api-addr {address}"),
             ApiListenAddress::Unix(path) => format!("cannot listen on api-addr {path:?}"),
         })
     }
 
-    fn open_socket(address: &ApiListenAddress) -> io::Result<(Self, ApiAddress)> {
+    fn open_socket(address: &ApiListenAddress, store: &mut SocketStore) -> io::Result<(Self, ApiAddress)> {
         match address {
             ApiListenAddress::Tcp(address) => {
-                let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
-                socket.set_reuseaddr(true)?;
+                let socket = store.acquire_socket(&SocketName::from_tcp(*address), || bind_tcp_socket(*address))?;
                 // Accepted connections inherit these. Keep-alive frees the watch of a client whose host has died.
-                socket.set_nodelay(true)?;
+                socket.set_tcp_nodelay(true)?;
                 socket.set_keepalive(true)?;
-                socket.bind(*address)?;
-                let bound_address = socket.local_addr()?.into();
-                Ok((Self::Tcp(socket.listen(MAX_CONNECTIONS as u32)?), bound_address))
+                socket.set_nonblocking(true)?;
+                let listener = TcpListener::from_std(socket.into())?;
+                let bound_address = listener.local_addr()?.into();
+                Ok((Self::Tcp(listener), bound_address))
             }
             ApiListenAddress::Unix(path) => {
-                remove_stale_socket(path)?;
-                let listener = UnixListener::bind(path)?;
-                // A setgid directory, such as the route table's, would give write access to the group of its readers.
-                std::os::unix::fs::lchown(path, None, Some(rustix::process::getegid().as_raw()))?;
-                fs::set_permissions(path, Permissions::from_mode(0o660))?;
-                Ok((Self::Unix(listener), ApiAddress::Unix(path.clone())))
+                let listener = store.acquire_socket(&SocketName::from_path(path), || bind_unix_socket(path))?;
+                listener.set_nonblocking(true)?;
+                Ok((Self::Unix(UnixListener::from_std(listener)?), ApiAddress::Unix(path.clone())))
             }
         }
     }
 
-    /// Serves connections until the task is aborted.
-    pub(crate) async fn serve(self, agent: Arc<Agent>, request_runtime: Handle) {
+    /// Serves connections until the task is aborted. They wait for the agent to be ready, for at most `startup_timeout`.
+    pub(crate) async fn serve(self, agent: Arc<Agent>, request_runtime: Handle, startup_timeout: Duration) {
+        let deadline = Instant::now() + startup_timeout;
+        while !agent.is_ready() && Instant::now() < deadline {
+            tokio::time::sleep(READY_POLL_INTERVAL).await;
+        }
         let router = create_router(agent.clone());
         let connection_permits = Arc::new(Semaphore::new(MAX_CONNECTIONS));
         while let Ok(permit) = connection_permits.clone().acquire_owned().await {
@@ -111,6 +115,23 @@ impl Listener {
             }
         }
     }
+}
+
+fn bind_tcp_socket(address: SocketAddr) -> io::Result<Socket> {
+    let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+    socket.set_reuse_address(true)?;
+    socket.bind(&address.into())?;
+    socket.listen(MAX_CONNECTIONS as i32)?;
+    Ok(socket)
+}
+
+fn bind_unix_socket(path: &Path) -> io::Result<std::os::unix::net::UnixListener> {
+    remove_stale_socket(path)?;
+    let listener = std::os::unix::net::UnixListener::bind(path)?;
+    // A setgid directory, such as the route table's, would give write access to the group of its readers.
+    std::os::unix::fs::lchown(path, None, Some(rustix::process::getegid().as_raw()))?;
+    fs::set_permissions(path, Permissions::from_mode(0o660))?;
+    Ok(listener)
 }
 
 /// The kernel doubles a process's descriptor table on demand, which blocks `accept`, and so every lookup on its thread,

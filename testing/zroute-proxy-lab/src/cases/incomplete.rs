@@ -5,12 +5,13 @@ use std::net::TcpListener;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use zroute_client::{Row, State};
 use zroute_dns::{DnsServer, DnsSockets};
 use zroute_fleet::PortReservation;
 use zroute_table::HistoryReader;
 use zroute_xds::XdsServer;
 
-use super::start_backend_for_client;
+use super::{start_backend_for_client, start_instance};
 use crate::clients::Client;
 use crate::monitor::{Monitor, Transition};
 use crate::test_table::TestTable;
@@ -55,6 +56,23 @@ pub(super) async fn check_missing_rows(mut testbed: Testbed, client: Client) -> 
     let last_stop_delay =
         expect_instances(&monitor, client, &[]).await.context("after the last stop during a restart")?;
     Ok(format!("followed a stop in {stop_delay:.0?}, and the last in {last_stop_delay:.0?}"))
+}
+
+/// The remote instance is then only a last known route, and must replace the stopped one.
+pub(super) async fn check_isolation(testbed: &Testbed, client: Client) -> Result<String> {
+    let mut processes = Vec::new();
+    let local_row = start_backend_for_client(client, "local", &mut processes).await?;
+    let remote_row = start_backend_for_client(client, "remote", &mut processes).await?;
+    start_instance(testbed, "nrt-1", local_row.clone()).await?;
+    start_instance(testbed, "syd-1", Row::new("marker", "marker", remote_row.address)).await?;
+    start_instance(testbed, "syd-1", remote_row).await?;
+    let monitor = Monitor::start(client.start(testbed, &BTreeMap::new())?);
+    wait_until_settled(&monitor, &["local"]).await?;
+
+    testbed.fleet.get_agents()[1..].iter().try_for_each(|agent| agent.pause())?;
+    wait_until("a remote app is stale", async || testbed.table.lookup("marker", 1).is_err()).await?;
+    testbed.get_local_agent().client.put_instance(&Row { state: State::Stopped, ..local_row }).await?;
+    Ok(format!("followed the stop in {:.0?}", expect_instances(&monitor, client, &["remote"]).await?))
 }
 
 async fn wait_until_settled(monitor: &Monitor, expected_instances: &'static [&'static str]) -> Result<Transition> {

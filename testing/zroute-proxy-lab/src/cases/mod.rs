@@ -45,17 +45,22 @@ enum Case {
     Targets,
     /// Instances stop while an owner's rows are missing, also across restarts of the DNS and xDS servers
     MissingRows,
+    /// The agent hears no peer, and then the only local instance stops
+    Isolation,
+    /// The agent is killed and terminated under a service manager that keeps its sockets
+    Restarts,
 }
 
 impl Case {
     fn get_clients(self) -> &'static [Client] {
-        use Client::{Dig, Envoy, Example, Grpc, Haproxy, Nginx};
+        use Client::{Caddy, Dig, Envoy, Example, Grpc, Haproxy, Nginx};
         match self {
             Self::RefusingInstance | Self::RefusingRegion => &[Example, Haproxy, Nginx, Envoy],
             Self::Weights | Self::Concurrency => &[Example, Haproxy, Nginx, Envoy, Grpc],
             Self::Channels => &[Grpc],
             Self::Targets => &[Dig],
-            Self::MissingRows => &[Haproxy, Nginx, Envoy, Grpc],
+            Self::Restarts => &[Caddy],
+            Self::MissingRows | Self::Isolation => &[Haproxy, Nginx, Envoy, Grpc],
         }
     }
 
@@ -70,6 +75,8 @@ impl Case {
             Self::Concurrency => capacity::check_concurrent_requests(&testbed, client).await,
             Self::Channels => capacity::check_channels(&testbed).await,
             Self::Targets => restarts::check_targets(&testbed).await,
+            Self::Restarts => restarts::check_restarts(testbed, client).await,
+            Self::Isolation => incomplete::check_isolation(&testbed, client).await,
             Self::MissingRows => incomplete::check_missing_rows(testbed, client).await,
         }
     }
