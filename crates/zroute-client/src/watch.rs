@@ -35,10 +35,14 @@ pub enum WatchEvent {
         /// Nearest first.
         order: Vec<String>,
     },
-    /// The agent's table became stale or fresh. While it is stale, the line repeats in place of the heartbeat.
+    /// The agent's table became stale or fresh, or incomplete or complete.
+    /// While it is stale, the line repeats in place of the heartbeat.
     Freshness {
         /// Whether `GET /v1/routes` answers 503.
         stale: bool,
+        /// Whether routes may be missing, so that an app without a routable row may still have instances.
+        #[serde(default)]
+        incomplete: bool,
     },
     /// The snapshot is complete.
     Synced {
@@ -46,6 +50,9 @@ pub enum WatchEvent {
         regions: Vec<String>,
         /// Whether `GET /v1/routes` answers 503.
         stale: bool,
+        /// Whether routes may be missing, so that an app without a routable row may still have instances.
+        #[serde(default)]
+        incomplete: bool,
     },
     /// The agent runs and its table is fresh. After `synced`, it arrives at least once a second.
     Heartbeat,

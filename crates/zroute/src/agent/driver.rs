@@ -237,10 +237,8 @@ impl Driver {
             }
         }
         if !changed_members.is_empty() {
-            // A new member may have added a region.
-            self.publish_region_order();
+            self.publish_owners(changed_members);
         }
-        changed_members.into_iter().for_each(|id| self.publish_owner(id));
         Ok(())
     }
 

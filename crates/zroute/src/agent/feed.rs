@@ -18,6 +18,14 @@ pub(crate) enum Subscriber {
     Counter(Weak<Mutex<ChangeCounts>>),
 }
 
+/// How far subscribers can rely on the rows.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Freshness {
+    pub(crate) stale: bool,
+    /// Whether a lookup that finds no route may be stale.
+    pub(crate) incomplete: bool,
+}
+
 pub(crate) enum FeedItem {
     Subscribe(Subscriber),
     Rows(OwnerView, Vec<RowChange>),
@@ -25,9 +33,7 @@ pub(crate) enum FeedItem {
     Page(RowPage),
     Member(OwnerView),
     Regions(Vec<String>),
-    Freshness {
-        stale: bool,
-    },
+    Freshness(Freshness),
     /// The table is fresh.
     Heartbeat,
     /// Items were dropped.
@@ -67,7 +73,7 @@ pub(crate) struct Subscription {
 pub(super) struct PublishedState {
     pub(super) owners: HashMap<NodeId, OwnerView>,
     pub(super) regions: Vec<String>,
-    pub(super) stale: bool,
+    pub(super) freshness: Freshness,
     /// When they were last told whether the table is fresh.
     pub(super) freshness_time: Time,
 }

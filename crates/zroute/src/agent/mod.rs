@@ -47,7 +47,7 @@ use zroute_transport::ClusterKey;
 
 pub(crate) use self::data_directory::{DataDirectory, MUTED_FILE};
 pub(crate) use self::driver::Driver;
-pub(crate) use self::feed::{FeedItem, FeedReceiver, Subscriber};
+pub(crate) use self::feed::{FeedItem, FeedReceiver, Freshness, Subscriber};
 use self::frontends::Frontends;
 pub(crate) use self::handle::{ProtocolHandle, ProtocolStopped};
 pub(crate) use self::metrics::{Metrics, Sample};

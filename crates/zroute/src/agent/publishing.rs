@@ -4,26 +4,34 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use zroute_client::WatchEvent;
-use zroute_proto::{NodeId, RowChange};
+use zroute_proto::{Node, NodeId, RowChange};
+use zroute_table::Reader;
 
 use super::Driver;
-use super::feed::{FeedItem, PublishedState, Subscriber, Subscription};
+use super::feed::{FeedItem, Freshness, PublishedState, Subscriber, Subscription};
 use super::page::{OwnerView, RowPage};
 use super::views::create_owner_view;
 
 /// The freshness is repeated at the first renewal after this time, which is within a second.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
 
+fn get_freshness(node: &Node, table: &Reader) -> Freshness {
+    let incomplete = table.are_rows_missing() || node.iter_members().any(|member| member.is_last_known);
+    Freshness { stale: !table.is_fresh(), incomplete }
+}
+
 impl Driver {
     /// Adds `subscriber` to the feed. Also returns the `synced` line for the state from which the feed continues.
     pub(crate) fn subscribe_to_changes(&mut self, subscriber: Subscriber) -> (Subscription, WatchEvent) {
-        let (regions, stale, now) = (self.list_region_order(), !self.agent.table.is_fresh(), self.get_time());
+        let (regions, now) = (self.list_region_order(), self.get_time());
         let published = self.outputs.feed.published.get_or_insert_with(|| {
+            let freshness = get_freshness(&self.node, &self.agent.table);
             self.node.set_change_capture(true);
             let owners = self.node.iter_members().map(|member| (member.id, create_owner_view(&member)));
-            PublishedState { owners: HashMap::from_iter(owners), regions, stale, freshness_time: now }
+            PublishedState { owners: HashMap::from_iter(owners), regions, freshness, freshness_time: now }
         });
-        let synced = WatchEvent::Synced { regions: published.regions.clone(), stale: published.stale };
+        let Freshness { stale, incomplete } = published.freshness;
+        let synced = WatchEvent::Synced { regions: published.regions.clone(), stale, incomplete };
         (self.outputs.feed.add_subscriber(subscriber), synced)
     }
 
@@ -35,13 +43,28 @@ impl Driver {
             self.node.set_change_capture(false);
         }
         let Some(published) = &mut feed.published else { return };
-        let stale = !self.agent.table.is_fresh();
-        let has_changed = std::mem::replace(&mut published.stale, stale) != stale;
+        let freshness = get_freshness(&self.node, &self.agent.table);
+        let has_changed = std::mem::replace(&mut published.freshness, freshness) != freshness;
         if has_changed || now >= published.freshness_time + HEARTBEAT_INTERVAL {
             published.freshness_time = now;
             // A stale stream has lines too, because only a write detects a client that has closed its socket.
-            feed.publish_item(if has_changed || stale { FeedItem::Freshness { stale } } else { FeedItem::Heartbeat });
+            let is_heartbeat = !has_changed && !freshness.stale;
+            feed.publish_item(if is_heartbeat { FeedItem::Heartbeat } else { FeedItem::Freshness(freshness) });
         }
+    }
+
+    /// Publishes the changes of `owners`. Subscribers learn that the table is incomplete before they lose a route to that.
+    pub(super) fn publish_owners(&mut self, owners: Vec<NodeId>) {
+        let feed = &mut self.outputs.feed;
+        let Some(published) = &mut feed.published else { return };
+        let freshness = get_freshness(&self.node, &self.agent.table);
+        if freshness.incomplete && !published.freshness.incomplete {
+            published.freshness = freshness;
+            feed.publish_item(FeedItem::Freshness(freshness));
+        }
+        // A new member may have added a region.
+        self.publish_region_order();
+        owners.into_iter().for_each(|id| self.publish_owner(id));
     }
 
     /// Publishes `changes`. The rows of an owner that subscribers do not know as readable follow later, as a page.
@@ -58,7 +81,7 @@ impl Driver {
     /// Publishes how the owner's state differs from what subscribers know.
     ///
     /// It may copy the current rows, so every change up to now must have been published, or it would follow its successor.
-    pub(super) fn publish_owner(&mut self, id: NodeId) {
+    fn publish_owner(&mut self, id: NodeId) {
         let feed = &mut self.outputs.feed;
         let Some(PublishedState { owners, .. }) = &mut feed.published else { return };
         let Some(member) = self.node.get_member(id) else {

@@ -110,12 +110,14 @@ pub(super) async fn print_instances(session: &mut Session, arguments: InstancesA
 
 pub(super) async fn print_changes(session: &mut Session, arguments: WatchArguments) -> Result<Outcome, Error> {
     let mut stream = session.client.watch_changes(arguments.app.as_deref(), !arguments.no_snapshot).await?;
-    let mut is_stale = false;
+    let mut freshness = (false, false);
     while let Some(event) = stream.next().await? {
         match event {
             WatchEvent::Unknown | WatchEvent::Heartbeat => continue,
-            WatchEvent::Freshness { stale } if stale == is_stale => continue,
-            WatchEvent::Freshness { stale } | WatchEvent::Synced { stale, .. } => is_stale = stale,
+            WatchEvent::Freshness { stale, incomplete } if (stale, incomplete) == freshness => continue,
+            WatchEvent::Freshness { stale, incomplete } | WatchEvent::Synced { stale, incomplete, .. } => {
+                freshness = (stale, incomplete);
+            }
             _ => {}
         }
         session.output.print_result(&event, |output| {
@@ -134,7 +136,11 @@ pub(super) async fn print_changes(session: &mut Session, arguments: WatchArgumen
 
 fn format_event(event: &WatchEvent) -> String {
     let format_routable = |routable: bool| if routable { "routable" } else { "unroutable" };
-    let format_freshness = |stale: bool| if stale { "stale" } else { "fresh" };
+    let format_freshness = |stale: bool, incomplete: bool| match (stale, incomplete) {
+        (true, _) => "stale",
+        (false, true) => "incomplete",
+        (false, false) => "fresh",
+    };
     match event {
         WatchEvent::Upsert(instance) => {
             let Route { node, id, app, address, state, .. } = &instance.row;
@@ -145,8 +151,10 @@ fn format_event(event: &WatchEvent) -> String {
             format!("member   {node}: {}, {}", status.as_str(), format_routable(*routable))
         }
         WatchEvent::Regions { order } => format!("regions  {}", order.join(" ")),
-        WatchEvent::Freshness { stale } => format!("table    {}", format_freshness(*stale)),
-        WatchEvent::Synced { stale, .. } => format!("synced   the table is {}", format_freshness(*stale)),
+        WatchEvent::Freshness { stale, incomplete } => format!("table    {}", format_freshness(*stale, *incomplete)),
+        WatchEvent::Synced { stale, incomplete, .. } => {
+            format!("synced   the table is {}", format_freshness(*stale, *incomplete))
+        }
         WatchEvent::Reset => "reset    this reader fell behind; a new snapshot follows".to_owned(),
         WatchEvent::Heartbeat => "heartbeat".to_owned(),
         WatchEvent::Unknown => "unknown".to_owned(),

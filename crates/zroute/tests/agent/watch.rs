@@ -14,6 +14,7 @@ struct Mirror {
     highest_versions: BTreeMap<(String, String), u64>,
     regions: Vec<String>,
     is_synced: bool,
+    is_incomplete: bool,
     reset_count: usize,
 }
 
@@ -21,7 +22,7 @@ impl Mirror {
     async fn open(agent: &TestAgent, app: Option<&str>, snapshot: bool) -> Self {
         let stream = agent.client.watch_changes(app, snapshot).await.unwrap();
         let (rows, highest_versions, regions) = Default::default();
-        Self { stream, rows, highest_versions, regions, is_synced: false, reset_count: 0 }
+        Self { stream, rows, highest_versions, regions, is_synced: false, is_incomplete: false, reset_count: 0 }
     }
 
     async fn read_event(&mut self) -> WatchEvent {
@@ -46,12 +47,15 @@ impl Mirror {
                 self.rows.values_mut().filter(|row| row.node == node).for_each(|row| row.routable = false);
             }
             WatchEvent::Regions { order } => self.regions = order,
-            WatchEvent::Synced { regions, .. } => (self.regions, self.is_synced) = (regions, true),
+            WatchEvent::Synced { regions, incomplete, .. } => {
+                (self.regions, self.is_synced, self.is_incomplete) = (regions, true, incomplete);
+            }
+            WatchEvent::Freshness { incomplete, .. } => self.is_incomplete = incomplete,
             WatchEvent::Reset => {
                 self.rows.clear();
                 (self.is_synced, self.reset_count) = (false, self.reset_count + 1);
             }
-            WatchEvent::Member { .. } | WatchEvent::Freshness { .. } | WatchEvent::Heartbeat => {}
+            WatchEvent::Member { .. } | WatchEvent::Heartbeat => {}
             WatchEvent::Unknown => panic!("the client does not know a line"),
         }
         event
@@ -80,7 +84,10 @@ async fn filtered_watch_sees_exactly_its_apps_changes() {
     let mut live_mirror = Mirror::open(&agent, None, false).await;
     assert!(matches!(mirror.read_event().await, WatchEvent::Upsert(row) if row.id == "a" && row.routable));
     for mirror in [&mut mirror, &mut live_mirror] {
-        assert_eq!(mirror.read_event().await, WatchEvent::Synced { regions: vec!["nrt".into()], stale: false });
+        assert_eq!(
+            mirror.read_event().await,
+            WatchEvent::Synced { regions: vec!["nrt".into()], stale: false, incomplete: false }
+        );
     }
 
     agent.client.delete_instance("x").await.unwrap();
@@ -211,10 +218,32 @@ async fn idle_watch_has_heartbeats_only_while_the_table_is_fresh() {
     }
     tokio::time::sleep(2 * zroute_table::STALE_TIMEOUT).await;
     agent.send_signal(Signal::CONT);
-    read_until(|event| *event == WatchEvent::Freshness { stale: true }).await;
-    let mut stale_events = read_until(|event| *event == WatchEvent::Freshness { stale: true }).await;
+    read_until(|event| matches!(event, WatchEvent::Freshness { stale: true, .. })).await;
+    let mut stale_events = read_until(|event| matches!(event, WatchEvent::Freshness { stale: true, .. })).await;
     founder.send_signal(Signal::CONT);
-    stale_events.extend(read_until(|event| *event == WatchEvent::Freshness { stale: false }).await);
+    stale_events.extend(read_until(|event| matches!(event, WatchEvent::Freshness { stale: false, .. })).await);
     assert!(!stale_events.contains(&WatchEvent::Heartbeat), "{stale_events:?}");
     read_until(|event| *event == WatchEvent::Heartbeat).await;
+}
+
+#[tokio::test]
+async fn watch_of_a_node_that_hears_no_peer_is_incomplete_before_it_loses_a_route() {
+    let owner = TestAgent::start_single().await;
+    let agent = owner.start_peer("syd-1").await;
+    owner.client.put_instance(&create_row("a", "web")).await.unwrap();
+    let mut mirror = Mirror::open(&agent, Some("web"), true).await;
+    mirror.read_until_routes(&["a"]).await;
+    assert!(!mirror.is_incomplete);
+
+    owner.send_signal(Signal::STOP);
+    mirror.read_until_routes(&[]).await;
+    assert!(mirror.is_incomplete);
+    assert!(agent.client.get_routes("web", 8, true).await.unwrap().stale);
+    let mut late_mirror = Mirror::open(&agent, Some("web"), true).await;
+    late_mirror.read_until(|_| true).await;
+    assert!(late_mirror.is_incomplete);
+
+    owner.send_signal(Signal::CONT);
+    mirror.read_until(|mirror| !mirror.is_incomplete).await;
+    assert!(mirror.rows.values().all(|row| row.routable));
 }

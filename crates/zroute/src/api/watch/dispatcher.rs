@@ -10,7 +10,7 @@ use zroute_table::Row;
 
 use super::ChangeCounts;
 use super::queue::{Chunk, WatchQueue};
-use crate::agent::{Agent, FeedItem, FeedReceiver, OwnerView, RowPage, Subscriber};
+use crate::agent::{Agent, FeedItem, FeedReceiver, Freshness, OwnerView, RowPage, Subscriber};
 use crate::api::json::{encode_event_line, encode_member_line, write_delete_line, write_upsert_line};
 use crate::api::stream::CHUNK_BYTES;
 
@@ -48,8 +48,8 @@ impl Dispatcher {
             FeedItem::Page(page) => self.dispatch_page(&page),
             FeedItem::Member(owner) => self.broadcast_line(Some(owner.id), &encode_member_line(&owner)),
             FeedItem::Regions(order) => self.broadcast_line(None, &encode_event_line(&WatchEvent::Regions { order })),
-            FeedItem::Freshness { stale } => {
-                self.broadcast_line(None, &encode_event_line(&WatchEvent::Freshness { stale }));
+            FeedItem::Freshness(Freshness { stale, incomplete }) => {
+                self.broadcast_line(None, &encode_event_line(&WatchEvent::Freshness { stale, incomplete }));
             }
             FeedItem::Heartbeat => self.broadcast_line(None, &encode_event_line(&WatchEvent::Heartbeat)),
             FeedItem::Overflow => self.iter_queues().for_each(|queue| queue.mark_lagged()),
