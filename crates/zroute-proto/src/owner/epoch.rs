@@ -43,7 +43,7 @@ const MAX_RESTATED_RANGES: usize = 256;
 /// An unanswered request for this node's own rows.
 #[derive(Clone, Copy, Debug)]
 struct RecoveryRequest {
-    /// When it was first sent, or last answered with a page.
+    /// When it was first sent, or last answered with a page or with rows that did not fit.
     first_sent_at: Time,
     retry_at: Time,
     /// The link on which it was last sent.
@@ -137,6 +137,13 @@ impl Node {
         }
     }
 
+    /// Keeps a start waiting for rows that a peer has sent and for which the table has no room.
+    pub(super) fn defer_recovery(&mut self) {
+        let (first_sent_at, retry_at) = (self.now, self.now + RECOVERY_TIMEOUT);
+        self.owner.epochs.recovery_request = Some(RecoveryRequest { first_sent_at, retry_at, connection: None });
+        self.report_excess(self.own_index, "table space");
+    }
+
     pub(super) fn accepts_recovery_page(&self, page: &Snapshot) -> bool {
         let epochs = &self.owner.epochs;
         epochs.recovery_request.is_some() && epochs.recovery_snapshot.is_none() && self.is_recoverable(page)
@@ -180,9 +187,11 @@ impl Node {
         }
         if !self.is_recoverable(snapshot)
             || !self.get_own_member().replica.has_seen_omitted_entries(snapshot, &transfer.received)
-            || self.reserve_for_pages(self.own_index, snapshot, &transfer).is_err()
         {
             return;
+        }
+        if self.reserve_for_pages(self.own_index, snapshot, &transfer).is_err() {
+            return self.defer_recovery();
         }
         self.owner.recovery.transfer = transfer;
         self.raise_min_routable_version(snapshot);

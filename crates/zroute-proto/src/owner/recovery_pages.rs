@@ -52,7 +52,7 @@ impl Node {
         let is_over_limit = self.owner.recovery.transfer.get_staged_bytes() >= self.config.page_limits.max_staged_bytes;
         if (is_over_limit || self.get_own_member().replica.is_loading) && !self.load_recovery_pages() {
             self.owner.recovery.transfer = Transfer::default();
-            return;
+            return self.defer_recovery();
         }
         self.renew_recovery_request(peer);
         let seen = std::mem::take(&mut self.owner.recovery.seen);

@@ -3,7 +3,7 @@
 use std::ops::Add;
 use std::time::Duration;
 
-use zroute_table::{CapacityError, OwnerIndex};
+use zroute_table::{CapacityError, OwnerIndex, Row};
 
 use super::fetch::MERGE_GRACE;
 use crate::data::change::Change;
@@ -11,7 +11,8 @@ use crate::data::page::Transfer;
 use crate::data::replica::Compatibility;
 use crate::data::snapshot::{Epoch, Snapshot};
 use crate::data::version_set::VersionSet;
-use crate::limits::{MAX_REPLICA_TOMBSTONES, MAX_VERSION_RANGES};
+use crate::encoding::HashSet;
+use crate::limits::{MAX_REPLICA_TOMBSTONES, MAX_VERSION_RANGES, VERSION_LIMIT};
 use crate::membership::member::Member;
 use crate::network::ConnectionId;
 use crate::node::Node;
@@ -76,11 +77,22 @@ impl Node {
             .or_else(|| self.find_row_excess(index, snapshot, transfer))
             .or_else(|| self.reserve_for_pages(index, snapshot, transfer).err().map(|_| "table space"));
         let Some(budget) = excess else { return true };
-        transfer.get_pages().iter().chain([snapshot]).for_each(|page| self.defer_snapshot(index, page, budget));
+        let entries = || transfer.iter_held_entries(snapshot).chain(snapshot.iter_entries());
+        // A row that the merge would drop without a replacement has been deleted.
+        let replaced_ids: HashSet<&str> = entries().map(|(_, change)| change.id).collect();
+        let is_deleted = |row: &Row<'_>| {
+            snapshot.versions.contains(row.version)
+                && !snapshot.held.contains(row.version)
+                && !replaced_ids.contains(row.id)
+        };
+        let deleted_ids: Vec<String> =
+            self.store.table.iter_rows(index).filter(is_deleted).map(|row| row.id.into()).collect();
+        let deletes = deleted_ids.iter().map(|id| (VERSION_LIMIT, Change { id, content: None }));
+        self.defer_changes(index, &snapshot.get_coverage(), budget, entries().chain(deletes));
         false
     }
 
-    /// Masks an owner until its replica has the versions of a snapshot or page that exceeds `budget`.
+    /// Masks an owner until its replica has the versions of a page that exceeds `budget`.
     pub(super) fn defer_snapshot(&mut self, index: OwnerIndex, snapshot: &Snapshot, budget: &'static str) {
         self.defer_changes(index, &snapshot.get_coverage(), budget, snapshot.iter_entries());
     }
