@@ -28,6 +28,7 @@ pub struct Counter {
 
 define_counters! {
     committed_changes: "Changes committed by this node",
+    health_verdicts: "Changes that this node made to its rows for an ended lease or a changed check result",
     applied_changes: "Changes applied from transactions, this node's included",
     merged_snapshots: "Snapshots merged by sync",
     merged_entries: "Rows and tombstones received in merged snapshots",

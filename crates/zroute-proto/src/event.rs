@@ -45,6 +45,9 @@ pub enum WriteError {
     /// The upserts and deletes of a replacement exceed the size of a transaction.
     #[error("the write needs more than {MAX_TRANSACTION_CHANGES} changes or {MAX_TRANSACTION_BYTES} bytes")]
     TooLarge,
+    /// A change is invalid for the row that it replaces.
+    #[error(transparent)]
+    Invalid(crate::InvalidChange),
     /// The node is over its change rate, or too many writes wait for the disk.
     #[error("the node is over its write rate; retry after {} ms", retry_after.as_millis())]
     RateLimited {

@@ -44,6 +44,7 @@ pub use data::version_set::{Coverage, VersionSet};
 pub use event::{DiskError, Event, Rejection, Write, WriteError, WriteId};
 pub use membership::link_map::RecordInterner;
 pub use node::Node;
+pub use owner::{CheckTask, CheckUpdate};
 pub use rejection::{InputError, RejectionReason};
 pub use saved_state::can_resume_table;
 pub use status::{MemberView, RemoveError, Status, UnroutableReason};

@@ -7,5 +7,6 @@ mod api;
 pub mod cli;
 pub mod config;
 pub mod dev;
+mod health;
 mod socket_activation;
 mod status_page;

@@ -7,7 +7,7 @@ use hashbrown::hash_table::Entry;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
-use zroute_table::{MAX_HEALTH_BYTES, Row, State};
+use zroute_table::{HealthVerdict, MAX_HEALTH_BYTES, Row, State};
 
 use super::decoder::Decoder;
 use super::health::validate_health;
@@ -151,6 +151,13 @@ impl<'a> Change<'a> {
         let &Content { app, address, state, weight, metadata, health } = self.content.as_ref()?;
         let (state, checksum) = (State::ALL[usize::from(state)], self.compute_checksum(owner, version));
         Some(Row { id: self.id, app, address, state, weight, metadata, health, version, checksum })
+    }
+
+    /// Returns whether the change writes a row that is running and healthy.
+    pub(crate) fn is_routable(&self) -> bool {
+        self.content.is_some_and(|content| {
+            content.state == State::Running as u8 && HealthVerdict::decode(content.health) == HealthVerdict::Healthy
+        })
     }
 
     /// Returns the sum of the id, app, metadata and health lengths.

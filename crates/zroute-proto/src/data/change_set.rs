@@ -57,6 +57,18 @@ pub struct Upsert<'a> {
     pub check: Option<Check<'a>>,
 }
 
+/// Refuses an address that would make each proxy connect to its own host.
+///
+/// It is not a rule of [`validate_changes`], because logs of release 0.1.0 may hold such rows. The owner lets a client
+/// drain or stop one of those.
+pub(crate) fn check_address_is_specified(index: usize, address: SocketAddr) -> Result<(), InvalidChange> {
+    if address.ip().to_canonical().is_unspecified() {
+        let problem = "expected the IP address at which proxies reach the instance, not an unspecified one";
+        return Err(InvalidChange::new(index, "address", address, problem));
+    }
+    Ok(())
+}
+
 /// Collects changes. Ids and app names are folded to lower case.
 #[derive(Debug, Default)]
 pub struct ChangeSetBuilder {
@@ -86,6 +98,9 @@ impl ChangeSetBuilder {
         if matches!(address, SocketAddr::V6(address) if address.scope_id() != 0) {
             let problem = "a scope id has no meaning on other servers";
             return Err(InvalidChange::new(self.changes.change_count, "address", address, problem));
+        }
+        if state < State::Draining {
+            check_address_is_specified(self.changes.change_count, address)?;
         }
         let mut buffer = std::mem::take(&mut self.metadata_buffer);
         buffer.clear();

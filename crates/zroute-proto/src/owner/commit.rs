@@ -211,7 +211,7 @@ impl Node {
         if owner.next_version > committed_end {
             owner.epochs.abandon_versions(owner.next_version);
         }
-        owner.unapplied.retain(|versions| versions.end <= committed_end);
+        owner.unapplied.retain(|planned| planned.versions.end <= committed_end);
         owner.pending_rows.clear();
         // The cleared entries may have hidden durable changes that are still being applied.
         owner.epochs.must_drain_writes = true;

@@ -4,16 +4,22 @@
 
 mod commit;
 mod epoch;
+mod monitor;
+mod pending;
 mod plan;
 mod recovery_pages;
+mod verdicts;
 
 use std::collections::VecDeque;
 use std::ops::Range;
 
 use self::commit::LogState;
 use self::epoch::EpochState;
-use self::plan::{Growth, PendingRow, Plan};
+pub use self::monitor::{CheckTask, CheckUpdate};
+use self::pending::{PendingRow, PlannedTransaction};
+use self::plan::{Growth, Plan};
 use self::recovery_pages::RecoveryTransfer;
+use self::verdicts::VerdictState;
 use crate::data::version_set::Coverage;
 use crate::encoding::HashMap;
 use crate::event::{Event, Write, WriteError, WriteId};
@@ -50,8 +56,8 @@ pub(crate) struct Owner {
     committed_end: u64,
     /// The latest planned change of each key, by the hash of its id. An entry may outlive its application.
     pending_rows: HashMap<u64, PendingRow>,
-    /// Planned transactions that are not fully applied.
-    unapplied: Vec<Range<u64>>,
+    /// Planned transactions that are not fully applied, in the order of their versions.
+    unapplied: Vec<PlannedTransaction>,
     /// The size of the owner's rows once `unapplied` is applied. It is outdated while that is empty.
     planned_size: Growth,
     /// Deletes from this version on have a tombstone.
@@ -61,6 +67,7 @@ pub(crate) struct Owner {
     log: LogState,
     epochs: EpochState,
     recovery: RecoveryTransfer,
+    verdicts: VerdictState,
 }
 
 impl Owner {
@@ -99,6 +106,7 @@ impl Node {
     pub(crate) fn advance_owner(&mut self) {
         self.acknowledge_writes();
         if self.advance_epoch() {
+            self.track_changed_rows();
             self.plan_queued_writes();
         }
         self.start_log_write();
@@ -115,8 +123,9 @@ impl Node {
                 .extend(is_done.then_some(Event::WriteDone { id: waiter.id, result: Ok(waiter.highest_version) }));
             !is_done
         });
-        owner.unapplied.retain(|versions| !replica.versions.contains_range(versions));
-        let unapplied_count: u64 = owner.unapplied.iter().map(|versions| versions.end - versions.start).sum();
+        owner.unapplied.retain(|planned| !replica.versions.contains_range(&planned.versions));
+        let unapplied_count: u64 =
+            owner.unapplied.iter().map(|planned| planned.versions.end - planned.versions.start).sum();
         if unapplied_count == 0 {
             owner.pending_rows.clear();
             owner.pending_rows.shrink_to(64);

@@ -5,8 +5,9 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 use zroute_table::State;
 
 use super::Waiter;
-use crate::data::change::{Change, ChangeIter};
-use crate::data::change_set::ChangeSet;
+use super::pending::{PendingRow, PlannedTransaction};
+use crate::data::change::{Change, ChangeIter, Content, InvalidChange};
+use crate::data::change_set::{ChangeSet, check_address_is_specified};
 use crate::data::compression::BlockWriter;
 use crate::data::transaction::{Transaction, TransactionHeader};
 use crate::encoding::{HashMap, HashSet};
@@ -23,27 +24,11 @@ use crate::wire::DrainState;
 /// They stop rows that are recovered from peers from undoing a later delete. Recovery drops older rows instead.
 const OWNER_TOMBSTONE_COUNT: usize = 16_384;
 
-/// The latest state of a key, planned or applied.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct PendingRow {
-    pub version: u64,
-    content_hash: u64,
-    /// The state and size of the row, or `None` after a delete.
-    row: Option<(u8, u16)>,
-}
-
-impl PendingRow {
-    fn new(version: u64, change: &Change<'_>) -> Self {
-        let row = change.content.map(|content| (content.state, change.count_bytes() as u16));
-        Self { version, content_hash: change.hash_content(), row }
-    }
-}
-
 /// What a transaction, or all of them, add to the owner's rows.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Growth {
     row_count: isize,
-    byte_count: isize,
+    pub byte_count: isize,
 }
 
 impl Growth {
@@ -57,8 +42,12 @@ impl Growth {
 pub(super) struct Plan {
     /// The epoch and the first version. If the owner's have changed, so may its rows, and the plan is void.
     base: (u64, u64),
-    /// The length of the write's encoded changes that are planned.
+    /// The length of the write's encoded changes that are planned, and their number.
     planned_bytes: usize,
+    planned_count: usize,
+    invalid_change: Option<InvalidChange>,
+    /// Some change has a lease or a check.
+    has_health: bool,
     /// For a replacement: the hashes of its ids, and then the encoded deletes of other rows that remain to be planned.
     listed_ids: Option<HashSet<u128>>,
     deletes: Option<Bytes>,
@@ -75,8 +64,9 @@ pub(super) struct Plan {
 
 impl Plan {
     fn push_change(&mut self, change: &Change<'_>, row: PendingRow) {
-        let version = self.base.1 + self.changes.change_count as u64;
-        self.rows.insert(xxh3_64(change.id.as_bytes()), PendingRow { version, ..row });
+        let (version, offset) = (self.base.1 + self.changes.change_count as u64, self.changes.encoded.len() as u32);
+        self.rows.insert(xxh3_64(change.id.as_bytes()), PendingRow { version, offset, ..row });
+        self.has_health |= change.content.is_some_and(|content| !content.health.is_empty());
         self.changes.push(change);
     }
 
@@ -94,8 +84,17 @@ impl Plan {
 }
 
 impl Node {
-    /// Plans queued writes in order, up to about one slice of work.
+    /// Plans queued writes in order, up to about one slice of work, and then verdicts.
     pub(super) fn plan_queued_writes(&mut self) {
+        let queued_count = self.owner.queue.len();
+        self.plan_client_writes();
+        // A verdict would void a partial plan, and a series of them could keep a replacement waiting.
+        if self.owner.plan.is_none() && (queued_count == 0 || self.owner.queue.len() < queued_count) {
+            self.plan_verdicts();
+        }
+    }
+
+    fn plan_client_writes(&mut self) {
         let mut change_count = 0;
         while let Some((_, write)) = self.owner.queue.front() {
             // A replacement deletes what the table holds, so it waits for earlier writes.
@@ -142,13 +141,21 @@ impl Node {
         self.create_waiter(id)
     }
 
-    fn get_latest_row(&self, id: &str) -> Option<PendingRow> {
-        let replica = &self.get_own_member().replica;
-        (self.owner.pending_rows.get(&xxh3_64(id.as_bytes())).copied())
-            .or_else(|| {
-                self.store.table.get_row(self.own_index, id).map(|row| PendingRow::new(row.version, &row.into()))
-            })
-            .or_else(|| Some(PendingRow::new(*replica.tombstones.get(id)?, &Change { id, content: None })))
+    fn plan_change(&mut self, plan: &mut Plan, change: &Change<'_>) {
+        let Change { id, content: Some(content) } = change else { return self.add_to_plan(plan, change) };
+        if let Err(error) = check_address_is_specified(plan.planned_count, content.address)
+            && self.find_latest_content(id).is_none_or(|(_, latest)| latest.address != content.address)
+        {
+            plan.invalid_change.get_or_insert(error);
+        }
+        if content.health.is_empty() {
+            return self.add_to_plan(plan, change);
+        }
+        // The client is alive even if the rate, a quota or the disk then refuses its write.
+        self.owner.verdicts.monitor.renew_lease(self.now, id);
+        let health = self.inherit_check_result(id, content);
+        let health = health.as_deref().unwrap_or(content.health);
+        self.add_to_plan(plan, &Change { id, content: Some(Content { health, ..*content }) });
     }
 
     fn add_to_plan(&self, plan: &mut Plan, change: &Change<'_>) {
@@ -177,11 +184,14 @@ impl Node {
     }
 
     /// Plans the first slice of `encoded`, and returns its length.
-    fn plan_slice(&self, plan: &mut Plan, encoded: &[u8]) -> usize {
+    fn plan_slice(&mut self, plan: &mut Plan, encoded: &[u8]) -> usize {
         let mut changes = ChangeIter(encoded);
         let slice: Vec<_> = changes.by_ref().take(MAX_ATOMIC_CHANGES).collect();
         self.store.table.prefetch_rows(slice.iter().map(|change| (self.own_index, change.id)));
-        slice.iter().for_each(|change| self.add_to_plan(plan, change));
+        for change in &slice {
+            self.plan_change(plan, change);
+            plan.planned_count += 1;
+        }
         if let (Some(listed_ids), None) = (&mut plan.listed_ids, &plan.deletes) {
             listed_ids.extend(slice.iter().map(|change| xxh3_128(change.id.as_bytes())));
         }
@@ -243,7 +253,7 @@ impl Node {
         let end = start + plan.changes.change_count as u64;
         waiter.versions = start..end;
         if let Some((low, high)) = plan.repeated_versions.filter(|(_, high)| *high >= epoch) {
-            let is_pending = |versions: &std::ops::Range<u64>| versions.start <= high && low < versions.end;
+            let is_pending = |PlannedTransaction { versions, .. }: &_| versions.start <= high && low < versions.end;
             if self.owner.unapplied.iter().any(is_pending) {
                 waiter.versions = low.max(epoch)..if start == end { high + 1 } else { end };
             }
@@ -267,6 +277,9 @@ impl Node {
     }
 
     fn admit_plan(&mut self, plan: &Plan) -> Result<(), WriteError> {
+        if let Some(error) = &plan.invalid_change {
+            return Err(WriteError::Invalid(error.clone()));
+        }
         if !plan.changes.is_within_limits() {
             return Err(WriteError::TooLarge);
         }
@@ -307,7 +320,7 @@ impl Node {
         self.queue_plan(plan);
     }
 
-    fn queue_plan(&mut self, Plan { changes, rows, block, growth, is_limited, .. }: Plan) {
+    fn queue_plan(&mut self, Plan { changes, rows, block, growth, is_limited, has_health, .. }: Plan) {
         if changes.change_count == 0 {
             return;
         }
@@ -325,12 +338,10 @@ impl Node {
             owner.pending_rows.extend(rows);
         }
         owner.next_version = header.get_versions().end;
-        owner.unapplied.push(header.get_versions());
-        owner.log.push(
-            header.finish_encoding(&changes.encoded, block),
-            Transaction { header, changes: changes.encoded.into() },
-            !is_limited,
-        );
+        let (encoded, changes) = (header.finish_encoding(&changes.encoded, block), Bytes::from(changes.encoded));
+        owner.verdicts.push_changes(&changes, has_health);
+        owner.unapplied.push(PlannedTransaction { versions: header.get_versions(), changes: changes.clone() });
+        owner.log.push(encoded, Transaction { header, changes }, !is_limited);
     }
 
     pub(super) fn evict_tombstones(&mut self) {

@@ -8,7 +8,10 @@ use std::time::Duration;
 
 use anyhow::{Context, bail};
 use tokio::sync::{mpsc as async_mpsc, watch};
-use zroute_proto::{Contacts, DiskError, Event, Network, Node, NodeId, SurveyReport, Time, Write, WriteError, WriteId};
+use zroute_proto::{
+    CheckFailure, CheckUpdate, Contacts, DiskError, Event, Network, Node, NodeId, SurveyReport, Time, Write,
+    WriteError, WriteId,
+};
 use zroute_transport::{CloseReason, ClusterKeys, Transport, TransportEvent};
 
 use super::Agent;
@@ -40,6 +43,7 @@ pub(super) struct DriverOutputs {
     pub(super) contacts: watch::Sender<Option<Contacts>>,
     pub(super) trace: Option<Arc<Trace>>,
     pub(super) feed: Feed,
+    pub(super) check_updates: async_mpsc::UnboundedSender<Vec<CheckUpdate>>,
 }
 
 /// The state of the protocol thread. Commands and queries get it between two steps of the state machine.
@@ -109,6 +113,7 @@ impl Driver {
             self.transport.flush();
             // Queries come after the events, so that a page of rows and its position in the feed agree.
             self.handle_events()?;
+            self.send_check_updates()?;
             self.renew_freshness();
             let has_more_work = self.run_queries(&mut queues)? || !queues.commands.is_empty();
             let deadline =
@@ -266,6 +271,18 @@ impl Driver {
     pub(super) fn handle_log_result(&mut self, result: Result<(), DiskError>) {
         self.log_write_time = None;
         self.node.handle_log_result(self.get_time(), result);
+    }
+
+    fn send_check_updates(&mut self) -> anyhow::Result<()> {
+        let updates = self.node.take_check_updates();
+        if !updates.is_empty() {
+            self.outputs.check_updates.send(updates).ok().context("the health thread has ended")?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn handle_check_result(&mut self, id: &str, generation: u64, failure: Option<CheckFailure>) {
+        self.node.handle_check_result(self.get_time(), id, generation, failure);
     }
 
     pub(super) fn set_keys(&mut self, keys: ClusterKeys) {

@@ -76,6 +76,9 @@ impl EventCount {
 pub(crate) struct Metrics {
     pub(crate) write_duration: Histogram,
     pub(crate) watch_resets: EventCount,
+    pub(crate) passed_checks: EventCount,
+    pub(crate) failed_checks: EventCount,
+    pub(crate) skipped_checks: EventCount,
     pub(super) log_write_duration: Histogram,
     pub(super) log_errors: EventCount,
     pub(super) reload_errors: EventCount,
@@ -93,6 +96,9 @@ impl Metrics {
             write_duration: create_histogram("zroute_write_seconds", "Time from a parsed write to its result."),
             log_write_duration: create_histogram("zroute_log_write_seconds", "Time to write and sync the log."),
             watch_resets: EventCount::default(),
+            passed_checks: EventCount::default(),
+            failed_checks: EventCount::default(),
+            skipped_checks: EventCount::default(),
             log_errors: EventCount::default(),
             reload_errors: EventCount::default(),
             responses_by_status: std::iter::repeat_with(EventCount::default).take(STATUS_CODE_LIMIT).collect(),
@@ -119,6 +125,11 @@ impl Metrics {
             ),
             Sample::new("dropped_log_lines_total", "Lines lost to a blocked standard error.", dropped_line_count),
         ]);
+        let checks =
+            [("passed", &self.passed_checks), ("failed", &self.failed_checks), ("skipped", &self.skipped_checks)];
+        samples.extend(checks.map(|(result, count)| {
+            Sample::new("checks_total", "Attempts of health checks.", count.get_value()).with_label("result", result)
+        }));
         let responses = self.responses_by_status.iter().map(EventCount::get_value).enumerate();
         samples.extend(responses.filter(|&(_, count)| count > 0).map(|(status, count)| {
             Sample::new("http_responses_total", "API responses.", count).with_label("status", status)

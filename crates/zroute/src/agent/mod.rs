@@ -7,6 +7,7 @@
 //! | `api-lookups` | HTTP connections that have carried only lookups | Nothing |
 //! | `api` | Other HTTP connections; a pool of the same name parses and encodes large bodies | Nothing |
 //! | `watch` | Encodes changes for watchers | Nothing |
+//! | `health` | Runs the checks of this node's rows | Nothing |
 //! | `stderr` | Writes log lines | Standard error |
 //! | main | Signals, watchdog, reloads; its `files` pool reads and saves small files and resolves seeds | Nothing |
 

@@ -154,7 +154,9 @@ pub(super) fn start_agent(
     // The protocol has at most one log write outstanding, so this channel is bounded.
     let (log_writes, log_receiver) = mpsc::channel();
     let (contacts, contacts_receiver) = watch::channel(None);
-    let outputs = DriverOutputs { log_writes, contacts, trace: trace.clone(), feed };
+    // An update follows an admitted change, and the health thread, which never blocks, handles it in less time.
+    let (check_updates, check_receiver) = tokio::sync::mpsc::unbounded_channel();
+    let outputs = DriverOutputs { check_updates, log_writes, contacts, trace: trace.clone(), feed };
     let driver = Driver::new(agent.clone(), node, transport, &keys, outputs);
     let protocol_heartbeat = Arc::<super::watchdog::Heartbeat>::default();
 
@@ -165,6 +167,8 @@ pub(super) fn start_agent(
     let log_agent = agent.clone();
     spawn_thread(&mut tasks, "log", move || run_log_thread(&log_agent, &log_receiver, settings.disk_stall_file))?;
     let watch_agent = agent.clone();
+    let health_agent = agent.clone();
+    spawn_thread(&mut tasks, "health", move || crate::health::run_health_thread(health_agent, check_receiver))?;
     spawn_thread(&mut tasks, "watch", move || run_dispatcher(&watch_agent, feed_receiver))?;
     if let Some(trace) = trace.clone() {
         spawn_thread(&mut tasks, "trace", move || trace.flush_periodically())?;

@@ -12,9 +12,10 @@ use zroute_proto::{CheckFailure, Health};
 use zroute_table::Row;
 
 use super::error::ApiResult;
-use super::json::visit_metadata;
+use super::json::{decode_health_settings, visit_metadata};
 use super::parameters::{Query, Segment, parse_limit, parse_name};
 use super::scan::Scan;
+use super::shared_addresses::warn_of_shared_addresses;
 use crate::agent::{Agent, OwnerView, RowFilter};
 
 const DEFAULT_LIMIT: usize = 100;
@@ -74,7 +75,7 @@ impl Collector {
             let (node, reason) = (owner.node.clone(), describe_verdict(verdict, &owner.node, row));
             let row = owner.is_readable.then(|| convert_row(owner, row));
             self.owners.insert(node.clone());
-            self.instances.push(ExplainedInstance { node, routable, verdict, reason, row });
+            self.instances.push(ExplainedInstance { node, routable, verdict, reason, row, warning: None });
         }
     }
 }
@@ -88,6 +89,7 @@ async fn explain_rows(agent: Arc<Agent>, name: &str, filter: RowFilter, limit: u
     };
     instances.sort_by_cached_key(get_key);
     instances.truncate(limit);
+    warn_of_shared_addresses(&agent, &mut instances).await?;
     let mut quarantine = agent.quarantine.list_entries();
     quarantine.retain(|entry| owners.contains(&entry.source) || mentions_name(entry, name));
     let missing_owners = agent.protocol.run_query(|driver| driver.list_missing_owners()).await?;
@@ -130,6 +132,7 @@ fn describe_verdict(verdict: Verdict, node: &str, row: &Row<'_>) -> String {
 fn convert_row(owner: &OwnerView, row: &Row<'_>) -> Route {
     let mut metadata = BTreeMap::new();
     visit_metadata(row.metadata, |key, value| drop(metadata.insert(key.to_owned(), value.to_owned())));
+    let (ttl_seconds, check) = decode_health_settings(row);
     Route {
         id: row.id.to_owned(),
         app: row.app.to_owned(),
@@ -140,7 +143,7 @@ fn convert_row(owner: &OwnerView, row: &Row<'_>) -> Route {
         node: owner.node.clone(),
         region: owner.region.clone(),
         version: row.version,
-        ttl_seconds: None,
-        check: None,
+        ttl_seconds,
+        check,
     }
 }

@@ -3,7 +3,8 @@
 use std::io::Write;
 use std::net::SocketAddr;
 
-use zroute_client::{Verdict, WatchEvent};
+use zroute_client::{Check, Verdict, WatchEvent};
+use zroute_proto::Health;
 use zroute_table::Row;
 
 use crate::agent::OwnerView;
@@ -90,9 +91,34 @@ pub(super) fn write_route_fields(output: &mut Vec<u8>, row: &Row<'_>, node: &str
     write_integer(output, row.version);
 }
 
+/// Returns the `ttl_seconds` and `check` that a client wrote.
+pub(super) fn decode_health_settings(row: &Row<'_>) -> (Option<u32>, Option<Check>) {
+    let Health { ttl_seconds, check, .. } = Health::decode(row.health);
+    let check = check.map(|zroute_proto::Check { http_path, interval_seconds }| match http_path {
+        Some(path) => Check::Http { path: path.to_owned(), interval_seconds },
+        None => Check::Tcp { interval_seconds },
+    });
+    (ttl_seconds, check)
+}
+
+fn write_health_fields(output: &mut Vec<u8>, row: &Row<'_>) {
+    let (ttl_seconds, check) = decode_health_settings(row);
+    if let Some(ttl_seconds) = ttl_seconds {
+        output.extend_from_slice(b",\"ttl_seconds\":");
+        write_integer(output, ttl_seconds);
+    }
+    if let Some(check) = check {
+        output.extend_from_slice(b",\"check\":");
+        serde_json::to_writer(output, &check).expect(INFALLIBLE);
+    }
+}
+
 fn write_instance(output: &mut Vec<u8>, opening: &str, owner: &OwnerView, row: &Row<'_>) {
     output.extend_from_slice(opening.as_bytes());
     write_route_fields(output, row, &owner.node, &owner.region);
+    if !row.health.is_empty() {
+        write_health_fields(output, row);
+    }
     let routable = if owner.get_row_verdict(row) == Verdict::Routable { "true" } else { "false" };
     write_parts(output, &[",\"routable\":", routable, "}\n"]);
 }

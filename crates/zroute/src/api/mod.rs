@@ -13,6 +13,7 @@ mod parse;
 mod routes;
 mod scan;
 mod server;
+mod shared_addresses;
 mod status;
 mod stream;
 pub(crate) mod watch;
@@ -35,7 +36,7 @@ use zroute_client::ErrorBody;
 pub(crate) use self::access::AccessPolicy;
 use self::body::BodyBudget;
 use self::error::{ApiError, ApiResult, quote_value};
-pub(crate) use self::parse::WRITABLE_FIELDS;
+pub(crate) use self::parse::{WRITABLE_FIELDS, borrow_check, parse_check};
 pub(crate) use self::server::Listener;
 use crate::agent::Agent;
 

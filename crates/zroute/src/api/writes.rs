@@ -117,6 +117,7 @@ fn quarantine_write(agent: &Agent, error: ApiError, body: &[u8]) -> ApiError {
 fn convert_write_error(error: WriteError) -> ApiError {
     match &error {
         WriteError::NotReady => ApiError::not_ready(),
+        WriteError::Invalid(change) => change.clone().into(),
         WriteError::TooLarge => ApiError::too_large(error),
         &WriteError::RateLimited { retry_after } => ApiError {
             retry_after: Some(retry_after),

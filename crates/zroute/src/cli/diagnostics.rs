@@ -98,6 +98,9 @@ fn print_explanation_text(output: &mut Output, kind: &str, name: &str, explanati
         if omitted_count > 0 {
             output.print_line(format_args!("{omitted_count} more not shown; raise --limit to list them."))?;
         }
+        for warning in instances.iter().filter_map(|instance| instance.warning.as_ref()) {
+            output.print_line(format_args!("Warning: {warning}."))?;
+        }
     }
     if !missing_owners.is_empty() {
         output.print_line("")?;

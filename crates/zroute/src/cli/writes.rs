@@ -6,7 +6,9 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use clap::{Args, ValueHint};
-use zroute_client::{Change, DEFAULT_WEIGHT, Instance, InstanceFilter, Row, State, WriteResult};
+use zroute_client::{
+    Change, Check, DEFAULT_CHECK_INTERVAL_SECONDS, DEFAULT_WEIGHT, Instance, InstanceFilter, Row, State, WriteResult,
+};
 
 use super::change_file::{Mode, parse_changes};
 use super::error::{Error, Outcome};
@@ -37,6 +39,18 @@ pub struct PutArguments {
     /// A metadata entry; may be repeated
     #[arg(long, value_name = "KEY=VALUE", value_parser = parse_metadata_entry)]
     metadata: Vec<(String, String)>,
+    /// Make the instance unroutable this long after its last write; repeat the command to renew
+    #[arg(long, value_name = "SECONDS")]
+    ttl_seconds: Option<u32>,
+    /// Route the instance only while its address accepts TCP connections
+    #[arg(long, group = "check")]
+    check_tcp: bool,
+    /// Route the instance only while a GET of this path returns 2xx
+    #[arg(long, value_name = "PATH", group = "check")]
+    check_http: Option<String>,
+    /// The time between two checks
+    #[arg(long, value_name = "SECONDS", default_value_t = DEFAULT_CHECK_INTERVAL_SECONDS, requires = "check")]
+    check_interval_seconds: u32,
 }
 
 /// The arguments of `zroute stop` and `zroute delete`.
@@ -70,18 +84,12 @@ fn print_commit(session: &mut Session, version: u64, summary: &str) -> Result<Ou
 }
 
 pub(super) async fn put_instance(session: &mut Session, arguments: PutArguments) -> Result<Outcome, Error> {
-    let PutArguments { id, app, address, state, weight, metadata } = arguments;
+    let PutArguments { id, app, address, state, weight, metadata, ttl_seconds, .. } = arguments;
+    let interval_seconds = arguments.check_interval_seconds;
+    let http_check = arguments.check_http.map(|path| Check::Http { path, interval_seconds });
+    let check = http_check.or(arguments.check_tcp.then_some(Check::Tcp { interval_seconds }));
     let summary = format!("Wrote {id}: {app} {address} {state}");
-    let row = Row {
-        id,
-        app,
-        address,
-        state,
-        weight,
-        metadata: metadata.into_iter().collect(),
-        ttl_seconds: None,
-        check: None,
-    };
+    let row = Row { id, app, address, state, weight, metadata: metadata.into_iter().collect(), ttl_seconds, check };
     let version = session.client.commit_transaction(&[Change::Upsert(row)]).await?;
     print_commit(session, version, &summary)
 }

@@ -7,6 +7,7 @@ mod diagnostics;
 mod fair_share;
 mod faulty_peer;
 mod harness;
+mod health;
 mod invalid_writes;
 mod lifecycle;
 mod rows;

@@ -26,9 +26,9 @@ async fn written_row_is_read_back_with_its_owner_and_version() {
 async fn addresses_are_printed_in_their_canonical_form() {
     let agent = TestAgent::start_single().await;
     let addresses = [
-        "0.0.0.0:1",
+        "0.0.0.1:1",
         "255.10.9.100:65535",
-        "[::]:1",
+        "[::2]:1",
         "[::1]:80",
         "[1::]:80",
         "[::ffff:10.0.0.1]:80",

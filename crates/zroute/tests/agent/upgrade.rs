@@ -7,16 +7,16 @@ use std::fs;
 use std::path::Path;
 
 use rustix::process::Signal;
-use zroute_client::{Instance, InstanceFilter};
+use zroute_client::{Instance, InstanceFilter, Row, State};
 
-use crate::harness::{TestAgent, wait_until};
+use crate::harness::{TestAgent, get_refusal, wait_until};
 
 const RELEASED_DIGEST: &str = "cf9864cbe59411b6";
 /// The address of `syd-1` in the fixture's `members.json`.
 const RELEASED_PEER_ADDRESS: &str = "127.77.0.2:7401";
 
 /// Starts `nrt-1` on the fixture without a seed, and returns it with the peer that its member list names.
-pub(crate) async fn start_upgraded_fleet() -> (TestAgent, TestAgent) {
+async fn start_upgraded_fleet() -> (TestAgent, TestAgent) {
     let peer = TestAgent::new("syd-1").with_flag("bootstrap", true).start().await;
     let agent = TestAgent::new("nrt-1").with_flag("boot-id", "fixture");
     let fixture = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/agent/fixtures/data-0.1.0");
@@ -59,7 +59,26 @@ async fn released_data_directory_opens_whole_and_replicates() {
     let log = fs::read(agent.get_path("data/rows.log")).unwrap();
     assert_eq!(log[..12], *b"ZROUTLOG\x02\0\0\0");
     let agent = agent.restart(Signal::KILL).await;
-    expected.iter_mut().for_each(|instance| instance.routable = instance.state == zroute_client::State::Running);
+    expected.iter_mut().for_each(|instance| instance.routable = instance.state == State::Running);
     assert_eq!(list_sorted_instances(&agent).await, expected);
     peer.wait_for_routes("web", &["web-1", "web-2", "web-4"]).await;
+}
+
+#[tokio::test]
+async fn released_row_with_an_unspecified_address_can_be_stopped_and_deleted() {
+    let (agent, peer) = start_upgraded_fleet().await;
+    agent.client.set_drained(false).await.unwrap();
+    peer.wait_for_routes("any", &["any-1", "any-2", "any-3"]).await;
+    let rows: Vec<Row> = list_sorted_instances(&agent).await.drain(..3).map(|instance| instance.row.into()).collect();
+    assert_eq!(get_refusal(agent.client.put_instance(&rows[0]).await), (400, "invalid".into()));
+    for (row, state) in rows.iter().zip([State::Stopped, State::Draining]) {
+        agent.client.put_instance(&Row { state, ..row.clone() }).await.unwrap();
+    }
+    agent.client.delete_instance("any-3").await.unwrap();
+    peer.wait_for_routes("any", &[]).await;
+    let agent = agent.restart(Signal::KILL).await;
+    assert_eq!(
+        agent.list_ids(InstanceFilter { app: Some("any".into()), ..Default::default() }).await,
+        ["any-1", "any-2"]
+    );
 }

@@ -1,6 +1,8 @@
 //! Parses the body of a write straight into a change set, in one pass and without an intermediate tree.
 
 mod change;
+mod check;
+mod field;
 mod value;
 
 use std::fmt;
@@ -10,6 +12,7 @@ use zroute_proto::{ChangeSet, ChangeSetBuilder};
 
 use self::change::ChangeSeed;
 pub(crate) use self::change::WRITABLE_FIELDS;
+pub(crate) use self::check::{borrow_check, parse_check};
 use self::value::Value;
 use super::error::{ApiError, ApiResult};
 

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use serde::de::{Deserialize, Deserializer, Error, IgnoredAny, MapAccess, SeqAccess, Visitor};
+use serde_json::value::RawValue;
 use zroute_proto::limits::MAX_METADATA_BYTES;
 
 use crate::api::error::quote_value;
@@ -14,6 +15,8 @@ pub(super) enum Value<'a> {
     Unsigned(u64),
     /// An object that is valid metadata, or the problem with it.
     Object(Result<BTreeMap<String, String>, String>),
+    /// A value that is parsed later.
+    Raw(&'a RawValue),
     /// The description of any other value.
     Other(Cow<'static, str>),
 }
@@ -23,6 +26,7 @@ impl fmt::Display for Value<'_> {
         match self {
             Self::String(text) => formatter.write_str(&quote_value(text)),
             Self::Unsigned(number) => write!(formatter, "{number}"),
+            Self::Raw(json) => formatter.write_str(&quote_value(json.get())),
             Self::Object(_) => formatter.write_str("{...}"),
             Self::Other(description) => formatter.write_str(description),
         }

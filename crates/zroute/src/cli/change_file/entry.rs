@@ -12,7 +12,7 @@ use serde_json::value::RawValue;
 use zroute_client::{Change, DEFAULT_WEIGHT, Row};
 
 use super::{ParseError, Source};
-use crate::api::WRITABLE_FIELDS;
+use crate::api::{WRITABLE_FIELDS, parse_check};
 
 /// The additional fields in the output of `zroute instances --json`, which can be applied again.
 const READ_ONLY_FIELDS: [&str; 4] = ["node", "region", "version", "routable"];
@@ -103,6 +103,7 @@ impl<'a> Entry<'a> {
 
     fn parse_row(&self, id: String) -> Result<Row, ParseError> {
         let weight = self.decode_optional("weight", "an integer from 1 to 65535, without quotes")?;
+        let parse_check = |field| parse_check(field).map_err(|cause| self.source.create_error(field, cause));
         Ok(Row {
             id,
             app: self.parse_string("app", "a string")?,
@@ -110,8 +111,8 @@ impl<'a> Entry<'a> {
             state: self.parse_string("state", "\"starting\", \"running\", \"draining\" or \"stopped\"")?,
             weight: weight.map_or(DEFAULT_WEIGHT, NonZeroU16::get),
             metadata: self.parse_metadata()?,
-            ttl_seconds: None,
-            check: None,
+            ttl_seconds: self.decode_optional("ttl_seconds", "a positive integer, without quotes")?,
+            check: self.find_field("check").map(parse_check).transpose()?,
         })
     }
 }

@@ -12,10 +12,11 @@ use std::fmt::Display;
 
 use serde::Deserialize;
 use serde_json::value::RawValue;
-use zroute_client::Change;
-use zroute_proto::{ChangeSetBuilder, InvalidChange};
+use zroute_client::{Change, Row};
+use zroute_proto::{ChangeSetBuilder, InvalidChange, Upsert};
 use zroute_table::State;
 
+use crate::api::borrow_check;
 use entry::{Fields, parse_entry};
 
 /// What happens to the rows that the file does not list.
@@ -110,11 +111,7 @@ pub(super) fn parse_changes(
     let mut add_entry = |entry, fields| {
         let change = parse_entry(source, entry, fields, node)?;
         let (id, result) = match &change {
-            // No rule depends on a row's state.
-            Change::Upsert(row) => (
-                &row.id,
-                builder.push_upsert(&row.id, &row.app, row.address, State::Running, row.weight, &row.metadata),
-            ),
+            Change::Upsert(row) => (&row.id, builder.push_row(borrow_row(row))),
             Change::Delete { id } => (id, builder.push_delete(id)),
         };
         result.map_err(|error| source.create_error(entry, describe_invalid_change(&error)))?;
@@ -143,6 +140,12 @@ pub(super) fn parse_changes(
         let offset = entries.get(error.index).map_or(text.len(), |entry| source.get_offset(entry));
         ParseError { line: source.find_line(offset), cause: describe_invalid_change(&error) }
     })
+}
+
+fn borrow_row(row: &Row) -> Upsert<'_> {
+    let &Row { ref id, ref app, address, state, weight, ref metadata, ttl_seconds, ref check } = row;
+    let (state, check) = (State::ALL[state as usize], check.as_ref().map(borrow_check));
+    Upsert { id, app, address, state, weight, metadata, ttl_seconds, check }
 }
 
 fn describe_invalid_change(error: &InvalidChange) -> String {

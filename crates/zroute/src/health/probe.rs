@@ -1,0 +1,69 @@
+//! One attempt of a TCP or HTTP check.
+
+use std::io;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use hyper::Request;
+use hyper::client::conn::http1;
+use hyper::header::{CONNECTION, HOST, USER_AGENT};
+use hyper_util::rt::TokioIo;
+use rustix::io::Errno;
+use tokio::net::TcpStream;
+use zroute_proto::CheckFailure;
+
+/// A timeout runs as this many consecutive sleeps, so that a pause of the agent uses up only one of them.
+const TIMEOUT_STEPS: u32 = 4;
+const MAX_RESPONSE_HEAD_BYTES: usize = 64 << 10;
+
+/// Returns `None` if this host lacked the resources to connect, which says nothing about the instance.
+pub(super) async fn run_probe(
+    address: SocketAddr,
+    http_path: Option<&str>,
+    timeout: Duration,
+) -> Option<Result<(), CheckFailure>> {
+    let probe = async {
+        Some(match (TcpStream::connect(address).await, http_path) {
+            (Ok(stream), Some(path)) => send_request(stream, address, path).await,
+            (Ok(_), None) => Ok(()),
+            (Err(error), _) => Err(classify_connect_error(&error)?),
+        })
+    };
+    let wait_for_timeout = async {
+        for _ in 0..TIMEOUT_STEPS {
+            tokio::time::sleep(timeout / TIMEOUT_STEPS).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        result = probe => result,
+        () = wait_for_timeout => Some(Err(CheckFailure::TimedOut)),
+    }
+}
+
+fn classify_connect_error(error: &io::Error) -> Option<CheckFailure> {
+    match Errno::from_io_error(error) {
+        Some(Errno::MFILE | Errno::NFILE | Errno::NOBUFS | Errno::NOMEM | Errno::NOSPC | Errno::ADDRNOTAVAIL) => None,
+        Some(Errno::CONNREFUSED) => Some(CheckFailure::Refused),
+        _ => Some(CheckFailure::Unreachable),
+    }
+}
+
+/// Reads only the head of the response.
+async fn send_request(stream: TcpStream, address: SocketAddr, path: &str) -> Result<(), CheckFailure> {
+    let exchange = async {
+        let request = Request::get(path).header(HOST, address.to_string()).header(CONNECTION, "close");
+        let request = request.header(USER_AGENT, "zroute-check").body(String::new()).ok()?;
+        let mut builder = http1::Builder::new();
+        let (mut sender, connection) =
+            builder.max_buf_size(MAX_RESPONSE_HEAD_BYTES).handshake(TokioIo::new(stream)).await.ok()?;
+        let mut response = std::pin::pin!(sender.send_request(request));
+        tokio::select! {
+            response = &mut response => return response.ok(),
+            _ = connection => {}
+        }
+        response.await.ok()
+    };
+    let status = exchange.await.ok_or(CheckFailure::InvalidResponse)?.status();
+    if status.is_success() { Ok(()) } else { Err(CheckFailure::Status(status.as_u16())) }
+}
