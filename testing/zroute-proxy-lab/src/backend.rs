@@ -26,15 +26,22 @@ pub(crate) async fn start_delayed_backend<F: Future<Output = ()> + Send + 'stati
 ) -> Result<SocketAddr> {
     let listener = TcpListener::bind(address).await?;
     let address = listener.local_addr()?;
-    tokio::spawn(async move {
-        while let Ok((stream, _)) = listener.accept().await {
-            let (name, delay) = (name.clone(), delay.clone());
-            let service = service_fn(move |_| {
-                let response = Response::new(name.clone());
-                delay().map(|()| Ok::<_, Infallible>(response))
-            });
-            tokio::spawn(http1::Builder::new().serve_connection(TokioIo::new(stream), service));
-        }
-    });
+    tokio::spawn(async move { serve_backend(&listener, name, delay).await });
     Ok(address)
+}
+
+/// Serves the connections of `listener` until the future is dropped.
+pub(crate) async fn serve_backend<F: Future<Output = ()> + Send + 'static>(
+    listener: &TcpListener,
+    name: String,
+    delay: impl Fn() -> F + Clone + Send + 'static,
+) {
+    while let Ok((stream, _)) = listener.accept().await {
+        let (name, delay) = (name.clone(), delay.clone());
+        let service = service_fn(move |_| {
+            let response = Response::new(name.clone());
+            delay().map(|()| Ok::<_, Infallible>(response))
+        });
+        tokio::spawn(http1::Builder::new().serve_connection(TokioIo::new(stream), service));
+    }
 }

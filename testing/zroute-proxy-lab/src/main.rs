@@ -9,6 +9,7 @@ mod dataset;
 mod failover;
 mod fixture;
 mod generator;
+mod health;
 mod http;
 mod latencies;
 mod lookups;
@@ -39,6 +40,8 @@ enum Command {
     Isolation(lookups::isolation::Arguments),
     /// Measure the delay and the cost of xDS and watch streams
     Pushes(pushes::Arguments),
+    /// Measure how soon a failed instance loses its routes, and whether checks delay changes
+    Health(health::Arguments),
 }
 
 #[tokio::main(worker_threads = 8)]
@@ -51,5 +54,6 @@ async fn main() -> anyhow::Result<()> {
         Command::Lookups(arguments) => lookups::run_benchmark(&arguments).await,
         Command::Isolation(arguments) => lookups::isolation::run_benchmark(&arguments).await,
         Command::Pushes(arguments) => pushes::run_benchmark(&arguments).await,
+        Command::Health(arguments) => health::run_benchmark(&arguments).await,
     }
 }

@@ -1,7 +1,7 @@
 //! The example proxy under open-loop load, while the fleet changes and the proxy's agent is paused and killed.
 
 mod rollout;
-mod writes;
+pub(crate) mod writes;
 
 use std::cell::Cell;
 use std::time::Duration;

@@ -19,7 +19,7 @@ const CHANGING_ROW_COUNT: usize = 10_000;
 const FIRST_CHANGING_INSTANCE: usize = 1000;
 
 /// Commits `rate` changes per second, spread over `owners`, and counts them. Returns only with an error.
-pub(super) async fn write_changes(owners: &[Agent], rate: u32, committed_count: &Cell<usize>) -> Result<()> {
+pub(crate) async fn write_changes(owners: &[Agent], rate: u32, committed_count: &Cell<usize>) -> Result<()> {
     let write_share = async |owner: &Agent| -> Result<()> {
         let (start_time, mut written_count) = (std::time::Instant::now(), 0);
         let mut timer = tokio::time::interval(WRITE_INTERVAL);
