@@ -1,4 +1,4 @@
-//! The links that connect hosts to the network. Unlike a region's cap, they carry local traffic too, and drop datagrams.
+//! The links that connect hosts to the network. Unlike a region's cap, they carry local traffic too, and drop packets.
 
 use std::time::Duration;
 
@@ -6,7 +6,7 @@ use super::conditions::Shaper;
 use super::get_transmission_time;
 use crate::{HostIndex, Time};
 
-/// A datagram that would wait longer than this in either direction's queue is dropped.
+/// A packet that would wait for datagrams longer than this in either direction's queue is dropped.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(100);
 
 pub(crate) struct AccessLinks {
@@ -15,14 +15,14 @@ pub(crate) struct AccessLinks {
     hosts_per_link: usize,
     egress_shapers: Vec<Shaper>,
     ingress_shapers: Vec<Shaper>,
-    pub(crate) dropped_datagram_count: u64,
+    pub(crate) dropped_packet_count: u64,
 }
 
 impl AccessLinks {
     pub(crate) fn new(host_count: usize, hosts_per_link: usize, bits_per_second: u64) -> Self {
         let shapers = vec![Shaper::default(); host_count.div_ceil(hosts_per_link)];
         let (egress_shapers, ingress_shapers) = (shapers.clone(), shapers);
-        Self { bits_per_second, hosts_per_link, egress_shapers, ingress_shapers, dropped_datagram_count: 0 }
+        Self { bits_per_second, hosts_per_link, egress_shapers, ingress_shapers, dropped_packet_count: 0 }
     }
 
     fn find_shapers(&mut self, source: HostIndex, destination: HostIndex) -> Option<[&mut Shaper; 2]> {
@@ -30,11 +30,11 @@ impl AccessLinks {
         (egress != ingress).then(|| [&mut self.egress_shapers[egress], &mut self.ingress_shapers[ingress]])
     }
 
-    /// Returns whether both queues accept a datagram.
-    pub(super) fn admit_datagram(&mut self, now: Time, source: HostIndex, destination: HostIndex) -> bool {
+    /// Returns whether both queues accept a packet.
+    pub(super) fn admit_packet(&mut self, now: Time, source: HostIndex, destination: HostIndex) -> bool {
         let Some(shapers) = self.find_shapers(source, destination) else { return true };
         let is_full = shapers.iter().any(|shaper| shaper.get_datagram_backlog(now) > MAX_QUEUE_DELAY);
-        self.dropped_datagram_count += u64::from(is_full);
+        self.dropped_packet_count += u64::from(is_full);
         !is_full
     }
 

@@ -79,6 +79,7 @@ impl VirtualNetwork {
             || self.ports[source].held_packets.is_some()
             || sender.unacknowledged_bytes >= WINDOW_BYTES
             || self.faults.get_path_faults(source, destination).is_cut
+            || self.access_links.as_mut().is_some_and(|links| !links.admit_packet(now, source, destination))
         {
             sender.probe_interval = (sender.probe_interval * 2).clamp(MAX_ACKNOWLEDGMENT_DELAY, MAX_PROBE_INTERVAL);
             self.events.push(now + sender.probe_interval, NetworkEvent::TransmitSegment(connection));

@@ -241,7 +241,7 @@ impl VirtualNetwork {
             Payload::Close => 0,
         };
         let byte_count = payload_bytes + PACKET_OVERHEAD_BYTES;
-        if self.access_links.as_mut().is_some_and(|links| !links.admit_datagram(now, source, destination)) {
+        if self.access_links.as_mut().is_some_and(|links| !links.admit_packet(now, source, destination)) {
             return;
         }
         self.count_traffic(source, destination, 1, byte_count);

@@ -85,7 +85,7 @@ pub struct OverloadOptions {
 pub struct OverloadReport {
     /// For the changes of each second, the 99th percentile of the time until 99% of the nodes had applied them.
     pub tails: Vec<Duration>,
-    /// Datagrams dropped by the access links.
+    /// Packets dropped by the access links.
     pub link_drop_count: u64,
     /// Datagrams dropped by full socket buffers.
     pub socket_drop_count: u64,
@@ -117,7 +117,7 @@ fn iter_processors(fleet: &Fleet) -> impl Iterator<Item = &Processor> {
 
 /// Returns the drops at the access links and at the sockets.
 fn count_drops(fleet: &Fleet) -> [u64; 2] {
-    let link_drop_count = fleet.network.access_links.as_ref().map_or(0, |links| links.dropped_datagram_count);
+    let link_drop_count = fleet.network.access_links.as_ref().map_or(0, |links| links.dropped_packet_count);
     [link_drop_count, iter_processors(fleet).map(|processor| processor.dropped_datagram_count).sum()]
 }
 
