@@ -206,6 +206,10 @@ impl<'a> PropagationAnalysis<'a> {
         let mut delays = vec![Vec::new(); experiment.node_counts.len()];
         for (node, &arrival) in trace.arrivals.iter().enumerate() {
             if !self.has_outage(node, in_flight.clone()) && !cut.is_some_and(|cut| cut.separates(trace.owner, node)) {
+                // A node that fails first counts until then. A kill also loses its last traces, and its successor keeps
+                // the rows without tracing them again.
+                let outage_starts = self.outages[node].iter().map(|outage| outage.start);
+                let arrival = outage_starts.filter(|&start| start > trace.committed).fold(arrival, Micros::min);
                 let delay = if arrival == NEVER { NEVER } else { arrival - trace.committed };
                 delays[experiment.placements[node].region].push(delay);
                 samples.slowest = samples.slowest.max((delay, trace.owner, node, trace.committed));

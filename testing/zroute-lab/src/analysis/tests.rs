@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use super::*;
 use crate::arrivals::Arrivals;
-use crate::history::{Clearance, ClockSample, DigestRecord, FaultObservation, TableAudit, WriteClass, WriteRecord};
+use crate::history::{
+    Clearance, ClockSample, DigestRecord, FaultObservation, ProcessRecord, TableAudit, WriteClass, WriteRecord,
+};
 use crate::plan::Plan;
 use crate::run::answers::AnswerChecker;
 use crate::time::MILLISECOND;
@@ -162,6 +164,24 @@ fn p3_judges_the_running_nodes_during_node_faults() {
         let list_failures = |delay| build_report_of_writes(&phase, &[(2 * SECOND, false, delay)]).list_failed_checks();
         assert_eq!(list_failures(1900 * MILLISECOND), [""; 0], "{kind}");
         assert_eq!(list_failures(2300 * MILLISECOND), ["P3 propagation"], "{kind}");
+    }
+}
+
+#[test]
+fn a_node_that_is_killed_without_a_change_counts_until_the_kill() {
+    for (killed, expected) in [(6500 * MILLISECOND, &[][..]), (7100 * MILLISECOND, &["P3 propagation"])] {
+        let failures = list_failures(|history, _| {
+            *history =
+                build_history(|version, node| get_timely_arrival(version, node).filter(|_| (version, node) != (1, 11)));
+            history.processes.push(ProcessRecord {
+                fault: 1,
+                node: 11,
+                killed,
+                started: killed,
+                ready: Some(killed + SECOND),
+            });
+        });
+        assert_eq!(failures, expected);
     }
 }
 
