@@ -1,6 +1,9 @@
 //! Filters and the order by key.
 
-use std::collections::{BTreeMap, HashMap};
+use std::{
+    collections::{BTreeMap, HashMap},
+    thread,
+};
 
 use zroute_table::{
     InstanceBuffer, LookupError, OwnerIndex, OwnerVisibility, Reader, Route, Row, Selection, State, Writer,
@@ -243,4 +246,28 @@ fn repeated_picks_do_not_allocate() {
     let pick = || [selection, selection.with_key("user")].map(|selection| pick_route(&reader, selection, 1, &[]));
     let expected = pick();
     assert_eq!(allocation_counter::measure(|| assert_eq!(pick(), expected)).count_total, 0);
+}
+
+#[test]
+fn answers_do_not_change_while_the_writer_reuses_their_memory() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut writer = Writer::create(directory.path().join("table")).unwrap();
+    let owners = add_owners(&mut writer, 3, 1);
+    write_rows(&mut writer, &owners, 0..3000, State::Running);
+    let (reader, selection) = (writer.create_reader().unwrap(), Selection::default().with_key("user"));
+    let list_all = || {
+        let filtered = [selection.with_metadata(&[("release", "v1")]), selection.with_id("i7")];
+        [selection, filtered[0], filtered[1]].map(|selection| list_indexes(&reader, selection, 8))
+    };
+    let expected = list_all();
+    thread::scope(|scope| {
+        let writing = scope.spawn(|| {
+            for start in (0..3000).step_by(100).cycle().take(10_000) {
+                write_rows(&mut writer, &owners, start..start + 100, State::Running);
+            }
+        });
+        while !writing.is_finished() {
+            assert_eq!(list_all(), expected);
+        }
+    });
 }
