@@ -1,4 +1,5 @@
-/* Builds a zroute_query on the C stack, because Go may not pass C a structure that holds Go pointers. */
+/* Builds a zroute_query on the C stack, because Go may not pass C a structure that holds Go pointers.
+ * The table is passed as an integer, for which cgo makes no pointer check. */
 
 #include <zroute.h>
 
@@ -22,20 +23,20 @@ static inline zroute_query go_create_query(GO_QUERY_PARAMETERS, zroute_metadata_
                           entries, entry_count};
 }
 
-static inline zroute_status go_pick(const zroute_table *table, _GoString_ app, uint64_t random, zroute_route *route) {
-    return zroute_pick(table, go_wrap_string(app), NULL, random, route);
+static inline zroute_status go_pick(uintptr_t table, _GoString_ app, uint64_t random, zroute_route *route) {
+    return zroute_pick((const zroute_table *)table, go_wrap_string(app), NULL, random, route);
 }
 
-static inline zroute_status go_pick_next(const zroute_table *table, _GoString_ app, GO_QUERY_PARAMETERS, uint64_t random,
+static inline zroute_status go_pick_next(uintptr_t table, _GoString_ app, GO_QUERY_PARAMETERS, uint64_t random,
                                          const zroute_route *excluded, size_t excluded_count, zroute_route *route) {
     zroute_metadata_entry entries[GO_MAX_METADATA_ENTRIES];
     const zroute_query query = go_create_query(region, id, key, text, lengths, entry_count, entries);
-    return zroute_pick_next(table, go_wrap_string(app), &query, random, excluded, excluded_count, route);
+    return zroute_pick_next((const zroute_table *)table, go_wrap_string(app), &query, random, excluded, excluded_count, route);
 }
 
-static inline zroute_status go_lookup(const zroute_table *table, _GoString_ app, GO_QUERY_PARAMETERS, size_t limit,
+static inline zroute_status go_lookup(uintptr_t table, _GoString_ app, GO_QUERY_PARAMETERS, size_t limit,
                                       zroute_instance_list **list) {
     zroute_metadata_entry entries[GO_MAX_METADATA_ENTRIES];
     const zroute_query query = go_create_query(region, id, key, text, lengths, entry_count, entries);
-    return zroute_lookup(table, go_wrap_string(app), &query, limit, list);
+    return zroute_lookup((const zroute_table *)table, go_wrap_string(app), &query, limit, list);
 }

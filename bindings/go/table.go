@@ -36,7 +36,7 @@ type Table struct {
 
 // The garbage collector closes a mapping, so that Close cannot free it during another goroutine's call.
 type mapping struct {
-	table *C.zroute_table
+	table C.uintptr_t
 }
 
 // A Query holds filters and a key. An empty field has no effect.
@@ -66,7 +66,7 @@ func Open(path string) (*Table, error) {
 		}
 		return nil, &openError{message: string(message), cause: errno}
 	}
-	current := &mapping{handle}
+	current := &mapping{C.uintptr_t(uintptr(unsafe.Pointer(handle)))}
 	runtime.AddCleanup(current, func(handle *C.zroute_table) { C.zroute_close(handle) }, handle)
 	table := &Table{}
 	table.mapping.Store(current)

@@ -8,6 +8,7 @@ mod output;
 mod status;
 
 use std::ffi::{CStr, OsStr, c_char};
+use std::mem::MaybeUninit;
 use std::os::unix::ffi::OsStrExt;
 use std::ptr::{self, NonNull};
 
@@ -129,7 +130,7 @@ unsafe fn pick_route(
             return Status::from_lookup(result, false);
         };
         // SAFETY: the caller's contract.
-        unsafe { output.write(RawRoute::new(route)) };
+        unsafe { output.cast::<MaybeUninit<RawRoute>>().as_mut() }.write(RawRoute::EMPTY).fill(route);
         Status::from_lookup(result, true)
     };
     if query.is_null() && excluded.is_empty() {

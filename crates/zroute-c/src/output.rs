@@ -26,23 +26,33 @@ pub(crate) struct RawRoute {
 const _: () = assert!(size_of::<RawRoute>() == 256);
 
 impl RawRoute {
-    #[inline]
-    pub(crate) fn new(route: &Route) -> Self {
-        let mut address = [0; size_of::<sockaddr_in6>()];
+    pub(crate) const EMPTY: Self = Self {
+        address: [0; _],
+        address_length: 0,
+        version: 0,
+        names: [[0; _]; _],
+        weight: 0,
+        owner: 0,
+        reserved: [0; _],
+    };
+
+    /// Fills an empty route in place, because moving one that was just written stalls store forwarding.
+    #[inline(always)]
+    pub(crate) fn fill(&mut self, route: &Route) {
         let (family, address_length) = match route.address {
             SocketAddr::V4(socket) => {
-                address[4..8].copy_from_slice(&socket.ip().octets());
+                self.address[4..8].copy_from_slice(&socket.ip().octets());
                 (AF_INET, size_of::<sockaddr_in>())
             }
             SocketAddr::V6(socket) => {
-                address[8..24].copy_from_slice(&socket.ip().octets());
+                self.address[8..24].copy_from_slice(&socket.ip().octets());
                 (AF_INET6, size_of::<sockaddr_in6>())
             }
         };
-        address[..2].copy_from_slice(&(family as u16).to_ne_bytes());
-        address[2..4].copy_from_slice(&route.address.port().to_be_bytes());
-        let ((owner, names), &Route { version, weight, .. }) = (route.to_raw_parts(), route);
-        Self { address, address_length: address_length as socklen_t, version, names, weight, owner, reserved: [0; 10] }
+        self.address[..2].copy_from_slice(&(family as u16).to_ne_bytes());
+        self.address[2..4].copy_from_slice(&route.address.port().to_be_bytes());
+        (self.address_length, self.version, self.weight) = (address_length as socklen_t, route.version, route.weight);
+        self.owner = route.write_raw_parts(&mut self.names);
     }
 
     pub(crate) fn to_exclusion(&self) -> Result<Route, Status> {
@@ -74,10 +84,10 @@ impl InstanceList {
             .iter()
             .map(|instance| instance.decode_metadata().into_iter().map(convert_entry).collect())
             .collect();
-        let convert_instance = |(instance, entries): (&Instance, &Vec<_>)| RawInstance {
-            route: RawRoute::new(instance),
-            metadata: entries.as_ptr(),
-            metadata_count: entries.len(),
+        let convert_instance = |(instance, entries): (&Instance, &Vec<_>)| {
+            let mut route = RawRoute::EMPTY;
+            route.fill(instance);
+            RawInstance { route, metadata: entries.as_ptr(), metadata_count: entries.len() }
         };
         let raw: Vec<_> = instances.iter().zip(&metadata).map(convert_instance).collect();
         Self { instances: raw.as_ptr(), count: raw.len(), _storage: (raw, metadata, instances) }

@@ -46,12 +46,11 @@ impl Label {
         &self.0[..usize::from(self.0[MAX_LABEL_BYTES]) & MAX_LABEL_BYTES]
     }
 
-    /// Returns the text, followed by zeros.
+    /// Writes the text, followed by zeros.
     #[inline]
-    pub(crate) fn to_padded_bytes(self) -> [u8; MAX_LABEL_BYTES + 1] {
-        let mut bytes = self.0;
-        bytes[MAX_LABEL_BYTES] = 0;
-        bytes
+    pub(crate) fn write_padded_bytes(&self, output: &mut [u8; MAX_LABEL_BYTES + 1]) {
+        *output = self.0;
+        output[MAX_LABEL_BYTES] = 0;
     }
 
     #[inline]

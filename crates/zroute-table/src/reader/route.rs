@@ -35,11 +35,14 @@ impl Route {
         self.region.as_str()
     }
 
-    /// For `libzroute`: the owner's index, and the ID, node and region as C strings.
+    /// For `libzroute`: writes the ID, node and region as C strings, and returns the owner's index.
     #[doc(hidden)]
     #[inline]
-    pub fn to_raw_parts(&self) -> (u16, [[u8; 64]; 3]) {
-        (self.owner, [self.id.to_padded_bytes(), self.node.to_padded_bytes(), self.region.to_padded_bytes()])
+    pub fn write_raw_parts(&self, [id, node, region]: &mut [[u8; 64]; 3]) -> u16 {
+        self.id.write_padded_bytes(id);
+        self.node.write_padded_bytes(node);
+        self.region.write_padded_bytes(region);
+        self.owner
     }
 
     /// For `libzroute`: a route that is good only for excluding an instance from a pick.
