@@ -159,7 +159,7 @@ impl Node {
         let new_versions = snapshot.versions.difference(&replica.versions);
         replica.apply_entries(&mut self.store, transfer.iter_held_entries(snapshot), |_| true);
         replica.merge(&mut self.store, snapshot, |_| true);
-        replica.is_loading = false;
+        self.counters.sliced_merges += u64::from(std::mem::take(&mut replica.is_loading));
         self.counters.merged_entries += measure_entries(snapshot, &transfer).row_count as u64;
         self.publish_merge(index, &new_versions);
         true

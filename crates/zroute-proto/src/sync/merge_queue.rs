@@ -211,7 +211,6 @@ impl Node {
 
     /// Merges what remains of a last reply whose entries are in the table.
     fn finish_loading(&mut self, index: OwnerIndex, snapshot: &Snapshot) -> MergeOutcome {
-        self.counters.sliced_merges += 1;
         self.sync.transfers.get_or_insert(index).record_page(self.now, &snapshot.versions);
         let (sent, entries, checksum) = Default::default();
         self.merge_last_reply(index, &Snapshot { sent, entries, checksum, ..snapshot.clone() })
