@@ -87,9 +87,12 @@ impl Member {
     }
 
     fn derive_visibility(&self) -> Visibility {
+        // After a heal, old records can make a dead owner look alive. Only its answer brings hidden rows back.
+        let has_answered = matches!(self.confirmation, Confirmation::Answered { .. } | Confirmation::Confirmed);
+        let is_last_known = has_answered || self.visibility.routes != OwnerVisibility::Hidden;
         let routes = match self.get_unroutable_reason() {
             None => OwnerVisibility::Routable,
-            Some(_) if self.may_be_alive() && !self.must_hide_rows() => OwnerVisibility::LastKnown,
+            Some(_) if is_last_known && self.may_be_alive() && !self.must_hide_rows() => OwnerVisibility::LastKnown,
             Some(_) => OwnerVisibility::Hidden,
         };
         // A server that has just joined has no rows, so it makes no table incomplete.

@@ -55,7 +55,8 @@ impl Checker for DurabilityChecker {
 
     fn check_view(&mut self, evidence: &Evidence, observer: HostIndex, owner: HostIndex, _: &OwnerView) -> CheckResult {
         let (history, view) = (&evidence.owners[owner], evidence.get_view(observer, owner));
-        if observer != owner || !view.is_readable {
+        // Before it is ready, an owner shows what its previous process has left in the table.
+        if observer != owner || !view.is_readable || !evidence.views[owner].is_ready {
             return Ok(());
         }
         if evidence.views[owner].first_scan_time == evidence.now {
