@@ -113,6 +113,11 @@ withdraw an app's last instance.
   between processes. A full search costs milliseconds for a large app. A name that spells out the address needs no search, but
   would resolve after a stop, and for any address at all. The table can find an ID directly.
 
+**Metadata on endpoints** about doubles an assignment. With 64 streams on an app of 1,000 endpoints that changes 100 times a
+second, the xDS thread went from about 0.33 cores to 0.6, and the median delay from 14 ms to between 28 and 45 ms (one
+run each, at a load average of 60 on 32 cores). The profile is mostly copies of the response. A first version also had the node's
+name, at 38 to 41 ms, and it was dropped.
+
 ## A stale app
 
 HAProxy, nginx and Envoy keep their previous set after SERVFAIL or silence, so neither simple rule works. SERVFAIL for every

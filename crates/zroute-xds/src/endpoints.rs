@@ -22,7 +22,6 @@ pub(crate) struct Endpoint {
     pub(crate) weight: u16,
     pub(crate) address: SocketAddr,
     pub(crate) id: String,
-    pub(crate) node: String,
     pub(crate) metadata: Vec<(String, String)>,
 }
 
@@ -54,8 +53,7 @@ pub(crate) fn read_tiers(table: &HistoryReader, app: &str) -> Result<Vec<Tier>, 
         if metadata_bytes > MAX_METADATA_BYTES_PER_APP {
             break;
         }
-        let endpoint =
-            Endpoint { weight: instance.weight, address, id: instance.id.into(), node: instance.node.into(), metadata };
+        let endpoint = Endpoint { weight: instance.weight, address, id: instance.id.into(), metadata };
         match tiers.last_mut() {
             Some(tier) if tier.region == instance.region => tier.endpoints.push(endpoint),
             _ => tiers.push(Tier { region: instance.region.to_owned(), endpoints: vec![endpoint] }),

@@ -175,7 +175,7 @@ fn build_endpoint(endpoint: &Endpoint) -> endpoint_config::LbEndpoint {
 
 fn build_metadata(endpoint: &Endpoint) -> Metadata {
     let row_entries = endpoint.metadata.iter().map(|(key, value)| (key.as_str(), value));
-    let entries = row_entries.chain([("zroute.id", &endpoint.id), ("zroute.node", &endpoint.node)]);
+    let entries = row_entries.chain([("zroute.id", &endpoint.id)]);
     let fields =
         entries.map(|(key, value)| (key.to_owned(), message!(Value { kind: Some(Kind::StringValue(value.clone())) })));
     message!(Metadata {

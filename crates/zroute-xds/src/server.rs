@@ -14,7 +14,7 @@ use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::oneshot;
-use tokio::time::sleep;
+use tokio::time::{MissedTickBehavior, interval, sleep};
 use zroute_table::HistoryReader;
 
 use crate::assignments::AssignmentCache;
@@ -90,8 +90,10 @@ impl Drop for XdsServer {
 }
 
 async fn poll_table(cache: AssignmentCache) {
+    let mut timer = interval(POLL_INTERVAL);
+    timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
-        sleep(POLL_INTERVAL).await;
+        timer.tick().await;
         cache.refresh_assignments();
     }
 }

@@ -204,7 +204,7 @@ async fn an_endpoint_has_its_id_and_metadata_and_large_metadata_fits_in_a_respon
         commit_row(1, "shop", &[("release".to_owned(), release), ("zroute.id".to_owned(), "other")].into());
         let endpoint =
             client.accept::<ClusterLoadAssignment>().await.remove(0).endpoints.remove(0).lb_endpoints.remove(0);
-        let expected_fields = [("release", release), ("zroute.id", "i1"), ("zroute.node", "nrt-1")]
+        let expected_fields = [("release", release), ("zroute.id", "i1")]
             .map(|(key, value)| (key.to_owned(), create_value(Kind::StringValue(value.to_owned()))));
         assert_eq!(endpoint.metadata.unwrap().filter_metadata["envoy.lb"].fields, expected_fields.into());
     }
