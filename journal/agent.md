@@ -11,7 +11,7 @@ standard error. Wake-ups are the main CPU cost: 70 to 100 µs each on the develo
 | Everything on one thread | Not built. `fdatasync` and the parse of a large body block for milliseconds to seconds |
 | **One synchronous protocol thread that owns the socket, the state machine and the table, and a thread for each thing that can block** | Chosen. An agent without DNS and xDS has 8 threads when idle |
 
-`crates/zroute/src/agent/mod.rs` lists the threads. Other threads reach the protocol thread through two bounded queues: commands
+`crates/zroute/src/daemon/mod.rs` lists the threads. Other threads reach the protocol thread through two bounded queues: commands
 of constant cost run in every iteration, and queries that copy rows or members start only within a 250 µs slice. Lookups use
 neither, since they read the shared table. The watchdog counts only time in which a loop's thread sleeps or runs, so a paused
 or starved agent does not kill itself.

@@ -2,10 +2,11 @@
 
 #![forbid(unsafe_code)]
 
-pub mod agent;
+mod agent;
 mod api;
 pub mod cli;
 pub mod config;
+pub mod daemon;
 pub mod dev;
 mod health;
 mod socket_activation;

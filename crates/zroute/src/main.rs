@@ -29,8 +29,8 @@ enum Command {
 
 fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     match command {
-        Command::Agent(arguments) => zroute::agent::run_agent(*arguments),
-        Command::Keygen => zroute::agent::print_new_key(),
+        Command::Agent(arguments) => zroute::daemon::run_agent(*arguments),
+        Command::Keygen => zroute::daemon::print_new_key(),
         Command::Dev(arguments) => zroute::dev::run_dev(arguments),
         Command::Operator(command) => Ok(zroute::cli::run_command::<Arguments>(*command)),
     }

@@ -46,7 +46,7 @@ pub(crate) struct DataDirectory {
 
 impl DataDirectory {
     /// Creates or opens `path` for `node`. Nothing is changed in a directory that is locked or another node's.
-    pub(super) fn open(path: &Path, node: &str) -> anyhow::Result<Self> {
+    pub(crate) fn open(path: &Path, node: &str) -> anyhow::Result<Self> {
         let open = || {
             DirBuilder::new().recursive(true).mode(0o750).create(path)?;
             let path = path.canonicalize()?;

@@ -285,7 +285,7 @@ impl Driver {
         self.node.handle_check_result(self.get_time(), id, generation, failure);
     }
 
-    pub(super) fn set_keys(&mut self, keys: ClusterKeys) {
+    pub(crate) fn set_keys(&mut self, keys: ClusterKeys) {
         self.describe_keys(&keys);
         self.transport.set_keys(keys);
         tracing::info!(fingerprints = self.key_fingerprints.join(","), "loaded new cluster keys");

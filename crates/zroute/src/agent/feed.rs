@@ -2,21 +2,14 @@
 
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::{Arc, Mutex, Weak, mpsc};
+use std::sync::{Arc, mpsc};
 
 use zroute_proto::{NodeId, RowChange, Time};
 
 use super::page::{OwnerView, RowPage};
-use crate::api::watch::{ChangeCounts, WatchQueue};
 
 /// Rows that wait for the watch thread. Beyond this bound every watcher is reset. It admits the largest owner.
 const MAX_QUEUED_ROWS: usize = 300_000;
-
-/// A consumer of the feed. Dropping the consumer ends the subscription.
-pub(crate) enum Subscriber {
-    Watcher { app: Option<String>, queue: Weak<WatchQueue> },
-    Counter(Weak<Mutex<ChangeCounts>>),
-}
 
 /// How far subscribers can rely on the rows.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -27,7 +20,8 @@ pub(crate) struct Freshness {
 }
 
 pub(crate) enum FeedItem {
-    Subscribe(Subscriber),
+    /// The position from which a new subscriber receives items.
+    Subscribe,
     Rows(OwnerView, Vec<RowChange>),
     /// All rows of an owner, because their `routable` field changed or they became readable.
     Page(RowPage),
@@ -100,9 +94,9 @@ impl Feed {
         )
     }
 
-    pub(super) fn add_subscriber(&mut self, subscriber: Subscriber) -> Subscription {
+    pub(super) fn add_subscriber(&mut self) -> Subscription {
         self.is_overflowing = false;
-        self.send_item(FeedItem::Subscribe(subscriber));
+        self.send_item(FeedItem::Subscribe);
         Subscription { _token: self.subscription_token.clone() }
     }
 

@@ -1,62 +1,23 @@
-//! Background tasks that may wait for the disk or for a name server: reloads, seeds and state files.
+//! Background tasks that may wait for the disk or for a name server: seeds and state files.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use serde::Serialize;
-use tokio::signal::unix::Signal;
 use tokio::sync::watch;
 use tokio::task::{JoinSet, spawn_blocking};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 use zroute_proto::Contacts;
-use zroute_transport::ClusterKeys;
 
 use super::Agent;
 use super::data_directory::{CONTACTS_FILE, QUARANTINE_FILE};
-use crate::config::{TokenScope, read_token_file};
 
-const RELOAD_INTERVAL: Duration = Duration::from_secs(2);
 const SEED_INTERVAL: Duration = Duration::from_secs(30);
 const SEED_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 /// Bounds the disk load of a stream of rejections, and spaces the retries of a failed save.
 const MIN_SAVE_INTERVAL: Duration = Duration::from_secs(1);
-
-/// Reloads the key and token files periodically and on SIGHUP. A file that is invalid leaves the loaded secret in use.
-///
-/// Reading the content, unlike file events, also covers a replaced symbolic link and a network file system.
-pub(super) async fn reload_secrets(
-    agent: Arc<Agent>,
-    (key_path, mut loaded_keys): (PathBuf, ClusterKeys),
-    token_files: Vec<(TokenScope, PathBuf)>,
-    mut hangup: Signal,
-) -> anyhow::Result<()> {
-    loop {
-        let _ = timeout(RELOAD_INTERVAL, hangup.recv()).await;
-        let key_path = key_path.clone();
-        let keys = spawn_blocking(move || ClusterKeys::load(&key_path)).await?;
-        if let Some(keys) = check_reload(&agent, "key-file", keys.map_err(Into::into))
-            && keys != loaded_keys
-        {
-            loaded_keys = keys.clone();
-            let _ = agent.protocol.send_command(|driver| driver.set_keys(keys)).await;
-        }
-        for (scope, path) in token_files.clone() {
-            let (setting, token) = (scope.get_setting_name(), spawn_blocking(move || read_token_file(&path)).await?);
-            if check_reload(&agent, setting, token).is_some_and(|token| agent.api.access.replace_token(scope, &token)) {
-                tracing::info!(setting, "loaded a new API token");
-            }
-        }
-    }
-}
-
-fn check_reload<T>(agent: &Agent, topic: &'static str, result: anyhow::Result<T>) -> Option<T> {
-    agent
-        .set_warning(topic, result.as_ref().err().map(|error| format!("{error:#}; the previous content stays in use")));
-    result.inspect_err(|_| agent.metrics.reload_errors.increment()).ok()
-}
 
 /// Resolves the seeds' host names for as long as the agent runs. A name that stops resolving keeps its last addresses.
 pub(super) async fn resolve_seeds(agent: Arc<Agent>, seeds: Vec<String>) -> anyhow::Result<()> {

@@ -81,7 +81,7 @@ pub(crate) struct Metrics {
     pub(crate) skipped_checks: EventCount,
     pub(super) log_write_duration: Histogram,
     pub(super) log_errors: EventCount,
-    pub(super) reload_errors: EventCount,
+    pub(crate) reload_errors: EventCount,
     responses_by_status: Vec<EventCount>,
     dropped_log_lines: ErrorCounter,
 }

@@ -8,7 +8,7 @@ use zroute_proto::{Node, NodeId, RowChange};
 use zroute_table::Reader;
 
 use super::Driver;
-use super::feed::{FeedItem, Freshness, PublishedState, Subscriber, Subscription};
+use super::feed::{FeedItem, Freshness, PublishedState, Subscription};
 use super::page::{OwnerView, RowPage};
 use super::views::create_owner_view;
 
@@ -21,8 +21,8 @@ fn get_freshness(node: &Node, table: &Reader) -> Freshness {
 }
 
 impl Driver {
-    /// Adds `subscriber` to the feed. Also returns the `synced` line for the state from which the feed continues.
-    pub(crate) fn subscribe_to_changes(&mut self, subscriber: Subscriber) -> (Subscription, WatchEvent) {
+    /// Publishes [`FeedItem::Subscribe`]. Also returns the `synced` line for the state from which the feed continues.
+    pub(crate) fn subscribe_to_changes(&mut self) -> (Subscription, WatchEvent) {
         let (regions, now) = (self.list_region_order(), self.get_time());
         let published = self.outputs.feed.published.get_or_insert_with(|| {
             let freshness = get_freshness(&self.node, &self.agent.table);
@@ -32,7 +32,7 @@ impl Driver {
         });
         let Freshness { stale, incomplete } = published.freshness;
         let synced = WatchEvent::Synced { regions: published.regions.clone(), stale, incomplete };
-        (self.outputs.feed.add_subscriber(subscriber), synced)
+        (self.outputs.feed.add_subscriber(), synced)
     }
 
     /// Ends the capture of changes after the last subscriber has left, and publishes the freshness.

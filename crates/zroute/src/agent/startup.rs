@@ -1,199 +1,187 @@
-//! Acquires every resource, so that a bad setting fails before anything is served, and then starts the threads.
+//! Acquires the agent's resources, so that a bad setting fails before anything is served, and then starts the threads.
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::ErrorKind;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustix::time::{ClockId, clock_gettime};
-use tokio::runtime::{Builder, Runtime};
-use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::sync::watch;
+use tokio::task::spawn_blocking;
 use tracing_appender::non_blocking::ErrorCounter;
-use zroute_client::Status;
-use zroute_proto::{Config, Node, PROTOCOL_VERSION, Startup, can_resume_table};
+use zroute_client::{ApiAddress, Status};
+use zroute_proto::{CheckUpdate, Config, Node, PROTOCOL_VERSION, Startup, can_resume_table};
 use zroute_table::Writer;
 use zroute_transport::{ClusterKeys, Transport, TransportConfig};
 
 use super::data_directory::{CONTACTS_FILE, LOG_FILE, QUARANTINE_FILE, STATUS_FILE, lock_file};
 use super::driver::{Driver, DriverOutputs};
-use super::feed::Feed;
+use super::feed::{Feed, FeedReceiver};
+use super::handle::CommandQueues;
 use super::log_file::replay_log;
 use super::log_thread::run_log_thread;
-use super::supervisor::{EssentialTasks, Supervisor, spawn_thread};
+use super::tasks::{EssentialTasks, spawn_thread};
 use super::trace::Trace;
+use super::watchdog::Heartbeat;
 use super::{Agent, DataDirectory, Frontends, MUTED_FILE, Metrics, ProtocolHandle, Quarantine};
 use super::{get_unix_time, maintenance};
-use crate::api::{AccessPolicy, ApiState, Listener, watch::run_dispatcher};
-use crate::config::{ApiListenAddress, Settings, read_tokens};
+use crate::config::Settings;
 use crate::socket_activation::SocketStore;
 
 const BOOT_ID_PATH: &str = "/proc/sys/kernel/random/boot_id";
-/// Threads that parse and encode large bodies. They exist only while they have work.
-const MAX_API_POOL_THREADS: usize = 8;
-const MAX_FILE_POOL_THREADS: usize = 16;
 
-pub(super) struct Runtimes {
-    pub(super) main: Runtime,
-    /// Accepts API connections, and serves those that have carried only lookups.
-    pub(super) lookups: Runtime,
-    /// Serves the other API connections.
-    pub(super) requests: Runtime,
+/// What the process has loaded or bound before the agent.
+pub(crate) struct AgentInputs {
+    pub(crate) keys: ClusterKeys,
+    pub(crate) directory: DataDirectory,
+    /// At least one.
+    pub(crate) api_addresses: Vec<ApiAddress>,
+    pub(crate) dropped_log_lines: ErrorCounter,
 }
 
-impl Runtimes {
-    pub(super) fn create(settings: &Settings) -> std::io::Result<Self> {
-        let build_api_runtime = |thread_name| {
-            Builder::new_multi_thread()
-                .worker_threads(settings.api_threads.into())
-                .thread_name(thread_name)
-                .max_blocking_threads(MAX_API_POOL_THREADS)
-                .enable_all()
-                .build()
+/// An agent that has its resources, and whose threads have not started.
+pub(crate) struct PreparedAgent {
+    pub(crate) agent: Arc<Agent>,
+    pub(crate) muted_nodes: BTreeSet<String>,
+    node: Node,
+    transport: Transport,
+    keys: ClusterKeys,
+    command_queues: CommandQueues,
+    trace: Option<Arc<Trace>>,
+    table_lock: Option<File>,
+}
+
+/// What the protocol thread sends to the watch thread and to the health thread.
+type AgentOutputs = (FeedReceiver, UnboundedReceiver<Vec<CheckUpdate>>);
+
+impl PreparedAgent {
+    pub(crate) fn new(settings: &Settings, inputs: AgentInputs, sockets: &mut SocketStore) -> anyhow::Result<Self> {
+        let AgentInputs { keys, directory, api_addresses, dropped_log_lines } = inputs;
+        let transport = Transport::bind(TransportConfig {
+            live_transport: settings.live_transport,
+            emulation_path: settings.emulation_file.clone(),
+            advertise_address: settings.advertise_addr,
+            ..TransportConfig::new(settings.gossip_addr, keys.clone(), PROTOCOL_VERSION)
+        })?;
+        let table_path =
+            std::path::absolute(settings.table_path.clone().unwrap_or(directory.get_default_table_path()))?;
+        let (config, boot_id) = (create_config(settings, &transport), read_boot_id(settings)?);
+        let (writer, table_lock) = open_table(
+            &table_path,
+            settings.table_path.is_some(),
+            &directory.get_file_path(LOG_FILE),
+            &config,
+            boot_id,
+        )
+        .with_context(|| format!("table-path {table_path:?}"))?;
+        let (table, has_resumed_table) = (writer.create_reader()?, writer.iter_owners().next().is_some());
+        let frontends = Frontends::start(settings, &table, sockets)?;
+        let open_trace = |path| Trace::open(path).map(Arc::new).with_context(|| format!("trace-file {path:?}"));
+        let trace = settings.trace_file.as_deref().map(open_trace).transpose()?;
+        let muted_nodes: BTreeSet<String> = directory.load_state(MUTED_FILE)?.unwrap_or_default();
+        let (mut node, corruption_warning) = create_node(config, boot_id, &directory, writer)?;
+        let start_time = Instant::now();
+        muted_nodes.iter().for_each(|name| node.set_muted(name, true));
+
+        let constant_status = Status {
+            node: settings.node.clone(),
+            region: settings.region.clone(),
+            table_path: table_path.display().to_string(),
+            gossip_address: transport.get_local_address().to_string(),
+            api_address: api_addresses[0].to_string(),
+            api_addresses: api_addresses.iter().map(ToString::to_string).collect(),
+            dns_address: frontends.get_dns_address().map(|address| address.to_string()),
+            xds_address: frontends.get_xds_address().map(|address| address.to_string()),
+            agent_version: env!("CARGO_PKG_VERSION").to_owned(),
+            protocol_version: PROTOCOL_VERSION.into(),
+            process_id: std::process::id(),
+            ..Status::default()
         };
-        let main = Builder::new_current_thread()
-            .thread_name("files")
-            .max_blocking_threads(MAX_FILE_POOL_THREADS)
-            .enable_all()
-            .build()?;
-        Ok(Self { main, lookups: build_api_runtime("api-lookups")?, requests: build_api_runtime("api")? })
+        let (protocol, command_queues) = ProtocolHandle::new(transport.create_waker());
+        let agent = Arc::new(Agent {
+            protocol,
+            table,
+            quarantine: Quarantine::new(directory.load_replaceable_state(QUARANTINE_FILE).unwrap_or_default()),
+            metrics: Metrics::new(dropped_log_lines),
+            directory,
+            frontends,
+            page_budget: Default::default(),
+            constant_status,
+            start_time,
+            is_ready: false.into(),
+            has_resumed_table,
+            warnings: Default::default(),
+        });
+        agent.set_warning("corrupt-log", corruption_warning);
+        Ok(Self { agent, muted_nodes, node, transport, keys, command_queues, trace, table_lock })
     }
 
-    /// Dropping a runtime would wait for its threads, which may be hung or stalled.
-    pub(super) fn shut_down(self) {
-        [self.main, self.lookups, self.requests].into_iter().for_each(Runtime::shutdown_background);
+    /// Adds the agent's threads and tasks to `tasks`. It must be called within the main runtime.
+    pub(crate) fn start(
+        self,
+        settings: &Settings,
+        tasks: &mut EssentialTasks,
+    ) -> anyhow::Result<(RunningAgent, AgentOutputs)> {
+        let Self { agent, node, transport, keys, command_queues, trace, table_lock, .. } = self;
+        let (feed, feed_receiver) = Feed::new();
+        // The protocol has at most one log write outstanding, so this channel is bounded.
+        let (log_writes, log_receiver) = mpsc::channel();
+        let (contacts, contacts_receiver) = watch::channel(None);
+        // An update follows an admitted change, and the health thread, which never blocks, handles it in less time.
+        let (check_updates, check_receiver) = tokio::sync::mpsc::unbounded_channel();
+        let outputs = DriverOutputs { check_updates, log_writes, contacts, trace: trace.clone(), feed };
+        let driver = Driver::new(agent.clone(), node, transport, &keys, outputs);
+        let protocol_heartbeat = Arc::<Heartbeat>::default();
+
+        announce_start(&agent);
+        let heartbeat = protocol_heartbeat.clone();
+        spawn_thread(tasks, "protocol", move || driver.run(command_queues, &heartbeat))?;
+        let (log_agent, stall_path) = (agent.clone(), settings.disk_stall_file.clone());
+        spawn_thread(tasks, "log", move || run_log_thread(&log_agent, &log_receiver, stall_path))?;
+        if let Some(trace) = trace.clone() {
+            spawn_thread(tasks, "trace", move || trace.flush_periodically())?;
+        }
+        tasks.spawn(maintenance::resolve_seeds(agent.clone(), settings.join.clone()));
+        tasks.spawn(maintenance::persist_quarantine(agent.clone()));
+        tasks.spawn(maintenance::persist_contacts(agent.clone(), contacts_receiver));
+        Ok((
+            RunningAgent { agent, protocol_heartbeat, trace, _table_lock: table_lock },
+            (feed_receiver, check_receiver),
+        ))
     }
 }
 
-/// Starts the agent. It must be called within the main runtime.
-pub(super) fn start_agent(
-    settings: Settings,
-    runtimes: &Runtimes,
-    dropped_log_lines: ErrorCounter,
-) -> anyhow::Result<Supervisor> {
-    let hangup = signal(SignalKind::hangup())?;
-    // The usual soft limit of 1,024 descriptors is below the API's bound on connections.
-    let descriptor_limit = getrlimit(Resource::Nofile).maximum;
-    let _ = setrlimit(Resource::Nofile, Rlimit { current: descriptor_limit, maximum: descriptor_limit });
+/// What the supervisor needs to watch and stop the agent.
+pub(crate) struct RunningAgent {
+    agent: Arc<Agent>,
+    pub(crate) protocol_heartbeat: Arc<Heartbeat>,
+    trace: Option<Arc<Trace>>,
+    _table_lock: Option<File>,
+}
 
-    let keys = ClusterKeys::load(&settings.key_file)?;
-    let token_files = settings.list_token_files();
-    let access = AccessPolicy::new(read_tokens(&token_files)?);
-    let directory = DataDirectory::open(&settings.data_dir, &settings.node)?;
-    let transport = Transport::bind(TransportConfig {
-        live_transport: settings.live_transport,
-        emulation_path: settings.emulation_file.clone(),
-        advertise_address: settings.advertise_addr,
-        ..TransportConfig::new(settings.gossip_addr, keys.clone(), PROTOCOL_VERSION)
-    })?;
-    let mut sockets = SocketStore::inherit_sockets(&settings)?;
-    let bind_listeners = async {
-        settings.api_addr.iter().map(|address| Listener::bind(address, &mut sockets)).collect::<anyhow::Result<_>>()
-    };
-    let (listeners, api_addresses): (Vec<_>, Vec<_>) = runtimes.lookups.block_on(bind_listeners)?;
-    let table_path = std::path::absolute(settings.table_path.clone().unwrap_or(directory.get_default_table_path()))?;
-    let (config, boot_id) = (create_config(&settings, &transport), read_boot_id(&settings)?);
-    let (writer, table_lock) =
-        open_table(&table_path, settings.table_path.is_some(), &directory.get_file_path(LOG_FILE), &config, boot_id)
-            .with_context(|| format!("table-path {table_path:?}"))?;
-    let (table, has_resumed_table) = (writer.create_reader()?, writer.iter_owners().next().is_some());
-    let frontends = Frontends::start(&settings, &table, &mut sockets)?;
-    let open_trace = |path| Trace::open(path).map(Arc::new).with_context(|| format!("trace-file {path:?}"));
-    let trace = settings.trace_file.as_deref().map(open_trace).transpose()?;
-    let muted_nodes: BTreeSet<String> = directory.load_state(MUTED_FILE)?.unwrap_or_default();
-    let (mut node, corruption_warning) = create_node(config, boot_id, &directory, writer)?;
-    let start_time = Instant::now();
-    muted_nodes.iter().for_each(|name| node.set_muted(name, true));
+impl RunningAgent {
+    pub(crate) async fn stop_protocol(&self) {
+        let _ = self.agent.protocol.send_command(Driver::begin_stop).await;
+        self.agent.protocol.wait_until_stopped().await;
+    }
 
-    let constant_status = Status {
-        node: settings.node.clone(),
-        region: settings.region.clone(),
-        table_path: table_path.display().to_string(),
-        gossip_address: transport.get_local_address().to_string(),
-        api_address: api_addresses[0].to_string(),
-        api_addresses: api_addresses.iter().map(ToString::to_string).collect(),
-        dns_address: frontends.get_dns_address().map(|address| address.to_string()),
-        xds_address: frontends.get_xds_address().map(|address| address.to_string()),
-        agent_version: env!("CARGO_PKG_VERSION").to_owned(),
-        protocol_version: PROTOCOL_VERSION.into(),
-        process_id: std::process::id(),
-        ..Status::default()
-    };
-    let mut transient_paths = vec![directory.get_file_path(STATUS_FILE)];
-    for address in &settings.api_addr {
-        if let ApiListenAddress::Unix(path) = address
-            && !sockets.are_sockets_retained()
-        {
-            transient_paths.push(path.clone());
+    /// Saves what is still in memory, and removes [`STATUS_FILE`] and `transient_paths`.
+    pub(crate) async fn finish_files(&self, mut transient_paths: Vec<PathBuf>) {
+        transient_paths.push(self.agent.directory.get_file_path(STATUS_FILE));
+        let trace = self.trace.clone();
+        let clean_up = spawn_blocking(move || {
+            trace.inspect(|trace| trace.flush());
+            transient_paths.iter().for_each(|path| drop(fs::remove_file(path)));
+        });
+        if !self.agent.quarantine.get_counts_by_reason().is_empty() {
+            maintenance::save_quarantine(&self.agent).await;
         }
+        let _ = clean_up.await;
     }
-    let (protocol, command_queues) = ProtocolHandle::new(transport.create_waker());
-    let agent = Arc::new(Agent {
-        protocol,
-        table,
-        quarantine: Quarantine::new(directory.load_replaceable_state(QUARANTINE_FILE).unwrap_or_default()),
-        metrics: Metrics::new(dropped_log_lines),
-        directory,
-        api: ApiState::new(access, muted_nodes),
-        frontends,
-        page_budget: Default::default(),
-        constant_status,
-        start_time,
-        is_ready: false.into(),
-        has_resumed_table,
-        warnings: Default::default(),
-    });
-    agent.set_warning("corrupt-log", corruption_warning);
-
-    let stop_signals = [signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?];
-    let (feed, feed_receiver) = Feed::new();
-    // The protocol has at most one log write outstanding, so this channel is bounded.
-    let (log_writes, log_receiver) = mpsc::channel();
-    let (contacts, contacts_receiver) = watch::channel(None);
-    // An update follows an admitted change, and the health thread, which never blocks, handles it in less time.
-    let (check_updates, check_receiver) = tokio::sync::mpsc::unbounded_channel();
-    let outputs = DriverOutputs { check_updates, log_writes, contacts, trace: trace.clone(), feed };
-    let driver = Driver::new(agent.clone(), node, transport, &keys, outputs);
-    let protocol_heartbeat = Arc::<super::watchdog::Heartbeat>::default();
-
-    announce_start(&agent);
-    let mut tasks = EssentialTasks::new();
-    let heartbeat = protocol_heartbeat.clone();
-    spawn_thread(&mut tasks, "protocol", move || driver.run(command_queues, &heartbeat))?;
-    let log_agent = agent.clone();
-    spawn_thread(&mut tasks, "log", move || run_log_thread(&log_agent, &log_receiver, settings.disk_stall_file))?;
-    let watch_agent = agent.clone();
-    let health_agent = agent.clone();
-    spawn_thread(&mut tasks, "health", move || crate::health::run_health_thread(health_agent, check_receiver))?;
-    spawn_thread(&mut tasks, "watch", move || run_dispatcher(&watch_agent, feed_receiver))?;
-    if let Some(trace) = trace.clone() {
-        spawn_thread(&mut tasks, "trace", move || trace.flush_periodically())?;
-    }
-    tasks.spawn(maintenance::reload_secrets(agent.clone(), (settings.key_file, keys), token_files, hangup));
-    tasks.spawn(maintenance::resolve_seeds(agent.clone(), settings.join));
-    tasks.spawn(super::allocator::trim_heaps());
-    tasks.spawn(maintenance::persist_quarantine(agent.clone()));
-    tasks.spawn(maintenance::persist_contacts(agent.clone(), contacts_receiver));
-    let servers = listeners.into_iter().map(|listener| {
-        listener.serve(agent.clone(), runtimes.requests.handle().clone(), sockets.get_startup_timeout())
-    });
-    let api_servers = servers.map(|server| runtimes.lookups.spawn(server).abort_handle()).collect();
-    let watchdog_timeout = settings.watchdog_timeout;
-    Ok(Supervisor {
-        agent,
-        tasks,
-        stop_signals,
-        api_servers,
-        protocol_heartbeat,
-        watchdog_timeout,
-        trace,
-        transient_paths,
-        _table_lock: table_lock,
-    })
 }
 
 /// Continues from the previous process's table if it is valid, and otherwise creates one.

@@ -8,22 +8,22 @@ use std::sync::atomic::{AtomicI32, AtomicU64, Ordering};
 use std::time::Duration;
 
 /// The time between two calls of [`Watchdog::check_progress`]. Every watched loop must iterate more often.
-pub(super) const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+pub(crate) const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The progress of one loop.
 #[derive(Default)]
-pub(super) struct Heartbeat {
+pub(crate) struct Heartbeat {
     iteration_count: AtomicU64,
     thread_id: AtomicI32,
 }
 
 impl Heartbeat {
     /// Records that the calling thread runs the loop.
-    pub(super) fn register_thread(&self) {
+    pub(crate) fn register_thread(&self) {
         self.thread_id.store(rustix::thread::gettid().as_raw_pid(), Ordering::Relaxed);
     }
 
-    pub(super) fn record_iteration(&self) {
+    pub(crate) fn record_iteration(&self) {
         self.iteration_count.fetch_add(1, Ordering::Relaxed);
     }
 }
@@ -47,14 +47,14 @@ fn sample_thread(thread_id: i32) -> Option<ThreadSample> {
 
 /// The result of one check.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Progress {
+pub(crate) enum Progress {
     Advanced,
     Delayed,
     Hung,
 }
 
 /// Watches one loop.
-pub(super) struct Watchdog {
+pub(crate) struct Watchdog {
     heartbeat: Arc<Heartbeat>,
     timeout: Duration,
     iteration_count: u64,
@@ -63,11 +63,11 @@ pub(super) struct Watchdog {
 }
 
 impl Watchdog {
-    pub(super) fn new(heartbeat: Arc<Heartbeat>, timeout: Duration) -> Self {
+    pub(crate) fn new(heartbeat: Arc<Heartbeat>, timeout: Duration) -> Self {
         Self { heartbeat, timeout, iteration_count: 0, previous_sample: None, hang_duration: Duration::ZERO }
     }
 
-    pub(super) fn check_progress(&mut self) -> Progress {
+    pub(crate) fn check_progress(&mut self) -> Progress {
         let iteration_count = self.heartbeat.iteration_count.load(Ordering::Relaxed);
         if std::mem::replace(&mut self.iteration_count, iteration_count) != iteration_count {
             (self.previous_sample, self.hang_duration) = (None, Duration::ZERO);

@@ -12,8 +12,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::timeout;
 
 use super::access::SocketKind;
-use super::routes;
-use crate::agent::Agent;
+use super::{ApiState, routes};
 
 const READ_BUFFER_BYTES: usize = 2048;
 const MAX_HEADERS: usize = 24;
@@ -24,7 +23,7 @@ const FRAMING_HEADERS: [&str; 5] = ["connection", "content-length", "expect", "t
 
 /// Returns the bytes with which hyper must continue, or `None` if the client has closed the connection.
 pub(super) async fn serve_lookups(
-    agent: &Agent,
+    api: &ApiState,
     stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
     socket_kind: SocketKind,
     idle_timeout: Duration,
@@ -33,7 +32,7 @@ pub(super) async fn serve_lookups(
     while timeout(idle_timeout, stream.read_buf(&mut input)).await?? > 0 {
         let mut offset = 0;
         while offset < input.len() {
-            let answered_length = answer_lookup(agent, socket_kind, &input[offset..], &mut known_headers, &mut output);
+            let answered_length = answer_lookup(api, socket_kind, &input[offset..], &mut known_headers, &mut output);
             offset += answered_length.unwrap_or(0);
             if answered_length.is_none() || offset == input.len() || output.len() >= MAX_PENDING_OUTPUT_BYTES {
                 stream.write_all(&output).await?;
@@ -71,7 +70,7 @@ impl KnownHeaders {
 
 /// Appends the response to the request at the start of `input` and returns the request's length, if it is a plain lookup.
 fn answer_lookup(
-    agent: &Agent,
+    api: &ApiState,
     socket_kind: SocketKind,
     input: &[u8],
     known_headers: &mut Option<KnownHeaders>,
@@ -88,17 +87,17 @@ fn answer_lookup(
         _ => known_headers.insert(KnownHeaders::convert_headers(header_bytes, request.headers)?),
     };
     // The token may have been replaced since the previous request.
-    agent.api.access.check_request(&known_headers.request, socket_kind).ok()?;
+    api.access.check_request(&known_headers.request, socket_kind).ok()?;
 
     thread_local!(static BODY: RefCell<Vec<u8>> = RefCell::default());
     BODY.with_borrow_mut(|body| {
         body.clear();
-        routes::try_write_routes(agent, target, body)?;
+        routes::try_write_routes(&api.agent, target, body)?;
         output.extend_from_slice(b"HTTP/1.1 200 OK\r\ncontent-type: application/json\r\ncontent-length: ");
         output.extend_from_slice(itoa::Buffer::new().format(body.len()).as_bytes());
         write_date_header(output);
         output.extend_from_slice(body);
-        agent.metrics.count_response(StatusCode::OK);
+        api.agent.metrics.count_response(StatusCode::OK);
         Some(length)
     })
 }

@@ -11,12 +11,12 @@ use utoipa::{IntoParams, ToSchema};
 use zroute_client::{AppSummary, Apps, Instance, InstanceFilter, Verdict};
 use zroute_table::Row;
 
-use super::JSON_LINES;
 use super::error::{ApiError, ApiResult, quote_value};
 use super::json::{visit_metadata, write_instance_line};
 use super::parameters::{EXPECTED_STATES, Query, parse_limit, parse_optional_name, parse_state};
 use super::scan::Scan;
 use super::stream::{StreamError, StreamSender};
+use super::{ApiState, JSON_LINES};
 use crate::agent::{Agent, OwnerView, RowFilter};
 
 /// Bounds the memory of an app search.
@@ -41,11 +41,11 @@ fn parse_filter(filter: InstanceFilter) -> ApiResult<RowFilter> {
 #[utoipa::path(get, path = "/v1/instances", tag = "reads", params(InstanceFilter),
     responses((status = 200, description = "One row per line", body = Instance, content_type = JSON_LINES)))]
 pub(super) async fn list_instances(
-    State(agent): State<Arc<Agent>>,
+    State(api): State<Arc<ApiState>>,
     Query(filter): Query<InstanceFilter>,
 ) -> ApiResult<Response> {
-    let (sender, response) = StreamSender::create(&agent, JSON_LINES)?;
-    let mut scan = Scan::start(agent, parse_filter(filter)?)?;
+    let (sender, response) = StreamSender::create(&api, JSON_LINES)?;
+    let mut scan = Scan::start(api.agent.clone(), parse_filter(filter)?)?;
     tokio::spawn(async move {
         while let Some(batch) = scan.read_batch().await? {
             sender.send_batch(batch, write_instance_line, 0).await?;
@@ -90,13 +90,13 @@ fn write_target_group(output: &mut Vec<u8>, owner: &OwnerView, row: &Row<'_>) {
 #[utoipa::path(get, path = "/v1/prometheus/targets", tag = "reads", params(InstanceFilter),
     responses((status = 200, description = "One group per instance", body = Vec<TargetGroup>)))]
 pub(super) async fn list_prometheus_targets(
-    State(agent): State<Arc<Agent>>,
+    State(api): State<Arc<ApiState>>,
     Query(filter): Query<InstanceFilter>,
 ) -> ApiResult<Response> {
     let filter = parse_filter(filter)?;
-    agent.check_fresh()?;
-    let (sender, response) = StreamSender::create(&agent, "application/json")?;
-    let mut scan = Scan::start(agent, RowFilter { requires_routable: filter.state.is_none(), ..filter })?;
+    api.agent.check_fresh()?;
+    let (sender, response) = StreamSender::create(&api, "application/json")?;
+    let mut scan = Scan::start(api.agent.clone(), RowFilter { requires_routable: filter.state.is_none(), ..filter })?;
     tokio::spawn(async move {
         sender.send_chunk(b"[".into()).await?;
         let mut is_first = true;

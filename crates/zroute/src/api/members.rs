@@ -15,6 +15,7 @@ use utoipa::IntoParams;
 use zroute_client::{Members, Regions, Survey};
 use zroute_proto::RemoveError;
 
+use super::ApiState;
 use super::error::{ApiError, ApiResult};
 use super::parameters::{Query, Segment, parse_name, parse_seconds};
 use crate::agent::{Agent, MUTED_FILE};
@@ -67,7 +68,8 @@ pub(super) async fn remove_member(State(agent): State<Arc<Agent>>, Segment(node)
 /// Makes this agent ignore a member's rows, also after a restart. Other agents are not affected.
 #[utoipa::path(put, path = "/v1/members/{node}/mute", tag = "members", params(("node" = String, Path)),
     responses((status = 204, description = "The member is muted")))]
-pub(super) async fn mute_member(State(agent): State<Arc<Agent>>, Segment(node): Segment) -> ApiResult<StatusCode> {
+pub(super) async fn mute_member(State(api): State<Arc<ApiState>>, Segment(node): Segment) -> ApiResult<StatusCode> {
+    let agent = &api.agent;
     let node = parse_name("node", &node)?;
     let name = node.clone();
     if node == agent.get_node_name() {
@@ -77,18 +79,19 @@ pub(super) async fn mute_member(State(agent): State<Arc<Agent>>, Segment(node): 
         return Err(ApiError::new(StatusCode::NOT_FOUND, "not_found", format!("node {node} is not a known member")));
     }
     // The task completes even if the client disconnects, so that the file and the protocol agree.
-    tokio::spawn(set_muted(agent, node, true)).await?
+    tokio::spawn(set_muted(api, node, true)).await?
 }
 
 /// Makes this agent use a member's rows again.
 #[utoipa::path(delete, path = "/v1/members/{node}/mute", tag = "members", params(("node" = String, Path)),
     responses((status = 204, description = "The member is not muted")))]
-pub(super) async fn unmute_member(State(agent): State<Arc<Agent>>, Segment(node): Segment) -> ApiResult<StatusCode> {
-    tokio::spawn(set_muted(agent, parse_name("node", &node)?, false)).await?
+pub(super) async fn unmute_member(State(api): State<Arc<ApiState>>, Segment(node): Segment) -> ApiResult<StatusCode> {
+    tokio::spawn(set_muted(api, parse_name("node", &node)?, false)).await?
 }
 
-async fn set_muted(agent: Arc<Agent>, node: String, is_muted: bool) -> ApiResult<StatusCode> {
-    let mut muted_nodes = agent.api.muted_nodes.lock().await;
+async fn set_muted(api: Arc<ApiState>, node: String, is_muted: bool) -> ApiResult<StatusCode> {
+    let agent = &api.agent;
+    let mut muted_nodes = api.muted_nodes.lock().await;
     let mut new_nodes = muted_nodes.clone();
     if is_muted {
         new_nodes.insert(node.clone());
@@ -117,12 +120,12 @@ pub(super) struct SurveyParameters {
 #[utoipa::path(post, path = "/v1/survey", tag = "members", params(SurveyParameters),
     responses((status = 200, description = "Every live node's answer", body = Survey)))]
 pub(super) async fn run_survey(
-    State(agent): State<Arc<Agent>>,
+    State(api): State<Arc<ApiState>>,
     Query(parameters): Query<SurveyParameters>,
 ) -> ApiResult<Response> {
-    let timeout = parse_seconds(parameters.seconds, 10.0)?;
+    let (agent, timeout) = (&api.agent, parse_seconds(parameters.seconds, 10.0)?);
     agent.check_ready()?;
-    let _lock = agent.api.survey_lock.lock().await;
+    let _lock = api.survey_lock.lock().await;
     let deadline = Instant::now() + timeout;
     let (nodes, mut answers) = agent.protocol.run_query(|driver| driver.start_survey()).await?;
     let (mut silent_nodes, mut nodes): (HashMap<_, _>, _) = (nodes, Vec::new());

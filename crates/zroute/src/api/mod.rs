@@ -16,13 +16,13 @@ mod server;
 mod shared_addresses;
 mod status;
 mod stream;
-pub(crate) mod watch;
+mod watch;
 mod writes;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
 
+use axum::extract::FromRef;
 use axum::http::{Method, StatusCode, Uri};
 use axum::{Json, Router};
 use tokio::sync::{Mutex, Semaphore};
@@ -38,17 +38,18 @@ use self::body::BodyBudget;
 use self::error::{ApiError, ApiResult, quote_value};
 pub(crate) use self::parse::{WRITABLE_FIELDS, borrow_check, parse_check};
 pub(crate) use self::server::Listener;
+use self::watch::{Dispatcher, DispatcherHandle};
 use crate::agent::Agent;
 
 const JSON_LINES: &str = "application/x-ndjson";
 
-/// The access policy, and the budgets that bound the memory of concurrent requests.
+/// The agent, the access policy, and the budgets that bound the memory of concurrent requests.
 pub(crate) struct ApiState {
+    pub(crate) agent: Arc<Agent>,
     pub(crate) access: AccessPolicy,
     body_budget: BodyBudget,
     stream_permits: Arc<Semaphore>,
-    /// The memory of all watchers' queues.
-    queued_watch_bytes: Arc<AtomicUsize>,
+    dispatcher: DispatcherHandle,
     write_permits: Arc<Semaphore>,
     large_lookup_permits: Arc<Semaphore>,
     sample_permits: Semaphore,
@@ -59,24 +60,44 @@ pub(crate) struct ApiState {
 }
 
 impl ApiState {
-    pub(crate) fn new(access: AccessPolicy, muted_nodes: BTreeSet<String>) -> Self {
-        Self {
+    /// Also returns the dispatcher, which the watch thread must run.
+    pub(crate) fn new(agent: Arc<Agent>, access: AccessPolicy, muted_nodes: BTreeSet<String>) -> (Self, Dispatcher) {
+        let (dispatcher, dispatcher_handle) = Dispatcher::new();
+        let state = Self {
+            agent,
             access,
             body_budget: BodyBudget::new(),
             stream_permits: Semaphore::new(stream::MAX_CONCURRENT_STREAMS).into(),
-            queued_watch_bytes: Arc::default(),
+            dispatcher: dispatcher_handle,
             write_permits: Semaphore::new(writes::MAX_PENDING_WRITES as usize).into(),
             large_lookup_permits: Semaphore::new(routes::MAX_CONCURRENT_LARGE_LOOKUPS).into(),
             sample_permits: Semaphore::new(watch::top::MAX_CONCURRENT_SAMPLES),
             muted_nodes: Mutex::new(muted_nodes),
             survey_lock: Mutex::new(()),
-        }
+        };
+        (state, dispatcher)
     }
 
     /// Waits for the results of the pending writes. Later writes are refused.
     pub(crate) async fn finish_writes(&self) {
         let _permits = self.write_permits.acquire_many(writes::MAX_PENDING_WRITES).await;
         self.write_permits.close();
+    }
+}
+
+/// Lets a handler take either the API's state or only the agent.
+#[derive(Clone)]
+struct RouterState(Arc<ApiState>);
+
+impl FromRef<RouterState> for Arc<ApiState> {
+    fn from_ref(state: &RouterState) -> Self {
+        state.0.clone()
+    }
+}
+
+impl FromRef<RouterState> for Arc<Agent> {
+    fn from_ref(state: &RouterState) -> Self {
+        state.0.agent.clone()
     }
 }
 
@@ -99,7 +120,7 @@ impl Agent {
 )]
 struct BaseDocument;
 
-fn register_endpoints(router: OpenApiRouter<Arc<Agent>>) -> OpenApiRouter<Arc<Agent>> {
+fn register_endpoints(router: OpenApiRouter<RouterState>) -> OpenApiRouter<RouterState> {
     router
         .routes(routes!(writes::commit_transaction))
         .routes(routes!(writes::put_instance, writes::delete_instance))
@@ -142,7 +163,7 @@ async fn get_openapi_document() -> Json<utoipa::openapi::OpenApi> {
     Json(document)
 }
 
-fn create_router(agent: Arc<Agent>) -> Router {
+fn create_router(api: Arc<ApiState>) -> Router {
     Router::from(register_endpoints(OpenApiRouter::default()))
         .merge(crate::status_page::create_router())
         .fallback(async |uri: Uri| {
@@ -156,5 +177,5 @@ fn create_router(agent: Arc<Agent>) -> Router {
             let message = format!("{} does not support {}", quote_value(uri.path()), quote_value(method.as_str()));
             ApiError::new(StatusCode::METHOD_NOT_ALLOWED, "method_not_allowed", message)
         })
-        .with_state(agent)
+        .with_state(RouterState(api))
 }

@@ -13,6 +13,7 @@ use utoipa::IntoParams;
 use zroute_client::Routes;
 use zroute_table::{InstanceBuffer, LookupError, Row};
 
+use super::ApiState;
 use super::error::{ApiError, ApiResult};
 use super::json::write_route_fields;
 use super::parameters::{Query, Segment, parse_limit, parse_name};
@@ -57,6 +58,7 @@ pub(super) fn try_write_routes(agent: &Agent, target: &str, body: &mut Vec<u8>) 
     responses((status = 200, description = "The routes; none for an unknown app", body = Routes)))]
 pub(super) async fn get_routes(
     State(agent): State<Arc<Agent>>,
+    State(api): State<Arc<ApiState>>,
     Segment(app): Segment,
     Query(parameters): Query<RouteParameters>,
 ) -> ApiResult<Response> {
@@ -66,7 +68,7 @@ pub(super) async fn get_routes(
         return Ok(create_response(body));
     }
     let limit = parse_limit(parameters.limit, DEFAULT_LIMIT)?;
-    let permit = agent.api.large_lookup_permits.clone().acquire_owned().await;
+    let permit = api.large_lookup_permits.clone().acquire_owned().await;
     let look_up = move || {
         let (mut buffer, _permit) = (InstanceBuffer::default(), permit);
         let is_stale = fill_buffer(&agent, &app, limit, parameters, &mut buffer)?;

@@ -31,8 +31,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use zroute_client::ApiAddress;
 
 use super::access::SocketKind;
-use super::{create_router, direct_lookups, routes};
-use crate::agent::Agent;
+use super::{ApiState, create_router, direct_lookups, routes};
 use crate::config::ApiListenAddress;
 use crate::socket_activation::{SocketName, SocketStore};
 
@@ -87,16 +86,16 @@ impl Listener {
     }
 
     /// Serves connections until the task is aborted. They wait for the agent to be ready, for at most `startup_timeout`.
-    pub(crate) async fn serve(self, agent: Arc<Agent>, request_runtime: Handle, startup_timeout: Duration) {
+    pub(crate) async fn serve(self, api: Arc<ApiState>, request_runtime: Handle, startup_timeout: Duration) {
         let deadline = Instant::now() + startup_timeout;
-        while !agent.is_ready() && Instant::now() < deadline {
+        while !api.agent.is_ready() && Instant::now() < deadline {
             tokio::time::sleep(READY_POLL_INTERVAL).await;
         }
-        let router = create_router(agent.clone());
+        let router = create_router(api.clone());
         let connection_permits = Arc::new(Semaphore::new(MAX_CONNECTIONS));
         while let Ok(permit) = connection_permits.clone().acquire_owned().await {
             let connection = Connection {
-                agent: agent.clone(),
+                api: api.clone(),
                 router: router.clone(),
                 request_runtime: request_runtime.clone(),
                 _permit: permit,
@@ -187,7 +186,7 @@ impl Stream for UnixStream {
 }
 
 struct Connection {
-    agent: Arc<Agent>,
+    api: Arc<ApiState>,
     router: Router,
     request_runtime: Handle,
     _permit: OwnedSemaphorePermit,
@@ -195,7 +194,7 @@ struct Connection {
 
 impl Connection {
     async fn serve<S: Stream>(self, mut stream: S) {
-        let Ok(Some(unanswered)) = direct_lookups::serve_lookups(&self.agent, &mut stream, S::KIND, IDLE_TIMEOUT).await
+        let Ok(Some(unanswered)) = direct_lookups::serve_lookups(&self.api, &mut stream, S::KIND, IDLE_TIMEOUT).await
         else {
             return;
         };
@@ -213,15 +212,15 @@ impl Connection {
         let mut stream = tokio::io::join(io::Cursor::new(unanswered).chain(reader), writer);
         let router = TowerToHyperService::new(self.router);
         let service = service_fn(|request: Request<Incoming>| {
-            let response = match self.agent.api.access.check_request(&request, S::KIND) {
-                Ok(()) => routes::try_fast_lookup(&self.agent, &request),
+            let response = match self.api.access.check_request(&request, S::KIND) {
+                Ok(()) => routes::try_fast_lookup(&self.api.agent, &request),
                 Err(error) => Some(error.into_response()),
             };
             let future = match response {
                 Some(response) => std::future::ready(Ok::<_, Infallible>(response)).left_future(),
                 None => router.call(request).right_future(),
             };
-            future.inspect_ok(|response| self.agent.metrics.count_response(response.status()))
+            future.inspect_ok(|response| self.api.agent.metrics.count_response(response.status()))
         });
         let connection = http1::Builder::new()
             .timer(TokioTimer::new())

@@ -11,6 +11,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::{Instant, sleep, timeout};
 use zroute_table::Row;
 
+use super::ApiState;
 use super::error::{ApiError, ApiResult};
 use crate::agent::{Agent, CONTENDED_HOLD_TIMEOUT, OwnerView, PageBatch};
 
@@ -88,8 +89,8 @@ pub(super) struct StreamSender {
 }
 
 impl StreamSender {
-    pub(super) fn create(agent: &Arc<Agent>, content_type: &'static str) -> ApiResult<(Self, Response)> {
-        let stream_permit = agent.api.stream_permits.clone().try_acquire_owned().map_err(|_| {
+    pub(super) fn create(api: &ApiState, content_type: &'static str) -> ApiResult<(Self, Response)> {
+        let stream_permit = api.stream_permits.clone().try_acquire_owned().map_err(|_| {
             ApiError::unavailable("overloaded", format!("{MAX_CONCURRENT_STREAMS} streams are already open"))
         })?;
         let (sender, mut receiver) = mpsc::channel::<Option<Bytes>>(1);
@@ -98,7 +99,7 @@ impl StreamSender {
         });
         Ok((
             Self {
-                agent: agent.clone(),
+                agent: api.agent.clone(),
                 sender,
                 chunk_permit: Semaphore::new(1).into(),
                 _stream_permit: stream_permit,

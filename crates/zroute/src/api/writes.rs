@@ -10,6 +10,7 @@ use tokio::sync::{OwnedSemaphorePermit, oneshot};
 use zroute_client::{InstanceList, Row, Transaction, WriteResult};
 use zroute_proto::{ChangeSet, ChangeSetBuilder, Write, WriteError};
 
+use super::ApiState;
 use super::body::BudgetedBody;
 use super::error::{ApiError, ApiResult};
 use super::parameters::Segment;
@@ -25,67 +26,69 @@ type WriteResponse = ApiResult<Json<WriteResult>>;
 /// Commits all of the changes or none.
 #[utoipa::path(post, path = "/v1/transactions", tag = "writes", request_body = Transaction,
     responses((status = 200, description = "The changes are durable", body = WriteResult)))]
-pub(super) async fn commit_transaction(State(agent): State<Arc<Agent>>, body: Body) -> WriteResponse {
-    write_body(agent, body, Write::Changes, |bytes| parse_body(bytes, Form::Transaction)).await
+pub(super) async fn commit_transaction(State(api): State<Arc<ApiState>>, body: Body) -> WriteResponse {
+    write_body(api, body, Write::Changes, |bytes| parse_body(bytes, Form::Transaction)).await
 }
 
 /// Creates or replaces one row. The body may omit `id`.
 #[utoipa::path(put, path = "/v1/instances/{id}", tag = "writes", params(("id" = String, Path)), request_body = Row,
     responses((status = 200, description = "The row is durable", body = WriteResult)))]
-pub(super) async fn put_instance(State(agent): State<Arc<Agent>>, Segment(id): Segment, body: Body) -> WriteResponse {
-    write_body(agent, body, Write::Changes, move |bytes| parse_body(bytes, Form::Row { path_id: &id })).await
+pub(super) async fn put_instance(State(api): State<Arc<ApiState>>, Segment(id): Segment, body: Body) -> WriteResponse {
+    write_body(api, body, Write::Changes, move |bytes| parse_body(bytes, Form::Row { path_id: &id })).await
 }
 
 /// Makes this node's rows equal to the list, in one transaction.
 #[utoipa::path(put, path = "/v1/instances", tag = "writes", request_body = InstanceList,
     responses((status = 200, description = "The rows are durable", body = WriteResult)))]
-pub(super) async fn replace_instances(State(agent): State<Arc<Agent>>, body: Body) -> WriteResponse {
-    write_body(agent, body, Write::Replace, |bytes| parse_body(bytes, Form::InstanceList)).await
+pub(super) async fn replace_instances(State(api): State<Arc<ApiState>>, body: Body) -> WriteResponse {
+    write_body(api, body, Write::Replace, |bytes| parse_body(bytes, Form::InstanceList)).await
 }
 
 /// Deletes one row if it exists.
 #[utoipa::path(delete, path = "/v1/instances/{id}", tag = "writes", params(("id" = String, Path)),
     responses((status = 200, description = "The delete is durable", body = WriteResult)))]
-pub(super) async fn delete_instance(State(agent): State<Arc<Agent>>, Segment(id): Segment) -> WriteResponse {
+pub(super) async fn delete_instance(State(api): State<Arc<ApiState>>, Segment(id): Segment) -> WriteResponse {
     let mut builder = ChangeSetBuilder::default();
     let changes = builder.push_delete(&id).and_then(|()| builder.finish());
-    let changes = changes.map_err(|error| quarantine_write(&agent, error.into(), id.as_bytes()))?;
-    submit_write(&agent, Write::Changes(changes), None).await
+    let changes = changes.map_err(|error| quarantine_write(&api.agent, error.into(), id.as_bytes()))?;
+    submit_write(&api, Write::Changes(changes), None).await
 }
 
 /// Makes this node's instances unroutable in the whole fleet. It changes no row and survives restarts.
 #[utoipa::path(put, path = "/v1/drain", tag = "writes",
     responses((status = 200, description = "The drain is durable", body = WriteResult)))]
-pub(super) async fn drain_node(State(agent): State<Arc<Agent>>) -> WriteResponse {
-    submit_write(&agent, Write::Drain(true), None).await
+pub(super) async fn drain_node(State(api): State<Arc<ApiState>>) -> WriteResponse {
+    submit_write(&api, Write::Drain(true), None).await
 }
 
 /// Makes this node's instances routable again.
 #[utoipa::path(delete, path = "/v1/drain", tag = "writes",
     responses((status = 200, description = "The end of the drain is durable", body = WriteResult)))]
-pub(super) async fn undrain_node(State(agent): State<Arc<Agent>>) -> WriteResponse {
-    submit_write(&agent, Write::Drain(false), None).await
+pub(super) async fn undrain_node(State(api): State<Arc<ApiState>>) -> WriteResponse {
+    submit_write(&api, Write::Drain(false), None).await
 }
 
 async fn write_body(
-    agent: Arc<Agent>,
+    api: Arc<ApiState>,
     body: Body,
     create_write: fn(ChangeSet) -> Write,
     parse: impl FnOnce(&[u8]) -> ApiResult<ChangeSet> + Send + 'static,
 ) -> WriteResponse {
+    let agent = &api.agent;
     agent.check_ready()?;
-    let body = agent.api.body_budget.read_body(body).await;
-    let BudgetedBody { bytes, permit } = body.map_err(|error| quarantine_write(&agent, error, b""))?;
+    let body = api.body_budget.read_body(body).await;
+    let BudgetedBody { bytes, permit } = body.map_err(|error| quarantine_write(agent, error, b""))?;
     let is_small = permit.is_none();
     let parsing_agent = agent.clone();
     // The permit moves with the work, which goes on if the client disconnects.
     let parse = move || (parse(&bytes).map_err(|error| quarantine_write(&parsing_agent, error, &bytes)), permit);
     let (changes, permit) = if is_small { parse() } else { tokio::task::spawn_blocking(parse).await? };
-    submit_write(&agent, create_write(changes?), permit).await
+    submit_write(&api, create_write(changes?), permit).await
 }
 
-async fn submit_write(agent: &Agent, write: Write, body_permit: Option<OwnedSemaphorePermit>) -> WriteResponse {
-    let write_permit = agent.api.write_permits.clone().try_acquire_owned().map_err(|_| {
+async fn submit_write(api: &ApiState, write: Write, body_permit: Option<OwnedSemaphorePermit>) -> WriteResponse {
+    let agent = &api.agent;
+    let write_permit = api.write_permits.clone().try_acquire_owned().map_err(|_| {
         ApiError::unavailable("overloaded", "the agent is shutting down, or too many writes wait for the disk")
     })?;
     let timer = agent.metrics.write_duration.start_timer();

@@ -2,15 +2,17 @@
 
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::{Arc, Mutex, PoisonError, Weak};
+use std::sync::{Arc, Mutex, PoisonError, Weak, mpsc};
 
 use zroute_client::WatchEvent;
 use zroute_proto::{CapturedRow, NodeId, RowChange};
 use zroute_table::Row;
 
-use super::ChangeCounts;
 use super::queue::{Chunk, WatchQueue};
-use crate::agent::{Agent, FeedItem, FeedReceiver, Freshness, OwnerView, RowPage, Subscriber};
+use super::top::ChangeCounts;
+use crate::agent::{
+    FeedItem, FeedReceiver, Freshness, OwnerView, ProtocolHandle, ProtocolStopped, RowPage, Subscription,
+};
 use crate::api::json::{encode_event_line, encode_member_line, write_delete_line, write_upsert_line};
 use crate::api::stream::CHUNK_BYTES;
 
@@ -19,8 +21,41 @@ const MAX_TOTAL_QUEUED_BYTES: usize = 64 << 20;
 /// The key of the watchers without a filter. No app has this name.
 const ALL_APPS: &str = "";
 
-#[derive(Default)]
-struct Dispatcher {
+/// A consumer of the feed. Dropping the consumer ends the subscription.
+pub(super) enum Subscriber {
+    Watcher { app: Option<String>, queue: Weak<WatchQueue> },
+    Counter(Weak<Mutex<ChangeCounts>>),
+}
+
+/// How requests reach the watch thread.
+pub(in crate::api) struct DispatcherHandle {
+    new_subscribers: mpsc::Sender<Subscriber>,
+    total_queued_bytes: Arc<AtomicUsize>,
+}
+
+impl DispatcherHandle {
+    pub(super) fn create_queue(&self) -> WatchQueue {
+        WatchQueue::new(self.total_queued_bytes.clone())
+    }
+
+    /// Adds `subscriber` to the feed. Also returns the `synced` line for the state from which it receives changes.
+    pub(super) async fn add_subscriber(
+        &self,
+        protocol: &ProtocolHandle,
+        subscriber: Subscriber,
+    ) -> Result<(Subscription, WatchEvent), ProtocolStopped> {
+        let new_subscribers = self.new_subscribers.clone();
+        // The protocol thread does both steps, so subscribers have the order of their items in the feed.
+        let subscribe = protocol.run_query(move |driver| {
+            let _ = new_subscribers.send(subscriber);
+            driver.subscribe_to_changes()
+        });
+        subscribe.await
+    }
+}
+
+pub(crate) struct Dispatcher {
+    new_subscribers: mpsc::Receiver<Subscriber>,
     watchers_by_app: HashMap<String, Vec<Weak<WatchQueue>>>,
     counters: Vec<Weak<Mutex<ChangeCounts>>>,
     total_queued_bytes: Arc<AtomicUsize>,
@@ -29,21 +64,34 @@ struct Dispatcher {
     pending_text: HashMap<String, Vec<u8>>,
 }
 
-/// Runs until the protocol thread ends.
-pub(crate) fn run_dispatcher(agent: &Agent, feed: FeedReceiver) -> anyhow::Result<()> {
-    let mut dispatcher =
-        Dispatcher { total_queued_bytes: agent.api.queued_watch_bytes.clone(), ..Dispatcher::default() };
-    while let Some((sequence, item)) = feed.receive_item() {
-        dispatcher.feed_sequence = sequence;
-        dispatcher.handle_item(item);
-    }
-    Ok(())
-}
-
 impl Dispatcher {
+    pub(in crate::api) fn new() -> (Self, DispatcherHandle) {
+        let ((sender, receiver), total_queued_bytes) = (mpsc::channel(), Arc::<AtomicUsize>::default());
+        let dispatcher = Self {
+            new_subscribers: receiver,
+            watchers_by_app: HashMap::new(),
+            counters: Vec::new(),
+            total_queued_bytes: total_queued_bytes.clone(),
+            feed_sequence: 0,
+            pending_text: HashMap::new(),
+        };
+        (dispatcher, DispatcherHandle { new_subscribers: sender, total_queued_bytes })
+    }
+
+    /// Runs until the protocol thread ends.
+    pub(crate) fn run(mut self, feed: FeedReceiver) -> anyhow::Result<()> {
+        while let Some((sequence, item)) = feed.receive_item() {
+            self.feed_sequence = sequence;
+            self.handle_item(item);
+        }
+        Ok(())
+    }
+
     fn handle_item(&mut self, item: FeedItem) {
         match item {
-            FeedItem::Subscribe(subscriber) => self.add_subscriber(subscriber),
+            FeedItem::Subscribe => {
+                self.add_subscriber(self.new_subscribers.try_recv().expect("it was sent before its item"))
+            }
             FeedItem::Rows(owner, changes) => self.dispatch_changes(&owner, &changes),
             FeedItem::Page(page) => self.dispatch_page(&page),
             FeedItem::Member(owner) => self.broadcast_line(Some(owner.id), &encode_member_line(&owner)),

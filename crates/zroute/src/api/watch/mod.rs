@@ -16,16 +16,17 @@ use serde::Deserialize;
 use utoipa::IntoParams;
 use zroute_client::WatchEvent;
 
-pub(crate) use self::dispatcher::run_dispatcher;
-pub(crate) use self::queue::WatchQueue;
-pub(crate) use self::top::ChangeCounts;
-use super::JSON_LINES;
+pub(crate) use self::dispatcher::Dispatcher;
+pub(super) use self::dispatcher::DispatcherHandle;
+use self::dispatcher::Subscriber;
+use self::queue::WatchQueue;
 use super::error::{ApiError, ApiResult};
 use super::json::{encode_event_line, encode_member_line, write_upsert_line};
 use super::parameters::{Query, parse_optional_name};
 use super::scan::Scan;
 use super::stream::{StreamError, StreamSender};
-use crate::agent::{Agent, RowFilter, Subscriber};
+use super::{ApiState, JSON_LINES};
+use crate::agent::RowFilter;
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -41,13 +42,13 @@ pub(super) struct WatchParameters {
 #[utoipa::path(get, path = "/v1/watch", tag = "reads", params(WatchParameters),
     responses((status = 200, description = "One event per line, without end", body = WatchEvent, content_type = JSON_LINES)))]
 pub(super) async fn watch_changes(
-    State(agent): State<Arc<Agent>>,
+    State(api): State<Arc<ApiState>>,
     Query(parameters): Query<WatchParameters>,
 ) -> ApiResult<Response> {
     let app = parse_optional_name("app", parameters.app)?;
-    agent.check_ready()?;
-    let (sender, response) = StreamSender::create(&agent, JSON_LINES)?;
-    let watcher = Watcher { agent, app, sender };
+    api.agent.check_ready()?;
+    let (sender, response) = StreamSender::create(&api, JSON_LINES)?;
+    let watcher = Watcher { api, app, sender };
     tokio::spawn(async move {
         tokio::select! {
             () = watcher.run(parameters.snapshot.unwrap_or(true)) => {}
@@ -58,7 +59,7 @@ pub(super) async fn watch_changes(
 }
 
 struct Watcher {
-    agent: Arc<Agent>,
+    api: Arc<ApiState>,
     app: Option<String>,
     sender: StreamSender,
 }
@@ -66,7 +67,7 @@ struct Watcher {
 impl Watcher {
     async fn run(&self, mut needs_snapshot: bool) {
         while self.stream_changes(needs_snapshot).await == Err(StreamError::Lagged) {
-            self.agent.metrics.watch_resets.increment();
+            self.api.agent.metrics.watch_resets.increment();
             self.sender.wait_until_writable().await;
             // After a timeout the line is still pending, and the new snapshot's first chunk waits for it.
             if self.sender.send_chunk(encode_event_line(&WatchEvent::Reset)).await == Err(StreamError::Closed) {
@@ -77,9 +78,9 @@ impl Watcher {
     }
 
     async fn stream_changes(&self, needs_snapshot: bool) -> Result<(), StreamError> {
-        let queue = Arc::new(WatchQueue::new(self.agent.api.queued_watch_bytes.clone()));
+        let queue = Arc::new(self.api.dispatcher.create_queue());
         let subscriber = Subscriber::Watcher { app: self.app.clone(), queue: Arc::downgrade(&queue) };
-        let subscribe = self.agent.protocol.run_query(|driver| driver.subscribe_to_changes(subscriber));
+        let subscribe = self.api.dispatcher.add_subscriber(&self.api.agent.protocol, subscriber);
         let (_subscription, synced) = subscribe.await.map_err(ApiError::from)?;
         if needs_snapshot {
             self.send_snapshot(&queue).await?;
@@ -91,7 +92,8 @@ impl Watcher {
     }
 
     async fn send_snapshot(&self, queue: &WatchQueue) -> Result<(), StreamError> {
-        let mut scan = Scan::start(self.agent.clone(), RowFilter { app: self.app.clone(), ..RowFilter::default() })?;
+        let mut scan =
+            Scan::start(self.api.agent.clone(), RowFilter { app: self.app.clone(), ..RowFilter::default() })?;
         while let Some(batch) = scan.read_batch().await? {
             let owners = || batch.copies.iter().map(|copy| &copy.pages[0].owner);
             queue.record_snapshot(owners().map(|owner| owner.id), batch.feed_sequence)?;

@@ -102,7 +102,7 @@ impl Backlog {
     }
 }
 
-pub(crate) struct WatchQueue {
+pub(super) struct WatchQueue {
     /// `None` once the watcher has lagged.
     backlog: Mutex<Option<Backlog>>,
     changed: Notify,

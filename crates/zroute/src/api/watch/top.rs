@@ -11,7 +11,8 @@ use utoipa::IntoParams;
 use zroute_client::{ChangeCount, Top};
 use zroute_proto::RowChange;
 
-use crate::agent::{Agent, Subscriber};
+use super::dispatcher::Subscriber;
+use crate::api::ApiState;
 use crate::api::error::{ApiError, ApiResult};
 use crate::api::parameters::{Query, parse_limit, parse_seconds};
 
@@ -20,7 +21,7 @@ const MAX_COUNTED_APPS: usize = 50_000;
 pub(crate) const MAX_CONCURRENT_SAMPLES: usize = 16;
 
 #[derive(Default)]
-pub(crate) struct ChangeCounts {
+pub(super) struct ChangeCounts {
     owners: HashMap<String, u64>,
     apps: HashMap<String, u64>,
 }
@@ -61,16 +62,16 @@ pub(crate) struct TopParameters {
 #[utoipa::path(get, path = "/v1/top", tag = "diagnostics", params(TopParameters),
     responses((status = 200, description = "The counts", body = Top)))]
 pub(crate) async fn get_top(
-    State(agent): State<Arc<Agent>>,
+    State(api): State<Arc<ApiState>>,
     Query(parameters): Query<TopParameters>,
 ) -> ApiResult<Json<Top>> {
     let (duration, limit) = (parse_seconds(parameters.seconds, 2.0)?, parse_limit(parameters.limit, 10)?);
-    let _permit = agent.api.sample_permits.try_acquire().map_err(|_| {
+    let _permit = api.sample_permits.try_acquire().map_err(|_| {
         ApiError::unavailable("overloaded", format!("{MAX_CONCURRENT_SAMPLES} samples are already running"))
     })?;
     let counts = Arc::new(Mutex::new(ChangeCounts::default()));
     let subscriber = Subscriber::Counter(Arc::downgrade(&counts));
-    let _subscription = agent.protocol.run_query(|driver| driver.subscribe_to_changes(subscriber)).await?;
+    let _subscription = api.dispatcher.add_subscriber(&api.agent.protocol, subscriber).await?;
     let start_time = Instant::now();
     tokio::time::sleep(duration).await;
     let summarize = move || {

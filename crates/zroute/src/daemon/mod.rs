@@ -1,0 +1,111 @@
+//! The agent process: it connects the agent, the HTTP API and the health checks, and supervises them.
+//!
+//! | Thread | Work | Blocks on |
+//! | --- | --- | --- |
+//! | `protocol` | Socket, state machine, table writes | The socket only |
+//! | `log` | Writes and syncs the log | The disk |
+//! | `api-lookups` | HTTP connections that have carried only lookups | Nothing |
+//! | `api` | Other HTTP connections; a pool of the same name parses and encodes large bodies | Nothing |
+//! | `watch` | Encodes changes for watchers | Nothing |
+//! | `health` | Runs the checks of this node's rows | Nothing |
+//! | `stderr` | Writes log lines | Standard error |
+//! | main | Signals, watchdog, reloads; its `files` pool reads and saves small files and resolves seeds | Nothing |
+
+mod allocator;
+mod logging;
+mod reload;
+mod runtimes;
+mod supervisor;
+
+use std::io::Write;
+use std::process::ExitCode;
+use std::sync::Arc;
+
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::signal::unix::{SignalKind, signal};
+use tracing_appender::non_blocking::ErrorCounter;
+use zroute_transport::{ClusterKey, ClusterKeys};
+
+use self::runtimes::Runtimes;
+use self::supervisor::Supervisor;
+use crate::agent::{AgentInputs, DataDirectory, EssentialTasks, PreparedAgent, spawn_thread};
+use crate::api::{AccessPolicy, ApiState, Listener};
+use crate::config::{AgentArguments, ApiListenAddress, LogFormat, Settings, read_tokens};
+use crate::health::run_health_thread;
+use crate::socket_activation::SocketStore;
+
+/// Runs the agent until it receives SIGTERM or SIGINT, or fails.
+pub fn run_agent(arguments: AgentArguments) -> anyhow::Result<ExitCode> {
+    allocator::restart_with_fixed_thresholds();
+    let settings = arguments.resolve_settings()?;
+    let log_format = settings.log_format;
+    let (_flush_guard, dropped_log_lines) = logging::start_logging(log_format, settings.log_level);
+    let runtimes = Runtimes::create(&settings)?;
+    let supervisor = {
+        let _context = runtimes.main.enter();
+        start_components(&settings, &runtimes, dropped_log_lines)
+    };
+    let is_started = supervisor.is_ok();
+    let result = supervisor.and_then(|supervisor| runtimes.main.block_on(supervisor.supervise(&runtimes)));
+    runtimes.shut_down();
+    match result {
+        Ok(()) => Ok(ExitCode::SUCCESS),
+        Err(error) if !is_started && log_format == LogFormat::Text => Err(error),
+        // Through the logger, the line has the configured format and a blocked standard error cannot prevent the exit.
+        Err(error) => {
+            tracing::error!("{error:#}");
+            Ok(ExitCode::FAILURE)
+        }
+    }
+}
+
+/// Acquires every resource, and then starts the threads. It must be called within the main runtime.
+fn start_components(
+    settings: &Settings,
+    runtimes: &Runtimes,
+    dropped_log_lines: ErrorCounter,
+) -> anyhow::Result<Supervisor> {
+    let hangup = signal(SignalKind::hangup())?;
+    // The usual soft limit of 1,024 descriptors is below the API's bound on connections.
+    let descriptor_limit = getrlimit(Resource::Nofile).maximum;
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: descriptor_limit, maximum: descriptor_limit });
+
+    let keys = ClusterKeys::load(&settings.key_file)?;
+    let token_files = settings.list_token_files();
+    let access = AccessPolicy::new(read_tokens(&token_files)?);
+    let directory = DataDirectory::open(&settings.data_dir, &settings.node)?;
+    let mut sockets = SocketStore::inherit_sockets(settings)?;
+    let bind_listeners = async {
+        settings.api_addr.iter().map(|address| Listener::bind(address, &mut sockets)).collect::<anyhow::Result<_>>()
+    };
+    let (listeners, api_addresses): (Vec<_>, _) = runtimes.lookups.block_on(bind_listeners)?;
+    let inputs = AgentInputs { keys: keys.clone(), directory, api_addresses, dropped_log_lines };
+    let prepared = PreparedAgent::new(settings, inputs, &mut sockets)?;
+    let (api, dispatcher) = ApiState::new(prepared.agent.clone(), access, prepared.muted_nodes.clone());
+    let api = Arc::new(api);
+
+    let stop_signals = [signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?];
+    let mut tasks = EssentialTasks::new();
+    let (agent, (feed, check_updates)) = prepared.start(settings, &mut tasks)?;
+    let health_agent = api.agent.clone();
+    spawn_thread(&mut tasks, "health", move || run_health_thread(health_agent, check_updates))?;
+    spawn_thread(&mut tasks, "watch", move || dispatcher.run(feed))?;
+    tasks.spawn(reload::reload_secrets(api.clone(), (settings.key_file.clone(), keys), token_files, hangup));
+    tasks.spawn(allocator::trim_heaps());
+    let servers = listeners
+        .into_iter()
+        .map(|listener| listener.serve(api.clone(), runtimes.requests.handle().clone(), sockets.get_startup_timeout()));
+    let api_servers = servers.map(|server| runtimes.lookups.spawn(server).abort_handle()).collect();
+    let socket_paths = settings.api_addr.iter().filter_map(|address| match address {
+        ApiListenAddress::Unix(path) if !sockets.are_sockets_retained() => Some(path.clone()),
+        _ => None,
+    });
+    let (socket_paths, watchdog_timeout) = (socket_paths.collect(), settings.watchdog_timeout);
+    Ok(Supervisor { agent, api, tasks, stop_signals, api_servers, watchdog_timeout, socket_paths })
+}
+
+/// Prints a new cluster key to standard output.
+pub fn print_new_key() -> anyhow::Result<ExitCode> {
+    writeln!(std::io::stdout(), "{}", ClusterKey::generate().encode_secret())?;
+    Ok(ExitCode::SUCCESS)
+}

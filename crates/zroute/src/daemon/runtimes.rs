@@ -1,0 +1,41 @@
+//! The tokio runtimes.
+
+use tokio::runtime::{Builder, Runtime};
+
+use crate::config::Settings;
+
+/// Threads that parse and encode large bodies. They exist only while they have work.
+const MAX_API_POOL_THREADS: usize = 8;
+const MAX_FILE_POOL_THREADS: usize = 16;
+
+pub(super) struct Runtimes {
+    pub(super) main: Runtime,
+    /// Accepts API connections, and serves those that have carried only lookups.
+    pub(super) lookups: Runtime,
+    /// Serves the other API connections.
+    pub(super) requests: Runtime,
+}
+
+impl Runtimes {
+    pub(super) fn create(settings: &Settings) -> std::io::Result<Self> {
+        let build_api_runtime = |thread_name| {
+            Builder::new_multi_thread()
+                .worker_threads(settings.api_threads.into())
+                .thread_name(thread_name)
+                .max_blocking_threads(MAX_API_POOL_THREADS)
+                .enable_all()
+                .build()
+        };
+        let main = Builder::new_current_thread()
+            .thread_name("files")
+            .max_blocking_threads(MAX_FILE_POOL_THREADS)
+            .enable_all()
+            .build()?;
+        Ok(Self { main, lookups: build_api_runtime("api-lookups")?, requests: build_api_runtime("api")? })
+    }
+
+    /// Dropping a runtime would wait for its threads, which may be hung or stalled.
+    pub(super) fn shut_down(self) {
+        [self.main, self.lookups, self.requests].into_iter().for_each(Runtime::shutdown_background);
+    }
+}
