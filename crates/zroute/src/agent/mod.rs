@@ -36,7 +36,7 @@ pub(crate) use self::feed::{FeedItem, FeedReceiver, Freshness, Subscription};
 use self::frontends::Frontends;
 pub(crate) use self::handle::{ProtocolHandle, ProtocolStopped};
 pub(crate) use self::metrics::{Metrics, Sample};
-pub(crate) use self::page::{OwnerView, RowFilter, RowPage};
+pub(crate) use self::page::{OwnerView, RowFilter, RowPage, to_canonical_address};
 pub(crate) use self::page_cache::{CONTENDED_HOLD_TIMEOUT, PageBudget};
 pub(crate) use self::quarantine::Quarantine;
 pub(crate) use self::row_reads::{PageBatch, ScanCursor};

@@ -1,5 +1,6 @@
 //! Copies of rows that the protocol thread hands to other threads.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
 use zroute_client::{MemberStatus, Verdict};
@@ -36,6 +37,11 @@ impl OwnerView {
     }
 }
 
+/// Converts an IPv4-mapped address to IPv4.
+pub(crate) fn to_canonical_address(address: SocketAddr) -> SocketAddr {
+    SocketAddr::new(address.ip().to_canonical(), address.port())
+}
+
 /// Selects the rows that match every given field.
 #[derive(Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct RowFilter {
@@ -43,6 +49,8 @@ pub(crate) struct RowFilter {
     pub(crate) app: Option<String>,
     pub(crate) app_substring: Option<String>,
     pub(crate) state: Option<State>,
+    /// Addresses as [`to_canonical_address`] returns them.
+    pub(crate) addresses: Option<BTreeSet<SocketAddr>>,
     pub(crate) node: Option<String>,
     pub(crate) region: Option<String>,
     pub(crate) requires_routable: bool,
@@ -58,6 +66,7 @@ impl RowFilter {
     pub(super) fn matches_row(&self, owner: &OwnerView, row: &Row<'_>) -> bool {
         self.app.as_ref().is_none_or(|app| app == row.app)
             && self.state.is_none_or(|state| state == row.state)
+            && self.addresses.as_ref().is_none_or(|addresses| addresses.contains(&to_canonical_address(row.address)))
             && self.app_substring.as_ref().is_none_or(|substring| row.app.contains(substring))
             && (!self.requires_routable || owner.get_row_verdict(row) == Verdict::Routable)
     }
