@@ -10,7 +10,7 @@ use serde::de::DeserializeOwned;
 
 use crate::{
     ApiAddress, Apps, Change, Error, ErrorBody, Explanation, Instance, InstanceFilter, JsonLines, Member, Members,
-    Quarantine, Region, Regions, Routes, Row, Status, Survey, Top, WatchEvent, WriteResult,
+    Quarantine, Region, Regions, RouteSelection, Routes, Row, Status, Survey, Top, WatchEvent, WriteResult,
 };
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -102,7 +102,18 @@ impl Client {
 
     /// Returns up to `limit` routable instances of `app`, nearest first.
     pub async fn get_routes(&self, app: &str, limit: usize, allow_stale: bool) -> Result<Routes, Error> {
-        let request = self.build_request(Method::GET, &["v1", "routes", app]);
+        self.select_routes(app, &RouteSelection::default(), limit, allow_stale).await
+    }
+
+    /// Like [`Self::get_routes`], with filters or a key.
+    pub async fn select_routes(
+        &self,
+        app: &str,
+        selection: &RouteSelection,
+        limit: usize,
+        allow_stale: bool,
+    ) -> Result<Routes, Error> {
+        let request = self.build_request(Method::GET, &["v1", "routes", app]).query(&selection.to_parameters());
         self.fetch(request.query(&[("limit", limit)]).query(&[("stale", allow_stale)])).await
     }
 

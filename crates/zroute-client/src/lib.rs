@@ -22,6 +22,7 @@ mod error;
 mod fleet;
 mod json_lines;
 mod rows;
+mod selection;
 mod watch;
 
 pub use address::{ApiAddress, DEFAULT_API_ADDRESS};
@@ -36,4 +37,5 @@ pub use rows::{
     Change, Check, DEFAULT_CHECK_INTERVAL_SECONDS, DEFAULT_WEIGHT, Instance, InstanceFilter, InstanceList, Route,
     Routes, Row, State, Transaction, WriteResult,
 };
+pub use selection::RouteSelection;
 pub use watch::WatchEvent;

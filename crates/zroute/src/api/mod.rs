@@ -10,6 +10,7 @@ mod json;
 mod members;
 mod parameters;
 mod parse;
+mod route_parameters;
 mod routes;
 mod scan;
 mod server;

@@ -18,7 +18,7 @@ pub(super) const EXPECTED_STATES: &str = "starting, running, draining or stopped
 pub(crate) struct Query<T>(pub(crate) T);
 
 impl<T: DeserializeOwned> Query<T> {
-    pub(super) fn parse(uri: &Uri) -> ApiResult<T> {
+    fn parse(uri: &Uri) -> ApiResult<T> {
         axum::extract::Query::try_from_uri(uri).map(|query| query.0).map_err(|rejection| {
             let cause = std::error::Error::source(&rejection).map_or(rejection.body_text(), ToString::to_string);
             let query = quote_value(uri.query().unwrap_or_default());

@@ -4,37 +4,27 @@ use std::cell::RefCell;
 use std::sync::Arc;
 
 use axum::body::Body;
-use axum::extract::State;
+use axum::extract::{RawQuery, State};
 use axum::http::header::CONTENT_TYPE;
 use axum::http::{HeaderValue, Method, Request, StatusCode};
 use axum::response::Response;
-use serde::Deserialize;
-use utoipa::IntoParams;
 use zroute_client::Routes;
 use zroute_table::{InstanceBuffer, LookupError, Row};
 
 use super::ApiState;
 use super::error::{ApiError, ApiResult};
 use super::json::write_route_fields;
-use super::parameters::{Query, Segment, parse_limit, parse_name};
+use super::parameters::{Segment, parse_name};
+use super::route_parameters::RouteParameters;
 use crate::agent::Agent;
 
 pub(super) const PATH_PREFIX: &str = "/v1/routes/";
-const DEFAULT_LIMIT: usize = 8;
 /// An answer with more routes is built off the serving thread.
 const MAX_INLINE_ROUTES: usize = 256;
+/// So is one whose filters or key need more rows and owners examined, which takes about 0.1 ms.
+const MAX_INLINE_VISITS: usize = 4096;
 const TYPICAL_ROUTE_BYTES: usize = 256;
 pub(super) const MAX_CONCURRENT_LARGE_LOOKUPS: usize = 2;
-
-#[derive(Clone, Copy, Default, Deserialize, IntoParams)]
-#[serde(deny_unknown_fields)]
-#[into_params(parameter_in = Query)]
-pub(super) struct RouteParameters {
-    /// The highest number of routes. The default is 8.
-    limit: Option<usize>,
-    /// Whether to return the last known routes, rather than 503, when the table is stale.
-    stale: Option<bool>,
-}
 
 /// Answers an ordinary lookup without the router, which costs more than the lookup. Returns `None` for other requests.
 pub(super) fn try_fast_lookup<B>(agent: &Agent, request: &Request<B>) -> Option<Response> {
@@ -46,11 +36,10 @@ pub(super) fn try_fast_lookup<B>(agent: &Agent, request: &Request<B>) -> Option<
 
 /// Writes the answer to `body` if `target`, a path and query, is a lookup that succeeds on the serving thread.
 pub(super) fn try_write_routes(agent: &Agent, target: &str, body: &mut Vec<u8>) -> Option<()> {
-    let (app, parameters) = match target.strip_prefix(PATH_PREFIX)?.split_once('?') {
-        Some((app, _)) => (app, Query::parse(&target.parse().ok()?).ok()?),
-        None => (&target[PATH_PREFIX.len()..], RouteParameters::default()),
-    };
-    look_up_inline(agent, &zroute_proto::parse_label(app).ok()?, parameters, body).ok()?.then_some(())
+    let target = target.strip_prefix(PATH_PREFIX)?;
+    let (app, query) = target.split_once('?').unwrap_or((target, ""));
+    let (app, parameters) = (zroute_proto::parse_label(app).ok()?, RouteParameters::parse(query).ok()?);
+    look_up_inline(agent, &app, &parameters, body).ok()?.then_some(())
 }
 
 /// Returns the routable instances of an app, nearest region first.
@@ -60,30 +49,38 @@ pub(super) async fn get_routes(
     State(agent): State<Arc<Agent>>,
     State(api): State<Arc<ApiState>>,
     Segment(app): Segment,
-    Query(parameters): Query<RouteParameters>,
+    RawQuery(query): RawQuery,
 ) -> ApiResult<Response> {
-    let app = parse_name("app", &app)?;
+    let (app, parameters) = (parse_name("app", &app)?, RouteParameters::parse(&query.unwrap_or_default())?);
     let mut body = Vec::new();
-    if look_up_inline(&agent, &app, parameters, &mut body)? {
+    if look_up_inline(&agent, &app, &parameters, &mut body)? {
         return Ok(create_response(body));
     }
-    let limit = parse_limit(parameters.limit, DEFAULT_LIMIT)?;
     let permit = api.large_lookup_permits.clone().acquire_owned().await;
     let look_up = move || {
         let (mut buffer, _permit) = (InstanceBuffer::default(), permit);
-        let is_stale = fill_buffer(&agent, &app, limit, parameters, &mut buffer)?;
-        write_routes(&mut body, &app, &buffer, is_stale);
+        let limit = parameters.get_limit();
+        let result = parameters
+            .with_selection(|selection| agent.table.lookup_selected_into(&app, selection, limit, &mut buffer));
+        write_routes(&mut body, &app, &buffer, check_staleness(result, &parameters)?);
         Ok(create_response(body))
     };
     tokio::task::spawn_blocking(look_up).await?
 }
 
-/// Writes nothing and returns `false` if the answer has more than [`MAX_INLINE_ROUTES`] routes.
-fn look_up_inline(agent: &Agent, app: &str, parameters: RouteParameters, body: &mut Vec<u8>) -> ApiResult<bool> {
+/// Writes nothing and returns `false` if the lookup exceeds [`MAX_INLINE_ROUTES`] or [`MAX_INLINE_VISITS`].
+fn look_up_inline(agent: &Agent, app: &str, parameters: &RouteParameters, body: &mut Vec<u8>) -> ApiResult<bool> {
     thread_local!(static BUFFER: RefCell<InstanceBuffer> = RefCell::default());
-    let limit = parse_limit(parameters.limit, DEFAULT_LIMIT)?.min(MAX_INLINE_ROUTES + 1);
+    if !agent.has_resumed_table {
+        agent.check_ready()?;
+    }
+    let limit = parameters.get_limit().min(MAX_INLINE_ROUTES + 1);
     BUFFER.with_borrow_mut(|buffer| {
-        let is_stale = fill_buffer(agent, app, limit, parameters, buffer)?;
+        let result = parameters.with_selection(|selection| {
+            agent.table.try_lookup_selected_into(app, selection, limit, MAX_INLINE_VISITS, buffer)
+        });
+        let Some(result) = result else { return Ok(false) };
+        let is_stale = check_staleness(result, parameters)?;
         let is_inline = buffer.len() <= MAX_INLINE_ROUTES;
         if is_inline {
             write_routes(body, app, buffer, is_stale);
@@ -92,20 +89,11 @@ fn look_up_inline(agent: &Agent, app: &str, parameters: RouteParameters, body: &
     })
 }
 
-/// Returns whether the routes are stale.
-fn fill_buffer(
-    agent: &Agent,
-    app: &str,
-    limit: usize,
-    parameters: RouteParameters,
-    buffer: &mut InstanceBuffer,
-) -> ApiResult<bool> {
-    if !agent.has_resumed_table {
-        agent.check_ready()?;
-    }
-    match agent.table.lookup_into(app, zroute_table::Query { limit, ..Default::default() }, buffer) {
+/// Returns whether the routes are stale, or an error if the request does not accept them.
+fn check_staleness(result: Result<(), LookupError<()>>, parameters: &RouteParameters) -> ApiResult<bool> {
+    match result {
         Ok(()) => Ok(false),
-        Err(LookupError::Stale(())) if parameters.stale == Some(true) => Ok(true),
+        Err(LookupError::Stale(())) if parameters.allows_stale() => Ok(true),
         Err(LookupError::Stale(())) => Err(ApiError::stale()),
         Err(error) => Err(ApiError::new(StatusCode::INTERNAL_SERVER_ERROR, "internal", error)),
     }

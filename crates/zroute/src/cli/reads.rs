@@ -4,11 +4,12 @@ use std::time::SystemTime;
 
 use clap::Args;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use zroute_client::{InstanceFilter, Route, State, WatchEvent};
+use zroute_client::{InstanceFilter, Route, RouteSelection, State, WatchEvent};
 
 use super::error::{Error, Outcome};
 use super::output::{Table, escape_text};
 use super::session::Session;
+use super::writes::parse_metadata_entry;
 
 /// The arguments of `zroute routes`.
 #[derive(Args, Debug)]
@@ -21,6 +22,18 @@ pub struct RoutesArguments {
     /// Print the last known routes even if the agent is not up to date
     #[arg(long)]
     stale: bool,
+    /// Only the instances in this region
+    #[arg(long)]
+    region: Option<String>,
+    /// Only the instances with this id
+    #[arg(long)]
+    id: Option<String>,
+    /// Only the instances with this metadata entry; may be repeated
+    #[arg(long, value_name = "KEY=VALUE", value_parser = parse_metadata_entry)]
+    metadata: Vec<(String, String)>,
+    /// Order each region's instances as a pick by this key does
+    #[arg(long)]
+    key: Option<String>,
 }
 
 /// The arguments of `zroute instances`.
@@ -65,13 +78,17 @@ fn format_metadata(row: &Route) -> String {
 }
 
 pub(super) async fn print_routes(session: &mut Session, arguments: RoutesArguments) -> Result<Outcome, Error> {
-    let answer = session.client.get_routes(&arguments.app, arguments.limit, arguments.stale).await?;
+    let RoutesArguments { app, limit, stale, region, id, metadata, key } = arguments;
+    let selection = RouteSelection { region, id, metadata, key };
+    let answer = session.client.select_routes(&app, &selection, limit, stale).await?;
     session.output.print_result(&answer, |output| {
         if answer.stale {
             eprintln!("warning: the agent is not up to date, so these routes may be outdated");
         }
         if answer.routes.is_empty() {
-            eprintln!("{0} has no routable instance. `zroute explain --app {0}` shows why.", escape_text(&answer.app));
+            let (app, suffix) =
+                (escape_text(&app), if selection == RouteSelection::default() { "" } else { " that matches" });
+            eprintln!("{app} has no routable instance{suffix}. `zroute explain --app {app}` shows why.");
             return Ok(());
         }
         let mut table = Table::with_header(&["ID", "REGION", "NODE", "ADDRESS", "WEIGHT", "METADATA"]);

@@ -72,7 +72,7 @@ pub struct ApplyArguments {
     replace: bool,
 }
 
-fn parse_metadata_entry(text: &str) -> Result<(String, String), &'static str> {
+pub(super) fn parse_metadata_entry(text: &str) -> Result<(String, String), &'static str> {
     text.split_once('=').map(|(key, value)| (key.to_owned(), value.to_owned())).ok_or("expected KEY=VALUE")
 }
 

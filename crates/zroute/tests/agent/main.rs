@@ -11,6 +11,7 @@ mod health;
 mod invalid_writes;
 mod lifecycle;
 mod rows;
+mod selection;
 mod slow_readers;
 mod storage;
 mod upgrade;

@@ -39,6 +39,10 @@ async fn instance_is_put_routed_stopped_and_deleted() -> Result<()> {
     run("routes shop").assert_output(1, "shop has no routable instance");
     run(&format!("{PUT_WEB_1} --weight 7 --metadata release=v=2")).assert_output(0, "Wrote web-1");
     run("routes SHOP").assert_output(0, "web-1 nrt nrt-1 10.0.0.1:80 7 release=v=2");
+    run("routes shop --region nrt --id web-1 --metadata release=v=2 --key user").assert_output(0, "web-1 nrt nrt-1");
+    for filter in ["--region syd", "--id web-2", "--metadata release=v"] {
+        run(&format!("routes shop {filter}")).assert_output(1, "shop has no routable instance that matches");
+    }
     run("explain web-1").assert_output(0, "Instance web-1 is routed");
 
     run("stop web-1 web-2").assert_output(2, "nrt-1 has no instance with id web-2");
