@@ -133,6 +133,16 @@ def test_search_opens_an_exact_match_and_survives_a_reload(page: Page, agent: Ag
         expect(page.locator("#instances")).to_contain_text("web on nrt-1")
 
 
+def test_search_reports_shared_addresses_and_missing_owners(page: Page, agent: Agent, start_agent: StartAgent) -> None:
+    start_peer(start_agent, agent, "syd-1")
+    put_instances(agent, {"web-1": "web", "db-1": "db"})
+    page.goto(agent.get_url("?open=app:web"))
+    expect(page.locator("#instances .warning")).to_contain_text("db-1")
+    expect(page.locator("#alive-count")).to_have_text("2")
+    agent.run_cli("mute", "syd-1")
+    expect(page.locator("#apps-note")).to_have_text("This agent may lack rows of syd-1 (muted).")
+
+
 def test_refresh_keeps_the_keyboard_focus(page: Page, agent: Agent, start_agent: StartAgent) -> None:
     put_instances(agent, {"web-1": "web"})
     page.goto(agent.get_url())

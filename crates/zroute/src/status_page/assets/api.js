@@ -11,7 +11,8 @@
  * @typedef {{time: string, count: number, source: string, reason: string, detail: string,
  *   sample: string}} QuarantineEntry
  * @typedef {{app: string, instance_count: number, routable_count: number}} AppSummary
- * @typedef {{node: string, routable: boolean, verdict: string, reason: string,
+ * @typedef {{apps: AppSummary[], truncated: boolean, missing_owners: Record<string, string>}} Apps
+ * @typedef {{node: string, routable: boolean, verdict: string, reason: string, warning?: string,
  *   row: {id: string, app: string, address: string, state: string} | null}} ExplainedInstance
  * @typedef {{instances: ExplainedInstance[], instance_count: number, routable_count: number}} Explanation
  * @typedef {{name: string, change_count: number}} ChangeCount

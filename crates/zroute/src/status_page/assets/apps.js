@@ -1,6 +1,6 @@
 // The search for apps and instances, and the selected one's instances with the reason that each is or is not routed.
 
-/** @import {AppSummary, ExplainedInstance, Explanation} from "./api.js" */
+/** @import {Apps, ExplainedInstance, Explanation} from "./api.js" */
 import { fetchJson } from "./api.js";
 import {
   createButton,
@@ -16,6 +16,7 @@ import { getParameter, setParameters } from "./location.js";
 
 const MAX_APPS = 12;
 const MAX_INSTANCES = 100;
+const MAX_MISSING_OWNERS = 5;
 const SEARCH_DELAY_MS = 150;
 const COLUMNS = [{ title: "Instance" }, { title: "Routing" }];
 const NAME_PATTERN = /^[a-z0-9-]{1,63}$/;
@@ -40,12 +41,12 @@ async function fetchExplanation(target) {
 /**
  * Returns the app with exactly this name, the instances with this id, then the other apps that contain the text.
  * @param {string} text
- * @returns {Promise<{matches: Match[], truncated: boolean}>}
+ * @returns {Promise<{matches: Match[], note: string}>}
  */
 async function fetchMatches(text) {
   const query = new URLSearchParams({ search: text, limit: String(MAX_APPS) });
-  /** @type {[{apps: AppSummary[], truncated: boolean}, Explanation | undefined]} */
-  const [{ apps, truncated }, byId] = await Promise.all([
+  /** @type {[Apps, Explanation | undefined]} */
+  const [{ apps, truncated, missing_owners }, byId] = await Promise.all([
     fetchJson(`v1/apps?${query}`),
     fetchExplanation(`instance:${text}`),
   ]);
@@ -54,7 +55,13 @@ async function fetchMatches(text) {
   if (byId?.instance_count) {
     matches.splice(apps[0]?.app === text ? 1 : 0, 0, { ...byId, target: `instance:${text}`, label: `instance ${text}` });
   }
-  return { matches, truncated };
+  const notes = [matches.length === 0 ? "No app name or instance id matches." : truncated ? "More apps match." : ""];
+  const owners = Object.entries(missing_owners).map(([node, verdict]) => `${node} (${verdict})`);
+  if (owners.length > 0) {
+    const suffix = owners.length > MAX_MISSING_OWNERS ? " and others" : "";
+    notes.push(`This agent may lack rows of ${owners.slice(0, MAX_MISSING_OWNERS).join(", ")}${suffix}.`);
+  }
+  return { matches, note: notes.join(" ").trim() };
 }
 
 /** @type {(match: Match) => HTMLElement} */
@@ -65,7 +72,7 @@ function createMatchButton({ target, label, instance_count, routable_count }) {
 }
 
 /** @type {(instance: ExplainedInstance) => Node[]} */
-function createInstanceCells({ node, routable, verdict, reason, row }) {
+function createInstanceCells({ node, routable, verdict, reason, warning, row }) {
   const label = verdict === "not_running" && row ? row.state : verdict.replaceAll("_", " ");
   const location = row ? `${row.app} on ${node} at ${row.address}` : `on ${node}`;
   return [
@@ -75,6 +82,7 @@ function createInstanceCells({ node, routable, verdict, reason, row }) {
       "",
       createElement("div", `verdict ${routable ? "good" : "bad"}`, label),
       createElement("div", "reason note", reason),
+      createElement("div", "note warning", warning ?? ""),
     ),
   ];
 }
@@ -99,14 +107,13 @@ function renderInstances(target, explanation) {
  */
 export async function refreshApps(opensFirstMatch = false) {
   const startInputCount = inputCount;
-  const { matches, truncated } = await fetchMatches(searchInput.value.trim().toLowerCase());
+  const { matches, note } = await fetchMatches(searchInput.value.trim().toLowerCase());
   if (startInputCount !== inputCount) return;
   if (opensFirstMatch) setParameters({ open: matches[0]?.target ?? "" });
   const target = getParameter("open");
   const explanation = await fetchExplanation(target);
   if (startInputCount !== inputCount || target !== getParameter("open")) return;
   updateChildren(getElement("apps"), matches.map(createMatchButton));
-  const note = matches.length === 0 ? "No app name or instance id matches." : truncated ? "More apps match." : "";
   getElement("apps-note").textContent = note;
   renderInstances(target, explanation);
 }
