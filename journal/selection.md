@@ -36,4 +36,5 @@ They take the same path as before. Over HTTP, in six alternating pairs of closed
 
 One owner with 100,000 instances of an app costs a keyed pick all of its rows. A filter that matches nothing reads the
 whole app. Both would need a second index in the file. HTTP gives the lookup thread a budget of 4,096 rows and owners, and
-moves larger selections to another thread.
+moves larger selections to another thread. While one owner rewrote its 100,000 rows, such lookups took up to 0.45 s, with a
+median of 7 to 13 ms. The likely cause, not confirmed, is that the writer reuses memory during the read, which then restarts.
