@@ -21,6 +21,7 @@ mod service_manager;
 mod test_table;
 mod testbed;
 mod traffic;
+mod upgrade;
 
 use clap::Parser;
 
@@ -42,6 +43,8 @@ enum Command {
     Pushes(pushes::Arguments),
     /// Measure how soon a failed instance loses its routes, and whether checks delay changes
     Health(health::Arguments),
+    /// Check that the upgrade from release 0.1.0 fails no request and loses no row
+    Upgrade(upgrade::Arguments),
 }
 
 #[tokio::main(worker_threads = 8)]
@@ -55,5 +58,6 @@ async fn main() -> anyhow::Result<()> {
         Command::Isolation(arguments) => lookups::isolation::run_benchmark(&arguments).await,
         Command::Pushes(arguments) => pushes::run_benchmark(&arguments).await,
         Command::Health(arguments) => health::run_benchmark(&arguments).await,
+        Command::Upgrade(arguments) => upgrade::run_test(&arguments).await,
     }
 }
