@@ -82,7 +82,7 @@ only a timed test would see. It now asserts that no slow watcher was reset.
 ## Reads of one app
 
 Listings, explanations and snapshots with `app=` now follow the table's app index, one owner at a time. Four owners with 100,000
-rows each, an app of two rows, `wrk -t2 -c16`, three alternating runs on a shared 32-core VM at a load average of 72 to 91:
+rows each, an app of two stopped rows, `wrk -t2 -c16`, three alternating runs on a shared 32-core VM at a load average of 72 to 91:
 
 | | Scan of the table | App index and 8 KiB chunks |
 | --- | --- | --- |
@@ -94,6 +94,10 @@ rows each, an app of two rows, `wrk -t2 -c16`, three alternating runs on a share
 
 The small chunks may cost whole-table streams about 10%, which is within this host's noise. An explanation also passes over the
 members once, for `missing_owners`.
+
+With two running rows, listings reach 12,300 to 19,700 a second, but explanations only 64 to 84: the warning about shared
+addresses passes over each shown owner, here 200,000 rows. It copies only the rows at those addresses. An index by address would
+remove the pass, but cost memory for every row on every node, for a diagnostic request; it was not built.
 
 ## Heartbeats
 
