@@ -47,6 +47,9 @@ enum Command {
         /// Skips the seeds that write no transaction large enough to travel in parts.
         #[arg(long)]
         large_writes: bool,
+        /// Prints each seed's hash of all packets and their times. A change that keeps behavior keeps the sorted lines.
+        #[arg(long)]
+        fingerprints: bool,
     },
     /// Runs one seed again, and prints its fleet and schedule.
     Replay {
@@ -64,7 +67,12 @@ enum Command {
     Overload(OverloadOptions),
 }
 
-fn run_seeds(first_seed: u64, seed_count: u64, is_selected: impl Fn(u64) -> bool) -> anyhow::Result<()> {
+fn run_seeds(
+    first_seed: u64,
+    seed_count: u64,
+    prints_fingerprints: bool,
+    is_selected: impl Fn(u64) -> bool,
+) -> anyhow::Result<()> {
     let end_seed =
         first_seed.checked_add(seed_count).ok_or_else(|| anyhow::anyhow!("--first-seed + --seeds overflows"))?;
     let start = Instant::now();
@@ -81,6 +89,9 @@ fn run_seeds(first_seed: u64, seed_count: u64, is_selected: impl Fn(u64) -> bool
                 failure_count += 1;
                 continue;
             };
+            if prints_fingerprints {
+                println!("seed {seed}: fingerprint {:016x}", report.fingerprint);
+            }
             elapsed += report.elapsed;
             convergence_times.push((report.convergence_time, seed));
         }
@@ -120,8 +131,8 @@ fn replay_seed(seed: u64, is_tracing: bool) -> anyhow::Result<()> {
 fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     rayon::ThreadPoolBuilder::new().num_threads(arguments.threads).build_global()?;
     match arguments.command {
-        Command::Run { first_seed, seeds, min_hosts, max_hosts, large_writes } => {
-            run_seeds(first_seed, seeds, |seed| {
+        Command::Run { first_seed, seeds, min_hosts, max_hosts, large_writes, fingerprints } => {
+            run_seeds(first_seed, seeds, fingerprints, |seed| {
                 (!large_writes || RandomScenario::has_large_writes(seed))
                     && (min_hosts..=max_hosts)
                         .contains(&RandomScenario::generate(seed).options.topology.get_host_count())
