@@ -118,3 +118,8 @@ pub(crate) fn verify_checksum(bytes: &[u8]) -> Result<&[u8], InputError> {
 pub(crate) fn hash_pair(left: u64, right: u64) -> u64 {
     xxh3_64_with_seed(&left.to_le_bytes(), right)
 }
+
+/// Returns the length of the encoding of `value`, without an allocation.
+pub(crate) fn count_encoded_bytes(value: &impl serde::Serialize) -> usize {
+    postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default()).unwrap_or(usize::MAX)
+}

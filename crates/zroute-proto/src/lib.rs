@@ -5,28 +5,32 @@
 
 #![forbid(unsafe_code)]
 
-mod budgets;
 mod config;
 mod counters;
 mod data;
+mod detector;
+mod durations;
 mod encoding;
+mod environment;
 mod event;
 mod flood;
+mod lifecycle;
 pub mod limits;
 mod link;
 pub mod log;
-mod membership;
 mod node;
-mod owner;
+mod owner_map;
 mod rate_limiter;
 mod rejection;
-mod saved_state;
-mod startup;
-mod status;
+mod replicas;
+mod stall_clock;
+mod state;
 mod storage;
 mod sync;
 mod timers;
+mod topology;
 pub mod wire;
+mod writer;
 
 pub use config::{
     Config, Contacts, FloodingTopology, FlushPolicy, PageLimits, Redundancy, StartError, Startup, Tuning,
@@ -42,12 +46,12 @@ pub use data::store::{CapturedRow, RowChange};
 pub use data::transaction::{SealedTransaction, Transaction, TransactionHeader};
 pub use data::version_set::{Coverage, VersionSet};
 pub use event::{DiskError, Event, Rejection, Write, WriteError, WriteId};
-pub use membership::link_map::RecordInterner;
-pub use node::Node;
-pub use owner::{CheckTask, CheckUpdate};
+pub use node::{MemberView, Node, RemoveError, Status};
 pub use rejection::{InputError, RejectionReason};
-pub use saved_state::can_resume_table;
-pub use status::{MemberView, RemoveError, Status, UnroutableReason};
+pub use replicas::{UnroutableReason, can_resume_table};
+pub use topology::RecordInterner;
+pub use writer::{CheckTask, CheckUpdate};
+
 pub use storage::Usage;
 pub use timers::Time;
 pub use wire::{PROTOCOL_VERSION, Phase, SurveyReport};

@@ -2,6 +2,7 @@
 
 use crate::encoding::MAX_STRUCTURE_BYTES;
 use crate::network::{Channel, MAX_DATAGRAM_BYTES};
+use crate::rate_limiter::Rate;
 
 /// Longest instance id, app, node or region name.
 pub const MAX_LABEL_BYTES: usize = 63;
@@ -36,6 +37,16 @@ pub(crate) const MAX_LINKS: usize = 512;
 pub(crate) const MAX_WHOLE_ITEM_BYTES: usize = MAX_DATAGRAM_BYTES - 24;
 /// Largest flooded item that travels in datagrams, as fragments.
 pub(crate) const MAX_LIVE_ITEM_BYTES: usize = 8 << 10;
+
+/// Sequences of link records and drain states stay below this value, so that no record can prevent a later one.
+pub(crate) const SEQUENCE_LIMIT: u64 = 1 << 62;
+/// Number of hubs, which form the first level of a region's tree.
+pub(crate) const HUB_COUNT: usize = 2;
+/// Bytes that may wait in one stage, for one owner and in total. Incomplete and staged transactions each have this budget.
+pub(crate) const MAX_OWNER_PENDING_BYTES: usize = MAX_TRANSACTION_BYTES + (8 << 20);
+pub(crate) const MAX_PENDING_BYTES: usize = 2 * MAX_OWNER_PENDING_BYTES;
+/// An owner's transactions beyond this many bytes go in the bulk class, where queues are fair between owners.
+pub(crate) const OWNER_LIVE_RATE: Rate = Rate { per_second: 512 << 10, burst: 256 << 10 };
 
 const _: () = assert!(MAX_TRANSACTION_BYTES + 1024 < Channel::Bulk.get_max_message_bytes());
 const _: () = assert!(MAX_PAGE_BYTES + MAX_STRUCTURE_BYTES < Channel::Sync.get_max_message_bytes());

@@ -7,11 +7,10 @@
 use std::ops::Add;
 
 use serde::{Deserialize, Serialize};
-use zroute_table::{MAX_ROWS, OwnerIndex};
+use zroute_table::MAX_ROWS;
 
 use crate::data::change::Change;
 use crate::limits::{MAX_OWNER_BYTES, MAX_OWNER_ROWS};
-use crate::node::Node;
 
 /// Bytes of the table that a row takes besides its id, app and metadata.
 const ROW_OVERHEAD_BYTES: usize = 64;
@@ -80,16 +79,16 @@ pub(crate) struct Excess {
 /// The use of the table and its limits, as they apply to one owner.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct StorageBudget {
-    owner: Usage,
-    table_rows: usize,
+    pub owner: Usage,
+    pub table_rows: usize,
     /// The table's memory, and the part of its file that is not free for reuse.
-    table_bytes: usize,
-    live_bytes: usize,
-    max_table_rows: usize,
-    max_table_bytes: usize,
+    pub table_bytes: usize,
+    pub live_bytes: usize,
+    pub max_table_rows: usize,
+    pub max_table_bytes: usize,
     /// The size to which the table's file can grow.
-    capacity_bytes: usize,
-    member_count: usize,
+    pub capacity_bytes: usize,
+    pub member_count: usize,
 }
 
 impl StorageBudget {
@@ -98,7 +97,7 @@ impl StorageBudget {
         Self { owner: planned, ..self.with_table_growth(planned.saturating_sub(self.owner)) }
     }
 
-    fn with_table_growth(self, pending: Usage) -> Self {
+    pub(crate) fn with_table_growth(self, pending: Usage) -> Self {
         Self {
             table_rows: self.table_rows.saturating_add(pending.row_count),
             table_bytes: self.table_bytes.saturating_add(pending.estimate_table_bytes()),
@@ -134,31 +133,6 @@ impl StorageBudget {
         ];
         let is_exceeded = |&(_, applies, total, limit): &(_, bool, usize, usize)| applies && total > limit;
         limits.into_iter().find(is_exceeded).map(|(budget, _, total, limit)| Excess { budget, total, limit })
-    }
-}
-
-impl Node {
-    pub(crate) fn get_owner_usage(&self, index: OwnerIndex) -> Usage {
-        Usage { row_count: self.store.table.get_row_count(index), byte_count: self.members[index].replica.row_bytes }
-    }
-
-    pub(crate) fn get_storage_budget(&self, index: OwnerIndex) -> StorageBudget {
-        let budget = StorageBudget {
-            owner: self.get_owner_usage(index),
-            table_rows: self.store.table.get_total_row_count(),
-            table_bytes: self.store.table.get_used_bytes(),
-            live_bytes: self.store.table.get_live_bytes(),
-            max_table_rows: self.config.max_table_rows,
-            max_table_bytes: self.config.max_table_bytes,
-            capacity_bytes: self.store.capacity_bytes,
-            member_count: self.members.len(),
-        };
-        budget.with_table_growth(self.flooding.estimate_admitted_growth())
-    }
-
-    /// Returns the receiver's budget that another owner exceeds if it grows by `added`.
-    pub(crate) fn find_storage_excess(&self, index: OwnerIndex, added: Usage) -> Option<&'static str> {
-        self.get_storage_budget(index).find_excess(Role::Receiver, added).map(|excess| excess.budget)
     }
 }
 

@@ -319,7 +319,7 @@ pub enum Message {
     BulkOffer(Vec<ItemId>),
     /// Asks for offered items on the bulk channel.
     BulkRequest(Vec<ItemId>),
-    /// The sender has taken this many bytes of the receiver's snapshots from its queue, and has room for as many more.
+    /// The sender has taken this many bytes of the receiver's snapshots from its queue, and has capacity for as many more.
     RepliesConsumed(u64),
 }
 

@@ -6,12 +6,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use zroute_table::OwnerIndex;
 
-use super::Class;
 use super::offers::OFFER_DELAY;
 use super::path::{Path, Role};
+use super::{Context, Flooder};
 use crate::encoding::{HashMap, get_checksum};
 use crate::network::{Channel, ConnectionId, Network};
-use crate::node::Node;
+use crate::state::Class;
 use crate::timers::{Timer, millis};
 use crate::wire::ItemId;
 
@@ -24,7 +24,7 @@ const HUB_BATCH_INTERVAL: Duration = millis(15);
 const TRANSPORT_QUEUE_BYTES: usize = 256 << 10;
 
 #[derive(Debug, Default)]
-pub(crate) struct BulkQueue {
+pub(super) struct BulkQueue {
     /// Each owner's transactions and their total size.
     queues: HashMap<Option<OwnerIndex>, (VecDeque<Bytes>, usize)>,
     turns: VecDeque<Option<OwnerIndex>>,
@@ -69,57 +69,60 @@ impl BulkQueue {
     }
 }
 
-impl Node {
+impl Flooder {
     /// Queues a transaction, or a part of one of `transaction_bytes`, on its primary links and offers it on the others.
     pub(super) fn forward_bulk_item(
         &mut self,
+        cx: &mut Context<'_>,
         item: &Bytes,
         origin: Option<OwnerIndex>,
         source: Option<ConnectionId>,
         transaction_bytes: usize,
     ) {
-        self.flooding.seen.insert(self.now, item);
-        let mut path = Path::new(self, Class::Bulk, origin, source);
+        self.seen.insert(cx.env.now, item);
+        let mut path = Path::new(cx, Class::Bulk, origin, source);
         if transaction_bytes > 0 {
-            path.use_relay_tree(self);
+            path.use_relay_tree(cx);
         }
         let (mut is_queued, mut is_offered) = (false, false);
-        for (&connection, link) in &mut self.links {
+        for (&connection, bulk_queue) in &mut self.bulk_queues {
+            let link = &cx.links[connection];
             let Some(role) = path.find_role(connection, link) else { continue };
-            if role == Role::Primary && link.bulk_queue.push(origin, item, transaction_bytes) {
+            if role == Role::Primary && bulk_queue.push(origin, item, transaction_bytes) {
                 is_queued = true;
             } else if role == Role::Primary {
-                self.counters.dropped_bulk_transactions += 1;
+                cx.env.counters.dropped_bulk_transactions += 1;
             } else if link.is_working {
-                link.bulk_queue.offers.push(ItemId(get_checksum(item)));
+                bulk_queue.offers.push(ItemId(get_checksum(item)));
                 is_offered = true;
             }
         }
         if is_queued {
-            let is_batched = self.peering.is_hub && transaction_bytes == 0;
-            self.timers.schedule_throttled(Timer::Bulk, if is_batched { HUB_BATCH_INTERVAL } else { Duration::ZERO });
+            let is_batched = cx.topology.is_hub() && transaction_bytes == 0;
+            cx.env.timers.schedule_throttled(Timer::Bulk, if is_batched { HUB_BATCH_INTERVAL } else { Duration::ZERO });
         }
         if is_offered {
-            self.flooding.offers.retain_item(self.now, item, origin);
-            self.timers.schedule(Timer::BulkOffers, self.now + OFFER_DELAY);
+            self.offers.retain_item(cx.env.now, item, origin);
+            cx.env.timers.schedule(Timer::BulkOffers, cx.env.now + OFFER_DELAY);
         }
     }
 
-    pub(crate) fn remove_expired_bulk_items(&mut self) {
-        let deadline =
-            self.flooding.offers.remove_expired(self.now).min(self.flooding.partial.remove_expired(self.now));
-        self.timers.schedule(Timer::BulkExpiry, deadline);
+    pub(crate) fn remove_expired_bulk_items(&mut self, cx: &mut Context<'_>) {
+        let deadline = self.offers.remove_expired(cx.env.now).min(self.partial.remove_expired(cx.env.now));
+        cx.env.timers.schedule(Timer::BulkExpiry, deadline);
     }
 
-    pub(crate) fn send_bulk_transactions(&mut self, network: &mut dyn Network) {
-        for (&connection, link) in self.links.iter_mut().filter(|(_, link)| !link.bulk_queue.turns.is_empty()) {
+    pub(crate) fn send_bulk_transactions(&mut self, cx: &mut Context<'_>, network: &mut dyn Network) {
+        for (&connection, bulk_queue) in
+            self.bulk_queues.iter_mut().filter(|(_, bulk_queue)| !bulk_queue.turns.is_empty())
+        {
             while network.get_queued_bytes(connection, Channel::Bulk) < TRANSPORT_QUEUE_BYTES
-                && let Some(item) = link.bulk_queue.pop()
+                && let Some(item) = bulk_queue.pop()
             {
                 network.send_message(connection, Channel::Bulk, item);
             }
-            if !link.bulk_queue.turns.is_empty() {
-                self.timers.schedule(Timer::Bulk, self.now + millis(2));
+            if !bulk_queue.turns.is_empty() {
+                cx.env.timers.schedule(Timer::Bulk, cx.env.now + millis(2));
             }
         }
     }

@@ -1,11 +1,9 @@
-//! Flooding of transactions and notices.
+//! [`Flooder`]: the reception and forwarding of transactions and notices.
 //!
 //! An item goes up from its origin to the region's hubs, across to the other regions' hubs, and down their trees.
-//! Each node validates it, forwards it once, and then applies it. A large transaction is forwarded in parts.
+//! Each node validates it, forwards it once, and then queues it in the replica store. A large transaction is forwarded in parts.
 
-mod apply;
-pub(crate) mod bulk;
-pub(crate) mod deferral;
+mod bulk;
 mod forward;
 mod offers;
 mod parts;
@@ -14,64 +12,70 @@ mod prefetch;
 mod receive;
 mod validation;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use zroute_table::OwnerIndex;
 
-use self::apply::StagedTransaction;
+use self::bulk::BulkQueue;
 use self::offers::Offers;
 use self::parts::PartialTransactions;
-use self::validation::UnvalidatedTransaction;
-use crate::budgets::MemberBudgets;
-use crate::data::transaction::Transaction;
 use crate::encoding::{HashSet, get_checksum};
-use crate::limits::MAX_TRANSACTION_BYTES;
-use crate::rate_limiter::{Rate, RateLimiter};
+use crate::environment::Environment;
+use crate::link::{LinkEvent, LinkSet};
+use crate::network::ConnectionId;
+use crate::rate_limiter::RateLimiter;
+use crate::replicas::ReplicaStore;
+use crate::state::Class;
 use crate::timers::{Time, millis};
+use crate::topology::Topology;
+use crate::wire::Notice;
 
-/// An owner's transactions beyond this many bytes go in the bulk class, where queues are fair between owners.
-pub(crate) const OWNER_LIVE_RATE: Rate = Rate { per_second: 512 << 10, burst: 256 << 10 };
+/// What the flooder uses.
+pub(crate) struct Context<'a> {
+    pub env: &'a mut Environment,
+    pub links: &'a mut LinkSet,
+    pub topology: &'a Topology,
+    pub replicas: &'a mut ReplicaStore,
+}
 
-/// Bytes that may wait in one stage, for one owner and in total. Incomplete and staged transactions each have this budget.
-const MAX_OWNER_PENDING_BYTES: usize = MAX_TRANSACTION_BYTES + (8 << 20);
-const MAX_PENDING_BYTES: usize = 2 * MAX_OWNER_PENDING_BYTES;
-
-/// How an item travels.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Class {
-    /// In datagrams, over redundant paths.
-    Live,
-    /// On the bulk channel, over one path, with offers on the others.
-    Bulk,
-    /// On the control channel, over the paths of the live class: a notice that does not fit in a datagram.
-    Control,
+/// A new notice. The node applies it, and then passes it to [`Flooder::forward_item`] in `class`.
+#[derive(Debug)]
+pub(crate) struct ReceivedNotice {
+    pub notice: Notice,
+    pub class: Class,
 }
 
 #[derive(Debug, Default)]
-pub(crate) struct Flooding {
+pub(crate) struct Flooder {
     seen: SeenItems,
     /// Recent live items, for a neighbor that subscribes because its parent has stalled.
     recent: VecDeque<(Time, Bytes)>,
+    /// One for each link.
+    bulk_queues: BTreeMap<ConnectionId, BulkQueue>,
     offers: Offers,
     partial: PartialTransactions,
-    unvalidated: VecDeque<UnvalidatedTransaction>,
-    /// Validated small transactions, applied in the next call of `advance`.
-    live: Vec<(OwnerIndex, Transaction)>,
-    /// Validated transactions that are applied one slice at a time, in turns.
-    staged: VecDeque<StagedTransaction>,
-    staged_bytes: usize,
-    /// Other owners of which a transaction is partly applied.
-    sliced_owners: HashSet<OwnerIndex>,
-    /// Moving average of the share of cross-region datagrams that were lost.
-    cross_region_loss: f32,
-    is_lossy: bool,
     /// Measures the larger live transactions of all owners.
     live_limiter: RateLimiter,
     /// Arrival of the last item on a bulk channel. Unlike for offers, requested ones count: a fetch would repeat them too.
-    pub bulk_received_at: Option<Time>,
-    pub budgets: MemberBudgets,
+    bulk_received_at: Option<Time>,
+}
+
+impl Flooder {
+    pub(crate) fn get_last_bulk_time(&self) -> Option<Time> {
+        self.bulk_received_at
+    }
+
+    pub(crate) fn handle_link_event(&mut self, cx: &mut Context<'_>, event: LinkEvent) {
+        match event {
+            LinkEvent::Opened(connection) => _ = self.bulk_queues.insert(connection, BulkQueue::default()),
+            LinkEvent::Closed(connection) => _ = self.bulk_queues.remove(&connection),
+            LinkEvent::Subscribed { connection, replay_window } => {
+                self.replay_recent_items(cx, connection, replay_window)
+            }
+            _ => {}
+        }
+    }
 }
 
 /// Checksums of recent items, in two generations.

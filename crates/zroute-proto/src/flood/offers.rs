@@ -9,14 +9,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use zroute_table::OwnerIndex;
 
-use super::MAX_OWNER_PENDING_BYTES;
-use crate::budgets::BYTES_PER_WORK_UNIT;
+use super::{Context, Flooder};
 use crate::data::label::NodeId;
 use crate::encoding::{HashMap, get_checksum};
-use crate::limits::MAX_TRANSACTION_BYTES;
-use crate::link::Direction;
+use crate::limits::{MAX_OWNER_PENDING_BYTES, MAX_TRANSACTION_BYTES};
+use crate::link::{BYTES_PER_WORK_UNIT, Direction};
 use crate::network::{Channel, ConnectionId};
-use crate::node::Node;
 use crate::timers::{NEVER, Time, Timer, millis};
 use crate::wire::{ItemId, Message};
 
@@ -119,20 +117,20 @@ impl Offers {
     }
 }
 
-impl Node {
-    pub(crate) fn send_offers(&mut self) {
-        let offering = self.links.iter_mut().filter(|(_, link)| !link.bulk_queue.offers.is_empty());
-        let offers: Vec<_> = offering.map(|(id, link)| (*id, std::mem::take(&mut link.bulk_queue.offers))).collect();
+impl Flooder {
+    pub(crate) fn send_offers(&mut self, cx: &mut Context<'_>) {
+        let offering = self.bulk_queues.iter_mut().filter(|(_, bulk_queue)| !bulk_queue.offers.is_empty());
+        let offers: Vec<_> = offering.map(|(id, bulk_queue)| (*id, std::mem::take(&mut bulk_queue.offers))).collect();
         for (connection, mut items) in offers {
             items.truncate(MAX_MESSAGE_OFFERS);
-            self.send_message(connection, Channel::Control, &Message::BulkOffer(items));
+            cx.links.send_message(connection, Channel::Control, &Message::BulkOffer(items));
         }
-        self.timers.schedule(Timer::BulkExpiry, self.now + RETENTION_TIME);
+        cx.env.timers.schedule(Timer::BulkExpiry, cx.env.now + RETENTION_TIME);
     }
 
-    pub(crate) fn handle_offer(&mut self, connection: ConnectionId, items: &[ItemId]) {
-        let Some(neighbor) = self.links.get(&connection).and_then(|link| Some(link.peer?.id)) else { return };
-        let (offers, seen) = (&mut self.flooding.offers, &self.flooding.seen);
+    pub(crate) fn handle_offer(&mut self, cx: &mut Context<'_>, connection: ConnectionId, items: &[ItemId]) {
+        let Some(neighbor) = cx.links.get(connection).and_then(|link| Some(link.peer?.id)) else { return };
+        let (offers, seen) = (&mut self.offers, &self.seen);
         let mut missing = items.iter().map(|item| item.0).filter(|checksum| !seen.contains(*checksum)).peekable();
         if missing.peek().is_none() {
             return;
@@ -141,23 +139,23 @@ impl Node {
         let free_count = MAX_ENTRIES - previous_length - offers.requested.len();
         let entry_count = offers.entry_counts.entry(neighbor).or_default();
         // Each accepted offer raises `entry_count` and lowers `free_count`, until the two are equal.
-        let room = free_count.saturating_sub(*entry_count) / 2;
-        let create_offer = |checksum| ReceivedOffer { received_at: self.now, connection, neighbor, checksum };
-        offers.received.extend(missing.take(room).map(create_offer));
+        let capacity = free_count.saturating_sub(*entry_count) / 2;
+        let create_offer = |checksum| ReceivedOffer { received_at: cx.env.now, connection, neighbor, checksum };
+        offers.received.extend(missing.take(capacity).map(create_offer));
         *entry_count += offers.received.len() - previous_length;
-        self.timers.schedule(Timer::BulkRequests, self.now + STALL_TIMEOUT);
+        cx.env.timers.schedule(Timer::BulkRequests, cx.env.now + STALL_TIMEOUT);
     }
 
     /// Asks for the offered items that have not arrived, unless the node's own path still delivers.
-    pub(crate) fn request_offered_items(&mut self) {
-        let (now, links) = (self.now, &self.links);
-        let (offers, seen) = (&mut self.flooding.offers, &self.flooding.seen);
-        let has_parent = links.values().any(|link| link.is_bulk_parent && now < link.last_heard_at + STALL_TIMEOUT);
+    pub(crate) fn request_offered_items(&mut self, cx: &mut Context<'_>) {
+        let (now, links) = (cx.env.now, &*cx.links);
+        let (offers, seen) = (&mut self.offers, &self.seen);
+        let has_parent = links.iter_links().any(|link| link.is_bulk_parent && now < link.last_heard_at + STALL_TIMEOUT);
         let (mut requests, mut deadline) = (BTreeMap::<ConnectionId, Vec<ItemId>>::new(), NEVER);
         offers.requested.retain(|_, request| now < request.sent_at + REQUEST_TIMEOUT);
         let mut request_counts = count_by_neighbor(offers.requested.values().map(|request| request.neighbor));
         offers.received.retain(|&ReceivedOffer { received_at, connection, neighbor, checksum }| {
-            let Some(link) = links.get(&connection) else { return false };
+            let Some(link) = links.get(connection) else { return false };
             if seen.contains(checksum) || now >= received_at + RETENTION_TIME {
                 return false;
             }
@@ -182,25 +180,25 @@ impl Node {
         if offers.entry_counts.is_empty() {
             (offers.received, offers.requested) = Default::default();
         } else {
-            self.timers.schedule(Timer::BulkRequests, deadline.clamp(now + PASS_INTERVAL, now + REQUEST_TIMEOUT));
+            cx.env.timers.schedule(Timer::BulkRequests, deadline.clamp(now + PASS_INTERVAL, now + REQUEST_TIMEOUT));
         }
         for (connection, items) in requests {
-            self.counters.requested_bulk_items += items.len() as u64;
-            self.send_message(connection, Channel::Control, &Message::BulkRequest(items));
+            cx.env.counters.requested_bulk_items += items.len() as u64;
+            cx.links.send_message(connection, Channel::Control, &Message::BulkRequest(items));
         }
     }
 
-    pub(crate) fn handle_bulk_request(&mut self, connection: ConnectionId, items: &[ItemId]) {
-        let retained = &self.flooding.offers.retained;
+    pub(crate) fn handle_bulk_request(&mut self, cx: &mut Context<'_>, connection: ConnectionId, items: &[ItemId]) {
+        let retained = &self.offers.retained;
         let byte_count: usize = items.iter().filter_map(|id| Some(retained.get(&id.0)?.item.len())).sum();
-        if !self.admit_work(connection, items.len() + byte_count / BYTES_PER_WORK_UNIT) {
+        if !cx.links.admit_work(cx.env, connection, items.len() + byte_count / BYTES_PER_WORK_UNIT) {
             return;
         }
-        let Some(link) = self.links.get_mut(&connection) else { return };
-        for RetainedItem { item, origin } in items.iter().filter_map(|id| self.flooding.offers.retained.get(&id.0)) {
-            let is_queued = link.bulk_queue.push(*origin, item, byte_count.min(MAX_TRANSACTION_BYTES));
-            self.counters.dropped_bulk_transactions += u64::from(!is_queued);
+        let Some(bulk_queue) = self.bulk_queues.get_mut(&connection) else { return };
+        for RetainedItem { item, origin } in items.iter().filter_map(|id| self.offers.retained.get(&id.0)) {
+            let is_queued = bulk_queue.push(*origin, item, byte_count.min(MAX_TRANSACTION_BYTES));
+            cx.env.counters.dropped_bulk_transactions += u64::from(!is_queued);
         }
-        self.timers.schedule(Timer::Bulk, self.now);
+        cx.env.timers.schedule(Timer::Bulk, cx.env.now);
     }
 }

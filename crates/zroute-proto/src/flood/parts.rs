@@ -9,13 +9,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use zroute_table::OwnerIndex;
 
-use super::{Class, MAX_OWNER_PENDING_BYTES, MAX_PENDING_BYTES};
+use super::{Context, Flooder};
 use crate::data::transaction::{PrefixValidation, TransactionHeader};
 use crate::encoding::{HashMap, get_checksum};
-use crate::limits::PART_BYTES;
+use crate::limits::{MAX_OWNER_PENDING_BYTES, MAX_PENDING_BYTES, PART_BYTES};
 use crate::network::ConnectionId;
-use crate::node::Node;
 use crate::rejection::InputError;
+use crate::state::Class;
 use crate::timers::{NEVER, Time, Timer, millis};
 use crate::wire::Part;
 
@@ -60,7 +60,7 @@ pub(super) struct PartialTransactions {
 }
 
 impl PartialTransactions {
-    fn has_room(&self, owner: OwnerIndex) -> bool {
+    fn has_capacity(&self, owner: OwnerIndex) -> bool {
         self.owner_part_counts.get(&owner).is_none_or(|count| count * PART_BYTES < MAX_OWNER_PENDING_BYTES)
             && self.part_count * PART_BYTES < MAX_PENDING_BYTES
     }
@@ -113,10 +113,11 @@ impl PartialTransactions {
     }
 }
 
-impl Node {
+impl Flooder {
     /// Forwards a valid transaction, in parts if it is large.
     pub(crate) fn forward_transaction(
         &mut self,
+        cx: &mut Context<'_>,
         header: &TransactionHeader,
         item: &Bytes,
         class: Class,
@@ -124,38 +125,43 @@ impl Node {
         source: Option<ConnectionId>,
     ) {
         if item.len() <= PART_BYTES {
-            return self.forward_item(item, class, Some(origin), source);
+            return self.forward_item(cx, item, class, Some(origin), source);
         }
         for part in Part::split(header, item).map(|part| part.encode()) {
-            if !self.flooding.seen.contains(get_checksum(&part)) {
-                self.forward_bulk_item(&part, Some(origin), source, item.len());
+            if !self.seen.contains(get_checksum(&part)) {
+                self.forward_bulk_item(cx, &part, Some(origin), source, item.len());
             }
         }
     }
 
-    pub(super) fn handle_part(&mut self, connection: ConnectionId, item: &Bytes) -> Result<(), InputError> {
+    pub(super) fn handle_part(
+        &mut self,
+        cx: &mut Context<'_>,
+        connection: ConnectionId,
+        item: &Bytes,
+    ) -> Result<(), InputError> {
         let part = Part::decode(item)?;
         let header = part.header;
-        let Some(index) = self.find_interested_replica(&header, item) else { return Ok(()) };
-        if header.epoch < self.members[index].replica.epoch.start || self.flooding.partial.contains(index, &part) {
-            self.counters.duplicate_items += 1;
+        let Some(index) = self.find_interested_replica(cx, &header, item) else { return Ok(()) };
+        if header.epoch < cx.replicas[index].replica.epoch.start || self.partial.contains(index, &part) {
+            cx.env.counters.duplicate_items += 1;
             return Ok(());
         }
-        if !self.flooding.partial.has_room(index) {
-            self.defer_transaction(index, &header, "incomplete transactions", &[]);
+        if !self.partial.has_capacity(index) {
+            cx.replicas.defer_transaction(cx.env, index, &header, "incomplete transactions", &[]);
             return Ok(());
         }
-        let sender = self.links.get(&connection).and_then(|link| link.peer);
+        let sender = cx.links.get(connection).and_then(|link| link.peer);
         let is_relayed = sender.is_some_and(|peer| peer.id != header.owner);
         if is_relayed {
-            self.forward_bulk_item(item, Some(index), Some(connection), part.part_count as usize * PART_BYTES);
+            self.forward_bulk_item(cx, item, Some(index), Some(connection), part.part_count as usize * PART_BYTES);
         }
-        self.timers.schedule(Timer::BulkExpiry, self.now + PART_TIMEOUT);
-        self.timers.schedule(Timer::Validation, self.now);
-        match self.flooding.partial.insert(self.now, index, part, is_relayed) {
+        cx.env.timers.schedule(Timer::BulkExpiry, cx.env.now + PART_TIMEOUT);
+        cx.env.timers.schedule(Timer::Validation, cx.env.now);
+        match self.partial.insert(cx.env.now, index, part, is_relayed) {
             Some((transaction, progress)) => {
-                self.counters.assembled_transactions += 1;
-                self.handle_transaction(connection, &transaction, Class::Bulk, progress)
+                cx.env.counters.assembled_transactions += 1;
+                self.handle_transaction(cx, connection, &transaction, Class::Bulk, progress)
             }
             None => Ok(()),
         }

@@ -3,13 +3,13 @@
 use smallvec::SmallVec;
 use zroute_table::OwnerIndex;
 
-use super::Class;
+use super::Context;
 use crate::config::FloodingTopology;
 use crate::data::label::NodeId;
 use crate::link::{Direction, Link};
-use crate::membership::segments::SegmentId;
 use crate::network::ConnectionId;
-use crate::node::Node;
+use crate::state::Class;
+use crate::topology::SegmentId;
 
 /// Number of uplinks that get a live item, so that one stalled uplink delays nothing.
 const UPLINK_COPIES: usize = 2;
@@ -39,48 +39,55 @@ pub(super) struct Path {
 }
 
 impl Path {
-    pub(super) fn new(node: &Node, class: Class, origin: Option<OwnerIndex>, source: Option<ConnectionId>) -> Self {
-        let root = node.monitor.root;
-        let source_peer = source.and_then(|source| node.links.get(&source)?.peer);
+    pub(super) fn new(
+        cx: &Context<'_>,
+        class: Class,
+        origin: Option<OwnerIndex>,
+        source: Option<ConnectionId>,
+    ) -> Self {
+        let root = cx.links.get_root();
+        let source_peer = source.and_then(|source| cx.links.get(source)?.peer);
         let uplink_count = if class == Class::Bulk { 1 } else { UPLINK_COPIES };
         Self {
-            is_regional: origin.is_some_and(|origin| node.members[origin].region == node.get_own_member().region),
+            is_regional: origin
+                .is_some_and(|origin| cx.replicas[origin].region == cx.replicas[cx.env.own_index].region),
             is_from_above: source_peer.is_some_and(|peer| peer.direction == Direction::Up && peer.root == root),
             class,
             source,
-            origin_segment: origin.and_then(|origin| node.graph.get_known_segment(origin)),
+            origin_segment: origin.and_then(|origin| cx.topology.get_graph().get_known_segment(origin)),
             relay_links: None,
             root,
-            topology: node.config.tuning.topology,
-            uplinks: node.monitor.uplinks.iter().take(uplink_count).copied().collect(),
+            topology: cx.env.config.tuning.topology,
+            uplinks: cx.links.get_uplinks().iter().take(uplink_count).copied().collect(),
         }
     }
 
     /// Makes the item follow its origin's relay tree between regions, if the origin's segment is known.
-    pub(super) fn use_relay_tree(&mut self, node: &Node) {
+    pub(super) fn use_relay_tree(&mut self, cx: &Context<'_>) {
         self.relay_links = self.origin_segment.map(|origin| {
             let is_relay_link = |link: &Link| {
-                let peer = link.peer.filter(|peer| peer.direction == Direction::Across && link.carries_bulk);
-                let target = peer.and_then(|peer| node.graph.get_known_segment(node.members.get_index(peer.id)?));
-                target.is_some_and(|target| node.graph.get_segments().is_part_target(origin, target))
+                let peer = link.peer.filter(|peer| peer.direction == Direction::Across && link.role.carries_bulk);
+                let target =
+                    peer.and_then(|peer| cx.topology.get_graph().get_known_segment(cx.topology.get_index(peer.id)?));
+                target.is_some_and(|target| cx.topology.get_graph().get_segments().is_part_target(origin, target))
             };
-            node.links.iter().filter(|(_, link)| is_relay_link(link)).map(|(connection, _)| *connection).collect()
+            cx.links.iter().filter(|(_, link)| is_relay_link(link)).map(|(connection, _)| connection).collect()
         });
     }
 
     pub(super) fn find_role(&self, connection: ConnectionId, link: &Link) -> Option<Role> {
         let peer = link.peer.filter(|peer| peer.is_joined && self.source != Some(connection))?;
         let is_bulk = self.class == Class::Bulk;
-        let is_relayed = |segment| link.relayed_segments.binary_search(&segment).is_ok();
+        let is_relayed = |segment| link.role.relayed_segments.binary_search(&segment).is_ok();
         let is_primary = match (peer.direction, self.topology) {
             (_, FloodingTopology::Uniform) => true,
             (Direction::Across, _) if peer.is_subscribed && !is_bulk => true,
             (Direction::Across, _) if self.relay_links.as_ref().is_some_and(|links| links.contains(&connection)) => {
                 true
             }
-            (Direction::Across, _) if link.is_spare => return None,
+            (Direction::Across, _) if link.role.is_spare => return None,
             (Direction::Across, _) if !self.is_regional && !self.origin_segment.is_some_and(is_relayed) => return None,
-            (Direction::Across, _) => !is_bulk || (link.carries_bulk && self.relay_links.is_none()),
+            (Direction::Across, _) => !is_bulk || (link.role.carries_bulk && self.relay_links.is_none()),
             (_, FloodingTopology::Regional) if !is_bulk => true,
             // A link between two trees of one region carries everything in both directions.
             _ if peer.root != self.root && link.is_working => true,

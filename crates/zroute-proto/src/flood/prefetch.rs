@@ -7,18 +7,18 @@ use std::hint::black_box;
 
 use smallvec::SmallVec;
 
+use super::{Context, Flooder};
 use crate::data::label::NodeId;
 use crate::data::transaction::TRANSACTION_KIND;
 use crate::encoding::get_checksum;
-use crate::node::Node;
 use crate::wire::split_items;
 
 /// A datagram holds at most this many transactions of one upsert.
 const MAX_PREFETCHED_ITEMS: usize = 24;
 
-impl Node {
+impl Flooder {
     /// Loads what handling the transactions among `items` will read. It changes nothing, and trusts nothing in them.
-    pub(super) fn prefetch_items(&self, items: &[u8]) {
+    pub(crate) fn prefetch_items(&self, cx: &Context<'_>, items: &[u8]) {
         let mut keys = SmallVec::<[_; MAX_PREFETCHED_ITEMS]>::new();
         let mut items = split_items(items);
         while keys.len() < MAX_PREFETCHED_ITEMS
@@ -31,10 +31,10 @@ impl Node {
         if keys.len() < 2 {
             return;
         }
-        keys.retain(|(checksum, _)| !self.flooding.seen.contains(*checksum));
+        keys.retain(|(checksum, _)| !self.seen.contains(*checksum));
         let indexes: SmallVec<[_; MAX_PREFETCHED_ITEMS]> =
-            keys.iter().filter_map(|(_, owner)| self.members.get_index(*owner)).collect();
-        for member in indexes.iter().map(|index| &self.members[*index]) {
+            keys.iter().filter_map(|(_, owner)| cx.topology.get_index(*owner)).collect();
+        for member in indexes.iter().map(|index| &cx.replicas[*index]) {
             black_box((member.replica.epoch.start, member.replica.digest, member.replica.versions.is_empty()));
             black_box((member.live_limiter, member.change_count, member.quarantined.is_some(), member.is_muted));
         }

@@ -5,32 +5,32 @@
 
 use std::time::Duration;
 
-use super::monitor::PROBE_TIMEOUT;
-use super::{Adjacency, Direction};
-use crate::membership::graph::HUB_COUNT;
-use crate::node::Node;
+use super::connection::{Adjacency, Direction};
+use super::{LinkSet, LocalView};
+use crate::durations::PROBE_TIMEOUT;
+use crate::environment::Environment;
+use crate::limits::HUB_COUNT;
 
-impl Node {
+impl LinkSet {
     /// Returns whether the region's other hub is late, and a neighbor in another region too.
-    fn needs_detour(&self) -> bool {
-        let is_late = |adjacency: &Adjacency| self.now >= adjacency.confirmed_at + PROBE_TIMEOUT;
-        let ranked = self.graph.ranked_members.get(usize::from(self.get_own_member().region.0));
-        let mut hubs = ranked.into_iter().flatten().take(HUB_COUNT);
-        self.peering.is_hub
+    fn needs_detour(&self, env: &Environment, view: LocalView<'_>) -> bool {
+        let is_late = |adjacency: &Adjacency| env.now >= adjacency.confirmed_at + PROBE_TIMEOUT;
+        let mut hubs = view.region_members.iter().take(HUB_COUNT);
+        view.is_hub
             && hubs.any(|id| self.adjacencies.get(id).is_some_and(is_late))
             && self.adjacencies.values().any(|adjacency| adjacency.rtt_ms > 0 && is_late(adjacency))
     }
 
-    pub(super) fn select_detour(&mut self) {
-        let is_on_time = |connection: &_| self.links.get(connection).is_some_and(|link| link.is_on_time(self.now));
+    pub(super) fn select_detour(&mut self, env: &mut Environment, view: LocalView<'_>) {
+        let is_on_time = |connection: &_| self.links.get(connection).is_some_and(|link| link.is_on_time(env.now));
         let find_nearest = || {
             let links = self.links.iter().filter(|(_, link)| link.get_direction() == Some(Direction::Across));
-            let on_time = links.filter(|(_, link)| link.is_on_time(self.now));
+            let on_time = links.filter(|(_, link)| link.is_on_time(env.now));
             on_time.min_by_key(|(_, link)| link.rtt.get()).map(|(connection, _)| *connection)
         };
         let detour =
-            self.needs_detour().then(|| self.monitor.detour.filter(is_on_time).or_else(find_nearest)).flatten();
-        let previous = std::mem::replace(&mut self.monitor.detour, detour);
+            self.needs_detour(env, view).then(|| self.detour.filter(is_on_time).or_else(find_nearest)).flatten();
+        let previous = std::mem::replace(&mut self.detour, detour);
         if previous == detour {
             return;
         }

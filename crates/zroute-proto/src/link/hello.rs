@@ -2,10 +2,12 @@
 
 use std::time::Duration;
 
-use super::monitor::SILENCE_TIMEOUT;
-use super::{Adjacency, Direction, Link, Peer};
+use super::connection::{Adjacency, Direction, Link, Peer};
+use super::{LinkEvent, LinkSet};
+use crate::durations::SILENCE_TIMEOUT;
+use crate::environment::Environment;
 use crate::network::ConnectionId;
-use crate::node::Node;
+use crate::stall_clock::StallClock;
 use crate::timers::{Time, Timer, millis};
 use crate::wire::{Datagram, Hello};
 
@@ -23,48 +25,64 @@ impl Link {
     }
 }
 
-impl Node {
-    pub(super) fn encode_hello(&self, connection: ConnectionId, link: &Link, needs_reply: bool) -> Vec<u8> {
-        let since = |time: Time| self.now.saturating_sub(time);
+impl LinkSet {
+    pub(super) fn encode_hello(
+        &self,
+        env: &Environment,
+        connection: ConnectionId,
+        link: &Link,
+        is_joined: bool,
+        needs_reply: bool,
+    ) -> Vec<u8> {
+        let since = |time: Time| env.now.saturating_sub(time);
         let recent_hello = link.last_hello.filter(|(_, received_at)| since(*received_at) < SILENCE_TIMEOUT);
         Datagram::Hello(Hello {
-            id: self.id,
-            region: &self.config.region,
-            incarnation: self.get_own_member().record.incarnation,
+            id: env.id,
+            region: &env.config.region,
+            incarnation: env.incarnation,
             nonce: link.nonce,
-            sent_at_us: link.get_age_us(self.now),
+            sent_at_us: link.get_age_us(env.now),
             echo_us: recent_hello.map(|(sent_at_us, at)| sent_at_us.saturating_add(since(at).as_micros() as u64)),
-            root: self.monitor.root,
+            root: self.root,
             next_sequence: link.sender.get_transmitted_end(),
             subscription_ms: link
                 .subscription
                 .map(|subscription| since(subscription.replay_from).as_millis().min(10_000) as u32)
-                .or((self.monitor.detour == Some(connection)).then_some(DETOUR_REPLAY_MS)),
+                .or((self.detour == Some(connection)).then_some(DETOUR_REPLAY_MS)),
             needs_bulk: link.is_bulk_parent,
             is_forwarding: link.peer.is_some_and(|peer| peer.is_subscribed),
-            is_joined: self.lifecycle.is_joined,
+            is_joined,
             // Across a one-way cut, the peer would close a silent link and withdraw this node at once.
             needs_link: link.unneeded_since.is_none() || !link.is_working,
             needs_reply,
-            needs_redundancy: link.get_direction() == Some(Direction::Across) && self.needs_redundancy(link.is_sole),
+            needs_redundancy: link.get_direction() == Some(Direction::Across)
+                && self.needs_redundancy(env, link.role.is_sole),
         })
         .encode()
     }
 
-    pub(crate) fn handle_hello(&mut self, connection: ConnectionId, hello: &Hello<'_>) {
-        let now = self.now;
-        if hello.id == self.id && hello.incarnation == self.get_own_member().record.incarnation {
-            return self.close_link(connection);
+    /// Returns what to pass to [`Self::confirm_adjacency`] once the events are dispatched, since that may close the link.
+    pub(crate) fn handle_hello(
+        &mut self,
+        env: &mut Environment,
+        clock: &StallClock,
+        connection: ConnectionId,
+        hello: &Hello<'_>,
+    ) -> Option<(Peer, Time)> {
+        let now = env.now;
+        if hello.id == env.id && hello.incarnation == env.incarnation {
+            self.close_link(env, connection);
+            return None;
         }
-        let Some(link) = self.links.get_mut(&connection) else { return };
+        let link = self.links.get_mut(&connection)?;
         let is_reordered = link.last_hello.is_some_and(|(sent_at_us, _)| hello.sent_at_us < sent_at_us);
         if is_reordered || link.peer.is_some_and(|peer| peer.id != hello.id) {
-            return;
+            return None;
         }
         let peer = Peer {
             id: hello.id,
-            direction: match hello.region == self.config.region {
-                true if hello.id < self.id => Direction::Up,
+            direction: match hello.region == env.config.region {
+                true if hello.id < env.id => Direction::Up,
                 true => Direction::Down,
                 false => Direction::Across,
             },
@@ -79,7 +97,7 @@ impl Node {
             needs_redundancy: hello.needs_redundancy,
         };
         let previous = link.peer.replace(peer);
-        let arrived_at = self.monitor.estimate_arrival(now, hello.sent_at_us, link.last_hello);
+        let arrived_at = clock.estimate_arrival(now, hello.sent_at_us, link.last_hello);
         (link.last_hello, link.last_heard_at) = (Some((hello.sent_at_us, arrived_at)), now);
         let is_subscription_confirmed = peer.is_forwarding && !previous.is_some_and(|peer| peer.is_forwarding);
         link.overdue_at.take_if(|overdue_at| *overdue_at <= now || is_subscription_confirmed);
@@ -94,30 +112,34 @@ impl Node {
             link.confirmed_at = Some(arrived_at);
         }
         let has_started_working = hello.echo_us.is_some() && !std::mem::replace(&mut link.is_working, true);
-        self.timers.schedule(Timer::Links, link.hello_due_at);
-        self.observe_data_end(connection, hello.next_sequence);
+        env.timers.schedule(Timer::Links, link.hello_due_at);
+        self.observe_data_end(env, connection, hello.next_sequence);
         if let Some(subscription_ms) = hello.subscription_ms.filter(|_| is_newly_subscribed) {
-            self.replay_recent_items(connection, millis(subscription_ms.into()));
+            let replay_window = millis(subscription_ms.into());
+            self.link_events.push_back(LinkEvent::Subscribed { connection, replay_window });
         }
         if has_started_working {
-            self.complete_dial(connection);
-            self.sync_new_link(connection);
+            self.link_events.push_back(LinkEvent::StartedWorking(connection));
         }
         if has_started_working || previous != Some(peer) {
-            self.handle_link_change();
+            self.report_change(env);
         }
-        if hello.echo_us.is_some() && peer.is_joined && peer.id != self.id {
-            self.confirm_adjacency(connection, peer, arrived_at);
-        }
+        (hello.echo_us.is_some() && peer.is_joined && peer.id != env.id).then_some((peer, arrived_at))
     }
 
-    fn confirm_adjacency(&mut self, connection: ConnectionId, peer: Peer, confirmed_at: Time) {
+    pub(crate) fn confirm_adjacency(
+        &mut self,
+        env: &mut Environment,
+        connection: ConnectionId,
+        peer: Peer,
+        confirmed_at: Time,
+    ) {
         let current = self.adjacencies.get(&peer.id).and_then(|adjacency| adjacency.connection);
         if let Some(duplicate) = current.filter(|current| *current != connection) {
             if !self.is_preferred_connection(connection, duplicate) {
-                return self.close_link(connection);
+                return self.close_link(env, connection);
             }
-            self.close_link(duplicate);
+            self.close_link(env, duplicate);
         }
         let new_adjacency = Adjacency { connection: None, confirmed_at, rtt_ms: 0, is_selected: false };
         let adjacency = self.adjacencies.entry(peer.id).or_insert(new_adjacency);
@@ -131,7 +153,7 @@ impl Node {
             }
         }
         if has_changed {
-            self.handle_link_change();
+            self.report_change(env);
         }
     }
 

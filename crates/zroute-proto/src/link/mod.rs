@@ -1,227 +1,155 @@
-//! Connections to neighbors, and the adjacencies that outlive them.
+//! [`LinkSet`]: connections to neighbors, and the adjacencies that outlive them.
+//!
+//! It owns hellos, sequence numbers, repair, fragments, the choice of a parent and each neighbor's budgets.
 
+mod connection;
+mod datagrams;
 mod detour;
-pub(crate) mod fragments;
+mod fragments;
 mod hello;
+mod messages;
 mod monitor;
 mod parents;
-pub(crate) mod repair;
+mod repair;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
+use std::ops::Index;
 use std::time::Duration;
 
 use rand::RngExt;
+use smallvec::SmallVec;
 
-use self::fragments::Reassembly;
-pub(crate) use self::monitor::{LinkMonitor, PROBE_TIMEOUT, WITHDRAWAL_TIMEOUT};
-use self::repair::{LiveReceiver, LiveSender};
-use crate::budgets::LinkBudgets;
+use self::connection::{Adjacency, CrossRole};
+pub(crate) use self::connection::{Direction, Link};
+pub(crate) use self::datagrams::get_flush_timer;
+pub(crate) use self::messages::BYTES_PER_WORK_UNIT;
+use self::messages::OutgoingMessage;
 use crate::data::label::NodeId;
-use crate::flood::bulk::BulkQueue;
+use crate::environment::Environment;
 use crate::limits::MAX_LINKS;
-use crate::membership::segments::SegmentId;
 use crate::network::ConnectionId;
-use crate::node::Node;
-use crate::timers::{Time, Timer, millis};
-use crate::wire::{FetchRequest, Routed};
+use crate::rate_limiter::MemberLimiters;
+use crate::stall_clock::StallClock;
+use crate::timers::{Time, Timer};
 
-/// Where a neighbor stands relative to this node.
+/// What has happened to a link, in order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Direction {
-    /// Same region, lower rank.
-    Up,
-    /// Same region, higher rank.
-    Down,
-    /// Another region.
-    Across,
+pub(crate) enum LinkEvent {
+    Opened(ConnectionId),
+    /// Hellos have passed in both directions, for the first time or after silence.
+    StartedWorking(ConnectionId),
+    StoppedWorking(ConnectionId),
+    /// The link has been removed.
+    Closed(ConnectionId),
+    /// A connection has ended that had no link, such as a failed dial.
+    Aborted(ConnectionId),
+    /// The neighbor has subscribed to the live items, from `replay_window` ago on.
+    Subscribed {
+        connection: ConnectionId,
+        replay_window: Duration,
+    },
+    /// Repair has given up on a datagram.
+    DataLost(ConnectionId),
+    /// The working links or the adjacencies have changed, and `adjacency_count` of those remained.
+    Changed {
+        adjacency_count: usize,
+    },
 }
 
-/// The content of a neighbor's last hello.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Peer {
-    pub id: NodeId,
-    pub direction: Direction,
-    pub incarnation: u64,
-    pub nonce: u32,
-    pub root: NodeId,
-    pub is_subscribed: bool,
-    pub needs_bulk: bool,
-    pub is_forwarding: bool,
+/// This node's position in the topology, and what else the timers of its links read.
+#[derive(Clone, Copy)]
+pub(crate) struct LocalView<'a> {
+    pub clock: &'a StallClock,
     pub is_joined: bool,
-    pub needs_link: bool,
-    pub needs_redundancy: bool,
+    pub is_hub: bool,
+    /// Members of this region with a lower rank, in order of preference.
+    pub uplink_candidates: &'a [NodeId],
+    /// The reachable members of this region, in rank order.
+    pub region_members: &'a [NodeId],
 }
 
-/// This node's request for all of an uplink's items.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Subscription {
-    /// Items from this time on are needed.
-    pub replay_from: Time,
-    /// The subscription is kept at least this long, so that an unsteady parent does not cause a replay each time.
-    pub keep_until: Time,
+#[derive(Debug)]
+pub(crate) struct LinkSet {
+    links: BTreeMap<ConnectionId, Link>,
+    adjacencies: BTreeMap<NodeId, Adjacency>,
+    /// The lowest rank that this node reaches through uplinks.
+    root: NodeId,
+    /// Working uplinks, with those that deliver on time first, then in order of preference.
+    uplinks: SmallVec<[ConnectionId; 4]>,
+    /// When a subscribed uplink was last heard.
+    parent_heard_at: Time,
+    /// The cross-region link on which this hub has subscribed to all live items.
+    detour: Option<ConnectionId>,
+    /// Moving average of the share of cross-region datagrams that were lost.
+    cross_region_loss: f32,
+    is_lossy: bool,
+    decoding_limiters: MemberLimiters,
+    outbox: Vec<OutgoingMessage>,
+    closing: Vec<ConnectionId>,
+    link_events: VecDeque<LinkEvent>,
 }
 
-/// The minimum of the recent round-trip times, which excludes queueing.
-#[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct RttFilter {
-    previous_min: Option<Duration>,
-    current_min: Option<Duration>,
-    sample_count: u8,
+impl Index<ConnectionId> for LinkSet {
+    type Output = Link;
+
+    fn index(&self, connection: ConnectionId) -> &Link {
+        &self.links[&connection]
+    }
 }
 
-impl RttFilter {
-    const WINDOW_SAMPLES: u8 = 32;
-
-    fn add_sample(&mut self, rtt: Duration) {
-        self.current_min = Some(self.current_min.map_or(rtt, |current| current.min(rtt)));
-        self.sample_count += 1;
-        if self.sample_count == Self::WINDOW_SAMPLES {
-            *self = Self { previous_min: self.current_min, ..Self::default() };
+impl LinkSet {
+    pub(crate) fn new(id: NodeId) -> Self {
+        Self {
+            links: BTreeMap::new(),
+            adjacencies: BTreeMap::new(),
+            root: id,
+            uplinks: SmallVec::new(),
+            parent_heard_at: Time::ZERO,
+            detour: None,
+            cross_region_loss: 0.0,
+            is_lossy: false,
+            decoding_limiters: MemberLimiters::default(),
+            outbox: Vec::new(),
+            closing: Vec::new(),
+            link_events: VecDeque::new(),
         }
     }
 
-    pub(crate) fn get(&self) -> Duration {
-        self.previous_min.into_iter().chain(self.current_min).min().unwrap_or(millis(100))
-    }
-}
-
-/// The state of one connection.
-#[derive(Debug)]
-pub(crate) struct Link {
-    /// `None` until the first hello.
-    pub peer: Option<Peer>,
-    /// Hellos have passed in both directions within the silence timeout.
-    pub is_working: bool,
-    pub sender: LiveSender,
-    pub receiver: LiveReceiver,
-    pub reassembly: Reassembly,
-    pub subscription: Option<Subscription>,
-    /// This is the one uplink from which the node receives the bulk class.
-    pub is_bulk_parent: bool,
-    /// Last datagram of any kind.
-    pub last_heard_at: Time,
-    /// When the datagram that must follow the last `Data` or subscription is overdue.
-    pub overdue_at: Option<Time>,
-    /// Cross-region only: other segments whose items this link relays, in ascending order.
-    pub relayed_segments: Vec<SegmentId>,
-    /// Cross-region only: this is the one link from this segment to the peer's that carries the bulk class.
-    pub carries_bulk: bool,
-    /// Cross-region only: two other links join the same segments, so this one carries no flooded items.
-    pub is_spare: bool,
-    /// Cross-region only: no other link joins the same segments, as between two regions of one server each.
-    pub is_sole: bool,
-    pub rtt: RttFilter,
-    pub opened_at: Time,
-    pub dialed_address: Option<SocketAddr>,
-    pub nonce: u32,
-    /// `sent_at_us` of the last hello received, and its arrival time.
-    pub last_hello: Option<(u64, Time)>,
-    /// Arrival of the last hello that showed that the peer hears this node.
-    pub confirmed_at: Option<Time>,
-    pub hello_sent_at: Time,
-    pub hello_due_at: Time,
-    /// Since when this node has not needed the link.
-    pub unneeded_since: Option<Time>,
-    pub digest_answered_at: Option<Time>,
-    pub bulk_queue: BulkQueue,
-    pub fetch_queue: VecDeque<FetchRequest>,
-    /// Size of the snapshots sent that the neighbor has not reported as consumed.
-    pub outstanding_reply_bytes: usize,
-    /// Size of the neighbor's snapshots that this node has consumed since its last report.
-    pub consumed_reply_bytes: usize,
-    pub routed_queue: Vec<Routed>,
-    /// Encoded size of `routed_queue`.
-    pub routed_bytes: usize,
-    pub budgets: LinkBudgets,
-}
-
-impl Link {
-    pub(crate) fn get_direction(&self) -> Option<Direction> {
-        self.peer.map(|peer| peer.direction)
+    pub(crate) fn poll_event(&mut self) -> Option<LinkEvent> {
+        self.link_events.pop_front()
     }
 
-    pub(crate) fn is_in_region(&self) -> bool {
-        matches!(self.get_direction(), Some(Direction::Up | Direction::Down))
-    }
-
-    /// Sends a hello soon, since a field has changed. Returns when.
-    pub(crate) fn request_hello(&mut self, min_interval: Duration) -> Time {
-        self.hello_due_at = self.hello_due_at.min(self.hello_sent_at + min_interval);
-        self.hello_due_at
-    }
-}
-
-/// A neighbor as listed in this node's link record.
-///
-/// It is withdrawn after silence, not when its connection closes, so that an agent's restart unroutes nothing.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Adjacency {
-    pub connection: Option<ConnectionId>,
-    pub confirmed_at: Time,
-    /// The published round-trip time, which follows the measured one with hysteresis. 0 within the region.
-    pub rtt_ms: u16,
-    pub is_selected: bool,
-}
-
-impl Node {
-    /// Handles a new inbound or outbound connection.
-    pub fn handle_connected(&mut self, now: Time, connection: ConnectionId) {
-        self.observe_time(now);
-        let dialed_address = self.peering.get_dialed_address(connection);
+    /// Adds the link of a new connection, which is inbound if `dialed_address` is `None`.
+    pub(crate) fn open_link(
+        &mut self,
+        env: &mut Environment,
+        connection: ConnectionId,
+        dialed_address: Option<SocketAddr>,
+    ) {
         if dialed_address.is_none() && self.links.len() >= MAX_LINKS {
             return self.closing.push(connection);
         }
-        let link = Link {
-            peer: None,
-            is_working: false,
-            sender: LiveSender::new(),
-            receiver: LiveReceiver::default(),
-            reassembly: Reassembly::default(),
-            subscription: None,
-            is_bulk_parent: false,
-            last_heard_at: self.now,
-            overdue_at: None,
-            relayed_segments: Vec::new(),
-            carries_bulk: false,
-            is_spare: false,
-            is_sole: false,
-            rtt: RttFilter::default(),
-            opened_at: self.now,
-            dialed_address,
-            nonce: self.rng.random(),
-            last_hello: None,
-            confirmed_at: None,
-            hello_sent_at: Time::ZERO,
-            hello_due_at: self.now,
-            unneeded_since: None,
-            digest_answered_at: None,
-            bulk_queue: BulkQueue::default(),
-            fetch_queue: VecDeque::new(),
-            outstanding_reply_bytes: 0,
-            consumed_reply_bytes: 0,
-            routed_queue: Vec::new(),
-            routed_bytes: 0,
-            budgets: LinkBudgets::default(),
-        };
-        self.links.insert(connection, link);
-        self.timers.schedule(Timer::Links, self.now);
+        self.links.insert(connection, Link::new(env.now, dialed_address, env.rng.random()));
+        env.timers.schedule(Timer::Links, env.now);
+        self.link_events.push_back(LinkEvent::Opened(connection));
+    }
+
+    /// Ends a connection attempt that has no link, without an event.
+    pub(crate) fn cancel_connection(&mut self, connection: ConnectionId) {
+        self.closing.push(connection);
+    }
+
+    pub(crate) fn close_link(&mut self, env: &mut Environment, connection: ConnectionId) {
+        self.closing.push(connection);
+        self.remove_link(env, connection);
     }
 
     /// Handles the end of a connection or a failed attempt.
-    pub fn handle_closed(&mut self, now: Time, connection: ConnectionId) {
-        self.observe_time(now);
-        self.remove_link(connection);
-    }
-
-    pub(crate) fn close_link(&mut self, connection: ConnectionId) {
-        self.closing.push(connection);
-        self.remove_link(connection);
-    }
-
-    fn remove_link(&mut self, connection: ConnectionId) {
-        self.fail_dial(connection);
-        let Some(link) = self.links.remove(&connection) else { return };
+    pub(crate) fn remove_link(&mut self, env: &mut Environment, connection: ConnectionId) {
+        let Some(link) = self.links.remove(&connection) else {
+            return self.link_events.push_back(LinkEvent::Aborted(connection));
+        };
         if let Some(peer) = link.peer
             && let Some(adjacency) = self.adjacencies.get_mut(&peer.id)
             && adjacency.connection == Some(connection)
@@ -231,15 +159,76 @@ impl Node {
                 self.adjacencies.remove(&peer.id);
             }
         }
-        self.release_fetches(connection);
-        self.handle_link_change();
+        self.link_events.push_back(LinkEvent::Closed(connection));
+        self.report_change(env);
     }
 
-    /// Schedules everything that depends on which links work.
-    pub(crate) fn handle_link_change(&mut self) {
-        self.timers.schedule(Timer::Links, self.now);
-        self.timers.schedule_throttled(Timer::Peering, millis(20));
-        self.schedule_own_record();
+    fn report_change(&mut self, env: &mut Environment) {
+        env.timers.schedule(Timer::Links, env.now);
+        self.link_events.push_back(LinkEvent::Changed { adjacency_count: self.adjacencies.len() });
+    }
+
+    /// Tells the neighbors that this node has checked its name.
+    pub(crate) fn announce_join(&mut self, env: &mut Environment) {
+        self.links.values_mut().for_each(|link| link.hello_due_at = env.now);
+        self.report_change(env);
+    }
+
+    pub(crate) fn get_role_mut(&mut self, connection: ConnectionId) -> Option<&mut CrossRole> {
+        self.links.get_mut(&connection).map(|link| &mut link.role)
+    }
+
+    /// Records whether this node needs a link. Returns since when it has not.
+    pub(crate) fn set_needed(&mut self, now: Time, connection: ConnectionId, is_needed: bool) -> Option<Time> {
+        let link = self.links.get_mut(&connection)?;
+        link.unneeded_since = (!is_needed).then(|| link.unneeded_since.unwrap_or(now));
+        link.unneeded_since
+    }
+
+    /// Marks the cross-region adjacencies that this hub has chosen. Returns whether any mark has changed.
+    pub(crate) fn set_selected(&mut self, selected: &[NodeId]) -> bool {
+        let mut has_changed = false;
+        for (id, adjacency) in self.adjacencies.iter_mut().filter(|(_, adjacency)| adjacency.rtt_ms > 0) {
+            has_changed |=
+                std::mem::replace(&mut adjacency.is_selected, selected.contains(id)) != adjacency.is_selected;
+        }
+        has_changed
+    }
+
+    pub(crate) fn get(&self, connection: ConnectionId) -> Option<&Link> {
+        self.links.get(&connection)
+    }
+
+    pub(crate) fn contains(&self, connection: ConnectionId) -> bool {
+        self.links.contains_key(&connection)
+    }
+
+    pub(crate) fn count_links(&self) -> usize {
+        self.links.len()
+    }
+
+    pub(crate) fn iter(&self) -> impl Iterator<Item = (ConnectionId, &Link)> {
+        self.links.iter().map(|(connection, link)| (*connection, link))
+    }
+
+    pub(crate) fn iter_links(&self) -> impl Iterator<Item = &Link> {
+        self.links.values()
+    }
+
+    pub(crate) fn get_adjacencies(&self) -> &BTreeMap<NodeId, Adjacency> {
+        &self.adjacencies
+    }
+
+    pub(crate) fn get_root(&self) -> NodeId {
+        self.root
+    }
+
+    pub(crate) fn get_uplinks(&self) -> &[ConnectionId] {
+        &self.uplinks
+    }
+
+    pub(crate) fn has_working_link(&self) -> bool {
+        self.links.values().any(|link| link.is_working)
     }
 
     /// Returns the connection to `id`, if it is a neighbor and the link works.

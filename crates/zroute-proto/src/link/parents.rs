@@ -6,10 +6,12 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 
-use super::monitor::{HELLO_INTERVAL, PROBE_TIMEOUT};
-use super::{Direction, Link, Subscription};
+use super::LinkSet;
+use super::connection::{Direction, Link, Subscription};
+use crate::data::label::NodeId;
+use crate::durations::{HELLO_INTERVAL, PROBE_TIMEOUT};
+use crate::environment::Environment;
 use crate::network::ConnectionId;
-use crate::node::Node;
 use crate::timers::{NEVER, Time, Timer, millis};
 
 /// Time after a `Data` datagram within which the next one, or a tail, must arrive.
@@ -29,44 +31,44 @@ impl Link {
     }
 
     /// Records a `Data` datagram, which promises another datagram. Returns the deadline to watch, if any.
-    pub(crate) fn expect_next_datagram(&mut self, now: Time) -> Time {
+    pub(super) fn expect_next_datagram(&mut self, now: Time) -> Time {
         self.last_heard_at = now;
         self.overdue_at = self.subscription.map(|_| now + OVERDUE_TIMEOUT);
         self.overdue_at.unwrap_or(NEVER)
     }
 }
 
-impl Node {
+impl LinkSet {
     /// Returns the preferred uplink, if it works.
     pub(crate) fn find_parent_link(&self) -> Option<ConnectionId> {
-        self.monitor.uplinks.first().copied().filter(|parent| self.is_link_working(*parent))
+        self.uplinks.first().copied().filter(|parent| self.is_link_working(*parent))
     }
 
     /// Subscribes to the best uplink that is on time, and stays subscribed to better ones that are late.
     ///
     /// Returns the time at which the choice can next change without input.
-    pub(super) fn select_parents(&mut self) -> Time {
-        let now = self.now;
+    pub(super) fn select_parents(&mut self, env: &mut Environment, uplink_candidates: &[NodeId]) -> Time {
+        let now = env.now;
         let mut uplinks = SmallVec::<[_; 8]>::new();
         for (&connection, link) in &mut self.links {
             if link.subscription.is_some() {
-                self.monitor.parent_heard_at = self.monitor.parent_heard_at.max(link.last_heard_at);
+                self.parent_heard_at = self.parent_heard_at.max(link.last_heard_at);
             }
             match link.peer {
                 Some(peer) if peer.direction == Direction::Up && peer.is_joined && link.is_working => {
-                    let preference = self.graph.uplink_candidates.iter().position(|id| *id == peer.id);
+                    let preference = uplink_candidates.iter().position(|id| *id == peer.id);
                     uplinks.push((peer.root.min(peer.id), preference.unwrap_or(usize::MAX), connection));
                 }
                 _ => (link.subscription, link.is_bulk_parent) = (None, false),
             }
         }
         uplinks.sort_unstable();
-        let root = uplinks.first().map_or(self.id, |(root, ..)| *root);
-        if std::mem::replace(&mut self.monitor.root, root) != root {
+        let root = uplinks.first().map_or(env.id, |(root, ..)| *root);
+        if std::mem::replace(&mut self.root, root) != root {
             self.announce_root();
-            self.timers.schedule(Timer::Peering, now);
+            env.timers.schedule(Timer::Peering, now);
         }
-        let replay_from = self.monitor.parent_heard_at.max(now.saturating_sub(4 * HELLO_INTERVAL));
+        let replay_from = self.parent_heard_at.max(now.saturating_sub(4 * HELLO_INTERVAL));
         let (mut deadline, mut has_parent) = (NEVER, false);
         for (position, (.., connection)) in uplinks.iter().enumerate() {
             let link = self.links.get_mut(connection).expect("the connection was just listed");
@@ -79,7 +81,7 @@ impl Node {
                 link.subscription = Some(Subscription { replay_from, keep_until: now + MIN_SUBSCRIPTION_TIME });
                 link.overdue_at = Some(now + OVERDUE_TIMEOUT);
                 link.request_hello(Duration::ZERO);
-                self.counters.parent_failovers += u64::from(position > 0);
+                env.counters.parent_failovers += u64::from(position > 0);
             } else if let Some(subscription) = &mut link.subscription {
                 if !has_parent {
                     subscription.keep_until = now + MIN_SUBSCRIPTION_TIME;
@@ -94,8 +96,8 @@ impl Node {
             }
         }
         let is_late = |connection: &ConnectionId| self.links[connection].get_late_time() <= now;
-        self.monitor.uplinks = uplinks.iter().map(|(.., connection)| *connection).collect();
-        self.monitor.uplinks.sort_by_key(is_late);
+        self.uplinks = uplinks.iter().map(|(.., connection)| *connection).collect();
+        self.uplinks.sort_by_key(is_late);
         deadline
     }
 }

@@ -159,8 +159,8 @@ pub(crate) struct LiveReceiver {
 impl LiveReceiver {
     /// Records that the datagrams below `end` were sent. Returns how many of them are newly missing.
     pub(crate) fn observe_end(&mut self, now: Time, end: u64) -> usize {
-        let room = (MAX_RETAINED_DATAGRAMS - self.missing.len()) as u64;
-        let start = self.next_sequence.max(end.saturating_sub(room));
+        let capacity = (MAX_RETAINED_DATAGRAMS - self.missing.len()) as u64;
+        let start = self.next_sequence.max(end.saturating_sub(capacity));
         self.has_lost_data |= start > self.next_sequence;
         self.missing.extend((start..end).map(|sequence| MissingDatagram { sequence, nack_at: now, attempt_count: 0 }));
         self.next_sequence = self.next_sequence.max(end);

@@ -8,18 +8,18 @@ use std::time::Duration;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
-use super::confirmation::Confirmation;
-use super::fetch::FLOOD_GRACE;
+use super::{Context, Synchronizer};
 use crate::data::label::NodeId;
+use crate::data::version_set::Coverage;
+use crate::durations::FLOOD_GRACE;
 use crate::encoding::hash_pair;
 use crate::link::Link;
-use crate::membership::member::Member;
 use crate::network::{Channel, ConnectionId};
-use crate::node::Node;
 use crate::rejection::RejectionReason;
-use crate::saved_state::RESTORED_SEQUENCE;
+use crate::replicas::{Confirmation, OwnerState, RESTORED_SEQUENCE};
 use crate::timers::{Timer, millis};
-use crate::wire::{Differences, Head, MapEntry, Message, Notice, Payload, Phase};
+use crate::topology::Member;
+use crate::wire::{Differences, Head, Message, Payload, Phase};
 
 const ROUND_INTERVAL: Duration = millis(2000);
 /// Interval while the node starts, and the least interval when loss asks for an early round.
@@ -35,250 +35,256 @@ fn get_bucket(id: NodeId, bucket_count: usize) -> usize {
     id.0 as usize % bucket_count
 }
 
-impl Member {
-    pub(crate) fn to_head(&self) -> Head {
-        Head { owner: self.id, coverage: self.replica.get_coverage(), digest: self.replica.digest }
-    }
-
-    fn hash_head(&self) -> u64 {
-        let seed = hash_pair(self.replica.epoch.start, self.id.0 ^ self.replica.digest);
-        self.replica.versions.get_ranges().iter().fold(seed, |hash, range| hash_pair(range.end ^ hash, range.start))
-    }
+fn hash_head(member: &OwnerState) -> u64 {
+    let seed = hash_pair(member.replica.epoch.start, member.id.0 ^ member.replica.digest);
+    member.replica.versions.get_ranges().iter().fold(seed, |hash, range| hash_pair(range.end ^ hash, range.start))
 }
 
-impl Node {
+/// A neighbor holds `coverage` of this node's own rows, which differs from its replica.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct OwnHeadDiffers {
+    pub peer: NodeId,
+    pub coverage: Coverage,
+}
+
+/// What [`Synchronizer::request_entries`] has found missing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct MissingEntries {
+    pub includes_own_name: bool,
+    pub includes_unknown_member: bool,
+}
+
+impl Synchronizer {
     /// Iterates over the members whose entries this node shares.
-    fn iter_shared_members(&self) -> impl Iterator<Item = &Member> {
-        self.members.iter().filter(|member| match member.get_dead_time(self.now) {
+    fn iter_shared_members<'a>(&self, cx: &'a Context<'_>) -> impl Iterator<Item = &'a Member> {
+        cx.topology.iter_members().filter(|member| match cx.detector.get_dead_time(cx.env.now, member.index) {
             // A joining node asks for the whole map, as if it had restored no member.
-            Some(_) if member.record.sequence == RESTORED_SEQUENCE && !self.lifecycle.is_joined => false,
-            Some(dead_for) => dead_for < self.config.retention,
-            None => member.id != self.id || self.lifecycle.is_joined,
+            Some(_) if member.record.sequence == RESTORED_SEQUENCE && !cx.state.is_joined() => false,
+            Some(dead_for) => dead_for < cx.env.config.retention,
+            None => member.id != cx.env.id || cx.state.is_joined(),
         })
     }
 
-    fn hash_map_buckets(&self, bucket_count: usize) -> Vec<u32> {
+    fn hash_map_buckets(&self, cx: &Context<'_>, bucket_count: usize) -> Vec<u32> {
         let hash_entry =
             |member: &Member| hash_pair(member.id.0, member.record.sequence * 2 + u64::from(member.is_removed));
-        sum_buckets(bucket_count, self.iter_shared_members().map(|member| (member.id, hash_entry(member))))
+        sum_buckets(bucket_count, self.iter_shared_members(cx).map(|member| (member.id, hash_entry(member))))
     }
 
-    fn hash_head_buckets(&self, bucket_count: usize) -> Vec<u32> {
-        let members = self.members.iter().filter(|member| member.can_serve());
-        sum_buckets(bucket_count, members.map(|member| (member.id, member.hash_head())))
+    fn hash_head_buckets(&self, cx: &Context<'_>, bucket_count: usize) -> Vec<u32> {
+        let members = cx.replicas.iter().filter(|member| member.can_serve());
+        sum_buckets(bucket_count, members.map(|member| (member.id, hash_head(member))))
     }
 
-    fn send_digest(&mut self, connection: ConnectionId, includes_heads: bool) {
-        let bucket_count = (self.members.len() / MEMBERS_PER_BUCKET).next_power_of_two().min(MAX_BUCKETS);
-        let head_buckets = if includes_heads { self.hash_head_buckets(bucket_count) } else { Vec::new() };
-        let message = Message::Digest { map_buckets: self.hash_map_buckets(bucket_count), head_buckets };
-        self.send_message(connection, Channel::Control, &message);
+    fn send_digest(&mut self, cx: &mut Context<'_>, connection: ConnectionId, includes_heads: bool) {
+        let bucket_count = (cx.topology.count_members() / MEMBERS_PER_BUCKET).next_power_of_two().min(MAX_BUCKETS);
+        let head_buckets = if includes_heads { self.hash_head_buckets(cx, bucket_count) } else { Vec::new() };
+        let message = Message::Digest { map_buckets: self.hash_map_buckets(cx, bucket_count), head_buckets };
+        cx.links.send_message(connection, Channel::Control, &message);
     }
 
     /// Compares with a neighbor whose link has just started to work.
     ///
     /// After a heal every hub gains many links at once, so those compare only the link map. A starting node asks one
     /// neighbor at a time, because each would send it the whole map.
-    pub(crate) fn sync_new_link(&mut self, connection: ConnectionId) {
-        let is_in_region = self.links.get(&connection).is_some_and(Link::is_in_region);
-        if self.lifecycle.is_joined {
-            self.send_digest(connection, is_in_region && self.lifecycle.phase == Phase::Ready);
+    pub(crate) fn sync_new_link(&mut self, cx: &mut Context<'_>, connection: ConnectionId) {
+        let is_in_region = cx.links.get(connection).is_some_and(Link::is_in_region);
+        if cx.state.is_joined() {
+            self.send_digest(cx, connection, is_in_region && cx.state.get_phase() == Phase::Ready);
             if !is_in_region {
-                self.offer_regional_owners(connection);
+                self.offer_regional_owners(cx, connection);
             }
-        } else if self.list_working_links(|_| true).len() == 1 {
-            self.send_digest(connection, true);
-            self.timers.cancel(Timer::AntiEntropy);
-            self.timers.schedule(Timer::AntiEntropy, self.now + FAST_ROUND_INTERVAL);
+        } else if cx.links.list_working_links(|_| true).len() == 1 {
+            self.send_digest(cx, connection, true);
+            cx.env.timers.cancel(Timer::AntiEntropy);
+            cx.env.timers.schedule(Timer::AntiEntropy, cx.env.now + FAST_ROUND_INTERVAL);
         }
     }
 
     /// Returns whether other regions rely on this one for `member`'s changes, and this node is current with them.
-    pub(super) fn is_regional_source(&self, member: &Member) -> bool {
-        self.lifecycle.is_fresh
-            && member.region == self.get_own_member().region
+    pub(super) fn is_regional_source(&self, cx: &Context<'_>, member: &OwnerState) -> bool {
+        cx.state.is_fresh()
+            && member.region == cx.replicas[cx.env.own_index].region
             && member.is_monotonic
             && member.can_serve()
     }
 
     /// Tells a neighbor in another region what this region's owners have committed, since a link that this one replaces
     /// may have lost their last changes. A neighbor that was dead or is starting asks the live owners themselves.
-    fn offer_regional_owners(&mut self, connection: ConnectionId) {
-        let peer = self.links.get(&connection).and_then(|link| self.members.get(link.peer?.id));
+    fn offer_regional_owners(&mut self, cx: &mut Context<'_>, connection: ConnectionId) {
+        let peer = cx.links.get(connection).and_then(|link| cx.get_owner(link.peer?.id));
         let is_peer_current = peer.is_some_and(|peer| peer.confirmation == Confirmation::Confirmed);
         // After a heal, old records of the other side can make a dead owner look alive. It is unconfirmed even then.
-        let is_offered = |member: &&Member| {
-            self.is_regional_source(member) && (is_peer_current || member.confirmation != Confirmation::Confirmed)
+        let is_offered = |member: &&OwnerState| {
+            self.is_regional_source(cx, member) && (is_peer_current || member.confirmation != Confirmation::Confirmed)
         };
-        let members = self.members.iter().filter(is_offered);
+        let members = cx.replicas.iter().filter(is_offered);
         let owners: Vec<_> = members.map(|member| (member.id, member.replica.get_coverage())).collect();
         if !owners.is_empty() {
-            self.send_message(connection, Channel::Control, &Message::Merged(owners));
+            cx.links.send_message(connection, Channel::Control, &Message::Merged(owners));
         }
     }
 
-    pub(crate) fn request_anti_entropy(&mut self, connection: ConnectionId) {
-        self.sync.preferred_link = Some(connection);
-        self.timers.schedule_throttled(Timer::AntiEntropy, FAST_ROUND_INTERVAL);
+    pub(crate) fn request_anti_entropy(&mut self, cx: &mut Context<'_>, connection: ConnectionId) {
+        self.preferred_link = Some(connection);
+        cx.env.timers.schedule_throttled(Timer::AntiEntropy, FAST_ROUND_INTERVAL);
     }
 
-    pub(crate) fn start_anti_entropy(&mut self) {
-        let interval =
-            self.add_jitter(if self.lifecycle.phase == Phase::Joining { FAST_ROUND_INTERVAL } else { ROUND_INTERVAL });
-        self.timers.schedule(Timer::AntiEntropy, self.now + interval);
-        self.store.capacity_bytes = self.store.table.measure_capacity();
-        self.expire_reverse_paths();
-        self.expire_head_requests();
-        self.report_lost_drains();
-        self.offer_own_versions();
+    pub(crate) fn start_anti_entropy(&mut self, cx: &mut Context<'_>) {
+        let interval = cx.env.add_jitter(if cx.state.get_phase() == Phase::Joining {
+            FAST_ROUND_INTERVAL
+        } else {
+            ROUND_INTERVAL
+        });
+        cx.env.timers.schedule(Timer::AntiEntropy, cx.env.now + interval);
+        cx.replicas.update_capacity();
+        self.expire_reverse_paths(cx);
+        self.expire_head_requests(cx);
+        self.report_lost_drains(cx);
+        self.offer_own_versions(cx);
         // News comes from above, so most rounds go up, or across on a hub. The rest go to any neighbor.
         let is_upstream =
-            |link: &Link| if self.peering.is_hub { !link.is_in_region() } else { link.subscription.is_some() };
-        let mut candidates = self.list_working_links(is_upstream);
-        if candidates.is_empty() || self.rng.random_ratio(1, 3) {
-            candidates = self.list_working_links(Link::is_in_region);
+            |link: &Link| if cx.topology.is_hub() { !link.is_in_region() } else { link.subscription.is_some() };
+        let mut candidates = cx.links.list_working_links(is_upstream);
+        if candidates.is_empty() || cx.env.rng.random_ratio(1, 3) {
+            candidates = cx.links.list_working_links(Link::is_in_region);
         }
-        if candidates.is_empty() || self.lifecycle.phase == Phase::Joining {
-            candidates = self.list_working_links(|_| true);
+        if candidates.is_empty() || cx.state.get_phase() == Phase::Joining {
+            candidates = cx.links.list_working_links(|_| true);
         }
-        if self.lifecycle.phase == Phase::Joining {
+        if cx.state.get_phase() == Phase::Joining {
             // Only an established neighbor can end the wait for a whole link map.
-            let is_established = |id| self.members.get(id).is_some_and(|member| member.record.is_established);
-            let established = self.list_working_links(|link| link.peer.is_some_and(|peer| is_established(peer.id)));
+            let is_established = |id| cx.get_owner(id).is_some_and(|member| member.is_established);
+            let established = cx.links.list_working_links(|link| link.peer.is_some_and(|peer| is_established(peer.id)));
             if !established.is_empty() {
-                (candidates, self.sync.preferred_link) = (established, None);
+                (candidates, self.preferred_link) = (established, None);
             }
         }
-        let preferred = self.sync.preferred_link.take().filter(|connection| self.is_link_working(*connection));
-        if let Some(connection) = preferred.or_else(|| candidates.choose(&mut self.rng).copied()) {
-            self.send_digest(connection, true);
+        let preferred = self.preferred_link.take().filter(|connection| cx.links.is_link_working(*connection));
+        if let Some(connection) = preferred.or_else(|| candidates.choose(&mut cx.env.rng).copied()) {
+            self.send_digest(cx, connection, true);
         }
     }
 
     /// Tells the parent what this node had committed a round ago. A parent rarely compares with a given child, so a last
     /// transaction that was lost on its way up would otherwise stay here for a minute.
-    fn offer_own_versions(&mut self) {
-        let member = self.get_own_member();
+    fn offer_own_versions(&mut self, cx: &mut Context<'_>) {
+        let member = &cx.replicas[cx.env.own_index];
         let current = member.can_serve().then(|| member.replica.get_coverage());
-        let [offered, previous] = std::mem::take(&mut self.sync.own_coverages);
+        let [offered, previous] = std::mem::take(&mut self.own_coverages);
         if previous != offered
-            && let (Some(coverage), Some(&parent)) = (previous.clone(), self.monitor.uplinks.first())
+            && let (Some(coverage), Some(&parent)) = (previous.clone(), cx.links.get_uplinks().first())
         {
-            self.send_message(parent, Channel::Control, &Message::Merged(vec![(self.id, coverage)]));
+            cx.links.send_message(parent, Channel::Control, &Message::Merged(vec![(cx.env.id, coverage)]));
         }
-        self.sync.own_coverages = [previous, current];
+        self.own_coverages = [previous, current];
     }
 
     /// Tells each owner whose link record has an earlier drain state than this node holds.
-    fn report_lost_drains(&mut self) {
-        let is_behind =
-            |member: &&Member| member.drain > member.record.drain && member.is_alive() && member.id != self.id;
-        let drains: Vec<_> = self.members.iter().filter(is_behind).map(|member| (member.id, member.drain)).collect();
-        drains.into_iter().for_each(|(owner, drain)| self.send_routed(&[owner], Payload::Drain(drain)));
+    fn report_lost_drains(&mut self, cx: &mut Context<'_>) {
+        let is_behind = |member: &&OwnerState| {
+            member.drain > cx.topology[member.index].record.drain && member.is_alive() && member.id != cx.env.id
+        };
+        let drains: Vec<_> = cx.replicas.iter().filter(is_behind).map(|member| (member.id, member.drain)).collect();
+        drains.into_iter().for_each(|(owner, drain)| self.send_routed(cx, &[owner], Payload::Drain(drain)));
     }
 
-    pub(crate) fn handle_digest(&mut self, connection: ConnectionId, map_buckets: &[u32], head_buckets: &[u32]) {
+    pub(crate) fn handle_digest(
+        &mut self,
+        cx: &mut Context<'_>,
+        connection: ConnectionId,
+        map_buckets: &[u32],
+        head_buckets: &[u32],
+    ) {
         if !(1..=MAX_BUCKETS).contains(&map_buckets.len()) || head_buckets.len() > MAX_BUCKETS {
             let error = RejectionReason::Malformed.with_detail(format!("a digest has {} buckets", map_buckets.len()));
-            return self.reject_from_link(connection, error, &[]);
+            return cx.links.reject_from_link(cx.env, connection, error, &[]);
         }
-        let Some(link) = self.links.get_mut(&connection) else { return };
-        if link.digest_answered_at.is_some_and(|answered_at| self.now < answered_at + MIN_ANSWER_INTERVAL) {
+        let Some(session) = self.sessions.get_mut(&connection) else { return };
+        if session.digest_answered_at.is_some_and(|answered_at| cx.env.now < answered_at + MIN_ANSWER_INTERVAL) {
             return;
         }
-        link.digest_answered_at = Some(self.now);
-        let requester = link.peer.filter(|peer| !peer.is_joined).map(|peer| peer.id);
-        let own_buckets = self.hash_map_buckets(map_buckets.len());
+        session.digest_answered_at = Some(cx.env.now);
+        let requester = cx.links[connection].peer.filter(|peer| !peer.is_joined).map(|peer| peer.id);
+        let own_buckets = self.hash_map_buckets(cx, map_buckets.len());
         let (mut entries, mut entry_stamps, mut link_count) = (Vec::new(), Vec::new(), 0);
-        for member in self.iter_shared_members() {
+        for member in self.iter_shared_members(cx) {
             let bucket = get_bucket(member.id, map_buckets.len());
             if requester == Some(member.id) || (map_buckets[bucket] == 0 && link_count < MAX_MESSAGE_LINKS) {
                 link_count += member.record.links.len() + 10;
-                entries.push(member.to_map_entry(self.now));
+                entries.push(cx.create_map_entry(member.index));
             } else if map_buckets[bucket] != own_buckets[bucket] {
                 entry_stamps.push((member.id, member.record.sequence, member.is_removed));
             }
         }
         let heads = (!head_buckets.is_empty()).then(|| {
-            let own_buckets = self.hash_head_buckets(head_buckets.len());
+            let own_buckets = self.hash_head_buckets(cx, head_buckets.len());
             let differs = |bucket: usize| head_buckets[bucket] != own_buckets[bucket];
-            let members = self.members.iter().filter(|member| member.can_serve());
-            members.filter(|member| differs(get_bucket(member.id, head_buckets.len()))).map(Member::to_head).collect()
+            let members = cx.replicas.iter().filter(|member| member.can_serve());
+            members
+                .filter(|member| differs(get_bucket(member.id, head_buckets.len())))
+                .map(OwnerState::to_head)
+                .collect()
         });
-        let differences = Differences { phase: self.lifecycle.phase, entries, entry_stamps, heads };
-        self.send_message(connection, Channel::Control, &Message::Differences(differences));
+        let differences = Differences { phase: cx.state.get_phase(), entries, entry_stamps, heads };
+        cx.links.send_message(connection, Channel::Control, &Message::Differences(differences));
     }
 
-    pub(crate) fn handle_differences(&mut self, connection: ConnectionId, differences: Differences) {
-        let Differences { phase, entries, entry_stamps, heads } = differences;
-        self.handle_entries(connection, entries);
+    /// Asks a neighbor for the entries whose stamps in its [`Differences`] are later than this node's.
+    pub(crate) fn request_entries(
+        &mut self,
+        cx: &mut Context<'_>,
+        connection: ConnectionId,
+        entry_stamps: Vec<(NodeId, u64, bool)>,
+    ) -> MissingEntries {
         let is_newer = |&(id, sequence, is_removed): &(NodeId, u64, bool)| {
-            let is_unchecked_name = id == self.id && !self.lifecycle.is_joined;
-            let held = self.members.get(id).map(|member| (member.record.sequence, member.is_removed));
+            let is_unchecked_name = id == cx.env.id && !cx.state.is_joined();
+            let held = cx.topology.get_member(id).map(|member| (member.record.sequence, member.is_removed));
             is_unchecked_name || held.is_none_or(|held| held < (sequence, is_removed))
         };
         let missing: Vec<NodeId> = entry_stamps.into_iter().filter(is_newer).map(|(id, ..)| id).collect();
-        let has_checked_name = !missing.contains(&self.id);
-        if missing.iter().any(|id| self.members.get(*id).is_none()) {
-            self.lifecycle.awaits_entries = true;
-        }
+        let includes_own_name = missing.contains(&cx.env.id);
+        let includes_unknown_member = missing.iter().any(|id| cx.topology.get_index(*id).is_none());
         if !missing.is_empty() {
-            self.send_message(connection, Channel::Control, &Message::EntryRequest(missing));
+            cx.links.send_message(connection, Channel::Control, &Message::EntryRequest(missing));
         }
-        heads.iter().flatten().for_each(|head| self.compare_head(connection, head));
-        if heads.is_some() && has_checked_name {
-            self.record_map_sync(phase);
-        }
+        MissingEntries { includes_own_name, includes_unknown_member }
     }
 
-    fn compare_head(&mut self, connection: ConnectionId, head: &Head) {
-        let Some(member) = self.members.get(head.owner) else { return };
+    pub(crate) fn compare_head(
+        &mut self,
+        cx: &mut Context<'_>,
+        connection: ConnectionId,
+        head: &Head,
+    ) -> Option<OwnHeadDiffers> {
+        let member = cx.get_owner(head.owner)?;
         let (index, replica) = (member.index, &member.replica);
         if replica.epoch.start == head.coverage.epoch && replica.versions == head.coverage.versions {
-            if replica.digest != head.digest && index != self.own_index && member.can_serve() {
-                self.repair_corruption(index);
+            if replica.digest != head.digest && index != cx.env.own_index && member.can_serve() {
+                self.repair_corruption(cx, index);
             }
-        } else if index == self.own_index {
-            if let Some(peer) = self.links.get(&connection).and_then(|link| link.peer) {
-                self.handle_ahead_peer(peer.id, &head.coverage);
-            }
+        } else if index == cx.env.own_index {
+            return Some(OwnHeadDiffers { peer: cx.links.get(connection)?.peer?.id, coverage: head.coverage.clone() });
         } else {
             let grace = if member.is_current() { FLOOD_GRACE } else { Duration::ZERO };
-            self.request_fetch(index, &head.coverage, grace, Some(connection));
+            self.request_fetch(cx, index, &head.coverage, grace, Some(connection));
         }
+        None
     }
 
-    pub(crate) fn handle_entry_request(&mut self, connection: ConnectionId, ids: &[NodeId]) {
+    pub(crate) fn handle_entry_request(&mut self, cx: &mut Context<'_>, connection: ConnectionId, ids: &[NodeId]) {
         let mut link_count = 0;
-        let members = ids.iter().filter_map(|id| self.members.get(*id)).take_while(|member| {
+        let members = ids.iter().filter_map(|id| cx.topology.get_member(*id)).take_while(|member| {
             link_count += member.record.links.len() + 10;
             link_count < 2 * MAX_MESSAGE_LINKS
         });
-        let shared = members.filter(|member| member.id != self.id || self.lifecycle.is_joined);
+        let shared = members.filter(|member| member.id != cx.env.id || cx.state.is_joined());
         let indexes: Vec<_> = shared.map(|member| member.index).collect();
-        if !self.admit_work(connection, link_count) {
+        if !cx.links.admit_work(cx.env, connection, link_count) {
             return;
         }
-        let entries = indexes.into_iter().map(|index| self.members[index].to_map_entry(self.now)).collect();
-        self.send_message(connection, Channel::Control, &Message::Entries(entries));
-    }
-
-    pub(crate) fn handle_requested_entries(&mut self, connection: ConnectionId, entries: Vec<MapEntry>) {
-        self.handle_entries(connection, entries);
-        self.lifecycle.awaits_entries = false;
-    }
-
-    /// Stores entries from sync, and floods the new ones unless this node is only catching up with its neighbors.
-    fn handle_entries(&mut self, connection: ConnectionId, entries: Vec<MapEntry>) {
-        for entry in entries {
-            let origin = NodeId::from_name(&entry.record.node);
-            let notice = self.lifecycle.is_joined.then(|| Notice::Record { origin, entry: entry.clone() });
-            match (self.accept_entry(entry), notice) {
-                (Ok(true), Some(notice)) => self.flood_notice(&notice, origin, Some(connection)),
-                (Ok(_), _) => {}
-                (Err(error), _) => self.reject_from_link(connection, error, &[]),
-            }
-        }
+        let entries = indexes.into_iter().map(|index| cx.create_map_entry(index)).collect();
+        cx.links.send_message(connection, Channel::Control, &Message::Entries(entries));
     }
 }
 

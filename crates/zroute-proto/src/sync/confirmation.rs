@@ -8,12 +8,12 @@ use std::time::Duration;
 
 use zroute_table::OwnerIndex;
 
-use super::fetch::MERGE_GRACE;
+use super::{Context, Synchronizer};
 use crate::data::label::NodeId;
-use crate::data::version_set::Coverage;
-use crate::node::Node;
+use crate::durations::MERGE_GRACE;
+use crate::replicas::{Confirmation, OwnerState};
 use crate::timers::{NEVER, Time, Timer, millis};
-use crate::wire::{OwnerHead, Payload, Phase};
+use crate::wire::{OwnerHead, Payload};
 
 const FIRST_RETRY_DELAY: Duration = millis(600);
 const MAX_RETRY_DELAY: Duration = millis(2400);
@@ -26,156 +26,110 @@ const MAX_UNAGGREGATED_MEMBERS: usize = 16;
 const MIN_QUERY_INTERVAL: Duration = millis(40);
 const INTERVAL_PER_OWNER: Duration = Duration::from_micros(100);
 
-/// An owner that returns may be confirmed by an answer of this age. Nodes see a return at different times, and all
-/// of a region's can then share one answer. It is well below the time that a death takes.
-const MAX_RETURN_ANSWER_AGE: Duration = millis(2500);
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct OpenQuery {
+pub(super) struct OpenQuery {
     /// Answers given after this time count.
     valid_from: Time,
     ask_at: Time,
     retry_delay: Duration,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) enum Confirmation {
-    /// The owner is asked once it is alive.
-    Needed,
-    Asking(Box<OpenQuery>),
-    /// The replica must cover `target`.
-    Answered {
-        target: Box<Coverage>,
-    },
-    Confirmed,
-    /// This node itself, until it has opened an epoch.
-    OwnRecovery,
-}
-
-impl Node {
-    /// Makes an owner unroutable until the replica covers an answer that it gives after `valid_from`.
-    pub(crate) fn require_confirmation(&mut self, index: OwnerIndex, valid_from: Time) {
-        let (ask_at, retry_delay) = (self.now, FIRST_RETRY_DELAY);
-        self.members[index].confirmation =
-            Confirmation::Asking(Box::new(OpenQuery { valid_from, ask_at, retry_delay }));
-        self.schedule_head_queries();
+impl Synchronizer {
+    /// Asks an owner until it gives an answer after `valid_from`.
+    pub(super) fn open_query(&mut self, cx: &mut Context<'_>, index: OwnerIndex, valid_from: Time) {
+        self.open_queries.insert(index, OpenQuery { valid_from, ask_at: cx.env.now, retry_delay: FIRST_RETRY_DELAY });
+        self.schedule_head_queries(cx);
     }
 
-    /// Starts the confirmation of a member that has become alive.
-    pub(crate) fn confirm_returned_owner(&mut self, index: OwnerIndex) {
-        let valid_from = self.now.saturating_sub(MAX_RETURN_ANSWER_AGE).max(self.lifecycle.resumed_at);
-        self.require_confirmation(index, valid_from);
-        self.reset_dial(self.members[index].record.address);
+    fn get_open_query(&mut self, member: &OwnerState) -> Option<&mut OpenQuery> {
+        self.open_queries.get_mut(&member.index).filter(|_| member.confirmation == Confirmation::Asking)
     }
 
     /// Asks an owner for an answer that it gives after `valid_from`, and keeps routing to it meanwhile.
-    pub(crate) fn probe_owner(&mut self, index: OwnerIndex, valid_from: Time) {
-        self.sync.head_requests.request_answer(self.now, self.members[index].id, valid_from);
-        self.schedule_head_queries();
+    pub(crate) fn probe_owner(&mut self, cx: &mut Context<'_>, index: OwnerIndex, valid_from: Time) {
+        self.head_requests.request_answer(cx.env.now, cx.replicas[index].id, valid_from);
+        self.schedule_head_queries(cx);
     }
 
-    pub(super) fn schedule_head_queries(&mut self) {
-        self.timers.schedule(Timer::HeadQueries, self.sync.next_head_query_at);
+    pub(super) fn schedule_head_queries(&mut self, cx: &mut Context<'_>) {
+        cx.env.timers.schedule(Timer::HeadQueries, self.next_head_query_at);
     }
 
     /// Asks again at once, because the owner has only now become able to answer.
-    pub(crate) fn retry_confirmation(&mut self, index: OwnerIndex) {
-        if self.sync.head_requests.forget_query(self.members[index].id) {
-            self.schedule_head_queries();
+    pub(crate) fn retry_confirmation(&mut self, cx: &mut Context<'_>, index: OwnerIndex) {
+        if self.head_requests.forget_query(cx.replicas[index].id) {
+            self.schedule_head_queries(cx);
         }
-        if let Confirmation::Asking(query) = &mut self.members[index].confirmation {
-            (query.ask_at, query.retry_delay) = (self.now, FIRST_RETRY_DELAY);
-            self.schedule_head_queries();
+        if let Some(query) = self.get_open_query(&cx.replicas[index]) {
+            (query.ask_at, query.retry_delay) = (cx.env.now, FIRST_RETRY_DELAY);
+            self.schedule_head_queries(cx);
         }
     }
 
-    pub(crate) fn repeat_head_queries(&mut self) {
-        self.sync.repeats_head_queries = true;
-        self.schedule_head_queries();
+    pub(crate) fn repeat_head_queries(&mut self, cx: &mut Context<'_>) {
+        self.repeats_head_queries = true;
+        self.schedule_head_queries(cx);
     }
 
-    pub(crate) fn send_head_queries(&mut self) {
-        let is_detached = self.monitor.uplinks.is_empty() && !self.peering.is_hub;
-        if is_detached && !self.lifecycle.is_fresh && self.members.len() > MAX_UNAGGREGATED_MEMBERS {
+    pub(crate) fn send_head_queries(&mut self, cx: &mut Context<'_>) {
+        let is_detached = cx.links.get_uplinks().is_empty() && !cx.topology.is_hub();
+        if is_detached && !cx.state.is_fresh() && cx.topology.count_members() > MAX_UNAGGREGATED_MEMBERS {
             // The node soon has a parent or is a hub. If each joiner asked by itself, the answers would swamp the seeds.
-            return self.timers.schedule(Timer::HeadQueries, self.now + MIN_QUERY_INTERVAL);
+            return cx.env.timers.schedule(Timer::HeadQueries, cx.env.now + MIN_QUERY_INTERVAL);
         }
-        let is_repeat = std::mem::take(&mut self.sync.repeats_head_queries);
+        let is_repeat = std::mem::take(&mut self.repeats_head_queries);
         if is_repeat {
-            self.sync.head_requests.mark_unasked();
+            self.head_requests.mark_unasked();
         }
-        let (requests, mut due_count, mut deadline) = (&mut self.sync.head_requests, 0, NEVER);
-        for member in self.members.iter_mut().filter(|member| member.record.is_established && !member.is_muted) {
-            if let Confirmation::Asking(query) = &mut member.confirmation {
-                let OpenQuery { valid_from, ask_at, retry_delay } = &mut **query;
-                if *ask_at <= self.now || is_repeat {
-                    requests.request_answer(self.now, member.id, *valid_from);
+        let (requests, mut due_count, mut deadline) = (&mut self.head_requests, 0, NEVER);
+        self.open_queries.retain(|index, _| {
+            cx.replicas.get(*index).is_some_and(|member| member.confirmation == Confirmation::Asking)
+        });
+        for (index, OpenQuery { valid_from, ask_at, retry_delay }) in &mut self.open_queries {
+            let member = &cx.replicas[*index];
+            if member.is_established && !member.is_muted {
+                if *ask_at <= cx.env.now || is_repeat {
+                    requests.request_answer(cx.env.now, member.id, *valid_from);
                     due_count += 1;
                     if due_count <= MAX_PROMPT_OWNERS {
                         *retry_delay = FIRST_RETRY_DELAY;
                     }
-                    (*ask_at, *retry_delay) = (self.now + *retry_delay, MAX_RETRY_DELAY.min(*retry_delay * 3 / 2));
+                    (*ask_at, *retry_delay) = (cx.env.now + *retry_delay, MAX_RETRY_DELAY.min(*retry_delay * 3 / 2));
                 }
                 deadline = deadline.min(*ask_at);
             }
         }
         let owners = Vec::from_iter(std::mem::take(&mut requests.unasked_owners));
-        self.sync.next_head_query_at = self.now + MIN_QUERY_INTERVAL + INTERVAL_PER_OWNER * owners.len() as u32;
-        self.timers.schedule(Timer::HeadQueries, deadline.max(self.sync.next_head_query_at));
+        self.next_head_query_at = cx.env.now + MIN_QUERY_INTERVAL + INTERVAL_PER_OWNER * owners.len() as u32;
+        cx.env.timers.schedule(Timer::HeadQueries, deadline.max(self.next_head_query_at));
         if !owners.is_empty() {
-            self.send_head_query(owners);
+            self.send_head_query(cx, owners);
         }
     }
 
-    /// Returns what this node has committed, once it has opened an epoch.
-    pub(super) fn get_own_head(&self) -> Option<OwnerHead> {
-        (self.lifecycle.phase != Phase::Joining)
-            .then(|| OwnerHead { coverage: self.get_committed_coverage(), drain: self.get_own_member().drain })
-    }
-
-    pub(super) fn handle_head_query(&mut self, source: NodeId, nonce: u64) {
-        if let Some(head) = self.get_own_head() {
-            self.send_routed(&[source], Payload::HeadAnswer(nonce, head));
-        }
-    }
-
-    pub(crate) fn handle_head_answer(&mut self, owner: NodeId, nonce: u64, head: OwnerHead) {
-        let Some(given_after) = self.record_head_answer(owner, nonce, &head) else { return };
-        self.record_alive_time(owner, given_after);
-        if let Some(member) = self.members.get(owner)
-            && matches!(&member.confirmation, Confirmation::Asking(query) if query.valid_from <= given_after)
-        {
-            self.accept_owner_head(member.index, head);
-        }
-    }
-
-    fn accept_owner_head(&mut self, index: OwnerIndex, head: OwnerHead) {
-        let member = &mut self.members[index];
-        if head.coverage.epoch < member.replica.epoch.start {
-            // Either the answer is late, or the owner has lost its disk and its clock is behind.
-            let (owner, coverage) = (member.id, member.replica.get_coverage());
-            if let Confirmation::Asking(query) = &mut member.confirmation {
-                query.valid_from = self.now;
+    /// Returns the owner and the time after which it gave the answer, unless that matches no query.
+    pub(crate) fn handle_head_answer(
+        &mut self,
+        cx: &mut Context<'_>,
+        owner: NodeId,
+        nonce: u64,
+        head: OwnerHead,
+    ) -> Option<(OwnerIndex, Time)> {
+        let given_after = self.record_head_answer(cx, owner, nonce, &head)?;
+        let (index, now) = (cx.topology.get_index(owner)?, cx.env.now);
+        let member = &cx.replicas[index];
+        if let Some(query) = self.get_open_query(member).filter(|query| query.valid_from <= given_after) {
+            if head.coverage.epoch < member.replica.epoch.start {
+                // Either the answer is late, or the owner has lost its disk and its clock is behind.
+                let coverage = member.replica.get_coverage();
+                query.valid_from = now;
+                self.send_routed(cx, &[owner], Payload::Ahead(coverage));
+            } else {
+                self.open_queries.remove(&index);
+                self.request_fetch(cx, index, &head.coverage, MERGE_GRACE, None);
+                cx.replicas.accept_head(cx.env, index, head);
             }
-            return self.send_routed(&[owner], Payload::Ahead(coverage));
         }
-        member.drain = member.drain.max(head.drain);
-        member.confirmation = Confirmation::Answered { target: Box::new(head.coverage.clone()) };
-        self.request_fetch(index, &head.coverage, MERGE_GRACE, None);
-        self.check_confirmation(index);
-        self.update_visibility(index);
-    }
-
-    /// Unmasks a live owner whose answer the replica now covers. The table must have no uncommitted rows of it.
-    pub(crate) fn check_confirmation(&mut self, index: OwnerIndex) {
-        self.check_deferral(index);
-        let member = &mut self.members[index];
-        if let Confirmation::Answered { target } = &member.confirmation
-            && member.replica.covers(target)
-            && member.is_alive()
-        {
-            (member.confirmation, member.is_monotonic) = (Confirmation::Confirmed, true);
-            self.update_visibility(index);
-        }
+        Some((index, given_after))
     }
 }

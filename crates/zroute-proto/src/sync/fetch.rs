@@ -8,19 +8,16 @@ use std::time::Duration;
 
 use zroute_table::OwnerIndex;
 
-use super::confirmation::Confirmation;
+use super::{Context, Synchronizer};
 use crate::data::label::NodeId;
 use crate::data::version_set::{Coverage, VersionSet};
+use crate::durations::{FLOOD_GRACE, MERGE_GRACE};
 use crate::link::Link;
 use crate::network::{Channel, ConnectionId};
-use crate::node::Node;
+use crate::replicas::Confirmation;
 use crate::timers::{NEVER, Time, Timer, millis};
 use crate::wire::{FetchReply, FetchRequest, Message, Payload};
 
-/// Time for flooding and link repair to deliver versions that are known to exist.
-pub(crate) const FLOOD_GRACE: Duration = millis(500);
-/// The same where only the tree's batching can be in the way.
-pub(crate) const MERGE_GRACE: Duration = millis(30);
 /// Least time between two passes over the fetches, so that requests are batched.
 const PASS_INTERVAL: Duration = millis(10);
 /// While bulk transactions arrive at most this far apart, missing versions are probably queued behind them.
@@ -38,7 +35,7 @@ const MAX_TARGET_RANGES: usize = 256;
 const MAX_MESSAGE_REQUESTS: usize = 512;
 
 #[derive(Debug)]
-pub(crate) struct Fetch {
+pub(super) struct Fetch {
     target: Coverage,
     /// Versions that became known later. They get their own grace period once `target` is met.
     next_target: Coverage,
@@ -86,20 +83,21 @@ impl Fetch {
     }
 }
 
-impl Node {
+impl Synchronizer {
     /// Makes sure that the replica covers `target`, fetching it after `grace` if it has not arrived.
     pub(crate) fn request_fetch(
         &mut self,
+        cx: &mut Context<'_>,
         index: OwnerIndex,
         target: &Coverage,
         grace: Duration,
         hint: Option<ConnectionId>,
     ) {
-        let (now, member) = (self.now, &self.members[index]);
-        if index == self.own_index || !member.accepts_rows() || member.replica.covers(target) {
+        let (now, member) = (cx.env.now, &cx.replicas[index]);
+        if index == cx.env.own_index || !member.accepts_rows() || member.replica.covers(target) {
             return;
         }
-        let fetch = self.sync.fetches.entry(index).or_insert_with(|| Fetch {
+        let fetch = self.fetches.entry(index).or_insert_with(|| Fetch {
             target: Coverage::default(),
             next_target: Coverage::default(),
             started_at: now,
@@ -124,69 +122,67 @@ impl Node {
         fetch.trim_targets(&member.replica.versions);
         fetch.hint = hint.or(fetch.hint);
         let due_at = fetch.due_at;
-        self.schedule_fetch_pass(due_at);
+        self.schedule_fetch_pass(cx, due_at);
     }
 
-    fn schedule_fetch_pass(&mut self, due_at: Time) {
-        match due_at > self.now + PASS_INTERVAL {
-            true => self.timers.schedule(Timer::Fetch, due_at),
-            false => self.timers.schedule_throttled(Timer::Fetch, PASS_INTERVAL),
+    fn schedule_fetch_pass(&mut self, cx: &mut Context<'_>, due_at: Time) {
+        match due_at > cx.env.now + PASS_INTERVAL {
+            true => cx.env.timers.schedule(Timer::Fetch, due_at),
+            false => cx.env.timers.schedule_throttled(Timer::Fetch, PASS_INTERVAL),
         }
     }
 
-    pub(crate) fn request_gap_fetch(&mut self, index: OwnerIndex) {
-        let replica = &self.members[index].replica;
-        let versions = (replica.epoch.start..replica.versions.get_end()).into();
-        self.request_fetch(index, &Coverage { epoch: replica.epoch.start, versions }, FLOOD_GRACE, None);
-    }
-
     /// Gives announced bulk transactions `delay` to arrive before anything of their owner is fetched.
-    pub(crate) fn expect_bulk(&mut self, index: OwnerIndex, target: &Coverage, delay: Duration) {
-        self.request_fetch(index, target, delay, None);
-        if let Some(fetch) = self.sync.fetches.get_mut(&index) {
-            fetch.bulk_expected_until = fetch.bulk_expected_until.max(self.now + delay);
+    pub(crate) fn expect_bulk(&mut self, cx: &mut Context<'_>, index: OwnerIndex, target: &Coverage, delay: Duration) {
+        self.request_fetch(cx, index, target, delay, None);
+        if let Some(fetch) = self.fetches.get_mut(&index) {
+            fetch.bulk_expected_until = fetch.bulk_expected_until.max(cx.env.now + delay);
         }
     }
 
     /// Handles a neighbor's report of the owners that it has merged.
-    pub(crate) fn handle_merged(&mut self, connection: ConnectionId, owners: &[(NodeId, Coverage)]) {
-        let is_in_region = self.links.get(&connection).is_some_and(Link::is_in_region);
+    pub(crate) fn handle_merged(
+        &mut self,
+        cx: &mut Context<'_>,
+        connection: ConnectionId,
+        owners: &[(NodeId, Coverage)],
+    ) {
+        let is_in_region = cx.links.get(connection).is_some_and(Link::is_in_region);
         for (owner, coverage) in owners {
-            let Some(index) = self.members.get_index(*owner) else { continue };
-            let member = &self.members[index];
+            let Some(index) = cx.topology.get_index(*owner) else { continue };
+            let member = &cx.replicas[index];
             // A starting node fetches an owner once it has answered, and then from within the region if possible.
-            let is_deferred = !self.lifecycle.is_fresh && member.confirmation != Confirmation::Confirmed;
+            let is_deferred = !cx.state.is_fresh() && member.confirmation != Confirmation::Confirmed;
             if member.replica.covers(coverage) || (is_deferred && !is_in_region) {
                 continue;
             }
-            self.request_fetch(index, coverage, MERGE_GRACE, Some(connection));
-            if let Some(fetch) = self.sync.fetches.get_mut(&index).filter(|fetch| fetch.in_flight.is_none()) {
+            self.request_fetch(cx, index, coverage, MERGE_GRACE, Some(connection));
+            if let Some(fetch) = self.fetches.get_mut(&index).filter(|fetch| fetch.in_flight.is_none()) {
                 fetch.target.extend(coverage);
-                fetch.trim_targets(&self.members[index].replica.versions);
-                fetch.due_at = fetch.due_at.min(self.now + MERGE_GRACE);
-                self.schedule_fetch_pass(self.now + MERGE_GRACE);
+                fetch.trim_targets(&cx.replicas[index].replica.versions);
+                fetch.due_at = fetch.due_at.min(cx.env.now + MERGE_GRACE);
+                self.schedule_fetch_pass(cx, cx.env.now + MERGE_GRACE);
             }
         }
     }
 
     /// Sends the requests that were in flight on a failed link elsewhere.
-    pub(crate) fn release_fetches(&mut self, connection: ConnectionId) {
-        self.release_recovery_request(connection);
-        for fetch in self.sync.fetches.values_mut().filter(|fetch| fetch.is_in_flight(connection)) {
-            (fetch.in_flight, fetch.due_at) = (None, self.now);
-            self.timers.schedule_throttled(Timer::Fetch, PASS_INTERVAL);
+    pub(crate) fn release_fetches(&mut self, cx: &mut Context<'_>, connection: ConnectionId) {
+        for fetch in self.fetches.values_mut().filter(|fetch| fetch.is_in_flight(connection)) {
+            (fetch.in_flight, fetch.due_at) = (None, cx.env.now);
+            cx.env.timers.schedule_throttled(Timer::Fetch, PASS_INTERVAL);
         }
     }
 
     pub(crate) fn is_fetch_in_flight(&self, index: OwnerIndex, connection: ConnectionId) -> bool {
-        self.sync.fetches.get(&index).is_some_and(|fetch| fetch.is_in_flight(connection))
+        self.fetches.get(&index).is_some_and(|fetch| fetch.is_in_flight(connection))
     }
 
     /// Returns the reply for a neighbor that needs versions which this node lacks too.
-    pub(super) fn describe_fetch(&self, index: OwnerIndex) -> FetchReply {
-        let Some(fetch) = self.sync.fetches.get(&index) else { return FetchReply::Unavailable };
-        let source = fetch.in_flight.and_then(|connection| self.links.get(&connection));
-        let is_receiving = fetch.is_merging || (fetch.attempt_count <= 1 && self.sync.transfers.get(index).is_some());
+    pub(super) fn describe_fetch(&self, cx: &Context<'_>, index: OwnerIndex) -> FetchReply {
+        let Some(fetch) = self.fetches.get(&index) else { return FetchReply::Unavailable };
+        let source = fetch.in_flight.and_then(|connection| cx.links.get(connection));
+        let is_receiving = fetch.is_merging || (fetch.attempt_count <= 1 && cx.replicas.get_transfer(index).is_some());
         if is_receiving || (fetch.attempt_count <= 2 && source.is_some_and(|link| !link.is_in_region())) {
             FetchReply::Incoming
         } else if fetch.attempt_count == 1 && (source.is_some() || fetch.wait_count > 0) {
@@ -196,29 +192,34 @@ impl Node {
         }
     }
 
-    pub(crate) fn send_fetch_requests(&mut self) {
-        let mut fetches = std::mem::take(&mut self.sync.fetches);
+    /// `last_bulk_time` is the arrival of the last flooded item on a bulk channel.
+    pub(crate) fn send_fetch_requests(&mut self, cx: &mut Context<'_>, last_bulk_time: Option<Time>) {
+        let mut fetches = std::mem::take(&mut self.fetches);
         let mut requests = BTreeMap::<ConnectionId, Vec<FetchRequest>>::new();
         let (mut deadline, mut ended_transfers) = (NEVER, Vec::new());
         fetches.retain(|&index, fetch| {
-            let member = &self.members[index];
+            let member = &cx.replicas[index];
             let has_ended =
                 fetch.attempt_count >= MAX_ATTEMPTS || !member.accepts_rows() || member.replica.covers(&fetch.target);
-            if fetch.due_at <= self.now && has_ended && self.sync.transfers.get(index).is_some() {
+            if fetch.due_at <= cx.env.now && has_ended && cx.replicas.get_transfer(index).is_some() {
                 ended_transfers.push(index);
-                deadline = self.now;
+                deadline = cx.env.now;
                 return true;
             }
-            let is_active = fetch.due_at > self.now || self.advance_fetch(index, fetch, &mut requests);
+            let is_active =
+                fetch.due_at > cx.env.now || self.advance_fetch(cx, index, fetch, last_bulk_time, &mut requests);
             deadline = deadline.min(if is_active { fetch.due_at } else { NEVER });
             is_active
         });
-        self.sync.fetches = fetches;
-        ended_transfers.into_iter().for_each(|index| self.abandon_transfer(index));
-        self.timers.schedule(Timer::Fetch, deadline.max(self.now + PASS_INTERVAL));
+        self.fetches = fetches;
+        for index in ended_transfers {
+            cx.replicas.abandon_transfer(cx.env, index);
+            self.drain_replica_events(cx);
+        }
+        cx.env.timers.schedule(Timer::Fetch, deadline.max(cx.env.now + PASS_INTERVAL));
         for (connection, requests) in requests {
             for requests in requests.chunks(MAX_MESSAGE_REQUESTS) {
-                self.send_message(connection, Channel::Control, &Message::FetchRequests(requests.to_vec()));
+                cx.links.send_message(connection, Channel::Control, &Message::FetchRequests(requests.to_vec()));
             }
         }
     }
@@ -226,11 +227,13 @@ impl Node {
     /// Takes the next step of a fetch that is due. Returns whether the fetch continues.
     fn advance_fetch(
         &mut self,
+        cx: &mut Context<'_>,
         index: OwnerIndex,
         fetch: &mut Fetch,
+        last_bulk_time: Option<Time>,
         requests: &mut BTreeMap<ConnectionId, Vec<FetchRequest>>,
     ) -> bool {
-        let (now, member) = (self.now, &self.members[index]);
+        let (now, member) = (cx.env.now, &cx.replicas[index]);
         let is_needed_for_routing = member.is_alive() && !member.is_current();
         if !member.accepts_rows() || (fetch.attempt_count >= MAX_ATTEMPTS && !is_needed_for_routing) {
             return false;
@@ -247,14 +250,14 @@ impl Node {
             return !member.replica.covers(&fetch.target);
         }
         let is_first_request = fetch.page_source.is_none();
-        if (is_first_request && (member.staged_bytes > 0 || self.is_awaiting_hub_links(index, fetch)))
-            || self.is_awaiting_staging_room(index)
+        if (is_first_request && (member.staged_bytes > 0 || self.is_awaiting_hub_links(cx, index, fetch)))
+            || cx.replicas.is_awaiting_staging_capacity(cx.env, index)
         {
             fetch.due_at = now + MERGE_GRACE;
             return true;
         }
-        let member = &self.members[index];
-        let is_bulk_arriving = self.flooding.bulk_received_at.is_some_and(|time| now < time + BULK_QUIET_TIME);
+        let member = &cx.replicas[index];
+        let is_bulk_arriving = last_bulk_time.is_some_and(|time| now < time + BULK_QUIET_TIME);
         if is_bulk_arriving && is_first_request && !is_needed_for_routing && now < fetch.started_at + MAX_BULK_WAIT {
             fetch.due_at = now + BULK_QUIET_TIME;
             return true;
@@ -266,13 +269,14 @@ impl Node {
         }
         let mut missing = fetch.target.versions.difference(&member.replica.versions);
         missing.fill_gaps_above(MAX_MISSING_RANGES);
-        let page = self.sync.transfers.request_page(now, index);
+        let page = cx.replicas.request_page(now, index);
+        let member = &cx.replicas[index];
         let request = FetchRequest { owner: member.id, seen: member.replica.get_coverage(), missing, page };
         if member.is_ahead() {
-            self.send_routed(&[request.owner], Payload::Ahead(request.seen.clone()));
+            self.send_routed(cx, &[request.owner], Payload::Ahead(request.seen.clone()));
         }
-        let page_source = fetch.page_source.take().filter(|connection| self.is_link_working(*connection));
-        match page_source.or_else(|| self.choose_source(index, fetch)) {
+        let page_source = fetch.page_source.take().filter(|connection| cx.links.is_link_working(*connection));
+        match page_source.or_else(|| self.choose_source(cx, index, fetch)) {
             Some(connection) => {
                 (fetch.in_flight, fetch.due_at) = (Some(connection), now + REPLY_TIMEOUT);
                 requests.entry(connection).or_default().push(request);
@@ -280,5 +284,34 @@ impl Node {
             None => fetch.due_at = now + BACKOFF_STEP,
         }
         true
+    }
+
+    /// Returns the size of the snapshot entries in `message`, and of those that this node has requested on the link.
+    pub(crate) fn count_entry_bytes(
+        &self,
+        cx: &Context<'_>,
+        connection: ConnectionId,
+        message: &Message,
+    ) -> (usize, usize) {
+        let (mut entry_bytes, mut requested_bytes) = (0, 0);
+        match message {
+            Message::FetchReplies(replies) => {
+                for (owner, reply) in replies {
+                    let Some(snapshot) = reply.get_snapshot() else { continue };
+                    entry_bytes += snapshot.entries.len();
+                    if cx.topology.get_index(*owner).is_some_and(|index| self.is_fetch_in_flight(index, connection)) {
+                        requested_bytes += snapshot.entries.len();
+                    }
+                }
+            }
+            Message::Routed(messages) => {
+                for routed in messages {
+                    let Some(snapshot) = routed.payload.get_snapshot() else { continue };
+                    entry_bytes += snapshot.entries.len();
+                }
+            }
+            _ => {}
+        }
+        (entry_bytes, requested_bytes)
     }
 }

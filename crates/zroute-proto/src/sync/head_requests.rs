@@ -7,11 +7,11 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use super::{Context, Synchronizer};
 use crate::data::label::NodeId;
 use crate::encoding::{HashMap, HashSet};
 use crate::link::Direction;
 use crate::network::{Channel, ConnectionId};
-use crate::node::Node;
 use crate::timers::{NEVER, Time, Timer, millis};
 use crate::wire::{Message, OwnerHead, Payload};
 
@@ -104,68 +104,76 @@ impl HeadRequests {
     }
 }
 
-impl Node {
+impl Synchronizer {
     /// Sends one query for `owners`: to the parent, or from a hub to the owners themselves.
-    pub(super) fn send_head_query(&mut self, owners: Vec<NodeId>) {
-        let parent = self.find_parent_link().filter(|_| !self.peering.is_hub);
-        self.sync.last_nonce += 1;
-        let (nonce, requests) = (self.sync.last_nonce, &mut self.sync.head_requests);
-        let valid_from = if parent.is_some() { requests.valid_from } else { self.now };
+    pub(super) fn send_head_query(&mut self, cx: &mut Context<'_>, owners: Vec<NodeId>) {
+        let parent = cx.links.find_parent_link().filter(|_| !cx.topology.is_hub());
+        self.last_nonce += 1;
+        let (nonce, requests) = (self.last_nonce, &mut self.head_requests);
+        let valid_from = if parent.is_some() { requests.valid_from } else { cx.env.now };
         let mut query = Query { nonce, valid_from, expires_at: NEVER, unanswered_count: owners.len() as u32 };
-        query.limit_expiry(self.now);
+        query.limit_expiry(cx.env.now);
         requests.queries.push_back(query);
         requests.outstanding.extend(owners.iter().map(|owner| (*owner, nonce)));
-        let max_age_ms = self.now.saturating_sub(valid_from).as_millis() as u64;
+        let max_age_ms = cx.env.now.saturating_sub(valid_from).as_millis() as u64;
         match parent {
             Some(link) => {
-                self.send_message(link, Channel::Control, &Message::HeadRequest { nonce, max_age_ms, owners })
+                cx.links.send_message(link, Channel::Control, &Message::HeadRequest { nonce, max_age_ms, owners })
             }
-            None => self.send_routed(&owners, Payload::HeadQuery(nonce)),
+            None => self.send_routed(cx, &owners, Payload::HeadQuery(nonce)),
         }
     }
 
     pub(crate) fn handle_head_request(
         &mut self,
+        cx: &mut Context<'_>,
         connection: ConnectionId,
         nonce: u64,
         max_age_ms: u64,
         owners: &[NodeId],
+        own_head: Option<OwnerHead>,
     ) {
         // Requests travel only toward lower ranks, so they form no cycle.
-        if self.links.get(&connection).is_none_or(|link| link.get_direction() != Some(Direction::Down)) {
+        if cx.links.get(connection).is_none_or(|link| link.get_direction() != Some(Direction::Down)) {
             return;
         }
-        let (own_head, valid_from) = (self.get_own_head(), self.now.saturating_sub(millis(max_age_ms)));
-        let requests = &mut self.sync.head_requests;
+        let valid_from = cx.env.now.saturating_sub(millis(max_age_ms));
+        let requests = &mut self.head_requests;
         let mut child = requests.children.remove(&connection).unwrap_or_default();
-        child.requested_at = self.now;
-        for &owner in owners.iter().filter(|owner| self.members.get_index(**owner).is_some()) {
+        child.requested_at = cx.env.now;
+        for &owner in owners.iter().filter(|owner| cx.topology.get_index(**owner).is_some()) {
             let answer = requests.answers.get(&owner).filter(|(query, _)| query.valid_from >= valid_from);
-            let head = if owner == self.id { own_head.as_ref() } else { answer.map(|(_, head)| head) };
+            let head = if owner == cx.env.id { own_head.as_ref() } else { answer.map(|(_, head)| head) };
             match head {
-                Some(head) if child.replies.len() < self.members.len() => {
+                Some(head) if child.replies.len() < cx.topology.count_members() => {
                     child.replies.push((owner, nonce, head.clone()))
                 }
-                None if owner != self.id => {
+                None if owner != cx.env.id => {
                     child.requests.insert(owner, (nonce, valid_from));
-                    requests.request_answer(self.now, owner, valid_from);
+                    requests.request_answer(cx.env.now, owner, valid_from);
                 }
                 _ => {}
             }
         }
         requests.children.insert(connection, child);
-        self.timers.schedule_throttled(Timer::Messages, REPLY_INTERVAL);
-        self.schedule_head_queries();
+        cx.env.timers.schedule_throttled(Timer::Messages, REPLY_INTERVAL);
+        self.schedule_head_queries(cx);
     }
 
     /// Passes an owner's answer to the children that it serves. Returns the time after which it was given.
-    pub(super) fn record_head_answer(&mut self, owner: NodeId, nonce: u64, head: &OwnerHead) -> Option<Time> {
-        let requests = &mut self.sync.head_requests;
+    pub(super) fn record_head_answer(
+        &mut self,
+        cx: &mut Context<'_>,
+        owner: NodeId,
+        nonce: u64,
+        head: &OwnerHead,
+    ) -> Option<Time> {
+        let requests = &mut self.head_requests;
         let position = requests.find_query_position(nonce)?;
-        self.members.get_index(owner)?;
+        cx.topology.get_index(owner)?;
         let query = &mut requests.queries[position];
         query.unanswered_count = query.unanswered_count.saturating_sub(1);
-        query.limit_expiry(self.now);
+        query.limit_expiry(cx.env.now);
         let query = *query;
         if requests.find_outstanding_query(owner).is_some_and(|last| last.valid_from <= query.valid_from) {
             requests.outstanding.remove(&owner);
@@ -174,7 +182,7 @@ impl Node {
             if let Some(&(child_nonce, _)) = child.requests.get(&owner).filter(|(_, time)| *time <= query.valid_from) {
                 child.requests.remove(&owner);
                 child.replies.push((owner, child_nonce, head.clone()));
-                self.timers.schedule_throttled(Timer::Messages, REPLY_INTERVAL);
+                cx.env.timers.schedule_throttled(Timer::Messages, REPLY_INTERVAL);
             }
         }
         if !requests.children.is_empty() && head.coverage.versions.get_ranges().len() <= MAX_KEPT_RANGES {
@@ -183,17 +191,21 @@ impl Node {
         Some(query.valid_from)
     }
 
-    pub(super) fn send_head_replies(&mut self) {
-        let mut children = std::mem::take(&mut self.sync.head_requests.children);
+    pub(super) fn send_head_replies(&mut self, cx: &mut Context<'_>) {
+        let mut children = std::mem::take(&mut self.head_requests.children);
         for (&connection, child) in children.iter_mut().filter(|(_, child)| !child.replies.is_empty()) {
-            self.send_message(connection, Channel::Control, &Message::HeadReplies(std::mem::take(&mut child.replies)));
+            cx.links.send_message(
+                connection,
+                Channel::Control,
+                &Message::HeadReplies(std::mem::take(&mut child.replies)),
+            );
         }
-        self.sync.head_requests.children = children;
+        self.head_requests.children = children;
     }
 
-    pub(super) fn expire_head_requests(&mut self) {
-        let (now, requests) = (self.now, &mut self.sync.head_requests);
-        requests.children.retain(|link, child| now < child.requested_at + LIFETIME && self.links.contains_key(link));
+    pub(super) fn expire_head_requests(&mut self, cx: &mut Context<'_>) {
+        let (now, requests) = (cx.env.now, &mut self.head_requests);
+        requests.children.retain(|link, child| now < child.requested_at + LIFETIME && cx.links.contains(*link));
         requests.queries.retain(|query| now < query.expires_at + QUERY_LIFETIME);
         let first_nonce = requests.queries.front().map_or(u64::MAX, |query| query.nonce);
         requests.outstanding.retain(|_, nonce| *nonce >= first_nonce);

@@ -7,11 +7,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use super::{Context, Synchronizer};
 use crate::data::label::NodeId;
-use crate::data::version_set::Coverage;
-use crate::membership::graph::HUB_COUNT;
-use crate::membership::member::Member;
-use crate::node::Node;
+use crate::limits::HUB_COUNT;
+use crate::replicas::OwnerState;
 use crate::timers::{NEVER, Time, Timer, millis};
 use crate::wire::{Payload, Phase};
 
@@ -26,52 +25,50 @@ const CONTACT_WAIT: Duration = millis(3000);
 const MAX_HUB_RANK: usize = 8;
 
 #[derive(Debug, Default)]
-pub(crate) struct Holders {
-    /// An earlier process has had this node's name.
-    pub has_predecessor: bool,
-    /// A peer has held versions that the disk lacks.
-    pub is_disk_behind: bool,
+pub(super) struct Holders {
     /// The process's run time at the first query.
     asked_at: Option<Duration>,
     /// When each member is asked next, which is never once it has answered with nothing that this node lacks.
     query_times: BTreeMap<NodeId, Time>,
 }
 
-impl Holders {
-    /// Repeats the open queries at once, since recovery may have covered their answers.
-    pub(crate) fn repeat_queries(&mut self, now: Time) {
-        self.query_times.values_mut().filter(|time| **time != NEVER).for_each(|time| *time = now);
-    }
-
-    pub(crate) fn discard_queries(&mut self) {
-        self.query_times.clear();
-    }
+/// What the check reads of the node's start.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct HolderCheck {
+    /// An earlier process has had this node's name.
+    pub is_restart: bool,
+    /// A peer has held versions that the disk lacks.
+    pub is_disk_behind: bool,
+    /// A request for those is outstanding.
+    pub is_recovering: bool,
+    pub run_time: Duration,
 }
 
-impl Node {
+impl Synchronizer {
     /// Returns the members whose answers the start waits for.
-    fn list_possible_holders(&self) -> BTreeSet<NodeId> {
-        let is_established = |id: &NodeId| self.members.get(*id).is_some_and(|member| member.record.is_established);
-        let (holders, regions) = (&self.sync.holders, self.graph.ranked_members.iter());
-        if holders.is_disk_behind && !self.is_recovering() {
+    fn list_possible_holders(&self, cx: &Context<'_>, check: HolderCheck) -> BTreeSet<NodeId> {
+        let is_established = |id: &NodeId| cx.get_owner(*id).is_some_and(|member| member.is_established);
+        let regions = cx.topology.get_graph().ranked_members.iter();
+        if check.is_disk_behind && !check.is_recovering {
             return regions.flatten().copied().filter(is_established).collect();
         }
         let hubs =
             regions.flat_map(|ids| ids.iter().copied().take(MAX_HUB_RANK).filter(is_established).take(HUB_COUNT));
-        let is_responsive =
-            |id: &NodeId| self.members.get_index(*id).is_some_and(|index| self.graph.has_working_chain(index));
-        hubs.chain(self.adjacencies.keys().copied().filter(is_established)).filter(is_responsive).collect()
+        let is_responsive = |id: &NodeId| {
+            cx.topology.get_index(*id).is_some_and(|index| cx.topology.get_graph().has_working_path(index))
+        };
+        hubs.chain(cx.links.get_adjacencies().keys().copied().filter(is_established)).filter(is_responsive).collect()
     }
 
     /// Sends the queries that are due. Returns whether the node may open its first epoch.
-    pub(crate) fn check_holders(&mut self) -> bool {
-        if !self.is_restart() && !self.sync.holders.is_disk_behind {
+    pub(crate) fn check_holders(&mut self, cx: &mut Context<'_>, check: HolderCheck) -> bool {
+        if !check.is_restart && !check.is_disk_behind {
             return true;
         }
-        let run_time = self.lifecycle.get_run_time(self.now);
-        let (now, mut destinations, mut is_waiting) = (self.now, Vec::new(), false);
-        for id in self.list_possible_holders() {
-            let query_time = self.sync.holders.query_times.entry(id).or_insert(now);
+        let run_time = check.run_time;
+        let (now, mut destinations, mut is_waiting) = (cx.env.now, Vec::new(), false);
+        for id in self.list_possible_holders(cx, check) {
+            let query_time = self.holders.query_times.entry(id).or_insert(now);
             is_waiting |= *query_time != NEVER;
             if *query_time <= now {
                 *query_time = now + RETRY_INTERVAL;
@@ -79,42 +76,48 @@ impl Node {
             }
         }
         if !destinations.is_empty() {
-            self.sync.holders.asked_at.get_or_insert(run_time);
-            self.send_routed(&destinations, Payload::HolderQuery(self.get_own_member().record.incarnation));
+            self.holders.asked_at.get_or_insert(run_time);
+            self.send_routed(cx, &destinations, Payload::HolderQuery(cx.env.incarnation));
         }
-        let holders = &self.sync.holders;
-        let may_return = |member: &Member| !member.is_alive() && !member.is_purged;
-        if holders.is_disk_behind && run_time < DEAD_MEMBER_WAIT && self.members.iter().any(may_return) {
+        let holders = &self.holders;
+        let may_return = |member: &OwnerState| !member.is_alive() && !member.is_purged;
+        if check.is_disk_behind && run_time < DEAD_MEMBER_WAIT && cx.replicas.iter().any(may_return) {
             return false;
         }
-        if run_time < CONTACT_WAIT && !self.has_met_most_contacts() {
+        if run_time < CONTACT_WAIT
+            && !cx.topology.has_met_most_contacts(&cx.env.config, |index| cx.replicas[index].is_alive())
+        {
             return false;
         }
         !is_waiting || holders.asked_at.is_some_and(|asked_at| run_time >= asked_at + ANSWER_TIMEOUT)
     }
 
-    pub(crate) fn handle_holder_query(&mut self, owner: NodeId, incarnation: u64) {
+    pub(crate) fn handle_holder_query(&mut self, cx: &mut Context<'_>, owner: NodeId, incarnation: u64) {
         // After a long pause this node cannot speak for its region until it has caught up. The owner asks again.
         // State that it has saved outside the table is restored as soon as it sees the owner alive.
-        let has_resumed = self.lifecycle.is_frozen && self.lifecycle.phase == Phase::Ready;
-        if has_resumed || self.members.get(owner).is_some_and(|member| member.lost_state.is_some()) {
+        let has_resumed = cx.replicas.is_frozen() && cx.state.get_phase() == Phase::Ready;
+        if has_resumed || cx.get_owner(owner).is_some_and(|member| member.lost_state.is_some()) {
             return;
         }
-        let member = self.members.get(owner).filter(|member| member.accepts_rows());
+        let member = cx.get_owner(owner).filter(|member| member.accepts_rows());
         let held = member.map(|member| member.replica.get_coverage()).unwrap_or_default();
-        self.send_routed(&[owner], Payload::HolderAnswer(incarnation, held));
+        self.send_routed(cx, &[owner], Payload::HolderAnswer(incarnation, held));
     }
 
-    pub(crate) fn handle_holder_answer(&mut self, source: NodeId, incarnation: u64, held: &Coverage) {
-        if incarnation != self.get_own_member().record.incarnation {
-            return;
-        }
-        self.handle_ahead_peer(source, held);
-        if self.get_committed_coverage().includes(held)
-            && let Some(query_time) = self.sync.holders.query_times.get_mut(&source)
-        {
+    /// Records that `source` holds nothing that this node lacks.
+    pub(crate) fn settle_holder(&mut self, cx: &mut Context<'_>, source: NodeId) {
+        if let Some(query_time) = self.holders.query_times.get_mut(&source) {
             *query_time = NEVER;
-            self.timers.schedule_throttled(Timer::Startup, millis(5));
+            cx.env.timers.schedule_throttled(Timer::Startup, millis(5));
         }
+    }
+
+    /// Repeats the open queries at once, since recovery may have covered their answers.
+    pub(crate) fn repeat_holder_queries(&mut self, now: Time) {
+        self.holders.query_times.values_mut().filter(|time| **time != NEVER).for_each(|time| *time = now);
+    }
+
+    pub(crate) fn discard_holder_queries(&mut self) {
+        self.holders.query_times.clear();
     }
 }

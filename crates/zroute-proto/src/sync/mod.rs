@@ -1,54 +1,107 @@
-//! Everything that repairs what flooding missed: anti-entropy, fetches, and queries to owners.
+//! [`Synchronizer`]: the repair of what flooding missed, by anti-entropy, fetches, and queries to owners.
 
 mod anti_entropy;
-pub(crate) mod confirmation;
-pub(crate) mod fetch;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use zroute_table::OwnerIndex;
+
+pub(crate) use self::anti_entropy::OwnHeadDiffers;
+use self::confirmation::OpenQuery;
+use self::fetch::Fetch;
+use self::head_requests::HeadRequests;
+pub(crate) use self::holders::HolderCheck;
+use self::holders::Holders;
+use self::merge_queue::MergeQueue;
+use self::quarantine::schedule_quarantine_reports;
+use self::repair::Repair;
+pub(crate) use self::serve::SnapshotQuery;
+use self::survey::PendingSurvey;
+use crate::data::label::NodeId;
+use crate::data::version_set::Coverage;
+use crate::detector::FailureDetector;
+use crate::encoding::HashMap;
+use crate::environment::Environment;
+use crate::link::{LinkEvent, LinkSet};
+use crate::network::ConnectionId;
+use crate::replicas::{OwnerState, ReplicaEvent, ReplicaStore};
+use crate::state::LifecycleState;
+use crate::timers::{Time, Timer, millis};
+use crate::topology::Topology;
+use crate::wire::{FetchRequest, MapEntry, Payload, Routed};
+
+mod confirmation;
+mod fetch;
 mod head_requests;
 mod holders;
-mod merge;
+
 mod merge_queue;
+mod quarantine;
 mod repair;
 mod routing;
 mod serve;
 mod survey;
-mod transfers;
 
-use std::collections::{BTreeMap, VecDeque};
+/// Least time between two reports of merged owners.
+const MERGE_REPORT_INTERVAL: Duration = millis(10);
 
-use zroute_table::OwnerIndex;
+/// What the synchronizer uses.
+pub(crate) struct Context<'a> {
+    pub env: &'a mut Environment,
+    pub state: LifecycleState,
+    pub links: &'a mut LinkSet,
+    pub topology: &'a Topology,
+    /// Only for the times since death in link map entries.
+    pub detector: &'a FailureDetector,
+    pub replicas: &'a mut ReplicaStore,
+}
 
-use self::fetch::Fetch;
-use self::head_requests::HeadRequests;
-use self::holders::Holders;
-use self::merge_queue::MergeQueue;
-use self::repair::Repair;
-use self::serve::SnapshotQuery;
-use self::survey::PendingSurvey;
-use self::transfers::Transfers;
-use crate::data::label::NodeId;
-use crate::data::version_set::Coverage;
-use crate::encoding::HashMap;
-use crate::network::ConnectionId;
-use crate::timers::Time;
+impl Context<'_> {
+    fn get_owner(&self, id: NodeId) -> Option<&OwnerState> {
+        Some(&self.replicas[self.topology.get_index(id)?])
+    }
+
+    fn create_map_entry(&self, index: OwnerIndex) -> MapEntry {
+        self.topology[index].to_map_entry(self.detector.get_dead_time(self.env.now, index))
+    }
+}
+
+/// The synchronizer's state for one link.
+#[derive(Debug, Default)]
+struct Session {
+    digest_answered_at: Option<Time>,
+    fetch_queue: VecDeque<FetchRequest>,
+    /// Size of the snapshots sent that the neighbor has not reported as consumed.
+    outstanding_reply_bytes: usize,
+    /// Size of the neighbor's snapshots that this node has consumed since its last report.
+    consumed_reply_bytes: usize,
+    routed_queue: Vec<Routed>,
+    /// Encoded size of `routed_queue`.
+    routed_bytes: usize,
+}
 
 #[derive(Debug, Default)]
-pub(crate) struct Synchronization {
+pub(crate) struct Synchronizer {
+    sessions: BTreeMap<ConnectionId, Session>,
     /// Owners of which this node lacks known versions.
-    pub fetches: BTreeMap<OwnerIndex, Fetch>,
+    fetches: BTreeMap<OwnerIndex, Fetch>,
     /// The link for the next round of anti-entropy, if not a random one.
     preferred_link: Option<ConnectionId>,
     /// The link whose fetch requests were served last.
     served_link: Option<ConnectionId>,
     /// Unanswered queries, at most one from each member.
     snapshot_queries: VecDeque<SnapshotQuery>,
-    transfers: Transfers,
+
     merges: MergeQueue,
     /// Owners merged since the tree's neighbors were last told.
     merged_owners: Vec<(NodeId, Coverage)>,
     /// This node's own versions at the last two rounds of anti-entropy, oldest first.
     own_coverages: [Option<Coverage>; 2],
+    /// The queries of the owners whose confirmation is [`Confirmation::Asking`]. Other entries are outdated.
+    open_queries: BTreeMap<OwnerIndex, OpenQuery>,
     head_requests: HeadRequests,
-    pub holders: Holders,
+    holders: Holders,
     /// The earliest time of the next head query.
     next_head_query_at: Time,
     /// That query repeats every open one, of this node and of its children.
@@ -64,8 +117,54 @@ pub(crate) struct Synchronization {
     description: String,
 }
 
-impl Synchronization {
+impl Synchronizer {
     pub(crate) fn new(first_nonce: u64) -> Self {
         Self { last_nonce: first_nonce, ..Self::default() }
+    }
+
+    pub(crate) fn count_fetches(&self) -> usize {
+        self.fetches.len()
+    }
+
+    pub(crate) fn handle_link_event(&mut self, cx: &mut Context<'_>, event: LinkEvent) {
+        match event {
+            LinkEvent::Opened(connection) => _ = self.sessions.insert(connection, Session::default()),
+            LinkEvent::StartedWorking(connection) => self.sync_new_link(cx, connection),
+            LinkEvent::StoppedWorking(connection) => self.release_fetches(cx, connection),
+            LinkEvent::Closed(connection) => {
+                self.sessions.remove(&connection);
+                self.release_fetches(cx, connection);
+            }
+            LinkEvent::DataLost(connection) => self.request_anti_entropy(cx, connection),
+            _ => {}
+        }
+    }
+
+    pub(crate) fn handle_replica_event(&mut self, cx: &mut Context<'_>, event: ReplicaEvent) {
+        match event {
+            ReplicaEvent::FetchNeeded { index, target, grace } => self.request_fetch(cx, index, &target, grace, None),
+            ReplicaEvent::ConfirmationNeeded { index, valid_from } => self.open_query(cx, index, valid_from),
+            ReplicaEvent::Cleared(index) => self.discard_fetch(cx, index),
+            ReplicaEvent::Merged(owner, coverage) => {
+                self.merged_owners.push((owner, coverage));
+                cx.env.timers.schedule_throttled(Timer::Messages, MERGE_REPORT_INTERVAL);
+            }
+            ReplicaEvent::Ahead(owner, coverage) => self.send_routed(cx, &[owner], Payload::Ahead(coverage)),
+            ReplicaEvent::Quarantined => schedule_quarantine_reports(cx.env),
+        }
+    }
+
+    /// Handles the events of the synchronizer's own last call to the replica store, before it goes on with a fetch.
+    fn drain_replica_events(&mut self, cx: &mut Context<'_>) {
+        while let Some(event) = cx.replicas.poll_event() {
+            self.handle_replica_event(cx, event);
+        }
+    }
+
+    /// Repeats what a rejected message on `connection` may have asked or answered.
+    pub(crate) fn repeat_requests(&mut self, cx: &mut Context<'_>, connection: ConnectionId) {
+        self.release_fetches(cx, connection);
+        self.repeat_head_queries(cx);
+        self.open_reply_window(cx, connection, u64::MAX);
     }
 }

@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use zroute_table::OwnerIndex;
 
+use super::{Context, Synchronizer};
 use crate::data::label::NodeId;
 use crate::data::page::{PageReply, Transfer};
-use crate::node::Node;
 use crate::rejection::RejectionReason;
 use crate::timers::{Time, millis};
 use crate::wire::Payload;
@@ -22,63 +22,50 @@ pub(super) struct Repair {
     transfer: Transfer,
 }
 
-impl Node {
+impl Synchronizer {
     /// Asks the owner for all its rows, after a neighbor with the same versions has shown another digest.
-    pub(super) fn repair_corruption(&mut self, index: OwnerIndex) {
-        if self.sync.repair.as_ref().is_some_and(|repair| self.now < repair.requested_at + REPAIR_INTERVAL) {
+    pub(super) fn repair_corruption(&mut self, cx: &mut Context<'_>, index: OwnerIndex) {
+        if self.repair.as_ref().is_some_and(|repair| cx.env.now < repair.requested_at + REPAIR_INTERVAL) {
             return;
         }
-        let owner = self.members[index].id;
-        self.counters.digest_mismatches += 1;
+        let owner = cx.replicas[index].id;
+        cx.env.counters.digest_mismatches += 1;
         let error = RejectionReason::DigestMismatch.with_detail("a neighbor has the same versions and different rows");
-        self.reject(Some(owner), error, &[]);
-        let stalled = self.sync.repair.take().filter(|repair| repair.owner == owner);
-        self.request_repair_page(owner, stalled.map(|repair| repair.transfer).unwrap_or_default());
+        cx.env.reject(Some(owner), error, &[]);
+        let stalled = self.repair.take().filter(|repair| repair.owner == owner);
+        self.request_repair_page(cx, owner, stalled.map(|repair| repair.transfer).unwrap_or_default());
     }
 
-    fn request_repair_page(&mut self, owner: NodeId, mut transfer: Transfer) {
-        self.send_routed(&[owner], Payload::SnapshotQuery(owner, transfer.request_page(self.now)));
-        self.sync.repair = Some(Repair { owner, requested_at: self.now, transfer });
+    fn request_repair_page(&mut self, cx: &mut Context<'_>, owner: NodeId, mut transfer: Transfer) {
+        self.send_routed(cx, &[owner], Payload::SnapshotQuery(owner, transfer.request_page(cx.env.now)));
+        self.repair = Some(Repair { owner, requested_at: cx.env.now, transfer });
     }
 
     /// Handles a validated reply with another owner's rows.
-    pub(super) fn handle_repair_reply(&mut self, source: NodeId, reply: &PageReply) {
+    pub(crate) fn handle_repair_reply(&mut self, cx: &mut Context<'_>, source: NodeId, reply: &PageReply) {
         let snapshot = reply.get_snapshot();
         let is_requested =
-            source == snapshot.owner && self.sync.repair.as_ref().is_some_and(|repair| repair.owner == source);
-        let Some(member) = self.members.get(source).filter(|member| is_requested && member.can_serve()) else { return };
+            source == snapshot.owner && self.repair.as_ref().is_some_and(|repair| repair.owner == source);
+        let Some(member) = cx.get_owner(source).filter(|member| is_requested && member.can_serve()) else { return };
         let (index, replica) = (member.index, &member.replica);
         let is_current = replica.epoch == snapshot.epoch && snapshot.versions.is_superset(&replica.versions);
         if !is_current || member.staged_bytes > 0 || member.quarantined.is_some() {
             return;
         }
-        let Some(mut transfer) = self.sync.repair.as_mut().map(|repair| std::mem::take(&mut repair.transfer)) else {
+        let Some(mut transfer) = self.repair.as_mut().map(|repair| std::mem::take(&mut repair.transfer)) else {
             return;
         };
         match reply {
             PageReply::Page(page) => {
                 // Entries that the replica has not seen come again with the last reply, which records their versions.
                 let compared = page.covered.difference(&page.covered.difference(&replica.versions));
-                if self.store.table.reserve(snapshot.sent.count_versions() as usize, snapshot.entries.len()).is_ok() {
-                    self.members[index].replica.overwrite_entries(&mut self.store, snapshot, &compared);
-                    self.store.table.commit();
-                    self.report_applied(index, []);
-                    if transfer.record_page(self.now, &compared) {
-                        self.request_repair_page(source, transfer);
-                    }
-                }
-            }
-            PageReply::Last(snapshot) => {
-                let new_versions = snapshot.versions.difference(&replica.versions);
-                if replica.has_seen_omitted_entries(snapshot, &Default::default())
-                    && self.admit_snapshot(index, snapshot, &Transfer::default())
+                if cx.replicas.repair_page(cx.env, index, snapshot, &compared)
+                    && transfer.record_page(cx.env.now, &compared)
                 {
-                    self.members[index].replica.overwrite(&mut self.store, snapshot);
-                    self.store.table.commit();
-                    self.report_applied(index, new_versions.get_ranges().iter().cloned());
-                    self.finish_merge(index);
+                    self.request_repair_page(cx, source, transfer);
                 }
             }
+            PageReply::Last(snapshot) => cx.replicas.finish_repair(cx.env, index, snapshot),
         }
     }
 }

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
+use super::{Context, Synchronizer};
 use crate::data::label::NodeId;
 use crate::event::Event;
-use crate::membership::member::Member;
-use crate::node::Node;
+use crate::replicas::OwnerState;
 use crate::timers::{Time, Timer, millis};
 use crate::wire::{Head, Payload, SurveyReport};
 
@@ -23,64 +23,36 @@ pub(super) struct PendingSurvey {
     due_at: Time,
 }
 
-impl Node {
-    /// Sets the text that this node returns in [`SurveyReport::description`].
-    pub fn set_description(&mut self, description: String) {
-        self.sync.description = description;
-    }
-
-    /// Asks every live member, this node included, to compare its table with this node's. Returns the survey's id.
-    ///
-    /// Answers arrive as [`Event::SurveyAnswer`] after about two seconds. A closed connection can lose a query or an
-    /// answer; see [`Self::repeat_survey`].
-    pub fn start_survey(&mut self, now: Time) -> u64 {
-        self.sync.last_nonce += 1;
-        let survey = self.sync.last_nonce;
-        let nodes = self.members.iter().filter(|member| member.is_alive()).map(|member| member.id).collect();
-        self.repeat_survey(now, survey, nodes);
-        survey
-    }
-
-    /// Sends the query of `survey` to `nodes`, with this node's current versions. A node answers each query that it gets.
-    pub fn repeat_survey(&mut self, now: Time, survey: u64, mut nodes: Vec<NodeId>) {
-        self.observe_time(now);
-        let heads: Vec<Head> = self.members.iter().filter(|member| member.can_serve()).map(Member::to_head).collect();
-        if let Some(index) = nodes.iter().position(|id| *id == self.id) {
-            nodes.remove(index);
-            self.handle_survey_query(self.id, survey, heads.clone());
-        }
-        self.send_routed(&nodes, Payload::SurveyQuery(survey, heads));
-    }
-
-    pub(super) fn handle_survey_query(&mut self, source: NodeId, survey: u64, heads: Vec<Head>) {
-        if self.sync.surveys.len() < MAX_PENDING_SURVEYS {
-            let due_at = self.now + COMPARISON_DELAY;
-            self.sync.surveys.push(PendingSurvey { source, survey, heads, due_at });
-            self.timers.schedule(Timer::Surveys, due_at);
+impl Synchronizer {
+    pub(crate) fn handle_survey_query(&mut self, cx: &mut Context<'_>, source: NodeId, survey: u64, heads: Vec<Head>) {
+        if self.surveys.len() < MAX_PENDING_SURVEYS {
+            let due_at = cx.env.now + COMPARISON_DELAY;
+            self.surveys.push(PendingSurvey { source, survey, heads, due_at });
+            cx.env.timers.schedule(Timer::Surveys, due_at);
         }
     }
 
-    pub(crate) fn answer_surveys(&mut self) {
-        let due_count = self.sync.surveys.partition_point(|survey| survey.due_at <= self.now);
-        for PendingSurvey { source, survey, heads, .. } in self.sync.surveys.drain(..due_count).collect::<Vec<_>>() {
-            let report = self.build_survey_report(&heads);
-            if source == self.id {
-                self.events.push_back(Event::SurveyAnswer { survey, node: source, report });
+    pub(crate) fn answer_surveys(&mut self, cx: &mut Context<'_>) {
+        let due_count = self.surveys.partition_point(|survey| survey.due_at <= cx.env.now);
+        for PendingSurvey { source, survey, heads, .. } in self.surveys.drain(..due_count).collect::<Vec<_>>() {
+            let report = self.build_survey_report(cx, &heads);
+            if source == cx.env.id {
+                cx.env.events.push_back(Event::SurveyAnswer { survey, node: source, report });
             } else {
-                self.send_routed(&[source], Payload::SurveyAnswer(survey, Box::new(report)));
+                self.send_routed(cx, &[source], Payload::SurveyAnswer(survey, Box::new(report)));
             }
         }
-        if let Some(next) = self.sync.surveys.first() {
-            self.timers.schedule(Timer::Surveys, next.due_at);
+        if let Some(next) = self.surveys.first() {
+            cx.env.timers.schedule(Timer::Surveys, next.due_at);
         }
     }
 
-    fn build_survey_report(&self, heads: &[Head]) -> SurveyReport {
-        let overdue = self.sync.fetches.iter().filter(|(_, fetch)| fetch.is_overdue(self.now));
-        let mut lagging_owners: Vec<NodeId> = overdue.map(|(index, _)| self.members[*index].id).collect();
+    fn build_survey_report(&self, cx: &Context<'_>, heads: &[Head]) -> SurveyReport {
+        let overdue = self.fetches.iter().filter(|(_, fetch)| fetch.is_overdue(cx.env.now));
+        let mut lagging_owners: Vec<NodeId> = overdue.map(|(index, _)| cx.replicas[*index].id).collect();
         let mut differing_owners = Vec::new();
         for head in heads {
-            match self.members.get(head.owner).map(|member| &member.replica) {
+            match cx.get_owner(head.owner).map(|member| &member.replica) {
                 Some(replica) if replica.get_coverage() == head.coverage && replica.digest != head.digest => {
                     differing_owners.push(head.owner);
                 }
@@ -92,14 +64,34 @@ impl Node {
         lagging_owners.dedup();
         lagging_owners.truncate(MAX_REPORTED_OWNERS);
         differing_owners.truncate(MAX_REPORTED_OWNERS);
-        let status = self.get_status();
+
         SurveyReport {
-            description: self.sync.description.clone(),
-            is_ready: status.is_fresh,
-            row_count: status.row_count as u64,
-            digest: status.digest,
+            description: self.description.clone(),
+            is_ready: cx.state.is_fresh(),
+            row_count: cx.replicas.get_table().get_total_row_count() as u64,
+            digest: cx.replicas.compute_digest(),
             lagging_owners,
             differing_owners,
         }
+    }
+
+    pub(crate) fn set_description(&mut self, description: String) {
+        self.description = description;
+    }
+
+    pub(crate) fn allocate_survey_id(&mut self) -> u64 {
+        self.last_nonce += 1;
+        self.last_nonce
+    }
+
+    /// Sends the query of `survey` to `nodes`, with this node's current versions.
+    pub(crate) fn send_survey(&mut self, cx: &mut Context<'_>, survey: u64, mut nodes: Vec<NodeId>) {
+        let heads: Vec<Head> =
+            cx.replicas.iter().filter(|member| member.can_serve()).map(OwnerState::to_head).collect();
+        if let Some(index) = nodes.iter().position(|id| *id == cx.env.id) {
+            nodes.remove(index);
+            self.handle_survey_query(cx, cx.env.id, survey, heads.clone());
+        }
+        self.send_routed(cx, &nodes, Payload::SurveyQuery(survey, heads));
     }
 }

@@ -3,7 +3,7 @@
 use zroute_table::MAX_OWNERS;
 
 use super::{FetchReply, Message, NOTICE_KIND, OwnerHead, Payload, Routed};
-use crate::budgets::count_encoded_bytes;
+use crate::encoding::count_encoded_bytes;
 use crate::rejection::{InputError, RejectionReason};
 
 /// The largest link record takes less than half of this.

@@ -173,6 +173,11 @@ impl Writer {
         self.topology.iter_owners(&self.heap)
     }
 
+    /// Returns the node name of an owner.
+    pub fn get_owner_name(&self, owner: OwnerIndex) -> &str {
+        self.topology.get_owner_name(&self.heap, owner)
+    }
+
     /// Returns a row, including uncommitted changes.
     pub fn get_row(&self, owner: OwnerIndex, id: &str) -> Option<Row<'_>> {
         self.rows.get_row(&self.heap, owner, id)

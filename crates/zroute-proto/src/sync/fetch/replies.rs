@@ -7,8 +7,8 @@ use zroute_table::OwnerIndex;
 use crate::data::label::NodeId;
 use crate::data::page::PageReply;
 use crate::network::ConnectionId;
-use crate::node::Node;
-use crate::sync::merge_queue::MergeOutcome;
+use crate::replicas::MergeOutcome;
+use crate::sync::{Context, Synchronizer};
 use crate::timers::{NEVER, Timer, millis};
 use crate::wire::FetchReply;
 
@@ -16,67 +16,95 @@ use crate::wire::FetchReply;
 const MAX_WAITS: u8 = 12;
 const WAIT_TIME: Duration = millis(700);
 
-impl Node {
-    pub(crate) fn handle_fetch_replies(&mut self, connection: ConnectionId, replies: Vec<(NodeId, FetchReply)>) {
+impl Synchronizer {
+    pub(crate) fn handle_fetch_replies(
+        &mut self,
+        cx: &mut Context<'_>,
+        connection: ConnectionId,
+        replies: Vec<(NodeId, FetchReply)>,
+    ) {
         for (owner, reply) in replies {
-            let index = self.members.get_index(owner).filter(|index| *index != self.own_index);
+            let index = cx.topology.get_index(owner).filter(|index| *index != cx.env.own_index);
             match (index, reply) {
                 (Some(index), FetchReply::Snapshot(snapshot)) if snapshot.owner == owner => {
-                    self.handle_fetched_entries(connection, index, PageReply::Last(snapshot))
+                    self.handle_fetched_entries(cx, connection, index, PageReply::Last(snapshot))
                 }
                 (Some(index), FetchReply::Page(page)) if page.snapshot.owner == owner => {
-                    self.handle_fetched_entries(connection, index, PageReply::Page(page))
+                    self.handle_fetched_entries(cx, connection, index, PageReply::Page(page))
                 }
-                (_, FetchReply::Snapshot(snapshot)) => self.acknowledge_snapshot(connection, &snapshot),
-                (_, FetchReply::Page(page)) => self.acknowledge_snapshot(connection, &page.snapshot),
-                (Some(index), reply) => self.handle_refusal(connection, index, &reply),
+                (_, FetchReply::Snapshot(snapshot)) => self.acknowledge_snapshot(cx, connection, &snapshot),
+                (_, FetchReply::Page(page)) => self.acknowledge_snapshot(cx, connection, &page.snapshot),
+                (Some(index), reply) => self.handle_refusal(cx, connection, index, &reply),
                 (None, _) => {}
             }
         }
     }
 
-    fn handle_fetched_entries(&mut self, connection: ConnectionId, index: OwnerIndex, reply: PageReply) {
-        if let Some(fetch) = self.sync.fetches.get_mut(&index).filter(|fetch| fetch.is_in_flight(connection)) {
+    fn handle_fetched_entries(
+        &mut self,
+        cx: &mut Context<'_>,
+        connection: ConnectionId,
+        index: OwnerIndex,
+        reply: PageReply,
+    ) {
+        if let Some(fetch) = self.fetches.get_mut(&index).filter(|fetch| fetch.is_in_flight(connection)) {
             (fetch.is_merging, fetch.due_at) = (true, NEVER);
-            return self.queue_reply(connection, index, reply);
+            return self.queue_reply(cx, connection, index, reply);
         }
-        self.acknowledge_snapshot(connection, reply.get_snapshot());
+        self.acknowledge_snapshot(cx, connection, reply.get_snapshot());
         // A whole snapshot that arrives after its request was sent elsewhere is as good as any.
         if let PageReply::Last(snapshot) = reply
-            && self.sync.transfers.get(index).is_none()
-            && self.admit_work(connection, self.estimate_scan_work(index))
+            && cx.replicas.get_transfer(index).is_none()
+            && cx.links.admit_work(cx.env, connection, cx.replicas.estimate_scan_work(index))
         {
-            self.merge_snapshot(connection, index, &snapshot);
+            match snapshot.validate() {
+                Ok(()) => _ = cx.replicas.merge_valid_snapshot(cx.env, index, &snapshot),
+                Err(error) => cx.links.reject_from_link(cx.env, connection, error, &snapshot.entries),
+            }
+            self.drain_replica_events(cx);
         }
     }
 
     /// Continues the fetch whose reply has been merged, kept or dropped.
-    pub(in crate::sync) fn complete_merge(&mut self, index: OwnerIndex, outcome: MergeOutcome) {
-        let Some(fetch) = self.sync.fetches.get_mut(&index) else { return };
-        (fetch.in_flight, fetch.is_merging, fetch.due_at) = (None, false, self.now);
-        if let Some(transfer) = self.sync.transfers.get(index) {
+    pub(in crate::sync) fn complete_merge(
+        &mut self,
+        cx: &mut Context<'_>,
+        connection: ConnectionId,
+        index: OwnerIndex,
+        outcome: MergeOutcome,
+    ) {
+        let Some(fetch) = self.fetches.get_mut(&index) else { return };
+        (fetch.in_flight, fetch.is_merging, fetch.due_at) = (None, false, cx.env.now);
+        if let Some(transfer) = cx.replicas.get_transfer(index) {
             // The fetch must outlast its transfer.
             fetch.target.extend(&transfer.basis);
-            fetch.trim_targets(&self.members[index].replica.versions);
+            fetch.trim_targets(&cx.replicas[index].replica.versions);
         }
         match outcome {
             MergeOutcome::Merged => {}
-            MergeOutcome::Refused => fetch.back_off(self.now),
-            MergeOutcome::Continued(connection) => {
+            MergeOutcome::Refused => fetch.back_off(cx.env.now),
+            MergeOutcome::Continued => {
                 (fetch.page_source, fetch.attempt_count, fetch.wait_count) = (Some(connection), 1, 0);
-                self.timers.schedule(Timer::Fetch, self.now);
+                cx.env.timers.schedule(Timer::Fetch, cx.env.now);
             }
         }
         let due_at = fetch.due_at;
-        self.schedule_fetch_pass(due_at);
+        self.schedule_fetch_pass(cx, due_at);
     }
 
     /// Handles a reply without a snapshot.
-    fn handle_refusal(&mut self, connection: ConnectionId, index: OwnerIndex, reply: &FetchReply) {
+    fn handle_refusal(
+        &mut self,
+        cx: &mut Context<'_>,
+        connection: ConnectionId,
+        index: OwnerIndex,
+        reply: &FetchReply,
+    ) {
         if let FetchReply::RequesterIsAhead(epoch) = reply {
-            self.mark_ahead(index, *epoch);
+            cx.replicas.mark_ahead(cx.env, index, *epoch);
+            self.drain_replica_events(cx);
         }
-        let Some(fetch) = self.sync.fetches.get_mut(&index).filter(|fetch| fetch.is_in_flight(connection)) else {
+        let Some(fetch) = self.fetches.get_mut(&index).filter(|fetch| fetch.is_in_flight(connection)) else {
             return;
         };
         fetch.in_flight = None;
@@ -90,13 +118,13 @@ impl Node {
                 // The next hop may be this node's own link to the other region, which would carry a second copy.
                 fetch.hint = Some(connection);
             }
-            (fetch.due_at, fetch.attempt_count, fetch.wait_count) = (self.now + WAIT_TIME, 1, fetch.wait_count + 1);
+            (fetch.due_at, fetch.attempt_count, fetch.wait_count) = (cx.env.now + WAIT_TIME, 1, fetch.wait_count + 1);
         } else if is_recheck {
-            fetch.due_at = self.now;
+            fetch.due_at = cx.env.now;
         } else {
-            fetch.back_off(self.now);
+            fetch.back_off(cx.env.now);
         }
         let due_at = fetch.due_at;
-        self.schedule_fetch_pass(due_at);
+        self.schedule_fetch_pass(cx, due_at);
     }
 }

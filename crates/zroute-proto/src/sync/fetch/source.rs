@@ -11,7 +11,7 @@ use zroute_table::OwnerIndex;
 use super::Fetch;
 use crate::link::Link;
 use crate::network::ConnectionId;
-use crate::node::Node;
+use crate::sync::{Context, Synchronizer};
 use crate::timers::millis;
 
 /// `InProgress` replies before a node that is no hub uses a cross-region link of its own, for which its hub may be waiting.
@@ -21,50 +21,56 @@ const HUB_LINK_WAIT: Duration = millis(1000);
 /// Up to this attempt, a request to another region directly follows a refusal within the region.
 const MAX_COORDINATED_ATTEMPT: u8 = 2;
 
-impl Node {
+impl Synchronizer {
     /// Returns whether this node should leave `fetch` to its parent, although `next_hop` leads out of the region.
     ///
     /// After a heal, the links that found the other side lead there too, beside those that the hubs fetch over.
-    fn should_defer_to_parent(&self, fetch: &Fetch, next_hop: ConnectionId) -> bool {
-        let link = &self.links[&next_hop];
-        let peer = link.peer.filter(|_| !self.peering.is_hub && !fetch.is_awaited_by_uplink && !link.is_in_region());
-        peer.and_then(|peer| self.members.get_index(peer.id)).is_some_and(|far| {
+    fn should_defer_to_parent(&self, cx: &Context<'_>, fetch: &Fetch, next_hop: ConnectionId) -> bool {
+        let link = &cx.links[next_hop];
+        let peer = link.peer.filter(|_| !cx.topology.is_hub() && !fetch.is_awaited_by_uplink && !link.is_in_region());
+        peer.and_then(|peer| cx.topology.get_index(peer.id)).is_some_and(|far| {
             (1..=MAX_PARENT_WAITS).contains(&fetch.wait_count)
-                || !self.graph.get_segments().is_selected_link(self.own_index.0.into(), far.0.into())
+                || !cx.topology.get_graph().get_segments().is_selected_link(cx.env.own_index.0.into(), far.0.into())
         })
     }
 
     /// Returns the link toward an owner. If it is unreachable, the first hub of its region is the likeliest holder.
-    fn find_owner_link(&self, index: OwnerIndex) -> Option<ConnectionId> {
-        let find_hub = || self.graph.ranked_members.get(usize::from(self.members[index].region.0))?.first();
-        let holder = if self.graph.is_reachable(index) { index } else { self.members.get_index(*find_hub()?)? };
-        self.find_working_link(self.graph.find_next_hop(holder)?)
+    fn find_owner_link(&self, cx: &Context<'_>, index: OwnerIndex) -> Option<ConnectionId> {
+        let find_hub = || cx.topology.get_graph().ranked_members.get(usize::from(cx.replicas[index].region.0))?.first();
+        let holder =
+            if cx.topology.get_graph().is_reachable(index) { index } else { cx.topology.get_index(*find_hub()?)? };
+        cx.links.find_working_link(cx.topology.get_graph().find_next_hop(holder)?)
     }
 
     /// Returns the link to the parent, or else to the lowest rank in the region, which for a hub is the other hub.
-    fn find_local_source(&self) -> Option<ConnectionId> {
-        let mut neighbors = self.adjacencies.keys().filter_map(|id| self.find_working_link(*id));
-        self.find_parent_link().or_else(|| neighbors.find(|connection| self.links[connection].is_in_region()))
+    fn find_local_source(&self, cx: &Context<'_>) -> Option<ConnectionId> {
+        let mut neighbors = cx.links.get_adjacencies().keys().filter_map(|id| cx.links.find_working_link(*id));
+        cx.links.find_parent_link().or_else(|| neighbors.find(|connection| cx.links[*connection].is_in_region()))
     }
 
     /// Returns whether `fetch` should wait for the hubs' links to the owner's region.
     ///
     /// After a heal, the first links are probes of any node. The hubs' own follow, and would carry a second copy.
-    pub(super) fn is_awaiting_hub_links(&self, index: OwnerIndex, fetch: &Fetch) -> bool {
-        self.now < fetch.started_at + HUB_LINK_WAIT
-            && self.graph.get_segments().has_only_unselected_links(index.0.into())
+    pub(super) fn is_awaiting_hub_links(&self, cx: &Context<'_>, index: OwnerIndex, fetch: &Fetch) -> bool {
+        cx.env.now < fetch.started_at + HUB_LINK_WAIT
+            && cx.topology.get_graph().get_segments().has_only_unselected_links(index.0.into())
     }
 
     /// Returns the link for the next request.
     ///
     /// Next hops change while links form after a heal, so the other hub may have begun to fetch since its last refusal.
-    pub(super) fn choose_source(&mut self, index: OwnerIndex, fetch: &mut Fetch) -> Option<ConnectionId> {
-        let source = self.find_preferred_source(index, fetch)?;
+    pub(super) fn choose_source(
+        &mut self,
+        cx: &mut Context<'_>,
+        index: OwnerIndex,
+        fetch: &mut Fetch,
+    ) -> Option<ConnectionId> {
+        let source = self.find_preferred_source(cx, index, fetch)?;
         let has_asked_region = std::mem::replace(&mut fetch.has_asked_region, fetch.attempt_count == 0);
         if !has_asked_region
             && (1..=MAX_COORDINATED_ATTEMPT).contains(&fetch.attempt_count)
-            && !self.links[&source].is_in_region()
-            && let Some(local) = self.find_local_source()
+            && !cx.links[source].is_in_region()
+            && let Some(local) = self.find_local_source(cx)
         {
             (fetch.has_asked_region, fetch.hint) = (true, fetch.hint.or(Some(source)));
             return Some(local);
@@ -72,30 +78,36 @@ impl Node {
         Some(source)
     }
 
-    fn find_preferred_source(&mut self, index: OwnerIndex, fetch: &mut Fetch) -> Option<ConnectionId> {
-        let next_hop = || self.find_owner_link(index);
+    fn find_preferred_source(
+        &mut self,
+        cx: &mut Context<'_>,
+        index: OwnerIndex,
+        fetch: &mut Fetch,
+    ) -> Option<ConnectionId> {
+        let next_hop = || self.find_owner_link(cx, index);
         let is_usable_hint = |hint: &mut ConnectionId| {
-            let is_far_hint_useful = fetch.attempt_count >= 2 || !self.graph.is_reachable(index);
-            self.links.get(hint).is_some_and(|link| link.is_working && (link.is_in_region() || is_far_hint_useful))
+            let is_far_hint_useful = fetch.attempt_count >= 2 || !cx.topology.get_graph().is_reachable(index);
+            cx.links.get(*hint).is_some_and(|link| link.is_working && (link.is_in_region() || is_far_hint_useful))
         };
         if let Some(hint) = fetch.hint.take_if(is_usable_hint) {
             return Some(hint);
         }
-        let parent = self.find_parent_link();
+        let parent = cx.links.find_parent_link();
         if fetch.attempt_count == 1
             && parent.is_some()
-            && next_hop().is_some_and(|hop| self.should_defer_to_parent(fetch, hop))
+            && next_hop().is_some_and(|hop| self.should_defer_to_parent(cx, fetch, hop))
         {
             return parent;
         }
         if fetch.attempt_count == 0 {
-            if let Some(local) = self.find_local_source() {
+            if let Some(local) = self.find_local_source(cx) {
                 return Some(local);
             }
             fetch.attempt_count = 1;
         }
         let is_random_turn = fetch.attempt_count >= 4 && fetch.attempt_count.is_multiple_of(2);
         let next_hop = if is_random_turn { None } else { next_hop() };
-        next_hop.or_else(|| self.list_working_links(|link: &Link| link.peer.is_some()).choose(&mut self.rng).copied())
+        next_hop
+            .or_else(|| cx.links.list_working_links(|link: &Link| link.peer.is_some()).choose(&mut cx.env.rng).copied())
     }
 }

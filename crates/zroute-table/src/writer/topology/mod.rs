@@ -133,12 +133,16 @@ impl Topology {
             let state = Some(self.load_state(heap, index)).filter(|state| state.0 != OwnerState::UNUSED.0)?;
             Some(OwnerInfo {
                 index,
-                node: decode_text(load_bytes(heap, get_name_slot(self.owner_table, owner))),
+                node: self.get_owner_name(heap, index),
                 region: RegionIndex(state.get_region()),
                 region_name: &self.regions[usize::from(state.get_region())].name,
                 visibility: state.get_visibility(),
             })
         })
+    }
+
+    pub(super) fn get_owner_name<'a>(&self, heap: &'a Heap, owner: OwnerIndex) -> &'a str {
+        decode_text(load_bytes(heap, get_name_slot(self.owner_table, owner.0.into())))
     }
 
     #[inline]

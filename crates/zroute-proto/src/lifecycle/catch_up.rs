@@ -1,0 +1,123 @@
+//! The wait for the other owners' rows, after a start or a long pause.
+
+use std::time::Duration;
+
+use super::{Context, Lifecycle, LifecycleEvent};
+use crate::replicas::{Confirmation, OwnerState};
+use crate::state::{LifecycleState, Liveness};
+use crate::timers::{Timer, millis};
+use crate::wire::Phase;
+
+/// A catch-up ends when no awaited owner has been confirmed for this long. The table then stays incomplete for the rest.
+const PROGRESS_TIMEOUT: Duration = millis(3000);
+/// Time for which a catch-up waits for the answers of owners that have working links. A frozen table, which is stale for
+/// all apps meanwhile, waits no longer for their rows either.
+const ANSWER_TIMEOUT: Duration = millis(8000);
+/// A node also waits for the owners that its link map shows as alive within this time, since the first map can be
+/// incomplete, and a region's paths to the others may have led through this node's previous links.
+const MAP_SETTLING_TIME: Duration = millis(3000);
+/// A node that has seen this many nodes join at once is part of a cold start.
+const COLD_START_JOINER_COUNT: usize = 16;
+/// Time that a node gives its disk to store the rows that it has recovered. A node with a failed disk still serves.
+const CHECKPOINT_WAIT: Duration = millis(3000);
+
+/// Its times are run times.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct CatchUp {
+    started_at: Duration,
+    /// The least number of awaited owners that have remained.
+    remaining_count: usize,
+    last_progress_at: Duration,
+}
+
+impl CatchUp {
+    /// Waits for the owners that may be alive now. Apart from [`MAP_SETTLING_TIME`], later ones do not prolong the wait.
+    fn begin(cx: &mut Context<'_>) -> Self {
+        cx.replicas.set_awaited(OwnerState::may_be_alive);
+        Self { started_at: cx.get_run_time(), remaining_count: usize::MAX, last_progress_at: cx.get_run_time() }
+    }
+}
+
+impl Lifecycle {
+    /// Starts a catch-up, because the neighbors have withdrawn this node during a pause.
+    pub(crate) fn handle_long_pause(&mut self, cx: &mut Context<'_>) {
+        if self.state.is_fresh() {
+            self.state = LifecycleState::Stale;
+        }
+        if self.state.get_phase() == Phase::Ready {
+            cx.replicas.freeze_visibility();
+        }
+        for index in cx.replicas.list_indexes() {
+            if index != cx.env.own_index && cx.replicas[index].is_alive() {
+                cx.replicas.require_confirmation(cx.env, index, cx.env.now);
+            }
+        }
+        self.catch_up = (self.state.get_phase() != Phase::Joining).then(|| CatchUp::begin(cx));
+        cx.env.timers.schedule(Timer::Startup, cx.env.now);
+    }
+
+    /// Adds the owners that the node has found since `started_at`. Returns whether it should wait for more.
+    fn extend_catch_up(&self, cx: &mut Context<'_>, started_at: Duration) -> bool {
+        if cx.get_run_time() >= started_at + MAP_SETTLING_TIME {
+            return false;
+        }
+        cx.replicas.set_awaited(|member| member.is_awaited || (member.is_established && member.is_alive()));
+        // A new member counts as dead, with its neighbor's time since death, until a path leads to it.
+        let may_be_new = |member: &OwnerState| {
+            member.is_established
+                && !member.is_awaited
+                && cx.detector.get_dead_time(cx.env.now, member.index).is_some_and(|time| time < MAP_SETTLING_TIME)
+        };
+        // In a cold start every map is unsettled, and no proxy has routes to lose.
+        let is_cold_start = cx.topology.get_peak_joiner_count() >= COLD_START_JOINER_COUNT;
+        (self.awaits_entries || cx.replicas.iter().any(may_be_new)) && (self.is_restart(cx.replicas) || !is_cold_start)
+    }
+
+    /// Takes the steps from [`LifecycleState::CatchingUp`] or [`LifecycleState::Stale`] that are due.
+    ///
+    /// `has_unsaved_rows` tells whether the node has recovered rows that are not yet on disk.
+    pub(crate) fn advance_catch_up(&mut self, cx: &mut Context<'_>, has_unsaved_rows: bool) -> Vec<LifecycleEvent> {
+        let (run_time, graph) = (cx.get_run_time(), cx.topology.get_graph());
+        let publication = (self.state == LifecycleState::CatchingUp).then_some(LifecycleEvent::Published);
+        if publication.is_some()
+            && has_unsaved_rows
+            && run_time < *self.checkpoint_awaited_at.get_or_insert(run_time) + CHECKPOINT_WAIT
+        {
+            return Vec::new();
+        }
+        let expects_peers = self.stored_alive_count.is_some_and(|alive_count| alive_count > 1)
+            || cx.replicas.iter().any(|member| member.liveness == Liveness::Unverified);
+        if self.catch_up.is_none() && expects_peers && graph.count_reachable() == 1 {
+            // Known members are out of reach, so the node accepts writes and serves lookups only as stale.
+            self.state = LifecycleState::Stale;
+            return Vec::from_iter(publication);
+        }
+        let mut catch_up = self.catch_up.take().unwrap_or_else(|| CatchUp::begin(cx));
+        let is_map_unsettled = self.extend_catch_up(cx, catch_up.started_at);
+        let is_remaining = |member: &&OwnerState| {
+            member.is_awaited && member.may_be_alive() && !member.is_muted && !member.is_current()
+        };
+        let remaining_count = cx.replicas.iter().filter(is_remaining).count();
+        if remaining_count < catch_up.remaining_count {
+            (catch_up.remaining_count, catch_up.last_progress_at) = (remaining_count, run_time);
+        }
+        let is_complete = remaining_count == 0 && !is_map_unsettled && cx.topology.get_regions().is_measured(graph);
+        let is_answer_due = |member: &OwnerState| {
+            member.confirmation == Confirmation::Asking && member.is_established && graph.has_working_path(member.index)
+        };
+        let is_progressing = run_time < catch_up.last_progress_at + PROGRESS_TIMEOUT;
+        let should_wait = if run_time < catch_up.started_at + ANSWER_TIMEOUT {
+            is_progressing || cx.replicas.iter().filter(is_remaining).any(is_answer_due)
+        } else {
+            let is_fetched = |member: &OwnerState| matches!(member.confirmation, Confirmation::Answered { .. });
+            is_progressing && !cx.replicas.is_frozen() && cx.replicas.iter().filter(is_remaining).all(is_fetched)
+        };
+        if !is_complete && should_wait {
+            self.catch_up = Some(catch_up);
+            return Vec::new();
+        }
+        self.state = LifecycleState::Fresh;
+        cx.replicas.unfreeze_visibility(cx.env);
+        [LifecycleEvent::CaughtUp].into_iter().chain(publication).collect()
+    }
+}

@@ -1,0 +1,199 @@
+//! [`Lifecycle`]: the path from a start, or from a long pause, to a fresh table.
+//!
+//! A node cannot tell whether its disk is current, so every start takes the same steps: fetch the link map and check
+//! that the name is free, recover own rows, open an epoch, catch up with every live owner, publish the table.
+
+mod catch_up;
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use self::catch_up::CatchUp;
+use crate::config::{Config, Contacts};
+use crate::detector::FailureDetector;
+use crate::environment::Environment;
+use crate::event::Event;
+use crate::replicas::ReplicaStore;
+use crate::state::LifecycleState;
+use crate::timers::{Timer, millis};
+use crate::topology::Topology;
+use crate::wire::{LinkRecord, MapEntry, Phase};
+
+const CHECK_INTERVAL: Duration = millis(50);
+/// A node with stored state goes on after this long without a fleet, or with only a part of it.
+const FLEET_TIMEOUT: Duration = millis(10_000);
+/// A node that has heard for this long that its name is alive at another address refuses to start. A dead one is gone.
+const NAME_CONFLICT_TIMEOUT: Duration = millis(12_000);
+/// A bootstrap node with an empty disk gives its seeds this long to show that the cluster exists.
+const BOOTSTRAP_WAIT: Duration = millis(3000);
+/// Time for which a node prefers a ready neighbor, which holds its rows, to one that is itself catching up.
+const READY_NEIGHBOR_WAIT: Duration = millis(1500);
+
+/// Peers' reports that this node's name is alive at another address.
+#[derive(Clone, Copy, Debug)]
+struct NameConflict {
+    address: SocketAddr,
+    /// The run times of the first and the last report.
+    first_reported_at: Duration,
+    last_reported_at: Duration,
+}
+
+/// What the lifecycle uses.
+pub(crate) struct Context<'a> {
+    pub env: &'a mut Environment,
+    pub topology: &'a Topology,
+    pub detector: &'a FailureDetector,
+    pub replicas: &'a mut ReplicaStore,
+}
+
+impl Context<'_> {
+    fn get_run_time(&self) -> Duration {
+        self.detector.get_clock().get_run_time(self.env.now)
+    }
+}
+
+/// A step that the other components must follow.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum LifecycleEvent {
+    /// The node has checked its name.
+    Joined,
+    /// It has checked its disk, and opens its first epoch.
+    Established,
+    /// It has caught up, and its table is no longer frozen.
+    CaughtUp,
+    /// It publishes its table, which happens once.
+    Published,
+}
+
+#[derive(Debug)]
+pub(crate) struct Lifecycle {
+    state: LifecycleState,
+    name_conflict: Option<NameConflict>,
+    /// A peer has held a link record of an earlier process with this node's name.
+    has_predecessor: bool,
+    /// Live members at the last run, or `None` for an empty disk.
+    stored_alive_count: Option<usize>,
+    /// The most advanced phase among the neighbors whose link map and heads this node has received.
+    best_neighbor_phase: Option<Phase>,
+    catch_up: Option<CatchUp>,
+    /// The run time at which the node began to wait for its first checkpoint.
+    checkpoint_awaited_at: Option<Duration>,
+    /// This node has asked for the entry of an unknown member, and no entries have arrived since.
+    awaits_entries: bool,
+}
+
+impl Lifecycle {
+    pub(crate) fn new(config: &Config, has_log: bool, contacts: Option<&Contacts>) -> Self {
+        let stored_alive_count = match contacts {
+            Some(contacts) => Some(contacts.alive_count.max(1 + contacts.neighbors.len().min(1))),
+            None => has_log.then_some(if config.bootstrap { 1 } else { 2 }),
+        };
+        Self {
+            state: LifecycleState::CheckingName,
+            name_conflict: None,
+            has_predecessor: false,
+            stored_alive_count,
+            best_neighbor_phase: None,
+            catch_up: None,
+            checkpoint_awaited_at: None,
+            awaits_entries: false,
+        }
+    }
+
+    pub(crate) fn get_state(&self) -> LifecycleState {
+        self.state
+    }
+
+    pub(crate) fn set_awaits_entries(&mut self, awaits_entries: bool) {
+        self.awaits_entries = awaits_entries;
+    }
+
+    /// Returns whether the disk, the table or a peer shows that an earlier process has had this node's name.
+    pub(crate) fn is_restart(&self, replicas: &ReplicaStore) -> bool {
+        self.stored_alive_count.is_some() || replicas.get_previous_incarnation().is_some() || self.has_predecessor
+    }
+
+    /// Records that a neighbor in `phase` has sent its link map and heads.
+    pub(crate) fn record_map_sync(&mut self, env: &mut Environment, phase: Phase) {
+        if self.state.get_phase() == Phase::Joining {
+            self.best_neighbor_phase = self.best_neighbor_phase.max(Some(phase));
+            env.timers.schedule(Timer::Startup, env.now);
+        }
+    }
+
+    /// Records a peer's link map entry under this node's name.
+    pub(crate) fn observe_own_entry(&mut self, cx: &Context<'_>, entry: &MapEntry) {
+        let LinkRecord { address, incarnation, .. } = entry.record;
+        self.has_predecessor |= incarnation != cx.env.incarnation;
+        if !self.state.is_joined() && address != cx.env.config.advertise_address {
+            let has_ended = entry.dead_for_ms.is_some() || cx.replicas.get_previous_incarnation() == Some(incarnation);
+            let last_reported_at = cx.get_run_time();
+            let first_reported_at = self.name_conflict.map_or(last_reported_at, |conflict| conflict.first_reported_at);
+            self.name_conflict = (!has_ended).then_some(NameConflict { address, first_reported_at, last_reported_at });
+        }
+    }
+
+    /// Ends the node, because its name is alive at `address`.
+    pub(crate) fn fence(&mut self, env: &mut Environment, address: SocketAddr) {
+        self.state = LifecycleState::Fenced { phase: self.state.get_phase(), is_joined: self.state.is_joined() };
+        let node = &env.config.node;
+        env.events.push_back(Event::Fenced(format!("another live agent has the node name {node:?}, at {address}")));
+    }
+
+    /// Schedules the next step, unless the table is fresh.
+    pub(crate) fn schedule_check(&self, env: &mut Environment) {
+        if !self.state.is_fresh() {
+            env.timers.schedule(Timer::Startup, env.now + CHECK_INTERVAL);
+        }
+    }
+
+    fn can_start_alone(&self, cx: &Context<'_>) -> bool {
+        let (config, run_time) = (&cx.env.config, cx.get_run_time());
+        let has_seeds = config.seeds.iter().any(|seed| *seed != config.advertise_address);
+        // A long pause ends all connections, so the wait begins again.
+        let has_waited_for_seeds =
+            !has_seeds || run_time.min(cx.env.now - cx.detector.get_clock().get_resume_time()) >= BOOTSTRAP_WAIT;
+        match self.stored_alive_count {
+            Some(1) => has_waited_for_seeds,
+            Some(_) => run_time >= FLEET_TIMEOUT,
+            None => config.bootstrap && has_waited_for_seeds,
+        }
+    }
+
+    /// Takes the step from [`LifecycleState::CheckingName`] if it is due.
+    pub(crate) fn check_name(&mut self, cx: &mut Context<'_>) -> Option<LifecycleEvent> {
+        // A node that is cut off learns nothing more. If the other process lives, one of the two exits after the heal.
+        self.name_conflict.take_if(|conflict| cx.get_run_time() >= conflict.last_reported_at + FLEET_TIMEOUT);
+        if let Some(conflict) = self.name_conflict {
+            if conflict.last_reported_at >= conflict.first_reported_at + NAME_CONFLICT_TIMEOUT {
+                self.fence(cx.env, conflict.address);
+            }
+            return None;
+        }
+        (self.can_start_alone(cx) || self.best_neighbor_phase.is_some()).then(|| {
+            self.state = LifecycleState::Recovering;
+            LifecycleEvent::Joined
+        })
+    }
+
+    /// Takes the step from [`LifecycleState::Recovering`] if it is due. No peer may be known to be ahead of the disk.
+    pub(crate) fn finish_recovery(&mut self, cx: &mut Context<'_>) -> Option<LifecycleEvent> {
+        let reachable_count = cx.topology.get_graph().count_reachable();
+        let has_whole_map = match self.best_neighbor_phase {
+            Some(Phase::Ready) => true,
+            Some(Phase::CatchingUp) if cx.get_run_time() >= READY_NEIGHBOR_WAIT => true,
+            // After a restart of the whole fleet, nobody is ahead of anybody else.
+            Some(_) => self.stored_alive_count.is_some_and(|alive_count| reachable_count >= alive_count),
+            None => false,
+        };
+        (self.can_start_alone(cx) || (has_whole_map && reachable_count > 1)).then(|| {
+            self.state = LifecycleState::CatchingUp;
+            // Only a neighbor that has finished its own start can say that the name is new.
+            let is_name_checked = self.best_neighbor_phase.is_none_or(|phase| phase == Phase::Ready);
+            if is_name_checked && !self.is_restart(cx.replicas) {
+                cx.replicas.mark_history_complete();
+            }
+            LifecycleEvent::Established
+        })
+    }
+}

@@ -1,0 +1,177 @@
+//! The state of one connection and of one adjacency. Other components only read them.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use super::fragments::Reassembly;
+use super::messages::LinkBudgets;
+use super::repair::{LiveReceiver, LiveSender};
+use crate::data::label::NodeId;
+use crate::network::ConnectionId;
+use crate::timers::{Time, millis};
+
+/// What the topology has decided for a link to another region.
+#[derive(Debug, Default)]
+pub(crate) struct CrossRole {
+    /// Other segments whose items this link relays, in ascending order.
+    pub relayed_segments: Vec<u16>,
+    /// This is the one link from this segment to the peer's that carries the bulk class.
+    pub carries_bulk: bool,
+    /// Two other links join the same segments, so this one carries no flooded items.
+    pub is_spare: bool,
+    /// No other link joins the same segments, as between two regions of one server each.
+    pub is_sole: bool,
+}
+
+/// Where a neighbor stands relative to this node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Direction {
+    /// Same region, lower rank.
+    Up,
+    /// Same region, higher rank.
+    Down,
+    /// Another region.
+    Across,
+}
+
+/// The content of a neighbor's last hello.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Peer {
+    pub id: NodeId,
+    pub direction: Direction,
+    pub incarnation: u64,
+    pub(super) nonce: u32,
+    pub root: NodeId,
+    pub is_subscribed: bool,
+    pub needs_bulk: bool,
+    pub is_forwarding: bool,
+    pub is_joined: bool,
+    pub needs_link: bool,
+    pub needs_redundancy: bool,
+}
+
+/// This node's request for all of an uplink's items.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Subscription {
+    /// Items from this time on are needed.
+    pub replay_from: Time,
+    /// The subscription is kept at least this long, so that an unsteady parent does not cause a replay each time.
+    pub keep_until: Time,
+}
+
+/// The minimum of the recent round-trip times, which excludes queueing.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct RttFilter {
+    previous_min: Option<Duration>,
+    current_min: Option<Duration>,
+    sample_count: u8,
+}
+
+impl RttFilter {
+    const WINDOW_SAMPLES: u8 = 32;
+
+    pub(super) fn add_sample(&mut self, rtt: Duration) {
+        self.current_min = Some(self.current_min.map_or(rtt, |current| current.min(rtt)));
+        self.sample_count += 1;
+        if self.sample_count == Self::WINDOW_SAMPLES {
+            *self = Self { previous_min: self.current_min, ..Self::default() };
+        }
+    }
+
+    pub(crate) fn get(&self) -> Duration {
+        self.previous_min.into_iter().chain(self.current_min).min().unwrap_or(millis(100))
+    }
+}
+
+/// The state of one connection.
+#[derive(Debug)]
+pub(crate) struct Link {
+    /// `None` until the first hello.
+    pub peer: Option<Peer>,
+    /// Hellos have passed in both directions within the silence timeout.
+    pub is_working: bool,
+    pub(super) sender: LiveSender,
+    pub(super) receiver: LiveReceiver,
+    pub(super) reassembly: Reassembly,
+    pub subscription: Option<Subscription>,
+    /// This is the one uplink from which the node receives the bulk class.
+    pub is_bulk_parent: bool,
+    /// Last datagram of any kind.
+    pub last_heard_at: Time,
+    /// When the datagram that must follow the last `Data` or subscription is overdue.
+    pub(super) overdue_at: Option<Time>,
+    pub role: CrossRole,
+    pub rtt: RttFilter,
+    pub opened_at: Time,
+    pub dialed_address: Option<SocketAddr>,
+    pub(super) nonce: u32,
+    /// `sent_at_us` of the last hello received, and its arrival time.
+    pub(super) last_hello: Option<(u64, Time)>,
+    /// Arrival of the last hello that showed that the peer hears this node.
+    pub(super) confirmed_at: Option<Time>,
+    pub(super) hello_sent_at: Time,
+    pub(super) hello_due_at: Time,
+    /// Since when this node has not needed the link.
+    pub(super) unneeded_since: Option<Time>,
+
+    pub(super) budgets: LinkBudgets,
+}
+
+impl Link {
+    pub(super) fn new(now: Time, dialed_address: Option<SocketAddr>, nonce: u32) -> Self {
+        Self {
+            peer: None,
+            is_working: false,
+            sender: LiveSender::new(),
+            receiver: LiveReceiver::default(),
+            reassembly: Reassembly::default(),
+            subscription: None,
+            is_bulk_parent: false,
+            last_heard_at: now,
+            overdue_at: None,
+            role: CrossRole::default(),
+            rtt: RttFilter::default(),
+            opened_at: now,
+            dialed_address,
+            nonce,
+            last_hello: None,
+            confirmed_at: None,
+            hello_sent_at: Time::ZERO,
+            hello_due_at: now,
+            unneeded_since: None,
+
+            budgets: LinkBudgets::default(),
+        }
+    }
+
+    pub(crate) fn get_direction(&self) -> Option<Direction> {
+        self.peer.map(|peer| peer.direction)
+    }
+
+    /// Returns the number of full datagrams that wait for the next flush.
+    pub(crate) fn count_waiting_datagrams(&self) -> u64 {
+        self.sender.count_waiting_datagrams()
+    }
+
+    pub(crate) fn is_in_region(&self) -> bool {
+        matches!(self.get_direction(), Some(Direction::Up | Direction::Down))
+    }
+
+    /// Sends a hello soon, since a field has changed. Returns when.
+    pub(super) fn request_hello(&mut self, min_interval: Duration) -> Time {
+        self.hello_due_at = self.hello_due_at.min(self.hello_sent_at + min_interval);
+        self.hello_due_at
+    }
+}
+
+/// A neighbor as listed in this node's link record.
+///
+/// It is withdrawn after silence, not when its connection closes, so that an agent's restart unroutes nothing.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Adjacency {
+    pub connection: Option<ConnectionId>,
+    pub confirmed_at: Time,
+    /// The published round-trip time, which follows the measured one with hysteresis. 0 within the region.
+    pub rtt_ms: u16,
+    pub is_selected: bool,
+}

@@ -1,0 +1,154 @@
+//! The live class on each link: queued items, their batches, and the detection of loss.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::LinkSet;
+use super::connection::{Direction, Link};
+use super::fragments::FRAGMENT_KIND;
+use crate::config::Redundancy;
+use crate::data::version_set::VersionSet;
+use crate::environment::Environment;
+use crate::limits::VERSION_LIMIT;
+use crate::network::{ConnectionId, Network};
+use crate::timers::{Time, Timer, millis};
+
+/// Silence after which a tail follows data within a region. It is below the receiver's overdue timeout.
+const REGION_TAIL_DELAY: Duration = millis(36);
+/// The same across regions, where the pair's second link covers most loss.
+const CROSS_TAIL_DELAY: Duration = millis(100);
+/// Weight of one datagram in the average of cross-region loss.
+const LOSS_SAMPLE_WEIGHT: f32 = 1.0 / 512.0;
+/// Redundancy starts above the first share of lost datagrams and ends below the second. With two copies, a datagram
+/// counts as lost only if both are, so the second is about the square of a loss rate.
+const LOSSY_THRESHOLDS: (f32, f32) = (0.025, 0.000_05);
+
+pub(crate) fn get_flush_timer(direction: Direction) -> Timer {
+    match direction {
+        Direction::Up => Timer::FlushUp,
+        Direction::Down => Timer::FlushDown,
+        Direction::Across => Timer::FlushAcross,
+    }
+}
+
+impl LinkSet {
+    /// Records the arrival of a `Data` datagram. Returns whether it is new.
+    pub(crate) fn accept_data(&mut self, env: &mut Environment, connection: ConnectionId, sequence: u64) -> bool {
+        self.observe_data_end(env, connection, sequence);
+        let Some(link) = self.links.get_mut(&connection) else { return false };
+        env.timers.schedule(Timer::Links, link.expect_next_datagram(env.now));
+        let is_new = link.receiver.accept(sequence);
+        if is_new && link.get_direction() == Some(Direction::Across) {
+            self.record_loss_sample(0.0);
+        }
+        is_new
+    }
+
+    /// Returns `item` if it is whole, and if it is a fragment, the item that it completes.
+    pub(crate) fn reassemble_item(
+        &mut self,
+        env: &mut Environment,
+        connection: ConnectionId,
+        item: Bytes,
+    ) -> Option<Bytes> {
+        if item.first() != Some(&FRAGMENT_KIND) {
+            return Some(item);
+        }
+        let result = self.links.get_mut(&connection)?.reassembly.add_fragment(&item);
+        result.map_err(|error| self.reject_from_link(env, connection, error, &item)).ok()?
+    }
+
+    pub(crate) fn handle_tail(&mut self, env: &mut Environment, connection: ConnectionId, next_sequence: u64) {
+        self.observe_data_end(env, connection, next_sequence);
+        if let Some(link) = self.links.get_mut(&connection) {
+            (link.last_heard_at, link.overdue_at) = (env.now, None);
+        }
+    }
+
+    pub(crate) fn handle_nack(&mut self, env: &mut Environment, connection: ConnectionId, sequences: &VersionSet) {
+        if let Some(link) = self.links.get_mut(&connection) {
+            link.sender.handle_nack(sequences);
+            env.timers.schedule(Timer::Links, env.now);
+        }
+    }
+
+    /// Records that the neighbor has sent every datagram below `end`.
+    pub(super) fn observe_data_end(&mut self, env: &mut Environment, connection: ConnectionId, end: u64) {
+        let Some(link) = self.links.get_mut(&connection) else { return };
+        let missing_count = link.receiver.observe_end(env.now, end.min(VERSION_LIMIT - 1));
+        if missing_count > 0 {
+            env.timers.schedule(Timer::Links, env.now);
+            // A long gap is an outage, which a second copy would not have survived, so a gap is one sample.
+            if link.get_direction() == Some(Direction::Across) {
+                self.record_loss_sample(1.0);
+            }
+        }
+    }
+
+    fn record_loss_sample(&mut self, sample: f32) {
+        self.cross_region_loss += (sample - self.cross_region_loss) * LOSS_SAMPLE_WEIGHT;
+        let threshold = if self.is_lossy { LOSSY_THRESHOLDS.1 } else { LOSSY_THRESHOLDS.0 };
+        self.is_lossy = self.cross_region_loss > threshold;
+    }
+
+    /// A sole link has no second link to hide its losses, so it carries the second copy itself.
+    pub(super) fn needs_redundancy(&self, env: &Environment, is_sole_link: bool) -> bool {
+        match env.config.tuning.redundancy {
+            Redundancy::Adaptive => is_sole_link || self.is_lossy,
+            Redundancy::Never => false,
+            Redundancy::Always => true,
+        }
+    }
+
+    /// Adds `item` to the next batch of each link that `is_target` selects, and then passes that link to `on_queued`.
+    pub(crate) fn queue_item(
+        &mut self,
+        now: Time,
+        item: &[u8],
+        mut is_target: impl FnMut(ConnectionId, &Link) -> bool,
+        mut on_queued: impl FnMut(Direction, &Link),
+    ) {
+        for (&connection, link) in &mut self.links {
+            if let Some(direction) = link.get_direction()
+                && is_target(connection, link)
+            {
+                link.sender.push_item(now, item);
+                on_queued(direction, link);
+            }
+        }
+    }
+
+    /// Sends `items` on one link with the next flush.
+    pub(crate) fn replay_items<'a>(
+        &mut self,
+        env: &mut Environment,
+        connection: ConnectionId,
+        items: impl Iterator<Item = &'a Bytes>,
+    ) {
+        let Some(link) = self.links.get_mut(&connection) else { return };
+        let Some(direction) = link.get_direction() else { return };
+        for item in items {
+            link.sender.push_item(env.now, item);
+            env.timers.schedule(get_flush_timer(direction), env.now);
+        }
+    }
+
+    /// Sends the batches that are due, and any other queued datagrams.
+    pub(crate) fn flush_live_items(&mut self, env: &mut Environment, network: &mut dyn Network) {
+        for direction in [Direction::Across, Direction::Up, Direction::Down] {
+            if !env.timers.take_due(get_flush_timer(direction), env.now) {
+                continue;
+            }
+            let tail_delay = if direction == Direction::Across { CROSS_TAIL_DELAY } else { REGION_TAIL_DELAY };
+            for (&connection, link) in &mut self.links {
+                if let Some(peer) = link.peer.filter(|peer| peer.direction == direction) {
+                    let send = |datagram: &[u8]| network.send_datagram(connection, datagram);
+                    link.sender.flush(env.now, tail_delay, peer.needs_redundancy, send);
+                    env.timers.schedule(Timer::Links, link.sender.get_deadline());
+                }
+            }
+        }
+        network.flush();
+    }
+}

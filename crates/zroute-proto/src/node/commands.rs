@@ -1,0 +1,103 @@
+//! The dispatch of what the driver asks for.
+
+use std::net::SocketAddr;
+
+use super::Node;
+use crate::data::health::CheckFailure;
+use crate::data::label::NodeId;
+use crate::event::{DiskError, Write, WriteId};
+use crate::timers::Time;
+use crate::topology::RecordInterner;
+use crate::wire::Notice;
+use crate::writer::CheckUpdate;
+
+/// Why a member was not removed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum RemoveError {
+    /// No member has the name.
+    #[error("no member has that name")]
+    Unknown,
+    /// No node can delete a live owner's rows.
+    #[error("the member is alive; stop its agent first")]
+    Alive,
+}
+
+impl Node {
+    /// Submits a write. [`Event::WriteDone`] reports its outcome. Writes take effect in the order submitted.
+    pub fn submit_write(&mut self, now: Time, id: WriteId, write: Write) {
+        self.observe_time(now);
+        self.with_writer(|writer, cx| writer.submit_write(cx, id, write));
+    }
+
+    /// Reports the outcome of the outstanding [`Event::WriteLog`].
+    pub fn handle_log_result(&mut self, now: Time, result: Result<(), DiskError>) {
+        self.observe_time(now);
+        self.with_writer(|writer, cx| writer.handle_log_result(cx, result));
+        self.dispatch_events();
+    }
+
+    /// Returns the checks to start and to stop, in order.
+    pub fn take_check_updates(&mut self) -> Vec<CheckUpdate> {
+        self.writer.take_check_updates()
+    }
+
+    /// Reports that the result of a [`CheckTask`](crate::CheckTask) has changed. `None` means that it passes.
+    pub fn handle_check_result(&mut self, now: Time, id: &str, generation: u64, failure: Option<CheckFailure>) {
+        self.observe_time(now);
+        self.with_writer(|writer, cx| writer.handle_check_result(cx, id, generation, failure));
+    }
+
+    /// Replaces the seed addresses, for example after their names were resolved again.
+    pub fn set_seeds(&mut self, seeds: Vec<SocketAddr>) {
+        self.env.config.seeds = seeds;
+    }
+
+    /// Lets the nodes of one process, as in a large simulation, share the memory of their link maps.
+    pub fn set_record_interner(&mut self, interner: RecordInterner) {
+        self.topology.set_record_interner(interner);
+    }
+
+    /// Sets the text that this node returns in [`SurveyReport::description`].
+    pub fn set_description(&mut self, description: String) {
+        self.sync.set_description(description);
+    }
+
+    /// Asks every live member, this node included, to compare its table with this node's. Returns the survey's id.
+    ///
+    /// Answers arrive as [`Event::SurveyAnswer`] after about two seconds. A closed connection can lose a query or an
+    /// answer; see [`Self::repeat_survey`].
+    pub fn start_survey(&mut self, now: Time) -> u64 {
+        let survey = self.sync.allocate_survey_id();
+        let nodes = self.replicas.iter().filter(|member| member.is_alive()).map(|member| member.id).collect();
+        self.repeat_survey(now, survey, nodes);
+        survey
+    }
+
+    /// Sends the query of `survey` to `nodes`, with this node's current versions. A node answers each query that it gets.
+    pub fn repeat_survey(&mut self, now: Time, survey: u64, nodes: Vec<NodeId>) {
+        self.observe_time(now);
+        self.with_sync(|sync, cx| sync.send_survey(cx, survey, nodes));
+    }
+
+    /// Makes this node ignore another owner's changes and stop routing to it, or undoes that.
+    ///
+    /// The node still forwards the owner's valid changes. The name need not be a member yet. A node cannot mute itself.
+    pub fn set_muted(&mut self, node: &str, is_muted: bool) {
+        let id = NodeId::from_name(node);
+        self.replicas.set_muted(&mut self.env, id, self.topology.get_index(id), is_muted);
+        self.dispatch_events();
+    }
+
+    /// Ends a dead member's retention period on every node. The member rejoins as usual if its agent runs again.
+    pub fn remove_member(&mut self, now: Time, node: &str) -> Result<(), RemoveError> {
+        self.observe_time(now);
+        let index = self.topology.get_index(NodeId::from_name(node)).ok_or(RemoveError::Unknown)?;
+        let dead_for = self.detector.get_dead_time(self.env.now, index).ok_or(RemoveError::Alive)?;
+        self.topology.mark_removed(index);
+        let notice = Notice::Record { origin: self.env.id, entry: self.topology[index].to_map_entry(Some(dead_for)) };
+        self.flood_notice(&notice, self.env.id, None);
+        self.update_topology();
+        self.dispatch_events();
+        Ok(())
+    }
+}

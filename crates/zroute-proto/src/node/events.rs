@@ -1,0 +1,118 @@
+//! The dispatch of the components' events.
+
+use super::Node;
+use crate::data::label::NodeId;
+use crate::environment::RejectedInput;
+use crate::event::{Event, Rejection};
+use crate::lifecycle::LifecycleEvent;
+use crate::link::{Link, LinkEvent};
+use crate::network::ConnectionId;
+use crate::rate_limiter::Rate;
+use crate::timers::Timer;
+use crate::topology::{RelayAdded, Topology};
+use crate::wire::{Notice, Payload};
+use crate::writer::{LocalWriter, WriterEvent};
+
+/// Reported rejections of one source and reason. Further ones are only counted.
+const REJECTION_RATE: Rate = Rate { per_second: 100, burst: 1000 };
+
+impl Node {
+    /// Dispatches events until no component has any.
+    pub(super) fn dispatch_events(&mut self) {
+        loop {
+            if let Some(event) = self.links.poll_event() {
+                self.dispatch_link_event(event);
+            } else if let Some(event) = self.replicas.poll_event() {
+                self.with_sync(|sync, cx| sync.handle_replica_event(cx, event));
+            } else if let Some(event) = self.writer.poll_event() {
+                self.dispatch_writer_event(event);
+            } else if let Some(rejected) = self.env.rejections.pop_front() {
+                self.report_rejection(rejected);
+            } else {
+                return;
+            }
+        }
+    }
+
+    fn dispatch_link_event(&mut self, event: LinkEvent) {
+        self.topology.handle_link_event(&mut self.env, event);
+        self.with_flooder(|flooder, cx| flooder.handle_link_event(cx, event));
+        self.with_sync(|sync, cx| sync.handle_link_event(cx, event));
+        if let LinkEvent::StoppedWorking(connection) | LinkEvent::Closed(connection) = event {
+            self.writer.release_recovery_request(self.env.now, connection);
+        }
+    }
+
+    fn dispatch_writer_event(&mut self, event: WriterEvent) {
+        let (id, own_index) = (self.env.id, self.env.own_index);
+        match event {
+            WriterEvent::Committed { header, encoded, class } => self
+                .with_flooder(|flooder, cx| flooder.forward_transaction(cx, &header, &encoded, class, own_index, None)),
+            WriterEvent::Announced(notice) => self.flood_notice(&notice, id, None),
+            WriterEvent::RecoveryNeeded { peer, request } => {
+                let connection = self.with_sync(|sync, cx| sync.find_route(cx, peer, false));
+                self.writer.set_recovery_link(connection);
+                self.with_sync(|sync, cx| sync.send_routed(cx, &[peer], Payload::SnapshotQuery(id, request)));
+            }
+            WriterEvent::RecoveryAnswered => self.sync.repeat_holder_queries(self.env.now),
+            WriterEvent::DrainChanged => self.with_topology(Topology::invalidate_own_record),
+        }
+    }
+
+    pub(super) fn dispatch_lifecycle_event(&mut self, event: LifecycleEvent) {
+        match event {
+            LifecycleEvent::Joined => {
+                self.links.announce_join(&mut self.env);
+                self.with_topology(Topology::invalidate_own_record);
+                // The neighbors that connected meanwhile have not been compared with.
+                for connection in self.links.list_working_links(Link::is_in_region) {
+                    self.with_sync(|sync, cx| sync.sync_new_link(cx, connection));
+                }
+            }
+            LifecycleEvent::Established => {
+                self.with_topology(Topology::mark_established);
+                self.sync.discard_holder_queries();
+                self.with_writer(LocalWriter::open_epoch);
+                self.env.timers.schedule(Timer::Contacts, self.env.now);
+            }
+            LifecycleEvent::CaughtUp => {
+                self.topology.schedule_update(&mut self.env);
+                self.env.timers.schedule(Timer::Contacts, self.env.now);
+            }
+            LifecycleEvent::Published => {
+                self.env.events.push_back(Event::Ready);
+                self.with_topology(|topology, cx| topology.schedule_own_record(cx));
+            }
+        }
+        self.dispatch_events();
+    }
+
+    pub(super) fn dispatch_relay(&mut self, relay: Option<RelayAdded>) {
+        if let Some(RelayAdded(connection)) = relay {
+            self.with_sync(|sync, cx| sync.request_anti_entropy(cx, connection));
+        }
+    }
+
+    pub(super) fn flood_notice(&mut self, notice: &Notice, origin: NodeId, source: Option<ConnectionId>) {
+        self.with_flooder(|flooder, cx| flooder.flood_notice(cx, notice, origin, source));
+    }
+
+    fn report_rejection(&mut self, RejectedInput { source, error, sample }: RejectedInput) {
+        let member = source.and_then(|id| self.topology.get_member(id));
+        let limiters = self.rejection_limiters.entry(error.reason).or_default();
+        if !limiters.admit(self.env.now, REJECTION_RATE, member.map(|member| member.id), 1) {
+            return;
+        }
+        let source = match (member, source) {
+            (Some(member), _) => member.record.node.clone(),
+            (None, Some(id)) => format!("peer {id:?}"),
+            (None, None) => "unidentified peer".into(),
+        };
+        self.env.events.push_back(Event::Rejected(Rejection {
+            reason: error.reason,
+            detail: error.detail,
+            source,
+            sample,
+        }));
+    }
+}

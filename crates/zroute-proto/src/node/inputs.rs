@@ -1,0 +1,308 @@
+//! The dispatch of what arrives from peers.
+
+use bytes::Bytes;
+
+use super::Node;
+use crate::data::compression::count_decompressed_bytes;
+use crate::data::label::NodeId;
+use crate::data::page::PageReply;
+use crate::data::snapshot::Epoch;
+use crate::data::version_set::Coverage;
+use crate::durations::MERGE_GRACE;
+use crate::event::Event;
+use crate::flood::ReceivedNotice;
+use crate::network::{Channel, ConnectionId};
+use crate::rejection::{InputError, RejectionReason};
+use crate::sync::{OwnHeadDiffers, SnapshotQuery};
+use crate::timers::{Time, millis};
+use crate::wire::{Datagram, Differences, Head, Hello, Message, Notice, OwnerHead, Payload, Routed, split_items};
+
+/// Longest time that an owner's notice can postpone a fetch.
+const MAX_BULK_DELAY_MS: u32 = 10_000;
+
+impl Node {
+    /// Handles a new inbound or outbound connection.
+    pub fn handle_connected(&mut self, now: Time, connection: ConnectionId) {
+        self.observe_time(now);
+        self.links.open_link(&mut self.env, connection, self.topology.get_dialed_address(connection));
+        self.dispatch_events();
+    }
+
+    /// Handles the end of a connection or a failed attempt.
+    pub fn handle_closed(&mut self, now: Time, connection: ConnectionId) {
+        self.observe_time(now);
+        self.links.remove_link(&mut self.env, connection);
+        self.dispatch_events();
+    }
+
+    /// Handles a datagram from an authenticated peer.
+    pub fn handle_datagram(&mut self, now: Time, connection: ConnectionId, datagram: &[u8]) {
+        self.observe_time(now);
+        self.env.counters.received_datagram_bytes += datagram.len() as u64;
+        match Datagram::decode(datagram) {
+            Ok(Datagram::Hello(hello)) => self.handle_hello(connection, &hello),
+            Ok(Datagram::Data { sequence, items }) => self.handle_data(connection, sequence, items),
+            Ok(Datagram::Tail { next_sequence }) => self.links.handle_tail(&mut self.env, connection, next_sequence),
+            Ok(Datagram::Nack(sequences)) => self.links.handle_nack(&mut self.env, connection, &sequences),
+            Err(error) => self.links.reject_from_link(&mut self.env, connection, error, datagram),
+        }
+        self.dispatch_events();
+    }
+
+    /// Handles a message from an authenticated peer.
+    pub fn handle_message(&mut self, now: Time, connection: ConnectionId, channel: Channel, message: Bytes) {
+        self.observe_time(now);
+        if !self.links.contains(connection) {
+            return;
+        }
+        self.env.counters.received_message_bytes += message.len() as u64;
+        if channel == Channel::Bulk {
+            self.handle_item(connection, &message, Some(channel));
+        } else if self.links.admit_message(&mut self.env, connection) {
+            match self.decode_message(connection, channel, &message) {
+                Ok(decoded) => self.dispatch_message(connection, channel, decoded),
+                Err(error) => {
+                    // The channel is reliable, so neither end would repeat a request or reply before a long timeout.
+                    self.links.reject_from_link(&mut self.env, connection, error, &message);
+                    self.repeat_requests(connection);
+                    self.links.send_message(connection, Channel::Control, &Message::MessageRejected);
+                }
+            }
+        }
+        self.dispatch_events();
+    }
+
+    fn handle_hello(&mut self, connection: ConnectionId, hello: &Hello<'_>) {
+        let confirmation = self.links.handle_hello(&mut self.env, self.detector.get_clock(), connection, hello);
+        self.dispatch_events();
+        if let Some((peer, confirmed_at)) = confirmation {
+            self.links.confirm_adjacency(&mut self.env, connection, peer, confirmed_at);
+        }
+    }
+
+    fn handle_data(&mut self, connection: ConnectionId, sequence: u64, items: &[u8]) {
+        if !self.links.accept_data(&mut self.env, connection, sequence) {
+            return;
+        }
+        self.with_flooder(|flooder, cx| flooder.prefetch_items(cx, items));
+        let buffer = Bytes::copy_from_slice(items);
+        for item in split_items(&buffer) {
+            match item.map(|item| self.links.reassemble_item(&mut self.env, connection, buffer.slice_ref(item))) {
+                Ok(Some(item)) => self.handle_item(connection, &item, None),
+                Ok(None) => {}
+                Err(error) => self.links.reject_from_link(&mut self.env, connection, error.into(), items),
+            }
+            self.dispatch_events();
+        }
+    }
+
+    fn handle_item(&mut self, connection: ConnectionId, item: &Bytes, channel: Option<Channel>) {
+        if let Some(notice) = self.with_flooder(|flooder, cx| flooder.handle_item(cx, connection, item, channel))
+            && let Err(error) = self.handle_notice(connection, item, notice)
+        {
+            self.links.reject_from_link(&mut self.env, connection, error, item);
+        }
+    }
+
+    fn handle_notice(
+        &mut self,
+        connection: ConnectionId,
+        item: &Bytes,
+        ReceivedNotice { notice, class }: ReceivedNotice,
+    ) -> Result<(), InputError> {
+        let origin = match notice {
+            Notice::Record { origin, entry } => {
+                // A record that sync delivered first has been flooded from here already.
+                if !self.accept_entry(entry)? {
+                    return Ok(());
+                }
+                self.topology.observe_flooded_record(self.env.now);
+                origin
+            }
+            Notice::EpochOpened { head, epoch } => {
+                self.topology.admit_notice(self.env.now, head.owner, item.len())?;
+                if epoch.start != head.coverage.epoch {
+                    return Err(RejectionReason::Malformed.with_detail("a notice names two different epochs"));
+                }
+                self.handle_epoch_opened(connection, &head, epoch);
+                head.owner
+            }
+            Notice::BulkSent { owner, coverage, delay_ms } => {
+                self.topology.admit_notice(self.env.now, owner, item.len())?;
+                if let Some(index) = self.topology.get_index(owner) {
+                    let delay = millis(delay_ms.min(MAX_BULK_DELAY_MS).into());
+                    self.with_sync(|sync, cx| sync.expect_bulk(cx, index, &coverage, delay));
+                }
+                owner
+            }
+        };
+        let origin = self.topology.get_index(origin);
+        self.with_flooder(|flooder, cx| flooder.forward_item(cx, item, class, origin, Some(connection)));
+        Ok(())
+    }
+
+    fn handle_epoch_opened(&mut self, connection: ConnectionId, head: &Head, epoch: Epoch) {
+        let Some(index) = self.topology.get_index(head.owner).filter(|index| *index != self.env.own_index) else {
+            return;
+        };
+        // Transactions that arrived ahead of the notice belong to the previous epoch.
+        self.apply_live_transactions();
+        if !self.replicas.enter_epoch(&mut self.env, index, head, epoch) {
+            self.with_sync(|sync, cx| sync.request_fetch(cx, index, &head.coverage, MERGE_GRACE, Some(connection)));
+        }
+    }
+
+    /// Decodes an admitted message, and charges the neighbor for it.
+    fn decode_message(
+        &mut self,
+        connection: ConnectionId,
+        channel: Channel,
+        encoded: &Bytes,
+    ) -> Result<Message, InputError> {
+        let result = Message::decode(encoded, channel);
+        let entry_bytes = result
+            .as_ref()
+            .map_or((0, 0), |message| self.with_sync(|sync, cx| sync.count_entry_bytes(cx, connection, message)));
+        let raw_bytes = count_decompressed_bytes(encoded, channel.get_max_message_bytes());
+        self.links.charge_decoding(self.env.now, connection, raw_bytes, entry_bytes);
+        result
+    }
+
+    fn dispatch_message(&mut self, connection: ConnectionId, channel: Channel, message: Message) {
+        match message {
+            Message::Digest { map_buckets, head_buckets } => {
+                self.with_sync(|sync, cx| sync.handle_digest(cx, connection, &map_buckets, &head_buckets))
+            }
+            Message::Differences(differences) => self.handle_differences(connection, differences),
+            Message::EntryRequest(ids) => self.with_sync(|sync, cx| sync.handle_entry_request(cx, connection, &ids)),
+            Message::Entries(entries) => {
+                self.handle_entries(connection, entries);
+                self.lifecycle.set_awaits_entries(false);
+            }
+            Message::Notice(item) => self.handle_item(connection, &item, Some(channel)),
+            Message::FetchRequests(requests) => {
+                self.with_sync(|sync, cx| sync.handle_fetch_requests(cx, connection, requests))
+            }
+            Message::FetchReplies(replies) => {
+                self.with_sync(|sync, cx| sync.handle_fetch_replies(cx, connection, replies))
+            }
+            Message::RepliesConsumed(byte_count) => {
+                self.with_sync(|sync, cx| sync.open_reply_window(cx, connection, byte_count))
+            }
+            Message::Merged(owners) => self.with_sync(|sync, cx| sync.handle_merged(cx, connection, &owners)),
+            Message::HeadRequest { nonce, max_age_ms, owners } => {
+                let own_head = self.get_own_head();
+                self.with_sync(|sync, cx| {
+                    sync.handle_head_request(cx, connection, nonce, max_age_ms, &owners, own_head)
+                });
+            }
+            Message::HeadReplies(replies) => {
+                replies.into_iter().for_each(|(owner, nonce, head)| self.handle_head_answer(owner, nonce, head))
+            }
+            Message::Routed(messages) => {
+                messages.into_iter().for_each(|message| self.handle_routed(connection, message))
+            }
+            Message::BulkOffer(items) => self.with_flooder(|flooder, cx| flooder.handle_offer(cx, connection, &items)),
+            Message::BulkRequest(items) => {
+                self.with_flooder(|flooder, cx| flooder.handle_bulk_request(cx, connection, &items))
+            }
+            Message::MessageRejected => self.repeat_requests(connection),
+        }
+    }
+
+    /// Repeats what a rejected message on `connection` may have asked or answered.
+    fn repeat_requests(&mut self, connection: ConnectionId) {
+        self.writer.release_recovery_request(self.env.now, connection);
+        self.with_sync(|sync, cx| sync.repeat_requests(cx, connection));
+    }
+
+    fn handle_differences(&mut self, connection: ConnectionId, differences: Differences) {
+        let Differences { phase, entries, entry_stamps, heads } = differences;
+        self.handle_entries(connection, entries);
+        let missing = self.with_sync(|sync, cx| sync.request_entries(cx, connection, entry_stamps));
+        if missing.includes_unknown_member {
+            self.lifecycle.set_awaits_entries(true);
+        }
+        for head in heads.iter().flatten() {
+            if let Some(OwnHeadDiffers { peer, coverage }) =
+                self.with_sync(|sync, cx| sync.compare_head(cx, connection, head))
+            {
+                self.with_writer(|writer, cx| writer.handle_ahead_peer(cx, peer, &coverage));
+                self.dispatch_events();
+            }
+        }
+        if heads.is_some() && !missing.includes_own_name {
+            self.lifecycle.record_map_sync(&mut self.env, phase);
+        }
+    }
+
+    fn handle_routed(&mut self, connection: ConnectionId, message: Routed) {
+        if !self.with_sync(|sync, cx| sync.admit_routed(cx, connection, &message)) {
+            return;
+        }
+        if message.destinations.contains(&self.env.id) {
+            self.dispatch_payload(message.source, message.payload.clone());
+            self.dispatch_events();
+        }
+        self.with_sync(|sync, cx| sync.relay_routed(cx, message));
+    }
+
+    fn dispatch_payload(&mut self, source: NodeId, payload: Payload) {
+        match payload {
+            Payload::HeadQuery(nonce) => {
+                if let Some(head) = self.get_own_head() {
+                    self.with_sync(|sync, cx| sync.send_routed(cx, &[source], Payload::HeadAnswer(nonce, head)));
+                }
+            }
+            Payload::HeadAnswer(nonce, head) => self.handle_head_answer(source, nonce, head),
+            Payload::Ahead(coverage) => self.with_writer(|writer, cx| writer.handle_ahead_peer(cx, source, &coverage)),
+            Payload::Quarantined(coverage) => self.with_writer(|writer, cx| writer.void_versions(cx, &coverage)),
+            Payload::HolderQuery(incarnation) => {
+                self.with_sync(|sync, cx| sync.handle_holder_query(cx, source, incarnation))
+            }
+            Payload::HolderAnswer(incarnation, held) => self.handle_holder_answer(source, incarnation, &held),
+            Payload::Drain(drain) => self.with_writer(|writer, cx| writer.recover_drain(cx, drain)),
+            Payload::SnapshotQuery(owner, request) => {
+                self.with_sync(|sync, cx| sync.queue_snapshot_query(cx, SnapshotQuery { source, owner, request }))
+            }
+            Payload::SnapshotAnswer(snapshot) if snapshot.owner == self.env.id => {
+                self.with_writer(|writer, cx| writer.handle_recovery_snapshot(cx, *snapshot))
+            }
+            Payload::SnapshotAnswer(snapshot) => {
+                self.with_sync(|sync, cx| sync.handle_repair_reply(cx, source, &PageReply::Last(snapshot)))
+            }
+            Payload::SnapshotPage(page) if page.snapshot.owner == self.env.id => {
+                self.with_writer(|writer, cx| writer.handle_recovery_page(cx, source, *page))
+            }
+            Payload::SnapshotPage(page) => {
+                self.with_sync(|sync, cx| sync.handle_repair_reply(cx, source, &PageReply::Page(page)))
+            }
+            Payload::SurveyQuery(survey, heads) => {
+                self.with_sync(|sync, cx| sync.handle_survey_query(cx, source, survey, heads))
+            }
+            Payload::SurveyAnswer(survey, report) => {
+                self.env.events.push_back(Event::SurveyAnswer { survey, node: source, report: *report })
+            }
+        }
+    }
+
+    fn get_own_head(&mut self) -> Option<OwnerHead> {
+        self.with_writer(|writer, cx| writer.get_own_head(cx))
+    }
+
+    fn handle_head_answer(&mut self, owner: NodeId, nonce: u64, head: OwnerHead) {
+        if let Some((index, given_after)) = self.with_sync(|sync, cx| sync.handle_head_answer(cx, owner, nonce, head)) {
+            self.detector.record_alive_time(index, given_after);
+        }
+    }
+
+    fn handle_holder_answer(&mut self, source: NodeId, incarnation: u64, held: &Coverage) {
+        if incarnation != self.env.incarnation {
+            return;
+        }
+        self.with_writer(|writer, cx| writer.handle_ahead_peer(cx, source, held));
+        if self.with_writer(|writer, cx| writer.get_committed_coverage(cx).includes(held)) {
+            self.with_sync(|sync, cx| sync.settle_holder(cx, source));
+        }
+    }
+}

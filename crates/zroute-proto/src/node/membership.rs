@@ -1,0 +1,227 @@
+//! Changes of the link map and of liveness, which reach every component that keeps state for a member.
+
+use std::time::Duration;
+
+use zroute_table::{CapacityError, OwnerIndex, RegionIndex};
+
+use super::Node;
+use crate::data::label::NodeId;
+use crate::detector::{DetectorEvent, schedule_liveness};
+use crate::network::{ConnectionId, Network};
+use crate::rejection::{InputError, RejectionReason};
+use crate::replicas::Confirmation;
+use crate::state::Death;
+use crate::timers::{NEVER, Time, millis};
+use crate::topology::{self, DuplicateName, EntryKind};
+use crate::wire::{LinkRecord, MapEntry, Notice};
+
+/// An owner that returns may be confirmed by an answer of this age. Nodes see a return at different times, and all
+/// of a region's can then share one answer. It is well below the time that a death takes.
+const MAX_RETURN_ANSWER_AGE: Duration = millis(2500);
+
+impl Node {
+    pub(super) fn issue_own_record(&mut self) {
+        let Self { env, links, topology, replicas, lifecycle, .. } = self;
+        let drain = replicas[env.own_index].drain;
+        let cx = &mut topology::Context { env, state: lifecycle.get_state(), links };
+        if let Some(notice) = topology.issue_own_record(cx, drain, |index| replicas[index].visibility.is_routable()) {
+            self.flood_notice(&notice, self.env.id, None);
+        }
+    }
+
+    pub(super) fn save_contacts(&mut self) {
+        let Self { env, links, topology, replicas, lifecycle, .. } = self;
+        let cx = &mut topology::Context { env, state: lifecycle.get_state(), links };
+        topology.save_contacts(cx, |index| replicas[index].is_purged);
+    }
+
+    pub(super) fn update_peering(&mut self, network: &mut dyn Network) {
+        let relay = self.with_topology(|topology, cx| topology.update_peering(cx, network));
+        self.dispatch_relay(relay);
+    }
+
+    /// Recomputes everything that follows from the link map.
+    pub(super) fn update_topology(&mut self) {
+        self.topology.update_graph(&mut self.env);
+        if !self.replicas.is_frozen()
+            && let Some(order) = self.topology.update_region_order()
+        {
+            self.replicas.set_region_order(&mut self.env, order);
+        }
+        self.update_liveness();
+        let Self { env, links, topology, replicas, lifecycle, .. } = self;
+        let cx = &mut topology::Context { env, state: lifecycle.get_state(), links };
+        let relay = topology.finish_update(cx, |index| replicas[index].visibility.is_routable());
+        self.dispatch_relay(relay);
+    }
+
+    /// Updates the failure detector, and applies its verdicts and the retention period to every member.
+    pub(super) fn update_liveness(&mut self) {
+        let is_confirmed = |index| self.replicas[index].confirmation == Confirmation::Confirmed;
+        let events = self.detector.update(&mut self.env, &self.topology, self.links.has_working_link(), is_confirmed);
+        let (mut events, mut deadline) = (events.into_iter().peekable(), NEVER);
+        for index in self.replicas.list_indexes() {
+            if events.next_if_eq(&(index, DetectorEvent::Returned)).is_some() {
+                self.dispatch_detector_event(index, DetectorEvent::Returned);
+            }
+            let retry_at = if self.replicas[index].is_alive() {
+                self.replicas.restore_lost_state(&mut self.env, index)
+            } else {
+                NEVER
+            };
+            while let Some((_, event)) = events.next_if(|(subject, _)| *subject == index) {
+                self.dispatch_detector_event(index, event);
+            }
+            deadline = deadline.min(self.update_dead_member(index).unwrap_or(retry_at));
+            self.dispatch_events();
+        }
+        schedule_liveness(&mut self.env, deadline);
+        self.detector.observe_routes(|index| self.replicas[index].visibility.is_routable());
+        let dead_members = self.replicas.iter().filter(|member| !member.is_alive() && !member.is_purged);
+        self.topology.set_dead_members(dead_members.map(|member| member.index));
+    }
+
+    fn dispatch_detector_event(&mut self, index: OwnerIndex, event: DetectorEvent) {
+        let (now, is_confirmed) = (self.env.now, self.replicas[index].confirmation == Confirmation::Confirmed);
+        match event {
+            DetectorEvent::Returned => {
+                let valid_from =
+                    now.saturating_sub(MAX_RETURN_ANSWER_AGE).max(self.detector.get_clock().get_resume_time());
+                self.replicas.mark_alive(&mut self.env, index, valid_from);
+                self.with_topology(|topology, cx| topology.reset_dial(cx, topology[index].record.address));
+            }
+            DetectorEvent::ProbeDue { valid_from } if is_confirmed => {
+                self.with_sync(|sync, cx| sync.probe_owner(cx, index, valid_from))
+            }
+            DetectorEvent::ProbeDue { .. } => {}
+            DetectorEvent::TimedOut => {
+                self.env.counters.suspicion_timeouts += u64::from(is_confirmed);
+                self.replicas.require_confirmation(&mut self.env, index, now);
+            }
+            DetectorEvent::Died => {
+                self.env.counters.member_deaths += 1;
+                self.topology.handle_death(&mut self.env);
+            }
+        }
+    }
+
+    /// Purges a dead member's rows after the retention period, and forgets its record after a second one.
+    ///
+    /// Returns when the next of those is due, or `None` for a live member.
+    fn update_dead_member(&mut self, index: OwnerIndex) -> Option<Time> {
+        let (dead_for, retention) = (self.detector.get_dead_time(self.env.now, index)?, self.env.config.retention);
+        self.replicas.mark_dead(&mut self.env, index, self.detector.get_liveness(index));
+        let is_removed = self.topology[index].is_removed;
+        if !self.replicas[index].is_purged && (dead_for >= retention || is_removed) {
+            if !is_removed {
+                self.topology.remember_address(self.topology[index].record.address);
+            }
+            self.detector.verify_death(index);
+            self.replicas.purge_rows(&mut self.env, index);
+        }
+        let expiry = if self.replicas[index].is_purged { retention.saturating_mul(2) } else { retention };
+        if dead_for >= expiry {
+            self.forget_member(index);
+            return Some(NEVER);
+        }
+        Some(self.env.now.saturating_add(expiry - dead_for))
+    }
+
+    fn forget_member(&mut self, index: OwnerIndex) {
+        self.replicas.purge_rows(&mut self.env, index);
+        self.dispatch_events();
+        if self.replicas.remove_owner(index) {
+            self.topology.remove_region(self.topology[index].region);
+        }
+        self.topology.remove_member(index);
+        self.detector.remove_member(index);
+    }
+
+    /// Stores entries from sync, and floods the new ones unless this node is only catching up with its neighbors.
+    pub(super) fn handle_entries(&mut self, connection: ConnectionId, entries: Vec<MapEntry>) {
+        for entry in entries {
+            let origin = NodeId::from_name(&entry.record.node);
+            let notice = self.get_state().is_joined().then(|| Notice::Record { origin, entry: entry.clone() });
+            match (self.accept_entry(entry), notice) {
+                (Ok(true), Some(notice)) => self.flood_notice(&notice, origin, Some(connection)),
+                (Ok(_), _) => {}
+                (Err(error), _) => self.links.reject_from_link(&mut self.env, connection, error, &[]),
+            }
+            self.dispatch_events();
+        }
+    }
+
+    /// Stores an entry from a peer. Returns whether it was new.
+    pub(super) fn accept_entry(&mut self, entry: MapEntry) -> Result<bool, InputError> {
+        match self.topology.admit_entry(&self.env, &entry)? {
+            EntryKind::Outdated => Ok(false),
+            EntryKind::Own => {
+                self.handle_own_entry(&entry);
+                Ok(false)
+            }
+            EntryKind::Update(index) => {
+                self.update_member(index, entry);
+                Ok(true)
+            }
+            EntryKind::Moved(index) => {
+                // The table stores rows by region, so a member that has moved is fetched as a new one.
+                self.forget_member(index);
+                self.add_member(entry)
+            }
+            EntryKind::New => self.add_member(entry),
+        }
+    }
+
+    fn update_member(&mut self, index: OwnerIndex, entry: MapEntry) {
+        let dead_for = self.detector.revise_death(self.env.now, index, entry.dead_for_ms.map(millis));
+        // All nodes keep a member's rows for the same period after the last one saw it alive.
+        if !entry.is_removed && dead_for.is_some_and(|dead_for| dead_for < self.env.config.retention) {
+            self.replicas.cancel_purge(index);
+        }
+        if self.topology.replace_entry(&mut self.env, index, entry) {
+            self.with_sync(|sync, cx| sync.retry_confirmation(cx, index));
+        }
+        self.replicas.observe_record(&mut self.env, index, &self.topology[index].record);
+    }
+
+    fn allocate_owner(&mut self, record: &LinkRecord) -> Result<(RegionIndex, OwnerIndex), CapacityError> {
+        let region = self.replicas.add_region(&record.region)?;
+        self.topology.add_region(region, &record.region);
+        Ok((region, self.replicas.allocate_owner(&record.node, region)?))
+    }
+
+    fn add_member(&mut self, MapEntry { record, is_removed, dead_for_ms }: MapEntry) -> Result<bool, InputError> {
+        let dead_for = millis(dead_for_ms.unwrap_or(0));
+        if dead_for_ms.is_some() && dead_for >= self.env.config.retention {
+            return Ok(false);
+        }
+        let result = self.allocate_owner(&record).or_else(|_| {
+            // Purged members give way to one that may have rows.
+            let purged = self.replicas.iter().filter(|member| member.is_purged).map(|member| member.index);
+            purged.collect::<Vec<_>>().into_iter().for_each(|index| self.forget_member(index));
+            self.allocate_owner(&record)
+        });
+        let is_refused = dead_for_ms.is_none() && matches!(result, Err(CapacityError::Storage { .. }));
+        self.replicas.set_member_refused(NodeId::from_name(&record.node), is_refused);
+        let (region, index) = result
+            .map_err(|error| RejectionReason::OverBudget.with_detail(format!("member {:?}: {error}", record.node)))?;
+        self.replicas.add_owner(&mut self.env, index, region, &record);
+        self.detector.add_member(index, Death { as_of: self.env.now, dead_for }, false);
+        self.topology.add_member(index, region, record, is_removed);
+        self.topology.schedule_update(&mut self.env);
+        Ok(true)
+    }
+
+    fn handle_own_entry(&mut self, entry: &MapEntry) {
+        self.with_lifecycle(|lifecycle, cx| lifecycle.observe_own_entry(cx, entry));
+        self.with_writer(|writer, cx| writer.recover_drain(cx, entry.record.drain));
+        if let Some(DuplicateName { must_fence }) =
+            self.with_topology(|topology, cx| topology.supersede_entry(cx, entry))
+        {
+            self.writer.observe_duplicate(self.env.now);
+            if must_fence {
+                self.lifecycle.fence(&mut self.env, entry.record.address);
+            }
+        }
+    }
+}

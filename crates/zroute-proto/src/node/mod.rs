@@ -1,0 +1,180 @@
+//! [`Node`]: the components, and the dispatch of inputs, timers and events between them. It keeps no protocol state.
+//!
+//! A component calls only those in its context. What it has to tell any other is an event, which the node dispatches
+//! before the next input or task.
+
+mod commands;
+mod events;
+mod inputs;
+mod membership;
+mod startup;
+mod status;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+pub use self::commands::RemoveError;
+pub use self::status::{MemberView, Status};
+use crate::detector::FailureDetector;
+use crate::environment::Environment;
+use crate::event::Event;
+use crate::flood::Flooder;
+use crate::lifecycle::Lifecycle;
+use crate::link::{LinkSet, LocalView};
+use crate::network::Network;
+use crate::rate_limiter::MemberLimiters;
+use crate::rejection::RejectionReason;
+use crate::replicas::{ReplicaStore, StagedSlice};
+use crate::state::LifecycleState;
+use crate::sync::Synchronizer;
+use crate::timers::{NEVER, Time, Timer, millis};
+use crate::topology::Topology;
+use crate::writer::LocalWriter;
+use crate::{flood, lifecycle, sync, topology, writer};
+
+/// Interval at which a fenced node asks to be called.
+const FENCED_INTERVAL: Duration = millis(1000);
+
+/// One member of the fleet.
+pub struct Node {
+    env: Environment,
+    links: LinkSet,
+    topology: Topology,
+    detector: FailureDetector,
+    replicas: ReplicaStore,
+    flooder: Flooder,
+    sync: Synchronizer,
+    writer: LocalWriter,
+    lifecycle: Lifecycle,
+    rejection_limiters: BTreeMap<RejectionReason, MemberLimiters>,
+}
+
+impl Node {
+    /// Runs the timers that are due, sends, and does one bounded slice of bulk work.
+    ///
+    /// Returns the time of the next call, unless input comes first. If that is not after `now`, the driver delivers
+    /// any waiting input without sleeping and calls again.
+    pub fn advance(&mut self, now: Time, network: &mut dyn Network) -> Time {
+        self.observe_time(now);
+        if self.get_state().is_fenced() {
+            return now + FENCED_INTERVAL;
+        }
+        // Forwarding comes first, since every node below this one waits for it.
+        self.links.flush_live_items(&mut self.env, network);
+        self.apply_live_transactions();
+        self.run_link_timers(network);
+        self.run_if_due(Timer::OwnRecord, Self::issue_own_record);
+        self.run_if_due(Timer::Topology, Self::update_topology);
+        self.run_if_due(Timer::Liveness, Self::update_liveness);
+        self.run_if_due(Timer::Peering, |node| node.update_peering(network));
+        self.run_if_due(Timer::Startup, Self::advance_startup);
+        self.run_if_due(Timer::Contacts, Self::save_contacts);
+        self.run_sync(Timer::HeadQueries, Synchronizer::send_head_queries);
+        self.run_sync(Timer::AntiEntropy, Synchronizer::start_anti_entropy);
+        let last_bulk_time = self.flooder.get_last_bulk_time();
+        self.run_sync(Timer::Fetch, |sync, cx| sync.send_fetch_requests(cx, last_bulk_time));
+        self.run_sync(Timer::Quarantines, Synchronizer::report_quarantines);
+        self.run_sync(Timer::Surveys, Synchronizer::answer_surveys);
+        self.run_flooder(Timer::Validation, Flooder::validate_next_slice);
+        self.run_flooder(Timer::Bulk, |flooder, cx| flooder.send_bulk_transactions(cx, network));
+        self.run_flooder(Timer::BulkOffers, Flooder::send_offers);
+        self.run_flooder(Timer::BulkRequests, Flooder::request_offered_items);
+        self.run_flooder(Timer::BulkExpiry, Flooder::remove_expired_bulk_items);
+        self.run_if_due(Timer::Staged, Self::apply_staged_slice);
+        self.run_sync(Timer::Merge, Synchronizer::merge_next_slice);
+        self.run_sync(Timer::Serve, |sync, cx| sync.serve_fetch_requests(cx, network));
+        self.run_if_due(Timer::Owner, |node| node.with_writer(LocalWriter::advance));
+        self.run_sync(Timer::Messages, Synchronizer::send_batched_messages);
+        self.links.flush_live_items(&mut self.env, network);
+        self.links.flush_outbox(&mut self.env, network);
+        self.dispatch_events();
+        self.save_state();
+        let has_maintenance = self.replicas.run_maintenance();
+        self.env.timers.get_next_deadline().min(if has_maintenance { now } else { NEVER })
+    }
+
+    /// Returns the next output. The driver takes all of them after each [`Self::advance`].
+    pub fn poll_event(&mut self) -> Option<Event> {
+        self.env.events.pop_front()
+    }
+
+    fn run_if_due(&mut self, timer: Timer, task: impl FnOnce(&mut Self)) {
+        if self.env.timers.take_due(timer, self.env.now) {
+            task(self);
+            self.dispatch_events();
+        }
+    }
+
+    fn run_sync(&mut self, timer: Timer, task: impl FnOnce(&mut Synchronizer, &mut sync::Context<'_>)) {
+        self.run_if_due(timer, |node| node.with_sync(task));
+    }
+
+    fn run_flooder(&mut self, timer: Timer, task: impl FnOnce(&mut Flooder, &mut flood::Context<'_>)) {
+        self.run_if_due(timer, |node| node.with_flooder(task));
+    }
+
+    fn run_link_timers(&mut self, network: &mut dyn Network) {
+        let (graph, region) = (self.topology.get_graph(), self.topology[self.env.own_index].region);
+        let view = LocalView {
+            clock: self.detector.get_clock(),
+            is_joined: self.get_state().is_joined(),
+            is_hub: self.topology.is_hub(),
+            uplink_candidates: &graph.uplink_candidates,
+            region_members: graph.ranked_members.get(usize::from(region.0)).map_or(&[], Vec::as_slice),
+        };
+        self.links.run_timers(&mut self.env, view, network);
+        self.dispatch_events();
+    }
+
+    fn apply_live_transactions(&mut self) {
+        if self.replicas.prefetch_live() {
+            while self.replicas.apply_next_live(&mut self.env) {
+                self.dispatch_events();
+            }
+        }
+    }
+
+    fn apply_staged_slice(&mut self) {
+        let mut slice = StagedSlice::default();
+        while self.replicas.apply_next_staged(&mut self.env, &mut slice) {
+            self.dispatch_events();
+        }
+    }
+
+    fn save_state(&mut self) {
+        let describe_member = |index| (self.topology[index].record.address, self.detector.get_death(index));
+        self.replicas.save_state(&mut self.env, describe_member);
+    }
+
+    fn get_state(&self) -> LifecycleState {
+        self.lifecycle.get_state()
+    }
+
+    fn with_topology<T>(&mut self, call: impl FnOnce(&mut Topology, &mut topology::Context<'_>) -> T) -> T {
+        let state = self.get_state();
+        let Self { topology, env, links, .. } = self;
+        call(topology, &mut topology::Context { env, state, links })
+    }
+
+    fn with_flooder<T>(&mut self, call: impl FnOnce(&mut Flooder, &mut flood::Context<'_>) -> T) -> T {
+        let Self { flooder, env, links, topology, replicas, .. } = self;
+        call(flooder, &mut flood::Context { env, links, topology, replicas })
+    }
+
+    fn with_sync<T>(&mut self, call: impl FnOnce(&mut Synchronizer, &mut sync::Context<'_>) -> T) -> T {
+        let state = self.get_state();
+        let Self { sync, env, links, topology, detector, replicas, .. } = self;
+        call(sync, &mut sync::Context { env, state, links, topology, detector, replicas })
+    }
+
+    fn with_writer<T>(&mut self, call: impl FnOnce(&mut LocalWriter, &mut writer::Context<'_>) -> T) -> T {
+        let state = self.get_state();
+        let Self { writer, env, replicas, .. } = self;
+        call(writer, &mut writer::Context { env, state, replicas })
+    }
+
+    fn with_lifecycle<T>(&mut self, call: impl FnOnce(&mut Lifecycle, &mut lifecycle::Context<'_>) -> T) -> T {
+        let Self { lifecycle, env, topology, detector, replicas, .. } = self;
+        call(lifecycle, &mut lifecycle::Context { env, topology, detector, replicas })
+    }
+}

@@ -1,0 +1,107 @@
+//! The construction of the components, and the steps of the lifecycle.
+
+use std::collections::BTreeMap;
+
+use rand::RngExt;
+
+use super::Node;
+use crate::config::{Config, StartError, Startup};
+use crate::data::label::{parse_label, parse_region};
+use crate::detector::FailureDetector;
+use crate::environment::Environment;
+use crate::flood::Flooder;
+use crate::lifecycle::Lifecycle;
+use crate::link::LinkSet;
+use crate::replicas::{ReplicaStore, RestoredMember, SavedState};
+use crate::state::{LifecycleState, Liveness};
+use crate::sync::{HolderCheck, Synchronizer};
+use crate::timers::{Time, Timer};
+use crate::topology::Topology;
+use crate::writer::{self, LocalWriter};
+
+impl Node {
+    /// Restores the node's own rows. Call [`Self::advance`] next.
+    pub fn new(mut config: Config, startup: Startup, now: Time) -> Result<Self, StartError> {
+        let report = |field, value: &str, source| StartError::InvalidName { field, value: value.into(), source };
+        config.node = parse_label(&config.node).map_err(|error| report("node", &config.node, error))?;
+        config.region = parse_region(&config.region).map_err(|error| report("region", &config.region, error))?;
+        let Startup { table, replay, contacts, unix_time_us, host_time, boot_id, seed } = startup;
+        let mut regions: Vec<_> = table.iter_regions().map(|(index, name)| (index, name.to_owned())).collect();
+        let (mut replicas, own_index) = ReplicaStore::new(table, &config, SavedState::new(now, host_time, boot_id))?;
+        regions.insert(0, (replicas[own_index].region, config.region.clone()));
+        let mut env = Environment::new(config, own_index, now, unix_time_us, seed);
+        let lifecycle = Lifecycle::new(&env.config, replay.is_some(), contacts.as_ref());
+        let mut writer = LocalWriter::new(boot_id, unix_time_us);
+        let restored_members = replicas.restore_state(&mut env, |env, replicas, shown| {
+            let cx = &mut writer::Context { env, state: lifecycle.get_state(), replicas };
+            writer.restore_rows(cx, replay.unwrap_or_default(), shown)
+        })?;
+        let mut node = Self {
+            links: LinkSet::new(env.id),
+            topology: Topology::new(&env, unix_time_us, &regions, contacts.unwrap_or_default()),
+            detector: FailureDetector::new(now, own_index),
+            replicas,
+            flooder: Flooder::default(),
+            sync: Synchronizer::new(env.rng.random_range(0..1 << 40)),
+            writer,
+            lifecycle,
+            rejection_limiters: BTreeMap::new(),
+            env,
+        };
+        for RestoredMember { index, record, death } in restored_members {
+            node.topology.add_member(index, node.replicas[index].region, record, false);
+            node.detector.add_member(index, death, node.replicas[index].liveness == Liveness::Unverified);
+        }
+        node.dispatch_events();
+        node.save_state();
+        for timer in [Timer::Hello, Timer::Topology, Timer::Peering, Timer::Startup, Timer::AntiEntropy] {
+            node.env.timers.schedule(timer, now);
+        }
+        Ok(node)
+    }
+
+    /// Starts each call into the node.
+    pub(super) fn observe_time(&mut self, now: Time) {
+        let gap = now.saturating_sub(self.env.now);
+        self.env.now += gap;
+        if self.detector.observe_gap(self.env.now, gap) && self.topology.count_members() > 1 {
+            self.detector.restart_verification();
+            // Neighbors of higher rank consider this node dead, and would find it only by a probe.
+            self.topology.restart_search();
+            self.with_lifecycle(Lifecycle::handle_long_pause);
+            self.dispatch_events();
+        }
+    }
+
+    pub(super) fn advance_startup(&mut self) {
+        if self.get_state() == LifecycleState::CheckingName
+            && let Some(event) = self.with_lifecycle(Lifecycle::check_name)
+        {
+            self.dispatch_lifecycle_event(event);
+        }
+        if self.get_state() == LifecycleState::Recovering
+            && self.check_disk()
+            && let Some(event) = self.with_lifecycle(Lifecycle::finish_recovery)
+        {
+            self.dispatch_lifecycle_event(event);
+        }
+        if matches!(self.get_state(), LifecycleState::CatchingUp | LifecycleState::Stale) {
+            let has_unsaved_rows = self.writer.is_disk_behind() && !self.writer.has_written_log();
+            for event in self.with_lifecycle(|lifecycle, cx| lifecycle.advance_catch_up(cx, has_unsaved_rows)) {
+                self.dispatch_lifecycle_event(event);
+            }
+        }
+        self.lifecycle.schedule_check(&mut self.env);
+    }
+
+    /// Asks the peers that may hold rows which the disk lacks. Returns whether the start need not wait for any.
+    fn check_disk(&mut self) -> bool {
+        let check = HolderCheck {
+            is_restart: self.lifecycle.is_restart(&self.replicas),
+            is_disk_behind: self.writer.is_disk_behind(),
+            is_recovering: self.writer.is_recovering(self.env.now),
+            run_time: self.detector.get_clock().get_run_time(self.env.now),
+        };
+        self.with_sync(|sync, cx| sync.check_holders(cx, check)) && !check.is_recovering
+    }
+}

@@ -1,0 +1,201 @@
+//! What an operator can read from a node.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use zroute_table::{OwnerIndex, OwnerVisibility, Writer};
+
+use super::Node;
+use crate::counters::Counter;
+use crate::data::label::NodeId;
+use crate::data::version_set::VersionSet;
+use crate::replicas::{OwnerState, UnroutableReason};
+use crate::wire::{Phase, RecordLink};
+
+/// A summary of a node's state.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Status {
+    /// Progress of the start. The node accepts writes in [`Phase::Ready`].
+    pub phase: Phase,
+    /// Whether lookups may be served as current.
+    pub is_fresh: bool,
+    /// Owners that may run instances which this node does not route. An app without a route is stale meanwhile.
+    pub incomplete_owner_count: usize,
+    /// Whether the node has members and hears none of them.
+    pub is_isolated: bool,
+    /// Rows held, whether or not they are readable.
+    pub row_count: usize,
+    /// Digest of every held row's owner, version and content.
+    pub digest: u64,
+    /// Members that are alive, this node included.
+    pub alive_count: usize,
+    /// Members that are dead and not yet purged.
+    pub dead_count: usize,
+    /// Live owners that this node has not caught up with since it started or they returned.
+    pub unconfirmed_count: usize,
+    /// Owners of which this node lacks versions that it knows to exist.
+    pub fetch_count: usize,
+    /// Working links.
+    pub link_count: usize,
+    /// Whether this node holds links to the other regions.
+    pub is_hub: bool,
+    /// Changes applied from transactions since the start.
+    pub applied_change_count: u64,
+    /// Reports by peers that they quarantined a transaction of this node.
+    pub voided_transaction_count: u64,
+}
+
+/// One member as this node sees it.
+#[derive(Clone, Copy, Debug)]
+pub struct MemberView<'a> {
+    /// Hash of the name.
+    pub id: NodeId,
+    /// Index of its rows in [`Node::table`].
+    pub index: OwnerIndex,
+    /// Node name.
+    pub node: &'a str,
+    /// Region name.
+    pub region: &'a str,
+    /// Address for peers.
+    pub address: SocketAddr,
+    /// Whether a path of links leads to it.
+    pub is_alive: bool,
+    /// Time since its death.
+    pub dead_for: Option<Duration>,
+    /// Whether interfaces may show its rows. Otherwise a version could appear to go backward.
+    pub is_readable: bool,
+    /// Whether lookups return its running rows.
+    pub is_routable: bool,
+    /// Whether lookups return them as stale, for an app that has no other route.
+    pub is_last_known: bool,
+    /// Why they are not routed.
+    pub unroutable_reason: Option<UnroutableReason>,
+    /// Whether it is drained, even if another reason applies too.
+    pub is_drained: bool,
+    /// Rows with a lower version predate the host's last reboot, and are not routed.
+    pub min_routable_version: u64,
+    /// First version of the epoch that this node holds, or 0.
+    pub epoch: u64,
+    /// Digest of the version and content of each of its rows.
+    pub digest: u64,
+    /// The versions that this node has seen.
+    pub versions: &'a VersionSet,
+    /// Its changes that this node has applied from transactions.
+    pub change_count: u64,
+    /// The neighbors in its link record.
+    pub links: &'a [RecordLink],
+}
+
+impl Node {
+    /// Returns whether the driver should renew the table's freshness.
+    pub fn is_fresh(&self) -> bool {
+        self.get_state().is_fresh()
+    }
+
+    /// Returns by how much the driver should backdate a renewal of the table's freshness.
+    pub fn get_renewal_backdating(&self) -> Duration {
+        self.detector.get_renewal_backdating(self.env.now)
+    }
+
+    /// Returns the table, for reading rows by [`MemberView::index`].
+    pub fn table(&self) -> &Writer {
+        self.replicas.get_table()
+    }
+
+    /// Returns the table, for publishing it and renewing its freshness. The driver must not change its content.
+    pub fn table_mut(&mut self) -> &mut Writer {
+        self.replicas.lend_table()
+    }
+
+    /// Ends the node as a kill would, and returns the table that it leaves behind.
+    pub fn into_table(self) -> Writer {
+        self.replicas.into_table()
+    }
+
+    /// Starts or stops the events that report changes to rows, members and the region order.
+    pub fn set_change_capture(&mut self, is_enabled: bool) {
+        self.replicas.set_change_capture(is_enabled);
+    }
+
+    /// Returns a summary, in time proportional to the number of members.
+    pub fn get_status(&self) -> Status {
+        let count_members = |predicate: fn(&MemberView<'_>) -> bool| self.iter_members().filter(predicate).count();
+        Status {
+            phase: self.get_state().get_phase(),
+            is_fresh: self.get_state().is_fresh(),
+            incomplete_owner_count: self.replicas.count_incomplete_owners(),
+            is_isolated: self.detector.is_isolated(),
+            row_count: self.table().get_total_row_count(),
+            digest: self.replicas.compute_digest(),
+            alive_count: count_members(|member| member.is_alive),
+            dead_count: count_members(|member| !member.is_alive),
+            unconfirmed_count: count_members(|member| {
+                matches!(
+                    member.unroutable_reason,
+                    Some(UnroutableReason::OverBudget(_) | UnroutableReason::Masked | UnroutableReason::CatchingUp)
+                )
+            }),
+            fetch_count: self.sync.count_fetches(),
+            link_count: self.links.iter_links().filter(|link| link.is_working).count(),
+            is_hub: self.topology.is_hub(),
+            applied_change_count: self.env.counters.applied_changes,
+            voided_transaction_count: self.env.counters.voided_transactions,
+        }
+    }
+
+    /// Returns every counter.
+    pub fn get_counters(&self) -> Vec<Counter> {
+        self.env.counters.list()
+    }
+
+    /// Iterates over the regions, nearest first, with the RTT in milliseconds where there is a direct link.
+    pub fn get_region_order(&self) -> impl Iterator<Item = (&str, Option<u16>)> {
+        self.topology.get_regions().iter_in_order()
+    }
+
+    /// Iterates over the members that are not purged, this node included.
+    pub fn iter_members(&self) -> impl Iterator<Item = MemberView<'_>> {
+        self.replicas.iter().filter_map(|member| self.create_view(member))
+    }
+
+    /// Returns a member, unless it is unknown or purged.
+    pub fn get_member(&self, id: NodeId) -> Option<MemberView<'_>> {
+        self.get_member_by_index(self.topology.get_index(id)?)
+    }
+
+    /// Returns the member whose rows have `index`, unless it is purged.
+    pub fn get_member_by_index(&self, index: OwnerIndex) -> Option<MemberView<'_>> {
+        self.create_view(self.replicas.get(index)?)
+    }
+
+    /// Like [`Self::iter_members`], in ascending order of index from `first_index`.
+    pub fn iter_members_from(&self, first_index: u16) -> impl Iterator<Item = MemberView<'_>> {
+        (first_index..self.topology.get_index_end() as u16)
+            .filter_map(|index| self.get_member_by_index(OwnerIndex(index)))
+    }
+
+    fn create_view<'a>(&'a self, member: &'a OwnerState) -> Option<MemberView<'a>> {
+        let record = &self.topology[member.index].record;
+        (!member.is_purged).then(|| MemberView {
+            id: member.id,
+            index: member.index,
+            node: &record.node,
+            region: &record.region,
+            address: record.address,
+            is_alive: member.is_alive(),
+            dead_for: self.detector.get_dead_time(self.env.now, member.index),
+            is_readable: member.visibility.is_readable,
+            is_routable: member.visibility.is_routable(),
+            is_last_known: member.visibility.routes == OwnerVisibility::LastKnown,
+            unroutable_reason: (!member.visibility.is_routable())
+                .then(|| member.get_unroutable_reason().unwrap_or(UnroutableReason::CatchingUp)),
+            is_drained: member.drain.is_drained,
+            min_routable_version: member.replica.epoch.min_routable_version,
+            epoch: member.replica.epoch.start,
+            digest: member.replica.digest,
+            versions: &member.replica.versions,
+            change_count: member.change_count,
+            links: &record.links,
+        })
+    }
+}

@@ -1,0 +1,62 @@
+//! One value for each member, stored at its index in the route table.
+
+use std::ops::{Index, IndexMut};
+
+use zroute_table::OwnerIndex;
+
+/// Values in one allocation. A pass over all members then reads memory in sequence, and growth moves nothing.
+const CHUNK_LENGTH: usize = 32;
+
+#[derive(Debug)]
+pub(crate) struct OwnerMap<T> {
+    chunks: Vec<Box<[Option<T>; CHUNK_LENGTH]>>,
+}
+
+impl<T> Default for OwnerMap<T> {
+    fn default() -> Self {
+        Self { chunks: Vec::new() }
+    }
+}
+
+impl<T> OwnerMap<T> {
+    pub(crate) fn insert(&mut self, index: OwnerIndex, value: T) {
+        let chunk_count = self.chunks.len().max(usize::from(index.0) / CHUNK_LENGTH + 1);
+        self.chunks.resize_with(chunk_count, || Box::new([const { None }; _]));
+        *self.get_slot_mut(index) = Some(value);
+    }
+
+    pub(crate) fn remove(&mut self, index: OwnerIndex) -> Option<T> {
+        self.get_slot_mut(index).take()
+    }
+
+    fn get_slot_mut(&mut self, index: OwnerIndex) -> &mut Option<T> {
+        &mut self.chunks[usize::from(index.0) / CHUNK_LENGTH][usize::from(index.0) % CHUNK_LENGTH]
+    }
+
+    pub(crate) fn get(&self, index: OwnerIndex) -> Option<&T> {
+        self.chunks.get(usize::from(index.0) / CHUNK_LENGTH)?[usize::from(index.0) % CHUNK_LENGTH].as_ref()
+    }
+
+    /// Iterates in ascending order of index.
+    pub(crate) fn iter(&self) -> impl Iterator<Item = &T> {
+        self.chunks.iter().flat_map(|chunk| chunk.iter().flatten())
+    }
+
+    pub(crate) fn iter_mut(&mut self) -> impl Iterator<Item = &mut T> {
+        self.chunks.iter_mut().flat_map(|chunk| chunk.iter_mut().flatten())
+    }
+}
+
+impl<T> Index<OwnerIndex> for OwnerMap<T> {
+    type Output = T;
+
+    fn index(&self, index: OwnerIndex) -> &T {
+        self.get(index).expect("forgetting a member removes every use of its index")
+    }
+}
+
+impl<T> IndexMut<OwnerIndex> for OwnerMap<T> {
+    fn index_mut(&mut self, index: OwnerIndex) -> &mut T {
+        self.get_slot_mut(index).as_mut().expect("forgetting a member removes every use of its index")
+    }
+}

@@ -1,0 +1,87 @@
+//! The budgets that an owner's transactions pass before their validation, and its share of the table.
+
+use bytes::Bytes;
+use zroute_table::OwnerIndex;
+
+use super::ReplicaStore;
+use crate::data::transaction::Validation;
+use crate::environment::Environment;
+use crate::limits::{MAX_OWNER_PENDING_BYTES, MAX_PENDING_BYTES, OWNER_LIVE_RATE};
+use crate::network::ConnectionId;
+use crate::rate_limiter::Rate;
+use crate::state::Class;
+use crate::storage::{Role, StorageBudget, Usage};
+use crate::timers::Time;
+
+/// Live bytes that a receiver takes from one owner. It leaves a margin for stops, which owners exempt, and for replays.
+const RECEIVER_LIVE_RATE: Rate = Rate { per_second: 4 * OWNER_LIVE_RATE.per_second, burst: 16 * OWNER_LIVE_RATE.burst };
+
+/// A transaction whose validation has begun. Its bytes count as staged.
+#[derive(Debug)]
+pub(crate) struct UnvalidatedTransaction {
+    pub index: OwnerIndex,
+    pub source: ConnectionId,
+    pub item: Bytes,
+    pub class: Class,
+    /// Its parts have been forwarded as they arrived.
+    pub is_forwarded: bool,
+    pub staged_bytes: usize,
+    pub validation: Validation,
+}
+
+impl ReplicaStore {
+    /// Charges an owner for `byte_count` bytes in the live class. Returns whether they are within its rate.
+    pub(crate) fn admit_live_bytes(&mut self, now: Time, index: OwnerIndex, byte_count: usize) -> bool {
+        self.members[index].live_limiter.admit(now, RECEIVER_LIVE_RATE, byte_count).is_ok()
+    }
+
+    pub(crate) fn push_unvalidated(&mut self, pending: UnvalidatedTransaction) {
+        self.members[pending.index].staged_bytes += pending.staged_bytes;
+        self.staged_bytes += pending.staged_bytes;
+        self.unvalidated.push_back(pending);
+    }
+
+    pub(crate) fn pop_unvalidated(&mut self) -> Option<UnvalidatedTransaction> {
+        let pending = self.unvalidated.pop_front()?;
+        self.members[pending.index].staged_bytes -= pending.staged_bytes;
+        self.staged_bytes -= pending.staged_bytes;
+        Some(pending)
+    }
+
+    pub(crate) fn has_unvalidated(&self) -> bool {
+        !self.unvalidated.is_empty()
+    }
+
+    pub(crate) fn has_staging_capacity(&self, index: OwnerIndex, byte_count: usize) -> bool {
+        self.members[index].staged_bytes + byte_count <= MAX_OWNER_PENDING_BYTES
+            && self.staged_bytes + byte_count <= MAX_PENDING_BYTES
+    }
+
+    pub(crate) fn get_owner_usage(&self, index: OwnerIndex) -> Usage {
+        Usage { row_count: self.store.table.get_row_count(index), byte_count: self.members[index].replica.row_bytes }
+    }
+
+    pub(crate) fn get_storage_budget(&self, env: &Environment, index: OwnerIndex) -> StorageBudget {
+        let budget = StorageBudget {
+            owner: self.get_owner_usage(index),
+            table_rows: self.store.table.get_total_row_count(),
+            table_bytes: self.store.table.get_used_bytes(),
+            live_bytes: self.store.table.get_live_bytes(),
+            max_table_rows: env.config.max_table_rows,
+            max_table_bytes: env.config.max_table_bytes,
+            capacity_bytes: self.store.capacity_bytes,
+            member_count: self.member_count,
+        };
+        budget.with_table_growth(self.estimate_admitted_growth())
+    }
+
+    /// Returns the receiver's budget that another owner exceeds if it grows by `added`.
+    pub(crate) fn find_storage_excess(
+        &self,
+        env: &Environment,
+        index: OwnerIndex,
+        added: Usage,
+    ) -> Option<&'static str> {
+        self.get_storage_budget(env, index).find_excess(Role::Receiver, added).map(|excess| excess.budget)
+    }
+}

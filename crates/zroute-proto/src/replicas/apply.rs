@@ -1,0 +1,336 @@
+//! Application of validated transactions to the table, within the receiver's budgets.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use smallvec::SmallVec;
+use zroute_table::OwnerIndex;
+
+use super::ReplicaStore;
+use super::owner_state::Confirmation;
+use crate::data::change::{Change, ChangeIter, MAX_CHANGE_BYTES};
+use crate::data::transaction::{Transaction, TransactionHeader};
+use crate::data::version_set::Coverage;
+use crate::durations::{FLOOD_GRACE, MERGE_GRACE};
+use crate::environment::Environment;
+use crate::event::Event;
+use crate::limits::{MAX_ATOMIC_CHANGES, MAX_REPLICA_TOMBSTONES, MAX_VERSION_RANGES};
+use crate::state::Class;
+use crate::storage::Usage;
+use crate::timers::{Timer, millis};
+
+/// Memory that a staged transaction takes besides its changes.
+const STAGED_OVERHEAD_BYTES: usize = 256;
+
+/// Interval at which a staged transaction is tried again while the table has no capacity for it.
+const FULL_TABLE_RETRY_INTERVAL: Duration = millis(100);
+/// Changes that are decoded and prefetched together, on the stack.
+const BATCH_CHANGES: usize = 64;
+
+/// A transaction that is applied in slices. The node neither serves nor merges its owner's snapshots meanwhile.
+#[derive(Debug)]
+pub(super) struct StagedTransaction {
+    index: OwnerIndex,
+    transaction: Transaction,
+    /// Versions and encoded changes that remain.
+    next_version: u64,
+    next_offset: usize,
+    /// A slice has found no space, so the owner is masked and the transaction's stops have taken effect.
+    is_deferred: bool,
+}
+
+impl StagedTransaction {
+    fn count_bytes(&self) -> usize {
+        self.transaction.changes.len() + STAGED_OVERHEAD_BYTES
+    }
+}
+
+/// The progress of one slice of staged changes.
+#[derive(Debug, Default)]
+pub(crate) struct StagedSlice {
+    change_count: u64,
+    /// Time until the next slice.
+    delay: Duration,
+}
+
+impl ReplicaStore {
+    pub(crate) fn queue_transaction(
+        &mut self,
+        env: &mut Environment,
+        index: OwnerIndex,
+        transaction: Transaction,
+        class: Class,
+    ) {
+        if class == Class::Live && transaction.header.change_count as usize <= MAX_ATOMIC_CHANGES {
+            return self.live.push_back((index, transaction));
+        }
+        let next_version = transaction.header.get_versions().start;
+        let staged = StagedTransaction { index, transaction, next_version, next_offset: 0, is_deferred: false };
+        self.members[index].staged_bytes += staged.count_bytes();
+        self.staged_bytes += staged.count_bytes();
+        self.staged.push_back(staged);
+        env.timers.schedule(Timer::Staged, env.now);
+    }
+
+    /// Drops the unapplied transactions of an owner whose rows are being purged.
+    pub(super) fn discard_transactions(&mut self, index: OwnerIndex) {
+        self.live.retain(|(owner, _)| *owner != index);
+        self.unvalidated.retain(|pending| pending.index != index);
+        self.staged.retain(|staged| staged.index != index);
+        self.sliced_owners.remove(&index);
+        self.staged_bytes -= std::mem::take(&mut self.members[index].staged_bytes);
+    }
+
+    /// Prepares calls of [`Self::apply_next_live`]. Returns whether any transaction waits.
+    pub(crate) fn prefetch_live(&self) -> bool {
+        if self.live.is_empty() {
+            return false;
+        }
+        self.store.table.prefetch_rows(self.live.iter().take(MAX_ATOMIC_CHANGES).filter_map(|(index, transaction)| {
+            ChangeIter(&transaction.changes).next().map(|change| (*index, change.id))
+        }));
+        true
+    }
+
+    /// Applies one live transaction and returns true, or commits the earlier ones if none remains.
+    pub(crate) fn apply_next_live(&mut self, env: &mut Environment) -> bool {
+        let Some((index, transaction)) = self.live.pop_front() else {
+            self.store.table.commit();
+            return false;
+        };
+        if self.admit_transaction(env, index, &transaction)
+            && self.apply_changes(env, index, transaction.header.get_versions(), &transaction.changes).is_none()
+        {
+            if index == env.own_index {
+                self.queue_transaction(env, index, transaction, Class::Bulk);
+            } else {
+                self.defer_transaction(env, index, &transaction.header, "table space", &transaction.changes);
+            }
+        }
+        true
+    }
+
+    /// Gives one staged transaction its turn and returns true, or commits `slice` if that is complete.
+    ///
+    /// A slice has about [`MAX_ATOMIC_CHANGES`] changes, and never splits a transaction of up to that size.
+    pub(crate) fn apply_next_staged(&mut self, env: &mut Environment, slice: &mut StagedSlice) -> bool {
+        let Some(mut staged) = self.staged.pop_front_if(|_| slice.change_count < MAX_ATOMIC_CHANGES as u64) else {
+            self.commit_slice(env, slice);
+            return false;
+        };
+        // The budgets count stored rows, so an owner's large transactions are admitted one after the other.
+        let is_large = staged.transaction.header.change_count as usize > MAX_ATOMIC_CHANGES;
+        if is_large && staged.next_offset == 0 && self.sliced_owners.contains(&staged.index) {
+            self.staged.push_back(staged);
+            return true;
+        }
+        let end = staged.transaction.header.get_versions().end;
+        let versions = staged.next_version..end.min(staged.next_version + MAX_ATOMIC_CHANGES as u64);
+        slice.change_count += versions.end - versions.start;
+        if staged.next_offset > 0 || self.admit_transaction(env, staged.index, &staged.transaction) {
+            match self.apply_changes(
+                env,
+                staged.index,
+                versions.clone(),
+                &staged.transaction.changes[staged.next_offset..],
+            ) {
+                Some(length) => (staged.next_version, staged.next_offset) = (versions.end, staged.next_offset + length),
+                None => {
+                    if !std::mem::replace(&mut staged.is_deferred, true) {
+                        let Transaction { header, changes } = &staged.transaction;
+                        self.defer_transaction(env, staged.index, header, "table space", changes);
+                    }
+                    slice.delay = FULL_TABLE_RETRY_INTERVAL;
+                }
+            }
+            if staged.next_version < end {
+                if staged.next_offset > 0 && staged.index != env.own_index {
+                    self.sliced_owners.insert(staged.index);
+                }
+                self.staged.push_back(staged);
+                return true;
+            }
+            if is_large {
+                self.sliced_owners.remove(&staged.index);
+            }
+        }
+        self.members[staged.index].staged_bytes -= staged.count_bytes();
+        self.staged_bytes -= staged.count_bytes();
+        true
+    }
+
+    fn commit_slice(&mut self, env: &mut Environment, slice: &StagedSlice) {
+        self.store.table.commit();
+        if self.staged.is_empty() {
+            self.staged = Default::default();
+        } else {
+            env.timers.schedule(Timer::Staged, env.now + slice.delay);
+        }
+    }
+
+    /// Returns whether to apply a transaction now. If not, sync delivers it later where that is useful.
+    fn admit_transaction(&mut self, env: &mut Environment, index: OwnerIndex, transaction: &Transaction) -> bool {
+        let (member, header) = (&self.members[index], &transaction.header);
+        if index == env.own_index {
+            return true;
+        }
+        if !member.accepts_rows() || header.epoch < member.replica.epoch.start {
+            return false;
+        }
+        if header.epoch > member.replica.epoch.start {
+            let coverage = Coverage { epoch: header.epoch, versions: header.get_versions().into() };
+            self.request_fetch(index, coverage, MERGE_GRACE);
+            return false;
+        }
+        if member.replica.versions.contains_range(&header.get_versions()) {
+            return false;
+        }
+        let excess = self.find_excess(env, index, transaction);
+        excess.inspect(|budget| self.defer_transaction(env, index, header, budget, &transaction.changes)).is_none()
+    }
+
+    /// Returns the budget that a transaction exceeds. Stops and deletes of existing rows add nothing, so they pass.
+    fn find_excess(&self, env: &Environment, index: OwnerIndex, transaction: &Transaction) -> Option<&'static str> {
+        let (replica, change_count) = (&self.members[index].replica, transaction.header.change_count as usize);
+        if replica.versions.get_ranges().len() >= MAX_VERSION_RANGES - 1 {
+            return Some("version gaps");
+        }
+        if self
+            .find_storage_excess(env, index, Usage { row_count: change_count, byte_count: transaction.changes.len() })
+            .is_none()
+            && replica.tombstones.len() + change_count <= MAX_REPLICA_TOMBSTONES
+        {
+            return None;
+        }
+        let (mut added_rows, mut added_bytes, mut added_tombstones) = (0, 0, 0);
+        for change in ChangeIter(&transaction.changes) {
+            match (self.store.table.get_row(index, change.id), change.content) {
+                (None, None) => added_tombstones += 1,
+                (None, Some(_)) => (added_rows, added_bytes) = (added_rows + 1, added_bytes + change.count_bytes()),
+                (Some(row), _) => added_bytes += change.count_bytes().saturating_sub(Change::from(row).count_bytes()),
+            }
+        }
+        // The delete of an added row always passes, so the row counts as a tombstone now.
+        let added_keys = added_tombstones + added_rows;
+        if added_keys > 0 && replica.tombstones.len() + added_keys > MAX_REPLICA_TOMBSTONES {
+            return Some("tombstones");
+        }
+        self.find_storage_excess(env, index, Usage { row_count: added_rows, byte_count: added_bytes })
+    }
+
+    /// Leaves a transaction to sync. `changes` are its changes if they have been validated, and otherwise empty.
+    pub(crate) fn defer_transaction(
+        &mut self,
+        env: &mut Environment,
+        index: OwnerIndex,
+        header: &TransactionHeader,
+        budget: &'static str,
+        changes: &[u8],
+    ) {
+        let coverage = Coverage { epoch: header.epoch, versions: header.get_versions().into() };
+        self.defer_changes(env, index, &coverage, budget, header.get_versions().zip(ChangeIter(changes)));
+        self.request_fetch(index, coverage, FLOOD_GRACE);
+    }
+
+    /// Applies the first changes of `encoded` under `versions`, without a commit.
+    ///
+    /// Returns their encoded length, or `None` if the table has no capacity, in which case nothing has changed.
+    pub(super) fn apply_changes(
+        &mut self,
+        env: &mut Environment,
+        index: OwnerIndex,
+        versions: Range<u64>,
+        encoded: &[u8],
+    ) -> Option<usize> {
+        let change_count = (versions.end - versions.start) as usize;
+        let mut changes = ChangeIter(encoded);
+        // A slice of a large transaction reserves little more than it needs.
+        self.store.table.reserve(change_count, encoded.len().min(change_count * MAX_CHANGE_BYTES)).ok()?;
+        let member = &mut self.members[index];
+        let replica = &mut member.replica;
+        let (watermark, tombstone_count) = (replica.get_watermark(), replica.tombstones.len());
+        let is_in_order = versions.start == watermark && watermark >= replica.versions.get_end();
+        let mut batch = SmallVec::<[Change<'_>; BATCH_CHANGES]>::new();
+        for first_version in versions.clone().step_by(BATCH_CHANGES) {
+            batch.clear();
+            while batch.len() < BATCH_CHANGES.min((versions.end - first_version) as usize)
+                && let Some(change) = changes.next()
+            {
+                batch.push(change);
+            }
+            if change_count > 1 {
+                self.store.table.prefetch_rows(batch.iter().map(|change| (index, change.id)));
+            }
+            for (version, change) in (first_version..).zip(&batch) {
+                replica.apply_change(&mut self.store, version, *change);
+            }
+        }
+        replica.versions.insert(versions.clone());
+        member.change_count += change_count as u64;
+        env.counters.applied_changes += change_count as u64;
+        if is_in_order {
+            self.saved_state.mark_advanced(index);
+        } else {
+            self.saved_state.mark_changed(index);
+        }
+        self.queue_row_events(env, index, [versions.clone()]);
+        self.check_deferral(env, index);
+        let replica = &mut self.members[index].replica;
+        if index == env.own_index {
+            env.timers.schedule(Timer::Owner, env.now);
+        } else {
+            if versions.start <= watermark && (tombstone_count > 0 || !replica.tombstones.is_empty()) {
+                replica.drop_tombstones_below(replica.get_watermark());
+            }
+            if replica.has_gap() {
+                let (epoch, end) = (replica.epoch.start, replica.versions.get_end());
+                self.request_fetch(index, Coverage { epoch, versions: (epoch..end).into() }, FLOOD_GRACE);
+            }
+            if matches!(self.members[index].confirmation, Confirmation::Answered { .. }) {
+                // Lookups must not see a newly routable owner before its rows.
+                self.store.table.commit();
+                self.check_confirmation(env, index);
+            }
+        }
+        Some(encoded.len() - changes.0.len())
+    }
+
+    /// Reports any change to one owner's replica to the driver and to the saved state.
+    pub(super) fn report_applied(
+        &mut self,
+        env: &mut Environment,
+        index: OwnerIndex,
+        ranges: impl IntoIterator<Item = Range<u64>>,
+    ) {
+        self.saved_state.mark_changed(index);
+        self.queue_row_events(env, index, ranges);
+    }
+
+    /// Queues the events for changes to one owner's rows. The driver sees them after the commit.
+    fn queue_row_events(
+        &mut self,
+        env: &mut Environment,
+        index: OwnerIndex,
+        ranges: impl IntoIterator<Item = Range<u64>>,
+    ) {
+        let owner = self.members[index].id;
+        if let Some(captured) = self.store.captured.as_mut().filter(|captured| !captured.is_empty()) {
+            env.events.push_back(Event::RowsChanged { owner, changes: std::mem::take(captured) });
+        }
+        if env.config.trace_transactions {
+            let to_event =
+                |range: Range<u64>| Event::Applied { owner, first_version: range.start, last_version: range.end - 1 };
+            env.events.extend(ranges.into_iter().map(to_event));
+        }
+    }
+
+    /// Returns the most that the remaining slices of other owners' transactions can add to the table.
+    pub(super) fn estimate_admitted_growth(&self) -> Usage {
+        let started =
+            self.staged.iter().filter(|staged| staged.next_offset > 0 && self.sliced_owners.contains(&staged.index));
+        started.take(self.sliced_owners.len()).fold(Usage::default(), |total, staged| {
+            let row_count = (staged.transaction.header.get_versions().end - staged.next_version) as usize;
+            total + Usage { row_count, byte_count: staged.transaction.changes.len() - staged.next_offset }
+        })
+    }
+}

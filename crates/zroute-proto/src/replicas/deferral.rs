@@ -1,0 +1,87 @@
+//! Committed changes that do not fit here. Their owner is masked until they do, and their stops take effect at once.
+
+use zroute_table::OwnerIndex;
+
+use super::{ReplicaEvent, ReplicaStore};
+use crate::data::change::Change;
+use crate::data::transaction::TransactionHeader;
+use crate::data::version_set::Coverage;
+use crate::environment::Environment;
+use crate::rejection::{InputError, RejectionReason};
+
+/// Ranges that a deferral remembers. A merge that delivers the highest ones delivers the others too.
+const MAX_TARGET_RANGES: usize = 16;
+
+#[derive(Debug)]
+pub(crate) struct Deferral {
+    /// The replica is current again once it covers this.
+    target: Coverage,
+    /// The budget that was exceeded last.
+    pub budget: &'static str,
+}
+
+impl ReplicaStore {
+    /// Masks an owner until its replica covers `target`, which exceeds `budget`.
+    ///
+    /// `changes` are valid changes of the owner with their versions. Each that stops an earlier row withdraws it.
+    pub(super) fn defer_changes<'a>(
+        &mut self,
+        env: &mut Environment,
+        index: OwnerIndex,
+        target: &Coverage,
+        budget: &'static str,
+        changes: impl IntoIterator<Item = (u64, Change<'a>)>,
+    ) {
+        let member = &mut self.members[index];
+        if member.replica.covers(target) || !member.accepts_rows() {
+            return;
+        }
+        let deferral = member.deferral.get_or_insert_with(|| Box::new(Deferral { target: target.clone(), budget }));
+        deferral.target.extend(target);
+        deferral.target.versions.keep_highest_ranges(MAX_TARGET_RANGES);
+        deferral.budget = budget;
+        self.update_visibility(env, index);
+        let (table, owner) = (&mut self.store.table, self.members[index].id);
+        for (version, change) in changes {
+            let is_stop = change.to_row(owner, version).is_none_or(|row| !row.is_serving());
+            if is_stop && table.get_row(index, change.id).is_some_and(|row| row.version < version) {
+                table.withdraw_row(index, change.id);
+            }
+        }
+        table.commit();
+        self.report_excess(env, index, budget);
+    }
+
+    /// Unmasks an owner whose deferred changes have all been applied.
+    pub(super) fn check_deferral(&mut self, env: &mut Environment, index: OwnerIndex) {
+        let member = &mut self.members[index];
+        if member.deferral.take_if(|deferral| member.replica.covers(&deferral.target)).is_some() {
+            // Lookups must not see a newly routable owner before its rows.
+            self.store.table.commit();
+            self.update_visibility(env, index);
+        }
+    }
+
+    pub(crate) fn report_excess(&self, env: &mut Environment, index: OwnerIndex, budget: &str) {
+        let error = RejectionReason::OverBudget.with_detail(format!("deferred: over the budget for {budget}"));
+        env.reject(Some(self.members[index].id), error, &[]);
+    }
+
+    /// Sets aside a transaction that its owner sealed with invalid content.
+    pub(crate) fn quarantine_transaction(
+        &mut self,
+        env: &mut Environment,
+        index: OwnerIndex,
+        header: &TransactionHeader,
+        error: InputError,
+        item: &[u8],
+    ) {
+        env.reject(Some(header.owner), error, item);
+        let member = &mut self.members[index];
+        let rejected = Coverage { epoch: header.epoch, versions: header.get_versions().into() };
+        if header.epoch >= member.replica.epoch.start {
+            member.quarantine(&rejected);
+            self.replica_events.push_back(ReplicaEvent::Quarantined);
+        }
+    }
+}

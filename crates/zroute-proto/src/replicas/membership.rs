@@ -1,0 +1,168 @@
+//! The addition, confirmation, death and purge of owners.
+
+use zroute_table::{CapacityError, OwnerIndex, RegionIndex};
+
+use super::owner_state::{Confirmation, OwnerState};
+use super::saved_state::clear_owner_state;
+use super::{ReplicaEvent, ReplicaStore};
+use crate::data::label::NodeId;
+use crate::data::replica::Replica;
+use crate::environment::Environment;
+use crate::event::Event;
+use crate::state::Liveness;
+use crate::timers::Time;
+use crate::wire::{DrainState, LinkRecord, OwnerHead};
+
+impl ReplicaStore {
+    /// Returns the index of a region in the table, which ranks last if it is new.
+    pub(crate) fn add_region(&mut self, name: &str) -> Result<RegionIndex, CapacityError> {
+        self.store.table.add_region(name)
+    }
+
+    pub(crate) fn set_region_order(&mut self, env: &mut Environment, order: &[RegionIndex]) {
+        self.store.table.set_region_order(order);
+        env.events.extend(self.store.captured.is_some().then_some(Event::RegionOrderChanged));
+    }
+
+    /// Takes an index for a new owner. Call [`Self::add_owner`] next.
+    pub(crate) fn allocate_owner(&mut self, node: &str, region: RegionIndex) -> Result<OwnerIndex, CapacityError> {
+        self.store.table.add_owner(node, region)
+    }
+
+    /// Adds an owner, which counts as dead until the failure detector reports its return.
+    pub(crate) fn add_owner(
+        &mut self,
+        env: &mut Environment,
+        index: OwnerIndex,
+        region: RegionIndex,
+        record: &LinkRecord,
+    ) {
+        let id = NodeId::from_name(&record.node);
+        let (is_established, is_muted) = (record.is_established, self.muted.contains(&id));
+        self.insert_owner(OwnerState {
+            is_established,
+            is_muted,
+            drain: record.drain,
+            ..OwnerState::new(id, index, region, Liveness::Dead)
+        });
+        self.report_member_change(env, index);
+    }
+
+    pub(super) fn insert_owner(&mut self, member: OwnerState) {
+        self.member_count += 1;
+        self.members.insert(member.index, member);
+    }
+
+    /// Removes a purged owner. Returns whether its region has been removed with it.
+    pub(crate) fn remove_owner(&mut self, index: OwnerIndex) -> bool {
+        self.store.table.remove_owner(index);
+        self.member_count -= 1;
+        self.members.remove(index).is_some_and(|member| self.store.table.remove_region(member.region))
+    }
+
+    /// Adopts what an owner's new link record says.
+    pub(crate) fn observe_record(&mut self, env: &mut Environment, index: OwnerIndex, record: &LinkRecord) {
+        self.members[index].is_established = record.is_established;
+        self.raise_drain(env, index, record.drain);
+    }
+
+    /// Adopts `drain` unless a later drain state is known.
+    pub(crate) fn raise_drain(&mut self, env: &mut Environment, index: OwnerIndex, drain: DrainState) {
+        self.members[index].drain = self.members[index].drain.max(drain);
+        self.update_visibility(env, index);
+    }
+
+    /// Mutes or unmutes an owner, which has `index` if it is a member.
+    pub(crate) fn set_muted(&mut self, env: &mut Environment, id: NodeId, index: Option<OwnerIndex>, is_muted: bool) {
+        let has_changed = id != env.id && if is_muted { self.muted.insert(id) } else { self.muted.remove(&id) };
+        let Some(index) = index.filter(|_| has_changed) else { return };
+        let member = &mut self.members[index];
+        // The rows of a muted owner fall behind the stops that this node forwards, so they are never last known.
+        (member.is_muted, member.is_monotonic) = (is_muted, false);
+        if member.is_alive() {
+            self.mark_unconfirmed(index, env.now);
+        }
+        self.update_visibility(env, index);
+    }
+
+    /// Makes an owner unroutable until the replica covers an answer that it gives after `valid_from`.
+    pub(crate) fn require_confirmation(&mut self, env: &mut Environment, index: OwnerIndex, valid_from: Time) {
+        self.mark_unconfirmed(index, valid_from);
+        self.update_visibility(env, index);
+    }
+
+    pub(super) fn mark_unconfirmed(&mut self, index: OwnerIndex, valid_from: Time) {
+        self.members[index].confirmation = Confirmation::Asking;
+        self.replica_events.push_back(ReplicaEvent::ConfirmationNeeded { index, valid_from });
+    }
+
+    /// Records an owner's answer, which confirms it once the replica covers it.
+    pub(crate) fn accept_head(&mut self, env: &mut Environment, index: OwnerIndex, head: OwnerHead) {
+        let member = &mut self.members[index];
+        member.drain = member.drain.max(head.drain);
+        member.confirmation = Confirmation::Answered { target: Box::new(head.coverage) };
+        self.check_confirmation(env, index);
+        self.update_visibility(env, index);
+    }
+
+    /// Unmasks a live owner whose answer the replica now covers. The table must have no uncommitted rows of it.
+    pub(super) fn check_confirmation(&mut self, env: &mut Environment, index: OwnerIndex) {
+        self.check_deferral(env, index);
+        let member = &mut self.members[index];
+        if let Confirmation::Answered { target } = &member.confirmation
+            && member.replica.covers(target)
+            && member.is_alive()
+        {
+            (member.confirmation, member.is_monotonic) = (Confirmation::Confirmed, true);
+            self.update_visibility(env, index);
+        }
+    }
+
+    /// Handles the return of an owner, which an answer after `valid_from` confirms.
+    pub(crate) fn mark_alive(&mut self, env: &mut Environment, index: OwnerIndex, valid_from: Time) {
+        let member = &mut self.members[index];
+        (member.liveness, member.is_purged) = (Liveness::Alive, false);
+        self.require_confirmation(env, index, valid_from);
+    }
+
+    /// Applies the verdict on a dead owner, at its death and at each later update of liveness.
+    pub(crate) fn mark_dead(&mut self, env: &mut Environment, index: OwnerIndex, liveness: Liveness) {
+        let member = &mut self.members[index];
+        if member.is_alive() {
+            member.confirmation = Confirmation::Needed;
+        }
+        member.liveness = liveness;
+        self.update_visibility(env, index);
+        self.save_lost_state(env, index);
+    }
+
+    pub(crate) fn purge_rows(&mut self, env: &mut Environment, index: OwnerIndex) {
+        let member = &mut self.members[index];
+        (member.is_purged, member.confirmation) = (true, Confirmation::Needed);
+        (member.is_monotonic, member.has_dropped_rows) = (false, true);
+        if member.liveness == Liveness::Unverified {
+            member.liveness = Liveness::Dead;
+        }
+        (member.ahead_of_epoch, member.lost_state) = (None, None);
+        self.update_visibility(env, index);
+        self.clear_replica(env, index);
+    }
+
+    /// Accepts rows of a purged owner again, because it has lived for longer than this node knew.
+    pub(crate) fn cancel_purge(&mut self, index: OwnerIndex) {
+        self.members[index].is_purged = false;
+    }
+
+    /// Forgets the rows and versions of an owner that is not routed.
+    pub(super) fn clear_replica(&mut self, env: &mut Environment, index: OwnerIndex) {
+        self.discard_transactions(index);
+        self.transfers.remove(index);
+        self.replica_events.push_back(ReplicaEvent::Cleared(index));
+        clear_owner_state(&mut self.store.table, index);
+        let member = &mut self.members[index];
+        member.replica.delete_rows_where(&mut self.store, |_| true);
+        member.replica.enter_epoch(&mut self.store, Default::default());
+        (member.replica, member.quarantined, member.deferral) = (Replica::new(member.id, index), None, None);
+        self.commit_rows(env, index);
+    }
+}

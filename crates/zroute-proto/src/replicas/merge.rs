@@ -1,0 +1,253 @@
+//! Admission of snapshots and new epochs into a replica.
+
+use std::ops::Add;
+
+use zroute_table::{CapacityError, OwnerIndex, Row};
+
+use super::{ReplicaEvent, ReplicaStore};
+use crate::data::change::Change;
+use crate::data::page::Transfer;
+use crate::data::replica::Compatibility;
+use crate::data::snapshot::{Epoch, Snapshot};
+use crate::data::version_set::VersionSet;
+use crate::encoding::HashSet;
+use crate::environment::Environment;
+use crate::limits::{MAX_REPLICA_TOMBSTONES, MAX_VERSION_RANGES, VERSION_LIMIT};
+use crate::storage::Usage;
+use crate::timers::{Timer, millis};
+use crate::wire::Head;
+
+/// Work for an owner without rows.
+const SCAN_BASE_WORK: usize = 100;
+
+impl ReplicaStore {
+    /// Enters an owner's new epoch, and returns true, if the replica has the versions and rows of `head`.
+    pub(crate) fn enter_epoch(&mut self, env: &mut Environment, index: OwnerIndex, head: &Head, epoch: Epoch) -> bool {
+        let is_partly_applied = self.members[index].is_partly_applied();
+        let member = &mut self.members[index];
+        let replica = &mut member.replica;
+        let is_equal = replica.versions == head.coverage.versions && replica.digest == head.digest;
+        if !is_equal || epoch.start <= replica.epoch.start || is_partly_applied || member.is_muted || member.is_purged {
+            return false;
+        }
+        replica.enter_epoch(&mut self.store, epoch);
+        self.store.table.commit();
+        self.finish_merge(env, index);
+        true
+    }
+
+    /// Reserves capacity in the table for everything that merging `snapshot` can write.
+    pub(super) fn reserve_for_merge(&mut self, index: OwnerIndex, snapshot: &Snapshot) -> Result<(), CapacityError> {
+        self.reserve_for_pages(index, snapshot, &Transfer::default())
+    }
+
+    /// The same for a snapshot that follows the staged pages of `transfer`.
+    pub(crate) fn reserve_for_pages(
+        &mut self,
+        index: OwnerIndex,
+        snapshot: &Snapshot,
+        transfer: &Transfer,
+    ) -> Result<(), CapacityError> {
+        let dropped_count =
+            self.store.table.iter_rows(index).filter(|row| !snapshot.held.contains(row.version)).count();
+        let entries = measure_entries(snapshot, transfer);
+        self.store.table.reserve(entries.row_count + dropped_count, entries.byte_count)
+    }
+
+    /// Returns whether merging `snapshot` stays within the receiver's budgets, and if so reserves capacity for it.
+    pub(super) fn admit_snapshot(
+        &mut self,
+        env: &mut Environment,
+        index: OwnerIndex,
+        snapshot: &Snapshot,
+        transfer: &Transfer,
+    ) -> bool {
+        let excess = (self.find_tombstone_excess(index, snapshot, transfer))
+            .or_else(|| self.find_row_excess(env, index, snapshot, transfer))
+            .or_else(|| self.reserve_for_pages(index, snapshot, transfer).err().map(|_| "table space"));
+        let Some(budget) = excess else { return true };
+        let entries = || transfer.iter_held_entries(snapshot).chain(snapshot.iter_entries());
+        // A row that the merge would drop without a replacement has been deleted.
+        let replaced_ids: HashSet<&str> = entries().map(|(_, change)| change.id).collect();
+        let is_deleted = |row: &Row<'_>| {
+            snapshot.versions.contains(row.version)
+                && !snapshot.held.contains(row.version)
+                && !replaced_ids.contains(row.id)
+        };
+        let deleted_ids: Vec<String> =
+            self.store.table.iter_rows(index).filter(is_deleted).map(|row| row.id.into()).collect();
+        let deletes = deleted_ids.iter().map(|id| (VERSION_LIMIT, Change { id, content: None }));
+        self.defer_changes(env, index, &snapshot.get_coverage(), budget, entries().chain(deletes));
+        false
+    }
+
+    /// Masks an owner until its replica has the versions of a page that exceeds `budget`.
+    pub(super) fn defer_snapshot(
+        &mut self,
+        env: &mut Environment,
+        index: OwnerIndex,
+        snapshot: &Snapshot,
+        budget: &'static str,
+    ) {
+        self.defer_changes(env, index, &snapshot.get_coverage(), budget, snapshot.iter_entries());
+    }
+
+    /// Checks what the replica must keep because of versions that it would still lack.
+    pub(super) fn find_tombstone_excess(
+        &self,
+        index: OwnerIndex,
+        snapshot: &Snapshot,
+        transfer: &Transfer,
+    ) -> Option<&'static str> {
+        let (replica, mut versions) = (&self.members[index].replica, snapshot.versions.clone());
+        versions.insert_all(&replica.versions);
+        if versions.get_ranges().len() > MAX_VERSION_RANGES {
+            return Some("version gaps");
+        }
+        if replica.tombstones.len() + measure_entries(snapshot, transfer).row_count <= MAX_REPLICA_TOMBSTONES {
+            return None;
+        }
+        // A load keeps its tombstones until the last reply, wherever they lie.
+        let watermark = if replica.is_loading { 0 } else { versions.find_gap(snapshot.epoch.start) };
+        let kept_count = replica.tombstones.values().filter(|version| **version >= watermark).count();
+        let entries = transfer.iter_held_entries(snapshot).chain(snapshot.iter_entries());
+        let added_count = entries.filter(|(version, change)| change.content.is_none() && *version >= watermark).count();
+        (added_count > 0 && kept_count + added_count > MAX_REPLICA_TOMBSTONES).then_some("tombstones")
+    }
+
+    /// Checks the rows that `snapshot` and its pages send, less those that they replace or drop.
+    fn find_row_excess(
+        &self,
+        env: &Environment,
+        index: OwnerIndex,
+        snapshot: &Snapshot,
+        transfer: &Transfer,
+    ) -> Option<&'static str> {
+        self.find_storage_excess(env, index, measure_entries(snapshot, transfer))?;
+        let entries = transfer.iter_held_entries(snapshot).chain(snapshot.iter_entries());
+        let added = Usage::sum_upserts(entries.map(|(_, change)| change));
+        let mut kept_versions = snapshot.held.difference(&snapshot.sent);
+        transfer.get_pages().iter().for_each(|page| kept_versions = kept_versions.difference(&page.sent));
+        let replaced_versions = snapshot.versions.difference(&kept_versions);
+        let replaced = self.store.table.iter_rows(index).filter(|row| replaced_versions.contains(row.version));
+        self.find_storage_excess(env, index, added.saturating_sub(Usage::sum_upserts(replaced.map(Change::from))))
+    }
+
+    /// Returns the work for one pass over an owner's rows and versions.
+    pub(crate) fn estimate_scan_work(&self, index: OwnerIndex) -> usize {
+        let replica = &self.members[index].replica;
+        SCAN_BASE_WORK
+            + self.store.table.get_row_count(index)
+            + replica.tombstones.len()
+            + replica.versions.get_ranges().len()
+    }
+
+    /// Merges a snapshot and the pages before it in one commit. Returns whether the replica has changed.
+    pub(crate) fn merge_valid_snapshot(
+        &mut self,
+        env: &mut Environment,
+        index: OwnerIndex,
+        snapshot: &Snapshot,
+    ) -> bool {
+        if !self.prepare_merge(env, index, snapshot) {
+            return false;
+        }
+        let (replica, transfer) = (&mut self.members[index].replica, self.transfers.remove(index).unwrap_or_default());
+        let new_versions = snapshot.versions.difference(&replica.versions);
+        replica.apply_entries(&mut self.store, transfer.iter_held_entries(snapshot), |_| true);
+        replica.merge(&mut self.store, snapshot, |_| true);
+        env.counters.sliced_merges += u64::from(std::mem::take(&mut replica.is_loading));
+        env.counters.merged_entries += measure_entries(snapshot, &transfer).row_count as u64;
+        self.publish_merge(env, index, &new_versions);
+        true
+    }
+
+    /// Returns whether a valid snapshot is new, compatible and within the budgets, and if so reserves capacity for it.
+    pub(super) fn prepare_merge(&mut self, env: &mut Environment, index: OwnerIndex, snapshot: &Snapshot) -> bool {
+        if self.members[index].staged_bytes > 0 || !self.is_mergeable(env, index, snapshot) {
+            return false;
+        }
+        let Some(transfer) = self.transfers.get_mut(index).map(std::mem::take) else {
+            return self.admit_snapshot(env, index, snapshot, &Transfer::default());
+        };
+        let is_admitted = self.admit_snapshot(env, index, snapshot, &transfer);
+        *self.transfers.get_or_insert(index) = transfer;
+        is_admitted
+    }
+
+    /// Returns whether a valid snapshot or page is new, and compatible with the replica and with earlier pages.
+    pub(super) fn is_mergeable(&mut self, env: &mut Environment, index: OwnerIndex, snapshot: &Snapshot) -> bool {
+        let (member, transfer) = (&self.members[index], self.transfers.get(index));
+        // A dead owner cannot void its versions, and another node may hold a valid copy of them.
+        let covers_quarantine = member.quarantined.as_ref().filter(|_| member.is_alive()).is_some_and(|quarantined| {
+            snapshot.epoch.start <= quarantined.epoch && snapshot.versions.intersects(&quarantined.versions)
+        });
+        if !member.accepts_rows() || covers_quarantine {
+            return false;
+        }
+        if let Some(transfer) = transfer.filter(|transfer| !transfer.is_continued_by(snapshot)) {
+            // Within an epoch another neighbor may be further on. A later epoch has lost what it lacks.
+            if snapshot.epoch.start > transfer.basis.epoch {
+                self.abandon_transfer(env, index);
+            }
+            return false;
+        }
+        let received = transfer.map(|transfer| transfer.received.clone()).unwrap_or_default();
+        match member.replica.check_compatibility(snapshot, &received) {
+            Compatibility::Mergeable => !member.replica.get_coverage().includes(&snapshot.get_coverage()),
+            Compatibility::Outdated => false,
+            Compatibility::ReplicaIsAhead => {
+                self.mark_ahead(env, index, snapshot.epoch.start);
+                false
+            }
+        }
+    }
+
+    /// Shows a merge to lookups, watchers and the tree's neighbors.
+    fn publish_merge(&mut self, env: &mut Environment, index: OwnerIndex, new_versions: &VersionSet) {
+        let member = &self.members[index];
+        env.counters.merged_snapshots += 1;
+        self.replica_events.push_back(ReplicaEvent::Merged(member.id, member.replica.get_coverage()));
+        // Lookups must not see a newly routable owner before its rows.
+        self.store.table.commit();
+        self.report_applied(env, index, new_versions.get_ranges().iter().cloned());
+        self.finish_merge(env, index);
+    }
+
+    pub(super) fn finish_merge(&mut self, env: &mut Environment, index: OwnerIndex) {
+        let member = &mut self.members[index];
+        let epoch = member.replica.epoch.start;
+        member.replica.drop_tombstones_below(member.replica.get_watermark());
+        member.quarantined.take_if(|quarantined| quarantined.epoch < epoch);
+        member.ahead_of_epoch.take_if(|later_epoch| *later_epoch <= epoch);
+        self.check_confirmation(env, index);
+        self.update_visibility(env, index);
+    }
+
+    /// Masks an owner whose `epoch` lacks versions that this node holds, until it has recovered them.
+    pub(crate) fn mark_ahead(&mut self, env: &mut Environment, index: OwnerIndex, epoch: u64) {
+        let member = &mut self.members[index];
+        // A late refusal can find the replica cleared, or holding rows of a first snapshot without their versions.
+        if epoch <= member.replica.epoch.start || member.replica.versions.is_empty() || !member.accepts_rows() {
+            return;
+        }
+        if member.replica.is_loading {
+            return self.abandon_transfer(env, index);
+        }
+        if member.ahead_of_epoch.replace(epoch).is_none() {
+            let (owner, coverage) = (member.id, member.replica.get_coverage());
+            self.replica_events.push_back(ReplicaEvent::Ahead(owner, coverage));
+            self.update_visibility(env, index);
+        }
+        if !self.members[index].is_alive() {
+            env.timers.schedule_throttled(Timer::Liveness, millis(100));
+        }
+    }
+}
+
+/// Returns the number and the encoded size of the entries in `snapshot` and in the staged pages before it.
+fn measure_entries(snapshot: &Snapshot, transfer: &Transfer) -> Usage {
+    let measure =
+        |page: &Snapshot| Usage { row_count: page.sent.count_versions() as usize, byte_count: page.entries.len() };
+    transfer.get_pages().iter().map(measure).fold(measure(snapshot), Usage::add)
+}

@@ -1,0 +1,190 @@
+//! [`ReplicaStore`]: what this node holds of every owner, and what lookups see of it. It alone writes the table.
+//!
+//! It owns staging, merges, visibility, freezing and the saved state, and uses no other component.
+
+mod admission;
+mod apply;
+mod deferral;
+mod lost_state;
+mod membership;
+mod merge;
+mod own_rows;
+mod owner_state;
+mod replies;
+mod saved_state;
+mod transfers;
+mod visibility;
+
+use std::collections::VecDeque;
+use std::ops::Index;
+use std::time::Duration;
+
+use zroute_table::{CapacityError, OwnerIndex, Writer};
+
+pub(crate) use self::admission::UnvalidatedTransaction;
+pub(crate) use self::apply::StagedSlice;
+use self::apply::StagedTransaction;
+pub(crate) use self::owner_state::{Confirmation, OwnerState};
+pub(crate) use self::replies::{MERGED_SLICE_ENTRIES, MergeOutcome};
+pub(crate) use self::saved_state::SavedState;
+pub use self::saved_state::can_resume_table;
+pub(crate) use self::saved_state::{RESTORED_SEQUENCE, RestoredMember, ShownRows};
+use self::transfers::Transfers;
+pub use self::visibility::UnroutableReason;
+use crate::config::Config;
+use crate::data::label::NodeId;
+use crate::data::store::Store;
+use crate::data::transaction::Transaction;
+use crate::data::version_set::Coverage;
+use crate::encoding::{HashSet, hash_pair};
+use crate::environment::Environment;
+use crate::owner_map::OwnerMap;
+use crate::state::Liveness;
+use crate::timers::Time;
+
+/// What the replicas need from peers, or what peers should learn, in order.
+///
+/// An event describes the replica as it is after the call that pushed it, so dispatch it before the next change.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum ReplicaEvent {
+    /// The replica lacks `target`, which flooding may still deliver within `grace`.
+    FetchNeeded { index: OwnerIndex, target: Coverage, grace: Duration },
+    /// The owner must give an answer after `valid_from`.
+    ConfirmationNeeded { index: OwnerIndex, valid_from: Time },
+    /// The owner's rows and versions have been dropped.
+    Cleared(OwnerIndex),
+    /// A snapshot has raised the replica to this coverage.
+    Merged(NodeId, Coverage),
+    /// The replica holds this coverage, of which the owner's epoch lacks a part.
+    Ahead(NodeId, Coverage),
+    /// Further versions of an owner are quarantined.
+    Quarantined,
+}
+
+pub(crate) struct ReplicaStore {
+    store: Store,
+    members: OwnerMap<OwnerState>,
+    member_count: usize,
+    muted: HashSet<NodeId>,
+    /// After a restart or a long pause, routability stays as it was, so that lookups keep the last routes.
+    is_frozen: bool,
+    /// The members whose [`Visibility::may_lack_rows`](visibility::Visibility) is set.
+    incomplete_owner_count: usize,
+    refused_members: HashSet<NodeId>,
+    saved_state: SavedState,
+    unvalidated: VecDeque<UnvalidatedTransaction>,
+    /// Validated small transactions, applied in the next call of `advance`.
+    live: VecDeque<(OwnerIndex, Transaction)>,
+    /// Validated transactions that are applied one slice at a time, in turns.
+    staged: VecDeque<StagedTransaction>,
+    staged_bytes: usize,
+    /// Other owners of which a transaction is partly applied.
+    sliced_owners: HashSet<OwnerIndex>,
+    transfers: Transfers,
+    replica_events: VecDeque<ReplicaEvent>,
+}
+
+impl Index<OwnerIndex> for ReplicaStore {
+    type Output = OwnerState;
+
+    fn index(&self, index: OwnerIndex) -> &OwnerState {
+        &self.members[index]
+    }
+}
+
+impl ReplicaStore {
+    /// Adds this node to `table`, unless that is resumed. Returns the store and the node's index.
+    pub(crate) fn new(
+        mut table: Writer,
+        config: &Config,
+        saved_state: SavedState,
+    ) -> Result<(Self, OwnerIndex), CapacityError> {
+        let region = table.add_region(&config.region)?;
+        let resumed_index = table.iter_owners().next().map(|owner| owner.index);
+        let own_index = resumed_index.map_or_else(|| table.add_owner(&config.node, region), Ok)?;
+        let mut replicas = Self {
+            store: Store::new(table),
+            members: OwnerMap::default(),
+            member_count: 0,
+            muted: HashSet::default(),
+            is_frozen: false,
+            incomplete_owner_count: 0,
+            refused_members: HashSet::default(),
+            saved_state,
+            unvalidated: VecDeque::new(),
+            live: VecDeque::new(),
+            staged: VecDeque::new(),
+            staged_bytes: 0,
+            sliced_owners: HashSet::default(),
+            transfers: Transfers::default(),
+            replica_events: VecDeque::new(),
+        };
+        let own = OwnerState::new(NodeId::from_name(&config.node), own_index, region, Liveness::Alive);
+        replicas.insert_owner(OwnerState { confirmation: Confirmation::OwnRecovery, ..own });
+        Ok((replicas, own_index))
+    }
+
+    pub(crate) fn poll_event(&mut self) -> Option<ReplicaEvent> {
+        self.replica_events.pop_front()
+    }
+
+    pub(crate) fn get(&self, index: OwnerIndex) -> Option<&OwnerState> {
+        self.members.get(index)
+    }
+
+    /// Iterates in ascending order of index.
+    pub(crate) fn iter(&self) -> impl Iterator<Item = &OwnerState> {
+        self.members.iter()
+    }
+
+    pub(crate) fn list_indexes(&self) -> Vec<OwnerIndex> {
+        self.iter().map(|member| member.index).collect()
+    }
+
+    pub(crate) fn get_store(&self) -> &Store {
+        &self.store
+    }
+
+    pub(crate) fn get_table(&self) -> &Writer {
+        &self.store.table
+    }
+
+    /// Lends the table to the driver, which publishes it and renews its freshness.
+    pub(crate) fn lend_table(&mut self) -> &mut Writer {
+        &mut self.store.table
+    }
+
+    pub(crate) fn into_table(self) -> Writer {
+        self.store.table
+    }
+
+    pub(crate) fn set_change_capture(&mut self, is_enabled: bool) {
+        self.store.captured = is_enabled.then(Vec::new);
+    }
+
+    /// Returns a digest of every held row's owner, version and content.
+    pub(crate) fn compute_digest(&self) -> u64 {
+        let members = self.iter().filter(|member| member.replica.digest != 0);
+        members.map(|member| hash_pair(member.replica.digest, member.id.0)).fold(0, u64::wrapping_add)
+    }
+
+    /// Measures again how far the table can grow.
+    pub(crate) fn update_capacity(&mut self) {
+        self.store.capacity_bytes = self.store.table.measure_capacity();
+    }
+
+    /// Does one step of the table's deferred work. Returns whether more remains.
+    pub(crate) fn run_maintenance(&mut self) -> bool {
+        self.store.table.run_maintenance()
+    }
+
+    /// Shows changes of an owner's rows that add no versions to lookups and watchers.
+    pub(crate) fn commit_rows(&mut self, env: &mut Environment, index: OwnerIndex) {
+        self.store.table.commit();
+        self.report_applied(env, index, []);
+    }
+
+    fn request_fetch(&mut self, index: OwnerIndex, target: Coverage, grace: Duration) {
+        self.replica_events.push_back(ReplicaEvent::FetchNeeded { index, target, grace });
+    }
+}

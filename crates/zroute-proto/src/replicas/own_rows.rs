@@ -1,0 +1,104 @@
+//! The changes to this node's own replica that are no transactions: replay of the log, recovery and epochs.
+
+use zroute_table::CapacityError;
+
+use super::ReplicaStore;
+use super::owner_state::Confirmation;
+use crate::data::change::Change;
+use crate::data::snapshot::{Epoch, Snapshot};
+use crate::data::transaction::Transaction;
+use crate::encoding::HashSet;
+use crate::environment::Environment;
+use crate::wire::DrainState;
+
+/// When the version set has more ranges than the first number, the oldest gaps are closed to leave the second.
+/// Rows that were lost in such a gap can no longer be recovered.
+const RANGE_COUNT_BOUNDS: (usize, usize) = (48, 24);
+
+impl ReplicaStore {
+    /// Stores the log's checkpoint and the transactions after it.
+    pub(crate) fn replay_log(
+        &mut self,
+        env: &mut Environment,
+        snapshot: &Snapshot,
+        drain: DrainState,
+        transactions: Vec<Transaction>,
+    ) -> Result<(), CapacityError> {
+        self.reserve_for_merge(env.own_index, snapshot)?;
+        let member = &mut self.members[env.own_index];
+        member.replica.merge(&mut self.store, snapshot, |_| true);
+        member.drain = drain;
+        for Transaction { header, changes } in transactions {
+            self.store.table.reserve(header.change_count as usize, changes.len())?;
+            self.apply_changes(env, env.own_index, header.get_versions(), &changes);
+            self.store.table.commit();
+        }
+        self.store.table.commit();
+        Ok(())
+    }
+
+    pub(crate) fn reserve_rows(&mut self, row_count: usize, byte_count: usize) -> Result<(), CapacityError> {
+        self.store.table.reserve(row_count, byte_count)
+    }
+
+    /// Makes the rows below `min_routable_version` unroutable with the next commit.
+    pub(crate) fn set_own_min_routable_version(&mut self, env: &mut Environment, min_routable_version: u64) {
+        let replica = &mut self.members[env.own_index].replica;
+        replica.enter_epoch(&mut self.store, Epoch { min_routable_version, ..replica.epoch });
+    }
+
+    /// Applies entries of a recovery, without a commit. New rows below `tombstone_floor` may have been deleted, and are dropped.
+    pub(crate) fn apply_own_entries(
+        &mut self,
+        env: &mut Environment,
+        entries: Vec<(u64, Change<'_>)>,
+        tombstone_floor: u64,
+    ) {
+        self.members[env.own_index]
+            .replica
+            .apply_entries(&mut self.store, entries.into_iter(), |version| version >= tombstone_floor);
+    }
+
+    /// Merges and commits the last reply of a recovery. `held_ids` has the hashes of the ids in earlier pages.
+    pub(crate) fn recover_own_rows(
+        &mut self,
+        env: &mut Environment,
+        snapshot: &Snapshot,
+        held_ids: HashSet<u64>,
+        tombstone_floor: &mut u64,
+    ) {
+        self.members[env.own_index].replica.recover(&mut self.store, snapshot, held_ids, tombstone_floor);
+        self.finish_own_load(env);
+        self.commit_rows(env, env.own_index);
+    }
+
+    /// Keeps the loaded entries whose last reply has not come, as if each had arrived in a transaction of its own.
+    pub(crate) fn finish_own_load(&mut self, env: &mut Environment) {
+        let replica = &mut self.members[env.own_index].replica;
+        if std::mem::take(&mut replica.is_loading) {
+            let rows = self.store.table.iter_rows(env.own_index).map(|row| row.version);
+            let mut versions: Vec<u64> = rows.chain(replica.tombstones.values().copied()).collect();
+            versions.sort_unstable();
+            replica.versions.insert_all(&versions.into_iter().collect());
+        }
+    }
+
+    /// Enters a new epoch, from which on the rows are shared and routed.
+    pub(crate) fn open_own_epoch(&mut self, env: &mut Environment, epoch: Epoch) {
+        let member = &mut self.members[env.own_index];
+        let replica = &mut member.replica;
+        if let ranges @ [first, ..] = replica.versions.get_ranges()
+            && ranges.len() > RANGE_COUNT_BOUNDS.0
+        {
+            replica.versions.insert(first.start..ranges[ranges.len() - RANGE_COUNT_BOUNDS.1].start);
+        }
+        replica.enter_epoch(&mut self.store, epoch);
+        self.store.table.commit();
+        (member.confirmation, member.is_monotonic, member.is_established) = (Confirmation::Confirmed, true, true);
+        self.update_visibility(env, env.own_index);
+    }
+
+    pub(crate) fn drop_own_tombstones(&mut self, env: &mut Environment, version_limit: u64) {
+        self.members[env.own_index].replica.drop_tombstones_below(version_limit);
+    }
+}

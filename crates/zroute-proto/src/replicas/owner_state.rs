@@ -1,0 +1,145 @@
+//! What a node holds of each owner, itself included. Other components only read it.
+
+use zroute_table::{OwnerIndex, RegionIndex};
+
+use super::deferral::Deferral;
+use super::visibility::Visibility;
+use crate::data::label::NodeId;
+use crate::data::replica::Replica;
+use crate::data::snapshot::Snapshot;
+use crate::data::version_set::Coverage;
+use crate::rate_limiter::RateLimiter;
+use crate::state::Liveness;
+use crate::wire::{DrainState, Head};
+
+/// Quarantined ranges of one owner beyond which they are replaced by one range that spans them.
+const MAX_QUARANTINED_RANGES: usize = 32;
+
+/// Whether the replica has caught up with its owner since this node's start and the owner's last return.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Confirmation {
+    /// The owner is asked once it is alive.
+    Needed,
+    Asking,
+    /// The replica must cover `target`.
+    Answered {
+        target: Box<Coverage>,
+    },
+    Confirmed,
+    /// This node itself, until it has opened an epoch.
+    OwnRecovery,
+}
+
+/// All that a live change reads and writes is here, beside the replica. Every node has one for each member. State that only a few members have at a time is boxed.
+#[derive(Debug)]
+pub(crate) struct OwnerState {
+    pub id: NodeId,
+    pub index: OwnerIndex,
+    pub region: RegionIndex,
+    pub replica: Replica,
+    pub confirmation: Confirmation,
+    pub live_limiter: RateLimiter,
+    pub change_count: u64,
+    /// Size of the transactions that are being applied in slices.
+    pub staged_bytes: usize,
+    /// Versions that the owner sealed with invalid content. A later epoch voids them.
+    pub quarantined: Option<Box<Coverage>>,
+    /// Committed changes that do not fit here.
+    pub(super) deferral: Option<Box<Deferral>>,
+    /// The replica includes all that this node has ever shown of the owner, so reading it shows no version going back.
+    pub is_monotonic: bool,
+    /// This node has dropped rows of the owner that it had shown.
+    pub has_dropped_rows: bool,
+
+    /// A later epoch of the owner that lacks versions which the replica holds.
+    pub ahead_of_epoch: Option<u64>,
+    /// That epoch and the replica's state, while they are kept outside the table because the owner is dead.
+    pub lost_state: Option<Box<(u64, Snapshot)>>,
+    pub is_muted: bool,
+    /// The rows were forgotten. The record remains for a while, so that the member can return and sync cannot.
+    pub is_purged: bool,
+    /// The owner has opened an epoch, according to its link record.
+    pub is_established: bool,
+    /// The node's start waits for this owner.
+    pub is_awaited: bool,
+    /// The failure detector's last verdict.
+    pub liveness: Liveness,
+    pub visibility: Visibility,
+    /// The latest of the drain states in the record and in the owner's answers.
+    pub drain: DrainState,
+}
+
+impl OwnerState {
+    pub(super) fn new(id: NodeId, index: OwnerIndex, region: RegionIndex, liveness: Liveness) -> Self {
+        Self {
+            id,
+            index,
+            region,
+            replica: Replica::new(id, index),
+            confirmation: Confirmation::Needed,
+            live_limiter: RateLimiter::default(),
+            change_count: 0,
+            staged_bytes: 0,
+            quarantined: None,
+            deferral: None,
+            is_monotonic: false,
+            has_dropped_rows: false,
+
+            ahead_of_epoch: None,
+            lost_state: None,
+            is_muted: false,
+            is_purged: false,
+            is_established: false,
+            is_awaited: false,
+            liveness,
+            visibility: Visibility::HIDDEN,
+            drain: DrainState::default(),
+        }
+    }
+
+    pub(crate) fn is_alive(&self) -> bool {
+        self.liveness == Liveness::Alive
+    }
+
+    /// Returns whether a transaction or a snapshot is being applied in slices.
+    pub(crate) fn is_partly_applied(&self) -> bool {
+        self.staged_bytes > 0 || self.replica.is_loading
+    }
+
+    pub(crate) fn to_head(&self) -> Head {
+        Head { owner: self.id, coverage: self.replica.get_coverage(), digest: self.replica.digest }
+    }
+
+    pub(crate) fn is_ahead(&self) -> bool {
+        self.ahead_of_epoch.is_some()
+    }
+
+    /// Returns whether the owner has yet to recover versions that this node holds, in the table or outside it.
+    pub(super) fn is_recovery_pending(&self) -> bool {
+        self.is_ahead() || self.lost_state.is_some()
+    }
+
+    pub(crate) fn accepts_rows(&self) -> bool {
+        !self.is_muted && !self.is_purged
+    }
+
+    /// Returns whether the replica is in a state that peers may merge.
+    pub(crate) fn can_serve(&self) -> bool {
+        self.accepts_rows()
+            && !self.is_ahead()
+            && self.replica.epoch.start != 0
+            && !self.replica.is_loading
+            && self.is_shareable()
+    }
+
+    /// This node's own rows are shared only once it has opened an epoch, since recovery may still change them.
+    fn is_shareable(&self) -> bool {
+        self.confirmation != Confirmation::OwnRecovery
+    }
+
+    pub(super) fn quarantine(&mut self, rejected: &Coverage) {
+        let quarantined = self.quarantined.get_or_insert_default();
+        quarantined.extend(rejected);
+        quarantined.versions.fill_gaps_above(MAX_QUARANTINED_RANGES);
+    }
+}

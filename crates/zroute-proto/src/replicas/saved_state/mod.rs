@@ -1,0 +1,195 @@
+//! What a node keeps in the route table beside the rows, so that the next process on this host can continue from it.
+//!
+//! The state is written after the rows' commit, and the process may be killed between any two stores. It therefore may
+//! lack versions that the table holds, and never names one that the table does not reflect.
+
+mod restore;
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use zroute_table::{OwnerIndex, Writer};
+
+pub use self::restore::can_resume_table;
+pub(crate) use self::restore::{RESTORED_SEQUENCE, RestoredMember, ShownRows};
+use super::ReplicaStore;
+use super::owner_state::OwnerState;
+use crate::data::snapshot::{Epoch, Snapshot};
+use crate::data::version_set::VersionSet;
+use crate::encoding::{append_checksum, decode, encode_into, verify_checksum};
+use crate::environment::Environment;
+use crate::limits::MAX_ATOMIC_CHANGES;
+use crate::state::{Death, Liveness};
+use crate::timers::{Time, millis};
+use crate::wire::DrainState;
+
+/// Version of [`NodeState`] and [`SavedOwner`]. A table with another one is not resumed.
+const FORMAT_VERSION: u8 = 1;
+/// Interval at which the node records that it still runs.
+const RUN_TIME_INTERVAL: Duration = millis(1000);
+/// A replica with a gap is saved at each commit, so one with more ranges and tombstones is not saved at all.
+const MAX_SAVED_ENTRIES: usize = MAX_ATOMIC_CHANGES;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct NodeState {
+    format_version: u8,
+    boot_id: u64,
+    /// Identifies the process that wrote the table.
+    incarnation: u64,
+    /// The host's clock when that process last ran.
+    run_time: Duration,
+    /// See [`SavedState::has_full_history`].
+    has_full_history: bool,
+    /// Starts that have ended while they restored this table.
+    failed_restore_count: u8,
+}
+
+/// One replica. The owner's watermark word extends `versions` without a write of this state.
+#[derive(Debug, Serialize, Deserialize)]
+struct SavedOwner {
+    address: SocketAddr,
+    drain: DrainState,
+    /// A verified death, on the host's clock.
+    death: Option<Death>,
+    is_monotonic: bool,
+    epoch: Epoch,
+    /// Without the range from the epoch's start to the watermark.
+    versions: VersionSet,
+    /// The deletes above the watermark.
+    tombstones: Vec<(Box<str>, u64)>,
+    ahead_of_epoch: Option<u64>,
+    lost_state: Option<Box<(u64, Snapshot)>>,
+}
+
+fn encode_state(state: &impl Serialize) -> Vec<u8> {
+    append_checksum(encode_into(Vec::new(), state))
+}
+
+fn decode_state<T: for<'a> Deserialize<'a>>(bytes: &[u8]) -> Option<T> {
+    decode(verify_checksum(bytes).ok()?).ok()
+}
+
+/// Makes the next process discard the owner's rows, unless its state is saved again.
+pub(crate) fn clear_owner_state(table: &mut Writer, index: OwnerIndex) {
+    table.set_owner_state(index, &[]).expect("clearing a state needs no space");
+    table.set_owner_watermark(index, 0);
+}
+
+#[derive(Debug)]
+pub(crate) struct SavedState {
+    /// The host's clock and this node's clock at the start.
+    host_start_time: Duration,
+    start_time: Time,
+    boot_id: u64,
+    /// The process whose table this one has resumed. It has ended, since only one process writes a table.
+    pub previous_incarnation: Option<u64>,
+    /// The table reflects everything that any process with this node's name has shown.
+    pub has_full_history: bool,
+    /// Owners of which only the watermark has changed since the last save, and those of which more may have.
+    advanced_owners: Vec<OwnerIndex>,
+    changed_owners: Vec<OwnerIndex>,
+    next_save_time: Time,
+}
+
+impl SavedState {
+    pub(crate) fn new(start_time: Time, host_start_time: Duration, boot_id: u64) -> Self {
+        Self {
+            host_start_time,
+            start_time,
+            boot_id,
+            previous_incarnation: None,
+            has_full_history: false,
+            advanced_owners: Vec::new(),
+            changed_owners: Vec::new(),
+            next_save_time: Time::ZERO,
+        }
+    }
+
+    /// Records that the replica, which had no gap, has applied its next versions.
+    pub(crate) fn mark_advanced(&mut self, index: OwnerIndex) {
+        self.advanced_owners.push(index);
+    }
+
+    pub(crate) fn mark_changed(&mut self, index: OwnerIndex) {
+        self.changed_owners.push(index);
+    }
+
+    fn to_host_time(&self, time: Time) -> Duration {
+        self.host_start_time + (time - self.start_time)
+    }
+
+    fn describe_owner(&self, member: &OwnerState, (address, death): (SocketAddr, Option<Death>)) -> Option<SavedOwner> {
+        let (replica, watermark) = (&member.replica, member.replica.get_watermark());
+        let tombstones = replica.has_gap().then(|| replica.tombstones.iter());
+        let entry_count = replica.versions.get_ranges().len() + tombstones.as_ref().map_or(0, ExactSizeIterator::len);
+        let verified_death = death.filter(|_| member.liveness == Liveness::Dead);
+        let death = verified_death.map(|death| Death { as_of: self.to_host_time(death.as_of), ..death });
+        (!member.is_purged && !replica.is_loading && entry_count <= MAX_SAVED_ENTRIES).then(|| SavedOwner {
+            address,
+            drain: member.drain,
+            death,
+            is_monotonic: member.is_monotonic,
+            epoch: replica.epoch,
+            versions: replica.versions.difference(&(replica.epoch.start..watermark).into()),
+            tombstones: tombstones.into_iter().flatten().map(|(id, version)| (id.clone(), *version)).collect(),
+            ahead_of_epoch: member.ahead_of_epoch,
+            lost_state: member.lost_state.clone(),
+        })
+    }
+}
+
+impl ReplicaStore {
+    /// Saves what has changed since the last call. The table must have no uncommitted rows.
+    ///
+    /// `describe_member` returns a member's address, and its death if it is dead.
+    pub(crate) fn save_state(
+        &mut self,
+        env: &mut Environment,
+        describe_member: impl Fn(OwnerIndex) -> (SocketAddr, Option<Death>),
+    ) {
+        let (saved, table) = (&mut self.saved_state, &mut self.store.table);
+        let mut changed_owners = std::mem::take(&mut saved.changed_owners);
+        changed_owners.sort_unstable();
+        changed_owners.dedup();
+        for member in changed_owners.into_iter().filter_map(|index| self.members.get(index)) {
+            let encoded = saved
+                .describe_owner(member, describe_member(member.index))
+                .map(|state| encode_state(&state))
+                .unwrap_or_default();
+            let is_saved =
+                encoded == table.get_owner_state(member.index) || table.set_owner_state(member.index, &encoded).is_ok();
+            if is_saved {
+                saved.advanced_owners.push(member.index);
+            } else {
+                clear_owner_state(table, member.index);
+            }
+        }
+        for member in saved.advanced_owners.drain(..).filter_map(|index| self.members.get(index)) {
+            table.set_owner_watermark(member.index, member.replica.get_watermark());
+        }
+        if env.now >= saved.next_save_time {
+            saved.next_save_time = env.now + RUN_TIME_INTERVAL;
+            let state = NodeState {
+                format_version: FORMAT_VERSION,
+                boot_id: saved.boot_id,
+                incarnation: env.incarnation,
+                run_time: saved.to_host_time(env.now),
+                has_full_history: saved.has_full_history,
+                failed_restore_count: 0,
+            };
+            // On a full file system the previous state stays, and only dates the members' deaths earlier.
+            let _ = table.set_table_state(&encode_state(&state));
+        }
+    }
+
+    /// Returns the process whose table this one has resumed.
+    pub(crate) fn get_previous_incarnation(&self) -> Option<u64> {
+        self.saved_state.previous_incarnation
+    }
+
+    /// Records that no earlier process with this node's name has shown anything that the table lacks.
+    pub(crate) fn mark_history_complete(&mut self) {
+        self.saved_state.has_full_history = true;
+    }
+}

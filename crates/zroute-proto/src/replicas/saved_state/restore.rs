@@ -1,0 +1,219 @@
+//! The start from the previous process's table. Its content is validated like a peer's input.
+
+use zroute_table::{CapacityError, OwnerIndex, OwnerInfo, RegionIndex, Row, Writer};
+
+use super::{FORMAT_VERSION, NodeState, SavedOwner, clear_owner_state, decode_state, encode_state};
+use crate::config::{Config, StartError};
+use crate::data::change::{Change, validate_changes};
+use crate::data::label::{NodeId, is_label};
+use crate::data::replica::Replica;
+use crate::data::store::Store;
+use crate::encoding::HashSet;
+use crate::environment::Environment;
+use crate::limits::{MAX_ATOMIC_CHANGES, VERSION_LIMIT};
+use crate::replicas::ReplicaStore;
+use crate::replicas::owner_state::OwnerState;
+use crate::replicas::visibility::Visibility;
+use crate::state::{Death, Liveness};
+use crate::wire::LinkRecord;
+
+/// The sequence of a restored member's link record. It lists no links, and any record of the member itself replaces it.
+pub(crate) const RESTORED_SEQUENCE: u64 = 0;
+/// After this many, the table may be what ends the process.
+const MAX_FAILED_RESTORES: u8 = 2;
+
+fn load_node_state(table: &Writer) -> Option<NodeState> {
+    decode_state(table.get_table_state()).filter(|state: &NodeState| state.format_version == FORMAT_VERSION)
+}
+
+/// Returns whether a reopened `table` was written by this node since the host's last boot, so that it can be passed as
+/// [`Startup::table`](crate::Startup::table).
+pub fn can_resume_table(table: &Writer, config: &Config, boot_id: u64) -> bool {
+    let is_this_node = table.iter_owners().next().is_some_and(|owner| {
+        owner.index == OwnerIndex(0)
+            && owner.node.eq_ignore_ascii_case(&config.node)
+            && owner.region_name.eq_ignore_ascii_case(&config.region)
+    });
+    is_this_node
+        && table.iter_owners().all(|owner| is_label(owner.node) && is_label(owner.region_name))
+        && load_node_state(table)
+            .is_some_and(|state| state.boot_id == boot_id && state.failed_restore_count < MAX_FAILED_RESTORES)
+}
+
+/// Returns the replica that `state` and the owner's rows describe, or `None` if they are invalid or contradict each other.
+fn restore_replica(table: &Writer, owner: NodeId, index: OwnerIndex, state: &SavedOwner) -> Option<Replica> {
+    let (mut replica, watermark) = (Replica::new(owner, index), table.get_owner_watermark(index));
+    (replica.epoch, replica.versions) = (state.epoch, state.versions.clone());
+    replica.versions.insert(state.epoch.start..watermark.min(VERSION_LIMIT));
+    // The process may have been killed between one slice of rows and their versions.
+    let (mut unrecorded_versions, mut encoded) = (Vec::new(), Vec::new());
+    let mut rows = table.iter_rows(index).peekable();
+    while rows.peek().is_some() {
+        let mut change_count = 0;
+        for row in rows.by_ref().take(MAX_ATOMIC_CHANGES) {
+            let change = Change::from(row);
+            (change.compute_checksum(owner, row.version) == row.checksum).then_some(())?;
+            change.encode(&mut encoded);
+            change_count += 1;
+            replica.account_replacement(None, Some(&row));
+            unrecorded_versions.extend((!replica.versions.contains(row.version)).then_some(row.version));
+        }
+        validate_changes(&std::mem::take(&mut encoded), change_count).ok()?;
+    }
+    let is_in_epoch =
+        |version: &u64| state.epoch.start != 0 && (state.epoch.start..VERSION_LIMIT - 1).contains(version);
+    let is_valid = unrecorded_versions.len() <= MAX_ATOMIC_CHANGES
+        && unrecorded_versions.iter().all(is_in_epoch)
+        && state.tombstones.iter().all(|(id, version)| is_label(id) && replica.versions.contains(*version))
+        && state.lost_state.as_ref().is_none_or(|lost_state| lost_state.1.validate().is_ok());
+    is_valid.then_some(())?;
+    unrecorded_versions.into_iter().for_each(|version| replica.versions.insert(version..version + 1));
+    let tombstones = state.tombstones.iter().filter(|(id, _)| table.get_row(index, id).is_none());
+    for (id, version) in tombstones {
+        replica.tombstones.insert(id.clone(), *version);
+    }
+    Some(replica)
+}
+
+/// Makes the owner's rows in `table` equal to those in `source`.
+fn copy_rows(source: &Writer, table: &mut Writer, index: OwnerIndex) -> Result<(), CapacityError> {
+    let is_removed = |row: &Row<'_>| source.get_row(index, row.id).is_none();
+    let removed_ids: Vec<String> = table.iter_rows(index).filter(is_removed).map(|row| row.id.into()).collect();
+    let changed_rows: Vec<_> =
+        source.iter_rows(index).filter(|row| table.get_row(index, row.id) != Some(*row)).collect();
+    if removed_ids.len() + changed_rows.len() > MAX_ATOMIC_CHANGES {
+        // The slices can split a transaction.
+        table.expire_freshness();
+    }
+    table.set_min_routable_version(index, source.get_min_routable_version(index));
+    removed_ids.iter().for_each(|id| table.delete_row(index, id));
+    for rows in changed_rows.chunks(MAX_ATOMIC_CHANGES) {
+        table.reserve(rows.len(), rows.iter().map(|row| Change::from(*row).count_bytes()).sum())?;
+        rows.iter().for_each(|row| table.upsert_row(index, row));
+        table.commit();
+    }
+    table.commit();
+    Ok(())
+}
+
+/// A member of the previous process's table. It counts as dead until a path leads to it.
+#[derive(Debug)]
+pub(crate) struct RestoredMember {
+    pub index: OwnerIndex,
+    pub record: LinkRecord,
+    pub death: Death,
+}
+
+/// This node's own replica as the previous process has shown it, and its rows.
+pub(crate) type ShownRows<'a> = (&'a Replica, &'a Store);
+
+impl ReplicaStore {
+    /// Restores this node's rows by `restore_own`, and continues from the previous process's table if there is one.
+    ///
+    /// Lookups then keep their routes, as after a long pause, until the node has caught up.
+    pub(crate) fn restore_state(
+        &mut self,
+        env: &mut Environment,
+        restore_own: impl FnOnce(&mut Environment, &mut Self, Option<ShownRows<'_>>) -> Result<(), StartError>,
+    ) -> Result<Vec<RestoredMember>, StartError> {
+        let Some(mut state) = load_node_state(&self.store.table) else {
+            return restore_own(env, self, None).map(|()| Vec::new());
+        };
+        let previous_state = state.clone();
+        state.failed_restore_count += 1;
+        let _ = self.store.table.set_table_state(&encode_state(&state));
+        self.saved_state.previous_incarnation = Some(state.incarnation);
+        self.saved_state.has_full_history = state.has_full_history;
+        self.is_frozen = true;
+        let copy_owner =
+            |owner: OwnerInfo<'_>| (owner.index, owner.node.into(), owner.region, owner.region_name.into());
+        let owners: Vec<_> = self.store.table.iter_owners().skip(1).map(copy_owner).collect();
+        if let Err(error) = self.restore_own_rows(env, restore_own) {
+            let _ = self.store.table.set_table_state(&encode_state(&previous_state));
+            return Err(error);
+        }
+        let mut ids = HashSet::from_iter([env.id]);
+        Ok(owners.into_iter().filter_map(|owner| self.restore_member(env, owner, &state, &mut ids)).collect())
+    }
+
+    /// Merges the log with the rows that the previous process has shown, which are ahead of an old disk.
+    ///
+    /// Lookups read the table meanwhile, so the merge runs in a private one.
+    fn restore_own_rows(
+        &mut self,
+        env: &mut Environment,
+        restore_own: impl FnOnce(&mut Environment, &mut Self, Option<ShownRows<'_>>) -> Result<(), StartError>,
+    ) -> Result<(), StartError> {
+        let index = env.own_index;
+        let state: Option<SavedOwner> = decode_state(self.store.table.get_owner_state(index));
+        let shown = state.as_ref().and_then(|state| restore_replica(&self.store.table, env.id, index, state));
+        let mut private_table = Writer::create_anonymous().expect("private memory is not a full file system");
+        let region = private_table.add_region(&env.config.region)?;
+        private_table.add_owner(&env.config.node, region)?;
+        let shared_store = std::mem::replace(&mut self.store, Store::new(private_table));
+        let result = restore_own(env, self, shown.as_ref().map(|shown| (shown, &shared_store)));
+        let private_store = std::mem::replace(&mut self.store, shared_store);
+        result?;
+        let member = &mut self.members[index];
+        member.visibility.routes = self.store.table.get_owner_visibility(index);
+        match state.filter(|_| shown.is_some()) {
+            Some(state) => (member.drain, member.is_monotonic) = (member.drain.max(state.drain), state.is_monotonic),
+            None => self.store.table.expire_freshness(),
+        }
+        member.visibility.is_readable = member.is_readable();
+        self.update_visibility(env, index);
+        Ok(copy_rows(&private_store.table, &mut self.store.table, index)?)
+    }
+
+    /// `ids` has the members that are restored already.
+    fn restore_member(
+        &mut self,
+        env: &mut Environment,
+        owner: (OwnerIndex, String, RegionIndex, String),
+        node_state: &NodeState,
+        ids: &mut HashSet<NodeId>,
+    ) -> Option<RestoredMember> {
+        let (table, (index, node, region, region_name)) = (&mut self.store.table, owner);
+        let (id, routes) = (NodeId::from_name(&node), table.get_owner_visibility(index));
+        let state: Option<SavedOwner> = decode_state(table.get_owner_state(index));
+        let restored = state
+            .filter(|_| !ids.contains(&id))
+            .and_then(|state| Some((restore_replica(table, id, index, &state)?, state)));
+        let Some((replica, state)) = restored else {
+            if table.get_row_count(index) > 0 {
+                table.expire_freshness();
+                self.saved_state.has_full_history = false;
+            }
+            clear_owner_state(table, index);
+            table.remove_owner(index);
+            return None;
+        };
+        ids.insert(id);
+        let record = LinkRecord {
+            node,
+            region: region_name,
+            address: state.address,
+            incarnation: 0,
+            sequence: RESTORED_SEQUENCE,
+            is_established: state.epoch.start != 0,
+            drain: state.drain,
+            links: Vec::new(),
+        };
+        let death = state.death.unwrap_or(Death { as_of: node_state.run_time, dead_for: Default::default() });
+        let dead_for = death.dead_for.saturating_add(self.saved_state.host_start_time.saturating_sub(death.as_of));
+        let liveness = if state.death.is_some() { Liveness::Dead } else { Liveness::Unverified };
+        let mut member = OwnerState::new(id, index, region, liveness);
+        (member.replica, member.is_monotonic) = (replica, state.is_monotonic);
+        (member.ahead_of_epoch, member.lost_state) = (state.ahead_of_epoch, state.lost_state);
+        (member.is_established, member.drain) = (record.is_established, record.drain);
+        member.visibility = Visibility {
+            routes,
+            is_readable: member.is_readable(),
+            min_routable_version: state.epoch.min_routable_version,
+            ..Visibility::HIDDEN
+        };
+        self.insert_owner(member);
+        self.update_visibility(env, index);
+        Some(RestoredMember { index, record, death: Death { as_of: env.now, dead_for } })
+    }
+}

@@ -1,0 +1,186 @@
+//! Fetches that take several pages.
+//!
+//! A merge deletes by absence and cannot tell which changes shared a transaction, so lookups must see it whole. Pages
+//! are therefore staged, and merged in one commit with the last reply. Transactions keep applying meanwhile.
+//!
+//! The pages of an owner's first snapshot, and of one above the staging limit, are loaded into the table instead. The
+//! owner is masked and not served until the last reply records their versions.
+
+use std::collections::BTreeMap;
+
+use zroute_table::OwnerIndex;
+
+use super::ReplicaStore;
+use super::saved_state::clear_owner_state;
+use crate::data::page::{Page, PageRequest, Transfer};
+use crate::data::snapshot::Snapshot;
+use crate::data::version_set::Coverage;
+use crate::durations::MERGE_GRACE;
+use crate::environment::Environment;
+use crate::storage::Usage;
+use crate::timers::Time;
+
+/// Transfers other than the leading one share one part in this many of [`crate::PageLimits::max_staged_bytes`].
+const SHARED_STAGING_DIVISOR: usize = 3;
+
+#[derive(Debug, Default)]
+pub(super) struct Transfers {
+    by_owner: BTreeMap<OwnerIndex, Transfer>,
+    /// The transfer that goes on while the shared space is full, so that one always finishes.
+    leader: Option<OwnerIndex>,
+    staged_bytes: usize,
+}
+
+/// What has become of a page.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum PageAction {
+    Refuse,
+    /// It is dropped, and requested again once there is capacity.
+    Wait,
+    Stage,
+    Load,
+}
+
+impl Transfers {
+    pub(super) fn get(&self, index: OwnerIndex) -> Option<&Transfer> {
+        self.by_owner.get(&index)
+    }
+
+    pub(super) fn get_mut(&mut self, index: OwnerIndex) -> Option<&mut Transfer> {
+        self.by_owner.get_mut(&index)
+    }
+
+    pub(super) fn get_or_insert(&mut self, index: OwnerIndex) -> &mut Transfer {
+        self.by_owner.entry(index).or_default()
+    }
+
+    pub(super) fn stage_page(&mut self, index: OwnerIndex, page: Snapshot) {
+        self.staged_bytes += page.count_bytes();
+        self.get_or_insert(index).stage_page(page);
+    }
+
+    fn take_pages(&mut self, index: OwnerIndex) -> Vec<Snapshot> {
+        self.staged_bytes -= self.get_staged_bytes(index);
+        self.leader.take_if(|leader| *leader == index);
+        self.get_or_insert(index).take_pages()
+    }
+
+    pub(super) fn remove(&mut self, index: OwnerIndex) -> Option<Transfer> {
+        self.staged_bytes -= self.get_staged_bytes(index);
+        self.leader.take_if(|leader| *leader == index);
+        self.by_owner.remove(&index)
+    }
+
+    fn get_staged_bytes(&self, index: OwnerIndex) -> usize {
+        self.get(index).map_or(0, Transfer::get_staged_bytes)
+    }
+
+    /// Returns whether `index` may stage another page, and makes it the leader if only that allows it.
+    fn claim_capacity(&mut self, index: OwnerIndex, max_staged_bytes: usize) -> bool {
+        let shared_bytes = self.staged_bytes - self.leader.map_or(0, |leader| self.get_staged_bytes(leader));
+        shared_bytes < max_staged_bytes / SHARED_STAGING_DIVISOR || *self.leader.get_or_insert(index) == index
+    }
+}
+
+impl ReplicaStore {
+    /// Returns whether a transfer must wait for others to free their staged pages.
+    pub(crate) fn is_awaiting_staging_capacity(&mut self, env: &Environment, index: OwnerIndex) -> bool {
+        self.transfers.get(index).is_some()
+            && !self.members[index].replica.is_loading
+            && !self.transfers.claim_capacity(index, env.config.page_limits.max_staged_bytes)
+    }
+
+    /// Returns whether the next entries of an owner go straight into the table.
+    pub(super) fn loads_pages(&self, index: OwnerIndex) -> bool {
+        let member = &self.members[index];
+        member.replica.is_loading || (!member.is_monotonic && member.replica.get_coverage() == Coverage::default())
+    }
+
+    /// Decides on a valid page. Unless it is refused, the transfer continues from its sender's state.
+    pub(super) fn admit_page(&mut self, env: &mut Environment, index: OwnerIndex, page: &Page) -> PageAction {
+        let snapshot = &page.snapshot;
+        if !self.is_mergeable(env, index, snapshot) {
+            return PageAction::Refuse;
+        }
+        let growth = page.owner_usage.saturating_sub(self.get_owner_usage(index));
+        if let Some(budget) = self.find_storage_excess(env, index, growth) {
+            self.defer_snapshot(env, index, snapshot, budget);
+            return PageAction::Refuse;
+        }
+        let max_staged_bytes = env.config.page_limits.max_staged_bytes;
+        self.transfers.get_or_insert(index).basis = snapshot.get_coverage();
+        if !self.loads_pages(index) && self.transfers.get_staged_bytes(index) < max_staged_bytes {
+            return if self.is_awaiting_staging_capacity(env, index) { PageAction::Wait } else { PageAction::Stage };
+        }
+        self.start_loading(env, index);
+        let staged_pages = self.transfers.take_pages(index);
+        // Rows that the last reply would drop can take the capacity that the pages need. A first merge has none.
+        if !staged_pages.into_iter().all(|staged| self.load_staged_page(env, index, &staged))
+            || self.find_page_excess(env, index, snapshot).is_some()
+        {
+            self.abandon_transfer(env, index);
+            return PageAction::Refuse;
+        }
+        PageAction::Load
+    }
+
+    /// Masks an owner whose pages are about to be loaded. A process that is killed meanwhile leaves no state of it.
+    pub(crate) fn start_loading(&mut self, env: &mut Environment, index: OwnerIndex) {
+        self.members[index].replica.is_loading = true;
+        clear_owner_state(&mut self.store.table, index);
+        self.update_visibility(env, index);
+    }
+
+    fn load_staged_page(&mut self, env: &mut Environment, index: OwnerIndex, page: &Snapshot) -> bool {
+        let change_count = page.sent.count_versions() as usize;
+        if self.find_page_excess(env, index, page).is_some()
+            || self.store.table.reserve(change_count, page.entries.len()).is_err()
+        {
+            return false;
+        }
+        self.members[index].replica.apply_entries(&mut self.store, page.iter_entries(), |_| true);
+        self.commit_rows(env, index);
+        true
+    }
+
+    /// Returns the budget that loading `page` exceeds.
+    fn find_page_excess(&self, env: &Environment, index: OwnerIndex, page: &Snapshot) -> Option<&'static str> {
+        let changes = || page.iter_entries().map(|(_, change)| change);
+        let added = Usage::sum_upserts(changes());
+        self.find_tombstone_excess(index, page, &Transfer::default()).or_else(|| {
+            self.find_storage_excess(env, index, added)?;
+            let replaced = changes().filter_map(|change| self.store.table.get_row(index, change.id));
+            self.find_storage_excess(env, index, added.saturating_sub(Usage::sum_upserts(replaced.map(Into::into))))
+        })
+    }
+
+    /// Ends a transfer without its last reply.
+    ///
+    /// Loaded rows whose versions have not arrived otherwise can be neither served nor undone, so the owner is then
+    /// fetched as after a cold start.
+    pub(crate) fn abandon_transfer(&mut self, env: &mut Environment, index: OwnerIndex) {
+        let Some(Transfer { basis, .. }) = self.transfers.remove(index) else { return };
+        let member = &mut self.members[index];
+        if !std::mem::take(&mut member.replica.is_loading) || member.replica.get_coverage().includes(&basis) {
+            return self.update_visibility(env, index);
+        }
+        env.counters.abandoned_loads += 1;
+        member.has_dropped_rows |= member.replica.epoch.start != 0;
+        (member.is_monotonic, member.ahead_of_epoch) = (false, None);
+        if member.is_alive() {
+            self.mark_unconfirmed(index, env.now);
+        }
+        self.update_visibility(env, index);
+        self.clear_replica(env, index);
+        self.request_fetch(index, basis, MERGE_GRACE);
+    }
+
+    pub(crate) fn get_transfer(&self, index: OwnerIndex) -> Option<&Transfer> {
+        self.transfers.get(index)
+    }
+
+    /// Returns the request for an owner's next page.
+    pub(crate) fn request_page(&mut self, now: Time, index: OwnerIndex) -> PageRequest {
+        self.transfers.get_mut(index).map(|transfer| transfer.request_page(now)).unwrap_or_default()
+    }
+}

@@ -1,0 +1,215 @@
+//! What lookups and readers see of each owner.
+//!
+//! A fresh route says that an instance runs, and a fresh empty answer that none does. An owner about which the node
+//! cannot say either keeps its rows as last known, and makes the table incomplete.
+
+use zroute_table::{MAX_OWNERS, OwnerIndex, OwnerVisibility};
+
+use super::ReplicaStore;
+use super::owner_state::{Confirmation, OwnerState};
+use crate::data::label::NodeId;
+use crate::environment::Environment;
+use crate::event::Event;
+use crate::state::Liveness;
+
+/// Why none of an owner's rows is routed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum UnroutableReason {
+    /// No path of links leads to the owner.
+    Dead,
+    /// An operator has muted the owner on this node.
+    Muted,
+    /// The owner has lost versions that this node holds, and has not yet recovered them.
+    OwnerRecovering,
+    /// A change that the owner has committed exceeds this budget here.
+    OverBudget(&'static str),
+    /// This node has not caught up with the owner since its own start.
+    Masked,
+    /// An operator has drained the owner.
+    Drained,
+    /// The owner has returned, and this node is fetching what it missed.
+    CatchingUp,
+}
+
+/// What lookups and readers were last told about an owner.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Visibility {
+    pub routes: OwnerVisibility,
+    pub is_alive: bool,
+    pub is_readable: bool,
+    /// The owner may run instances of which this node holds no row.
+    pub may_lack_rows: bool,
+    pub is_purged: bool,
+    pub min_routable_version: u64,
+}
+
+impl Visibility {
+    pub(crate) const HIDDEN: Self = Self {
+        routes: OwnerVisibility::Hidden,
+        is_alive: false,
+        is_readable: false,
+        may_lack_rows: false,
+        is_purged: false,
+        min_routable_version: 0,
+    };
+
+    pub(crate) fn is_routable(&self) -> bool {
+        self.routes == OwnerVisibility::Routable
+    }
+}
+
+impl OwnerState {
+    /// Returns whether the replica follows the owner's commits.
+    pub(crate) fn is_current(&self) -> bool {
+        self.confirmation == Confirmation::Confirmed
+            && !self.is_recovery_pending()
+            && self.deferral.is_none()
+            && !self.replica.is_loading
+    }
+
+    /// Returns whether the member is alive, or counts as dead only because this node has heard no peer.
+    pub(crate) fn may_be_alive(&self) -> bool {
+        self.liveness != Liveness::Dead
+    }
+
+    pub(crate) fn is_readable(&self) -> bool {
+        !self.is_masked() && !self.is_recovery_pending() && self.accepts_rows()
+    }
+
+    /// Returns whether the rows could show a version going back, or a part of a transaction.
+    fn is_masked(&self) -> bool {
+        !self.is_monotonic || self.replica.is_loading
+    }
+
+    /// Returns whether none of the rows may be routed, not even as last known.
+    fn must_hide_rows(&self) -> bool {
+        !self.accepts_rows() || self.is_masked() || self.lost_state.is_some() || self.drain.is_drained
+    }
+
+    /// Returns why none of the owner's rows is routed.
+    pub(crate) fn get_unroutable_reason(&self) -> Option<UnroutableReason> {
+        if !self.is_alive() {
+            Some(UnroutableReason::Dead)
+        } else if self.is_muted {
+            Some(UnroutableReason::Muted)
+        } else if self.is_recovery_pending() {
+            Some(UnroutableReason::OwnerRecovering)
+        } else if let Some(deferral) = &self.deferral {
+            Some(UnroutableReason::OverBudget(deferral.budget))
+        } else if self.is_masked() {
+            Some(UnroutableReason::Masked)
+        } else if self.drain.is_drained {
+            Some(UnroutableReason::Drained)
+        } else {
+            (!self.is_current()).then_some(UnroutableReason::CatchingUp)
+        }
+    }
+
+    fn derive_visibility(&self) -> Visibility {
+        // After a heal, old records can make a dead owner look alive. Only its answer brings hidden rows back.
+        let has_answered = matches!(self.confirmation, Confirmation::Answered { .. } | Confirmation::Confirmed);
+        let is_last_known = has_answered || self.visibility.routes != OwnerVisibility::Hidden;
+        let routes = match self.get_unroutable_reason() {
+            None => OwnerVisibility::Routable,
+            Some(_) if is_last_known && self.may_be_alive() && !self.must_hide_rows() => OwnerVisibility::LastKnown,
+            Some(_) => OwnerVisibility::Hidden,
+        };
+        // A server that has just joined has no rows, so it makes no table incomplete.
+        let may_have_rows = match &self.confirmation {
+            _ if self.is_awaited || self.liveness == Liveness::Unverified || self.deferral.is_some() => true,
+            _ if !self.replica.versions.is_empty() => true,
+            Confirmation::Answered { target } => !target.versions.is_empty(),
+            _ => self.is_established && self.replica.epoch.start == 0,
+        };
+        Visibility {
+            routes,
+            is_alive: self.is_alive(),
+            is_readable: self.is_readable(),
+            may_lack_rows: self.may_be_alive() && self.accepts_rows() && may_have_rows && !self.is_current(),
+            is_purged: self.is_purged,
+            min_routable_version: self.replica.epoch.min_routable_version,
+        }
+    }
+}
+
+impl ReplicaStore {
+    /// Publishes whether an owner's rows are routed and read.
+    pub(super) fn update_visibility(&mut self, env: &mut Environment, index: OwnerIndex) {
+        self.saved_state.mark_changed(index);
+        let (member, table) = (&mut self.members[index], &mut self.store.table);
+        // A dead owner cannot confirm its rows, and need not if this node remembers all that it has shown.
+        member.is_monotonic |= !member.is_alive()
+            && member.replica.epoch.start != 0
+            && self.saved_state.has_full_history
+            && !member.has_dropped_rows;
+        let is_own_and_current = index == env.own_index && member.confirmation == Confirmation::Confirmed;
+        if self.is_frozen && !is_own_and_current && !member.must_hide_rows() {
+            return;
+        }
+        let visibility = member.derive_visibility();
+        let previous = std::mem::replace(&mut member.visibility, visibility);
+        if previous == visibility {
+            return;
+        }
+        self.incomplete_owner_count += usize::from(visibility.may_lack_rows);
+        self.incomplete_owner_count -= usize::from(previous.may_lack_rows);
+        // No lookup may find the owner's rows hidden while the table counts as complete.
+        if visibility.may_lack_rows {
+            table.set_rows_missing(true);
+        }
+        table.set_owner_visibility(index, visibility.routes);
+        self.update_rows_missing();
+        self.report_member_change(env, index);
+    }
+
+    /// Records whether a live member is missing because the table has no space for its name.
+    pub(crate) fn set_member_refused(&mut self, id: NodeId, is_refused: bool) {
+        if is_refused && self.refused_members.len() < MAX_OWNERS {
+            self.refused_members.insert(id);
+        } else {
+            self.refused_members.remove(&id);
+        }
+        self.update_rows_missing();
+    }
+
+    pub(crate) fn count_incomplete_owners(&self) -> usize {
+        self.incomplete_owner_count + self.refused_members.len()
+    }
+
+    fn update_rows_missing(&mut self) {
+        if !self.is_frozen {
+            self.store.table.set_rows_missing(self.count_incomplete_owners() > 0);
+        }
+    }
+
+    /// Publishes everything that has changed while the table was frozen.
+    pub(crate) fn unfreeze_visibility(&mut self, env: &mut Environment) {
+        // The count is too low until every owner has been visited.
+        self.incomplete_owner_count += 1;
+        self.is_frozen = false;
+        self.list_indexes().into_iter().for_each(|index| self.update_visibility(env, index));
+        self.incomplete_owner_count -= 1;
+        self.update_rows_missing();
+    }
+
+    pub(super) fn report_member_change(&self, env: &mut Environment, index: OwnerIndex) {
+        if self.store.captured.is_some() {
+            let node = self.store.table.get_owner_name(index).to_owned();
+            env.events.push_back(Event::MemberChanged { id: self.members[index].id, node });
+        }
+    }
+
+    pub(crate) fn is_frozen(&self) -> bool {
+        self.is_frozen
+    }
+
+    /// Keeps routability as it is until [`Self::unfreeze_visibility`], so that lookups keep the last routes.
+    pub(crate) fn freeze_visibility(&mut self) {
+        self.is_frozen = true;
+    }
+
+    /// Sets the owners that the node's start waits for.
+    pub(crate) fn set_awaited(&mut self, is_awaited: impl Fn(&OwnerState) -> bool) {
+        self.members.iter_mut().for_each(|member| member.is_awaited = is_awaited(member));
+    }
+}

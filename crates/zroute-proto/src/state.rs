@@ -1,0 +1,82 @@
+//! Values that one component decides and others read.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::timers::Time;
+use crate::wire::Phase;
+
+/// How far a node is on the way to a fresh table. The lifecycle decides it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum LifecycleState {
+    /// The node fetches the link map, to see whether another live node has its name.
+    CheckingName,
+    /// It issues link records, and recovers the own rows that its disk lacks.
+    Recovering,
+    /// It has opened an epoch, and fetches the other owners' rows.
+    CatchingUp,
+    /// Its table is published, but it has paused for long or has reached none of its members.
+    Stale,
+    Fresh,
+    /// Another live node has its name. The fields keep what it had reached.
+    Fenced {
+        phase: Phase,
+        is_joined: bool,
+    },
+}
+
+impl LifecycleState {
+    pub(crate) fn get_phase(self) -> Phase {
+        match self {
+            Self::CheckingName | Self::Recovering => Phase::Joining,
+            Self::CatchingUp => Phase::CatchingUp,
+            Self::Stale | Self::Fresh => Phase::Ready,
+            Self::Fenced { phase, .. } => phase,
+        }
+    }
+
+    /// Returns whether the node has checked its name.
+    pub(crate) fn is_joined(self) -> bool {
+        !matches!(self, Self::CheckingName | Self::Fenced { is_joined: false, .. })
+    }
+
+    pub(crate) fn is_fresh(self) -> bool {
+        self == Self::Fresh
+    }
+
+    pub(crate) fn is_fenced(self) -> bool {
+        matches!(self, Self::Fenced { .. })
+    }
+
+    pub(crate) fn accepts_writes(self) -> bool {
+        matches!(self, Self::Stale | Self::Fresh)
+    }
+}
+
+/// The failure detector's verdict on a member.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Liveness {
+    Alive,
+    /// The member counts as dead, but this node has not heard its peers for long enough to know.
+    Unverified,
+    Dead,
+}
+
+/// A member had been dead for `dead_for` at `as_of`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Death {
+    pub as_of: Time,
+    pub dead_for: Duration,
+}
+
+/// How an item travels.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Class {
+    /// In datagrams, over redundant paths.
+    Live,
+    /// On the bulk channel, over one path, with offers on the others.
+    Bulk,
+    /// On the control channel, over the paths of the live class: a notice that does not fit in a datagram.
+    Control,
+}

@@ -1,0 +1,238 @@
+//! Connection attempts, their backoff, and the addresses through which a node finds the fleet.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use rand::RngExt;
+use rand::seq::{IndexedRandom, IteratorRandom};
+use zroute_table::OwnerIndex;
+
+use super::link_map::Member;
+use super::{Context, Topology};
+use crate::config::{Config, Contacts};
+use crate::encoding::HashSet;
+use crate::environment::Environment;
+use crate::event::Event;
+use crate::limits::HUB_COUNT;
+use crate::network::{ConnectionId, Network};
+use crate::timers::{Time, millis};
+use crate::wire::Phase;
+
+/// An attempt is abandoned after this long, so that a healed path is found without the transport's long backoff.
+const DIAL_TIMEOUT: Duration = millis(2500);
+const BACKOFF_STEP: Duration = millis(150);
+const MAX_BACKOFF: Duration = millis(900);
+const MAX_PENDING_DIALS: usize = 160;
+/// Interval at which a node without a fleet dials a seed and some stored addresses.
+const SEARCH_INTERVAL: Duration = millis(300);
+/// Interval at which a hub dials a seed or a purged member that is unreachable, so that even a long cut heals.
+const FALLBACK_INTERVAL: Duration = millis(5000);
+/// About this many nodes of the fleet dial unmet addresses in each such interval. Together they dial as many as one stores,
+/// since at a heal each of those dials becomes a link.
+const UNMET_DIALER_COUNT: u32 = 32;
+const MAX_STORED_ADDRESSES: usize = 64;
+
+#[derive(Debug)]
+pub(super) struct Dial {
+    /// The attempt in progress. It ends when the link works.
+    connection: Option<ConnectionId>,
+    /// Start of that attempt, or else the earliest start of the next one.
+    time: Time,
+    failure_count: u32,
+    purpose: DialPurpose,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum DialPurpose {
+    /// A search for the fleet or a probe of a dead member, which runs until it fails.
+    Discovery,
+    /// A candidate neighbor, as of this time. The attempt ends once the node no longer selects it.
+    Selection(Time),
+}
+
+impl Topology {
+    pub(crate) fn get_dialed_address(&self, connection: ConnectionId) -> Option<SocketAddr> {
+        self.peering.dials.iter().find(|(_, dial)| dial.connection == Some(connection)).map(|(address, _)| *address)
+    }
+
+    /// Makes the node dial its stored neighbors, as at a start.
+    pub(crate) fn restart_search(&mut self) {
+        self.peering.searched_at = None;
+    }
+
+    /// Keeps the address of a purged member, which a hub dials now and then.
+    pub(crate) fn remember_address(&mut self, address: SocketAddr) {
+        if !self.peering.purged_addresses.contains(&address) {
+            self.peering.purged_addresses.insert(0, address);
+            self.peering.purged_addresses.truncate(MAX_STORED_ADDRESSES);
+        }
+    }
+
+    /// Dials `address` unless an attempt is in progress or backing off.
+    ///
+    /// Returns the age of the attempt if it is the first since the address last worked.
+    pub(super) fn dial(
+        &mut self,
+        cx: &mut Context<'_>,
+        network: &mut dyn Network,
+        address: SocketAddr,
+        purpose: DialPurpose,
+    ) -> Option<Duration> {
+        if address == cx.env.config.advertise_address {
+            return None;
+        }
+        let pending_count = self.peering.dials.values().filter(|dial| dial.connection.is_some()).count();
+        let new_dial = Dial { connection: None, time: cx.env.now, failure_count: 0, purpose };
+        let dial = self.peering.dials.entry(address).or_insert(new_dial);
+        if dial.connection.is_none() || dial.purpose != DialPurpose::Discovery {
+            dial.purpose = purpose;
+        }
+        let is_connected = || cx.links.iter_links().any(|link| link.dialed_address == Some(address) && link.is_working);
+        if dial.connection.is_none() && dial.time <= cx.env.now && pending_count < MAX_PENDING_DIALS && !is_connected()
+        {
+            (dial.connection, dial.time) = (Some(network.connect(address)), cx.env.now);
+        }
+        (dial.connection.is_some() && dial.failure_count == 0).then(|| cx.env.now - dial.time)
+    }
+
+    pub(super) fn complete_dial(&mut self, connection: ConnectionId) {
+        self.peering.dials.retain(|_, dial| dial.connection != Some(connection));
+    }
+
+    pub(super) fn fail_dial(&mut self, env: &mut Environment, connection: ConnectionId) {
+        let Some(address) = self.get_dialed_address(connection) else { return };
+        let Dial { failure_count, purpose, .. } = self.peering.dials[&address];
+        let failure_count = failure_count.saturating_add(1);
+        let time = env.now + env.add_jitter(BACKOFF_STEP.saturating_mul(failure_count).min(MAX_BACKOFF));
+        self.peering.dials.insert(address, Dial { connection: None, time, failure_count, purpose });
+    }
+
+    /// Forgets the attempts to reach a member that has returned from the dead.
+    ///
+    /// Their failures would widen the search for neighbors, and after a heal every pending probe would become a link.
+    pub(crate) fn reset_dial(&mut self, cx: &mut Context<'_>, address: SocketAddr) {
+        let Some(dial) = self.peering.dials.get_mut(&address) else { return };
+        if dial.connection.is_some_and(|connection| cx.links.contains(connection)) {
+            (dial.time, dial.failure_count) = (cx.env.now, 0);
+        } else {
+            dial.connection.inspect(|connection| cx.links.cancel_connection(*connection));
+            self.peering.dials.remove(&address);
+        }
+    }
+
+    /// Ends the handshakes with candidates that the selection at `cx.env.now` has not asked for.
+    ///
+    /// A node whose network fails dials ever more candidates. When it recovers, each would become a link.
+    pub(super) fn cancel_unselected_dials(&mut self, cx: &mut Context<'_>) {
+        self.peering.dials.retain(|_, dial| {
+            let is_unselected = matches!(dial.purpose, DialPurpose::Selection(selected_at) if selected_at < cx.env.now);
+            let canceled = dial.connection.filter(|connection| is_unselected && !cx.links.contains(*connection));
+            canceled.inspect(|connection| cx.links.cancel_connection(*connection));
+            canceled.is_none()
+        });
+    }
+
+    pub(super) fn expire_dials(&mut self, cx: &mut Context<'_>) {
+        let now = cx.env.now;
+        self.peering.dials.retain(|_, dial| dial.connection.is_some() || now < dial.time + DIAL_TIMEOUT);
+        let expired: Vec<ConnectionId> = (self.peering.dials.values().filter(|dial| now >= dial.time + DIAL_TIMEOUT))
+            .filter_map(|dial| dial.connection.filter(|connection| !cx.links.contains(*connection)))
+            .collect();
+        for connection in expired {
+            cx.links.cancel_connection(connection);
+            self.fail_dial(cx.env, connection);
+        }
+    }
+
+    /// Dials seeds and stored addresses: often while the node has no fleet, and rarely afterwards.
+    pub(super) fn dial_contacts(&mut self, cx: &mut Context<'_>, network: &mut dyn Network) {
+        let is_first_search = self.peering.searched_at.is_none();
+        let has_link = cx.links.has_working_link();
+        self.peering.unlinked_since = (!has_link).then(|| self.peering.unlinked_since.unwrap_or(cx.env.now));
+        // A node that has lost all its links tries its previous neighbors first.
+        let is_searching = cx.state.get_phase() == Phase::Joining
+            || self.peering.unlinked_since.is_some_and(|since| cx.env.now >= since + SEARCH_INTERVAL);
+        // A new server that has found other members only waits for them. The hubs keep searching.
+        let is_waiting = self.peering.contacts.neighbors.is_empty()
+            && !cx.env.config.bootstrap
+            && cx.links.get_uplinks().len() >= HUB_COUNT;
+        let interval = if is_searching && !is_waiting { SEARCH_INTERVAL } else { FALLBACK_INTERVAL };
+        if self.peering.searched_at.is_some_and(|searched_at| cx.env.now < searched_at + interval) {
+            return;
+        }
+        self.peering.searched_at = Some(cx.env.now);
+        let (contacts, rng) = (&self.peering.contacts, &mut cx.env.rng);
+        let fallbacks = cx.env.config.seeds.iter().chain(&self.peering.purged_addresses).copied();
+        // A member to which no path leads counts as alive for seconds, and may have purged this node and never dial it.
+        let is_reachable = |address| {
+            self.members.iter().any(|member| member.record.address == address && self.graph.is_reachable(member.index))
+        };
+        let mut addresses = Vec::new();
+        if is_first_search && !contacts.neighbors.is_empty() {
+            addresses.clone_from(&contacts.neighbors);
+        } else if is_searching {
+            addresses.extend(fallbacks.filter(|address| *address != cx.env.config.advertise_address).choose(rng));
+            addresses.extend(contacts.neighbors.sample(rng, 3).chain(contacts.others.sample(rng, 2)));
+            if !contacts.neighbors.is_empty() && has_link {
+                // A restarted node keeps every link while it waits for the fleet, and needs no more to reachable members.
+                addresses.retain(|address| !is_reachable(*address));
+            }
+        } else if self.peering.is_hub {
+            addresses.extend(fallbacks.choose(rng).filter(|address| !is_reachable(*address)));
+        }
+        if !is_searching {
+            // After a restart of the whole fleet with the seeds down, nothing else joins parts that formed apart.
+            self.prune_unmet_addresses(cx);
+            let reachable_count = self.graph.count_reachable().max(1) as u32;
+            let dialer_count = UNMET_DIALER_COUNT.min(reachable_count);
+            if !self.peering.unmet_addresses.is_empty() && cx.env.rng.random_ratio(dialer_count, reachable_count) {
+                let dial_count = MAX_STORED_ADDRESSES / dialer_count as usize;
+                addresses.extend(self.peering.unmet_addresses.sample(&mut cx.env.rng, dial_count));
+            }
+        }
+        for address in addresses {
+            self.dial(cx, network, address, DialPurpose::Discovery);
+        }
+    }
+
+    /// Returns whether live members have at least half of the stored addresses and seeds.
+    pub(crate) fn has_met_most_contacts(&self, config: &Config, is_alive: impl Fn(OwnerIndex) -> bool) -> bool {
+        let contacts = &self.peering.contacts;
+        let mut addresses: HashSet<_> =
+            contacts.neighbors.iter().chain(&contacts.others).chain(&config.seeds).collect();
+        addresses.remove(&config.advertise_address);
+        let is_met = |member: &&Member| is_alive(member.index) && addresses.contains(&member.record.address);
+        2 * self.members.iter().filter(is_met).count() >= addresses.len()
+    }
+
+    /// Forgets the stored addresses that members have, and all of them after the retention period.
+    fn prune_unmet_addresses(&mut self, cx: &mut Context<'_>) {
+        let is_expired = cx.env.now - cx.env.started_at >= cx.env.config.retention;
+        let is_member = |address: &SocketAddr| self.members.iter().any(|member| member.record.address == *address);
+        self.peering.unmet_addresses.retain(|address| !is_expired && !is_member(address));
+    }
+
+    /// Emits the addresses to store, if they have changed and the node has a fleet to describe.
+    pub(crate) fn save_contacts(&mut self, cx: &mut Context<'_>, is_purged: impl Fn(OwnerIndex) -> bool) {
+        self.prune_unmet_addresses(cx);
+        let get_address = |id| self.members.get(id).map(|member| member.record.address);
+        let neighbors: Vec<_> =
+            cx.links.get_adjacencies().keys().copied().filter_map(get_address).take(MAX_STORED_ADDRESSES).collect();
+        let is_alone = self.members.iter().all(|member| member.id == cx.env.id || is_purged(member.index));
+        if cx.state.get_phase() == Phase::Joining || (neighbors.is_empty() && !(is_alone && cx.state.is_fresh())) {
+            return;
+        }
+        // The lowest ranks of all regions in turn: they change rarely, and every restarted node looks for them.
+        let by_rank = (0..MAX_STORED_ADDRESSES)
+            .flat_map(|rank| self.graph.ranked_members.iter().filter_map(move |ids| ids.get(rank).copied()));
+        // Dead members fill the remainder. One that has lost its disk cannot find this node while the seeds are down.
+        let known_ids = by_rank.chain(self.peering.dead_members.iter().map(|(_, id)| *id));
+        let others = known_ids.filter(|id| *id != cx.env.id).filter_map(get_address);
+        let others = others.chain(self.peering.unmet_addresses.iter().copied()).take(MAX_STORED_ADDRESSES).collect();
+        let contacts = Contacts { neighbors, others, alive_count: self.graph.count_reachable() };
+        if contacts != self.peering.contacts {
+            self.peering.contacts = contacts.clone();
+            cx.env.events.push_back(Event::SaveContacts(contacts));
+        }
+    }
+}

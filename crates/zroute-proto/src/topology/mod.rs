@@ -1,0 +1,246 @@
+//! [`Topology`]: the link map, and what follows from it: which links to keep, their roles, and the order of regions.
+
+mod dialing;
+mod graph;
+mod link_map;
+mod peering;
+mod record_pacing;
+mod records;
+mod regions;
+mod relay_tree;
+mod segments;
+
+use std::ops::Index;
+use std::sync::Arc;
+use std::time::Duration;
+
+use zroute_table::{OwnerIndex, RegionIndex};
+
+pub(crate) use self::graph::Graph;
+use self::link_map::LinkMap;
+pub(crate) use self::link_map::Member;
+use self::peering::Peering;
+pub use self::records::RecordInterner;
+pub(crate) use self::records::{DuplicateName, EntryKind};
+use self::records::{OwnRecordState, schedule_record};
+use self::regions::Regions;
+pub(crate) use self::segments::SegmentId;
+use crate::config::Contacts;
+use crate::data::label::NodeId;
+use crate::environment::Environment;
+use crate::link::{LinkEvent, LinkSet};
+use crate::network::ConnectionId;
+use crate::rate_limiter::MemberLimiters;
+use crate::state::LifecycleState;
+use crate::timers::{Time, Timer, millis};
+use crate::wire::{DrainState, LinkRecord};
+
+/// Least time between two updates of the topology, plus [`TOPOLOGY_INTERVAL_PER_MEMBER`] for each member.
+const MIN_TOPOLOGY_INTERVAL: Duration = millis(10);
+const TOPOLOGY_INTERVAL_PER_MEMBER: Duration = Duration::from_micros(25);
+/// An update visits the whole link map. While the map keeps changing, the time per member grows up to this many times.
+const MAX_TOPOLOGY_BACKOFF: u32 = 8;
+/// Least time between two updates of the stored addresses.
+const CONTACTS_INTERVAL: Duration = millis(1000);
+/// Least time between two selections of neighbors that changes of the links cause.
+const MIN_PEERING_INTERVAL: Duration = millis(20);
+
+/// What the topology uses.
+pub(crate) struct Context<'a> {
+    pub env: &'a mut Environment,
+    pub state: LifecycleState,
+    pub links: &'a mut LinkSet,
+}
+
+/// A link has begun to relay further segments, whose earlier items the neighbor may lack.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct RelayAdded(pub ConnectionId);
+
+pub(crate) struct Topology {
+    members: LinkMap,
+    regions: Regions,
+    graph: Graph,
+    /// The factor on the interval between updates of `graph`, and the time of the last update.
+    topology_backoff: (u32, Time),
+    /// Arrival of the last record since that update that withdrew a silent link.
+    withdrawal_received_at: Option<Time>,
+    own_record: OwnRecordState,
+    record_interner: RecordInterner,
+    notice_limiters: MemberLimiters,
+    peering: Peering,
+}
+
+impl Index<OwnerIndex> for Topology {
+    type Output = Member;
+
+    fn index(&self, index: OwnerIndex) -> &Member {
+        &self.members[index]
+    }
+}
+
+impl Topology {
+    /// `regions` are those of the table, nearest first. The first is this node's own.
+    pub(crate) fn new(
+        env: &Environment,
+        first_sequence: u64,
+        regions: &[(RegionIndex, String)],
+        contacts: Contacts,
+    ) -> Self {
+        let record = LinkRecord {
+            node: env.config.node.clone(),
+            region: env.config.region.clone(),
+            address: env.config.advertise_address,
+            incarnation: env.incarnation,
+            sequence: first_sequence,
+            is_established: false,
+            drain: DrainState::default(),
+            links: Vec::new(),
+        };
+        let mut topology = Self {
+            members: LinkMap::default(),
+            regions: Regions::default(),
+            graph: Graph::default(),
+            topology_backoff: (1, env.now),
+            withdrawal_received_at: None,
+            own_record: OwnRecordState::default(),
+            record_interner: Box::new(Arc::new),
+            notice_limiters: MemberLimiters::default(),
+            peering: Peering::new(contacts),
+        };
+        regions.iter().for_each(|(index, name)| topology.regions.add(*index, name));
+        topology.add_member(env.own_index, regions[0].0, record, false);
+        topology
+    }
+
+    pub(crate) fn add_region(&mut self, index: RegionIndex, name: &str) {
+        self.regions.add(index, name);
+    }
+
+    pub(crate) fn remove_region(&mut self, index: RegionIndex) {
+        self.regions.remove(index);
+    }
+
+    pub(crate) fn add_member(&mut self, index: OwnerIndex, region: RegionIndex, record: LinkRecord, is_removed: bool) {
+        let (id, record) = (NodeId::from_name(&record.node), (self.record_interner)(record));
+        self.members.insert(Member { id, index, region, is_removed, record });
+    }
+
+    pub(crate) fn remove_member(&mut self, index: OwnerIndex) {
+        self.members.remove(index);
+    }
+
+    pub(crate) fn mark_removed(&mut self, index: OwnerIndex) {
+        self.members[index].is_removed = true;
+    }
+
+    pub(crate) fn get_index(&self, id: NodeId) -> Option<OwnerIndex> {
+        self.members.get_index(id)
+    }
+
+    pub(crate) fn get_member(&self, id: NodeId) -> Option<&Member> {
+        self.members.get(id)
+    }
+
+    /// Iterates in ascending order of index.
+    pub(crate) fn iter_members(&self) -> impl Iterator<Item = &Member> {
+        self.members.iter()
+    }
+
+    pub(crate) fn count_members(&self) -> usize {
+        self.members.len()
+    }
+
+    /// Returns the highest index plus one.
+    pub(crate) fn get_index_end(&self) -> usize {
+        self.members.get_index_end()
+    }
+
+    pub(crate) fn get_graph(&self) -> &Graph {
+        &self.graph
+    }
+
+    pub(crate) fn get_regions(&self) -> &Regions {
+        &self.regions
+    }
+
+    pub(crate) fn is_hub(&self) -> bool {
+        self.peering.is_hub
+    }
+
+    /// Returns the arrival of the last record that withdrew a silent link, if the graph is being updated for it.
+    pub(crate) fn get_withdrawal_time(&self) -> Option<Time> {
+        self.withdrawal_received_at
+    }
+
+    /// Returns the most nodes that this one has seen join at once.
+    pub(crate) fn get_peak_joiner_count(&self) -> usize {
+        self.own_record.pacing.get_peak_joiner_count()
+    }
+
+    pub(crate) fn handle_link_event(&mut self, env: &mut Environment, event: LinkEvent) {
+        match event {
+            LinkEvent::StartedWorking(connection) => self.complete_dial(connection),
+            LinkEvent::Closed(connection) | LinkEvent::Aborted(connection) => self.fail_dial(env, connection),
+            LinkEvent::Changed { adjacency_count } => {
+                env.timers.schedule_throttled(Timer::Peering, MIN_PEERING_INTERVAL);
+                schedule_record(env, adjacency_count);
+            }
+            _ => {}
+        }
+    }
+
+    /// Schedules the replacement of a member that has died as a neighbor and as a contact.
+    pub(crate) fn handle_death(&self, env: &mut Environment) {
+        env.timers.schedule(Timer::Peering, env.now);
+        env.timers.schedule_throttled(Timer::Contacts, CONTACTS_INTERVAL);
+    }
+
+    /// Sets the dead members that are not purged, which this node probes.
+    pub(crate) fn set_dead_members(&mut self, indexes: impl Iterator<Item = OwnerIndex>) {
+        self.peering.dead_members.clear();
+        self.peering.dead_members.extend(indexes.map(|index| (self.members[index].region, self.members[index].id)));
+        self.peering.dead_members.sort_unstable();
+    }
+
+    fn get_update_interval(&self, backoff: u32) -> Duration {
+        MIN_TOPOLOGY_INTERVAL + TOPOLOGY_INTERVAL_PER_MEMBER * self.members.len() as u32 * backoff
+    }
+
+    pub(crate) fn schedule_update(&self, env: &mut Environment) {
+        env.timers.schedule_throttled(Timer::Topology, self.get_update_interval(self.topology_backoff.0));
+    }
+
+    /// Recomputes the graph and the distances of regions. Update liveness next, and then call [`Self::finish_update`].
+    pub(crate) fn update_graph(&mut self, env: &mut Environment) {
+        let (backoff, updated_at) = self.topology_backoff;
+        let is_quiet = env.now > updated_at + self.get_update_interval(2 * backoff + 1);
+        self.topology_backoff = (if is_quiet { 1 } else { MAX_TOPOLOGY_BACKOFF.min(backoff + 1) }, env.now);
+        self.graph = Graph::build(&self.members, env.own_index, self.regions.len());
+        env.timers.schedule(Timer::Topology, self.regions.update_rtts(env.now, &self.graph));
+        self.own_record.pacing.observe_joiners(self.graph.joining_count);
+        if self.peering.is_hub {
+            self.regions.update_lead_times(&self.graph);
+        }
+    }
+
+    /// Sorts the regions by their distances. Returns the order if it has changed.
+    pub(crate) fn update_region_order(&mut self) -> Option<&[RegionIndex]> {
+        self.regions.update_order()
+    }
+
+    /// Applies the new graph to this node's own links.
+    pub(crate) fn finish_update(
+        &mut self,
+        cx: &mut Context<'_>,
+        is_routable: impl Fn(OwnerIndex) -> bool,
+    ) -> Option<RelayAdded> {
+        self.withdrawal_received_at = None;
+        if self.has_unpublished_path(cx, is_routable) {
+            self.schedule_own_record(cx);
+        }
+        cx.env.timers.schedule(Timer::Links, cx.env.now);
+        cx.env.timers.schedule(Timer::Peering, cx.env.now);
+        cx.env.timers.schedule_throttled(Timer::Contacts, CONTACTS_INTERVAL);
+        self.assign_cross_link_roles(cx)
+    }
+}

@@ -1,0 +1,346 @@
+//! Which links a node keeps.
+//!
+//! A node keeps three uplinks. One that cannot keep two is a hub, and links to each other region. In a healthy
+//! region those are the two lowest ranks; after deaths or a split, they are the two lowest ranks of each part.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use smallvec::SmallVec;
+use zroute_table::RegionIndex;
+
+use super::dialing::{Dial, DialPurpose};
+use super::{Context, RelayAdded, Topology};
+use crate::config::{Contacts, FloodingTopology};
+use crate::data::label::NodeId;
+use crate::encoding::hash_pair;
+use crate::limits::HUB_COUNT;
+use crate::link::{Direction, Link};
+use crate::network::{ConnectionId, Network};
+use crate::timers::{Time, Timer, millis};
+use crate::wire::Phase;
+
+const UPLINK_COUNT: usize = 3;
+/// Links that a node dials under [`FloodingTopology::Uniform`]. With inbound ones it has about twice as many.
+const UNIFORM_LINK_COUNT: usize = 6;
+/// Time after which an unanswered dial no longer holds back the next candidate.
+const REGION_DIAL_WAIT: Duration = millis(400);
+const CROSS_DIAL_WAIT: Duration = millis(1000);
+/// Members of another region that a hub tries.
+const MAX_CROSS_CANDIDATES: usize = 8;
+/// Most additional dials at once for a node that is short of uplinks. A substitute hub divides them among all regions.
+const MAX_EXTRA_DIALS: usize = 8;
+/// Time for which a node with no uplink, or no working path out of its region, looks for uplinks before it becomes a
+/// hub. It is well within the withdrawal timeout.
+const ORPHAN_HUB_DELAY: Duration = millis(700);
+/// The same for a node that is still connected, or has no routes to lose. Overload looks like missing uplinks, and
+/// more hubs would add to it.
+const SPARE_HUB_DELAY: Duration = millis(5000);
+/// The same for a new node with no lower rank in sight. In a cold start most such nodes learn of one meanwhile.
+const JOINER_HUB_DELAY: Duration = millis(1200);
+/// A substitute hub dials the nearest regions first, and one more region at this interval.
+const CROSS_DIAL_RAMP: Duration = millis(150);
+/// A new link is kept at least this long, so that the link map crosses it and the proper links can form.
+const MIN_LINK_AGE: Duration = millis(2000);
+/// Time for which neither end must need a link before it closes.
+const CLOSE_DELAY: Duration = millis(700);
+/// A link relays only from this age on. Younger ones belong to joining nodes, which fetch the table anyway.
+const MIN_RELAY_LINK_AGE: Duration = millis(1500);
+/// Intervals at which a hub, and any other node, dials the next dead member.
+const HUB_PROBE_INTERVAL: Duration = millis(1000);
+const PROBE_INTERVAL: Duration = millis(10_000);
+/// With more live regions, hubs probe less often in proportion. Each probe in flight at a heal becomes a surplus link.
+const PROBING_REGION_COUNT: u32 = 4;
+/// A hub with at most this many live members, and more dead ones, probes at the shorter interval, since few nodes share the work.
+const MAX_MINORITY_MEMBERS: usize = 8;
+const MINORITY_PROBE_INTERVAL: Duration = millis(250);
+
+#[derive(Debug)]
+pub(crate) struct Peering {
+    pub is_hub: bool,
+    hub_since: Option<Time>,
+    /// Since when this hub has had a working link within its region.
+    serving_since: Option<Time>,
+    /// Dead members that are not purged, in order of region and rank.
+    pub(super) dead_members: Vec<(RegionIndex, NodeId)>,
+    pub(super) dials: BTreeMap<SocketAddr, Dial>,
+    pub(super) contacts: Contacts,
+    pub(super) purged_addresses: Vec<SocketAddr>,
+    /// Addresses that were stored at the start and belong to no member of the link map.
+    pub(super) unmet_addresses: Vec<SocketAddr>,
+    pub(super) searched_at: Option<Time>,
+    /// Since when no link has worked.
+    pub(super) unlinked_since: Option<Time>,
+    probed_at: Time,
+    /// The position of the last probed member in this node's order of probes.
+    probed_position: u64,
+    /// Since when the node has had fewer uplinks than there are hubs.
+    short_since: Option<Time>,
+    has_had_uplinks: bool,
+    has_had_peers: bool,
+    /// A young link is waiting for its relay role.
+    has_pending_roles: bool,
+}
+
+impl Peering {
+    pub(crate) fn new(contacts: Contacts) -> Self {
+        Self {
+            is_hub: false,
+            hub_since: None,
+            serving_since: None,
+            dead_members: Vec::new(),
+            dials: BTreeMap::new(),
+            unmet_addresses: contacts.others.clone(),
+            contacts,
+            purged_addresses: Vec::new(),
+            searched_at: None,
+            unlinked_since: None,
+            probed_at: Time::ZERO,
+            probed_position: 0,
+            short_since: None,
+            has_had_uplinks: false,
+            has_had_peers: false,
+            has_pending_roles: false,
+        }
+    }
+}
+
+/// The outcome of [`Topology::select_neighbors`].
+struct Selection {
+    working: Vec<NodeId>,
+    /// A recent first dial may still add a neighbor.
+    is_dialing: bool,
+}
+
+impl Topology {
+    pub(crate) fn update_peering(&mut self, cx: &mut Context<'_>, network: &mut dyn Network) -> Option<RelayAdded> {
+        self.expire_dials(cx);
+        self.dial_contacts(cx, network);
+        self.peering.has_had_peers |= self.graph.count_reachable() > 1;
+        let mut selected = Vec::new();
+        if self.peering.has_had_peers && cx.env.config.tuning.topology == FloodingTopology::Uniform {
+            let mut candidates = self.graph.ranked_members.concat();
+            candidates.retain(|id| *id != cx.env.id);
+            candidates.sort_by_cached_key(|id| hash_pair(cx.env.id.0, id.0));
+            selected = self
+                .select_neighbors(cx, network, &candidates, UNIFORM_LINK_COUNT, CROSS_DIAL_WAIT, MAX_EXTRA_DIALS)
+                .working;
+        }
+        if self.peering.has_had_peers {
+            let uplinks = self.select_uplinks(cx, network);
+            if self.peering.is_hub {
+                selected.extend(self.select_cross_links(cx, network, uplinks.len()));
+            }
+            selected.extend(uplinks);
+            self.probe_dead_member(cx, network);
+        }
+        self.cancel_unselected_dials(cx);
+        let relay = if self.peering.has_pending_roles { self.assign_cross_link_roles(cx) } else { None };
+        self.close_unneeded_links(cx, &selected);
+        let is_settling = self.peering.short_since.is_some() && !self.peering.is_hub;
+        if is_settling || !self.peering.dials.is_empty() || cx.state.get_phase() == Phase::Joining {
+            cx.env.timers.schedule(Timer::Peering, cx.env.now + millis(100));
+        }
+        relay
+    }
+
+    /// Returns the first `count` of `candidates` that have a working link, and dials the others ahead of them.
+    fn select_neighbors(
+        &mut self,
+        cx: &mut Context<'_>,
+        network: &mut dyn Network,
+        candidates: &[NodeId],
+        count: usize,
+        wait: Duration,
+        max_extra_dials: usize,
+    ) -> Selection {
+        let working: Vec<NodeId> =
+            candidates.iter().copied().filter(|id| cx.links.find_working_link(*id).is_some()).take(count).collect();
+        let mut extra_dial_count = if working.len() < count.min(HUB_COUNT) { max_extra_dials } else { 0 };
+        let (mut slot_count, mut is_dialing) = (count, false);
+        for &id in candidates {
+            if slot_count == 0 {
+                break;
+            }
+            if cx.links.find_working_link(id).is_some() {
+                slot_count -= 1;
+                continue;
+            }
+            let Some(address) = self.members.get(id).map(|member| member.record.address) else { continue };
+            // A silent neighbor has failed already. One whose connection has closed usually answers a new one.
+            let is_silent = cx.links.get_adjacencies().get(&id).is_some_and(|adjacency| adjacency.connection.is_some());
+            // A second connection would replace the first in half of the cases, and lose the replies in flight on it.
+            let age = self
+                .find_inbound_link_age(cx, id)
+                .filter(|age| *age < wait)
+                .or_else(|| self.dial(cx, network, address, DialPurpose::Selection(cx.env.now)));
+            if age.is_some_and(|age| age < wait) && !is_silent {
+                (slot_count, is_dialing) = (slot_count - 1, true);
+            } else if extra_dial_count > 0 {
+                // Failures come in groups, so each one widens the search.
+                (slot_count, extra_dial_count) = (slot_count + 1, extra_dial_count - 1);
+            }
+        }
+        Selection { working, is_dialing }
+    }
+
+    /// Returns the age of the newest connection that `id` has opened to this node.
+    fn find_inbound_link_age(&self, cx: &Context<'_>, id: NodeId) -> Option<Duration> {
+        let is_inbound = |link: &&Link| link.dialed_address.is_none() && link.peer.is_some_and(|peer| peer.id == id);
+        cx.links.iter_links().filter(is_inbound).map(|link| cx.env.now - link.opened_at).min()
+    }
+
+    fn select_uplinks(&mut self, cx: &mut Context<'_>, network: &mut dyn Network) -> Vec<NodeId> {
+        let candidates = std::mem::take(&mut self.graph.uplink_candidates);
+        let Selection { working, is_dialing } =
+            self.select_neighbors(cx, network, &candidates, UPLINK_COUNT, REGION_DIAL_WAIT, MAX_EXTRA_DIALS);
+        let peering = &mut self.peering;
+        if working.len() >= HUB_COUNT {
+            (peering.hub_since, peering.short_since, peering.has_had_uplinks) = (None, None, true);
+        } else {
+            let delay = match (peering.has_had_uplinks, candidates.len() < HUB_COUNT) {
+                (false, true) if peering.contacts.neighbors.is_empty() => JOINER_HUB_DELAY,
+                (_, true) => Duration::ZERO,
+                (true, false) if working.is_empty() && !is_dialing => Duration::ZERO,
+                (true, false) if working.is_empty() => ORPHAN_HUB_DELAY,
+                (true, false) if !is_dialing && candidates.len() <= 2 * HUB_COUNT => ORPHAN_HUB_DELAY,
+                (_, false) if self.graph.is_losing_other_regions() => ORPHAN_HUB_DELAY,
+                (_, false) => SPARE_HUB_DELAY,
+            };
+            if cx.env.now >= *peering.short_since.get_or_insert(cx.env.now) + delay {
+                peering.hub_since.get_or_insert(cx.env.now);
+            }
+        }
+        peering.is_hub = peering.hub_since.is_some();
+        let is_serving = peering.is_hub && cx.links.iter_links().any(|link| link.is_working && link.is_in_region());
+        peering.serving_since = is_serving.then(|| peering.serving_since.unwrap_or(cx.env.now));
+        self.graph.uplink_candidates = candidates;
+        working
+    }
+
+    /// Keeps one link to each other region. The first hub prefers even ranks there, and the second odd ones.
+    ///
+    /// A hub with several lower ranks in sight is a substitute. An outage within a region makes all its nodes substitutes
+    /// at once, so each keeps only two links, over which relays supply it, until it serves a neighbor in the region.
+    fn select_cross_links(
+        &mut self,
+        cx: &mut Context<'_>,
+        network: &mut dyn Network,
+        hub_position: usize,
+    ) -> Vec<NodeId> {
+        let (mut selected, regions) = (Vec::new(), self.regions.list_remote_regions());
+        let get_ramp_count = |since: Option<Time>| {
+            HUB_COUNT + (cx.env.now - since.unwrap_or(cx.env.now)).div_duration_f32(CROSS_DIAL_RAMP) as usize
+        };
+        let (mut region_count, mut link_count, mut max_extra_dials) = (usize::MAX, usize::MAX, MAX_EXTRA_DIALS);
+        if self.graph.uplink_candidates.len() >= 2 * HUB_COUNT {
+            region_count = get_ramp_count(self.peering.hub_since);
+            link_count = get_ramp_count(self.peering.serving_since);
+            max_extra_dials /= regions.len().max(1);
+        }
+        for region in regions.into_iter().take(region_count) {
+            if selected.len() == link_count {
+                break;
+            }
+            let Some(ranked) = self.graph.ranked_members.get(region) else { continue };
+            let mut candidates: Vec<_> = ranked.iter().copied().enumerate().take(MAX_CROSS_CANDIDATES).collect();
+            candidates.sort_by_key(|(rank, _)| rank % HUB_COUNT != hub_position);
+            let mut candidates: Vec<NodeId> = candidates.into_iter().map(|(_, id)| id).collect();
+            if candidates.is_empty() {
+                let dead = &self.peering.dead_members;
+                let first = dead.partition_point(|(dead_region, _)| usize::from(dead_region.0) < region);
+                let in_region =
+                    dead[first..].iter().take_while(|(dead_region, _)| usize::from(dead_region.0) == region);
+                candidates.extend(in_region.take(hub_position + 1).last().map(|(_, id)| *id));
+            }
+            selected
+                .extend(self.select_neighbors(cx, network, &candidates, 1, CROSS_DIAL_WAIT, max_extra_dials).working);
+        }
+        selected
+    }
+
+    /// Dials the dead members in rotation, which bounds the time until each is dialed. Each node has its own order.
+    fn probe_dead_member(&mut self, cx: &mut Context<'_>, network: &mut dyn Network) {
+        let region_count = self.graph.ranked_members.iter().filter(|ids| !ids.is_empty()).count() as u32;
+        let hub_interval = match self.graph.count_reachable() {
+            ..=MAX_MINORITY_MEMBERS if self.peering.dead_members.len() > MAX_MINORITY_MEMBERS => {
+                MINORITY_PROBE_INTERVAL
+            }
+            _ => (HUB_PROBE_INTERVAL * region_count / PROBING_REGION_COUNT).max(HUB_PROBE_INTERVAL),
+        };
+        let interval = if self.peering.is_hub { hub_interval.min(PROBE_INTERVAL) } else { PROBE_INTERVAL };
+        if cx.env.now < self.peering.probed_at + interval {
+            return;
+        }
+        self.peering.probed_at = cx.env.now;
+        let (dead, own_region) = (&self.peering.dead_members, self.members[cx.env.own_index].region);
+        let get_position = |id: &NodeId| hash_pair(cx.env.id.0, id.0);
+        let candidates = dead.iter().filter(|(region, _)| self.peering.is_hub || *region == own_region);
+        let first_position = self.peering.probed_position.wrapping_add(1);
+        let next = candidates.map(|(_, id)| *id).min_by_key(|id| get_position(id).wrapping_sub(first_position));
+        if let Some(member) = next.and_then(|id| self.members.get(id)) {
+            self.peering.probed_position = get_position(&member.id);
+            self.dial(cx, network, member.record.address, DialPurpose::Discovery);
+        }
+    }
+
+    /// Tells each link to another region whose items it relays, and whether it carries the bulk class.
+    pub(super) fn assign_cross_link_roles(&mut self, cx: &mut Context<'_>) -> Option<RelayAdded> {
+        self.peering.has_pending_roles = false;
+        let (near, mut new_relay) = (usize::from(cx.env.own_index.0), None);
+        let describe_link = |(connection, link): (ConnectionId, &Link)| {
+            let far = self.members.get_index(link.peer.filter(|peer| peer.direction == Direction::Across)?.id)?;
+            Some((connection, usize::from(far.0), link.opened_at, link.is_working))
+        };
+        for (connection, far, opened_at, is_working) in cx.links.iter().filter_map(describe_link).collect::<Vec<_>>() {
+            let Some(role) = cx.links.get_role_mut(connection) else { continue };
+            let segments = self.graph.get_segments();
+            role.carries_bulk = segments.is_bulk_link(near, far);
+            role.is_sole = segments.is_sole_link(near, far);
+            role.is_spare = segments.is_spare_link(near, far);
+            if cx.env.now < opened_at + MIN_RELAY_LINK_AGE {
+                self.peering.has_pending_roles = true;
+                continue;
+            }
+            let target = segments.get_segment(far).filter(|_| is_working);
+            let relayed_segments = target.map(|target| segments.list_relayed_segments(target)).unwrap_or_default();
+            if relayed_segments.len() > role.relayed_segments.len() {
+                new_relay = Some(RelayAdded(connection));
+            }
+            role.relayed_segments = relayed_segments;
+        }
+        new_relay
+    }
+
+    fn close_unneeded_links(&mut self, cx: &mut Context<'_>, selected: &[NodeId]) {
+        let (now, mut unneeded) = (cx.env.now, Vec::<ConnectionId>::new());
+        // The records that list a link's replacement must come before those that drop the link.
+        let close_delay = CLOSE_DELAY + 3 * self.own_record.pacing.get_churn_delay(now);
+        for connection in cx.links.iter().map(|(connection, _)| connection).collect::<SmallVec<[_; 16]>>() {
+            let link = &cx.links[connection];
+            let Some(peer) = link.peer else { continue };
+            let is_essential = || match (peer.direction, self.members.get_index(peer.id)) {
+                (Direction::Across, Some(far)) => {
+                    self.graph.get_segments().is_essential_link(cx.env.own_index.0.into(), far.0.into())
+                }
+                (Direction::Across, None) => false,
+                _ => link.subscription.is_some() || (peer.is_joined && peer.root != cx.links.get_root()),
+            };
+            let is_needed = selected.contains(&peer.id)
+                || now < link.opened_at + MIN_LINK_AGE
+                || cx.state.get_phase() != Phase::Ready
+                || is_essential();
+            let is_closable = !peer.needs_link && link.is_working;
+            if cx.links.set_needed(now, connection, is_needed).is_some_and(|since| now >= since + close_delay)
+                && is_closable
+            {
+                unneeded.push(connection);
+            }
+        }
+        unneeded.into_iter().for_each(|connection| cx.links.close_link(cx.env, connection));
+        if cx.links.set_selected(selected) {
+            self.schedule_own_record(cx);
+        }
+    }
+}

@@ -1,0 +1,136 @@
+//! The order of regions by measured distance.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use zroute_table::RegionIndex;
+
+use super::graph::Graph;
+use crate::timers::{NEVER, Time, millis};
+
+/// A region moves ahead of another only if it is nearer by more than this.
+const RTT_HYSTERESIS_MS: u16 = 2;
+/// A region keeps its RTT this long after its last direct link, so that a restart of the hubs reorders nothing.
+const RTT_HOLD_TIME: Duration = millis(10_000);
+
+/// One in this many members, the farthest from a region, does not count toward the far end of the fleet.
+const OUTLIER_DIVISOR: usize = 50;
+
+#[derive(Debug, Default)]
+struct Region {
+    name: String,
+    rtt_ms: Option<u16>,
+    /// When the last direct link was withdrawn.
+    unlinked_at: Option<Time>,
+    /// How much sooner an item from this region arrives here than at the far end of the fleet.
+    lead_time: Duration,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Regions {
+    /// Indexed by region index.
+    regions: Vec<Region>,
+    /// Nearest first. The first is this node's own region.
+    order: Vec<RegionIndex>,
+}
+
+impl Regions {
+    /// Adds a region, which ranks last, unless it is known.
+    pub(super) fn add(&mut self, index: RegionIndex, name: &str) {
+        if !self.order.contains(&index) {
+            let position = usize::from(index.0);
+            self.regions.resize_with(self.regions.len().max(position + 1), Region::default);
+            self.regions[position] =
+                Region { name: name.to_owned(), rtt_ms: self.order.is_empty().then_some(0), ..Region::default() };
+            self.order.push(index);
+        }
+    }
+
+    pub(super) fn remove(&mut self, index: RegionIndex) {
+        self.order.retain(|other| *other != index);
+    }
+
+    /// Returns the highest index plus one.
+    pub(crate) fn len(&self) -> usize {
+        self.regions.len()
+    }
+
+    /// Iterates over the names and RTTs in milliseconds, nearest first.
+    pub(crate) fn iter_in_order(&self) -> impl Iterator<Item = (&str, Option<u16>)> {
+        self.order.iter().map(|index| &self.regions[usize::from(index.0)]).map(|region| (&*region.name, region.rtt_ms))
+    }
+
+    /// Returns the indexes of the other regions, nearest first.
+    pub(super) fn list_remote_regions(&self) -> Vec<usize> {
+        self.order[1..].iter().map(|index| usize::from(index.0)).collect()
+    }
+
+    /// Returns whether every region with a reachable member has an RTT.
+    pub(crate) fn is_measured(&self, graph: &Graph) -> bool {
+        self.regions.iter().zip(&graph.ranked_members).all(|(region, ids)| ids.is_empty() || region.rtt_ms.is_some())
+    }
+
+    /// Takes the RTTs from the link records of this node's region. Returns when one of them expires.
+    pub(super) fn update_rtts(&mut self, now: Time, graph: &Graph) -> Time {
+        let own_region = self.order[0];
+        let mut measured_rtts = vec![None::<u16>; self.regions.len()];
+        for (_, vertex) in graph.iter_vertices().filter(|(_, vertex)| vertex.region == own_region) {
+            for edge in graph.get_edges(vertex) {
+                let rtt_ms = &mut measured_rtts[usize::from(graph.get_vertex(edge.target).region.0)];
+                *rtt_ms = Some(rtt_ms.map_or(edge.rtt_ms, |rtt_ms| rtt_ms.min(edge.rtt_ms)));
+            }
+        }
+        measured_rtts[usize::from(own_region.0)] = Some(0);
+        let mut deadline = NEVER;
+        for (region, measured_rtt) in self.regions.iter_mut().zip(measured_rtts) {
+            let expires_at = *region.unlinked_at.get_or_insert(now) + RTT_HOLD_TIME;
+            if measured_rtt.is_some() {
+                (region.rtt_ms, region.unlinked_at) = (measured_rtt, None);
+            } else if expires_at <= now {
+                region.rtt_ms = None;
+            } else if region.rtt_ms.is_some() {
+                deadline = deadline.min(expires_at);
+            }
+        }
+        deadline
+    }
+
+    pub(crate) fn get_lead_time(&self, origin: RegionIndex) -> Duration {
+        self.regions[usize::from(origin.0)].lead_time
+    }
+
+    /// Computes each region's lead time from the RTTs in all regions' link records.
+    pub(super) fn update_lead_times(&mut self, graph: &Graph) {
+        let mut rtts = vec![Vec::new(); self.regions.len()];
+        for (_, vertex) in graph.iter_vertices() {
+            let cross_edges = graph.get_edges(vertex).iter().filter(|edge| edge.rtt_ms > 0);
+            let origin_rtts = &mut rtts[usize::from(vertex.region.0)];
+            origin_rtts.extend(cross_edges.map(|edge| (graph.get_vertex(edge.target).region, edge.rtt_ms)));
+        }
+        for (region, mut rtts) in self.regions.iter_mut().zip(rtts) {
+            rtts.sort_unstable();
+            rtts.dedup_by_key(|(target, _)| *target);
+            rtts.sort_unstable_by_key(|(_, rtt_ms)| Reverse(*rtt_ms));
+            let mut member_count = 0;
+            let far_end = rtts.iter().find(|(target, _)| {
+                member_count += graph.ranked_members[usize::from(target.0)].len();
+                member_count > graph.count_reachable() / OUTLIER_DIVISOR
+            });
+            let lead_ms = far_end.zip(region.rtt_ms).map_or(0, |((_, far_ms), own_ms)| far_ms.saturating_sub(own_ms));
+            region.lead_time = millis(lead_ms.into()) / 2;
+        }
+    }
+
+    /// Moves each region ahead of those that are clearly farther. Returns the order if it has changed.
+    pub(super) fn update_order(&mut self) -> Option<&[RegionIndex]> {
+        let get_rtt = |index: RegionIndex| self.regions[usize::from(index.0)].rtt_ms.unwrap_or(u16::MAX);
+        let mut order = vec![self.order[0]];
+        for &region in &self.order[1..] {
+            let is_farther = |other: &RegionIndex| get_rtt(*other) > get_rtt(region).saturating_add(RTT_HYSTERESIS_MS);
+            order.insert(order.iter().position(is_farther).unwrap_or(order.len()), region);
+        }
+        let has_changed = order != self.order;
+        self.order = order;
+        has_changed.then_some(&self.order)
+    }
+}

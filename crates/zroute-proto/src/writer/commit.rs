@@ -1,0 +1,219 @@
+//! Group commit, compaction and replay of the log, and the flooding of what it has made durable.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::{Context, LocalWriter, WriterEvent};
+use crate::config::StartError;
+use crate::data::transaction::Transaction;
+use crate::data::version_set::{Coverage, VersionSet};
+use crate::event::{DiskError, Event, WriteError};
+use crate::limits::{MAX_LIVE_ITEM_BYTES, OWNER_LIVE_RATE};
+use crate::log::{Checkpoint, LogContent, Replay};
+use crate::replicas::ShownRows;
+use crate::state::Class;
+use crate::timers::{Time, Timer, millis};
+use crate::wire::{DrainState, Notice};
+
+/// The log is rewritten once its appended changes exceed this size and twice the size of the rows.
+const MIN_COMPACTION_BYTES: usize = 1 << 20;
+/// Interval at which a failed log is rewritten when no write asks for it.
+const RETRY_INTERVAL: Duration = millis(2000);
+/// Least time between two announcements of bulk transactions.
+const ANNOUNCEMENT_INTERVAL: Duration = millis(100);
+/// Time that replicas give a bulk transaction to arrive, plus one millisecond per [`BULK_BYTES_PER_MS`].
+const BULK_DELAY_MS: usize = 1200;
+const BULK_BYTES_PER_MS: usize = 400;
+
+#[derive(Debug)]
+struct LoggedTransaction {
+    encoded: Bytes,
+    transaction: Transaction,
+    /// It only stops or deletes rows, so it is in the live class whatever else the owner writes.
+    is_urgent: bool,
+}
+
+#[derive(Debug)]
+struct LogWrite {
+    transactions: Vec<LoggedTransaction>,
+    /// The drain state in the checkpoint, if the write has one.
+    drain: Option<DrainState>,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct LogState {
+    queued: Vec<LoggedTransaction>,
+    in_flight: Option<LogWrite>,
+    /// Log writes that have succeeded.
+    pub completed_count: u64,
+    /// State other than transactions has changed, or the file is in doubt after a failure.
+    pub needs_checkpoint: bool,
+    /// The value that `completed_count` has once the last change to such state that a client asked for is durable.
+    checkpoint_write_count: u64,
+    pub planned_drain: DrainState,
+    pending_bytes: usize,
+    appended_bytes: usize,
+    retry_at: Time,
+    /// Bulk versions that are not yet announced, and their size.
+    unannounced: (VersionSet, usize),
+    announced_at: Time,
+}
+
+impl LogState {
+    pub(super) fn push(&mut self, encoded: Bytes, transaction: Transaction, is_urgent: bool) {
+        self.pending_bytes += transaction.changes.len();
+        self.queued.push(LoggedTransaction { encoded, transaction, is_urgent });
+    }
+
+    pub(super) fn count_pending_bytes(&self) -> usize {
+        self.pending_bytes
+    }
+
+    pub(super) fn require_checkpoint_for_write(&mut self) {
+        self.needs_checkpoint = true;
+        self.checkpoint_write_count = self.completed_count + 1 + u64::from(self.in_flight.is_some());
+    }
+
+    pub(super) fn get_checkpoint_write_count(&self) -> u64 {
+        self.checkpoint_write_count
+    }
+}
+
+impl LocalWriter {
+    /// Restores the rows of `replay`, and then any that only the previous process's table has.
+    pub(crate) fn restore_rows(
+        &mut self,
+        cx: &mut Context<'_>,
+        replay: Replay,
+        shown: Option<ShownRows<'_>>,
+    ) -> Result<(), StartError> {
+        if let Some(Checkpoint { node, snapshot, tombstone_floor, drain }) = replay.checkpoint {
+            if node != cx.env.config.node {
+                return Err(StartError::ForeignLog(node));
+            }
+            self.tombstone_floor = tombstone_floor;
+            cx.replicas.replay_log(cx.env, &snapshot, drain, replay.transactions)?;
+            cx.env.events.clear();
+        }
+        if let Some((replica, store)) = shown {
+            self.recover_from_table(cx, replica, store);
+        }
+        Ok(())
+    }
+
+    /// Hands everything that is queued to the driver as one write, unless one is outstanding.
+    pub(super) fn start_log_write(&mut self, cx: &mut Context<'_>) {
+        let (member, log) = (&cx.replicas[cx.env.own_index], &mut self.log);
+        // A checkpoint holds the table's rows, so it waits until those include every durable transaction.
+        let is_applied = !member.replica.is_loading
+            && member.replica.versions.contains_range(&(member.replica.epoch.start..self.committed_end));
+        if log.in_flight.is_some() || (log.needs_checkpoint && !is_applied) {
+            return;
+        }
+        let is_oversized = log.appended_bytes > MIN_COMPACTION_BYTES.max(2 * member.replica.row_bytes);
+        // Compaction prefers a moment at which it delays no write.
+        let is_overdue = log.appended_bytes > 4 * MIN_COMPACTION_BYTES.max(2 * member.replica.row_bytes);
+        let replace = log.needs_checkpoint || (is_applied && (is_overdue || (is_oversized && self.waiters.is_empty())));
+        if log.queued.is_empty() && !replace {
+            return;
+        }
+        if self.waiters.is_empty() && cx.env.now < log.retry_at {
+            return cx.env.timers.schedule(Timer::Owner, log.retry_at);
+        }
+        let (mut checkpoint, drain) = (None, log.planned_drain.max(member.drain));
+        if replace {
+            let snapshot = member.replica.copy_entries(cx.replicas.get_store(), &VersionSet::default(), 0);
+            let (node, tombstone_floor) = (cx.env.config.node.clone(), self.tombstone_floor);
+            checkpoint = Some(Box::new(Checkpoint { node, snapshot, tombstone_floor, drain }));
+            (log.needs_checkpoint, log.appended_bytes) = (false, 0);
+        }
+        let transactions = std::mem::take(&mut log.queued);
+        log.appended_bytes += transactions.iter().map(|logged| logged.transaction.changes.len()).sum::<usize>();
+        let content =
+            LogContent { checkpoint, transactions: transactions.iter().map(|logged| logged.encoded.clone()).collect() };
+        log.in_flight = Some(LogWrite { transactions, drain: replace.then_some(drain) });
+        cx.env.events.push_back(Event::WriteLog { replace, content });
+    }
+
+    /// Returns whether a log write has succeeded since the start. The first one is a checkpoint.
+    pub(crate) fn has_written_log(&self) -> bool {
+        self.log.completed_count > 0
+    }
+
+    /// Reports the outcome of the outstanding [`Event::WriteLog`].
+    pub(crate) fn handle_log_result(&mut self, cx: &mut Context<'_>, result: Result<(), DiskError>) {
+        let Some(write) = self.log.in_flight.take() else { return };
+        cx.env.timers.schedule(Timer::Owner, cx.env.now);
+        if let Err(error) = result {
+            return self.fail_uncommitted_writes(cx, &error);
+        }
+        self.log.completed_count += 1;
+        if let Some(drain) = write.drain.filter(|drain| *drain > cx.replicas[cx.env.own_index].drain) {
+            cx.replicas.raise_drain(cx.env, cx.env.own_index, drain);
+            self.writer_events.push_back(WriterEvent::DrainChanged);
+        }
+        write.transactions.into_iter().for_each(|logged| self.publish_transaction(cx, logged));
+    }
+
+    fn publish_transaction(
+        &mut self,
+        cx: &mut Context<'_>,
+        LoggedTransaction { encoded, transaction, is_urgent }: LoggedTransaction,
+    ) {
+        let versions = transaction.header.get_versions();
+        self.committed_end = versions.end;
+        self.log.pending_bytes -= transaction.changes.len();
+        cx.env.counters.committed_changes += versions.end - versions.start;
+        let is_live = encoded.len() <= MAX_LIVE_ITEM_BYTES
+            && (is_urgent || self.live_limiter.admit(cx.env.now, OWNER_LIVE_RATE, encoded.len()).is_ok());
+        if !is_live {
+            self.log.unannounced.0.insert(versions);
+            self.log.unannounced.1 += encoded.len();
+        }
+        let class = if is_live { Class::Live } else { Class::Bulk };
+        self.writer_events.push_back(WriterEvent::Committed { header: transaction.header, encoded, class });
+        cx.replicas.queue_transaction(cx.env, cx.env.own_index, transaction, class);
+    }
+
+    /// Tells all replicas over the redundant live paths which versions went by the single bulk path.
+    pub(super) fn announce_bulk(&mut self, cx: &mut Context<'_>) {
+        let log = &mut self.log;
+        let Some(first) = log.unannounced.0.get_ranges().first().map(|range| range.start) else { return };
+        if cx.env.now < log.announced_at + ANNOUNCEMENT_INTERVAL {
+            return cx.env.timers.schedule(Timer::Owner, log.announced_at + ANNOUNCEMENT_INTERVAL);
+        }
+        let (versions, byte_count) = std::mem::take(&mut log.unannounced);
+        log.announced_at = cx.env.now;
+        let epoch = cx.replicas[cx.env.own_index].replica.epoch.start;
+        let coverage = Coverage { epoch, versions: (first..versions.get_end()).into() };
+        let delay_ms = (BULK_DELAY_MS + byte_count / BULK_BYTES_PER_MS) as u32;
+        self.writer_events.push_back(WriterEvent::Announced(Notice::BulkSent { owner: cx.env.id, coverage, delay_ms }));
+    }
+
+    /// Fails every write that is not durable.
+    ///
+    /// The file may hold some of them. So no write is acknowledged, not even a repeated one, until the file has been
+    /// replaced, and their versions are not assigned again, since a backup may have copied it.
+    fn fail_uncommitted_writes(&mut self, cx: &mut Context<'_>, error: &DiskError) {
+        cx.env.counters.log_failures += 1;
+        let (committed_end, log) = (self.committed_end, &mut self.log);
+        let is_durable = |waiter: &super::Waiter| {
+            (waiter.versions.is_empty() || waiter.versions.end <= committed_end)
+                && waiter.log_write_count <= log.completed_count
+        };
+        for waiter in self.waiters.extract_if(.., |waiter| !is_durable(waiter)) {
+            cx.env.events.push_back(Event::WriteDone { id: waiter.id, result: Err(WriteError::Disk(error.clone())) });
+        }
+        log.queued.clear();
+        (log.pending_bytes, log.planned_drain, log.retry_at) = (0, DrainState::default(), cx.env.now + RETRY_INTERVAL);
+        log.require_checkpoint_for_write();
+        if self.next_version > committed_end {
+            self.epochs.abandon_versions(self.next_version);
+        }
+        self.unapplied.retain(|planned| planned.versions.end <= committed_end);
+        self.pending_rows.clear();
+        // The cleared entries may have hidden durable changes that are still being applied.
+        self.epochs.must_drain_writes = true;
+    }
+}

@@ -1,0 +1,346 @@
+//! Opening epochs, and recovery of the owner's rows from peers after an old or empty disk.
+
+use std::time::Duration;
+
+use rand::RngExt;
+
+use super::plan::Growth;
+use super::recovery_pages::RecoveryTransfer;
+use super::{Context, LocalWriter, WriterEvent};
+use crate::data::change::Change;
+use crate::data::change_set::ChangeSet;
+use crate::data::label::NodeId;
+use crate::data::page::Transfer;
+use crate::data::replica::Replica;
+use crate::data::snapshot::{Epoch, Snapshot};
+use crate::data::store::Store;
+use crate::data::version_set::{Coverage, VersionSet};
+use crate::limits::{MAX_ATOMIC_CHANGES, SEQUENCE_LIMIT, VERSION_LIMIT};
+use crate::network::ConnectionId;
+use crate::timers::{Time, Timer, millis};
+use crate::wire::{DrainState, Notice, Phase};
+
+/// Time after which a request for recovery goes to another peer.
+const RECOVERY_TIMEOUT: Duration = millis(3000);
+/// A starting node waits this long for versions that a peer is known to hold. It can still recover them afterwards.
+const RECOVERY_WAIT: Duration = millis(10_000);
+/// Least time between two epochs, since every node handles each one.
+const MIN_EPOCH_INTERVAL: Duration = millis(300);
+/// Time after another process's record during which no epoch opens, so that one of the two fences itself first.
+const DUPLICATE_WAIT: Duration = millis(3000);
+/// If the clock is behind the known versions, an epoch starts a random distance above them, from this to twice this.
+/// That makes a collision with versions that the disk has lost unlikely.
+const EPOCH_JUMP: u64 = 1 << 27;
+/// No clock leads to a higher version, and following a peer's claim of one would leave no versions for later epochs.
+const MAX_PEER_VERSION: u64 = VERSION_LIMIT / 4 * 3;
+/// Ranges of versions to restate, beyond which the rows between them are restated too.
+const MAX_RESTATED_RANGES: usize = 256;
+
+/// An unanswered request for this node's own rows.
+#[derive(Clone, Copy, Debug)]
+struct RecoveryRequest {
+    /// When it was first sent, or last answered with a page or with rows that did not fit.
+    first_sent_at: Time,
+    retry_at: Time,
+    /// The link on which it was last sent.
+    connection: Option<ConnectionId>,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct EpochState {
+    boot_id: u64,
+    unix_time_at_start_us: u64,
+    /// The first epoch of this process.
+    pub first_epoch: u64,
+    opened_at: Time,
+    /// Lower bounds for the next epoch's start and minimum routable version.
+    min_start: u64,
+    min_routable_version: u64,
+    /// Versions whose rows and tombstones the next epoch writes again.
+    restated_versions: VersionSet,
+    /// A snapshot to recover before the next epoch.
+    recovery_snapshot: Option<Snapshot>,
+    recovery_request: Option<RecoveryRequest>,
+    is_epoch_requested: bool,
+    /// No write is planned until all planned ones are applied.
+    pub must_drain_writes: bool,
+    /// A peer has held versions that the disk lacks.
+    is_disk_behind: bool,
+    /// Until this time another process with this node's name may be alive.
+    duplicate_wait_end: Time,
+    /// A failed log write has left a gap in this epoch, so no write is planned until the next one.
+    has_abandoned_versions: bool,
+}
+
+impl EpochState {
+    pub(super) fn new(boot_id: u64, unix_time_at_start_us: u64) -> Self {
+        Self { boot_id, unix_time_at_start_us, ..Self::default() }
+    }
+
+    /// Ends the current epoch, whose uncommitted versions below `end` must never be assigned again.
+    pub(super) fn abandon_versions(&mut self, end: u64) {
+        self.min_start = self.min_start.max(end);
+        (self.has_abandoned_versions, self.is_epoch_requested) = (true, true);
+    }
+}
+
+impl LocalWriter {
+    /// Returns whether a peer or the previous table has held versions that the disk lacked.
+    pub(crate) fn is_disk_behind(&self) -> bool {
+        self.epochs.is_disk_behind
+    }
+
+    /// Records that another process issues link records under this node's name.
+    pub(crate) fn observe_duplicate(&mut self, now: Time) {
+        self.epochs.duplicate_wait_end = now + DUPLICATE_WAIT;
+    }
+
+    /// Records the link on which the last [`WriterEvent::RecoveryNeeded`] was sent.
+    pub(crate) fn set_recovery_link(&mut self, connection: Option<ConnectionId>) {
+        if let Some(request) = &mut self.epochs.recovery_request {
+            request.connection = connection;
+        }
+    }
+
+    /// Returns whether a request for this node's own rows is outstanding.
+    pub(crate) fn is_recovering(&self, now: Time) -> bool {
+        self.epochs.recovery_request.is_some_and(|request| now < request.first_sent_at + RECOVERY_WAIT)
+    }
+
+    /// Allows another request at once if the outstanding one went over a link that has failed.
+    pub(crate) fn release_recovery_request(&mut self, now: Time, connection: ConnectionId) {
+        if let Some(request) = &mut self.epochs.recovery_request
+            && request.connection == Some(connection)
+        {
+            request.retry_at = now;
+        }
+    }
+
+    /// Handles a peer's statement of what it holds of this node's rows.
+    pub(crate) fn handle_ahead_peer(&mut self, cx: &mut Context<'_>, peer: NodeId, held: &Coverage) {
+        let own = self.get_committed_coverage(cx);
+        let unknown_versions = held.versions.difference(&own.versions);
+        let is_established = cx.state.get_phase() != Phase::Joining;
+        let min_start = held.versions.get_end().max(held.epoch.saturating_add(1));
+        if own.includes(held) || min_start > MAX_PEER_VERSION {
+            return;
+        }
+        self.epochs.is_disk_behind = true;
+        let epochs = &mut self.epochs;
+        epochs.min_start = epochs.min_start.max(min_start);
+        if is_established && (held.epoch >= own.epoch || unknown_versions.get_end() > own.epoch) {
+            // This epoch is below versions that the disk lost. Its writes are later in time, so they move above them.
+            epochs.restated_versions.insert(epochs.first_epoch..VERSION_LIMIT);
+            self.request_epoch(cx);
+        } else if epochs.recovery_snapshot.is_none()
+            && epochs.recovery_request.is_none_or(|request| cx.env.now >= request.retry_at)
+        {
+            let first_sent_at = epochs.recovery_request.map_or(cx.env.now, |request| request.first_sent_at);
+            let retry_at = cx.env.now + RECOVERY_TIMEOUT;
+            self.epochs.recovery_request = Some(RecoveryRequest { first_sent_at, retry_at, connection: None });
+            // Rows that the peer has not seen are in doubt, and only its complete state tells which keys it holds.
+            let has_rows_in_doubt = own.versions.difference(&held.versions).intersects(&(0..held.epoch).into());
+            let seen = if has_rows_in_doubt { VersionSet::default() } else { own.versions };
+            self.send_recovery_query(cx, peer, seen);
+        }
+    }
+
+    /// Restarts the timeouts of the request, after a peer has answered it with a page.
+    pub(super) fn renew_recovery_request(&mut self, cx: &mut Context<'_>) {
+        let retry_at = cx.env.now + RECOVERY_TIMEOUT;
+        self.epochs.recovery_request = Some(RecoveryRequest { first_sent_at: cx.env.now, retry_at, connection: None });
+        if cx.state.get_phase() != Phase::Joining {
+            cx.env.timers.schedule(Timer::Owner, cx.env.now);
+        }
+    }
+
+    /// Keeps a start waiting for rows that a peer has sent and for which the table has no capacity.
+    pub(super) fn defer_recovery(&mut self, cx: &mut Context<'_>) {
+        let (first_sent_at, retry_at) = (cx.env.now, cx.env.now + RECOVERY_TIMEOUT);
+        self.epochs.recovery_request = Some(RecoveryRequest { first_sent_at, retry_at, connection: None });
+        cx.replicas.report_excess(cx.env, cx.env.own_index, "table space");
+    }
+
+    pub(super) fn accepts_recovery_page(&self, cx: &Context<'_>, page: &Snapshot) -> bool {
+        let epochs = &self.epochs;
+        epochs.recovery_request.is_some() && epochs.recovery_snapshot.is_none() && self.is_recoverable(cx, page)
+    }
+
+    /// Returns whether the versions that only `snapshot` has can lie below the next epoch.
+    fn is_recoverable(&self, cx: &Context<'_>, snapshot: &Snapshot) -> bool {
+        let own = self.get_committed_coverage(cx);
+        let is_below_epoch = snapshot.epoch.start < own.epoch
+            && (1..=own.epoch).contains(&snapshot.versions.difference(&own.versions).get_end());
+        let highest_version =
+            snapshot.versions.get_end().max(snapshot.epoch.start).max(snapshot.epoch.min_routable_version);
+        highest_version <= MAX_PEER_VERSION && (is_below_epoch || cx.state.get_phase() == Phase::Joining)
+    }
+
+    /// Handles a validated snapshot of this node's own rows.
+    pub(crate) fn handle_recovery_snapshot(&mut self, cx: &mut Context<'_>, snapshot: Snapshot) {
+        self.epochs.recovery_request = None;
+        if cx.state.get_phase() == Phase::Joining {
+            self.recover_rows(cx, &snapshot);
+            self.writer_events.push_back(WriterEvent::RecoveryAnswered);
+            cx.env.timers.schedule(Timer::Startup, cx.env.now);
+        } else if self.is_recoverable(cx, &snapshot) {
+            self.epochs.recovery_snapshot = Some(snapshot);
+            self.request_epoch(cx);
+        }
+    }
+
+    /// Recovers what the previous process has shown in `store` and the log lacks.
+    pub(super) fn recover_from_table(&mut self, cx: &mut Context<'_>, shown: &Replica, store: &Store) {
+        if !cx.replicas[cx.env.own_index].replica.get_coverage().includes(&shown.get_coverage()) {
+            self.epochs.is_disk_behind |= !cx.replicas[cx.env.own_index].replica.versions.is_superset(&shown.versions);
+            self.recover_rows(cx, &shown.build_snapshot(store, &VersionSet::default(), 0));
+        }
+    }
+
+    fn recover_rows(&mut self, cx: &mut Context<'_>, snapshot: &Snapshot) {
+        let mut transfer = std::mem::take(&mut self.recovery.transfer);
+        if !transfer.is_continued_by(snapshot) {
+            transfer = Transfer::default();
+        }
+        if !self.is_recoverable(cx, snapshot)
+            || !cx.replicas[cx.env.own_index].replica.has_seen_omitted_entries(snapshot, &transfer.received)
+        {
+            return;
+        }
+        if cx.replicas.reserve_for_pages(cx.env.own_index, snapshot, &transfer).is_err() {
+            return self.defer_recovery(cx);
+        }
+        self.recovery.transfer = transfer;
+        self.raise_min_routable_version(cx, snapshot);
+        let held_ids = self.apply_recovery_pages(cx, snapshot);
+        cx.replicas.recover_own_rows(cx.env, snapshot, held_ids, &mut self.tombstone_floor);
+        cx.env.counters.recovered_snapshots += 1;
+        tracing::warn!(entry_count = snapshot.held.count_versions(), "recovered changes that the log lacked");
+    }
+
+    /// Keeps rows of an earlier boot, which `snapshot` is about to restore, from being routable even for a moment.
+    pub(super) fn raise_min_routable_version(&mut self, cx: &mut Context<'_>, snapshot: &Snapshot) {
+        let (replica, epochs) = (&cx.replicas[cx.env.own_index].replica, &mut self.epochs);
+        let is_other_boot = snapshot.epoch.boot_id != epochs.boot_id;
+        let peer_minimum =
+            if is_other_boot { snapshot.versions.get_end() } else { snapshot.epoch.min_routable_version };
+        // The merge can replace the log's epoch, whose boot ID is the only sign that its rows predate a reboot.
+        let is_log_of_other_boot = replica.epoch.boot_id != epochs.boot_id;
+        let own_minimum =
+            if is_log_of_other_boot { replica.versions.get_end() } else { replica.epoch.min_routable_version };
+        epochs.min_routable_version = epochs.min_routable_version.max(peer_minimum).max(own_minimum);
+        cx.replicas.set_own_min_routable_version(cx.env, epochs.min_routable_version);
+    }
+
+    /// Adopts a drain state of this node that a peer holds, if it is later than its own.
+    pub(crate) fn recover_drain(&mut self, cx: &mut Context<'_>, drain: DrainState) {
+        let member = &cx.replicas[cx.env.own_index];
+        if drain <= member.drain || drain.sequence >= SEQUENCE_LIMIT / 2 {
+            return;
+        }
+        cx.replicas.raise_drain(cx.env, cx.env.own_index, drain);
+        self.writer_events.push_back(WriterEvent::DrainChanged);
+        if cx.state.get_phase() != Phase::Joining {
+            self.log.needs_checkpoint = true;
+            cx.env.timers.schedule(Timer::Owner, cx.env.now);
+        }
+    }
+
+    /// Handles a peer's report that it has quarantined versions of this node, by restating them in a new epoch.
+    pub(crate) fn void_versions(&mut self, cx: &mut Context<'_>, quarantined: &Coverage) {
+        if cx.state.get_phase() != Phase::Joining
+            && quarantined.epoch == cx.replicas[cx.env.own_index].replica.epoch.start
+        {
+            cx.env.counters.voided_transactions += 1;
+            self.epochs.restated_versions.insert_all(&quarantined.versions);
+            self.epochs.restated_versions.fill_gaps_above(MAX_RESTATED_RANGES);
+            self.request_epoch(cx);
+        }
+    }
+
+    fn request_epoch(&mut self, cx: &mut Context<'_>) {
+        self.epochs.is_epoch_requested = true;
+        cx.env.timers.schedule(Timer::Owner, cx.env.now);
+    }
+
+    /// Opens a requested epoch once no write is pending. Returns whether further writes may be planned.
+    pub(super) fn advance_epoch(&mut self, cx: &mut Context<'_>) -> bool {
+        if cx.replicas[cx.env.own_index].replica.is_loading && cx.state.get_phase() != Phase::Joining {
+            // Only an epoch ends a load whose peer has stopped answering.
+            self.epochs.is_epoch_requested |= !self.is_recovering(cx.env.now);
+            cx.env.timers.schedule(Timer::Owner, cx.env.now + RECOVERY_TIMEOUT);
+        }
+        let epochs = &mut self.epochs;
+        let allowed_at = epochs.duplicate_wait_end.max(epochs.opened_at + MIN_EPOCH_INTERVAL);
+        if epochs.is_epoch_requested && cx.env.now < allowed_at {
+            cx.env.timers.schedule(Timer::Owner, allowed_at);
+        }
+        let is_epoch_due = epochs.is_epoch_requested && cx.env.now >= allowed_at;
+        if (is_epoch_due || epochs.must_drain_writes) && !self.unapplied.is_empty() {
+            return false;
+        }
+        epochs.must_drain_writes = false;
+        if is_epoch_due {
+            if let Some(snapshot) = epochs.recovery_snapshot.take() {
+                self.recover_rows(cx, &snapshot);
+            }
+            self.open_epoch(cx);
+        }
+        !self.epochs.has_abandoned_versions
+    }
+
+    /// Opens an epoch above every known version, and announces it. No write may be pending.
+    ///
+    /// The announcement does not wait for the disk, so that a node with a failed disk still serves. No write of the
+    /// epoch is acknowledged before its checkpoint.
+    pub(crate) fn open_epoch(&mut self, cx: &mut Context<'_>) {
+        self.announce_bulk(cx);
+        self.recovery = RecoveryTransfer::default();
+        cx.replicas.finish_own_load(cx.env);
+        let (replica, epochs) = (&cx.replicas[cx.env.own_index].replica, &mut self.epochs);
+        let uptime_us = (cx.env.now - cx.env.started_at).as_micros() as u64;
+        let clock = epochs.unix_time_at_start_us.saturating_add(uptime_us).min(VERSION_LIMIT / 2);
+        let known = replica.versions.get_end().max(replica.epoch.start + 1).max(epochs.min_start);
+        let start = if clock > known { clock } else { known + cx.env.rng.random_range(EPOCH_JUMP..2 * EPOCH_JUMP) };
+        let has_rebooted = replica.epoch.start != 0 && replica.epoch.boot_id != epochs.boot_id;
+        let inherited_minimum = replica.epoch.min_routable_version.max(epochs.min_routable_version);
+        // Not `start`: versions below it that are recovered later may be of this boot.
+        let min_routable_version = inherited_minimum.max(if has_rebooted { replica.versions.get_end() } else { 0 });
+
+        let epoch = Epoch { start, min_routable_version, boot_id: epochs.boot_id };
+        cx.replicas.open_own_epoch(cx.env, epoch);
+        if epochs.first_epoch == 0 {
+            epochs.first_epoch = start;
+        }
+        (epochs.opened_at, epochs.is_epoch_requested, epochs.has_abandoned_versions) = (cx.env.now, false, false);
+        (self.next_version, self.committed_end, self.log.needs_checkpoint) = (start, start, true);
+        let head = cx.replicas[cx.env.own_index].to_head();
+        self.writer_events.push_back(WriterEvent::Announced(Notice::EpochOpened { head, epoch }));
+        self.restate_rows(cx);
+        cx.env.timers.schedule(Timer::Owner, cx.env.now);
+    }
+
+    /// Writes the rows and tombstones of `restated_versions` again under new versions.
+    fn restate_rows(&mut self, cx: &mut Context<'_>) {
+        let versions = std::mem::take(&mut self.epochs.restated_versions);
+        if versions.is_empty() {
+            return;
+        }
+        let replica = &cx.replicas[cx.env.own_index].replica;
+        let rows = cx.replicas.get_table().iter_rows(cx.env.own_index).map(|row| (row.version, Change::from(row)));
+        let tombstones = replica.tombstones.iter().map(|(id, version)| (*version, Change { id, content: None }));
+        let changes: Vec<Change<'_>> = rows
+            .chain(tombstones)
+            .filter(|(version, _)| versions.contains(*version))
+            .map(|(_, change)| change)
+            .collect();
+        let change_sets: Vec<ChangeSet> = (changes.chunks(MAX_ATOMIC_CHANGES))
+            .map(|chunk| {
+                let mut change_set = ChangeSet::default();
+                chunk.iter().for_each(|change| change_set.push(change));
+                change_set
+            })
+            .collect();
+        change_sets.into_iter().for_each(|change_set| self.queue_changes(cx, change_set, Growth::default(), false));
+    }
+}

@@ -1,0 +1,188 @@
+//! [`LocalWriter`]: this node as the single writer of its own rows.
+//!
+//! A write is planned (it takes versions), logged, flooded and applied, and then acknowledged.
+
+mod commit;
+mod epoch;
+mod monitor;
+mod pending;
+mod plan;
+mod recovery_pages;
+mod verdicts;
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use bytes::Bytes;
+
+use self::commit::LogState;
+use self::epoch::EpochState;
+pub use self::monitor::{CheckTask, CheckUpdate};
+use self::pending::{PendingRow, PlannedTransaction};
+use self::plan::{Growth, Plan};
+use self::recovery_pages::RecoveryTransfer;
+use self::verdicts::VerdictState;
+use crate::data::label::NodeId;
+use crate::data::page::PageRequest;
+use crate::data::transaction::TransactionHeader;
+use crate::data::version_set::Coverage;
+use crate::encoding::HashMap;
+use crate::environment::Environment;
+use crate::event::{Event, Write, WriteError, WriteId};
+use crate::rate_limiter::RateLimiter;
+use crate::replicas::ReplicaStore;
+use crate::state::{Class, LifecycleState};
+use crate::timers::{Timer, millis};
+use crate::wire::{Notice, OwnerHead, Phase};
+
+/// Unacknowledged writes, and their bytes, beyond which further ones are refused, as when the disk stalls.
+const MAX_PENDING_WRITES: usize = 16_384;
+const MAX_PENDING_BYTES: usize = 192 << 20;
+
+/// A planned write that awaits its acknowledgement.
+#[derive(Debug)]
+struct Waiter {
+    id: WriteId,
+    /// Versions that must be applied: the write's own, and any pending ones that it repeats.
+    versions: Range<u64>,
+    /// Number of log writes that must have succeeded.
+    log_write_count: u64,
+    highest_version: u64,
+}
+
+/// What the writer uses.
+pub(crate) struct Context<'a> {
+    pub env: &'a mut Environment,
+    pub state: LifecycleState,
+    pub replicas: &'a mut ReplicaStore,
+}
+
+/// What peers must learn from the writer, in order.
+#[derive(Debug)]
+pub(crate) enum WriterEvent {
+    /// A transaction is durable, and is to be flooded in `class`.
+    Committed {
+        header: TransactionHeader,
+        encoded: Bytes,
+        class: Class,
+    },
+    /// A notice is to be flooded.
+    Announced(Notice),
+    /// `peer` is to be asked for this node's rows. Report the link with [`LocalWriter::set_recovery_link`].
+    RecoveryNeeded {
+        peer: NodeId,
+        request: PageRequest,
+    },
+    /// A start has received the last reply of a recovery.
+    RecoveryAnswered,
+    DrainChanged,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct LocalWriter {
+    writer_events: VecDeque<WriterEvent>,
+    /// Writes that are not yet planned.
+    queue: VecDeque<(WriteId, Write)>,
+    queued_bytes: usize,
+    /// The incomplete plan of the first write in `queue`.
+    plan: Option<Plan>,
+    waiters: Vec<Waiter>,
+    next_version: u64,
+    /// Versions of the current epoch below this one are durable.
+    committed_end: u64,
+    /// The latest planned change of each key, by the hash of its id. An entry may outlive its application.
+    pending_rows: HashMap<u64, PendingRow>,
+    /// Planned transactions that are not fully applied, in the order of their versions.
+    unapplied: Vec<PlannedTransaction>,
+    /// The size of the owner's rows once `unapplied` is applied. It is outdated while that is empty.
+    planned_size: Growth,
+    /// Deletes from this version on have a tombstone.
+    tombstone_floor: u64,
+    change_limiter: RateLimiter,
+    live_limiter: RateLimiter,
+    log: LogState,
+    epochs: EpochState,
+    recovery: RecoveryTransfer,
+    verdicts: VerdictState,
+}
+
+impl Write {
+    fn count_bytes(&self) -> usize {
+        match self {
+            Self::Changes(changes) | Self::Replace(changes) => changes.encoded.len(),
+            Self::Drain(_) => 0,
+        }
+    }
+}
+
+impl LocalWriter {
+    pub(crate) fn new(boot_id: u64, unix_time_us: u64) -> Self {
+        Self { epochs: EpochState::new(boot_id, unix_time_us), ..Self::default() }
+    }
+
+    pub(crate) fn poll_event(&mut self) -> Option<WriterEvent> {
+        self.writer_events.pop_front()
+    }
+
+    pub(crate) fn submit_write(&mut self, cx: &mut Context<'_>, id: WriteId, write: Write) {
+        let pending_bytes = self.queued_bytes + self.log.count_pending_bytes();
+        let error = if !cx.state.accepts_writes() {
+            WriteError::NotReady
+        } else if self.queue.len() + self.waiters.len() >= MAX_PENDING_WRITES || pending_bytes >= MAX_PENDING_BYTES {
+            WriteError::RateLimited { retry_after: millis(1000) }
+        } else {
+            self.queued_bytes += write.count_bytes();
+            self.queue.push_back((id, write));
+            return cx.env.timers.schedule(Timer::Owner, cx.env.now);
+        };
+        cx.env.events.push_back(Event::WriteDone { id, result: Err(error) });
+    }
+
+    pub(crate) fn advance(&mut self, cx: &mut Context<'_>) {
+        self.acknowledge_writes(cx);
+        if self.advance_epoch(cx) {
+            self.track_changed_rows(cx);
+            self.plan_queued_writes(cx);
+        }
+        self.start_log_write(cx);
+        self.announce_bulk(cx);
+        self.acknowledge_writes(cx);
+    }
+
+    fn acknowledge_writes(&mut self, cx: &mut Context<'_>) {
+        let replica = &cx.replicas[cx.env.own_index].replica;
+        self.waiters.retain(|waiter| {
+            let is_done =
+                waiter.log_write_count <= self.log.completed_count && replica.versions.contains_range(&waiter.versions);
+            cx.env
+                .events
+                .extend(is_done.then_some(Event::WriteDone { id: waiter.id, result: Ok(waiter.highest_version) }));
+            !is_done
+        });
+        self.unapplied.retain(|planned| !replica.versions.contains_range(&planned.versions));
+        let unapplied_count: u64 =
+            self.unapplied.iter().map(|planned| planned.versions.end - planned.versions.start).sum();
+        if unapplied_count == 0 {
+            self.pending_rows.clear();
+            self.pending_rows.shrink_to(64);
+        } else if self.pending_rows.len() as u64 > 2 * unapplied_count + 4096 {
+            self.pending_rows.retain(|_, row| !replica.versions.contains(row.version));
+        }
+        self.evict_tombstones(cx);
+    }
+
+    /// Returns the epoch and every durable version, including those that are still being applied.
+    pub(crate) fn get_committed_coverage(&self, cx: &Context<'_>) -> Coverage {
+        let mut coverage = cx.replicas[cx.env.own_index].replica.get_coverage();
+        coverage.versions.insert(coverage.epoch..self.committed_end);
+        coverage
+    }
+
+    /// Returns what this node has committed, once it has opened an epoch.
+    pub(crate) fn get_own_head(&self, cx: &Context<'_>) -> Option<OwnerHead> {
+        (cx.state.get_phase() != Phase::Joining).then(|| OwnerHead {
+            coverage: self.get_committed_coverage(cx),
+            drain: cx.replicas[cx.env.own_index].drain,
+        })
+    }
+}

@@ -1,0 +1,61 @@
+//! The owner's rows as of the latest planned change, which the table may not hold yet.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::{Context, LocalWriter};
+use crate::data::change::{Change, ChangeIter, Content};
+
+/// The latest state of a key, planned or applied.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct PendingRow {
+    pub version: u64,
+    pub content_hash: u64,
+    /// The position of a planned change in its transaction's encoding.
+    pub offset: u32,
+    /// The state and size of the row, or `None` after a delete.
+    pub row: Option<(u8, u16)>,
+}
+
+impl PendingRow {
+    pub(super) fn new(version: u64, change: &Change<'_>) -> Self {
+        let row = change.content.map(|content| (content.state, change.count_bytes() as u16));
+        Self { version, content_hash: change.hash_content(), offset: 0, row }
+    }
+}
+
+/// A transaction that has its versions.
+#[derive(Debug)]
+pub(super) struct PlannedTransaction {
+    pub versions: Range<u64>,
+    pub changes: Bytes,
+}
+
+impl LocalWriter {
+    pub(super) fn get_latest_row(&self, cx: &Context<'_>, id: &str) -> Option<PendingRow> {
+        let replica = &cx.replicas[cx.env.own_index].replica;
+        (self.pending_rows.get(&xxh3_64(id.as_bytes())).copied())
+            .or_else(|| {
+                cx.replicas
+                    .get_table()
+                    .get_row(cx.env.own_index, id)
+                    .map(|row| PendingRow::new(row.version, &row.into()))
+            })
+            .or_else(|| Some(PendingRow::new(*replica.tombstones.get(id)?, &Change { id, content: None })))
+    }
+
+    /// Returns the version and content of a row as of the latest planned change.
+    pub(super) fn find_latest_content<'a>(&'a self, cx: &'a Context<'_>, id: &str) -> Option<(u64, Content<'a>)> {
+        let unapplied = &self.unapplied;
+        if let Some(&PendingRow { version, offset, .. }) = self.pending_rows.get(&xxh3_64(id.as_bytes()))
+            && let Some(planned) = unapplied.get(unapplied.partition_point(|planned| planned.versions.end <= version))
+            && planned.versions.contains(&version)
+        {
+            return Some((version, ChangeIter(&planned.changes[offset as usize..]).next()?.content?));
+        }
+        let row = cx.replicas.get_table().get_row(cx.env.own_index, id)?;
+        Some((row.version, Change::from(row).content?))
+    }
+}

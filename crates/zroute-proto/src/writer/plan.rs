@@ -1,0 +1,361 @@
+//! Turns a write into a transaction: drops repeated changes, applies the admission limits, and assigns versions.
+
+use bytes::Bytes;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
+use zroute_table::State;
+
+use super::pending::{PendingRow, PlannedTransaction};
+use super::{Context, LocalWriter, Waiter};
+use crate::data::change::{Change, ChangeIter, Content, InvalidChange};
+use crate::data::change_set::{ChangeSet, check_address_is_specified};
+use crate::data::compression::BlockWriter;
+use crate::data::transaction::{Transaction, TransactionHeader};
+use crate::encoding::{HashMap, HashSet};
+use crate::event::{Event, Write, WriteError, WriteId};
+use crate::limits::{MAX_ATOMIC_CHANGES, MAX_TRANSACTION_CHANGES};
+use crate::rate_limiter::Rate;
+use crate::storage::{Excess, Role, Usage};
+use crate::timers::Timer;
+use crate::wire::DrainState;
+
+/// The owner keeps at least this many of its latest tombstones, and at most twice as many.
+///
+/// They stop rows that are recovered from peers from undoing a later delete. Recovery drops older rows instead.
+const OWNER_TOMBSTONE_COUNT: usize = 16_384;
+
+/// What a transaction, or all of them, add to the owner's rows.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Growth {
+    row_count: isize,
+    pub byte_count: isize,
+}
+
+impl Growth {
+    fn to_usage(self) -> Usage {
+        Usage { row_count: self.row_count.max(0) as usize, byte_count: self.byte_count.max(0) as usize }
+    }
+}
+
+/// The changes of a write that take a version. A large write is planned in slices.
+#[derive(Debug, Default)]
+pub(super) struct Plan {
+    /// The epoch and the first version. If the owner's have changed, so may its rows, and the plan is void.
+    base: (u64, u64),
+    /// The length of the write's encoded changes that are planned, and their number.
+    planned_bytes: usize,
+    planned_count: usize,
+    invalid_change: Option<InvalidChange>,
+    /// Some change has a lease or a check.
+    has_health: bool,
+    /// For a replacement: the hashes of its ids, and then the encoded deletes of other rows that remain to be planned.
+    listed_ids: Option<HashSet<u128>>,
+    deletes: Option<Bytes>,
+    changes: ChangeSet,
+    /// The entries of `changes` for `pending_rows`.
+    rows: HashMap<u64, PendingRow>,
+    block: BlockWriter,
+    growth: Growth,
+    /// Some change does more than stop, drain or delete an existing row.
+    is_limited: bool,
+    /// The range of the versions that the write repeats.
+    repeated_versions: Option<(u64, u64)>,
+}
+
+impl Plan {
+    fn push_change(&mut self, change: &Change<'_>, row: PendingRow) {
+        let (version, offset) = (self.base.1 + self.changes.change_count as u64, self.changes.encoded.len() as u32);
+        self.rows.insert(xxh3_64(change.id.as_bytes()), PendingRow { version, offset, ..row });
+        self.has_health |= change.content.is_some_and(|content| !content.health.is_empty());
+        self.changes.push(change);
+    }
+
+    /// Adds the delete of an id that the replacement does not list, if the transaction has capacity for it.
+    ///
+    /// Peers then hold a version without a row, which is how a later recovery learns that rows may have been deleted.
+    fn push_replacement_marker(&mut self) {
+        let is_unlisted = |id: &String| self.listed_ids.iter().all(|ids| !ids.contains(&xxh3_128(id.as_bytes())));
+        let id = (0..).map(|index: u32| format!("unlisted-{index}")).find(is_unlisted);
+        if let Some(id) = id.filter(|_| self.changes.change_count < MAX_TRANSACTION_CHANGES) {
+            let change = Change { id: &id, content: None };
+            self.push_change(&change, PendingRow::new(0, &change));
+        }
+    }
+}
+
+impl LocalWriter {
+    /// Plans queued writes in order, up to about one slice of work, and then verdicts.
+    pub(super) fn plan_queued_writes(&mut self, cx: &mut Context<'_>) {
+        let queued_count = self.queue.len();
+        self.plan_client_writes(cx);
+        // A verdict would void a partial plan, and a series of them could keep a replacement waiting.
+        if self.plan.is_none() && (queued_count == 0 || self.queue.len() < queued_count) {
+            self.plan_verdicts(cx);
+        }
+    }
+
+    fn plan_client_writes(&mut self, cx: &mut Context<'_>) {
+        let mut change_count = 0;
+        while let Some((_, write)) = self.queue.front() {
+            // A replacement deletes what the table holds, so it waits for earlier writes.
+            if matches!(write, Write::Replace(_)) && !self.unapplied.is_empty() {
+                return;
+            }
+            if change_count >= MAX_ATOMIC_CHANGES {
+                return cx.env.timers.schedule(Timer::Owner, cx.env.now);
+            }
+            let Some((id, write)) = self.queue.pop_front() else { return };
+            let result = match &write {
+                Write::Changes(changes) | Write::Replace(changes) => {
+                    change_count += changes.change_count;
+                    let Some(plan) = self.advance_plan(cx, changes, matches!(write, Write::Replace(_))) else {
+                        self.queue.push_front((id, write));
+                        return cx.env.timers.schedule(Timer::Owner, cx.env.now);
+                    };
+                    self.accept_plan(cx, id, plan)
+                }
+                Write::Drain(is_drained) => Ok(self.plan_drain(cx, id, *is_drained)),
+            };
+            self.queued_bytes -= write.count_bytes();
+            match result {
+                Ok(waiter) => self.waiters.push(waiter),
+                Err(error) => cx.env.events.push_back(Event::WriteDone { id, result: Err(error) }),
+            }
+        }
+    }
+
+    fn create_waiter(&self, cx: &Context<'_>, id: WriteId) -> Waiter {
+        let highest_version = self.get_committed_coverage(cx).versions.get_end().saturating_sub(1);
+        Waiter { id, versions: 0..0, log_write_count: self.log.get_checkpoint_write_count(), highest_version }
+    }
+
+    fn plan_drain(&mut self, cx: &mut Context<'_>, id: WriteId, is_drained: bool) -> Waiter {
+        let (member, log) = (&cx.replicas[cx.env.own_index], &mut self.log);
+        let current = log.planned_drain.max(member.drain);
+        // A drain state from before the start may come from an old disk, so repeating it is not redundant.
+        if current.is_drained != is_drained || current.sequence < self.epochs.first_epoch {
+            log.planned_drain =
+                DrainState { sequence: member.replica.epoch.start.max(current.sequence + 1), is_drained };
+            log.require_checkpoint_for_write();
+        }
+        self.create_waiter(cx, id)
+    }
+
+    fn plan_change(&mut self, cx: &mut Context<'_>, plan: &mut Plan, change: &Change<'_>) {
+        let Change { id, content: Some(content) } = change else { return self.add_to_plan(cx, plan, change) };
+        if let Err(error) = check_address_is_specified(plan.planned_count, content.address)
+            && self.find_latest_content(cx, id).is_none_or(|(_, latest)| latest.address != content.address)
+        {
+            plan.invalid_change.get_or_insert(error);
+        }
+        if content.health.is_empty() {
+            return self.add_to_plan(cx, plan, change);
+        }
+        // The client is alive even if the rate, a quota or the disk then refuses its write.
+        self.verdicts.monitor.renew_lease(cx.env.now, id);
+        let health = self.inherit_check_result(cx, id, content);
+        let health = health.as_deref().unwrap_or(content.health);
+        self.add_to_plan(cx, plan, &Change { id, content: Some(Content { health, ..*content }) });
+    }
+
+    fn add_to_plan(&self, cx: &Context<'_>, plan: &mut Plan, change: &Change<'_>) {
+        let (latest, new) = (self.get_latest_row(cx, change.id), PendingRow::new(0, change));
+        let min_version = self.epochs.first_epoch.max(cx.replicas[cx.env.own_index].replica.epoch.min_routable_version);
+        if let Some(latest) =
+            latest.filter(|latest| latest.version >= min_version && latest.content_hash == new.content_hash)
+        {
+            let (low, high) = plan.repeated_versions.unwrap_or((latest.version, latest.version));
+            plan.repeated_versions = Some((low.min(latest.version), high.max(latest.version)));
+            return;
+        }
+        let old_row = latest.and_then(|latest| latest.row);
+        let get_size = |row: Option<(u8, u16)>| row.map_or(0, |(_, size)| size as isize);
+        plan.growth.row_count += isize::from(new.row.is_some()) - isize::from(old_row.is_some());
+        plan.growth.byte_count += get_size(new.row) - get_size(old_row);
+        plan.is_limited |= match (old_row, new.row) {
+            (Some((old_state, _)), Some((state, _))) => state <= old_state || state < State::Draining as u8,
+            (old_row, _) => old_row.is_none(),
+        };
+        plan.push_change(change, new);
+    }
+
+    fn get_plan_base(&self, cx: &Context<'_>) -> (u64, u64) {
+        (cx.replicas[cx.env.own_index].replica.epoch.start, self.next_version)
+    }
+
+    /// Plans the first slice of `encoded`, and returns its length.
+    fn plan_slice(&mut self, cx: &mut Context<'_>, plan: &mut Plan, encoded: &[u8]) -> usize {
+        let mut changes = ChangeIter(encoded);
+        let slice: Vec<_> = changes.by_ref().take(MAX_ATOMIC_CHANGES).collect();
+        cx.replicas.get_table().prefetch_rows(slice.iter().map(|change| (cx.env.own_index, change.id)));
+        for change in &slice {
+            self.plan_change(cx, plan, change);
+            plan.planned_count += 1;
+        }
+        if let (Some(listed_ids), None) = (&mut plan.listed_ids, &plan.deletes) {
+            listed_ids.extend(slice.iter().map(|change| xxh3_128(change.id.as_bytes())));
+        }
+        encoded.len() - changes.0.len()
+    }
+
+    fn encode_unlisted_deletes(&self, cx: &Context<'_>, listed_ids: &HashSet<u128>) -> Bytes {
+        let mut deletes = Vec::new();
+        let ids = cx.replicas.get_table().iter_rows(cx.env.own_index).map(|row| row.id);
+        for id in ids.filter(|id| !listed_ids.contains(&xxh3_128(id.as_bytes()))) {
+            Change { id, content: None }.encode(&mut deletes);
+        }
+        deletes.into()
+    }
+
+    /// Does one slice of each step of planning `changes` that can run. Returns the plan once it is complete.
+    fn advance_plan(&mut self, cx: &mut Context<'_>, changes: &ChangeSet, is_replacement: bool) -> Option<Plan> {
+        let base = self.get_plan_base(cx);
+        let mut plan = self.plan.take().filter(|plan| plan.base == base).unwrap_or_else(|| Plan {
+            base,
+            listed_ids: is_replacement
+                .then(|| HashSet::with_capacity_and_hasher(changes.change_count, Default::default())),
+            rows: HashMap::with_capacity_and_hasher(changes.change_count, Default::default()),
+            ..Plan::default()
+        });
+        let remaining = &changes.encoded[plan.planned_bytes..];
+        plan.planned_bytes += self.plan_slice(cx, &mut plan, remaining);
+        let mut is_complete = plan.planned_bytes == changes.encoded.len();
+        if is_complete && let Some(listed_ids) = &plan.listed_ids {
+            let is_first_slice = plan.deletes.is_none();
+            let deletes = plan.deletes.get_or_insert_with(|| self.encode_unlisted_deletes(cx, listed_ids)).clone();
+            if is_first_slice && deletes.is_empty() && self.may_recover_earlier_rows() {
+                plan.push_replacement_marker();
+            }
+            let length = self.plan_slice(cx, &mut plan, &deletes);
+            (plan.deletes, is_complete) = (Some(deletes.slice(length..)), length == deletes.len());
+        }
+        if is_complete && plan.block.compress_frame(&plan.changes.encoded) {
+            return Some(plan);
+        }
+        self.plan = Some(plan);
+        None
+    }
+
+    /// Returns whether a recovery could still add a row from before this process's start.
+    fn may_recover_earlier_rows(&self) -> bool {
+        self.tombstone_floor < self.epochs.first_epoch
+    }
+
+    fn accept_plan(&mut self, cx: &mut Context<'_>, id: WriteId, plan: Plan) -> Result<Waiter, WriteError> {
+        self.admit_plan(cx, &plan)?;
+        if plan.listed_ids.is_some() && self.may_recover_earlier_rows() {
+            // The replacement also deletes any row that the disk has lost and a peer still holds.
+            self.tombstone_floor = self.epochs.first_epoch;
+            self.log.require_checkpoint_for_write();
+        }
+        let mut waiter = self.create_waiter(cx, id);
+        let (start, epoch) = (self.next_version, cx.replicas[cx.env.own_index].replica.epoch.start);
+        let end = start + plan.changes.change_count as u64;
+        waiter.versions = start..end;
+        if let Some((low, high)) = plan.repeated_versions.filter(|(_, high)| *high >= epoch) {
+            let is_pending = |PlannedTransaction { versions, .. }: &_| versions.start <= high && low < versions.end;
+            if self.unapplied.iter().any(is_pending) {
+                waiter.versions = low.max(epoch)..if start == end { high + 1 } else { end };
+            }
+        }
+        if !waiter.versions.is_empty() {
+            waiter.highest_version = waiter.highest_version.max(waiter.versions.end - 1);
+        }
+        self.queue_plan(cx, plan);
+        Ok(waiter)
+    }
+
+    fn get_applied_size(&self, cx: &Context<'_>) -> Growth {
+        let (row_count, byte_count) =
+            (cx.replicas.get_table().get_row_count(cx.env.own_index), cx.replicas[cx.env.own_index].replica.row_bytes);
+        Growth { row_count: row_count as isize, byte_count: byte_count as isize }
+    }
+
+    /// A large transaction is applied in slices, so the applied size may already include a part of its growth.
+    fn get_planned_size(&self, cx: &Context<'_>) -> Growth {
+        if self.unapplied.is_empty() { self.get_applied_size(cx) } else { self.planned_size }
+    }
+
+    fn admit_plan(&mut self, cx: &mut Context<'_>, plan: &Plan) -> Result<(), WriteError> {
+        if let Some(error) = &plan.invalid_change {
+            return Err(WriteError::Invalid(error.clone()));
+        }
+        if !plan.changes.is_within_limits() {
+            return Err(WriteError::TooLarge);
+        }
+        let planned = self.get_planned_size(cx);
+        let added = plan.growth.to_usage();
+        let budget = cx.replicas.get_storage_budget(cx.env, cx.env.own_index).with_owner_usage(planned.to_usage());
+        if let Some(Excess { budget, total, limit }) =
+            budget.find_excess(Role::Owner, added).filter(|_| plan.is_limited)
+        {
+            let subject = match budget {
+                "owner rows" => "rows of this node",
+                "owner bytes" => "row bytes of this node",
+                "table rows" => "rows of the fleet",
+                "table bytes" => "table bytes of the fleet",
+                _ => "bytes in the route table's file system",
+            };
+            return Err(WriteError::OverQuota(format!(
+                "the write would raise the {subject} to {total}; the limit is {limit}"
+            )));
+        }
+        let config = &cx.env.config;
+        if plan.is_limited {
+            cx.replicas
+                .reserve_rows(added.row_count, added.byte_count)
+                .map_err(|error| WriteError::OverQuota(format!("the route table cannot grow: {error}")))?;
+            let rate =
+                Rate { per_second: config.max_changes_per_second.into(), burst: config.max_burst_changes.into() };
+            let admission = self.change_limiter.admit(cx.env.now, rate, plan.changes.change_count);
+            admission.map_err(|retry_after| WriteError::RateLimited { retry_after })?;
+        }
+        Ok(())
+    }
+
+    /// Gives `changes` the next versions, and queues them for the log.
+    pub(super) fn queue_changes(&mut self, cx: &mut Context<'_>, changes: ChangeSet, growth: Growth, is_urgent: bool) {
+        let mut plan = Plan { base: self.get_plan_base(cx), growth, is_limited: !is_urgent, ..Plan::default() };
+        changes.iter().for_each(|change| plan.push_change(&change, PendingRow::new(0, &change)));
+        self.queue_plan(cx, plan);
+    }
+
+    fn queue_plan(
+        &mut self,
+        cx: &mut Context<'_>,
+        Plan { changes, rows, block, growth, is_limited, has_health, .. }: Plan,
+    ) {
+        if changes.change_count == 0 {
+            return;
+        }
+        let Growth { row_count, byte_count } = self.get_planned_size(cx);
+        self.planned_size =
+            Growth { row_count: row_count + growth.row_count, byte_count: byte_count + growth.byte_count };
+        let epoch = cx.replicas[cx.env.own_index].replica.epoch.start;
+        let (offset, change_count) = (self.next_version - epoch, changes.change_count as u32);
+        let header = TransactionHeader { owner: cx.env.id, epoch, offset, change_count };
+        if rows.len() > self.pending_rows.len() {
+            for (id_hash, earlier_row) in std::mem::replace(&mut self.pending_rows, rows) {
+                self.pending_rows.entry(id_hash).or_insert(earlier_row);
+            }
+        } else {
+            self.pending_rows.extend(rows);
+        }
+        self.next_version = header.get_versions().end;
+        let (encoded, changes) = (header.finish_encoding(&changes.encoded, block), Bytes::from(changes.encoded));
+        self.verdicts.push_changes(&changes, has_health);
+        self.unapplied.push(PlannedTransaction { versions: header.get_versions(), changes: changes.clone() });
+        self.log.push(encoded, Transaction { header, changes }, !is_limited);
+    }
+
+    pub(super) fn evict_tombstones(&mut self, cx: &mut Context<'_>) {
+        let replica = &cx.replicas[cx.env.own_index].replica;
+        if replica.tombstones.len() <= 2 * OWNER_TOMBSTONE_COUNT || replica.has_gap() {
+            return;
+        }
+        let mut versions: Vec<u64> = replica.tombstones.values().copied().collect();
+        let evicted_count = versions.len() - OWNER_TOMBSTONE_COUNT;
+        let floor = *versions.select_nth_unstable(evicted_count).1;
+        cx.replicas.drop_own_tombstones(cx.env, floor);
+        self.tombstone_floor = self.tombstone_floor.max(floor);
+    }
+}

@@ -1,0 +1,96 @@
+//! Recovery of more of the owner's rows than one reply holds.
+//!
+//! Pages are staged, and recovered with the last reply. Above the staging limit they are loaded into the table, and
+//! until the next epoch records their versions the rows are masked, and neither served nor written to a checkpoint.
+
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::{Context, LocalWriter, WriterEvent};
+use crate::data::change::Change;
+use crate::data::label::NodeId;
+use crate::data::page::{Page, Transfer};
+use crate::data::snapshot::Snapshot;
+use crate::data::version_set::VersionSet;
+use crate::encoding::HashSet;
+use crate::limits::MAX_SNAPSHOT_ENTRIES;
+
+#[derive(Debug, Default)]
+pub(super) struct RecoveryTransfer {
+    pub transfer: Transfer,
+    /// The versions that the queries skip from the start.
+    seen: VersionSet,
+    /// The version and the hash of the id of each row in the loaded pages.
+    loaded_rows: Vec<(u64, u64)>,
+}
+
+impl LocalWriter {
+    /// Asks `peer` for this node's entries, without those of `seen` and of the pages so far.
+    pub(super) fn send_recovery_query(&mut self, cx: &mut Context<'_>, peer: NodeId, seen: VersionSet) {
+        let recovery = &mut self.recovery;
+        let mut request = recovery.transfer.request_page(cx.env.now);
+        request.skipped.insert_all(&seen);
+        recovery.seen = seen;
+        self.writer_events.push_back(WriterEvent::RecoveryNeeded { peer, request });
+    }
+
+    /// Handles a validated page of this node's own rows, and asks for the next.
+    pub(crate) fn handle_recovery_page(&mut self, cx: &mut Context<'_>, peer: NodeId, page: Page) {
+        if !self.accepts_recovery_page(cx, &page.snapshot) {
+            return;
+        }
+        let transfer = &mut self.recovery.transfer;
+        if !transfer.is_continued_by(&page.snapshot) {
+            *transfer = Transfer::default();
+        }
+        if !transfer.record_page(cx.env.now, &page.covered) {
+            return;
+        }
+        transfer.basis = page.snapshot.get_coverage();
+        transfer.stage_page(page.snapshot);
+        cx.env.counters.recovered_pages += 1;
+        let is_over_limit = self.recovery.transfer.get_staged_bytes() >= cx.env.config.page_limits.max_staged_bytes;
+        if (is_over_limit || cx.replicas[cx.env.own_index].replica.is_loading) && !self.load_recovery_pages(cx) {
+            self.recovery.transfer = Transfer::default();
+            return self.defer_recovery(cx);
+        }
+        self.renew_recovery_request(cx);
+        let seen = std::mem::take(&mut self.recovery.seen);
+        self.send_recovery_query(cx, peer, seen);
+    }
+
+    /// Moves the staged pages into the table. Returns whether it had capacity for them.
+    fn load_recovery_pages(&mut self, cx: &mut Context<'_>) -> bool {
+        // A replacement that is being planned has listed the rows to delete.
+        self.plan = None;
+        for page in self.recovery.transfer.take_pages() {
+            let row_count = cx.replicas.get_table().get_row_count(cx.env.own_index);
+            let change_count = page.sent.count_versions() as usize;
+            if row_count > MAX_SNAPSHOT_ENTRIES || cx.replicas.reserve_rows(change_count, page.entries.len()).is_err() {
+                return false;
+            }
+            cx.replicas.start_loading(cx.env, cx.env.own_index);
+            self.raise_min_routable_version(cx, &page);
+            self.apply_recovered_entries(cx, page.iter_entries().collect());
+            cx.replicas.commit_rows(cx.env, cx.env.own_index);
+        }
+        true
+    }
+
+    fn apply_recovered_entries(&mut self, cx: &mut Context<'_>, entries: Vec<(u64, Change<'_>)>) {
+        let rows = entries.iter().filter(|(_, change)| change.content.is_some());
+        self.recovery.loaded_rows.extend(rows.map(|(version, change)| (*version, xxh3_64(change.id.as_bytes()))));
+        cx.replicas.apply_own_entries(cx.env, entries, self.tombstone_floor);
+    }
+
+    /// Applies the staged pages that precede `last`. Returns the hashes of the ids that all pages hold.
+    pub(super) fn apply_recovery_pages(&mut self, cx: &mut Context<'_>, last: &Snapshot) -> HashSet<u64> {
+        for page in self.recovery.transfer.take_pages() {
+            self.apply_recovered_entries(
+                cx,
+                page.iter_entries().filter(|(version, _)| last.held.contains(*version)).collect(),
+            );
+        }
+        let loaded_rows = std::mem::take(&mut self.recovery).loaded_rows.into_iter();
+        loaded_rows.filter(|(version, _)| last.held.contains(*version)).map(|(_, id_hash)| id_hash).collect()
+    }
+}

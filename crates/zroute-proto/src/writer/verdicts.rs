@@ -1,0 +1,169 @@
+//! Turns ended leases and check results into changes of the owner's rows.
+//!
+//! A verdict is planned between two writes, from the row's latest planned content, so it never undoes a client's write.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use zroute_table::State;
+
+use super::monitor::{CheckUpdate, HealthMonitor, TICK_INTERVAL};
+use super::plan::Growth;
+use super::{Context, LocalWriter};
+use crate::data::change::{Change, ChangeIter, Content};
+use crate::data::change_set::ChangeSet;
+use crate::data::health::{CheckFailure, Health};
+use crate::limits::MAX_ATOMIC_CHANGES;
+use crate::timers::Timer;
+
+/// Changes that the monitor reads in one step. A step plans fewer, so the monitor keeps up.
+const TRACKED_SLICE_CHANGES: usize = 3 * MAX_ATOMIC_CHANGES;
+
+#[derive(Debug, Default)]
+pub(super) struct VerdictState {
+    pub monitor: HealthMonitor,
+    /// Encoded changes that name the rows which the monitor has yet to read.
+    untracked: VecDeque<Bytes>,
+    tracked_epoch: u64,
+    /// The versions below this one were planned before the last tick of the lease clock.
+    tick_version: u64,
+    /// The end of the versions of the latest verdicts.
+    verdict_version: u64,
+}
+
+impl VerdictState {
+    /// Notes planned changes. `has_health` tells whether any of them has a lease or a check.
+    pub(super) fn push_changes(&mut self, changes: &Bytes, has_health: bool) {
+        if has_health || !self.monitor.is_empty() {
+            self.untracked.push_back(changes.clone());
+        }
+    }
+}
+
+impl LocalWriter {
+    /// Returns the latest content of a row that is running and was written since the host's boot.
+    fn find_running_content<'a>(&'a self, cx: &'a Context<'_>, id: &str) -> Option<Content<'a>> {
+        let min_version = cx.replicas[cx.env.own_index].replica.epoch.min_routable_version;
+        let (version, content) = self.find_latest_content(cx, id)?;
+        (version >= min_version && content.state == State::Running as u8).then_some(content)
+    }
+
+    /// Returns the health bytes to store for a client's upsert, or `None` if they are those that it has.
+    ///
+    /// An instance that keeps running keeps its check's result. Any other is unroutable until its first check passes.
+    pub(super) fn inherit_check_result(&self, cx: &Context<'_>, id: &str, content: &Content<'_>) -> Option<Vec<u8>> {
+        let health = Health::decode(content.health);
+        if health.check.is_none() || content.state != State::Running as u8 {
+            return None;
+        }
+        let is_same_instance = |latest: &Content<'_>| (latest.app, latest.address) == (content.app, content.address);
+        let latest = self.find_running_content(cx, id).filter(is_same_instance);
+        let failure = latest.map_or(Some(CheckFailure::Pending), |latest| Health::decode(latest.health).failure);
+        Some(Health { failure, ..health }.encode())
+    }
+
+    /// Shows the monitor the latest content of a row, and returns its health bytes if the monitor follows it.
+    fn track_row(&mut self, cx: &mut Context<'_>, id: &str) -> Option<Vec<u8>> {
+        let content = self.find_running_content(cx, id).filter(|content| !content.health.is_empty());
+        let Some((address, health)) = content.map(|content| (content.address, content.health.to_vec())) else {
+            self.verdicts.monitor.forget_row(id);
+            return None;
+        };
+        self.verdicts.monitor.track_row(cx.env.now, id, address, &Health::decode(&health));
+        Some(health)
+    }
+
+    /// Shows the monitor one slice of the rows that have changed.
+    pub(super) fn track_changed_rows(&mut self, cx: &mut Context<'_>) {
+        let (verdicts, epoch) = (&mut self.verdicts, cx.replicas[cx.env.own_index].replica.epoch.start);
+        // Rows change without a plan only before an epoch opens: by replay, recovery, a reboot or a failed log write.
+        if self.epochs.first_epoch != 0 && std::mem::replace(&mut verdicts.tracked_epoch, epoch) != epoch {
+            let mut encoded = Vec::new();
+            let rows = cx.replicas.get_table().iter_rows(cx.env.own_index).filter(|row| !row.health.is_empty());
+            rows.for_each(|row| Change::from(row).encode(&mut encoded));
+            verdicts.monitor.iter_ids().for_each(|id| Change { id, content: None }.encode(&mut encoded));
+            verdicts.untracked.push_back(encoded.into());
+        }
+        let mut remaining_count = TRACKED_SLICE_CHANGES;
+        while let Some(encoded) = self.verdicts.untracked.pop_front() {
+            let mut changes = ChangeIter(&encoded);
+            for Change { id, content } in changes.by_ref().take(remaining_count) {
+                remaining_count -= 1;
+                let has_health = content.is_some_and(|content| !content.health.is_empty());
+                if has_health || self.verdicts.monitor.contains_row(id) {
+                    self.track_row(cx, id);
+                }
+            }
+            if !changes.0.is_empty() {
+                self.verdicts.untracked.push_front(encoded.slice_ref(changes.0));
+                return cx.env.timers.schedule(Timer::Owner, cx.env.now);
+            }
+        }
+    }
+
+    /// Ages the leases, and plans one slice of verdicts. No write may be partly planned.
+    ///
+    /// Wherever it waits for the disk or for queued writes, their progress runs it again.
+    pub(super) fn plan_verdicts(&mut self, cx: &mut Context<'_>) {
+        // A verdict would outrank the later write of its row that a recovery may bring.
+        let is_recovering = self.is_recovering(cx.env.now) || cx.replicas[cx.env.own_index].replica.is_loading;
+        if self.verdicts.monitor.is_empty() || self.log.completed_count < self.log.get_checkpoint_write_count() {
+            return;
+        }
+        if !cx.state.accepts_writes() || is_recovering {
+            return cx.env.timers.schedule(Timer::Owner, cx.env.now + TICK_INTERVAL);
+        }
+        // A queued write may be a renewal, and a client that waits for the disk sends none.
+        let accepts_renewals = self.queue.is_empty() && self.committed_end >= self.verdicts.tick_version;
+        if accepts_renewals && self.verdicts.monitor.get_tick_time().is_some_and(|time| time <= cx.env.now) {
+            self.verdicts.monitor.tick(cx.env.now);
+            self.verdicts.tick_version = self.next_version;
+        }
+        // Verdicts wait for the previous ones, which bounds those that a stalled disk holds.
+        if self.committed_end >= self.verdicts.verdict_version {
+            self.queue_due_verdicts(cx);
+        }
+        if let Some(time) = self.verdicts.monitor.get_tick_time().filter(|&time| time > cx.env.now) {
+            cx.env.timers.schedule(Timer::Owner, time);
+        }
+    }
+
+    fn queue_due_verdicts(&mut self, cx: &mut Context<'_>) {
+        let ids = self.verdicts.monitor.list_due_ids(MAX_ATOMIC_CHANGES);
+        if ids.len() == MAX_ATOMIC_CHANGES {
+            cx.env.timers.schedule(Timer::Owner, cx.env.now);
+        }
+        let (mut stops, mut recoveries) = <((ChangeSet, Growth), (ChangeSet, Growth))>::default();
+        for id in &ids {
+            let Some(stored) = self.track_row(cx, id) else { continue };
+            let health = self.verdicts.monitor.take_verdict(id, Health::decode(&stored)).encode();
+            let Some(content) = self.find_running_content(cx, id).filter(|_| health != stored) else { continue };
+            let change = Change { id, content: Some(Content { health: &health, ..content }) };
+            let (changes, growth) = if change.is_routable() { &mut recoveries } else { &mut stops };
+            changes.push(&change);
+            growth.byte_count += health.len() as isize - stored.len() as isize;
+        }
+        for ((changes, growth), is_urgent) in [(stops, true), (recoveries, false)] {
+            if changes.change_count > 0 {
+                cx.env.counters.health_verdicts += changes.change_count as u64;
+                self.queue_changes(cx, changes, growth, is_urgent);
+                self.verdicts.verdict_version = self.next_version;
+            }
+        }
+    }
+
+    pub(crate) fn take_check_updates(&mut self) -> Vec<CheckUpdate> {
+        self.verdicts.monitor.take_check_updates()
+    }
+
+    pub(crate) fn handle_check_result(
+        &mut self,
+        cx: &mut Context<'_>,
+        id: &str,
+        generation: u64,
+        failure: Option<CheckFailure>,
+    ) {
+        self.verdicts.monitor.record_result(id, generation, failure);
+        cx.env.timers.schedule(Timer::Owner, cx.env.now);
+    }
+}
