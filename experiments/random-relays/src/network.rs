@@ -15,8 +15,8 @@ use crate::{MEASURED_PERIOD, MEASURED_SECONDS, Micros, Random};
 const PACKET_OVERHEAD_BYTES: usize = 60 + 6;
 /// CPU time to send one packet, from `journal/roofline.md`. It is the cost of a large fanout.
 pub(crate) const SEND_TIME: Micros = 10;
-/// A node's events within this time after a wake-up cause no other.
-const WAKE_UP_WINDOW: Micros = 1000;
+/// A node's events within this time after a wake-up cause no other. The agent reads its socket at this interval.
+const WAKE_UP_WINDOW: Micros = 2000;
 
 #[derive(Clone, Default)]
 struct Port {
