@@ -11,7 +11,8 @@ floor, 212 ms. Standby links keep the hubs and bridge that time. Random relays h
 ## Decision
 
 Keep hubs with standby links. Both designs meet the targets for a failure in one region, and relays have the lower maximum there.
-But every node would need a session with every other node, and with two relays the p99 misses its target when 10% of the nodes die.
+But every node would need a session with every other node, which decides it. Two relays are also slower when 10% of the nodes die,
+until those deaths are known.
 
 | | Hubs with standby links | 2 relays, one tree | 2 relays, two trees | 3 relays, three trees |
 | --- | --- | --- | --- | --- |
@@ -27,7 +28,8 @@ But every node would need a session with every other node, and with two relays t
 The hubs' steady figures are those of [3,000 nodes](../docs/simulator.md#scale-mode) before standby links. They include hellos and
 anti-entropy, about 30 packets/s, which the relays' figures lack. At 400 nodes, standby links add 4 packets/s to an idle node and
 nothing measurable under load. The columns for two relays cover seeds 0 to 2 where they have a range.
-(a) `zroute-sim failover --nodes 400 --rate 1000`. The tables below have the relays at that size too. (b) By
+(a) `zroute-sim failover --nodes 400 --rate 1000`; one seed for 10% killed. The tables below have the relays at that size too.
+Its p99 is over 4 or 8 s and the relays' over the first 1.5 s, so only the maxima compare directly. (b) By
 [calculation](roofline.md); `zroute-sim` does not count them.
 
 - **Sessions.** Any owner can send to any relay. In only 1.5 s the mean node meets over 200 peers and the busiest 1,600, so a
