@@ -18,3 +18,27 @@ pub(crate) const WITHDRAWAL_TIMEOUT: Duration = HELLO_INTERVAL.saturating_mul(10
 pub(crate) const FLOOD_GRACE: Duration = millis(500);
 /// The same where only the tree's batching can be in the way.
 pub(crate) const MERGE_GRACE: Duration = millis(30);
+/// A pause of a node up to this long unroutes nothing.
+pub(crate) const TOLERATED_PAUSE: Duration = millis(4000);
+/// The promised time from a server's death until no fresh table routes to it.
+pub(crate) const DEATH_BOUND: Duration = millis(15_000);
+
+/// Fails the compilation of a constant unless each of `durations` is shorter than the next.
+pub(crate) const fn assert_ascending(durations: &[Duration]) {
+    if let [first, rest @ ..] = durations
+        && let [second, ..] = rest
+    {
+        assert!(first.as_nanos() < second.as_nanos(), "expected durations in ascending order");
+        assert_ascending(rest);
+    }
+}
+
+const _: () = assert_ascending(&[
+    HELLO_INTERVAL,
+    PROBE_TIMEOUT,
+    SILENCE_TIMEOUT,
+    TOLERATED_PAUSE,
+    WITHDRAWAL_TIMEOUT,
+    DEATH_BOUND,
+]);
+const _: () = assert_ascending(&[MERGE_GRACE, FLOOD_GRACE]);

@@ -13,6 +13,8 @@ mod durations;
 mod encoding;
 mod environment;
 mod event;
+#[cfg(test)]
+mod fixture;
 mod flood;
 mod lifecycle;
 pub mod limits;

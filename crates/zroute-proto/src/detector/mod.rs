@@ -4,13 +4,15 @@
 //! and the backdating of renewals come out. The detector holds the only clock of this node's own stalls.
 
 mod suspicion;
+#[cfg(test)]
+mod tests;
 
 use std::time::Duration;
 
 use zroute_table::OwnerIndex;
 
 use self::suspicion::Suspicion;
-use crate::durations::WITHDRAWAL_TIMEOUT;
+use crate::durations::{DEATH_BOUND, WITHDRAWAL_TIMEOUT, assert_ascending};
 use crate::environment::Environment;
 use crate::owner_map::OwnerMap;
 use crate::stall_clock::StallClock;
@@ -27,6 +29,8 @@ const MIN_SUSPICION_TIME: Duration = millis(4000);
 const VERIFICATION_TIME: Duration = WITHDRAWAL_TIMEOUT;
 /// Least time between two passes over the members that no update of the topology has caused.
 const MIN_LIVENESS_INTERVAL: Duration = millis(20);
+
+const _: () = assert_ascending(&[WITHDRAWAL_TIMEOUT.saturating_add(DEATH_DELAY), DEATH_BOUND]);
 
 /// What an update has found out about one member.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -10,6 +10,7 @@ use std::time::Duration;
 use zroute_table::{OwnerIndex, STALE_TIMEOUT};
 
 use super::{DetectorEvent, FailureDetector, MemberState};
+use crate::durations::{DEATH_BOUND, SILENCE_TIMEOUT, TOLERATED_PAUSE, assert_ascending};
 use crate::timers::{NEVER, Time, millis};
 use crate::topology::Graph;
 
@@ -31,11 +32,22 @@ const SUSPICION_TIMEOUT: Duration = millis(7500);
 const HUNG_SUSPICION_TIMEOUT: Duration = millis(9300);
 /// A running agent's table stays fresh, however old a suspicion is.
 const MIN_FRESHNESS_DURATION: Duration = millis(1500);
-/// Most time of its own stall that a node counts toward a new suspicion. The remaining 4 s cover another node's pause.
-const MAX_COUNTED_STALL: Duration = millis(3500);
+/// Most time of its own stall that a node counts toward a new suspicion. The remainder covers another node's pause.
+const MAX_COUNTED_STALL: Duration = SUSPICION_TIMEOUT.saturating_sub(TOLERATED_PAUSE);
 /// This much of that time does not count toward a death. The stalls of an overloaded node thus take no time from a
 /// record that restores the path, and a long pause takes at most 1.5 s.
 const UNCOUNTED_PATH_STALL: Duration = millis(2000);
+
+const _: () = assert_ascending(&[MIN_PATH_DURATION, SILENCE_TIMEOUT]);
+const _: () = assert_ascending(&[
+    SILENCE_TIMEOUT.saturating_mul(2),
+    PATH_SETTLING_TIME,
+    PROBE_THRESHOLD,
+    SUSPICION_TIMEOUT,
+    HUNG_SUSPICION_TIMEOUT,
+    DEATH_BOUND,
+]);
+const _: () = assert_ascending(&[MIN_FRESHNESS_DURATION, STALE_TIMEOUT]);
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Suspicion {

@@ -10,6 +10,8 @@ mod parts;
 mod path;
 mod prefetch;
 mod receive;
+#[cfg(test)]
+mod tests;
 mod validation;
 
 use std::collections::{BTreeMap, VecDeque};

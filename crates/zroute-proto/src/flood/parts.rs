@@ -11,6 +11,7 @@ use zroute_table::OwnerIndex;
 
 use super::{Context, Flooder};
 use crate::data::transaction::{PrefixValidation, TransactionHeader};
+use crate::durations::{TOLERATED_PAUSE, assert_ascending};
 use crate::encoding::{HashMap, get_checksum};
 use crate::limits::{MAX_OWNER_PENDING_BYTES, MAX_PENDING_BYTES, PART_BYTES};
 use crate::network::ConnectionId;
@@ -21,6 +22,8 @@ use crate::wire::Part;
 
 /// A transaction that has got no part for this long is left to sync. It outlasts a relay's pause of 4 s.
 const PART_TIMEOUT: Duration = millis(5000);
+
+const _: () = assert_ascending(&[TOLERATED_PAUSE, PART_TIMEOUT]);
 
 /// The owner, the checksum and the number of parts.
 type TransactionKey = (OwnerIndex, u64, u32);

@@ -4,6 +4,8 @@
 //! that the name is free, recover own rows, open an epoch, catch up with every live owner, publish the table.
 
 mod catch_up;
+#[cfg(test)]
+mod tests;
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -11,6 +13,7 @@ use std::time::Duration;
 use self::catch_up::CatchUp;
 use crate::config::{Config, Contacts};
 use crate::detector::FailureDetector;
+use crate::durations::{WITHDRAWAL_TIMEOUT, assert_ascending};
 use crate::environment::Environment;
 use crate::event::Event;
 use crate::replicas::ReplicaStore;
@@ -28,6 +31,8 @@ const NAME_CONFLICT_TIMEOUT: Duration = millis(12_000);
 const BOOTSTRAP_WAIT: Duration = millis(3000);
 /// Time for which a node prefers a ready neighbor, which holds its rows, to one that is itself catching up.
 const READY_NEIGHBOR_WAIT: Duration = millis(1500);
+
+const _: () = assert_ascending(&[WITHDRAWAL_TIMEOUT, NAME_CONFLICT_TIMEOUT]);
 
 /// Peers' reports that this node's name is alive at another address.
 #[derive(Clone, Copy, Debug)]

@@ -7,8 +7,10 @@ use bytes::Bytes;
 use super::LinkSet;
 use super::connection::{Direction, Link};
 use super::fragments::FRAGMENT_KIND;
+use super::parents::OVERDUE_TIMEOUT;
 use crate::config::Redundancy;
 use crate::data::version_set::VersionSet;
+use crate::durations::{PROBE_TIMEOUT, assert_ascending};
 use crate::environment::Environment;
 use crate::limits::VERSION_LIMIT;
 use crate::network::{ConnectionId, Network};
@@ -23,6 +25,8 @@ const LOSS_SAMPLE_WEIGHT: f32 = 1.0 / 512.0;
 /// Redundancy starts above the first share of lost datagrams and ends below the second. With two copies, a datagram
 /// counts as lost only if both are, so the second is about the square of a loss rate.
 const LOSSY_THRESHOLDS: (f32, f32) = (0.025, 0.000_05);
+
+const _: () = assert_ascending(&[REGION_TAIL_DELAY, OVERDUE_TIMEOUT, PROBE_TIMEOUT]);
 
 pub(crate) fn get_flush_timer(direction: Direction) -> Timer {
     match direction {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::connection::{Adjacency, Direction, Link, Peer};
 use super::{LinkEvent, LinkSet};
-use crate::durations::SILENCE_TIMEOUT;
+use crate::durations::{PROBE_TIMEOUT, SILENCE_TIMEOUT, assert_ascending};
 use crate::environment::Environment;
 use crate::network::ConnectionId;
 use crate::stall_clock::StallClock;
@@ -17,6 +17,8 @@ const MIN_REPLY_INTERVAL: Duration = millis(20);
 const DETOUR_REPLAY_MS: u32 = 1000;
 /// Of two connections to one process, the newer wins if it is this much newer: the peer has lost the older.
 const SIMULTANEOUS_DIAL_WINDOW: Duration = millis(2000);
+
+const _: () = assert_ascending(&[PROBE_TIMEOUT, millis(DETOUR_REPLAY_MS as u64)]);
 
 impl Link {
     /// Returns microseconds since the connection opened.

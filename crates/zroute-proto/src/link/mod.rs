@@ -11,6 +11,8 @@ mod messages;
 mod monitor;
 mod parents;
 mod repair;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;

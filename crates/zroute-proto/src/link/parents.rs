@@ -15,7 +15,7 @@ use crate::network::ConnectionId;
 use crate::timers::{NEVER, Time, Timer, millis};
 
 /// Time after a `Data` datagram within which the next one, or a tail, must arrive.
-const OVERDUE_TIMEOUT: Duration = millis(70);
+pub(super) const OVERDUE_TIMEOUT: Duration = millis(70);
 const MIN_SUBSCRIPTION_TIME: Duration = millis(1000);
 /// A new parent replays this much more than the old one's silence, for items that were in flight.
 const REPLAY_MARGIN: Duration = millis(50);

@@ -7,6 +7,7 @@ use zroute_table::{CapacityError, OwnerIndex, RegionIndex};
 use super::Node;
 use crate::data::label::NodeId;
 use crate::detector::{DetectorEvent, schedule_liveness};
+use crate::durations::{WITHDRAWAL_TIMEOUT, assert_ascending};
 use crate::network::{ConnectionId, Network};
 use crate::rejection::{InputError, RejectionReason};
 use crate::replicas::Confirmation;
@@ -18,6 +19,8 @@ use crate::wire::{LinkRecord, MapEntry, Notice};
 /// An owner that returns may be confirmed by an answer of this age. Nodes see a return at different times, and all
 /// of a region's can then share one answer. It is well below the time that a death takes.
 const MAX_RETURN_ANSWER_AGE: Duration = millis(2500);
+
+const _: () = assert_ascending(&[MAX_RETURN_ANSWER_AGE, WITHDRAWAL_TIMEOUT]);
 
 impl Node {
     pub(super) fn issue_own_record(&mut self) {

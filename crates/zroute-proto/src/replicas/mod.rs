@@ -12,6 +12,8 @@ mod own_rows;
 mod owner_state;
 mod replies;
 mod saved_state;
+#[cfg(test)]
+mod tests;
 mod transfers;
 mod visibility;
 

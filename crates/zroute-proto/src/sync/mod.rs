@@ -1,6 +1,8 @@
 //! [`Synchronizer`]: the repair of what flooding missed, by anti-entropy, fetches, and queries to owners.
 
 mod anti_entropy;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;

@@ -120,7 +120,7 @@ impl Topology {
         }
     }
 
-    /// Ends the handshakes with candidates that the selection at `cx.env.now` has not asked for.
+    /// Ends the handshakes with candidates that the selection at the current time has not asked for.
     ///
     /// A node whose network fails dials ever more candidates. When it recovers, each would become a link.
     pub(super) fn cancel_unselected_dials(&mut self, cx: &mut Context<'_>) {

@@ -9,6 +9,8 @@ mod records;
 mod regions;
 mod relay_tree;
 mod segments;
+#[cfg(test)]
+mod tests;
 
 use std::ops::Index;
 use std::sync::Arc;

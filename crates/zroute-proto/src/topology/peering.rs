@@ -14,6 +14,7 @@ use super::dialing::{Dial, DialPurpose};
 use super::{Context, RelayAdded, Topology};
 use crate::config::{Contacts, FloodingTopology};
 use crate::data::label::NodeId;
+use crate::durations::{WITHDRAWAL_TIMEOUT, assert_ascending};
 use crate::encoding::hash_pair;
 use crate::limits::HUB_COUNT;
 use crate::link::{Direction, Link};
@@ -55,6 +56,8 @@ const PROBING_REGION_COUNT: u32 = 4;
 /// A hub with at most this many live members, and more dead ones, probes at the shorter interval, since few nodes share the work.
 const MAX_MINORITY_MEMBERS: usize = 8;
 const MINORITY_PROBE_INTERVAL: Duration = millis(250);
+
+const _: () = assert_ascending(&[ORPHAN_HUB_DELAY, WITHDRAWAL_TIMEOUT]);
 
 #[derive(Debug)]
 pub(crate) struct Peering {

@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use crate::durations::{DEATH_BOUND, SILENCE_TIMEOUT, WITHDRAWAL_TIMEOUT, assert_ascending};
 use crate::rate_limiter::{Rate, RateLimiter};
 use crate::timers::{Time, millis};
 
@@ -26,6 +27,9 @@ const FREE_BACKLOG: Duration = millis(1500);
 const MAX_CHURN_DELAY: Duration = millis(2000);
 /// A starting node's records are this far apart for each node that has been seen to join at the same time.
 const INTERVAL_PER_JOINER: Duration = Duration::from_micros(1500);
+
+const _: () = assert_ascending(&[SILENCE_TIMEOUT.saturating_add(MAX_CHURN_DELAY), WITHDRAWAL_TIMEOUT]);
+const _: () = assert_ascending(&[WITHDRAWAL_TIMEOUT.saturating_add(INTERVAL_RANGE.1), DEATH_BOUND]);
 
 /// What decides how long a record waits.
 #[derive(Clone, Copy, Debug, Default)]

@@ -8,6 +8,8 @@ mod monitor;
 mod pending;
 mod plan;
 mod recovery_pages;
+#[cfg(test)]
+mod tests;
 mod verdicts;
 
 use std::collections::VecDeque;

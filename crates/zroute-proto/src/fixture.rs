@@ -1,0 +1,176 @@
+//! The lower components of one node, for the unit tests of each component. Nothing here dispatches events.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use bytes::Bytes;
+use zroute_table::{OwnerIndex, Writer};
+
+use crate::config::{Config, Contacts};
+use crate::data::change::{Change, Content};
+use crate::data::change_set::ChangeSet;
+use crate::data::label::NodeId;
+use crate::data::snapshot::Epoch;
+use crate::data::transaction::{Transaction, TransactionHeader};
+use crate::detector::FailureDetector;
+use crate::environment::Environment;
+use crate::link::{LinkSet, LocalView};
+use crate::network::{Channel, ConnectionId, Network};
+use crate::replicas::{ReplicaStore, SavedState};
+use crate::state::{Death, LifecycleState};
+use crate::timers::{Time, millis};
+use crate::topology::Topology;
+use crate::wire::{DrainState, Hello, LinkRecord, MapEntry, Message, Notice};
+
+pub(crate) const START: Time = millis(100_000);
+pub(crate) const EPOCH: Epoch = Epoch { start: 1000, min_routable_version: 0, boot_id: 1 };
+
+/// Records what a component sends.
+#[derive(Default)]
+pub(crate) struct RecordingNetwork {
+    pub dialed_addresses: Vec<SocketAddr>,
+    pub datagrams: Vec<(ConnectionId, Vec<u8>)>,
+    pub messages: Vec<(ConnectionId, Message)>,
+}
+
+impl Network for RecordingNetwork {
+    fn connect(&mut self, address: SocketAddr) -> ConnectionId {
+        self.dialed_addresses.push(address);
+        ConnectionId(1000 + self.dialed_addresses.len() as u64)
+    }
+    fn close(&mut self, _: ConnectionId) {}
+    fn send_datagram(&mut self, connection: ConnectionId, datagram: &[u8]) {
+        self.datagrams.push((connection, datagram.to_vec()));
+    }
+    fn send_message(&mut self, connection: ConnectionId, channel: Channel, message: Bytes) {
+        self.messages.push((connection, Message::decode(&message, channel).unwrap()));
+    }
+    fn get_queued_bytes(&self, _: ConnectionId, _: Channel) -> usize {
+        0
+    }
+    fn flush(&mut self) {}
+}
+
+pub(crate) struct Fixture {
+    pub env: Environment,
+    pub links: LinkSet,
+    pub topology: Topology,
+    pub detector: FailureDetector,
+    pub replicas: ReplicaStore,
+}
+
+pub(crate) fn create_address(port: u16) -> SocketAddr {
+    SocketAddr::from(([127, 0, 0, 1], port))
+}
+
+/// Returns an entry of a member that lists no links.
+pub(crate) fn create_entry(node: &str, region: &str, sequence: u64) -> MapEntry {
+    let record = LinkRecord {
+        node: node.into(),
+        region: region.into(),
+        address: create_address(2),
+        incarnation: 1,
+        sequence,
+        is_established: true,
+        drain: DrainState::default(),
+        links: Vec::new(),
+    };
+    MapEntry { record, is_removed: false, dead_for_ms: None }
+}
+
+/// Returns the upsert of one running row.
+pub(crate) fn create_changes(id: &str) -> ChangeSet {
+    let content = Content {
+        app: "web",
+        address: create_address(80),
+        state: zroute_table::State::Running as u8,
+        weight: 1,
+        metadata: &[],
+        health: &[],
+    };
+    let mut changes = ChangeSet::default();
+    changes.push(&Change { id, content: Some(content) });
+    changes
+}
+
+/// Returns the transaction of the member `peer` with the version `offset` of [`EPOCH`].
+pub(crate) fn create_transaction(offset: u64) -> Transaction {
+    let header = TransactionHeader { owner: NodeId::from_name("peer"), epoch: EPOCH.start, offset, change_count: 1 };
+    Transaction { header, changes: create_changes(&format!("row-{offset}")).encoded.into() }
+}
+
+impl Fixture {
+    /// Returns the components of the node `local` in the region `home`.
+    pub(crate) fn new() -> Self {
+        let config = Config::new("local", "home", create_address(1));
+        let saved_state = SavedState::new(START, Duration::ZERO, 1);
+        let (replicas, own_index) =
+            ReplicaStore::new(Writer::create_anonymous().unwrap(), &config, saved_state).unwrap();
+        let env = Environment::new(config, own_index, START, 1 << 40, 0);
+        let topology = Topology::new(&env, 1, &[(replicas[own_index].region, "home".into())], Contacts::default());
+        Self { links: LinkSet::new(env.id), topology, detector: FailureDetector::new(START, own_index), replicas, env }
+    }
+
+    /// Adds the member `peer` of the region `far`, which counts as dead and has opened [`EPOCH`] without rows.
+    pub(crate) fn add_peer(&mut self) -> OwnerIndex {
+        let (record, region) = (create_entry("peer", "far", 1).record, self.replicas.add_region("far").unwrap());
+        let index = self.replicas.allocate_owner("peer", region).unwrap();
+        self.replicas.add_owner(&mut self.env, index, region, &record);
+        self.detector.add_member(index, Death { as_of: self.env.now, dead_for: Duration::ZERO }, false);
+        self.topology.add_region(region, "far");
+        self.topology.add_member(index, region, record, false);
+        let head = self.replicas[index].to_head();
+        assert!(self.replicas.enter_epoch(&mut self.env, index, &head, EPOCH));
+        index
+    }
+
+    /// Opens a working link to a subscribed neighbor in the region `far`.
+    pub(crate) fn connect_neighbor(&mut self, node: &str, connection: ConnectionId) {
+        self.links.open_link(&mut self.env, connection, None);
+        let id = NodeId::from_name(node);
+        let hello = Hello {
+            id,
+            region: "far",
+            incarnation: 1,
+            nonce: 0,
+            sent_at_us: 0,
+            echo_us: Some(0),
+            root: id,
+            next_sequence: 0,
+            subscription_ms: Some(0),
+            needs_bulk: false,
+            is_forwarding: false,
+            is_joined: true,
+            needs_link: true,
+            needs_reply: false,
+            needs_redundancy: false,
+        };
+        let (peer, confirmed_at) =
+            self.links.handle_hello(&mut self.env, self.detector.get_clock(), connection, &hello).unwrap();
+        self.links.confirm_adjacency(&mut self.env, connection, peer, confirmed_at);
+    }
+
+    /// Issues a link record with the current adjacencies, and rebuilds the graph.
+    pub(crate) fn publish_links(&mut self) -> Option<Notice> {
+        let cx =
+            &mut crate::topology::Context { env: &mut self.env, state: LifecycleState::Fresh, links: &mut self.links };
+        let notice = self.topology.issue_own_record(cx, DrainState::default(), |_| true);
+        self.topology.update_graph(&mut self.env);
+        notice
+    }
+
+    /// Moves the time to `elapsed` after [`START`], and runs the links' timers.
+    pub(crate) fn run_link_timers(&mut self, elapsed: Duration) -> RecordingNetwork {
+        let view = LocalView {
+            clock: self.detector.get_clock(),
+            is_joined: true,
+            is_hub: false,
+            uplink_candidates: &[],
+            region_members: &[],
+        };
+        let mut network = RecordingNetwork::default();
+        self.env.now = START + elapsed;
+        self.links.run_timers(&mut self.env, view, &mut network);
+        network
+    }
+}

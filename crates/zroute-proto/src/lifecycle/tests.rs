@@ -1,0 +1,51 @@
+use super::{Context, FLEET_TIMEOUT, Lifecycle, LifecycleEvent, NAME_CONFLICT_TIMEOUT};
+use crate::fixture::{EPOCH, Fixture, create_entry};
+use crate::state::LifecycleState;
+
+fn run_with_context(test: impl FnOnce(&mut Context<'_>)) {
+    let mut fixture = Fixture::new();
+    fixture.replicas.open_own_epoch(&mut fixture.env, EPOCH);
+    fixture.publish_links();
+    let Fixture { env, topology, detector, replicas, .. } = &mut fixture;
+    test(&mut Context { env, topology, detector, replicas });
+}
+
+#[test]
+fn founder_becomes_fresh_and_publishes_its_table_once() {
+    run_with_context(|cx| {
+        cx.env.config.bootstrap = true;
+        let mut lifecycle = Lifecycle::new(&cx.env.config, false, None);
+        assert_eq!(lifecycle.check_name(cx), Some(LifecycleEvent::Joined));
+        assert_eq!(lifecycle.finish_recovery(cx), Some(LifecycleEvent::Established));
+        assert_eq!(lifecycle.advance_catch_up(cx, true), []);
+        assert_eq!(lifecycle.advance_catch_up(cx, false), [LifecycleEvent::CaughtUp, LifecycleEvent::Published]);
+        lifecycle.handle_long_pause(cx);
+        assert_eq!((lifecycle.get_state(), cx.replicas.is_frozen()), (LifecycleState::Stale, true));
+        assert_eq!(lifecycle.advance_catch_up(cx, false), [LifecycleEvent::CaughtUp]);
+        assert_eq!((lifecycle.get_state(), cx.replicas.is_frozen()), (LifecycleState::Fresh, false));
+    });
+}
+
+#[test]
+fn restart_without_its_fleet_publishes_a_stale_table_after_the_timeout() {
+    run_with_context(|cx| {
+        let mut lifecycle = Lifecycle::new(&cx.env.config, true, None);
+        assert_eq!(lifecycle.check_name(cx), None);
+        cx.env.now += FLEET_TIMEOUT;
+        assert!(lifecycle.check_name(cx).is_some() && lifecycle.finish_recovery(cx).is_some());
+        assert_eq!(lifecycle.advance_catch_up(cx, false), [LifecycleEvent::Published]);
+        assert_eq!(lifecycle.get_state(), LifecycleState::Stale);
+    });
+}
+
+#[test]
+fn name_that_stays_alive_at_another_address_fences_the_node() {
+    run_with_context(|cx| {
+        let mut lifecycle = Lifecycle::new(&cx.env.config, true, None);
+        for expected in [false, true] {
+            lifecycle.observe_own_entry(cx, &create_entry("local", "home", 9));
+            assert_eq!((lifecycle.check_name(cx), lifecycle.get_state().is_fenced()), (None, expected));
+            cx.env.now += NAME_CONFLICT_TIMEOUT;
+        }
+    });
+}

@@ -1,0 +1,76 @@
+use zroute_table::{OwnerIndex, OwnerVisibility};
+
+use super::ReplicaEvent;
+use crate::data::version_set::Coverage;
+use crate::durations::FLOOD_GRACE;
+use crate::fixture::{EPOCH, Fixture, START, create_transaction};
+use crate::state::{Class, Liveness};
+use crate::wire::{DrainState, OwnerHead};
+
+fn apply_transaction(Fixture { env, replicas, .. }: &mut Fixture, index: OwnerIndex, offset: u64) {
+    replicas.queue_transaction(env, index, create_transaction(offset), Class::Live);
+    while replicas.apply_next_live(env) {}
+}
+
+fn create_coverage(version_count: u64) -> Coverage {
+    Coverage { epoch: EPOCH.start, versions: (EPOCH.start..EPOCH.start + version_count).into() }
+}
+
+/// Returns a live owner that has answered with one version, which the replica lacks.
+fn create_answered_owner() -> (Fixture, OwnerIndex) {
+    let mut fixture = Fixture::new();
+    let index = fixture.add_peer();
+    fixture.replicas.mark_alive(&mut fixture.env, index, START);
+    assert_eq!(fixture.replicas.poll_event(), Some(ReplicaEvent::ConfirmationNeeded { index, valid_from: START }));
+    fixture.replicas.accept_head(
+        &mut fixture.env,
+        index,
+        OwnerHead { coverage: create_coverage(1), drain: DrainState::default() },
+    );
+    (fixture, index)
+}
+
+fn get_answer(fixture: &Fixture, index: OwnerIndex) -> (OwnerVisibility, usize) {
+    (fixture.replicas.get_table().get_owner_visibility(index), fixture.replicas.count_incomplete_owners())
+}
+
+#[test]
+fn owner_is_routed_only_once_the_replica_covers_its_answer() {
+    let (mut fixture, index) = create_answered_owner();
+    assert_eq!(get_answer(&fixture, index), (OwnerVisibility::Hidden, 1));
+    apply_transaction(&mut fixture, index, 0);
+    assert_eq!(get_answer(&fixture, index), (OwnerVisibility::Routable, 0));
+}
+
+#[test]
+fn unverified_death_keeps_last_known_rows_and_a_verified_one_hides_them() {
+    let (mut fixture, index) = create_answered_owner();
+    apply_transaction(&mut fixture, index, 0);
+    for (liveness, expected) in
+        [(Liveness::Unverified, (OwnerVisibility::LastKnown, 1)), (Liveness::Dead, (OwnerVisibility::Hidden, 0))]
+    {
+        fixture.replicas.mark_dead(&mut fixture.env, index, liveness);
+        assert_eq!(get_answer(&fixture, index), expected);
+    }
+}
+
+#[test]
+fn frozen_table_keeps_its_routes() {
+    let (mut fixture, index) = create_answered_owner();
+    apply_transaction(&mut fixture, index, 0);
+    fixture.replicas.freeze_visibility();
+    fixture.replicas.mark_dead(&mut fixture.env, index, Liveness::Dead);
+    assert_eq!(get_answer(&fixture, index), (OwnerVisibility::Routable, 0));
+    fixture.replicas.unfreeze_visibility(&mut fixture.env);
+    assert_eq!(get_answer(&fixture, index), (OwnerVisibility::Hidden, 0));
+}
+
+#[test]
+fn gap_asks_for_a_fetch() {
+    let (mut fixture, index) = create_answered_owner();
+    apply_transaction(&mut fixture, index, 2);
+    assert_eq!(
+        fixture.replicas.poll_event(),
+        Some(ReplicaEvent::FetchNeeded { index, target: create_coverage(3), grace: FLOOD_GRACE })
+    );
+}

@@ -1,0 +1,60 @@
+use zroute_table::OwnerIndex;
+
+use super::{Context, Synchronizer};
+use crate::data::label::NodeId;
+use crate::data::version_set::Coverage;
+use crate::durations::FLOOD_GRACE;
+use crate::fixture::{EPOCH, Fixture, RecordingNetwork, START};
+use crate::link::LinkEvent;
+use crate::network::ConnectionId;
+use crate::replicas::{Confirmation, ReplicaEvent};
+use crate::state::LifecycleState;
+use crate::wire::{DrainState, Message, OwnerHead};
+
+const CONNECTION: ConnectionId = ConnectionId(1);
+
+/// Runs `test` with a synchronizer that has a working link to the member with the given index.
+fn run_with_neighbor(test: impl FnOnce(&mut Synchronizer, &mut Context<'_>, OwnerIndex)) {
+    let (mut fixture, mut sync) = (Fixture::new(), Synchronizer::new(0));
+    let index = fixture.add_peer();
+    fixture.connect_neighbor("peer", CONNECTION);
+    fixture.publish_links();
+    let Fixture { env, links, topology, detector, replicas } = &mut fixture;
+    let cx = &mut Context { env, state: LifecycleState::Fresh, links, topology, detector, replicas };
+    sync.handle_link_event(cx, LinkEvent::Opened(CONNECTION));
+    test(&mut sync, cx, index);
+}
+
+fn count_fetch_requests(sync: &mut Synchronizer, cx: &mut Context<'_>) -> usize {
+    let mut network = RecordingNetwork::default();
+    sync.send_fetch_requests(cx, None);
+    cx.links.flush_outbox(cx.env, &mut network);
+    network.messages.iter().filter(|(_, message)| matches!(message, Message::FetchRequests(_))).count()
+}
+
+#[test]
+fn fetch_waits_for_its_grace_and_is_repeated_only_after_its_link_fails() {
+    run_with_neighbor(|sync, cx, index| {
+        let target = Coverage { epoch: EPOCH.start, versions: (EPOCH.start..EPOCH.start + 1).into() };
+        sync.handle_replica_event(cx, ReplicaEvent::FetchNeeded { index, target, grace: FLOOD_GRACE });
+        assert_eq!(count_fetch_requests(sync, cx), 0);
+        cx.env.now += FLOOD_GRACE;
+        assert_eq!([(); 2].map(|()| count_fetch_requests(sync, cx)), [1, 0]);
+        sync.handle_link_event(cx, LinkEvent::StoppedWorking(CONNECTION));
+        assert_eq!(count_fetch_requests(sync, cx), 1);
+    });
+}
+
+#[test]
+fn only_the_answer_to_its_query_confirms_an_owner() {
+    run_with_neighbor(|sync, cx, index| {
+        cx.replicas.mark_alive(cx.env, index, START);
+        sync.drain_replica_events(cx);
+        sync.send_head_queries(cx);
+        let head = OwnerHead { coverage: cx.replicas[index].replica.get_coverage(), drain: DrainState::default() };
+        for (nonce, expected) in [(2, Confirmation::Asking), (1, Confirmation::Confirmed)] {
+            sync.handle_head_answer(cx, NodeId::from_name("peer"), nonce, head.clone());
+            assert_eq!(cx.replicas[index].confirmation, expected);
+        }
+    });
+}
