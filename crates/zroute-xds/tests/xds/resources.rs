@@ -12,7 +12,7 @@ use envoy_types::pb::envoy::extensions::filters::network::http_connection_manage
 use envoy_types::pb::google::protobuf::{ListValue, Value, value::Kind};
 use prost::Message;
 use tonic::Code;
-use zroute_table::{Row, State, Writer};
+use zroute_table::{HealthVerdict, Row, State, Writer};
 use zroute_xds::{MAX_ENDPOINTS_PER_APP, MAX_RESOURCE_NAMES};
 
 use crate::client::*;
@@ -259,4 +259,28 @@ async fn a_wildcard_on_an_incomplete_table_deletes_none_of_the_clusters_of_a_rec
     let mut responses = [client.try_receive().await.unwrap(), client.try_receive().await.unwrap()];
     responses.sort_by_key(|response| response.type_url != CLUSTERS);
     assert!(decode_resources::<Cluster>(&responses[0]).iter().map(|cluster| &cluster.name).eq(["shop"]));
+}
+
+#[tokio::test]
+async fn unhealthy_or_expired_row_leaves_the_endpoints_until_it_is_healthy() {
+    let table = TestTable::create();
+    table.start_instance("nrt-1", "a", "shop", "10.0.0.1:80");
+    table.start_instance("syd-1", "b", "shop", "10.0.1.1:80");
+    let server = start_server(&table);
+    let mut client = AdsClient::connect(&server).await;
+    client.subscribe(ENDPOINTS, &["shop"]);
+    let all_endpoints = ["shop; 0 nrt 10.0.0.1:80*100; 1 syd 10.0.1.1:80*100"];
+    assert_eq!(client.accept_endpoints().await, all_endpoints);
+    let commit_verdict = |verdict: HealthVerdict| {
+        let (address, state, health) = ("10.0.0.1:80".parse().unwrap(), State::Running, &[verdict as u8]);
+        let row =
+            Row { id: "a", app: "shop", address, state, weight: 100, metadata: &[], version: 0, checksum: 0, health };
+        table.commit_row("nrt-1", row);
+    };
+    for verdict in [HealthVerdict::Unhealthy, HealthVerdict::Expired] {
+        commit_verdict(verdict);
+        assert_eq!(client.accept_endpoints().await, ["shop; 0 syd 10.0.1.1:80*100"]);
+        commit_verdict(HealthVerdict::Healthy);
+        assert_eq!(client.accept_endpoints().await, all_endpoints);
+    }
 }
