@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use zroute_table::{InstanceBuffer, LookupError, OwnerVisibility, Query};
+use zroute_table::{HealthVerdict, InstanceBuffer, LookupError, OwnerVisibility, Query};
 
 use crate::history::{Key, OwnerHistory};
 use crate::host::Process;
@@ -16,6 +16,7 @@ pub(crate) struct ObservedRow {
     pub(crate) is_routed: bool,
     /// A lookup returns the row as stale, because its app has no other route.
     pub(crate) is_last_known: bool,
+    pub(crate) is_expired: bool,
 }
 
 /// What one node shows of one owner.
@@ -139,8 +140,13 @@ impl Scanner {
                     continue;
                 };
                 owner.rows.resize(owner.rows.len().max(key + 1), None);
-                owner.rows[key] =
-                    Some(ObservedRow { revision, version: row.version, is_routed: false, is_last_known: false });
+                owner.rows[key] = Some(ObservedRow {
+                    revision,
+                    version: row.version,
+                    is_routed: false,
+                    is_last_known: false,
+                    is_expired: HealthVerdict::decode(row.health) == HealthVerdict::Expired,
+                });
             }
         }
         for (app, app_name) in APP_NAMES.iter().enumerate() {

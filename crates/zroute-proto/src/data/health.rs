@@ -60,6 +60,8 @@ pub struct Health<'a> {
     pub is_expired: bool,
     /// The check does not pass. Only the owner sets this.
     pub failure: Option<CheckFailure>,
+    /// In a row that the owner has rewritten by itself: the version of the client's write. Only the owner sets this.
+    pub write_version: Option<u64>,
 }
 
 impl<'a> Health<'a> {
@@ -125,7 +127,7 @@ mod tests {
     fn only_the_canonical_encoding_with_a_consistent_verdict_is_valid() {
         let check = Some(Check { http_path: Some("/health?full=1"), interval_seconds: 1 });
         let health =
-            Health { ttl_seconds: Some(10), check, is_expired: false, failure: Some(CheckFailure::Status(503)) };
+            Health { ttl_seconds: Some(10), check, failure: Some(CheckFailure::Status(503)), ..Health::default() };
         let encoded = health.encode();
         assert_eq!((validate_health(&encoded, 0), Health::decode(&encoded)), (Ok(()), health));
         let invalid_encodings = [

@@ -7,6 +7,7 @@ mod decoder;
 pub(crate) mod health;
 pub(crate) mod label;
 pub(crate) mod page;
+pub(crate) mod recovery;
 pub(crate) mod replica;
 pub(crate) mod snapshot;
 pub(crate) mod store;

@@ -10,7 +10,6 @@ use std::ops::{Deref, DerefMut};
 
 use foldhash::fast::FixedState;
 use smallvec::SmallVec;
-use xxhash_rust::xxh3::xxh3_64;
 use zroute_table::{OwnerIndex, Row};
 
 use super::change::Change;
@@ -18,7 +17,7 @@ use super::label::NodeId;
 use super::snapshot::{Epoch, Snapshot, UnsortedSnapshot};
 use super::store::Store;
 use super::version_set::{Coverage, VersionSet};
-use crate::encoding::{HashMap, HashSet, hash_pair};
+use crate::encoding::{HashMap, hash_pair};
 
 /// Entries whose rows are prefetched together.
 pub(super) const PREFETCH_BATCH_ENTRIES: usize = 64;
@@ -123,7 +122,7 @@ impl Replica {
         }
     }
 
-    fn write_row(&mut self, store: &mut Store, id: &str, row: Option<&Row<'_>>) {
+    pub(crate) fn write_row(&mut self, store: &mut Store, id: &str, row: Option<&Row<'_>>) {
         if self.account_replacement(store.table.get_row(self.index, id), row) {
             store.write_row(self.index, id, row);
         }
@@ -228,45 +227,18 @@ impl Replica {
 
     /// The merge rule: apply the entries, drop rows that the sender has seen and no longer holds, unite the sets.
     pub(crate) fn merge(&mut self, store: &mut Store, snapshot: &Snapshot, accepts_new_row: impl Fn(u64) -> bool) {
-        let had_rows = store.table.get_row_count(self.index) > 0;
         self.apply_entries(store, snapshot.iter_entries(), accepts_new_row);
-        if had_rows {
-            self.delete_rows_where(store, |row| {
-                snapshot.versions.contains(row.version) && !snapshot.held.contains(row.version)
-            });
-        }
+        self.finish_merge(store, snapshot);
+    }
+
+    /// The part of [`Self::merge`] that follows the entries.
+    pub(super) fn finish_merge(&mut self, store: &mut Store, snapshot: &Snapshot) {
+        self.delete_rows_where(store, |row| {
+            snapshot.versions.contains(row.version) && !snapshot.held.contains(row.version)
+        });
         self.versions.insert_all(&snapshot.versions);
         if snapshot.epoch.start > self.epoch.start {
             self.enter_epoch(store, snapshot.epoch);
-        }
-    }
-
-    /// Restores the owner's rows from a peer that holds versions which the owner's disk lost.
-    ///
-    /// The owner holds a tombstone for every delete from `tombstone_floor` on. Below it, a row with an unknown key
-    /// may have been deleted, so it is dropped. `held_ids` has the hashes of the ids in earlier pages.
-    pub(crate) fn recover(
-        &mut self,
-        store: &mut Store,
-        snapshot: &Snapshot,
-        mut held_ids: HashSet<u64>,
-        tombstone_floor: &mut u64,
-    ) {
-        let possible_deletes = snapshot.versions.difference(&self.versions).difference(&snapshot.held);
-        self.merge(store, snapshot, |version| version >= *tombstone_floor);
-        if !possible_deletes.is_empty() {
-            // The lost versions may include a delete of any earlier row that the peer has never seen, unless the
-            // peer holds the key.
-            let rows = snapshot.iter_entries().filter(|(_, change)| change.content.is_some());
-            held_ids.extend(rows.map(|(_, change)| xxh3_64(change.id.as_bytes())));
-            // The peer's epoch alone is too high a limit: a failed write can take effect below an epoch that followed it.
-            let doubt_end = possible_deletes.get_end().min(snapshot.epoch.start);
-            *tombstone_floor = doubt_end.max(*tombstone_floor);
-            self.delete_rows_where(store, |row| {
-                row.version < doubt_end
-                    && !snapshot.versions.contains(row.version)
-                    && !held_ids.contains(&xxh3_64(row.id.as_bytes()))
-            });
         }
     }
 

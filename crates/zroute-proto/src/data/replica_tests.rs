@@ -129,7 +129,14 @@ impl Model {
         let snapshot = self.replicas[sender].build_snapshot(&self.owner);
         if !self.owner.replica.versions.is_superset(&snapshot.versions) {
             self.owner.store.table.reserve(16, 1024).unwrap();
-            self.owner.replica.recover(&mut self.owner.store, &snapshot, HashSet::default(), &mut self.tombstone_floor);
+            let (held_ids, mut winners) = Default::default();
+            self.owner.replica.recover(
+                &mut self.owner.store,
+                &snapshot,
+                held_ids,
+                &mut self.tombstone_floor,
+                &mut winners,
+            );
             self.owner.store.table.commit();
             self.open_epoch();
         }

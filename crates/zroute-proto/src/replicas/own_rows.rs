@@ -5,6 +5,7 @@ use zroute_table::CapacityError;
 use super::ReplicaStore;
 use super::owner_state::Confirmation;
 use crate::data::change::Change;
+use crate::data::recovery::Winners;
 use crate::data::snapshot::{Epoch, Snapshot};
 use crate::data::transaction::Transaction;
 use crate::encoding::HashSet;
@@ -53,10 +54,11 @@ impl ReplicaStore {
         env: &mut Environment,
         entries: Vec<(u64, Change<'_>)>,
         tombstone_floor: u64,
+        winners: &mut Winners,
     ) {
-        self.members[env.own_index]
-            .replica
-            .apply_entries(&mut self.store, entries.into_iter(), |version| version >= tombstone_floor);
+        for entry in entries {
+            self.members[env.own_index].replica.recover_entry(&mut self.store, entry, tombstone_floor, winners);
+        }
     }
 
     /// Merges and commits the last reply of a recovery. `held_ids` has the hashes of the ids in earlier pages.
@@ -66,9 +68,16 @@ impl ReplicaStore {
         snapshot: &Snapshot,
         held_ids: HashSet<u64>,
         tombstone_floor: &mut u64,
+        winners: &mut Winners,
     ) {
-        self.members[env.own_index].replica.recover(&mut self.store, snapshot, held_ids, tombstone_floor);
+        self.members[env.own_index].replica.recover(&mut self.store, snapshot, held_ids, tombstone_floor, winners);
         self.finish_own_load(env);
+        self.commit_rows(env, env.own_index);
+    }
+
+    /// Commits `winners` under the versions from `first_version` on.
+    pub(crate) fn rewrite_own_winners(&mut self, env: &mut Environment, winners: Winners, first_version: u64) {
+        self.members[env.own_index].replica.rewrite_winners(&mut self.store, winners, first_version);
         self.commit_rows(env, env.own_index);
     }
 

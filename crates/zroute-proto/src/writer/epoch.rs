@@ -5,10 +5,10 @@ use std::time::Duration;
 use rand::RngExt;
 
 use super::plan::Growth;
-use super::recovery_pages::RecoveryTransfer;
 use super::{Context, LocalWriter, WriterEvent};
-use crate::data::change::Change;
+use crate::data::change::{Change, Content};
 use crate::data::change_set::ChangeSet;
+use crate::data::health::Health;
 use crate::data::label::NodeId;
 use crate::data::page::Transfer;
 use crate::data::replica::Replica;
@@ -84,6 +84,14 @@ impl EpochState {
     }
 }
 
+/// A row counts as written anew if `restated_versions` has the client's write, and not only a verdict on it.
+fn push_restated_change(changes: &mut ChangeSet, change: &Change<'_>, restated_versions: &VersionSet) {
+    let Some(content) = change.content else { return changes.push(change) };
+    let mut health = Health::decode(content.health);
+    health.write_version.take_if(|version| restated_versions.contains(*version));
+    changes.push(&Change { id: change.id, content: Some(Content { health: &health.encode(), ..content }) });
+}
+
 impl LocalWriter {
     /// Returns whether a peer or the previous table has held versions that the disk lacked.
     pub(crate) fn is_disk_behind(&self) -> bool {
@@ -138,9 +146,11 @@ impl LocalWriter {
             let first_sent_at = epochs.recovery_request.map_or(cx.env.now, |request| request.first_sent_at);
             let retry_at = cx.env.now + RECOVERY_TIMEOUT;
             self.epochs.recovery_request = Some(RecoveryRequest { first_sent_at, retry_at, connection: None });
-            // Rows that the peer has not seen are in doubt, and only its complete state tells which keys it holds.
+            // Rows that the peer has not seen are in doubt, as is any that a verdict rewrites. Only the peer's
+            // complete state tells which keys it holds.
             let has_rows_in_doubt = own.versions.difference(&held.versions).intersects(&(0..held.epoch).into());
-            let seen = if has_rows_in_doubt { VersionSet::default() } else { own.versions };
+            let has_health = cx.replicas.get_table().iter_rows(cx.env.own_index).any(|row| !row.health.is_empty());
+            let seen = if has_rows_in_doubt || has_health { VersionSet::default() } else { own.versions };
             self.send_recovery_query(cx, peer, seen);
         }
     }
@@ -213,7 +223,8 @@ impl LocalWriter {
         self.recovery.transfer = transfer;
         self.raise_min_routable_version(cx, snapshot);
         let held_ids = self.apply_recovery_pages(cx, snapshot);
-        cx.replicas.recover_own_rows(cx.env, snapshot, held_ids, &mut self.tombstone_floor);
+        cx.replicas.recover_own_rows(cx.env, snapshot, held_ids, &mut self.tombstone_floor, &mut self.recovery.winners);
+        self.finish_recovery(cx);
         cx.env.counters.recovered_snapshots += 1;
         tracing::warn!(entry_count = snapshot.held.count_versions(), "recovered changes that the log lacked");
     }
@@ -289,19 +300,24 @@ impl LocalWriter {
         !self.epochs.has_abandoned_versions
     }
 
+    /// Returns a version above all known ones, from which on no earlier process is likely to have assigned any.
+    pub(super) fn choose_unused_version(&self, cx: &mut Context<'_>) -> u64 {
+        let (replica, epochs) = (&cx.replicas[cx.env.own_index].replica, &self.epochs);
+        let uptime_us = (cx.env.now - cx.env.started_at).as_micros() as u64;
+        let clock = epochs.unix_time_at_start_us.saturating_add(uptime_us).min(VERSION_LIMIT / 2);
+        let known = replica.versions.get_end().max(replica.epoch.start + 1).max(epochs.min_start);
+        if clock > known { clock } else { known + cx.env.rng.random_range(EPOCH_JUMP..2 * EPOCH_JUMP) }
+    }
+
     /// Opens an epoch above every known version, and announces it. No write may be pending.
     ///
     /// The announcement does not wait for the disk, so that a node with a failed disk still serves. No write of the
     /// epoch is acknowledged before its checkpoint.
     pub(crate) fn open_epoch(&mut self, cx: &mut Context<'_>) {
         self.announce_bulk(cx);
-        self.recovery = RecoveryTransfer::default();
-        cx.replicas.finish_own_load(cx.env);
+        self.finish_recovery(cx);
+        let start = self.choose_unused_version(cx);
         let (replica, epochs) = (&cx.replicas[cx.env.own_index].replica, &mut self.epochs);
-        let uptime_us = (cx.env.now - cx.env.started_at).as_micros() as u64;
-        let clock = epochs.unix_time_at_start_us.saturating_add(uptime_us).min(VERSION_LIMIT / 2);
-        let known = replica.versions.get_end().max(replica.epoch.start + 1).max(epochs.min_start);
-        let start = if clock > known { clock } else { known + cx.env.rng.random_range(EPOCH_JUMP..2 * EPOCH_JUMP) };
         let has_rebooted = replica.epoch.start != 0 && replica.epoch.boot_id != epochs.boot_id;
         let inherited_minimum = replica.epoch.min_routable_version.max(epochs.min_routable_version);
         // Not `start`: versions below it that are recovered later may be of this boot.
@@ -337,7 +353,7 @@ impl LocalWriter {
         let change_sets: Vec<ChangeSet> = (changes.chunks(MAX_ATOMIC_CHANGES))
             .map(|chunk| {
                 let mut change_set = ChangeSet::default();
-                chunk.iter().for_each(|change| change_set.push(change));
+                chunk.iter().for_each(|change| push_restated_change(&mut change_set, change, &versions));
                 change_set
             })
             .collect();

@@ -152,8 +152,7 @@ impl LocalWriter {
         }
         // The client is alive even if the rate, a quota or the disk then refuses its write.
         self.verdicts.monitor.renew_lease(cx.env.now, id);
-        let health = self.inherit_check_result(cx, id, content);
-        let health = health.as_deref().unwrap_or(content.health);
+        let health = &self.inherit_health(cx, id, content);
         self.add_to_plan(cx, plan, &Change { id, content: Some(Content { health, ..*content }) });
     }
 

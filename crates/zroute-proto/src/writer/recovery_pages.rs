@@ -9,6 +9,7 @@ use super::{Context, LocalWriter, WriterEvent};
 use crate::data::change::Change;
 use crate::data::label::NodeId;
 use crate::data::page::{Page, Transfer};
+use crate::data::recovery::Winners;
 use crate::data::snapshot::Snapshot;
 use crate::data::version_set::VersionSet;
 use crate::encoding::HashSet;
@@ -21,6 +22,7 @@ pub(super) struct RecoveryTransfer {
     seen: VersionSet,
     /// The version and the hash of the id of each row in the loaded pages.
     loaded_rows: Vec<(u64, u64)>,
+    pub winners: Winners,
 }
 
 impl LocalWriter {
@@ -79,7 +81,7 @@ impl LocalWriter {
     fn apply_recovered_entries(&mut self, cx: &mut Context<'_>, entries: Vec<(u64, Change<'_>)>) {
         let rows = entries.iter().filter(|(_, change)| change.content.is_some());
         self.recovery.loaded_rows.extend(rows.map(|(version, change)| (*version, xxh3_64(change.id.as_bytes()))));
-        cx.replicas.apply_own_entries(cx.env, entries, self.tombstone_floor);
+        cx.replicas.apply_own_entries(cx.env, entries, self.tombstone_floor, &mut self.recovery.winners);
     }
 
     /// Applies the staged pages that precede `last`. Returns the hashes of the ids that all pages hold.
@@ -90,7 +92,17 @@ impl LocalWriter {
                 page.iter_entries().filter(|(version, _)| last.held.contains(*version)).collect(),
             );
         }
-        let loaded_rows = std::mem::take(&mut self.recovery).loaded_rows.into_iter();
+        let loaded_rows = std::mem::take(&mut self.recovery.loaded_rows).into_iter();
         loaded_rows.filter(|(version, _)| last.held.contains(*version)).map(|(_, id_hash)| id_hash).collect()
+    }
+
+    /// Ends the transfer, complete or not. No write may be pending, and an epoch must open before the next one.
+    pub(super) fn finish_recovery(&mut self, cx: &mut Context<'_>) {
+        let winners = std::mem::take(&mut self.recovery).winners;
+        cx.replicas.finish_own_load(cx.env);
+        if !winners.is_empty() {
+            let first_version = self.choose_unused_version(cx);
+            cx.replicas.rewrite_own_winners(cx.env, winners, first_version);
+        }
     }
 }

@@ -5,7 +5,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use zroute_table::State;
+use zroute_table::{Row, State};
 
 use super::monitor::{CheckUpdate, HealthMonitor, TICK_INTERVAL};
 use super::plan::Growth;
@@ -48,18 +48,30 @@ impl LocalWriter {
         (version >= min_version && content.state == State::Running as u8).then_some(content)
     }
 
-    /// Returns the health bytes to store for a client's upsert, or `None` if they are those that it has.
+    /// Returns the health bytes to store for a client's upsert.
     ///
+    /// If it repeats a write of this process, they are the row's own, so that it takes no version.
+    pub(super) fn inherit_health(&self, cx: &Context<'_>, id: &str, content: &Content<'_>) -> Vec<u8> {
+        let health = Health { failure: self.inherit_check_result(cx, id, content), ..Health::decode(content.health) };
+        let is_repeated = |latest: &Content<'_>| {
+            let stored = Health::decode(latest.health);
+            stored.write_version >= Some(self.epochs.first_epoch)
+                && health == Health { write_version: None, ..stored }
+                && *latest == Content { health: latest.health, ..*content }
+        };
+        self.find_running_content(cx, id)
+            .filter(is_repeated)
+            .map_or_else(|| health.encode(), |latest| latest.health.to_vec())
+    }
+
     /// An instance that keeps running keeps its check's result. Any other is unroutable until its first check passes.
-    pub(super) fn inherit_check_result(&self, cx: &Context<'_>, id: &str, content: &Content<'_>) -> Option<Vec<u8>> {
-        let health = Health::decode(content.health);
-        if health.check.is_none() || content.state != State::Running as u8 {
+    fn inherit_check_result(&self, cx: &Context<'_>, id: &str, content: &Content<'_>) -> Option<CheckFailure> {
+        if Health::decode(content.health).check.is_none() || content.state != State::Running as u8 {
             return None;
         }
         let is_same_instance = |latest: &Content<'_>| (latest.app, latest.address) == (content.app, content.address);
         let latest = self.find_running_content(cx, id).filter(is_same_instance);
-        let failure = latest.map_or(Some(CheckFailure::Pending), |latest| Health::decode(latest.health).failure);
-        Some(Health { failure, ..health }.encode())
+        latest.map_or(Some(CheckFailure::Pending), |latest| Health::decode(latest.health).failure)
     }
 
     /// Shows the monitor the latest content of a row, and returns its health bytes if the monitor follows it.
@@ -80,7 +92,7 @@ impl LocalWriter {
         if self.epochs.first_epoch != 0 && std::mem::replace(&mut verdicts.tracked_epoch, epoch) != epoch {
             let mut encoded = Vec::new();
             let rows = cx.replicas.get_table().iter_rows(cx.env.own_index).filter(|row| !row.health.is_empty());
-            rows.for_each(|row| Change::from(row).encode(&mut encoded));
+            rows.for_each(|row| Change::from(Row { metadata: &[], ..row }).encode(&mut encoded));
             verdicts.monitor.iter_ids().for_each(|id| Change { id, content: None }.encode(&mut encoded));
             verdicts.untracked.push_back(encoded.into());
         }
@@ -105,7 +117,7 @@ impl LocalWriter {
     ///
     /// Wherever it waits for the disk or for queued writes, their progress runs it again.
     pub(super) fn plan_verdicts(&mut self, cx: &mut Context<'_>) {
-        // A verdict would outrank the later write of its row that a recovery may bring.
+        // A recovery may be about to replace the row.
         let is_recovering = self.is_recovering(cx.env.now) || cx.replicas[cx.env.own_index].replica.is_loading;
         if self.verdicts.monitor.is_empty() || self.log.completed_count < self.log.get_checkpoint_write_count() {
             return;
@@ -136,8 +148,10 @@ impl LocalWriter {
         let (mut stops, mut recoveries) = <((ChangeSet, Growth), (ChangeSet, Growth))>::default();
         for id in &ids {
             let Some(stored) = self.track_row(cx, id) else { continue };
-            let health = self.verdicts.monitor.take_verdict(id, Health::decode(&stored)).encode();
-            let Some(content) = self.find_running_content(cx, id).filter(|_| health != stored) else { continue };
+            let verdict = self.verdicts.monitor.take_verdict(id, Health::decode(&stored));
+            let is_changed = verdict != Health::decode(&stored);
+            let Some((version, content)) = self.find_latest_content(cx, id).filter(|_| is_changed) else { continue };
+            let health = Health { write_version: verdict.write_version.or(Some(version)), ..verdict }.encode();
             let change = Change { id, content: Some(Content { health: &health, ..content }) };
             let (changes, growth) = if change.is_routable() { &mut recoveries } else { &mut stops };
             changes.push(&change);

@@ -122,11 +122,11 @@ impl<'a> Generator<'a> {
                 state: self.draw_below(4),
                 weight: self.choose(&[1, 100, u16::MAX]),
                 metadata: self.choose(&[&b""[..], b"\x01\x07release\x03v42"]),
-                // None, a current lease, and an expired lease with an HTTP check that got status 503.
+                // None, a current lease, and a verdict on version 7: an expired lease and an HTTP status of 503.
                 health: self.choose(&[
                     &b""[..],
-                    b"\0\x01\x0a\0\0\0",
-                    b"\x01\x01\x0a\x01\x01\x02/h\x01\x01\x01\x05\xf7\x03",
+                    b"\0\x01\x0a\0\0\0\0",
+                    b"\x01\x01\x0a\x01\x01\x02/h\x01\x01\x01\x05\xf7\x03\x01\x07",
                 ]),
             };
             if self.draw_is_invalid() {

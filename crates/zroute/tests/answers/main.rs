@@ -2,6 +2,7 @@
 
 mod fixture;
 mod incomplete;
+mod lost_writes;
 #[path = "../../../../tests/support/process.rs"]
 #[allow(dead_code, reason = "other test programs use the rest")]
 mod process;

@@ -116,7 +116,7 @@ impl Driver {
 
     pub(super) fn write_row(&mut self, owner: HostIndex, key: usize) -> anyhow::Result<()> {
         let mut builder = ChangeSetBuilder::default();
-        push_row(&mut builder, key, self.write_count + 1, State::Running, (owner + key) % APP_NAMES.len(), 0)?;
+        push_row(&mut builder, key, self.write_count + 1, State::Running, (owner + key) % APP_NAMES.len(), 0, None)?;
         self.submit_write(owner, Write::Changes(builder.finish()?));
         Ok(())
     }

@@ -104,7 +104,7 @@ fn run_load(driver: &mut Driver, owners: &[HostIndex], cumulative_weights: &[f64
         let owner = owners[cumulative_weights.partition_point(|&sum| sum < weight)];
         let (key, revision) = (driver.random.random_range(0..KEYS_PER_OWNER), driver.random.random_range(1..1 << 20));
         let mut builder = ChangeSetBuilder::default();
-        push_row(&mut builder, key, revision, State::Running, (owner + key) % APP_NAMES.len(), PADDING_BYTES)?;
+        push_row(&mut builder, key, revision, State::Running, (owner + key) % APP_NAMES.len(), PADDING_BYTES, None)?;
         driver.submit_write(owner, Write::Changes(builder.finish()?));
         time += Duration::from_secs_f64(-(1.0 - driver.random.random::<f64>()).ln() / f64::from(rate));
     }

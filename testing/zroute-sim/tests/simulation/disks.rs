@@ -44,6 +44,44 @@ fn empty_disk_recovers_versions_that_are_held_only_across_a_partition() -> TestR
     run_scenario(THREE_REGIONS, |simulation| recover_across_partition(simulation, DiskState::Empty))
 }
 
+/// The leases of an old disk end behind a cut, across which a stop, a delete and a new value of their rows are held.
+fn expire_leases_of_old_disk(simulation: &mut Simulation, max_page_bytes: usize) -> TestResult {
+    for host in simulation.list_hosts() {
+        simulation.get_config_mut(host).page_limits.max_page_bytes = max_page_bytes;
+        simulation.restart_agent(host, DiskState::Current)?;
+        simulation.run_until_converged()?;
+    }
+    simulation.commit_write(OWNER, ClientWrite::Leased(2..6, 20))?;
+    simulation.apply_action(Action::BackUpDisk(OWNER))?;
+    simulation.stop_instance(OWNER, 2)?;
+    simulation.commit_write(OWNER, ClientWrite::delete(3))?;
+    let lost_version = simulation.start_instance(OWNER, 4)?;
+    simulation.run_for(seconds(1.0))?;
+
+    simulation.isolate_hosts(0, &OWNER_REGION)?;
+    simulation.apply_to_hosts(&OWNER_REGION, Action::Kill)?;
+    simulation.apply_to_hosts(&OWNER_REGION, Action::DeleteTable)?;
+    let get_disk = |host| if host == OWNER { DiskState::Old } else { DiskState::Current };
+    simulation.apply_to_hosts(&OWNER_REGION, |host| Action::Start(host, get_disk(host)))?;
+    let has_verdict = |simulation: &Simulation, key| {
+        simulation.find_row(OWNER_REGION[0], OWNER, key).is_some_and(|row| row.version > lost_version)
+    };
+    simulation.wait_until(seconds(60.0), |simulation| (2..6).all(|key| has_verdict(simulation, key)))?;
+
+    simulation.heal_paths(0)?;
+    assert_eq!(simulation.get_held_keys(REMOTE_HOST, OWNER), [0, 1, 2, 4, 5]);
+    assert_eq!(simulation.find_row(OWNER_REGION[0], OWNER, 2).unwrap().state, State::Stopped);
+    assert!(simulation.is_routed_everywhere(OWNER, &[0, 1, 4]));
+    Ok(())
+}
+
+#[test]
+fn verdicts_after_an_old_disk_undo_no_lost_write() -> TestResult {
+    [1 << 20, 1].into_iter().try_for_each(|max_page_bytes| {
+        run_scenario(THREE_REGIONS, |simulation| expire_leases_of_old_disk(simulation, max_page_bytes))
+    })
+}
+
 #[test]
 fn rows_are_kept_but_unroutable_after_a_reboot_until_written_again() -> TestResult {
     for disk in [DiskState::Current, DiskState::Empty] {

@@ -1,0 +1,139 @@
+//! The rules by which an owner unites two histories of its rows, after its disk has lost a part of one.
+//!
+//! The later write of a client wins. A verdict gives a row a new version, but is only as late as the write that it
+//! repeats. Where such a row loses to a lower version, the winner takes a new one, since no version may go back.
+
+use xxhash_rust::xxh3::xxh3_64;
+use zroute_table::{Row, State};
+
+use super::change::{Change, ChangeIter, Content};
+use super::health::Health;
+use super::replica::Replica;
+use super::snapshot::Snapshot;
+use super::store::Store;
+use crate::encoding::HashSet;
+
+/// Returns the version of the client's write that the change with `version` is or repeats.
+pub(crate) fn get_write_version(version: u64, change: &Change<'_>) -> u64 {
+    let content = change.content.filter(|content| !content.health.is_empty());
+    content.and_then(|content| Health::decode(content.health).write_version).unwrap_or(version)
+}
+
+fn get_row_write_version(row: &Row<'_>) -> u64 {
+    get_write_version(row.version, &Change::from(*row))
+}
+
+/// Encoded rows that have won over a higher version of their key, and wait for [`Replica::rewrite_winners`].
+#[derive(Debug, Default)]
+pub(crate) struct Winners(Vec<u8>);
+
+impl Winners {
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    fn push(&mut self, change: &Change<'_>, write_version: u64) {
+        let Some(content) = change.content else { return };
+        let health = Health { write_version: Some(write_version), ..Health::decode(content.health) }.encode();
+        Change { id: change.id, content: Some(Content { health: &health, ..content }) }.encode(&mut self.0);
+    }
+}
+
+impl Replica {
+    /// Applies an entry of the other history, without recording its version.
+    ///
+    /// The owner holds a tombstone for every delete from `tombstone_floor` on. Below it, a row with an unknown key
+    /// may have been deleted, so it is dropped.
+    pub(crate) fn recover_entry(
+        &mut self,
+        store: &mut Store,
+        (version, change): (u64, Change<'_>),
+        tombstone_floor: u64,
+        winners: &mut Winners,
+    ) {
+        if self.versions.contains(version) {
+            return;
+        }
+        let write_version = get_write_version(version, &change);
+        if let Some(row) = store.table.get_row(self.index, change.id) {
+            let row_write_version = get_row_write_version(&row);
+            if row_write_version > write_version && row.version < version {
+                return winners.push(&row.into(), row_write_version);
+            } else if row_write_version < write_version && row.version > version {
+                match change.content {
+                    Some(_) => return winners.push(&change, write_version),
+                    None => self.write_row(store, change.id, None),
+                }
+            }
+        } else if change.content.is_some()
+            && (write_version < tombstone_floor
+                || self.versions.contains(write_version)
+                || self.tombstones.get(change.id).is_some_and(|&deleted| deleted > write_version))
+        {
+            return;
+        }
+        self.apply_change(store, version, change);
+    }
+
+    /// Restores the owner's rows from a peer that holds versions which the owner's disk lost.
+    ///
+    /// `held_ids` has the hashes of the ids in earlier pages. With them, `snapshot` must name every key that the peer
+    /// holds, if any row here has a lease or a check.
+    pub(crate) fn recover(
+        &mut self,
+        store: &mut Store,
+        snapshot: &Snapshot,
+        mut held_ids: HashSet<u64>,
+        tombstone_floor: &mut u64,
+        winners: &mut Winners,
+    ) {
+        let possible_deletes = snapshot.versions.difference(&self.versions).difference(&snapshot.held);
+        snapshot.iter_entries().for_each(|entry| self.recover_entry(store, entry, *tombstone_floor, winners));
+        self.finish_merge(store, snapshot);
+        if !possible_deletes.is_empty() {
+            // The lost versions may include a delete of any earlier row that the peer has never seen, unless the
+            // peer holds the key.
+            let rows = snapshot.iter_entries().filter(|(_, change)| change.content.is_some());
+            held_ids.extend(rows.map(|(_, change)| xxh3_64(change.id.as_bytes())));
+            // The peer's epoch alone is too high a limit: a failed write can take effect below an epoch that followed it.
+            let doubt_end = possible_deletes.get_end().min(snapshot.epoch.start);
+            *tombstone_floor = doubt_end.max(*tombstone_floor);
+            self.delete_rows_where(store, |row| {
+                let write_version = get_row_write_version(row);
+                (write_version < doubt_end || snapshot.versions.contains(write_version))
+                    && !snapshot.versions.contains(row.version)
+                    && !snapshot.held.contains(write_version)
+                    && !held_ids.contains(&xxh3_64(row.id.as_bytes()))
+            });
+        }
+    }
+
+    /// Gives `winners` the versions from `first_version` on, which no history may have. The next epoch must lie above them.
+    ///
+    /// They are part of the state with which that epoch opens, so no node enters it with the rows that have lost.
+    pub(crate) fn rewrite_winners(&mut self, store: &mut Store, winners: Winners, first_version: u64) {
+        for (version, mut change) in (first_version..).zip(ChangeIter(&winners.0)) {
+            let (write_version, row) =
+                (get_write_version(version, &change), store.table.get_row(self.index, change.id));
+            if row.is_none_or(|row| get_row_write_version(&row) > write_version) {
+                continue;
+            }
+            // The new version would route an instance that has ended with the host's reboot.
+            if let Some(content) = change.content.as_mut().filter(|_| write_version < self.epoch.min_routable_version)
+                && content.state == State::Running as u8
+            {
+                content.state = State::Stopped as u8;
+            }
+            // A delete needs no space.
+            if store.table.reserve(1, change.count_bytes()).is_err() {
+                change.content = None;
+            }
+            self.apply_change(store, version, change);
+            self.versions.insert(version..version + 1);
+        }
+    }
+}
+
+#[cfg(test)]
+#[path = "recovery_tests.rs"]
+mod tests;

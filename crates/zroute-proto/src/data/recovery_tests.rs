@@ -1,0 +1,113 @@
+//! Property tests of the union of two histories with verdicts, against a plain map of the clients' writes.
+
+use std::collections::BTreeMap;
+
+use proptest::prelude::*;
+use zroute_table::Writer;
+
+use super::*;
+use crate::data::label::NodeId;
+use crate::data::snapshot::Epoch;
+use crate::data::version_set::VersionSet;
+
+const KEYS: [&str; 3] = ["a", "b", "c"];
+
+#[derive(Clone, Copy, Debug)]
+enum Operation {
+    Write,
+    Delete,
+    Verdict,
+}
+
+type Step = (usize, Operation);
+/// Each key's weight, which is the version of the client's write.
+type Weights = BTreeMap<String, u16>;
+
+struct Owner {
+    replica: Replica,
+    store: Store,
+}
+
+impl Owner {
+    fn new() -> Self {
+        let mut table = Writer::create_anonymous().unwrap();
+        let region = table.add_region("nrt").unwrap();
+        let index = table.add_owner("owner", region).unwrap();
+        table.reserve(100, 10_000).unwrap();
+        Self { replica: Replica::new(NodeId(1), index), store: Store::new(table) }
+    }
+
+    /// Runs `steps` in the epoch `start`, and records the clients' writes in `expected`.
+    fn run_epoch(&mut self, start: u64, steps: &[Step], expected: &mut Weights) {
+        self.replica.enter_epoch(&mut self.store, Epoch { start, ..Epoch::default() });
+        for &(key, operation) in steps {
+            let (id, version) = (KEYS[key], self.replica.get_watermark());
+            let row = self.store.table.get_row(self.replica.index, id);
+            let (weight, write_version) = match (operation, row) {
+                (Operation::Write, _) => (Some(version as u16), None),
+                (Operation::Delete, _) => (None, None),
+                (Operation::Verdict, Some(row)) => (Some(row.weight), Some(get_row_write_version(&row))),
+                (Operation::Verdict, None) => continue,
+            };
+            if write_version.is_none() {
+                expected.remove(id);
+                expected.extend(weight.map(|weight| (id.to_owned(), weight)));
+            }
+            let health = &Health { ttl_seconds: Some(1), write_version, ..Health::default() }.encode();
+            let address = ([10, 0, 0, 1], 80).into();
+            let content = weight.map(|weight| Content { app: "app", address, state: 1, weight, metadata: &[], health });
+            self.replica.apply_change(&mut self.store, version, Change { id, content });
+            self.replica.versions.insert(version..version + 1);
+        }
+    }
+
+    fn iter_rows(&self) -> impl Iterator<Item = Row<'_>> {
+        self.store.table.iter_rows(self.replica.index)
+    }
+
+    /// Recovers from `peer`, checks that no version goes back on either side, and returns the rows.
+    fn recover_from(&mut self, peer: &Self) -> Weights {
+        let previous =
+            Vec::from_iter(self.iter_rows().chain(peer.iter_rows()).map(|row| (row.id.to_owned(), row.version)));
+        let snapshot = peer.replica.build_snapshot(&peer.store, &VersionSet::default(), peer.replica.get_watermark());
+        let mut winners = Winners::default();
+        self.replica.recover(&mut self.store, &snapshot, HashSet::default(), &mut 0, &mut winners);
+        self.replica.rewrite_winners(&mut self.store, winners, 4000);
+        for (id, version) in previous {
+            assert!(self.store.table.get_row(self.replica.index, &id).is_none_or(|row| row.version >= version));
+        }
+        self.iter_rows().map(|row| (row.id.to_owned(), row.weight)).collect()
+    }
+}
+
+/// Returns the history that the disk has lost, the one that followed from the old disk, and the expected rows.
+fn build_histories([shared_steps, lost_steps, later_steps]: &[Vec<Step>; 3]) -> (Owner, Owner, Weights) {
+    let (mut lost, mut later, mut expected) = (Owner::new(), Owner::new(), Weights::new());
+    later.run_epoch(1000, shared_steps, &mut Weights::new());
+    lost.run_epoch(1000, shared_steps, &mut expected);
+    lost.run_epoch(2000, lost_steps, &mut expected);
+    later.run_epoch(3000, later_steps, &mut expected);
+    (lost, later, expected)
+}
+
+fn generate_steps() -> impl Strategy<Value = [Vec<Step>; 3]> {
+    let operation = prop::sample::select(&[Operation::Write, Operation::Delete, Operation::Verdict][..]);
+    prop::array::uniform3(prop::collection::vec((0..KEYS.len(), operation), 0..8))
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(4000))]
+
+    #[test]
+    fn last_write_of_a_client_wins_over_any_verdict(steps in generate_steps()) {
+        let (lost, mut later, expected) = build_histories(&steps);
+        prop_assert_eq!(later.recover_from(&lost), expected);
+    }
+
+    /// After a second disk loss, rows in doubt may be dropped.
+    #[test]
+    fn recovered_verdict_restores_no_superseded_row(steps in generate_steps()) {
+        let (mut lost, later, expected) = build_histories(&steps);
+        prop_assert!(lost.recover_from(&later).iter().all(|(id, weight)| expected.get(id) == Some(weight)));
+    }
+}
