@@ -69,13 +69,13 @@ is stored. Neither was measured alone.
 | Replicas while transactions of 5 MB flood | 17 to 78 |
 | Replicas while transactions of 57 MB flood | 103 and 175 |
 | The owner of those transactions | 235 |
-| An owner of 220,000 rows that restarts | 766 |
+| An owner of 220,000 rows that restarts; 22 to 54 since [log-streaming.md](log-streaming.md) | 766 |
 
 ## Open
 
-The last three rows are above the target of 128 MiB.
+Two rows remain above the target of 128 MiB.
 
 - A flooded transaction is held compressed and decompressed until all of it is valid.
-- The log's replay and checkpoint are still whole copies of the owner's rows, as is a dead owner's lost state.
+- A dead owner's lost state is still a whole copy of its rows.
 - A first merge gains on its owner by one page per round trip, so across 200 ms it ends only if the owner writes less than
   10 MB/s.

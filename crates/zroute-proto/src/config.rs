@@ -243,6 +243,9 @@ pub enum StartError {
     /// The log was written by another node.
     #[error("the log belongs to node {0:?}")]
     ForeignLog(String),
+    /// The log cannot be read a second time.
+    #[error(transparent)]
+    Log(#[from] crate::log::LogError),
     /// The log's rows do not fit in the table.
     #[error("cannot store the log's rows: {0}")]
     Capacity(#[from] zroute_table::CapacityError),

@@ -3,9 +3,13 @@
 use std::time::Duration;
 
 use rand::RngExt;
+use zroute_proto::log::LogContent;
 use zroute_proto::{Contacts, DiskError};
 
 use crate::{Random, Time};
+
+/// The time of a write without an fsync.
+const BUFFERED_WRITE_TIME: Duration = Duration::from_micros(20);
 
 /// How a disk treats writes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -46,7 +50,8 @@ pub(crate) struct Files {
 
 struct PendingWrite {
     replace: bool,
-    bytes: Vec<u8>,
+    /// `None` for a page that does not complete its file.
+    bytes: Option<Vec<u8>>,
     completion_time: Time,
 }
 
@@ -57,6 +62,8 @@ pub(crate) struct Disk {
     backup: Files,
     backup_time: Time,
     pending_write: Option<PendingWrite>,
+    /// The file that will replace the log.
+    staged_bytes: Vec<u8>,
     last_appended_bytes: Vec<u8>,
 }
 
@@ -69,13 +76,25 @@ impl Disk {
             backup: Files::default(),
             backup_time: Time::ZERO,
             pending_write: None,
+            staged_bytes: Vec::new(),
             last_appended_bytes: Vec::new(),
         }
     }
 
-    pub(crate) fn start_write(&mut self, now: Time, replace: bool, bytes: Vec<u8>) {
+    pub(crate) fn start_write(&mut self, now: Time, replace: bool, content: LogContent) {
         assert!(self.pending_write.is_none(), "the node started a log write while another was pending");
-        let completion_time = now + Duration::from_micros(self.random.random_range(200..5000));
+        if content.starts_file() || !replace {
+            self.staged_bytes.clear();
+        }
+        let is_complete = content.is_complete();
+        self.staged_bytes.extend(content.encode());
+        let bytes = is_complete.then(|| std::mem::take(&mut self.staged_bytes));
+        let completion_time = now
+            + if is_complete {
+                Duration::from_micros(self.random.random_range(200..5000))
+            } else {
+                BUFFERED_WRITE_TIME
+            };
         self.pending_write = Some(PendingWrite { replace, bytes, completion_time });
     }
 
@@ -102,7 +121,9 @@ impl Disk {
             DiskMode::Full => "No space left on device",
             DiskMode::Discarding => return Some(Ok(())),
             DiskMode::Healthy | DiskMode::Stalled => {
-                self.store_bytes(write.replace, write.bytes);
+                if let Some(bytes) = write.bytes {
+                    self.store_bytes(write.replace, bytes);
+                }
                 return Some(Ok(()));
             }
         };
@@ -147,16 +168,17 @@ impl Disk {
     }
 
     /// Stores all or nothing of `write`. If `is_torn`, an append stores a prefix, which zeros may follow.
-    fn interrupt_write(&mut self, mut write: PendingWrite, is_torn: bool) {
+    fn interrupt_write(&mut self, write: PendingWrite, is_torn: bool) {
+        let Some(mut bytes) = write.bytes else { return };
         if is_torn && !write.replace {
-            let length = write.bytes.len();
-            write.bytes.truncate(self.random.random_range(0..=length));
+            let length = bytes.len();
+            bytes.truncate(self.random.random_range(0..=length));
             if self.random.random() {
-                write.bytes.resize(length, 0);
+                bytes.resize(length, 0);
             }
-            self.store_bytes(false, write.bytes);
+            self.store_bytes(false, bytes);
         } else if self.random.random() {
-            self.store_bytes(write.replace, write.bytes);
+            self.store_bytes(write.replace, bytes);
         }
     }
 

@@ -210,7 +210,7 @@ impl Host {
         }
         while let Some(event) = node.poll_event() {
             match event {
-                Event::WriteLog { replace, content } => self.disk.start_write(now, replace, content.encode()),
+                Event::WriteLog { replace, content } => self.disk.start_write(now, replace, content),
                 Event::SaveContacts(contacts) => self.disk.save_contacts(contacts),
                 event => {
                     process.is_ready |= matches!(event, Event::Ready);

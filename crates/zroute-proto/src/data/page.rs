@@ -83,10 +83,10 @@ impl PageReply {
 }
 
 /// A row or a tombstone that a page may hold.
-struct EntryKey<'a> {
-    version: u64,
-    id: &'a str,
-    byte_count: usize,
+pub(crate) struct EntryKey<'a> {
+    pub version: u64,
+    pub id: &'a str,
+    pub byte_count: usize,
 }
 
 impl Replica {
@@ -95,6 +95,15 @@ impl Replica {
         let Some((keys, end)) = self.select_page_keys(store, skipped, max_bytes.min(MAX_PAGE_BYTES)) else {
             return PageReply::Last(Box::new(self.build_snapshot(store, skipped, self.get_watermark())));
         };
+        PageReply::Page(Box::new(Page {
+            snapshot: self.copy_page(store, &keys),
+            covered: self.versions.difference(skipped).difference(&(end..VERSION_LIMIT).into()),
+            owner_usage: Usage { row_count: store.table.get_row_count(self.index), byte_count: self.row_bytes },
+        }))
+    }
+
+    /// Returns a snapshot that holds and sends the entries of `keys`, which must ascend by version.
+    pub(crate) fn copy_page(&self, store: &Store, keys: &[EntryKey<'_>]) -> Snapshot {
         let (mut entries, mut checksum) = (Vec::new(), 0u32);
         for batch in keys.chunks(PREFETCH_BATCH_ENTRIES) {
             store.table.prefetch_rows(batch.iter().map(|key| (self.index, key.id)));
@@ -108,11 +117,23 @@ impl Replica {
         }
         let sent: VersionSet = keys.iter().map(|key| key.version).collect();
         let (owner, epoch, versions, held) = (self.owner, self.epoch, self.versions.clone(), sent.clone());
-        PageReply::Page(Box::new(Page {
-            snapshot: Snapshot { owner, epoch, versions, held, sent, entries: entries.into(), checksum },
-            covered: self.versions.difference(skipped).difference(&(end..VERSION_LIMIT).into()),
-            owner_usage: Usage { row_count: store.table.get_row_count(self.index), byte_count: self.row_bytes },
-        }))
+        Snapshot { owner, epoch, versions, held, sent, entries: entries.into(), checksum }
+    }
+
+    /// Iterates over the rows, and the tombstones from `min_tombstone_version` on.
+    pub(crate) fn iter_entry_keys<'a>(
+        &'a self,
+        store: &'a Store,
+        min_tombstone_version: u64,
+    ) -> impl Iterator<Item = EntryKey<'a>> {
+        let create_key = |version, change: Change<'a>| EntryKey {
+            version,
+            id: change.id,
+            byte_count: change.count_bytes() + ENTRY_OVERHEAD_BYTES,
+        };
+        let rows = store.table.iter_rows(self.index).map(move |row| create_key(row.version, row.into()));
+        let tombstones = self.tombstones.iter().filter(move |(_, version)| **version >= min_tombstone_version);
+        rows.chain(tombstones.map(move |(id, version)| create_key(*version, Change { id, content: None })))
     }
 
     /// Returns the entries that fit in `max_bytes` and the version of the next one, or `None` if all fit.
@@ -126,15 +147,7 @@ impl Replica {
         if self.tombstones.is_empty() && self.row_bytes + row_count * ENTRY_OVERHEAD_BYTES <= max_bytes {
             return None;
         }
-        let create_key = |version, change: Change<'a>| EntryKey {
-            version,
-            id: change.id,
-            byte_count: change.count_bytes() + ENTRY_OVERHEAD_BYTES,
-        };
-        let rows = store.table.iter_rows(self.index).map(|row| create_key(row.version, row.into()));
-        let watermark = self.get_watermark();
-        let tombstones = self.tombstones.iter().filter(|(_, version)| **version >= watermark);
-        let keys = rows.chain(tombstones.map(|(id, version)| create_key(*version, Change { id, content: None })));
+        let keys = self.iter_entry_keys(store, self.get_watermark());
         let mut keys: Vec<_> = keys.filter(|key| !skipped.contains(key.version)).collect();
         let max_count = max_bytes / ENTRY_OVERHEAD_BYTES + 2;
         if keys.len() > max_count {

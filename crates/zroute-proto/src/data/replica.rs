@@ -14,7 +14,7 @@ use zroute_table::{OwnerIndex, Row};
 
 use super::change::Change;
 use super::label::NodeId;
-use super::snapshot::{Epoch, Snapshot, UnsortedSnapshot};
+use super::snapshot::{Epoch, Snapshot};
 use super::store::Store;
 use super::version_set::{Coverage, VersionSet};
 use crate::encoding::{HashMap, hash_pair};
@@ -156,34 +156,11 @@ impl Replica {
 
     /// Builds a snapshot for a receiver that has seen `seen`, with the tombstones from `min_tombstone_version` on.
     pub(crate) fn build_snapshot(&self, store: &Store, seen: &VersionSet, min_tombstone_version: u64) -> Snapshot {
-        self.copy_entries(store, seen, min_tombstone_version).sort()
-    }
-
-    /// The part of [`Self::build_snapshot`] that reads the table.
-    pub(crate) fn copy_entries(
-        &self,
-        store: &Store,
-        seen: &VersionSet,
-        min_tombstone_version: u64,
-    ) -> UnsortedSnapshot {
-        let rows = store.table.iter_rows(self.index).map(|row| (row.version, row.checksum, Change::from(row)));
-        let tombstones =
-            self.tombstones.iter().filter(|(_, version)| **version >= min_tombstone_version).map(|(id, &version)| {
-                let change = Change { id, content: None };
-                (version, change.compute_checksum(self.owner, version), change)
-            });
-        let (mut held, mut sent, mut entries, mut checksum) = (Vec::new(), Vec::new(), Vec::new(), 0u32);
-        for (version, entry_checksum, change) in rows.chain(tombstones) {
-            held.push(version);
-            if !seen.contains(version) {
-                let start = entries.len();
-                change.encode(&mut entries);
-                sent.push((version, start..entries.len()));
-                checksum = checksum.wrapping_add(entry_checksum);
-            }
-        }
-        let (owner, epoch, versions) = (self.owner, self.epoch, self.versions.clone());
-        UnsortedSnapshot { owner, epoch, versions, held, sent, entries, checksum }
+        let mut keys = Vec::from_iter(self.iter_entry_keys(store, min_tombstone_version));
+        keys.sort_unstable_by_key(|key| key.version);
+        let held = keys.iter().map(|key| key.version).collect();
+        keys.retain(|key| !seen.contains(key.version));
+        Snapshot { held, ..self.copy_page(store, &keys) }
     }
 
     /// Returns whether every entry that `snapshot` omits has been seen here, or `received` in earlier pages.

@@ -43,31 +43,6 @@ pub struct Snapshot {
     pub checksum: u32,
 }
 
-/// The fields of a [`Snapshot`] with the entries in the table's order. Sorting them needs no access to the node.
-#[derive(Debug)]
-pub(crate) struct UnsortedSnapshot {
-    pub owner: NodeId,
-    pub epoch: Epoch,
-    pub versions: VersionSet,
-    pub held: Vec<u64>,
-    /// Each entry's version and its position in `entries`.
-    pub sent: Vec<(u64, Range<usize>)>,
-    pub entries: Vec<u8>,
-    pub checksum: u32,
-}
-
-impl UnsortedSnapshot {
-    pub(crate) fn sort(self) -> Snapshot {
-        let Self { owner, epoch, versions, mut held, mut sent, entries, checksum } = self;
-        held.sort_unstable();
-        sent.sort_unstable_by_key(|(version, _)| *version);
-        let mut sorted = Vec::with_capacity(entries.len());
-        sent.iter().for_each(|(_, range)| sorted.extend_from_slice(&entries[range.clone()]));
-        let (held, sent) = (held.into_iter().collect(), sent.into_iter().map(|(version, _)| version).collect());
-        Snapshot { owner, epoch, versions, held, sent, entries: sorted.into(), checksum }
-    }
-}
-
 impl Snapshot {
     pub(crate) fn get_coverage(&self) -> Coverage {
         Coverage { epoch: self.epoch.start, versions: self.versions.clone() }

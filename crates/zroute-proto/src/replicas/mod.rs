@@ -30,7 +30,7 @@ pub(crate) use self::owner_state::{Confirmation, OwnerState};
 pub(crate) use self::replies::{MERGED_SLICE_ENTRIES, MergeOutcome};
 pub(crate) use self::saved_state::SavedState;
 pub use self::saved_state::can_resume_table;
-pub(crate) use self::saved_state::{RESTORED_SEQUENCE, RestoredMember, ShownRows};
+pub(crate) use self::saved_state::{RESTORED_SEQUENCE, RestoredMember};
 use self::transfers::Transfers;
 pub use self::visibility::UnroutableReason;
 use crate::config::Config;

@@ -4,38 +4,45 @@ use zroute_table::CapacityError;
 
 use super::ReplicaStore;
 use super::owner_state::Confirmation;
+use crate::config::StartError;
 use crate::data::change::Change;
 use crate::data::recovery::Winners;
+use crate::data::replica::Replica;
 use crate::data::snapshot::{Epoch, Snapshot};
-use crate::data::transaction::Transaction;
 use crate::encoding::HashSet;
 use crate::environment::Environment;
-use crate::wire::DrainState;
+use crate::log::Replay;
 
 /// When the version set has more ranges than the first number, the oldest gaps are closed to leave the second.
 /// Rows that were lost in such a gap can no longer be recovered.
 const RANGE_COUNT_BOUNDS: (usize, usize) = (48, 24);
 
 impl ReplicaStore {
-    /// Stores the log's checkpoint and the transactions after it.
+    /// Stores the log's rows in `epoch`. They replace the table's, or are united with them if those are `shown`.
+    ///
+    /// Returns the tombstone floor, and the rows that need a new version.
     pub(crate) fn replay_log(
         &mut self,
         env: &mut Environment,
-        snapshot: &Snapshot,
-        drain: DrainState,
-        transactions: Vec<Transaction>,
-    ) -> Result<(), CapacityError> {
-        self.reserve_for_merge(env.own_index, snapshot)?;
-        let member = &mut self.members[env.own_index];
-        member.replica.merge(&mut self.store, snapshot, |_| true);
-        member.drain = drain;
-        for Transaction { header, changes } in transactions {
-            self.store.table.reserve(header.change_count as usize, changes.len())?;
-            self.apply_changes(env, env.own_index, header.get_versions(), &changes);
-            self.store.table.commit();
+        replay: Replay,
+        shown: Option<Replica>,
+        epoch: Epoch,
+    ) -> Result<(u64, Winners), StartError> {
+        let (index, member) = (env.own_index, &mut self.members[env.own_index]);
+        match shown {
+            Some(shown) => member.replica = shown,
+            None => self
+                .store
+                .table
+                .iter_rows(index)
+                .for_each(|row| _ = member.replica.account_replacement(None, Some(&row))),
         }
-        self.store.table.commit();
-        Ok(())
+        member.drain = replay.checkpoint.as_ref().map_or(member.drain, |checkpoint| checkpoint.drain);
+        self.store.table.set_min_routable_version(index, epoch.min_routable_version);
+        let result = replay.restore_rows(&mut member.replica, &mut self.store)?;
+        member.replica.epoch = epoch;
+        self.saved_state.mark_changed(index);
+        Ok(result)
     }
 
     pub(crate) fn reserve_rows(&mut self, row_count: usize, byte_count: usize) -> Result<(), CapacityError> {

@@ -1,17 +1,15 @@
-//! Group commit, compaction and replay of the log, and the flooding of what it has made durable.
+//! Group commit and compaction of the log, and the flooding of what it has made durable.
 
 use std::time::Duration;
 
 use bytes::Bytes;
 
 use super::{Context, LocalWriter, WriterEvent};
-use crate::config::StartError;
 use crate::data::transaction::Transaction;
 use crate::data::version_set::{Coverage, VersionSet};
 use crate::event::{DiskError, Event, WriteError};
 use crate::limits::{MAX_LIVE_ITEM_BYTES, OWNER_LIVE_RATE};
-use crate::log::{Checkpoint, LogContent, Replay};
-use crate::replicas::ShownRows;
+use crate::log::{CheckpointWriter, LogContent};
 use crate::state::Class;
 use crate::timers::{Time, Timer, millis};
 use crate::wire::{DrainState, Notice};
@@ -39,6 +37,8 @@ struct LogWrite {
     transactions: Vec<LoggedTransaction>,
     /// The drain state in the checkpoint, if the write has one.
     drain: Option<DrainState>,
+    /// The rest of the checkpoint, and the epoch that it is of.
+    pages: Option<(CheckpointWriter, u64)>,
 }
 
 #[derive(Debug, Default)]
@@ -66,6 +66,11 @@ impl LogState {
         self.queued.push(LoggedTransaction { encoded, transaction, is_urgent });
     }
 
+    /// Returns whether a checkpoint has yet to copy some rows, which therefore must not change within their epoch.
+    pub(super) fn is_copying_rows(&self) -> bool {
+        self.in_flight.as_ref().is_some_and(|write| write.pages.is_some())
+    }
+
     pub(super) fn count_pending_bytes(&self) -> usize {
         self.pending_bytes
     }
@@ -81,27 +86,6 @@ impl LogState {
 }
 
 impl LocalWriter {
-    /// Restores the rows of `replay`, and then any that only the previous process's table has.
-    pub(crate) fn restore_rows(
-        &mut self,
-        cx: &mut Context<'_>,
-        replay: Replay,
-        shown: Option<ShownRows<'_>>,
-    ) -> Result<(), StartError> {
-        if let Some(Checkpoint { node, snapshot, tombstone_floor, drain }) = replay.checkpoint {
-            if node != cx.env.config.node {
-                return Err(StartError::ForeignLog(node));
-            }
-            self.tombstone_floor = tombstone_floor;
-            cx.replicas.replay_log(cx.env, &snapshot, drain, replay.transactions)?;
-            cx.env.events.clear();
-        }
-        if let Some((replica, store)) = shown {
-            self.recover_from_table(cx, replica, store);
-        }
-        Ok(())
-    }
-
     /// Hands everything that is queued to the driver as one write, unless one is outstanding.
     pub(super) fn start_log_write(&mut self, cx: &mut Context<'_>) {
         let (member, log) = (&cx.replicas[cx.env.own_index], &mut self.log);
@@ -121,19 +105,33 @@ impl LocalWriter {
         if self.waiters.is_empty() && cx.env.now < log.retry_at {
             return cx.env.timers.schedule(Timer::Owner, log.retry_at);
         }
-        let (mut checkpoint, drain) = (None, log.planned_drain.max(member.drain));
+        let drain = replace.then(|| log.planned_drain.max(member.drain));
         if replace {
-            let snapshot = member.replica.copy_entries(cx.replicas.get_store(), &VersionSet::default(), 0);
-            let (node, tombstone_floor) = (cx.env.config.node.clone(), self.tombstone_floor);
-            checkpoint = Some(Box::new(Checkpoint { node, snapshot, tombstone_floor, drain }));
             (log.needs_checkpoint, log.appended_bytes) = (false, 0);
         }
         let transactions = std::mem::take(&mut log.queued);
         log.appended_bytes += transactions.iter().map(|logged| logged.transaction.changes.len()).sum::<usize>();
-        let content =
-            LogContent { checkpoint, transactions: transactions.iter().map(|logged| logged.encoded.clone()).collect() };
-        log.in_flight = Some(LogWrite { transactions, drain: replace.then_some(drain) });
-        cx.env.events.push_back(Event::WriteLog { replace, content });
+        self.continue_log_write(cx, LogWrite { transactions, drain, pages: None });
+    }
+
+    /// Hands the driver all of `write`, or the next page of its checkpoint. A new epoch restarts the checkpoint.
+    fn continue_log_write(&mut self, cx: &mut Context<'_>, mut write: LogWrite) {
+        let (replica, store, config) =
+            (&cx.replicas[cx.env.own_index].replica, cx.replicas.get_store(), &cx.env.config);
+        let transactions = write.transactions.iter().map(|logged| logged.encoded.clone());
+        let content = if let Some(drain) = write.drain {
+            let mut pages = match write.pages.take() {
+                Some((pages, epoch)) if epoch == replica.epoch.start => pages,
+                _ => CheckpointWriter::new(replica, store, &config.node, self.tombstone_floor, drain),
+            };
+            let content = pages.take_page(replica, store, config.page_limits.max_page_bytes, transactions);
+            write.pages = (!content.is_complete()).then_some((pages, replica.epoch.start));
+            content
+        } else {
+            LogContent::from_transactions(transactions.collect())
+        };
+        cx.env.events.push_back(Event::WriteLog { replace: write.drain.is_some(), content });
+        self.log.in_flight = Some(write);
     }
 
     /// Returns whether a log write has succeeded since the start. The first one is a checkpoint.
@@ -147,6 +145,9 @@ impl LocalWriter {
         cx.env.timers.schedule(Timer::Owner, cx.env.now);
         if let Err(error) = result {
             return self.fail_uncommitted_writes(cx, &error);
+        }
+        if write.pages.is_some() {
+            return self.continue_log_write(cx, write);
         }
         self.log.completed_count += 1;
         if let Some(drain) = write.drain.filter(|drain| *drain > cx.replicas[cx.env.own_index].drain) {

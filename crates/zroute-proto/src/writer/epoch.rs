@@ -11,9 +11,7 @@ use crate::data::change_set::ChangeSet;
 use crate::data::health::Health;
 use crate::data::label::NodeId;
 use crate::data::page::Transfer;
-use crate::data::replica::Replica;
 use crate::data::snapshot::{Epoch, Snapshot};
-use crate::data::store::Store;
 use crate::data::version_set::{Coverage, VersionSet};
 use crate::limits::{MAX_ATOMIC_CHANGES, SEQUENCE_LIMIT, VERSION_LIMIT};
 use crate::network::ConnectionId;
@@ -65,7 +63,7 @@ pub(super) struct EpochState {
     /// No write is planned until all planned ones are applied.
     pub must_drain_writes: bool,
     /// A peer has held versions that the disk lacks.
-    is_disk_behind: bool,
+    pub is_disk_behind: bool,
     /// Until this time another process with this node's name may be alive.
     duplicate_wait_end: Time,
     /// A failed log write has left a gap in this epoch, so no write is planned until the next one.
@@ -75,6 +73,15 @@ pub(super) struct EpochState {
 impl EpochState {
     pub(super) fn new(boot_id: u64, unix_time_at_start_us: u64) -> Self {
         Self { boot_id, unix_time_at_start_us, ..Self::default() }
+    }
+
+    /// Keeps those `versions` of a history in `epoch` unroutable that were written before the host's last reboot.
+    ///
+    /// Returns the least routable version.
+    pub(super) fn exclude_earlier_boot(&mut self, epoch: Epoch, versions: &VersionSet) -> u64 {
+        let minimum = if epoch.boot_id == self.boot_id { epoch.min_routable_version } else { versions.get_end() };
+        self.min_routable_version = self.min_routable_version.max(minimum);
+        self.min_routable_version
     }
 
     /// Ends the current epoch, whose uncommitted versions below `end` must never be assigned again.
@@ -199,14 +206,6 @@ impl LocalWriter {
         }
     }
 
-    /// Recovers what the previous process has shown in `store` and the log lacks.
-    pub(super) fn recover_from_table(&mut self, cx: &mut Context<'_>, shown: &Replica, store: &Store) {
-        if !cx.replicas[cx.env.own_index].replica.get_coverage().includes(&shown.get_coverage()) {
-            self.epochs.is_disk_behind |= !cx.replicas[cx.env.own_index].replica.versions.is_superset(&shown.versions);
-            self.recover_rows(cx, &shown.build_snapshot(store, &VersionSet::default(), 0));
-        }
-    }
-
     fn recover_rows(&mut self, cx: &mut Context<'_>, snapshot: &Snapshot) {
         let mut transfer = std::mem::take(&mut self.recovery.transfer);
         if !transfer.is_continued_by(snapshot) {
@@ -232,14 +231,9 @@ impl LocalWriter {
     /// Keeps rows of an earlier boot, which `snapshot` is about to restore, from being routable even for a moment.
     pub(super) fn raise_min_routable_version(&mut self, cx: &mut Context<'_>, snapshot: &Snapshot) {
         let (replica, epochs) = (&cx.replicas[cx.env.own_index].replica, &mut self.epochs);
-        let is_other_boot = snapshot.epoch.boot_id != epochs.boot_id;
-        let peer_minimum =
-            if is_other_boot { snapshot.versions.get_end() } else { snapshot.epoch.min_routable_version };
+        epochs.exclude_earlier_boot(snapshot.epoch, &snapshot.versions);
         // The merge can replace the log's epoch, whose boot ID is the only sign that its rows predate a reboot.
-        let is_log_of_other_boot = replica.epoch.boot_id != epochs.boot_id;
-        let own_minimum =
-            if is_log_of_other_boot { replica.versions.get_end() } else { replica.epoch.min_routable_version };
-        epochs.min_routable_version = epochs.min_routable_version.max(peer_minimum).max(own_minimum);
+        epochs.exclude_earlier_boot(replica.epoch, &replica.versions);
         cx.replicas.set_own_min_routable_version(cx.env, epochs.min_routable_version);
     }
 

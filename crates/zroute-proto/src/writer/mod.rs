@@ -8,6 +8,7 @@ mod monitor;
 mod pending;
 mod plan;
 mod recovery_pages;
+mod restore;
 #[cfg(test)]
 mod tests;
 mod verdicts;

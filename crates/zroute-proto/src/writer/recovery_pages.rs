@@ -37,7 +37,7 @@ impl LocalWriter {
 
     /// Handles a validated page of this node's own rows, and asks for the next.
     pub(crate) fn handle_recovery_page(&mut self, cx: &mut Context<'_>, peer: NodeId, page: Page) {
-        if !self.accepts_recovery_page(cx, &page.snapshot) {
+        if !self.accepts_recovery_page(cx, &page.snapshot) || self.log.is_copying_rows() {
             return;
         }
         let transfer = &mut self.recovery.transfer;

@@ -198,8 +198,8 @@ impl Fixture {
             has_event = true;
             match event {
                 Event::Rejected(rejection) => self.rejections.push(rejection),
-                Event::WriteLog { replace, content } => {
-                    self.log_file.truncate(if replace { 0 } else { usize::MAX });
+                Event::WriteLog { content, .. } => {
+                    self.log_file.truncate(if content.starts_file() { 0 } else { usize::MAX });
                     self.log_file.extend(content.encode());
                     self.node.handle_log_result(self.now, Ok(()));
                 }

@@ -1,5 +1,7 @@
 //! Properties of the log format.
 
+use std::collections::BTreeSet;
+
 use proptest::prelude::*;
 use zroute_proto::log::{Damage, LogError, replay};
 
@@ -113,4 +115,20 @@ proptest! {
 fn newer_format_is_an_error_and_a_foreign_file_is_corrupt() {
     assert_eq!(replay(&seal_bytes(b"ZROUTLOG\x03\0\0\0")).unwrap_err(), LogError::UnsupportedVersion(3));
     assert_eq!(restore_log(&seal_bytes(b"OTHERLOG\x01\0\0\0")), (Damage::Corrupt { offset: 0 }, 0));
+}
+
+#[test]
+fn checkpoint_in_pages_restores_all_of_its_rows_or_none() {
+    let log = WrittenLog::write(&[20]);
+    let mut fixture =
+        Fixture::create(replay(&log.file).ok(), |config| config.page_limits.max_page_bytes = 200).unwrap();
+    fixture.run_for(0);
+    let file = &fixture.log_file;
+    assert_eq!(restore_log(file), restore_log(&log.file));
+    let mut frame_offsets = BTreeSet::new();
+    for end in FILE_HEADER_BYTES..file.len() {
+        let (Damage::Corrupt { offset }, 0) = restore_log(&file[..end]) else { panic!("{end} bytes restore rows") };
+        frame_offsets.insert(offset);
+    }
+    assert!(frame_offsets.len() > 2, "the frames start at {frame_offsets:?}");
 }

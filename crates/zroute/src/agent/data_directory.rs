@@ -106,7 +106,9 @@ impl DataDirectory {
     pub(crate) fn save_state(&self, file_name: &str, content: &impl Serialize) -> io::Result<()> {
         let bytes = serde_json::to_vec(&StateFile { format: STATE_FORMAT_VERSION, content })?;
         let _guard = self.save_lock.lock();
-        replace_file(&self.get_file_path(file_name), &bytes).map(drop)
+        let mut staged = StagedFile::create(&self.get_file_path(file_name))?;
+        staged.file.write_all(&bytes)?;
+        staged.commit().map(drop)
     }
 }
 
@@ -142,28 +144,44 @@ fn sync_ancestors(path: &Path) -> io::Result<()> {
     Ok(())
 }
 
-pub(super) fn read_if_present(path: &Path) -> io::Result<Option<Vec<u8>>> {
+fn read_if_present(path: &Path) -> io::Result<Option<Vec<u8>>> {
     match fs::read(path) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
         result => result.map(Some),
     }
 }
 
-/// Atomically and durably replaces the file at the absolute `path`, and returns it open for writing.
-pub(super) fn replace_file(path: &Path, bytes: &[u8]) -> io::Result<File> {
-    let temporary_path = path.with_added_extension("tmp");
-    let write = || {
+/// A file that is written under a temporary name, and is deleted unless it is committed.
+pub(super) struct StagedFile {
+    pub(super) file: File,
+    path: PathBuf,
+    temporary_path: PathBuf,
+}
+
+impl StagedFile {
+    /// Creates an empty replacement for the file at the absolute `path`.
+    pub(super) fn create(path: &Path) -> io::Result<Self> {
+        let temporary_path = path.with_added_extension("tmp");
         // A rename that a crash interrupted may have left both names on one file, which truncation would destroy.
         let _ = fs::remove_file(&temporary_path);
-        let mut file = File::create_new(&temporary_path)?;
-        file.write_all(bytes)?;
+        Ok(Self { file: File::create_new(&temporary_path)?, path: path.into(), temporary_path })
+    }
+
+    /// Atomically and durably replaces the file, and returns it open for writing.
+    pub(super) fn commit(self) -> io::Result<File> {
+        let file = self.file.try_clone()?;
         file.sync_all()?;
-        fs::rename(&temporary_path, path)?;
-        sync_parent_directory(path)?;
+        fs::rename(&self.temporary_path, &self.path)?;
+        sync_parent_directory(&self.path)?;
         Ok(file)
-    };
-    // A partial file would keep a full disk full.
-    write().inspect_err(|_| drop(fs::remove_file(&temporary_path)))
+    }
+}
+
+impl Drop for StagedFile {
+    fn drop(&mut self) {
+        // A partial file would keep a full disk full.
+        let _ = fs::remove_file(&self.temporary_path);
+    }
 }
 
 pub(super) fn sync_parent_directory(path: &Path) -> io::Result<()> {

@@ -1,25 +1,40 @@
 //! The file that holds this node's own rows. zroute-proto defines its content.
 
 use std::fs::{self, File};
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, Seek, Write};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
+use xxhash_rust::xxh3::Xxh3Default;
 use zroute_proto::log::{self, Damage, Replay};
 
-use super::data_directory::{read_if_present, replace_file, sync_parent_directory};
+use super::data_directory::{StagedFile, sync_parent_directory};
+
+fn open_if_present(path: &Path) -> io::Result<Option<File>> {
+    match File::open(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+/// Returns `path` with an extension that consists of `label` and a hash of the file's content.
+fn add_content_extension(path: &Path, label: &str) -> io::Result<PathBuf> {
+    let mut hasher = Xxh3Default::new();
+    io::copy(&mut File::open(path)?, &mut hasher)?;
+    Ok(path.with_added_extension(format!("{label}-{:016x}", hasher.digest())))
+}
 
 /// Reads the log at `path`, if it exists. For a corrupt log it also returns a warning that names the retained copy.
 pub(super) fn replay_log(path: &Path) -> anyhow::Result<(Option<Replay>, Option<String>)> {
     let get_context = || format!("log {path:?}");
-    let Some(bytes) = read_if_present(path).with_context(get_context)? else { return Ok((None, None)) };
+    let Some(file) = open_if_present(path).with_context(get_context)? else { return Ok((None, None)) };
     // A killed agent's last write or rename may be only in the page cache, and peers must not learn rows from there.
     // A failure must not prevent the start: the first write replaces the file, and reports the disk's state.
-    if let Err(error) = File::open(path).and_then(|file| file.sync_data()).and_then(|()| sync_parent_directory(path)) {
+    if let Err(error) = file.sync_data().and_then(|()| sync_parent_directory(path)) {
         tracing::warn!(%error, "cannot sync the log of the previous run");
     }
-    let replay = log::replay(&bytes).with_context(get_context)?;
+    let replay = log::replay_source(file).with_context(get_context)?;
     let warning = match replay.damage {
         Damage::None => None,
         Damage::TornTail => {
@@ -28,7 +43,7 @@ pub(super) fn replay_log(path: &Path) -> anyhow::Result<(Option<Replay>, Option<
         }
         Damage::Corrupt { offset } => {
             // The name depends on the content, so that repeated starts on the same corrupt log keep one copy.
-            let copy_path = path.with_added_extension(format!("corrupt-{:016x}", xxhash_rust::xxh3::xxh3_64(&bytes)));
+            let copy_path = add_content_extension(path, "corrupt").with_context(get_context)?;
             retain_file(path, &copy_path).with_context(|| format!("cannot keep the corrupt log as {copy_path:?}"))?;
             Some(format!(
                 "the log was corrupt at byte {offset} and is kept as {copy_path:?}; later rows come from peers"
@@ -40,9 +55,9 @@ pub(super) fn replay_log(path: &Path) -> anyhow::Result<(Option<Replay>, Option<
 
 /// Renames the log at `path` if a node other than `node` wrote it. Its rows stay that node's, so they are not loaded.
 pub(super) fn archive_foreign_log(path: &Path, node: &str) -> anyhow::Result<()> {
-    let Some(bytes) = read_if_present(path)? else { return Ok(()) };
-    if let Some(previous_node) = log::replay(&bytes)?.get_node().filter(|&previous_node| previous_node != node) {
-        let archive_path = path.with_added_extension(format!("foreign-{:016x}", xxhash_rust::xxh3::xxh3_64(&bytes)));
+    let Some(file) = open_if_present(path)? else { return Ok(()) };
+    if let Some(previous_node) = log::replay_source(file)?.get_node().filter(|&previous_node| previous_node != node) {
+        let archive_path = add_content_extension(path, "foreign")?;
         fs::rename(path, &archive_path)?;
         sync_parent_directory(path)?;
         tracing::warn!(previous_node, ?archive_path, "claimed the data directory of another node, and kept its log");
@@ -63,16 +78,31 @@ pub(super) struct LogFile {
     path: PathBuf,
     /// The open file and its durable length.
     current: Option<(File, u64)>,
+    /// The replacement, between its first and its last write.
+    staged: Option<StagedFile>,
 }
 
 impl LogFile {
     pub(super) fn new(path: PathBuf) -> Self {
-        Self { path, current: None }
+        Self { path, current: None, staged: None }
     }
 
-    pub(super) fn replace_content(&mut self, bytes: &[u8]) -> io::Result<()> {
+    /// Writes a part of a new file, which replaces the log with the last part.
+    pub(super) fn replace_content(&mut self, bytes: &[u8], is_first: bool, is_last: bool) -> io::Result<()> {
         self.current = None;
-        self.current = Some((replace_file(&self.path, bytes)?, bytes.len() as u64));
+        let previous = self.staged.take().filter(|_| !is_first);
+        let mut staged = match previous {
+            Some(staged) => staged,
+            None if is_first => StagedFile::create(&self.path)?,
+            None => return Err(io::Error::other("the log must be rewritten from its start")),
+        };
+        staged.file.write_all(bytes)?;
+        if is_last {
+            let length = staged.file.stream_position()?;
+            self.current = Some((staged.commit()?, length));
+        } else {
+            self.staged = Some(staged);
+        }
         Ok(())
     }
 

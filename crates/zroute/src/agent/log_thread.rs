@@ -28,15 +28,21 @@ pub(super) fn run_log_thread(
 ) -> anyhow::Result<()> {
     let mut log_file = LogFile::new(agent.directory.get_file_path(LOG_FILE));
     for LogWrite { replace, content } in writes {
-        let bytes = content.encode();
+        let (is_first, is_last, bytes) = (content.starts_file(), content.is_complete(), content.encode());
         let timer = agent.metrics.log_write_duration.start_timer();
         while stall_path.as_ref().is_some_and(|path| path.exists()) {
             std::thread::sleep(STALL_POLL_INTERVAL);
         }
-        let result = if replace { log_file.replace_content(&bytes) } else { log_file.append_content(&bytes) };
+        let result =
+            if replace { log_file.replace_content(&bytes, is_first, is_last) } else { log_file.append_content(&bytes) };
         timer.observe_duration();
         let result = result.map_err(convert_error).inspect_err(|_| agent.metrics.log_errors.increment());
-        agent.set_warning("log", result.as_ref().err().map(|error| format!("cannot write the log: {}", error.message)));
+        if is_last || result.is_err() {
+            agent.set_warning(
+                "log",
+                result.as_ref().err().map(|error| format!("cannot write the log: {}", error.message)),
+            );
+        }
         if agent.protocol.send_command_blocking(|driver| driver.handle_log_result(result)).is_err() {
             break;
         }

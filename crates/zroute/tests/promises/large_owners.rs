@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::ops::Range;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use rand::distr::{Alphanumeric, SampleString};
@@ -13,9 +14,9 @@ use crate::command::BINARY;
 use crate::harness::{CONVERGENCE_LIMIT, STEP_TIMEOUT, create_row, wait_until};
 
 const TRANSACTION_ROWS: usize = 5000;
-/// The kernel refuses a replica more heap and stack than this.
+/// The kernel refuses an agent more heap and stack than this.
 const MAX_DATA_BYTES: u64 = 512 << 20;
-/// Resident memory that a replica may use beside its table.
+/// Resident memory that an agent may use beside its table.
 const MAX_PRIVATE_MIB: u64 = 128;
 
 async fn start_fleet(regions: &[(&str, usize)]) -> Result<Fleet> {
@@ -78,8 +79,8 @@ async fn wait_for_equal_tables(fleet: &Fleet, replicas: &[Agent], row_count: u64
         Ok(())
     })
     .await?;
-    println!("a replica used up to {peak_mib} MiB beside its table");
-    ensure!(peak_mib <= MAX_PRIVATE_MIB, "a replica used {peak_mib} MiB beside its table");
+    println!("an agent used up to {peak_mib} MiB beside its table");
+    ensure!(peak_mib <= MAX_PRIVATE_MIB, "an agent used {peak_mib} MiB beside its table");
     Ok(())
 }
 
@@ -106,11 +107,26 @@ async fn largest_owner_is_served_merged_and_recovered_within_the_memory_bound() 
     }
 
     let digest = owner.client.get_status().await?.digest;
-    owner.kill()?;
-    fs::remove_file(&owner.table_path)?;
-    owner.restart(Disk::Empty)?;
-    wait_for_equal_tables(&fleet, replicas, 250_000).await?;
-    ensure!(owner.client.get_status().await?.digest == digest, "the owner has recovered other rows");
+    for (disk, keeps_table) in
+        [(Disk::Current, true), (Disk::Current, false), (Disk::Empty, true), (Disk::Empty, false)]
+    {
+        println!("the owner restarts with {disk:?}; keeps_table is {keeps_table}");
+        owner.kill()?;
+        if !keeps_table {
+            fs::remove_file(&owner.table_path)?;
+        }
+        owner.restart(disk)?;
+        limit_memory(owner)?;
+        wait_for_equal_tables(&fleet, fleet.get_agents(), 250_000).await?;
+        ensure!(owner.client.get_status().await?.digest == digest, "the owner has restored other rows");
+        // A write waits for the checkpoint.
+        let (write, mut peak_mib) = (owner.client.delete_instance("absent"), 0);
+        let mut write = std::pin::pin!(write);
+        while tokio::time::timeout(Duration::from_millis(1), &mut write).await.ok().transpose()?.is_none() {
+            peak_mib = peak_mib.max(read_private_mib(owner)?);
+        }
+        ensure!(peak_mib <= MAX_PRIVATE_MIB, "the owner used {peak_mib} MiB beside its table for a checkpoint");
+    }
     Ok(())
 }
 

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use zroute_table::{OwnerIndex, Writer};
 
 pub use self::restore::can_resume_table;
-pub(crate) use self::restore::{RESTORED_SEQUENCE, RestoredMember, ShownRows};
+pub(crate) use self::restore::{RESTORED_SEQUENCE, RestoredMember};
 use super::ReplicaStore;
 use super::owner_state::OwnerState;
 use crate::data::snapshot::{Epoch, Snapshot};

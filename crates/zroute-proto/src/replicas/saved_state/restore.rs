@@ -1,13 +1,12 @@
 //! The start from the previous process's table. Its content is validated like a peer's input.
 
-use zroute_table::{CapacityError, OwnerIndex, OwnerInfo, RegionIndex, Row, Writer};
+use zroute_table::{OwnerIndex, OwnerInfo, RegionIndex, Writer};
 
 use super::{FORMAT_VERSION, NodeState, SavedOwner, clear_owner_state, decode_state, encode_state};
 use crate::config::{Config, StartError};
 use crate::data::change::{Change, validate_changes};
 use crate::data::label::{NodeId, is_label};
 use crate::data::replica::Replica;
-use crate::data::store::Store;
 use crate::encoding::HashSet;
 use crate::environment::Environment;
 use crate::limits::{MAX_ATOMIC_CHANGES, VERSION_LIMIT};
@@ -75,27 +74,6 @@ fn restore_replica(table: &Writer, owner: NodeId, index: OwnerIndex, state: &Sav
     Some(replica)
 }
 
-/// Makes the owner's rows in `table` equal to those in `source`.
-fn copy_rows(source: &Writer, table: &mut Writer, index: OwnerIndex) -> Result<(), CapacityError> {
-    let is_removed = |row: &Row<'_>| source.get_row(index, row.id).is_none();
-    let removed_ids: Vec<String> = table.iter_rows(index).filter(is_removed).map(|row| row.id.into()).collect();
-    let changed_rows: Vec<_> =
-        source.iter_rows(index).filter(|row| table.get_row(index, row.id) != Some(*row)).collect();
-    if removed_ids.len() + changed_rows.len() > MAX_ATOMIC_CHANGES {
-        // The slices can split a transaction.
-        table.expire_freshness();
-    }
-    table.set_min_routable_version(index, source.get_min_routable_version(index));
-    removed_ids.iter().for_each(|id| table.delete_row(index, id));
-    for rows in changed_rows.chunks(MAX_ATOMIC_CHANGES) {
-        table.reserve(rows.len(), rows.iter().map(|row| Change::from(*row).count_bytes()).sum())?;
-        rows.iter().for_each(|row| table.upsert_row(index, row));
-        table.commit();
-    }
-    table.commit();
-    Ok(())
-}
-
 /// A member of the previous process's table. It counts as dead until a path leads to it.
 #[derive(Debug)]
 pub(crate) struct RestoredMember {
@@ -104,9 +82,6 @@ pub(crate) struct RestoredMember {
     pub death: Death,
 }
 
-/// This node's own replica as the previous process has shown it, and its rows.
-pub(crate) type ShownRows<'a> = (&'a Replica, &'a Store);
-
 impl ReplicaStore {
     /// Restores this node's rows by `restore_own`, and continues from the previous process's table if there is one.
     ///
@@ -114,7 +89,7 @@ impl ReplicaStore {
     pub(crate) fn restore_state(
         &mut self,
         env: &mut Environment,
-        restore_own: impl FnOnce(&mut Environment, &mut Self, Option<ShownRows<'_>>) -> Result<(), StartError>,
+        restore_own: impl FnOnce(&mut Environment, &mut Self, Option<Replica>) -> Result<(), StartError>,
     ) -> Result<Vec<RestoredMember>, StartError> {
         let Some(mut state) = load_node_state(&self.store.table) else {
             return restore_own(env, self, None).map(|()| Vec::new());
@@ -137,32 +112,27 @@ impl ReplicaStore {
     }
 
     /// Merges the log with the rows that the previous process has shown, which are ahead of an old disk.
-    ///
-    /// Lookups read the table meanwhile, so the merge runs in a private one.
     fn restore_own_rows(
         &mut self,
         env: &mut Environment,
-        restore_own: impl FnOnce(&mut Environment, &mut Self, Option<ShownRows<'_>>) -> Result<(), StartError>,
+        restore_own: impl FnOnce(&mut Environment, &mut Self, Option<Replica>) -> Result<(), StartError>,
     ) -> Result<(), StartError> {
         let index = env.own_index;
         let state: Option<SavedOwner> = decode_state(self.store.table.get_owner_state(index));
         let shown = state.as_ref().and_then(|state| restore_replica(&self.store.table, env.id, index, state));
-        let mut private_table = Writer::create_anonymous().expect("private memory is not a full file system");
-        let region = private_table.add_region(&env.config.region)?;
-        private_table.add_owner(&env.config.node, region)?;
-        let shared_store = std::mem::replace(&mut self.store, Store::new(private_table));
-        let result = restore_own(env, self, shown.as_ref().map(|shown| (shown, &shared_store)));
-        let private_store = std::mem::replace(&mut self.store, shared_store);
-        result?;
+        let state = state.filter(|_| shown.is_some());
+        if state.is_none() {
+            self.store.table.expire_freshness();
+        }
+        restore_own(env, self, shown)?;
         let member = &mut self.members[index];
         member.visibility.routes = self.store.table.get_owner_visibility(index);
-        match state.filter(|_| shown.is_some()) {
-            Some(state) => (member.drain, member.is_monotonic) = (member.drain.max(state.drain), state.is_monotonic),
-            None => self.store.table.expire_freshness(),
+        if let Some(state) = state {
+            (member.drain, member.is_monotonic) = (member.drain.max(state.drain), state.is_monotonic);
         }
         member.visibility.is_readable = member.is_readable();
         self.update_visibility(env, index);
-        Ok(copy_rows(&private_store.table, &mut self.store.table, index)?)
+        Ok(())
     }
 
     /// `ids` has the members that are restored already.

@@ -1,0 +1,76 @@
+//! The pages of a checkpoint, which are copied from the table one write at a time.
+
+use bytes::Bytes;
+
+use super::{Checkpoint, CheckpointPart, LogContent};
+use crate::data::page::EntryKey;
+use crate::data::replica::Replica;
+use crate::data::snapshot::Snapshot;
+use crate::data::store::Store;
+use crate::wire::DrainState;
+
+/// A checkpoint that is being written. The replica's rows must not change until its last page.
+#[derive(Debug)]
+pub(crate) struct CheckpointWriter {
+    /// The first frame without its entries, until that is taken.
+    first_frame: Option<Box<Checkpoint>>,
+    /// The ids of all entries, concatenated.
+    ids: String,
+    /// The entries that remain, in the order of their versions.
+    keys: std::vec::IntoIter<CompactKey>,
+}
+
+/// An [`EntryKey`] with its id in [`CheckpointWriter::ids`].
+#[derive(Debug)]
+struct CompactKey {
+    version: u64,
+    id_offset: u32,
+    id_length: u16,
+    byte_count: u16,
+}
+
+impl CheckpointWriter {
+    pub(crate) fn new(replica: &Replica, store: &Store, node: &str, tombstone_floor: u64, drain: DrainState) -> Self {
+        let mut ids = String::new();
+        let mut keys = Vec::from_iter(replica.iter_entry_keys(store, 0).map(|EntryKey { version, id, byte_count }| {
+            let id_offset = ids.len() as u32;
+            ids.push_str(id);
+            CompactKey { version, id_offset, id_length: id.len() as u16, byte_count: byte_count as u16 }
+        }));
+        keys.sort_unstable_by_key(|key| key.version);
+        let mut snapshot = replica.copy_page(store, &[]);
+        snapshot.held = keys.iter().map(|key| key.version).collect();
+        let first_frame = Some(Box::new(Checkpoint { node: node.into(), snapshot, tombstone_floor, drain }));
+        Self { first_frame, ids, keys: keys.into_iter() }
+    }
+
+    /// Returns the next write, which has at least one entry if any remains. The last write ends with `transactions`.
+    pub(crate) fn take_page(
+        &mut self,
+        replica: &Replica,
+        store: &Store,
+        max_bytes: usize,
+        transactions: impl Iterator<Item = Bytes>,
+    ) -> LogContent {
+        let (mut keys, mut page_bytes) = (Vec::new(), 0);
+        for key in self.keys.by_ref() {
+            let (id, byte_count) = (&self.ids[key.id_offset as usize..][..key.id_length.into()], key.byte_count.into());
+            keys.push(EntryKey { version: key.version, id, byte_count });
+            page_bytes += byte_count;
+            if page_bytes >= max_bytes {
+                break;
+            }
+        }
+        let page = replica.copy_page(store, &keys);
+        let part = match self.first_frame.take() {
+            Some(mut checkpoint) => {
+                checkpoint.snapshot = Snapshot { held: checkpoint.snapshot.held, ..page };
+                CheckpointPart::First(checkpoint)
+            }
+            None => CheckpointPart::Later(Box::new(page)),
+        };
+        let is_complete = self.keys.len() == 0;
+        let transactions = if is_complete { transactions.collect() } else { Vec::new() };
+        LogContent { checkpoint: Some(part), is_complete, transactions }
+    }
+}

@@ -1,0 +1,135 @@
+//! The format of the owner's log.
+//!
+//! A file is a magic number, a format version, and frames. The first frames are a checkpoint, one for each page, and are
+//! written by atomic replacement of the file. Each later frame is one group commit, so only the last frame can be torn.
+//! A frame is its payload length (8 bytes), a checksum of that length, the payload and a checksum of the payload.
+
+mod checkpoint;
+mod reader;
+mod replay;
+
+use std::fmt::Debug;
+use std::io::{self, Read, Seek};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+pub(crate) use self::checkpoint::CheckpointWriter;
+pub use self::replay::{Replay, replay, replay_source};
+use crate::data::compression::append_block;
+use crate::data::snapshot::Snapshot;
+use crate::encoding::{CHECKSUM_BYTES, append_checksum, encode_into};
+use crate::limits::{MAX_OWNER_BYTES, MAX_SNAPSHOT_ENTRIES};
+use crate::wire::DrainState;
+
+const MAGIC: &[u8; 8] = b"ZROUTLOG";
+/// Version of the log format.
+pub const FORMAT_VERSION: u32 = 2;
+/// Format 1 is format 2 without leases and checks, and with all of a checkpoint in one frame, so one decoder reads both.
+/// The first write replaces the file.
+const MIN_FORMAT_VERSION: u32 = 1;
+const MAX_CHECKPOINT_BYTES: usize = 400 << 20;
+const _: () = assert!(MAX_OWNER_BYTES + 64 * MAX_SNAPSHOT_ENTRIES < MAX_CHECKPOINT_BYTES);
+const FILE_HEADER_BYTES: usize = MAGIC.len() + 4 + CHECKSUM_BYTES;
+const FRAME_HEADER_BYTES: usize = 8 + CHECKSUM_BYTES;
+
+/// The first frame. Further pages follow until they and this one have sent every version that `snapshot` holds.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Checkpoint {
+    pub node: String,
+    pub snapshot: Snapshot,
+    pub tombstone_floor: u64,
+    pub drain: DrainState,
+}
+
+/// What replay could not read.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Damage {
+    /// The whole file was read.
+    #[default]
+    None,
+    /// The last frame is incomplete, as after a crash before its acknowledgement.
+    TornTail,
+    /// Data that was once durable is unreadable. The driver keeps the file; the rows are recovered from peers.
+    Corrupt {
+        /// Position of the first unreadable frame.
+        offset: usize,
+    },
+}
+
+/// The bytes of a log file.
+pub trait LogSource: Read + Seek + Send + Debug {}
+
+impl<T: Read + Seek + Send + Debug> LogSource for T {}
+
+/// A log that this release must not overwrite.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum LogError {
+    /// A later release wrote the log.
+    #[error("the log has format version {0}, and this release reads versions {MIN_FORMAT_VERSION} to {FORMAT_VERSION}")]
+    UnsupportedVersion(u32),
+    /// The source has failed.
+    #[error("cannot read the log: {0}")]
+    Read(String),
+}
+
+impl From<io::Error> for LogError {
+    fn from(error: io::Error) -> Self {
+        Self::Read(error.to_string())
+    }
+}
+
+fn append_frame(output: &mut Vec<u8>, payload: Vec<u8>) {
+    output.extend(append_checksum((payload.len() as u64).to_le_bytes().to_vec()));
+    output.extend(append_checksum(payload));
+}
+
+#[derive(Debug)]
+enum CheckpointPart {
+    First(Box<Checkpoint>),
+    Later(Box<Snapshot>),
+}
+
+/// The data of one write to the log.
+#[derive(Debug)]
+pub struct LogContent {
+    checkpoint: Option<CheckpointPart>,
+    is_complete: bool,
+    /// The encoded transactions of a group commit.
+    transactions: Vec<Bytes>,
+}
+
+impl LogContent {
+    pub(crate) fn from_transactions(transactions: Vec<Bytes>) -> Self {
+        Self { checkpoint: None, is_complete: true, transactions }
+    }
+
+    /// Returns whether this begins a new file, and discards any unfinished one.
+    pub fn starts_file(&self) -> bool {
+        matches!(self.checkpoint, Some(CheckpointPart::First(_)))
+    }
+
+    /// Returns false if later writes continue the new file. It must not yet replace the log, and needs no sync.
+    pub fn is_complete(&self) -> bool {
+        self.is_complete
+    }
+
+    /// Returns the bytes to write. This compresses a checkpoint, so call it on the thread that writes them.
+    pub fn encode(self) -> Vec<u8> {
+        let mut output = Vec::new();
+        let page = self.checkpoint.map(|part| match part {
+            CheckpointPart::First(checkpoint) => {
+                output = append_checksum([MAGIC.as_slice(), &FORMAT_VERSION.to_le_bytes()].concat());
+                encode_into(Vec::new(), &checkpoint)
+            }
+            CheckpointPart::Later(page) => encode_into(Vec::new(), &page),
+        });
+        if let Some(page) = page {
+            append_frame(&mut output, append_block(Vec::new(), &page));
+        }
+        if !self.transactions.is_empty() {
+            append_frame(&mut output, encode_into(Vec::new(), &self.transactions));
+        }
+        output
+    }
+}

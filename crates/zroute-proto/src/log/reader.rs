@@ -1,0 +1,141 @@
+//! Reads a log one frame at a time, and tells a torn tail from corruption.
+
+use std::io::{self, BufReader, Read, Seek, SeekFrom};
+
+use bytes::Bytes;
+
+use super::{
+    Checkpoint, Damage, FILE_HEADER_BYTES, FORMAT_VERSION, FRAME_HEADER_BYTES, LogError, LogSource, MAGIC,
+    MAX_CHECKPOINT_BYTES, MIN_FORMAT_VERSION,
+};
+use crate::data::change::{Change, ChangeIter};
+use crate::data::compression::read_block;
+use crate::data::snapshot::Snapshot;
+use crate::data::transaction::SealedTransaction;
+use crate::data::version_set::VersionSet;
+use crate::encoding::{CHECKSUM_BYTES, decode, verify_checksum};
+use crate::rejection::{InputError, RejectionReason, contain_panic};
+
+/// Returns the size of the payload and its checksum, if the frame's `header` is intact.
+fn decode_frame_header(header: &[u8]) -> Option<u64> {
+    u64::from_le_bytes(verify_checksum(header).ok()?.try_into().ok()?).checked_add(CHECKSUM_BYTES as u64)
+}
+
+struct FrameReader<'a> {
+    input: BufReader<&'a mut dyn LogSource>,
+    offset: u64,
+    length: u64,
+}
+
+impl FrameReader<'_> {
+    /// Returns the next `byte_count` bytes, or `None` if the file ends before.
+    fn read_bytes(&mut self, byte_count: u64) -> io::Result<Option<Vec<u8>>> {
+        if byte_count > self.length - self.offset {
+            return Ok(None);
+        }
+        let mut bytes = vec![0; byte_count as usize];
+        self.input.read_exact(&mut bytes)?;
+        self.offset += byte_count;
+        Ok(Some(bytes))
+    }
+
+    /// Returns whether any later position than the start of the damaged `header` holds an intact one.
+    fn find_later_header(&mut self, mut header: Vec<u8>) -> io::Result<bool> {
+        for byte in self.input.by_ref().bytes() {
+            header.rotate_left(1);
+            header[FRAME_HEADER_BYTES - 1] = byte?;
+            if decode_frame_header(&header).is_some() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Returns the next frame's payload. For a damaged frame it returns whether a later one proves that it was synced.
+    fn read_frame(&mut self) -> io::Result<Result<Bytes, bool>> {
+        let Some(header) = self.read_bytes(FRAME_HEADER_BYTES as u64)? else { return Ok(Err(false)) };
+        let Some(size) = decode_frame_header(&header) else { return self.find_later_header(header).map(Err) };
+        let Some(bytes) = self.read_bytes(size)?.map(Bytes::from) else { return Ok(Err(false)) };
+        Ok(verify_checksum(&bytes).map(|payload| bytes.slice_ref(payload)).map_err(|_| self.offset < self.length))
+    }
+}
+
+/// The state that the frames so far describe.
+#[derive(Default)]
+struct FrameDecoder {
+    /// Without entries. Its `versions` include those of the transactions.
+    checkpoint: Option<Checkpoint>,
+    /// Versions whose entries the checkpoint's further pages must hold.
+    awaited_versions: VersionSet,
+}
+
+impl FrameDecoder {
+    fn has_whole_checkpoint(&self) -> bool {
+        self.checkpoint.is_some() && self.awaited_versions.is_empty()
+    }
+
+    fn decode_page(&mut self, payload: &Bytes) -> Result<Snapshot, InputError> {
+        let raw = read_block(payload, MAX_CHECKPOINT_BYTES)?;
+        let page = if self.checkpoint.is_none() {
+            let mut checkpoint: Checkpoint = decode(&raw)?;
+            let entries = std::mem::take(&mut checkpoint.snapshot.entries);
+            self.awaited_versions = checkpoint.snapshot.held.clone();
+            Snapshot { entries, ..self.checkpoint.insert(checkpoint).snapshot.clone() }
+        } else {
+            decode(&raw)?
+        };
+        page.validate()?;
+        if !self.awaited_versions.is_superset(&page.sent) {
+            return Err(RejectionReason::Malformed.with_detail("a page has entries that its checkpoint does not list"));
+        }
+        self.awaited_versions = self.awaited_versions.difference(&page.sent);
+        Ok(page)
+    }
+
+    fn decode_frame(&mut self, payload: &Bytes, visit: &mut dyn FnMut(u64, Change<'_>)) -> Result<(), InputError> {
+        let Some(checkpoint) = self.checkpoint.as_mut().filter(|_| self.awaited_versions.is_empty()) else {
+            let page = contain_panic(|| self.decode_page(payload)).inspect_err(|_| self.checkpoint = None)?;
+            page.iter_entries().for_each(|(version, change)| visit(version, change));
+            return Ok(());
+        };
+        for encoded in contain_panic(|| decode::<Vec<&[u8]>>(payload))? {
+            let transaction = contain_panic(|| SealedTransaction::decode(payload.slice_ref(encoded))?.validate())?;
+            let (versions, seen) = (transaction.header.get_versions(), &mut checkpoint.snapshot.versions);
+            let entries = versions.clone().zip(ChangeIter(&transaction.changes));
+            entries
+                .filter(|(version, _)| !seen.contains(*version))
+                .for_each(|(version, change)| visit(version, change));
+            seen.insert(versions);
+        }
+        Ok(())
+    }
+}
+
+/// Passes each entry of the log's readable prefix to `visit`. The entries are void if no checkpoint is returned.
+///
+/// The checkpoint has no entries, and its `versions` include those of the later frames.
+pub(super) fn read_log(
+    source: &mut dyn LogSource,
+    visit: &mut dyn FnMut(u64, Change<'_>),
+) -> Result<(Option<Checkpoint>, Damage), LogError> {
+    let length = source.seek(SeekFrom::End(0))?;
+    let mut reader = FrameReader { input: BufReader::new(source), offset: 0, length };
+    reader.input.rewind()?;
+    let header = reader.read_bytes(FILE_HEADER_BYTES as u64)?.unwrap_or_default();
+    let version = verify_checksum(&header).ok().and_then(|header| header.strip_prefix(MAGIC)?.try_into().ok());
+    match version.map(u32::from_le_bytes) {
+        Some(MIN_FORMAT_VERSION..=FORMAT_VERSION) => {}
+        Some(version) => return Err(LogError::UnsupportedVersion(version)),
+        None => return Ok((None, Damage::Corrupt { offset: 0 })),
+    }
+    let (mut decoder, mut damage) = (FrameDecoder::default(), Damage::None);
+    while damage == Damage::None && (reader.offset < length || !decoder.has_whole_checkpoint()) {
+        let corruption = Damage::Corrupt { offset: reader.offset as usize };
+        damage = match reader.read_frame()? {
+            Ok(payload) => decoder.decode_frame(&payload, visit).map_or(corruption, |()| Damage::None),
+            Err(false) if decoder.has_whole_checkpoint() => Damage::TornTail,
+            Err(_) => corruption,
+        };
+    }
+    Ok((decoder.checkpoint.filter(|_| decoder.awaited_versions.is_empty()), damage))
+}

@@ -1,0 +1,169 @@
+//! Restores the owner's rows from its log, into a table that lookups may be reading.
+//!
+//! A first pass finds the latest version of each key. A second one writes only those, so that no lookup sees an
+//! earlier state and neither pass holds more than one frame.
+
+use std::io::Cursor;
+
+use xxhash_rust::xxh3::xxh3_128;
+use zroute_table::CapacityError;
+
+use super::reader::read_log;
+use super::{Checkpoint, Damage, LogError, LogSource};
+use crate::config::StartError;
+use crate::data::change::{Change, ChangeIter};
+use crate::data::recovery::{Winners, get_write_version};
+use crate::data::replica::Replica;
+use crate::data::snapshot::Epoch;
+use crate::data::store::Store;
+use crate::data::version_set::VersionSet;
+use crate::encoding::HashMap;
+use crate::limits::MAX_ATOMIC_CHANGES;
+
+/// The readable prefix of a log.
+#[derive(Debug, Default)]
+pub struct Replay {
+    /// What ended the replay.
+    pub damage: Damage,
+    /// Without entries, and with the versions of the later frames.
+    pub(crate) checkpoint: Option<Checkpoint>,
+    /// The version of each key's latest entry, by the hash of its id.
+    latest_versions: HashMap<[u8; 16], u64>,
+    source: Option<Box<dyn LogSource>>,
+}
+
+fn hash_id(id: &str) -> [u8; 16] {
+    xxh3_128(id.as_bytes()).to_le_bytes()
+}
+
+/// Reads a log up to its first damaged frame. [`crate::Node::new`] reads `source` again, so it must not change.
+pub fn replay_source(mut source: impl LogSource + 'static) -> Result<Replay, LogError> {
+    let mut latest_versions = HashMap::default();
+    let (checkpoint, damage) = read_log(&mut source, &mut |version, change| {
+        let latest = latest_versions.entry(hash_id(change.id)).or_insert(version);
+        *latest = version.max(*latest);
+    })?;
+    if checkpoint.is_none() {
+        return Ok(Replay { damage, ..Replay::default() });
+    }
+    Ok(Replay { damage, checkpoint, latest_versions, source: Some(Box::new(source)) })
+}
+
+/// Like [`replay_source`], for a file in memory.
+pub fn replay(file: &[u8]) -> Result<Replay, LogError> {
+    replay_source(Cursor::new(file.to_vec()))
+}
+
+/// Entries that become visible in one commit.
+#[derive(Default)]
+struct Batch {
+    versions: Vec<u64>,
+    encoded: Vec<u8>,
+}
+
+/// The state of the second pass.
+struct Restoration<'a> {
+    replica: &'a mut Replica,
+    store: &'a mut Store,
+    /// See [`Replica::recover_entry`]. It is `None` unless the table is ahead of the log.
+    tombstone_floor: Option<u64>,
+    winners: Winners,
+    batch: Batch,
+}
+
+impl Restoration<'_> {
+    fn push_entry(&mut self, version: u64, change: Change<'_>) -> Result<(), CapacityError> {
+        let (stored, replica) = (self.store.table.get_row(self.replica.index, change.id), &mut *self.replica);
+        if change.content.is_none() && stored.is_none() {
+            let latest = replica.tombstones.entry(change.id.into()).or_insert(version);
+            *latest = version.max(*latest);
+        } else if !replica.versions.contains(version) && stored != change.to_row(replica.owner, version) {
+            if self.batch.versions.len() == MAX_ATOMIC_CHANGES {
+                // The slices can split a transaction.
+                self.store.table.expire_freshness();
+                self.commit_batch()?;
+            }
+            self.batch.versions.push(version);
+            change.encode(&mut self.batch.encoded);
+        }
+        Ok(())
+    }
+
+    fn commit_batch(&mut self) -> Result<(), CapacityError> {
+        let (Batch { versions, encoded }, replica) = (std::mem::take(&mut self.batch), &mut *self.replica);
+        if !versions.is_empty() {
+            self.store.table.reserve(versions.len(), encoded.len())?;
+        }
+        for (version, change) in versions.into_iter().zip(ChangeIter(&encoded)) {
+            if let Some(floor) = self.tombstone_floor {
+                replica.recover_entry(self.store, (version, change), floor, &mut self.winners);
+            } else {
+                replica.write_row(self.store, change.id, change.to_row(replica.owner, version).as_ref());
+                replica.tombstones.extend(change.content.is_none().then(|| (change.id.into(), version)));
+            }
+        }
+        self.store.table.commit();
+        Ok(())
+    }
+}
+
+impl Replay {
+    /// Returns the name of the node that wrote the log, unless its checkpoint is unreadable.
+    pub fn get_node(&self) -> Option<&str> {
+        self.checkpoint.as_ref().map(|checkpoint| checkpoint.node.as_str())
+    }
+
+    /// Returns the log's epoch and versions.
+    pub(crate) fn get_versions(&self) -> (Epoch, VersionSet) {
+        let snapshot = self.checkpoint.as_ref().map(|checkpoint| &checkpoint.snapshot);
+        snapshot.map(|snapshot| (snapshot.epoch, snapshot.versions.clone())).unwrap_or_default()
+    }
+
+    /// Writes the log's entries, and returns the owner's tombstone floor and the rows that need a new version.
+    ///
+    /// `replica` accounts for the table's rows. If it has versions, which are those that a previous process has shown,
+    /// the two histories are united. Otherwise the log replaces the rows. The caller sets the epoch.
+    pub(crate) fn restore_rows(
+        mut self,
+        replica: &mut Replica,
+        store: &mut Store,
+    ) -> Result<(u64, Winners), StartError> {
+        let (_, versions) = self.get_versions();
+        let log_floor = self.checkpoint.as_ref().map_or(0, |checkpoint| checkpoint.tombstone_floor);
+        let shown_floor = (!replica.versions.is_empty()).then(|| {
+            let mut held = Vec::from_iter(replica.iter_entry_keys(store, 0).map(|key| key.version));
+            held.sort_unstable();
+            let possible_deletes = replica.versions.difference(&versions).difference(&held.into_iter().collect());
+            possible_deletes.get_end().min(replica.epoch.start)
+        });
+        let row_count = store.table.get_row_count(replica.index);
+        replica.delete_rows_where(store, |row| {
+            let write_version = get_write_version(row.version, &Change::from(*row));
+            (shown_floor.is_none() || write_version < log_floor || versions.contains(write_version))
+                && !self.latest_versions.contains_key(&hash_id(row.id))
+        });
+        if row_count - store.table.get_row_count(replica.index) > MAX_ATOMIC_CHANGES {
+            store.table.expire_freshness();
+        }
+
+        let (winners, batch) = Default::default();
+        let mut restoration = Restoration { replica, store, tombstone_floor: shown_floor, winners, batch };
+        let mut result = Ok(());
+        if let Some(source) = &mut self.source {
+            read_log(source, &mut |version, change| {
+                let id_hash = hash_id(change.id);
+                if result.is_ok() && self.latest_versions.get(&id_hash) == Some(&version) {
+                    self.latest_versions.remove(&id_hash);
+                    result = restoration.push_entry(version, change);
+                }
+            })?;
+        }
+        result?;
+        if !self.latest_versions.is_empty() {
+            return Err(LogError::Read("its content has changed since it was opened".into()).into());
+        }
+        restoration.commit_batch()?;
+        restoration.replica.versions.insert_all(&versions);
+        Ok((log_floor.max(shown_floor.unwrap_or(0)), restoration.winners))
+    }
+}
