@@ -10,15 +10,18 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
-use crate::faults::Disk;
+use crate::faults::{Disk, Table};
 use crate::plan::{MILLISECOND, Time};
+use crate::probes::{Answer, Probe};
 use crate::rows::{RowKey, Stamp};
 
-const HEADER: &[u8] = b"zroute-audit history 1\n";
+const HEADER: &[u8] = b"zroute-audit history 2\n";
 const LEAST_COMPRESSED_BYTES: usize = 256;
 pub(crate) const FILE_EXTENSION: &str = "history";
 /// The bound of P4. Slower lookups are recorded.
 pub(crate) const LOOKUP_BOUND: Time = 5 * MILLISECOND;
+/// A watch has a line at least once a second. The rest allows for the scheduling of the recorder.
+pub(crate) const MAX_WATCH_SILENCE: Time = 1_500 * MILLISECOND;
 
 /// An event on `node`, recorded at `time`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -36,6 +39,7 @@ pub(crate) enum Event {
     RecorderEnded,
     Started {
         disk: Disk,
+        table: Table,
         is_reboot: bool,
     },
     Ready,
@@ -53,6 +57,7 @@ pub(crate) enum Event {
         stamp: Stamp,
         outcome: Outcome,
     },
+    /// The liveness row and the probes were acknowledged.
     LivenessRowWritten,
     /// The growth of the quarantine's counts over a series of rejected transactions.
     Quarantine {
@@ -101,6 +106,34 @@ pub(crate) enum Event {
     HostLoad(u8),
     /// An idle loop as long as the lookups was charged over 5 ms of CPU time, for interrupts or by the hypervisor.
     SlowControl,
+    /// The probes, with their owners, whose answer differs from that of the poll at `previous_poll`.
+    ProbeAnswers {
+        previous_poll: Time,
+        changes: Vec<(Probe, u16, Answer)>,
+    },
+    /// HTTP or DNS answered that the plain probe of `owner` has no route.
+    EmptyAnswer {
+        owner: u16,
+        source: Source,
+    },
+    /// A `pick` while the table's tmpfs was full.
+    RoutedWhileFull {
+        key: RowKey,
+        stamp: Stamp,
+        is_fresh: bool,
+    },
+    WatchHeartbeat,
+    /// A watch has had no line for [`MAX_WATCH_SILENCE`].
+    WatchSilent,
+    /// The faulty peer sent an invalid transaction to `target`.
+    InvalidTransactionSent {
+        target: u16,
+    },
+    /// The quarantine's counts for the faulty peer.
+    PeerRejections {
+        count: u64,
+        is_logged: bool,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -210,7 +243,7 @@ pub(crate) fn append_frame(file: &mut File, records: &[Record]) -> Result<()> {
 
 pub(crate) fn read_file(path: &Path) -> Result<Vec<Record>> {
     let bytes = std::fs::read(path)?;
-    let mut rest = bytes.strip_prefix(HEADER).context("the header is not that of history format 1")?;
+    let mut rest = bytes.strip_prefix(HEADER).context("the header is not that of history format 2")?;
     let mut records = Vec::new();
     while let Some((&[a, b, c, d, is_compressed], tail)) = rest.split_first_chunk()
         && let Some((payload, tail)) = tail.split_at_checked(u32::from_le_bytes([a, b, c, d]) as usize)

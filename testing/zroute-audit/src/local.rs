@@ -37,9 +37,13 @@ impl Drop for Recorder {
     }
 }
 
-fn start_recorder(directory: &Path, agent: &Path, host: usize, start_at: i64) -> Result<Recorder> {
-    let mut command = Command::new(std::env::current_exe()?);
+fn start_recorder(directory: &Path, agent: &Path, host: usize, start_at: i64, needs_mounts: bool) -> Result<Recorder> {
+    let mut command = Command::new(if needs_mounts { "unshare".into() } else { std::env::current_exe()? });
+    if needs_mounts {
+        command.args(["--map-root-user", "--mount"]).arg(std::env::current_exe()?);
+    }
     command.args(["record", "--no-sync", "--host-index", &host.to_string(), "--start-at", &start_at.to_string()]);
+    command.args(needs_mounts.then_some("--private-mounts"));
     command.arg("--agent").arg(agent).arg("--output-directory").arg(directory);
     for (flag, name) in [("--plan", "plan.json"), ("--data-directory", "data"), ("--log-directory", "logs")] {
         command.arg(flag).arg(directory.join(name));
@@ -62,7 +66,8 @@ pub(crate) fn run_plan(options: Options) -> Result<(Plan, PathBuf)> {
     eprintln!("Recording for {} in {}", crate::plan::format_time(plan.get_end()), directory.display());
 
     let clock = Clock::open(&directory, start_at)?;
-    let start_host = |host| start_recorder(&directory, &agent, host, start_at);
+    let needs_mounts = plan.faults.iter().any(|fault| fault.kind == FaultKind::FullTable);
+    let start_host = |host| start_recorder(&directory, &agent, host, start_at, needs_mounts);
     let mut recorders = (0..plan.hosts.len()).map(start_host).collect::<Result<Vec<_>>>()?;
     for fault in plan.faults.iter().filter(|fault| fault.kind == FaultKind::HostCrash) {
         let host = plan.nodes[fault.nodes[0]].host;

@@ -8,6 +8,7 @@ mod faults;
 mod history;
 mod local;
 mod plan;
+mod probes;
 mod recorder;
 mod rows;
 

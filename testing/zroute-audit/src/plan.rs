@@ -9,14 +9,14 @@ use rand::{RngExt, SeedableRng};
 use serde::{Deserialize, Serialize};
 use zroute_fleet::{FleetOptions, Layout, Topology};
 
-use crate::faults::{self, Fault};
+use crate::faults::{self, Fault, Scenario};
 
 /// Microseconds since the start of the run.
 pub(crate) type Time = i64;
 pub(crate) const MILLISECOND: Time = 1_000;
 pub(crate) const SECOND: Time = 1_000_000;
 
-const PLAN_FORMAT: u32 = 1;
+const PLAN_FORMAT: u32 = 2;
 
 /// The size and duration of a run.
 #[derive(Clone, Debug, clap::Args, Serialize, Deserialize)]
@@ -45,15 +45,20 @@ pub(crate) struct Settings {
     /// Seconds from the start of the agents to the first fault
     #[arg(long, default_value_t = 25)]
     pub setup_seconds: u32,
+    /// Scripted faults, which run in this order before the random ones
+    #[arg(long, value_delimiter = ',')]
+    pub scenarios: Vec<Scenario>,
+    /// Changes per second at the peak of the overload scenario
+    #[arg(long, default_value_t = 200_000)]
+    pub peak_rate: u32,
     /// Seconds of random faults
-    #[arg(long, default_value_t = 120, value_parser = clap::value_parser!(u32).range(40..=36_000))]
+    #[arg(long, default_value_t = 120, value_parser = clap::value_parser!(u32).range(..=36_000))]
     pub fault_seconds: u32,
     /// Mean seconds between the starts of two process, disk or input faults
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u32).range(1..))]
     pub fault_gap_seconds: u32,
     /// Add outages within regions, and pauses of observers while they detect a death; the other faults stay the same
     #[arg(long)]
-    #[serde(default)]
     pub membership_faults: bool,
     /// Seconds from the last fault and write to the final listings; P8 allows 120
     #[arg(long, default_value_t = 30)]
@@ -147,9 +152,13 @@ impl Plan {
         Time::from(self.settings.setup_seconds) * SECOND
     }
 
+    pub(crate) fn get_random_faults_start(&self) -> Time {
+        self.get_faults_start() + self.settings.scenarios.iter().map(|scenario| scenario.get_duration()).sum::<Time>()
+    }
+
     /// Returns the time at which the last fault and the load end.
     pub(crate) fn get_faults_end(&self) -> Time {
-        self.get_faults_start() + Time::from(self.settings.fault_seconds) * SECOND
+        self.get_random_faults_start() + Time::from(self.settings.fault_seconds) * SECOND
     }
 
     pub(crate) fn get_listing_start(&self) -> Time {

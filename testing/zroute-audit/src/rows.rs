@@ -20,6 +20,7 @@ pub(crate) const LIVENESS_APP: &str = "liveness";
 pub(crate) const SAMPLED_APP: &str = "sampled";
 /// Rows from this index on are written only by bulk writes.
 pub(crate) const FIRST_BULK_INDEX: u32 = 1 << 20;
+const MAX_OWNER_ROWS: u32 = 250_000;
 
 /// Orders the writes of one owner. It derives from the run's clock, so it also grows across recorder restarts.
 /// Odd stamps belong to malformed transactions.
@@ -51,12 +52,20 @@ pub(crate) struct RowModel {
     seed: u64,
     app_count: u64,
     rows_per_owner: u32,
+    /// The owner of the largest write. Its bulk writes delete no row.
+    largest_owner: u16,
 }
 
 impl RowModel {
     pub(crate) fn new(settings: &Settings) -> Self {
         let rows_per_owner = settings.rows / u32::from(settings.nodes);
-        Self { seed: settings.seed, app_count: u64::from(settings.rows / 2 + 1), rows_per_owner: rows_per_owner.max(8) }
+        let largest_owner = (settings.seed % u64::from(settings.nodes)) as u16;
+        Self {
+            largest_owner,
+            seed: settings.seed,
+            app_count: u64::from(settings.rows / 2 + 1),
+            rows_per_owner: rows_per_owner.max(8),
+        }
     }
 
     fn compute_hash(&self, key: RowKey, stamp: Stamp, purpose: u8) -> u64 {
@@ -77,6 +86,11 @@ impl RowModel {
 
     pub(crate) fn get_initial_indexes(&self, owner: u16) -> Range<u32> {
         0..self.get_group_indexes(owner).end + self.rows_per_owner
+    }
+
+    /// Returns an owner and the size of the bulk write that takes it to the limit on its rows, with its four probes.
+    pub(crate) fn get_largest_write(&self) -> (u16, u32) {
+        (self.largest_owner, MAX_OWNER_ROWS.saturating_sub(self.get_initial_indexes(self.largest_owner).end + 4))
     }
 
     /// Draws a row outside the group, from a Zipf distribution.
@@ -100,6 +114,7 @@ impl RowModel {
             11..15 => Some(State::Stopped),
             15 => Some(State::Starting),
             16 => Some(State::Draining),
+            _ if key.owner == self.largest_owner && key.index >= FIRST_BULK_INDEX => Some(State::Stopped),
             _ => None,
         }
     }

@@ -5,13 +5,14 @@ use super::intervals::Intervals;
 use super::propagation::BOUND_FOR_ALL;
 use super::report::{Promise, Report, Severity};
 use super::timeline::NEVER;
-use super::writes::RECOVERY_TIME;
+use super::writes::{RECOVERY_TIME, Write};
 use crate::history::Event;
 use crate::plan::{MILLISECOND, SECOND, Time, format_time};
 
 const DEATH_BOUND: Time = 15 * SECOND;
 /// The longest pause or restart that must not change routes.
-const TOLERATED_SILENCE: Time = 4 * SECOND;
+pub(super) const TOLERATED_SILENCE: Time = 4 * SECOND;
+const LARGE_OWNER_ROWS: usize = 50_000;
 /// A table is stale 5 s after its agent stopped. The rest allows for the interval of the polls and their scheduling.
 const STALENESS_BOUND: Time = 5 * SECOND + 500 * MILLISECOND;
 
@@ -32,7 +33,6 @@ fn close_interval(intervals: &mut [(Time, Time)], time: Time) {
 pub(super) fn check_liveness(run: &Run, report: &mut Report) {
     let node_count = run.plan.nodes.len();
     let mut tables = vec![TableHistory { fresh: Vec::new(), routable: vec![Vec::new(); node_count] }; node_count];
-    let mut row_writes = vec![Vec::new(); node_count];
     for record in run.records.iter().filter(|record| record.time < run.plan.get_listing_start()) {
         let (time, node, table) = (record.time, record.node, &mut tables[usize::from(record.node)]);
         match &record.event {
@@ -65,7 +65,6 @@ pub(super) fn check_liveness(run: &Run, report: &mut Report) {
                     .chain([&mut table.fresh])
                     .for_each(|intervals| close_interval(intervals, time));
             }
-            Event::LivenessRowWritten => row_writes[usize::from(node)].push(time),
             _ => {}
         }
     }
@@ -79,7 +78,7 @@ pub(super) fn check_liveness(run: &Run, report: &mut Report) {
                 |(start, end)| fresh.list_overlapping(start, end).map(move |it| (it.0.max(start), it.1.min(end)));
             let routed: Intervals = routable.into_iter().flat_map(intersect).collect();
             check_deaths(run, report, (node, owner), &routed, &mut detection_times);
-            check_return(run, report, (node, owner), &routed, &row_writes[usize::from(owner)]);
+            check_return(run, report, (node, owner), &routed);
         }
     }
     let list_start_times = |node| {
@@ -118,12 +117,22 @@ fn classify_flap(run: &Run, node: u16, owner: u16, previous_poll: Time, time: Ti
     let is_long = |(start, end): (Time, Time)| end - start > TOLERATED_SILENCE;
     let is_explained = timeline.dead.list_overlapping(start, time).any(is_long)
         || timeline.disk_losses.iter().chain(&timeline.reboots).any(|event| (start..=time).contains(event))
+        || (node != owner && run.timeline.get_node(node).full_tables.overlaps(start, time))
         || run.timeline.is_separated(node, owner, start, time);
     if is_explained {
         return None;
     }
     if timeline.down.list_overlapping(start, time).any(is_long) {
         // The process was replaced in time, and then took long to become ready.
+        return Some(Severity::Limit);
+    }
+    // A cold start may publish its table while a long transfer goes on, and then gives stale answers for that owner.
+    let is_large = |write: &Write| write.owner == owner && write.sent < time && write.indexes.len() >= LARGE_OWNER_ROWS;
+    let observer = run.timeline.get_node(node);
+    if node != owner
+        && observer.has_lost_table(observer.find_table_time(previous_poll), time)
+        && (run.timeline.slow_links.overlaps(start, time) || run.writes.all.iter().any(is_large))
+    {
         return Some(Severity::Limit);
     }
     // The documentation promises to tolerate each fault alone, and a node that starts masks owners that do not answer.
@@ -161,14 +170,14 @@ fn check_deaths(run: &Run, report: &mut Report, (node, owner): (u16, u16), route
 }
 
 /// Requires that `node` routes to `owner` whenever both and the network have been healthy for the bound of P3.
-fn check_return(run: &Run, report: &mut Report, (node, owner): (u16, u16), routed: &Intervals, row_writes: &[Time]) {
+fn check_return(run: &Run, report: &mut Report, (node, owner): (u16, u16), routed: &Intervals) {
     let timeline = run.timeline.get_node(owner);
     // After a reboot or a disk loss, the liveness row counts only from its next write.
-    let find_write = |start: Time| row_writes.iter().copied().find(|&write| write > start).unwrap_or(NEVER);
     let starts = timeline.reboots.iter().chain(&timeline.disk_losses).chain(&[0]);
     let faults = (timeline.impaired.iter().chain(run.timeline.get_node(node).impaired.iter()))
+        .chain(run.timeline.get_node(node).full_tables.iter())
         .chain(run.timeline.network_faults.iter().map(|(start, end)| (start, end + RECOVERY_TIME)))
-        .chain(starts.map(|&start| (start, find_write(start))));
+        .chain(starts.map(|&start| (start, timeline.find_probe_write(start))));
     let excluded: Intervals = faults.map(|(start, end)| (start, end + BOUND_FOR_ALL)).chain(routed.iter()).collect();
     if let Some(time) = excluded.find_gap(0, run.plan.get_listing_start(), SECOND) {
         let description = format!("{} has no fresh route to the healthy {}", run.get_name(node), run.get_name(owner));

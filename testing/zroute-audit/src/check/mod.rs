@@ -5,7 +5,9 @@ mod durability;
 mod intervals;
 mod liveness;
 mod order;
+mod probes;
 mod propagation;
+mod receivers;
 pub(crate) mod report;
 mod requests;
 #[cfg(test)]
@@ -132,6 +134,8 @@ fn check_records(plan: &Plan, external_faults: &[Fault], mut records: Vec<Record
     order::check_observations(&run, &mut report);
     propagation::check_propagation(&run, &mut report);
     liveness::check_liveness(&run, &mut report);
+    probes::check_probes(&run, &mut report);
+    receivers::check_receivers(&run, &mut report);
     convergence::check_convergence(&run, &mut report);
     report
 }

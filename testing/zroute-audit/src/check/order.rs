@@ -5,7 +5,7 @@ use zroute_client::State;
 
 use super::Run;
 use super::report::{Promise, Report, Severity};
-use super::writes::REPLICATION_TIME;
+use super::writes::{RECOVERY_TIME, REPLICATION_TIME};
 use crate::history::{Observation, Presence, Source};
 use crate::plan::format_time;
 use crate::rows::is_malformed;
@@ -68,17 +68,19 @@ fn check_own_write(run: &Run, report: &mut Report, observation: &Observation) {
     report.add_finding(Severity::select(run.may_be_lost(write, end)), Promise::OwnWrites, end, description);
 }
 
-/// Returns whether the limits on lost disks cover the regression. They cover the owner itself, and a node that has
-/// restarted if a cut kept the lost writes from it or if it went down before they can have spread.
+/// Returns whether the node has lost its table, and could get the newer writes from no other. That holds for the owner
+/// itself, behind a cut, if the node went down before the writes can have spread, and if all tables were lost.
 fn is_documented(run: &Run, node: u16, earlier: &Observation, later: &Observation) -> bool {
     let down = &run.timeline.get_node(node).down;
-    let has_restarted = down.overlaps(earlier.end, later.end);
+    let restart_time = run.timeline.get_node(node).find_table_time(earlier.end);
+    let has_lost_table = run.timeline.get_node(node).has_lost_table(restart_time, later.end);
+    let is_cold_start = run.timeline.are_all_tables_lost(restart_time - RECOVERY_TIME, later.end + RECOVERY_TIME);
     let is_cut = run.timeline.list_cuts(earlier.end, later.end).next().is_some();
     let is_down_with_owner = down.overlaps(earlier.end, earlier.end + REPLICATION_TIME);
     let newer = run.writes.list_row_writes(later.key, later.stamp + 1);
     let mut missing = newer.take_while(|write| write.sent <= earlier.end).peekable();
-    has_restarted
-        && (node == later.key.owner || is_cut || is_down_with_owner)
+    has_lost_table
+        && (node == later.key.owner || is_cut || is_down_with_owner || is_cold_start)
         && missing.peek().is_some()
         && missing.all(|write| run.may_be_lost(write, later.end))
 }

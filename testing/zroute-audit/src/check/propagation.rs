@@ -9,7 +9,7 @@ use crate::history::{Observation, Source};
 use crate::plan::{SECOND, Time, format_time};
 use crate::rows::{FIRST_BULK_INDEX, RowKey};
 
-const BOUND_FOR_MOST: Time = 2 * SECOND;
+pub(super) const BOUND_FOR_MOST: Time = 2 * SECOND;
 pub(super) const BOUND_FOR_ALL: Time = 10 * SECOND;
 
 /// Returns the first time from the sending of `write` at which the watch of `node` showed it or a later write.
@@ -44,16 +44,23 @@ pub(super) fn check_propagation(run: &Run, report: &mut Report) {
     for write in run.writes.all.iter().filter(|write| write.is_acknowledged_by(NEVER)) {
         let (start, end) = (write.finished - RECOVERY_TIME, write.finished + BOUND_FOR_ALL);
         let is_healthy = |node: u16| !run.timeline.get_node(node).impaired.overlaps(start, end);
+        // A full table may mask an owner instead. Its routes have a check of their own.
+        let has_space =
+            |node: u16| node == write.owner || !run.timeline.get_node(node).full_tables.overlaps(start, end);
         let keys = write.indexes.iter().map(|&index| RowKey { owner: write.owner, index });
         for key in keys.filter(|&key| run.model.is_sampled(key) && is_healthy(write.owner)) {
             let mut delays: Vec<(Time, u16)> = (run.list_nodes())
-                .filter(|&node| is_healthy(node) && !run.timeline.is_separated(node, write.owner, start, end))
+                .filter(|&node| {
+                    is_healthy(node) && has_space(node) && !run.timeline.is_separated(node, write.owner, start, end)
+                })
                 .map(|node| ((find_arrival(run, node, key, write) - write.finished).max(0), node))
                 .collect();
             delays.sort_unstable_by(|first, second| second.cmp(first));
             let (delay_for_all, slowest_node) = delays[0];
             let delay_for_most = delays[delays.len() / 100].0;
-            if run.timeline.network_faults.overlaps(start, end) {
+            if run.timeline.network_faults.overlaps(start, end)
+                || run.timeline.peak_loads.overlaps(start, write.finished + BOUND_FOR_MOST)
+            {
                 degraded_delays.push(delay_for_most.min(run.plan.get_end()));
                 continue;
             }
@@ -86,5 +93,6 @@ pub(super) fn check_propagation(run: &Run, report: &mut Report) {
     report.add_figure(format!("Time in which some host was at least 95% busy: {}", format_time(saturated_time)));
     report.add_distribution("Small changes to 99% of watches, healthy network", small_delays);
     report.add_distribution("Bulk changes to 99% of watches, healthy network", bulk_delays);
-    report.add_distribution("Changes to 99% of connected watches, during loss or cuts", degraded_delays);
+    report
+        .add_distribution("Changes to 99% of connected watches, during loss, cuts, caps or peak load", degraded_delays);
 }

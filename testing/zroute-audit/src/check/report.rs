@@ -7,6 +7,7 @@ use crate::plan::{Time, format_time};
 
 /// The examples that a report prints for each promise and severity.
 const MAX_EXAMPLES: usize = 12;
+const MAX_LIMIT_EXAMPLES: usize = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Promise {
@@ -25,9 +26,14 @@ pub(crate) enum Promise {
     Reboots,
     Answers,
     Availability,
+    EmptyAnswers,
+    FullTables,
+    FaultyPeers,
+    Health,
+    Heartbeats,
 }
 
-const NAMES: [(Promise, &str); 15] = [
+const NAMES: [(Promise, &str); 20] = [
     (Promise::Durability, "P1 durability"),
     (Promise::Monotonicity, "P2 monotonicity"),
     (Promise::Propagation, "P3 propagation"),
@@ -43,6 +49,11 @@ const NAMES: [(Promise, &str); 15] = [
     (Promise::Reboots, "reboots"),
     (Promise::Answers, "answers"),
     (Promise::Availability, "availability"),
+    (Promise::EmptyAnswers, "empty answers"),
+    (Promise::FullTables, "full tables"),
+    (Promise::FaultyPeers, "faulty peers"),
+    (Promise::Health, "health"),
+    (Promise::Heartbeats, "heartbeats"),
 ];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -50,7 +61,7 @@ pub(crate) enum Severity {
     Violation,
     /// A time bound did not hold while the host lacked CPU time, so the cause is unknown.
     Inconclusive,
-    /// The promise did not hold, in a situation that docs/guarantees.md excludes.
+    /// The check did not hold where nothing is promised: every copy of a write was lost, or several faults coincided.
     Limit,
 }
 
@@ -106,7 +117,8 @@ impl fmt::Display for Report {
             writeln!(formatter, "{severity:?}: {}", NAMES[*promise as usize].1)?;
             let mut sorted: Vec<_> = findings.iter().collect();
             sorted.sort();
-            let step = if self.is_verbose { 1 } else { sorted.len().div_ceil(MAX_EXAMPLES) };
+            let example_count = if *severity == Severity::Limit { MAX_LIMIT_EXAMPLES } else { MAX_EXAMPLES };
+            let step = if self.is_verbose { 1 } else { sorted.len().div_ceil(example_count) };
             for (time, description) in sorted.into_iter().step_by(step) {
                 writeln!(formatter, "  {}: {}", format_time(*time), description.replace(char::is_control, " "))?;
             }

@@ -6,7 +6,7 @@ use super::Run;
 use super::report::{Promise, Report, Severity};
 use super::timeline::NEVER;
 use super::writes::{RECOVERY_TIME, Write};
-use crate::history::{Event, LOOKUP_BOUND, Outcome, Record, Source};
+use crate::history::{Event, LOOKUP_BOUND, MAX_WATCH_SILENCE, Outcome, Record, Source};
 use crate::plan::{SECOND, Time};
 use crate::rows::{FIRST_BULK_INDEX, is_malformed};
 
@@ -36,6 +36,8 @@ pub(super) fn check_requests(run: &Run, report: &mut Report) {
                 let description = format!("{}: {:?}", run.get_name(record.node), record.event);
                 report.add_finding(Severity::Inconclusive, Promise::Lookups, record.time, description);
             }
+            Event::WatchHeartbeat => report.add_cases(Promise::Heartbeats, 1),
+            Event::WatchSilent => check_silence(run, report, record),
             _ => check_event(run, report, record),
         }
     }
@@ -51,6 +53,16 @@ pub(super) fn check_requests(run: &Run, report: &mut Report) {
     report.add_figure(format!("Lookups over 5 ms only because the thread had no core: {descheduled_count}"));
     report.add_figure(format!("Idle controls that were charged over 5 ms of CPU time: {}", control_hosts.len()));
     check_writes(run, report);
+}
+
+fn check_silence(run: &Run, report: &mut Report, &Record { time, node, .. }: &Record) {
+    let (timeline, start) = (run.timeline.get_node(node), time - MAX_WATCH_SILENCE);
+    if !timeline.impaired.overlaps(start, time) {
+        let severity =
+            if timeline.saturated.overlaps(start, time) { Severity::Inconclusive } else { Severity::Violation };
+        let description = format!("a watch on {} has had no line for 1.5 s", run.get_name(node));
+        report.add_finding(severity, Promise::Heartbeats, time, description);
+    }
 }
 
 fn check_event(run: &Run, report: &mut Report, &Record { time, node, ref event }: &Record) {
@@ -82,6 +94,8 @@ fn is_expected_outcome(run: &Run, write: &Write) -> bool {
     let is_impaired = owner.impaired.overlaps(start - SECOND, end);
     match write.outcome {
         Outcome::Acknowledged { .. } => write.finished - write.sent <= WRITE_BOUND || has_disk_fault || is_impaired,
+        Outcome::Refused { status: 507, .. } if owner.full_tables.overlaps(start - SECOND, end) => true,
+        Outcome::Refused { status: 429 | 503, .. } if run.timeline.peak_loads.overlaps(start - SECOND, end) => true,
         Outcome::Refused { status: 507, ref message } => has_disk_fault && message.starts_with("disk_"),
         Outcome::Refused { status: 503, .. } => owner.impaired.overlaps(start - RECOVERY_TIME, end),
         Outcome::Refused { .. } => false,
@@ -124,7 +138,7 @@ fn check_writes(run: &Run, report: &mut Report) {
             Outcome::Unknown => unknown_count += 1,
         }
     }
-    let rate = small_count / run.plan.settings.fault_seconds as usize;
+    let rate = small_count / ((run.plan.get_faults_end() - run.plan.get_faults_start()) / SECOND).max(1) as usize;
     report.add_figure(format!(
         "Acknowledged during the faults: {small_count} changes ({rate}/s) and {bulk_count} in bulk. \
          Writes refused: {refused_count}; without a reply: {unknown_count}"

@@ -1,7 +1,7 @@
 //! When each node and the network were faulty, from the recorded process events and the planned faults.
 
 use super::intervals::Intervals;
-use crate::faults::{Direction, Disk, Fault, FaultKind};
+use crate::faults::{Direction, Disk, Fault, FaultKind, SUSTAINED_RATE, Table};
 use crate::history::{Event, Record};
 use crate::plan::{Plan, SECOND, Time};
 
@@ -28,7 +28,31 @@ pub(super) struct NodeTimeline {
     pub saturated: Intervals,
     /// The starts with an old, empty or corrupt disk.
     pub disk_losses: Vec<Time>,
+    /// The starts without the previous table.
+    pub table_losses: Vec<Time>,
+    /// The starts at which neither the disk nor the table had the node's latest rows.
+    pub copy_losses: Vec<Time>,
     pub reboots: Vec<Time>,
+    pub full_tables: Intervals,
+    pub instance_failures: Intervals,
+    probe_writes: Vec<Time>,
+}
+
+impl NodeTimeline {
+    pub(super) fn has_lost_table(&self, start: Time, end: Time) -> bool {
+        self.table_losses.iter().any(|loss| (start..=end).contains(loss))
+    }
+
+    /// Returns the start of the restart that covers `time`, or else `time`. Until the agent is ready, a reader answers
+    /// from the previous table, even if that has been deleted.
+    pub(super) fn find_table_time(&self, time: Time) -> Time {
+        self.down.list_overlapping(time, time).next().map_or(time, |down| down.0)
+    }
+
+    /// Returns the first time after `start` at which the liveness row and the probes were written.
+    pub(super) fn find_probe_write(&self, start: Time) -> Time {
+        self.probe_writes.iter().copied().find(|&write| write > start).unwrap_or(NEVER)
+    }
 }
 
 #[derive(Debug)]
@@ -37,6 +61,8 @@ pub(super) struct Cut {
     pub end: Time,
     /// Whether the cut drops both directions for exactly this interval.
     pub is_complete: bool,
+    /// The node that hears no other during the cut.
+    pub isolated_node: Option<u16>,
     is_inside: Vec<bool>,
 }
 
@@ -50,8 +76,11 @@ impl Cut {
 pub(super) struct Timeline {
     nodes: Vec<NodeTimeline>,
     pub cuts: Vec<Cut>,
-    /// Any cut or outage, and any loss above 1%.
+    /// Any cut, outage or cap, and any loss above 1%.
     pub network_faults: Intervals,
+    /// Loads above the rate that a fleet must sustain.
+    pub peak_loads: Intervals,
+    pub slow_links: Intervals,
 }
 
 /// Returns the intervals from an event that `is_start` accepts to the next one that `is_end` accepts.
@@ -83,6 +112,23 @@ fn find_saturation(plan: &Plan, region: &str, saturated_seconds: &[&Record]) -> 
     seconds.map(|record| (record.time - SECOND, record.time)).collect()
 }
 
+/// Returns the starts without a table at which the disk was lost too, or had been lost since the node was last ready.
+fn find_copy_losses(records: &[&Record]) -> Vec<Time> {
+    let mut is_disk_lost = false;
+    let mut losses = Vec::new();
+    for record in records {
+        match record.event {
+            Event::Ready => is_disk_lost = false,
+            Event::Started { disk, table, .. } => {
+                is_disk_lost |= disk != Disk::Current;
+                losses.extend((is_disk_lost && table == Table::Deleted).then_some(record.time));
+            }
+            _ => {}
+        }
+    }
+    losses
+}
+
 fn build_node_timeline(node: usize, faults: &[&Fault], records: &[&Record], saturated: Intervals) -> NodeTimeline {
     let select_faults = |is_selected: fn(FaultKind) -> bool| -> Intervals {
         let selected = faults.iter().filter(|fault| is_selected(fault.kind) && fault.nodes.contains(&node));
@@ -110,6 +156,11 @@ fn build_node_timeline(node: usize, faults: &[&Fault], records: &[&Record], satu
         disk_faults: select_faults(|kind| matches!(kind, FaultKind::SlowDisk | FaultKind::FullDisk)),
         terminations: select_faults(|kind| kind == FaultKind::Terminate),
         disk_losses: select_times(|event| matches!(event, Event::Started { disk, .. } if *disk != Disk::Current)),
+        table_losses: select_times(|event| matches!(event, Event::Started { table: Table::Deleted, .. })),
+        copy_losses: find_copy_losses(records),
+        full_tables: select_faults(|kind| kind == FaultKind::FullTable),
+        instance_failures: select_faults(|kind| kind == FaultKind::InstanceFailure),
+        probe_writes: select_times(|event| *event == Event::LivenessRowWritten),
         reboots: select_times(|event| matches!(event, Event::Started { is_reboot: true, .. })),
     }
 }
@@ -126,11 +177,21 @@ impl Timeline {
             start: fault.start,
             end: fault.end,
             is_complete: index < plan.faults.len() && fault.kind == FaultKind::Cut(Direction::Both),
+            isolated_node: match (fault.kind, &fault.nodes[..]) {
+                (FaultKind::Cut(Direction::Both | Direction::Inbound), &[node]) => Some(node as u16),
+                _ => None,
+            },
             is_inside: (0..plan.nodes.len()).map(|node| fault.nodes.contains(&node)).collect(),
         };
-        let network_faults = faults
-            .iter()
-            .filter(|fault| matches!(fault.kind, FaultKind::Cut(_) | FaultKind::InternalOutage | FaultKind::Loss(2..)));
+        let network_faults = faults.iter().filter(|fault| {
+            matches!(
+                fault.kind,
+                FaultKind::Cut(_) | FaultKind::InternalOutage | FaultKind::Loss(2..) | FaultKind::SlowLinks { .. }
+            )
+        });
+        let select_faults = |is_selected: fn(FaultKind) -> bool| {
+            faults.iter().filter(|fault| is_selected(fault.kind)).map(|fault| (fault.start, fault.end)).collect()
+        };
         let saturated_seconds: Vec<&Record> =
             records.iter().filter(|record| matches!(record.event, Event::HostLoad(95..))).collect();
         let build_node = |node: usize| {
@@ -139,6 +200,8 @@ impl Timeline {
         };
         Self {
             nodes: (0..plan.nodes.len()).map(build_node).collect(),
+            peak_loads: select_faults(|kind| matches!(kind, FaultKind::Overload(rate) if rate > SUSTAINED_RATE)),
+            slow_links: select_faults(|kind| matches!(kind, FaultKind::SlowLinks { .. })),
             cuts: cuts.map(build_cut).collect(),
             network_faults: network_faults.map(|fault| (fault.start, fault.end)).collect(),
         }
@@ -146,6 +209,10 @@ impl Timeline {
 
     pub(super) fn get_node(&self, node: u16) -> &NodeTimeline {
         &self.nodes[usize::from(node)]
+    }
+
+    pub(super) fn are_all_tables_lost(&self, start: Time, end: Time) -> bool {
+        self.nodes.iter().all(|node| node.has_lost_table(start, end))
     }
 
     pub(super) fn list_cuts(&self, start: Time, end: Time) -> impl Iterator<Item = &Cut> {

@@ -95,19 +95,24 @@ impl Run<'_> {
         writes.find(|write| write.sent <= time && self.model.get_state(key, write.stamp).is_none())
     }
 
-    /// Returns whether the documented limits let the owner lack `write` at `time`. That needs a disk loss after the
-    /// write, that no node known to hold the write has stayed up and connected, and either that the write may not have
-    /// left the owner or that the owner is still cut off.
+    /// Returns whether no node that the owner can reach at `time` need hold `write`. That needs the loss of the owner's
+    /// disk and table after the write, and that no node known to hold the write is up and connected with its table.
+    /// Besides, the write may not have left the owner, or all tables were lost, or the owner is still cut off.
     pub(super) fn may_be_lost(&self, write: &Write, time: Time) -> bool {
+        let mut losses = self.timeline.get_node(write.owner).copy_losses.iter();
+        losses.any(|&loss| write.sent < loss && loss <= time && self.may_be_lost_at(write, loss, time))
+    }
+
+    fn may_be_lost_at(&self, write: &Write, loss: Time, time: Time) -> bool {
         let owner = self.timeline.get_node(write.owner);
-        let Some(&disk_loss) = owner.disk_losses.iter().find(|&&loss| write.sent < loss && loss <= time) else {
-            return false;
-        };
+        let recovery_start = loss.max(time - RECOVERY_TIME);
         let mut holders = self.holders.get(&(write.owner, write.stamp)).into_iter().flatten();
         let is_available = |&(node, since): &(u16, Time)| {
-            since < disk_loss
-                && !self.timeline.get_node(node).impaired.overlaps(since, time)
-                && !self.timeline.is_separated(node, write.owner, disk_loss - RECOVERY_TIME, time)
+            let holder = self.timeline.get_node(node);
+            since < loss
+                && !holder.has_lost_table(holder.find_table_time(since), time)
+                && !holder.impaired.overlaps(recovery_start, time)
+                && !self.timeline.is_separated(node, write.owner, recovery_start - RECOVERY_TIME, time)
         };
         if holders.any(is_available) {
             return false;
@@ -115,7 +120,8 @@ impl Run<'_> {
         let network_faults = owner.cut_off.iter().chain(owner.lossy.iter());
         let unreachable: Intervals =
             owner.impaired.iter().chain(network_faults.map(|(start, end)| (start, end + RECOVERY_TIME))).collect();
-        unreachable.find_gap(write.finished, disk_loss, REPLICATION_TIME).is_none()
+        unreachable.find_gap(write.finished, loss, REPLICATION_TIME).is_none()
+            || self.timeline.are_all_tables_lost(write.sent.max(loss - RECOVERY_TIME), loss + RECOVERY_TIME)
             || owner.cut_off.overlaps(time - RECOVERY_TIME, time)
     }
 }

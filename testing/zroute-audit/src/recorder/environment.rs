@@ -1,14 +1,14 @@
 //! Applies the plan's faults of the network, the disks and the clock to this host.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
+use std::fs;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::Result;
-use nix::fcntl::posix_fallocate;
 
 use super::Host;
+use super::tmpfs::fill_file_system;
 use crate::faults::{Direction, Fault, FaultKind};
 use crate::plan::{MILLISECOND, Time};
 
@@ -31,18 +31,15 @@ fn get_filler_path(host: &Host) -> PathBuf {
     host.options.data_directory.join("disk-filler")
 }
 
-/// Allocates all free blocks of the file system.
-fn fill_disk(host: &Host) -> Result<()> {
-    let file = File::options().create(true).append(true).open(get_filler_path(host))?;
-    for chunk_bytes in [1 << 30, 1 << 24, 1 << 18, 1 << 12] {
-        while posix_fallocate(&file, file.metadata()?.len().try_into()?, chunk_bytes).is_ok() {}
-    }
-    Ok(())
-}
-
 fn free_disk(host: &Host) -> Result<()> {
     let path = get_filler_path(host);
     if path.exists() { Ok(fs::remove_file(path)?) } else { Ok(()) }
+}
+
+fn cap_regions(host: &Host, bits_per_second: Option<u64>) {
+    for region in 0..host.fleet.get_layout().topology.get_regions().len() {
+        host.fleet.get_network().set_egress_cap(region, bits_per_second);
+    }
 }
 
 fn start_fault(host: &Host, fault: &Fault) -> Result<Vec<Undo>> {
@@ -65,8 +62,15 @@ fn start_fault(host: &Host, fault: &Fault) -> Result<Vec<Undo>> {
             }
         }
         FaultKind::InternalOutage => add_cut(&fault.nodes, &fault.nodes)?,
+        FaultKind::SlowLinks { megabits_per_second } => {
+            cap_regions(host, Some(u64::from(megabits_per_second) * 1_000_000));
+            undos.push(Box::new(|host| {
+                cap_regions(host, None);
+                Ok(())
+            }));
+        }
         FaultKind::FullDisk if is_local => {
-            fill_disk(host)?;
+            fill_file_system(&get_filler_path(host))?;
             undos.push(Box::new(free_disk));
         }
         FaultKind::ClockStep(offset_seconds) if is_local => {

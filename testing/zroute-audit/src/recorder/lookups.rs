@@ -11,6 +11,8 @@ use zroute_client::{Route, State};
 use zroute_table::{InstanceBuffer, LookupError, Query};
 
 use super::node::Node;
+use super::probes::ProbePoller;
+use crate::faults::FaultKind;
 use crate::history::{Event, LOOKUP_BOUND, Presence, Source};
 use crate::plan::{MILLISECOND, SECOND, Time};
 use crate::rows::{LIVENESS_APP, RowKey, SAMPLED_APP, Stamp};
@@ -133,8 +135,13 @@ pub(super) fn pick_routes(nodes: &[Arc<Node>]) -> Result<()> {
                 node.record(Event::SlowLookup { duration, cpu_time, has_slept });
             }
             run_control(node, answers.iter().map(|answer| answer.1).sum())?;
+            let is_full = node.list_faults().any(|it| it.kind == FaultKind::FullTable && it.is_active(tick_start));
             for (app, (start, _, answer)) in apps.iter().zip(answers) {
+                let is_fresh = answer.is_ok();
                 if let Some(route) = get_last_known(node, answer).flatten() {
+                    if is_full && let Some((key, stamp)) = host.model.decode_address(route.address.ip()) {
+                        node.record(Event::RoutedWhileFull { key, stamp, is_fresh });
+                    }
                     observe_address(node, app, (route.address.ip(), Some(route.version)), Source::SharedMemory, start);
                 }
             }
@@ -148,15 +155,19 @@ struct TableState {
     is_fresh: bool,
     routable: Vec<bool>,
     previous_poll: Time,
+    probes: ProbePoller,
 }
 
 fn poll_liveness(node: &Node, state: &mut TableState, buffer: &mut InstanceBuffer) {
     let start = node.get_time();
-    let is_fresh =
-        node.get_reader().is_some_and(|table| table.lookup_into(LIVENESS_APP, Query::default(), buffer).is_ok());
+    let Some(table) = node.get_reader() else { return };
+    // A stale answer from a renewed table has only last known routes, so no owner is routed.
+    let was_renewed = table.is_fresh();
+    let has_live_routes = table.lookup_into(LIVENESS_APP, Query::default(), buffer).is_ok();
+    let is_fresh = has_live_routes || (was_renewed && table.is_fresh());
     if is_fresh {
         let mut current = vec![false; state.routable.len()];
-        for instance in buffer.iter() {
+        for instance in buffer.iter().filter(|_| has_live_routes) {
             match node.host.node_indexes.get(instance.node) {
                 Some(&owner) => current[usize::from(owner)] = true,
                 None => node.record_wrong_answer(format!("a lookup returned the unknown node {}", instance.node)),
@@ -175,17 +186,22 @@ fn poll_liveness(node: &Node, state: &mut TableState, buffer: &mut InstanceBuffe
     }
 }
 
-/// Polls every table for the routable owners and the sampled app. It does not return.
+/// Polls every table for the routable owners, the probes and the sampled app. It does not return.
 pub(super) fn poll_tables(nodes: &[Arc<Node>]) -> Result<()> {
     let host = &nodes[0].host;
-    let create_state =
-        |_| TableState { is_fresh: false, routable: vec![false; host.plan.nodes.len()], previous_poll: 0 };
+    let create_state = |_| TableState {
+        is_fresh: false,
+        routable: vec![false; host.plan.nodes.len()],
+        previous_poll: 0,
+        probes: ProbePoller::new(&host.plan),
+    };
     let mut states: Vec<TableState> = nodes.iter().map(create_state).collect();
     let mut buffer = InstanceBuffer::default();
     for poll_index in 0.. {
         let poll_start = host.clock.get_time();
         for (node, state) in nodes.iter().zip(&mut states) {
             poll_liveness(node, state, &mut buffer);
+            state.probes.poll_table(node);
             if (poll_index + usize::from(node.index)).is_multiple_of(SAMPLED_LOOKUP_PERIOD) {
                 look_up_app(node, SAMPLED_APP);
                 node.record(Event::AnswerCounts(node.answer_counts.each_ref().map(|count| count.swap(0, SeqCst))));

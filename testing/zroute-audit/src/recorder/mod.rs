@@ -2,19 +2,22 @@
 
 pub(crate) mod clock;
 mod environment;
+mod faulty_peer;
 pub(crate) mod filter;
 mod heartbeat;
 mod listings;
 mod lookups;
 mod malformed;
 mod node;
+mod probes;
 mod requests;
 mod sink;
 mod supervisor;
+mod tmpfs;
 mod watch;
 mod writer;
 
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::{SocketAddr, TcpListener, ToSocketAddrs};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
 
@@ -29,6 +32,7 @@ use self::sink::Sink;
 use crate::faults::FaultKind;
 use crate::history;
 use crate::plan::{self, MILLISECOND, Plan};
+use crate::probes::has_health_probes;
 use crate::rows::RowModel;
 
 const MAX_CONCURRENT_FINAL_LISTINGS: usize = 6;
@@ -62,6 +66,9 @@ pub(crate) struct Options {
     /// Allow the plan to step this machine's clock and to fill the file system of --data-directory
     #[arg(long)]
     pub disposable_host: bool,
+    /// Allow the plan to mount a tmpfs below --data-directory; run the recorder under `unshare --mount`
+    #[arg(long)]
+    pub private_mounts: bool,
 }
 
 /// What all tasks of a recorder share.
@@ -101,6 +108,8 @@ pub(crate) fn record_host(options: Options) -> Result<()> {
     ensure!(options.host_index < plan.hosts.len(), "--host-index must be below {}", plan.hosts.len());
     let has_host_faults = plan.faults.iter().any(|f| matches!(f.kind, FaultKind::FullDisk | FaultKind::ClockStep(_)));
     ensure!(options.disposable_host || !has_host_faults, "the plan fills disks or steps clocks: add --disposable-host");
+    let needs_mounts = plan.faults.iter().any(|fault| fault.kind == FaultKind::FullTable);
+    ensure!(options.private_mounts || !needs_mounts, "the plan fills a tmpfs: add --private-mounts");
     for directory in [&options.data_directory, &options.output_directory, &options.log_directory] {
         std::fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
     }
@@ -122,8 +131,8 @@ pub(crate) fn record_host(options: Options) -> Result<()> {
         plan,
         options,
     });
-    let nodes: Vec<Arc<Node>> =
-        (0..host.fleet.get_agents().len()).map(|position| Arc::new(Node::new(host.clone(), position))).collect();
+    let create_node = |position| Node::new(host.clone(), position).map(Arc::new);
+    let nodes = (0..host.fleet.get_agents().len()).map(create_node).collect::<Result<Vec<_>>>()?;
 
     // The first thread that returns ends the run: the environment's at the plan's end, any other with an error.
     let (result_sender, results) = mpsc::channel();
@@ -139,12 +148,22 @@ pub(crate) fn record_host(options: Options) -> Result<()> {
     for node in &nodes {
         link_path(&node.get_agent().log_path, &node.get_log_path())?;
         link_path(&node.get_agent().data_directory, &node.get_data_directory())?;
-        let supervised = node.clone();
-        spawn_thread(Box::new(move || supervisor::supervise_agent(&supervised)));
+        for task in [supervisor::supervise_agent, tmpfs::follow_faults, faulty_peer::follow_faults] {
+            let node = node.clone();
+            spawn_thread(Box::new(move || task(&node)));
+        }
+        let listener = TcpListener::bind("127.0.0.1:0")?;
+        runtime.spawn(writer::write_changes(node.clone(), listener.local_addr()?));
+        if has_health_probes(&host.plan, node.index) {
+            let checked = node.clone();
+            spawn_thread(Box::new(move || probes::answer_checks(&checked, &listener)));
+            runtime.spawn(probes::renew_lease(node.clone()));
+        }
+        runtime.spawn(faulty_peer::record_rejections(node.clone()));
         runtime.spawn(requests::poll_status(node.clone()));
         runtime.spawn(requests::request_routes(node.clone()));
-        runtime.spawn(writer::write_changes(node.clone()));
         runtime.spawn(writer::write_bulk_changes(node.clone()));
+        runtime.spawn(watch::record_heartbeats(node.clone()));
         runtime.spawn(watch::follow_until_final_listing(node.clone()));
     }
     let (picked, polled, first_node) = (nodes.clone(), nodes.clone(), nodes[0].clone());

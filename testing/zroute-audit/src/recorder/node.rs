@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use anyhow::Result;
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -12,12 +13,13 @@ use zroute_client::{Client, Route, Row};
 use zroute_fleet::Agent;
 use zroute_table::Reader;
 
-use super::Host;
 use super::filter::Filter;
-use crate::faults::Fault;
+use super::{Host, tmpfs};
+use crate::faults::{Fault, FaultKind};
 use crate::history::{Event, Observation, Presence, Record, Source};
 use crate::plan::{MILLISECOND, Time};
-use crate::rows::{LIVENESS_APP, RowKey, Stamp};
+use crate::probes::is_probe_name;
+use crate::rows::{RowKey, Stamp};
 
 /// Longer than any fault. A write that timed out could otherwise be applied after its successor.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(300);
@@ -28,6 +30,7 @@ pub(super) struct Node {
     pub host: Arc<Host>,
     pub index: u16,
     pub client: Client,
+    pub table_path: PathBuf,
     /// The running process, or 0.
     pub process_id: AtomicU32,
     /// The last process that has reported itself ready.
@@ -42,9 +45,16 @@ pub(super) struct Node {
 }
 
 impl Node {
-    pub(super) fn new(host: Arc<Host>, position: usize) -> Self {
+    pub(super) fn new(host: Arc<Host>, position: usize) -> Result<Self> {
         let agent = &host.fleet.get_agents()[position];
-        Self {
+        let is_filled = |fault: &Fault| fault.kind == FaultKind::FullTable && fault.nodes.contains(&agent.index);
+        let table_path = if host.plan.faults.iter().any(is_filled) {
+            tmpfs::mount_tmpfs(&host.options.data_directory.join(format!("tmpfs-{}", agent.name)))?
+        } else {
+            agent.table_path.clone()
+        };
+        Ok(Self {
+            table_path,
             index: agent.index as u16,
             client: agent.client.clone().with_timeout(REQUEST_TIMEOUT),
             process_id: AtomicU32::new(0),
@@ -57,7 +67,7 @@ impl Node {
             last_stamp: Mutex::new(0),
             wrong_answer_count: AtomicU32::new(0),
             host,
-        }
+        })
     }
 
     pub(super) fn get_agent(&self) -> &Agent {
@@ -79,7 +89,7 @@ impl Node {
     /// Returns the table's reader, once the agent has published a table. It is never reopened.
     pub(super) fn get_reader(&self) -> Option<&Reader> {
         self.reader.get().or_else(|| {
-            let reader = Reader::open(&self.get_agent().table_path).ok()?;
+            let reader = Reader::open(&self.table_path).ok()?;
             Some(self.reader.get_or_init(|| reader))
         })
     }
@@ -141,7 +151,7 @@ impl Node {
         }
     }
 
-    /// Verifies every field of `route` and records it. Returns `None` for a liveness row and for a wrong answer.
+    /// Verifies every field of `route` and records it. Returns `None` for a probe and for a wrong answer.
     pub(super) fn observe_route(
         &self,
         route: &Route,
@@ -149,7 +159,7 @@ impl Node {
         source: Source,
         start: Time,
     ) -> Option<(RowKey, Stamp)> {
-        if route.app == LIVENESS_APP {
+        if is_probe_name(&route.app) {
             return None;
         }
         let Route { id, app, address, state, weight, metadata, node, region, version, .. } = route;

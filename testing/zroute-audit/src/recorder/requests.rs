@@ -5,8 +5,9 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use anyhow::Result;
-use hickory_proto::op::{Message, Query};
+use hickory_proto::op::{Message, Query, ResponseCode};
 use hickory_proto::rr::{Name, RecordType};
+use rand::RngExt;
 use tokio::net::UdpSocket;
 use zroute_client::Error;
 
@@ -14,6 +15,7 @@ use super::lookups;
 use super::node::Node;
 use crate::history::{Event, Source};
 use crate::plan::MILLISECOND;
+use crate::probes::Probe;
 
 const DNS_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -39,7 +41,8 @@ pub(super) async fn poll_status(node: Arc<Node>) {
     }
 }
 
-async fn query_dns(node: &Node, server: &str, app: &str) -> Result<()> {
+/// Queries `app`, which is the plain probe of `probe_owner` if that is given.
+async fn query_dns(node: &Node, server: &str, app: &str, probe_owner: Option<u16>) -> Result<()> {
     let mut query = Message::query();
     query.add_query(Query::query(Name::from_ascii(format!("all.{app}.zroute.internal."))?, RecordType::AAAA));
     let socket = UdpSocket::bind("127.0.0.1:0").await?;
@@ -54,6 +57,9 @@ async fn query_dns(node: &Node, server: &str, app: &str) -> Result<()> {
         && node.dns_address.lock().as_deref() == Some(server)
         && node.get_ready_process().is_some()
     {
+        if let Some(owner) = probe_owner.filter(|_| response.response_code == ResponseCode::NXDomain) {
+            node.record(Event::EmptyAnswer { owner, source: Source::Dns });
+        }
         for address in response.answers.iter().filter_map(|record| record.data.ip_addr()) {
             lookups::observe_address(node, app, (address, None), Source::Dns, start);
         }
@@ -61,14 +67,18 @@ async fn query_dns(node: &Node, server: &str, app: &str) -> Result<()> {
     Ok(())
 }
 
-/// Requests routes over HTTP and DNS five times a second.
+/// Requests routes over HTTP and DNS ten times a second. Half of the requests are for a probe.
 pub(super) async fn request_routes(node: Arc<Node>) {
     let mut rng = node.create_rng(5);
     loop {
-        let app = node.draw_app(&mut rng);
+        let probe_owner = rng.random_bool(0.5).then(|| rng.random_range(0..node.host.plan.settings.nodes));
+        let app = probe_owner.map_or_else(|| node.draw_app(&mut rng), |owner| Probe::Plain.format_app(owner));
         let start = node.get_time();
-        match node.client.get_routes(&app, lookups::get_limit(&app).min(64), false).await {
+        match node.client.get_routes(&app, lookups::get_limit(&app).min(64), true).await {
             Ok(answer) => {
+                if let Some(owner) = probe_owner.filter(|_| !answer.stale && answer.routes.is_empty()) {
+                    node.record(Event::EmptyAnswer { owner, source: Source::Routes });
+                }
                 let observe_route = |route| node.observe_route(route, true, Source::Routes, start);
                 lookups::verify_group(&node, &answer.routes.iter().filter_map(observe_route).collect::<Vec<_>>());
             }
@@ -78,8 +88,8 @@ pub(super) async fn request_routes(node: Arc<Node>) {
         let server = node.dns_address.lock().clone();
         if let Some(server) = server.filter(|_| node.get_ready_process().is_some()) {
             // An agent that is down or paused gives no answer.
-            let _ = query_dns(&node, &server, &app).await;
+            let _ = query_dns(&node, &server, &app, probe_owner).await;
         }
-        node.host.clock.sleep_for(200 * MILLISECOND).await;
+        node.host.clock.sleep_for(100 * MILLISECOND).await;
     }
 }

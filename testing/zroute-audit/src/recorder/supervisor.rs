@@ -10,7 +10,7 @@ use zroute_fleet::Signal;
 
 use super::environment::get_stall_path;
 use super::node::Node;
-use crate::faults::{Disk, Fault, FaultKind};
+use crate::faults::{Disk, Fault, FaultKind, Table};
 use crate::history::Event;
 use crate::plan::{MILLISECOND, SECOND, Time};
 
@@ -33,12 +33,14 @@ pub(super) fn supervise_agent(node: &Node) -> Result<()> {
         boot_id.as_ref(),
         "--disk-stall-file".as_ref(),
         stall_path.as_os_str(),
+        "--table-path".as_ref(),
+        node.table_path.as_os_str(),
     ]);
     let is_reboot = boot_time > LATEST_FIRST_START;
     let is_replaced = is_reboot && !node.get_data_directory().exists();
-    start_agent(node, if is_replaced { Disk::Empty } else { Disk::Current }, is_reboot)?;
+    start_agent(node, if is_replaced { Disk::Empty } else { Disk::Current }, Table::Deleted, is_reboot)?;
     for fault in node.list_faults().filter(|fault| fault.is_process_fault() && fault.start > boot_time + SECOND) {
-        if fault.kind == FaultKind::Kill(Disk::Old) {
+        if matches!(fault.kind, FaultKind::Kill(Disk::Old, _)) {
             keep_running_until(node, fault.start - OLD_DISK_AGE)?;
             replace_files(&node.get_data_directory(), &get_old_disk_path(node))?;
         }
@@ -71,9 +73,9 @@ fn remove_files(directory: &Path) -> Result<()> {
     fs::read_dir(directory)?.try_for_each(|entry| Ok(fs::remove_file(entry?.path())?))
 }
 
-fn start_agent(node: &Node, disk: Disk, is_reboot: bool) -> Result<()> {
+fn start_agent(node: &Node, disk: Disk, table: Table, is_reboot: bool) -> Result<()> {
     // The record precedes the damage, so that no crash leaves a damaged disk that the history lacks.
-    node.record(Event::Started { disk, is_reboot });
+    node.record(Event::Started { disk, table, is_reboot });
     node.host.sink.request_flush().blocking_recv()?;
     let directory = node.get_data_directory();
     match disk {
@@ -81,6 +83,9 @@ fn start_agent(node: &Node, disk: Disk, is_reboot: bool) -> Result<()> {
         Disk::Empty => remove_files(&directory)?,
         Disk::Old => replace_files(&get_old_disk_path(node), &directory)?,
         Disk::Corrupt => invert_byte(node, &directory.join("rows.log"))?,
+    }
+    if table == Table::Deleted && node.table_path.exists() {
+        fs::remove_file(&node.table_path)?;
     }
     node.get_agent().start()?;
     node.process_id.store(node.get_agent().get_process_id().unwrap_or(0), SeqCst);
@@ -102,7 +107,7 @@ fn keep_running_until(node: &Node, end: Time) -> Result<()> {
             let log = node.get_agent().read_log_tail();
             node.record(Event::Exited(format!("{status}: {}", log.lines().last().unwrap_or_default())));
             node.host.clock.block_until(node.get_time() + SECOND);
-            start_agent(node, Disk::Current, false)?;
+            start_agent(node, Disk::Current, Table::Kept, false)?;
         }
         if node.get_time() >= end {
             return Ok(());
@@ -146,7 +151,10 @@ fn apply_fault(node: &Node, fault: &Fault) -> Result<()> {
             agent.kill()?;
             node.process_id.store(0, SeqCst);
             clock.block_until(fault.end);
-            start_agent(node, if let FaultKind::Kill(disk) = kind { disk } else { Disk::Current }, false)?;
+            match kind {
+                FaultKind::Kill(disk, table) => start_agent(node, disk, table, false)?,
+                _ => start_agent(node, Disk::Current, Table::Kept, false)?,
+            }
         }
     }
     Ok(())

@@ -6,10 +6,11 @@ use foldhash::HashMap;
 use zroute_client::{Error, WatchEvent};
 
 use super::node::Node;
-use super::{listings, lookups};
-use crate::history::{Presence, Source};
+use super::{faulty_peer, listings, lookups};
+use crate::history::{Event, MAX_WATCH_SILENCE, Presence, Source};
 use crate::plan::{MILLISECOND, Time};
-use crate::rows::{FIRST_BULK_INDEX, LIVENESS_APP, RowKey, SAMPLED_APP, Stamp};
+use crate::probes::is_probe_name;
+use crate::rows::{FIRST_BULK_INDEX, RowKey, SAMPLED_APP, Stamp};
 
 /// Every node watches the sampled app. One node in this many also watches all other rows, which costs far more CPU.
 const FULL_WATCH_PERIOD: u16 = 4;
@@ -64,7 +65,7 @@ impl Replica {
                 self.rows[usize::from(key.owner)].insert(key.index, row);
                 self.verify_lookup(node, key, stamp);
             }
-            WatchEvent::Delete { node: owner, id } if id != LIVENESS_APP => {
+            WatchEvent::Delete { node: owner, id } if !is_probe_name(&id) => {
                 let Some(key) = host.node_indexes.get(&owner).and_then(|&owner| RowKey::parse_id(owner, &id)) else {
                     return node.record_wrong_answer(format!("a watch deleted the unknown row {owner}/{id}"));
                 };
@@ -73,10 +74,12 @@ impl Replica {
                     self.verify_lookup(node, key, row.stamp);
                 }
             }
-            WatchEvent::Member { node: owner, routable: false, .. } => match host.node_indexes.get(&owner) {
-                Some(&owner) => self.rows[usize::from(owner)].values_mut().for_each(|row| row.is_routable = false),
-                None => node.record_wrong_answer(format!("a watch reported the unknown member {owner}")),
-            },
+            WatchEvent::Member { node: owner, routable: false, .. } if owner != faulty_peer::NAME => {
+                match host.node_indexes.get(&owner) {
+                    Some(&owner) => self.rows[usize::from(owner)].values_mut().for_each(|row| row.is_routable = false),
+                    None => node.record_wrong_answer(format!("a watch reported the unknown member {owner}")),
+                }
+            }
             WatchEvent::Synced { .. } => {
                 self.is_synced = true;
                 for key in self.previous_keys.drain(..) {
@@ -135,5 +138,35 @@ pub(super) async fn follow_until_final_listing(node: Arc<Node>) {
     }
     if let Err(error) = listings::list_final_rows(&node, watched_rows, has_full_watch).await {
         node.record_wrong_answer(format!("the final listing failed: {error}"));
+    }
+}
+
+/// Follows a watch of an app without rows, whose only lines are heartbeats, freshness and membership.
+async fn read_idle_stream(node: &Node) -> Result<(), Error> {
+    let mut stream = node.client.watch_changes(Some("absent"), true).await?;
+    loop {
+        let mut next_event = std::pin::pin!(stream.next());
+        let event = tokio::select! {
+            biased;
+            event = &mut next_event => event,
+            () = node.host.clock.sleep_for(MAX_WATCH_SILENCE) => {
+                node.record(Event::WatchSilent);
+                next_event.await
+            }
+        };
+        match event? {
+            Some(WatchEvent::Heartbeat) => node.record(Event::WatchHeartbeat),
+            Some(_) => {}
+            None => return Ok(()),
+        }
+    }
+}
+
+pub(super) async fn record_heartbeats(node: Arc<Node>) {
+    loop {
+        node.wait_until_ready().await;
+        // A stream breaks when its agent is killed.
+        let _ = read_idle_stream(&node).await;
+        node.host.clock.sleep_for(50 * MILLISECOND).await;
     }
 }

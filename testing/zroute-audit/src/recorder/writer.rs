@@ -1,24 +1,26 @@
 //! The write load of one owner. Small and bulk writes use disjoint rows, and each has one request in flight, so the
 //! order of a row's stamps is the order of its writes.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use rand::RngExt;
 use rand::rngs::StdRng;
 use rand_distr::{Distribution, Exp1};
-use zroute_client::{Change, Error, Row};
+use zroute_client::{Change, Error};
 
 use super::node::Node;
-use super::{listings, lookups, malformed};
+use super::{listings, lookups, malformed, probes};
 use crate::faults::FaultKind;
 use crate::history::{Event, Indexes, Outcome};
 use crate::plan::{MILLISECOND, SECOND, Time};
-use crate::rows::{FIRST_BULK_INDEX, LIVENESS_APP, RowKey, SAMPLED_APP, Stamp};
+use crate::rows::{FIRST_BULK_INDEX, RowKey, SAMPLED_APP, Stamp};
 
 /// The mean of [`draw_indexes`], without the groups.
 const MEAN_DRAWN_CHANGES: f64 = 3.0;
 /// Changes that have been due for longer than this, because the agent was down or slow, are not sent.
 const MAX_BACKLOG: Time = 500 * MILLISECOND;
+const OVERLOAD_WRITES_PER_SECOND: u32 = 4;
 
 pub(super) fn convert_result(result: Result<u64, Error>) -> Outcome {
     match result {
@@ -81,17 +83,16 @@ fn draw_indexes(node: &Node, rng: &mut StdRng, indexes: &mut Vec<u32>) {
     indexes.extend((0..count).map(|_| node.host.model.draw_index(node.index, rng)));
 }
 
-/// After each start of the agent: records its rows before new writes can hide a loss, and writes the liveness row.
-/// That write repeats the same content, which must make the row routable after a reboot.
-async fn verify_start(node: &Node) -> Result<(), Error> {
+/// After each start of the agent: records its rows before new writes can hide a loss, and writes the probes.
+async fn verify_start(node: &Node, instance_address: SocketAddr) -> Result<(), Error> {
     listings::list_own_rows(node).await?;
-    node.client.put_instance(&Row::new(LIVENESS_APP, LIVENESS_APP, ([10, 0, 0, 1], 80).into())).await?;
+    probes::write_probes(node, instance_address).await?;
     node.record(Event::LivenessRowWritten);
     Ok(())
 }
 
 /// Sends a Poisson process of small transactions, and the plan's malformed ones.
-pub(super) async fn write_changes(node: Arc<Node>) {
+pub(super) async fn write_changes(node: Arc<Node>, instance_address: SocketAddr) {
     let (plan, clock) = (&node.host.plan, &node.host.clock);
     let mut rng = node.create_rng(1);
     let rate = f64::from(plan.settings.rate) * plan.nodes[usize::from(node.index)].write_share / MEAN_DRAWN_CHANGES;
@@ -103,7 +104,7 @@ pub(super) async fn write_changes(node: Arc<Node>) {
         let process_id = node.wait_until_ready().await;
         let now = node.get_time();
         if process_id != verified_process {
-            match verify_start(&node).await {
+            match verify_start(&node, instance_address).await {
                 Ok(()) => verified_process = process_id,
                 Err(_) => clock.sleep_for(200 * MILLISECOND).await,
             }
@@ -132,10 +133,20 @@ pub(super) async fn write_changes(node: Arc<Node>) {
 pub(super) async fn write_bulk_changes(node: Arc<Node>) {
     let mut rng = node.create_rng(2);
     for fault in node.list_faults() {
-        let FaultKind::BulkWrite(row_count) = fault.kind else { continue };
-        node.host.clock.sleep_until(fault.start).await;
-        if node.get_time() < fault.end && node.get_ready_process().is_some() {
-            write_rows(&node, Indexes::Range(FIRST_BULK_INDEX..FIRST_BULK_INDEX + row_count), &mut rng).await;
+        let (row_count, interval) = match fault.kind {
+            FaultKind::BulkWrite(row_count) => (row_count, fault.end - fault.start),
+            FaultKind::Overload(rate) => {
+                let write_rate = OVERLOAD_WRITES_PER_SECOND * fault.nodes.len() as u32;
+                (rate.div_ceil(write_rate).max(1), SECOND / Time::from(OVERLOAD_WRITES_PER_SECOND))
+            }
+            _ => continue,
+        };
+        let phase = if let FaultKind::Overload(_) = fault.kind { rng.random_range(0..interval) } else { 0 };
+        for due_time in (fault.start + phase..fault.end).step_by(interval as usize) {
+            node.host.clock.sleep_until(due_time).await;
+            if node.get_time() < fault.end && node.get_ready_process().is_some() {
+                write_rows(&node, Indexes::Range(FIRST_BULK_INDEX..FIRST_BULK_INDEX + row_count), &mut rng).await;
+            }
         }
     }
 }

@@ -1,12 +1,14 @@
 //! Plants one violation of each promise in a correct history. Answers pass through the recorder's filter.
 
+mod answers;
 mod scenario;
+mod tables;
 
 use zroute_client::State;
 
 use self::scenario::{OBSERVER, OWNER, Scenario};
 use super::report::{Promise, Severity};
-use crate::faults::{Direction, Disk, FaultKind};
+use crate::faults::{Direction, Disk, FaultKind, Table};
 use crate::history::{Event, Indexes, Outcome, Presence, Source};
 use crate::plan::{MILLISECOND, SECOND};
 
@@ -123,12 +125,17 @@ fn change_that_is_late_on_a_saturated_host_is_inconclusive_up_to_10_seconds() {
 
 #[test]
 fn restarted_replica_may_lose_a_stop_only_if_all_its_holders_went_down_with_the_owners_disk() {
-    for (stop_time, restarted_nodes, is_documented) in [(49.8, 1..4, true), (49.8, 1..3, false), (40.0, 1..4, false)] {
+    for (stop_time, restarted_nodes, table, is_documented) in [
+        (49.8, 1..4, Table::Deleted, true),
+        (49.8, 1..3, Table::Deleted, false),
+        (49.8, 1..4, Table::Kept, false),
+        (40.0, 1..4, Table::Kept, false),
+    ] {
         let mut scenario = Scenario::new(true);
         let running = scenario.write_and_deliver(30.0, RUNNING);
         scenario.write_and_deliver(stop_time, Some(State::Stopped));
         scenario.restart(OWNER, 50.0, 51.0, Disk::Old);
-        restarted_nodes.for_each(|node| scenario.restart(node, 50.0, 51.0, Disk::Current));
+        restarted_nodes.for_each(|node| scenario.restart_with(node, (50.0, 51.0), Disk::Current, table));
         scenario.observe(OBSERVER, 52.0, running, Presence::Routable, Source::SharedMemory);
         let (stops, none) = (&[Promise::Stops][..], &[][..]);
         let (violations, limits) = if is_documented { (none, stops) } else { (stops, none) };
@@ -280,7 +287,7 @@ fn lower_acknowledged_version_violates_monotonicity() {
 fn routable_row_from_before_a_reboot_violates_reboots() {
     let mut scenario = Scenario::new(false);
     let stamp = scenario.write(30.0, RUNNING);
-    scenario.add(OWNER, 50.0, Event::Started { disk: Disk::Current, is_reboot: true });
+    scenario.add(OWNER, 50.0, Event::Started { disk: Disk::Current, table: Table::Deleted, is_reboot: true });
     scenario.list_own_rows(52.0, Some(stamp));
     scenario.assert_findings(&[Promise::Reboots], &[]);
 }

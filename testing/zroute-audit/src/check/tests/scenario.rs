@@ -5,9 +5,10 @@ use zroute_client::State;
 
 use crate::check::check_records;
 use crate::check::report::{Promise, Report, Severity};
-use crate::faults::{Disk, Fault, FaultKind, Scope};
+use crate::faults::{Disk, Fault, FaultKind, Scope, Table};
 use crate::history::{Event, Indexes, ListedRow, Observation, Outcome, Presence, Record, Source};
 use crate::plan::{Host, Plan, SECOND, Settings, Time};
+use crate::probes::{Answer, Probe};
 use crate::recorder::filter::Filter;
 use crate::rows::{RowKey, RowModel, Stamp};
 
@@ -112,9 +113,20 @@ impl Scenario {
         self.filters = Default::default();
     }
 
+    /// Restarts `node` without its table.
     pub(super) fn restart(&mut self, node: u16, kill_seconds: f64, start_seconds: f64, disk: Disk) {
+        self.restart_with(node, (kill_seconds, start_seconds), disk, Table::Deleted);
+    }
+
+    pub(super) fn restart_with(
+        &mut self,
+        node: u16,
+        (kill_seconds, start_seconds): (f64, f64),
+        disk: Disk,
+        table: Table,
+    ) {
         self.add(node, kill_seconds, Event::Killed);
-        self.add(node, start_seconds, Event::Started { disk, is_reboot: false });
+        self.add(node, start_seconds, Event::Started { disk, table, is_reboot: false });
         self.add(node, start_seconds + 0.5, Event::Ready);
         self.set_stale(node, kill_seconds + 5.0, start_seconds + 0.5);
     }
@@ -141,6 +153,12 @@ impl Scenario {
             seconds,
             Event::Liveness { previous_poll: convert_seconds(seconds - 0.1), routable, unroutable },
         );
+    }
+
+    /// Adds a poll in which the answer of `node` for the owner's `probe` changes.
+    pub(super) fn set_answer(&mut self, node: u16, seconds: f64, probe: Probe, answer: Answer) {
+        let previous_poll = convert_seconds(seconds - 0.1);
+        self.add(node, seconds, Event::ProbeAnswers { previous_poll, changes: vec![(probe, OWNER, answer)] });
     }
 
     #[track_caller]

@@ -1,10 +1,13 @@
 //! The kinds of fault, and the seeded schedule in which they overlap.
 
+mod scenarios;
+
 use rand::RngExt;
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::scenarios::{SUSTAINED_RATE, Scenario};
 use crate::plan::{MILLISECOND, Plan, SECOND, Time, format_time};
 
 /// The least time between two process faults on one node, so that two short faults do not add up to a long one.
@@ -21,6 +24,14 @@ pub(crate) enum Disk {
     Corrupt,
 }
 
+/// Whether an agent starts with the table of its previous process.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Table {
+    Kept,
+    Deleted,
+}
+
 /// Which packets a cut drops, as seen from the fault's nodes.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -34,7 +45,7 @@ pub(crate) enum Direction {
 #[serde(rename_all = "snake_case")]
 pub(crate) enum FaultKind {
     /// SIGKILL at the start, and a restart at the end.
-    Kill(Disk),
+    Kill(Disk, Table),
     /// SIGTERM at the start, and a restart at the end.
     Terminate,
     Pause,
@@ -55,6 +66,18 @@ pub(crate) enum FaultKind {
     BulkWrite(u32),
     /// Invalid transactions to the API, and random datagrams to the gossip port.
     Malformed,
+    /// The tmpfs of each node's table is full.
+    FullTable,
+    /// What one host sends from one region to all others is capped.
+    SlowLinks {
+        megabits_per_second: u8,
+    },
+    /// The nodes together write this many additional changes a second.
+    Overload(u32),
+    /// The nodes' checks fail, and their leases are not renewed.
+    InstanceFailure,
+    /// A member that sends invalid transactions joins through the node.
+    FaultyPeer,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -71,7 +94,7 @@ impl Fault {
     }
 
     pub(crate) fn is_process_fault(&self) -> bool {
-        matches!(self.kind, FaultKind::Kill(_) | FaultKind::Terminate | FaultKind::Pause | FaultKind::Starve)
+        matches!(self.kind, FaultKind::Kill(..) | FaultKind::Terminate | FaultKind::Pause | FaultKind::Starve)
     }
 
     pub(crate) fn describe(&self, plan: &Plan) -> String {
@@ -98,9 +121,10 @@ struct Schedule<'a> {
     faults: Vec<Fault>,
 }
 
-/// Draws three independent sequences of faults: on nodes, on the network and on hosts.
+/// Adds the scenarios, and draws three independent sequences of faults after them: on nodes, on the network and on hosts.
 pub(crate) fn draw_faults(plan: &Plan, scope: Scope, rng: &mut StdRng) -> Vec<Fault> {
     let mut schedule = Schedule { plan, rng, faults: Vec::new() };
+    schedule.add_scenarios();
     schedule.draw_node_faults();
     schedule.draw_network_faults();
     schedule.draw_host_faults(scope);
@@ -162,16 +186,16 @@ impl Schedule<'_> {
         let bulk_owners: Vec<usize> = all_nodes.sample(self.rng, 2).copied().collect();
         let spread_rows = settings.bulk_rows.div_ceil(settings.nodes.into());
         let mut remaining = Vec::new();
-        let mut start = self.plan.get_faults_start();
+        let mut start = self.plan.get_random_faults_start();
         while start < self.plan.get_faults_end() {
             if remaining.is_empty() {
                 remaining = vec![
-                    (FaultKind::Kill(Disk::Current), 0, 2),
-                    (FaultKind::Kill(Disk::Current), 4, 9),
-                    (FaultKind::Kill(Disk::Current), 17, 25),
-                    (FaultKind::Kill(Disk::Old), 0, 10),
-                    (FaultKind::Kill(Disk::Empty), 0, 10),
-                    (FaultKind::Kill(Disk::Corrupt), 0, 10),
+                    (FaultKind::Kill(Disk::Current, Table::Kept), 0, 2),
+                    (FaultKind::Kill(Disk::Current, Table::Kept), 4, 9),
+                    (FaultKind::Kill(Disk::Current, Table::Kept), 17, 25),
+                    (FaultKind::Kill(Disk::Old, Table::Kept), 0, 10),
+                    (FaultKind::Kill(Disk::Empty, Table::Kept), 0, 10),
+                    (FaultKind::Kill(Disk::Corrupt, Table::Kept), 0, 10),
                     (FaultKind::Terminate, 0, 2),
                     (FaultKind::Pause, 3, 4),
                     (FaultKind::Pause, 5, 20),
@@ -184,6 +208,11 @@ impl Schedule<'_> {
                 remaining.shuffle(self.rng);
             }
             let (kind, least_seconds, most_seconds) = remaining.swap_remove(0);
+            // Half of the kills delete the table.
+            let kind = match kind {
+                FaultKind::Kill(disk, _) if start % 2 == 0 => FaultKind::Kill(disk, Table::Deleted),
+                _ => kind,
+            };
             let nodes = match kind {
                 FaultKind::BulkWrite(rows) if rows == spread_rows => all_nodes.clone(),
                 FaultKind::BulkWrite(_) => bulk_owners.sample(self.rng, 1).copied().collect(),
@@ -199,7 +228,7 @@ impl Schedule<'_> {
     /// end, so that the last heal coincides with the last write.
     fn draw_network_faults(&mut self) {
         let mut end = self.plan.get_faults_end();
-        while end > self.plan.get_faults_start() + 20 * SECOND {
+        while end > self.plan.get_random_faults_start() + 20 * SECOND {
             let start = end - self.draw_duration(20, 35);
             let region = self.draw_region();
             self.add_fault(start, end - start, FaultKind::Cut(Direction::Both), region);
@@ -232,7 +261,7 @@ impl Schedule<'_> {
 
     /// Pauses nodes around the time at which they unroute a killed node, both briefly and beyond the bound of P7.
     fn draw_observer_pauses(&mut self) {
-        for start in self.list_starts(|kind| matches!(kind, FaultKind::Kill(_)), 16 * SECOND) {
+        for start in self.list_starts(|kind| matches!(kind, FaultKind::Kill(..)), 16 * SECOND) {
             for (delays, durations) in [((5, 8), (3, 4)), ((8, 11), (3, 4)), ((5, 8), (5, 12)), ((8, 11), (5, 12))] {
                 let delay = self.draw_duration(delays.0, delays.1);
                 let duration = self.draw_duration(durations.0, durations.1);
@@ -248,7 +277,7 @@ impl Schedule<'_> {
     }
 
     fn draw_host_faults(&mut self, scope: Scope) {
-        let mut start = self.plan.get_faults_start() + self.draw_duration(0, 30);
+        let mut start = self.plan.get_random_faults_start() + self.draw_duration(0, 30);
         while start < self.plan.get_faults_end() {
             let nodes = self.plan.list_host_nodes(self.rng.random_range(0..self.plan.hosts.len()));
             let (kind, gap) = match scope {
