@@ -137,3 +137,25 @@ with no death at all: after the observer's own pause of 3.5 s and then another s
 
 Two gaps remain. No committed test fails if the agent's driver stops backdating. And behind the emulator, peers notice a graceful stop
 only by its silence, so the tests and audits that use the emulator do not cover the closing of connections at an exit.
+
+## Changes from 8c60425 to 4a06e51
+
+A model that wrote none of this code read the diff of every existing test and checker. It planted no faults.
+
+| Commit | Change | Verdict |
+| --- | --- | --- |
+| 1a53a7f | The table survives a kill, and an owner recovers its rows from it. Tests that restart an agent were not changed | **Weaker.** Both `p1_acknowledged_write*` tests, the kill, deleted log, corrupt log and full disk tests of `storage.rs` can now pass from the table, without the log or the peers. The P2 and P6 restart tests no longer reach a node that has forgotten the stop. The same holds for the simulator's scripted restarts, and the lab's `disk=old`, `disk=empty` and cold start. The planted discarding disk shows it: it is found only once the table is deleted |
+| e9ca00a | The lab's P4 is inconclusive if a call also stalled in an idle phase | **Weaker.** One stall there excuses any number in any phase, even calls that blocked. The idle phase runs the same lookups, so a fault of the table can supply that stall |
+| d46d332 | `long_list_of_small_values_is_rejected_before_it_is_decoded_whole` sends 19 MiB, not 96, and keeps the bound of 192 MiB | **Weaker.** A sync message is now at most 20 MiB, so the input had to shrink. But the whole decoded list takes about 53 MB, so the bound cannot fail |
+| 1a53a7f | Random kills delete the table in 30% of the draws; disk losses keep it in 30% | Both cases are reached, and two kinds of fault were added. A start from the log alone is about a third as frequent, so an equal coverage of P1 needs three times the seeds |
+| 1a53a7f | The simulator exempts an observer that lacks table space from P3 and healthy routes | As strict: it applies only to the new fault, and only while the table is incomplete and has no route to the owner |
+| 1a53a7f | P1 is not checked on an owner before it is ready. P6 counts last known routes, and P2 remembers across a kept table | Stricter. Nothing was observed before readiness earlier |
+| 1a53a7f | Five simulator scripts and two agent tests delete the table | As strict: that restores their scenarios |
+| 1a53a7f | A faulty owner above its budget leaves a stale answer with the one remaining row | As strict: the stop must still arrive, and the new answer is the design's |
+| 1a53a7f | The agent tests' `wait_for_routes` waits through a stale answer, where it panicked | It still needs a fresh and exact answer. A brief stale answer is no longer noticed there; the audit's probes cover it |
+| e9ca00a | The lab judges P3 during node faults, and counts stale tables apart from flaps | Stricter. P7 counts last known routes unless the node hears no peer, as the design says |
+| ea56e6d | A read that finds no route is repeated if an owner became routable meanwhile | As strict: the first attempt still must not use the owner |
+| 2eb399e | The longest names give over 130 SRV answers, not 150 | As strict: the IDs are now 63 bytes long, and part of each target |
+| 2eb399e | SRV weights are scaled; the xDS stream limit evicts the largest client | The behavior changed on purpose, and each test asserts more than before |
+| d46d332 | The largest snapshot has one page of entries; the faulty peer's list has 2.2 million replies | As strict: both follow the smaller message limit, and the list is still rejected for its length |
+| | `0.0.0.0` and `[::]` left the test of canonical addresses; the golden wire file is that of version 2 | As strict. Those addresses are now refused, and the released log file is still read |

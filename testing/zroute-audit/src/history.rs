@@ -17,6 +17,7 @@ use crate::rows::{RowKey, Stamp};
 
 const HEADER: &[u8] = b"zroute-audit history 2\n";
 const LEAST_COMPRESSED_BYTES: usize = 256;
+const PACKED_LEVEL: i32 = 19;
 pub(crate) const FILE_EXTENSION: &str = "history";
 /// The bound of P4. Slower lookups are recorded.
 pub(crate) const LOOKUP_BOUND: Time = 5 * MILLISECOND;
@@ -91,6 +92,7 @@ pub(crate) enum Event {
     /// The node's own rows, requested at `start`.
     OwnRows {
         start: Time,
+        #[serde(with = "index_differences")]
         rows: Vec<ListedRow>,
     },
     Digest {
@@ -172,6 +174,29 @@ pub(crate) struct ListedRow {
     pub is_routable: bool,
 }
 
+/// Stores each index as its difference from the previous one, so that a listing of 250,000 rows compresses well.
+mod index_differences {
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    use super::ListedRow;
+
+    pub(super) fn serialize<S: Serializer>(rows: &[ListedRow], serializer: S) -> Result<S::Ok, S::Error> {
+        let mut previous_index = 0;
+        serializer.collect_seq(rows.iter().map(|row| ListedRow {
+            index: row.index.wrapping_sub(std::mem::replace(&mut previous_index, row.index)),
+            ..*row
+        }))
+    }
+
+    pub(super) fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<ListedRow>, D::Error> {
+        let mut rows = Vec::<ListedRow>::deserialize(deserializer)?;
+        for position in 1..rows.len() {
+            rows[position].index = rows[position].index.wrapping_add(rows[position - 1].index);
+        }
+        Ok(rows)
+    }
+}
+
 /// The interface that gave an answer. It indexes [`Event::AnswerCounts`].
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Source {
@@ -231,14 +256,20 @@ pub(crate) fn create_file(path: &Path) -> Result<File> {
     Ok(file)
 }
 
-pub(crate) fn append_frame(file: &mut File, records: &[Record]) -> Result<()> {
+pub(crate) fn append_frame(file: &mut File, records: &[Record], zstd_level: i32) -> Result<()> {
     let mut payload = postcard::to_stdvec(records)?;
     let is_compressed = payload.len() >= LEAST_COMPRESSED_BYTES;
     if is_compressed {
-        payload = zstd::encode_all(&payload[..], 3)?;
+        payload = zstd::encode_all(&payload[..], zstd_level)?;
     }
     let frame = [&u32::try_from(payload.len())?.to_le_bytes()[..], &[is_compressed.into()], &payload].concat();
     Ok(file.write_all(&frame)?)
+}
+
+/// Writes the records of `source` to `target` as one frame, which compresses far better than a recorder's small ones.
+pub(crate) fn pack_file(source: &Path, target: &Path) -> Result<()> {
+    let records = read_file(source).with_context(|| format!("cannot read {}", source.display()))?;
+    append_frame(&mut create_file(target)?, &records, PACKED_LEVEL)
 }
 
 pub(crate) fn read_file(path: &Path) -> Result<Vec<Record>> {
@@ -261,13 +292,24 @@ mod tests {
     use super::*;
 
     #[test]
+    fn packed_file_has_the_same_listing() {
+        let directory = tempfile::tempdir().unwrap();
+        let [source, target] = ["source", "target"].map(|name| directory.path().join(name));
+        let rows = [3, 4, 1 << 20].map(|index| ListedRow { index, stamp: 2, is_routable: true }).into();
+        let records = [Record { time: 1, node: 1, event: Event::OwnRows { start: 0, rows } }];
+        append_frame(&mut create_file(&source).unwrap(), &records, 3).unwrap();
+        pack_file(&source, &target).unwrap();
+        assert_eq!(read_file(&target).unwrap(), records);
+    }
+
+    #[test]
     fn incomplete_last_frame_is_ignored() {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("host.history");
         let records: Vec<Record> = (0..500).map(|time| Record { time, node: 1, event: Event::Ready }).collect();
         let mut file = create_file(&path).unwrap();
-        append_frame(&mut file, &records[..1]).unwrap();
-        append_frame(&mut file, &records[1..]).unwrap();
+        append_frame(&mut file, &records[..1], 3).unwrap();
+        append_frame(&mut file, &records[1..], 3).unwrap();
         assert_eq!(read_file(&path).unwrap(), records);
         file.set_len(file.metadata().unwrap().len() - 1).unwrap();
         assert_eq!(read_file(&path).unwrap(), records[..1]);

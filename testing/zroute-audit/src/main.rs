@@ -48,6 +48,15 @@ enum Command {
     },
     /// Run one host's share of a plan
     Record(recorder::Options),
+    /// Copy history files, and compress them further
+    Pack {
+        /// Receives the copies
+        #[arg(long)]
+        output_directory: PathBuf,
+        /// The files that `record` wrote
+        #[arg(required = true)]
+        files: Vec<PathBuf>,
+    },
     /// Check the histories of all hosts
     Check {
         /// Holds plan.json, and the histories at any depth
@@ -101,6 +110,12 @@ fn run_command(command: Command) -> Result<ExitCode> {
             print_faults(&plan)?;
         }
         Command::Record(options) => recorder::record_host(options)?,
+        Command::Pack { output_directory, files } => {
+            for file in files {
+                let name = file.file_name().with_context(|| format!("{} is not a file", file.display()))?;
+                history::pack_file(&file, &output_directory.join(name))?;
+            }
+        }
         Command::Check { directory, external_faults, verbose } => {
             let plan = Plan::load(&directory.join("plan.json"))?;
             let mut report = check::check_directory(&plan, &directory, external_faults.as_ref())?;

@@ -39,6 +39,9 @@ pub(crate) struct Settings {
     /// Changes per second in the fleet
     #[arg(long, default_value_t = 2_000, value_parser = clap::value_parser!(u32).range(1..))]
     pub rate: u32,
+    /// Every observation of one row in this many is stored, and P3 is judged on those rows
+    #[arg(long, default_value_t = 64, value_parser = clap::value_parser!(u64).range(1..))]
+    pub sample_period: u64,
     /// Shared-memory lookups per second on each node
     #[arg(long, default_value_t = 1_000)]
     pub lookup_rate: u32,

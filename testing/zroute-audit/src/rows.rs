@@ -51,6 +51,7 @@ impl RowKey {
 pub(crate) struct RowModel {
     seed: u64,
     app_count: u64,
+    sample_period: u64,
     rows_per_owner: u32,
     /// The owner of the largest write. Its bulk writes delete no row.
     largest_owner: u16,
@@ -63,6 +64,7 @@ impl RowModel {
         Self {
             largest_owner,
             seed: settings.seed,
+            sample_period: settings.sample_period,
             app_count: u64::from(settings.rows / 2 + 1),
             rows_per_owner: rows_per_owner.max(8),
         }
@@ -100,7 +102,7 @@ impl RowModel {
     }
 
     pub(crate) fn is_sampled(&self, key: RowKey) -> bool {
-        let period = if key.index >= FIRST_BULK_INDEX { 2048 } else { 64 };
+        let period = if key.index >= FIRST_BULK_INDEX { 2048 } else { self.sample_period };
         !self.is_in_group(key) && self.compute_hash(key, 0, 0).is_multiple_of(period)
     }
 

@@ -45,7 +45,7 @@ impl Sink {
             drop(guard);
             ensure!(records.len() <= MAX_PENDING_RECORDS, "{} records are waiting for the disk", records.len());
             if !records.is_empty() {
-                history::append_frame(&mut file, &records)?;
+                history::append_frame(&mut file, &records, zstd::DEFAULT_COMPRESSION_LEVEL)?;
                 if is_synced {
                     file.sync_data()?;
                 }
