@@ -27,15 +27,22 @@ verdict's new version used to make that renewal look like a repetition, which ta
 
 ## Verdicts without the disk
 
-On a full or stalled disk a failed instance stays routed, because its verdict waits for the fsync. These were weighed and not built.
+On a full or stalled disk a failed instance stayed routed, because its verdict waited for the fsync.
 
-| Option | Why not |
+| Option | Verdict |
 | --- | --- |
-| Flood the verdict's transaction before its fsync | Its version follows the writes that wait for the disk. It would publish their content, or override them |
 | Rewrite the row below a new epoch, as above | No epoch opens while a write is pending, and a stalled write may still succeed. Each verdict would cost every node a fetch |
 | Drain the owner | One failed instance would unroute all healthy ones |
-| A notice of failed versions, whose rows receivers withdraw | Only a new version restores a withdrawn row, so an instance that recovers stays unrouted until the disk works. If the owner restarts first, receivers keep a withdrawal that no digest shows |
+| A notice of failed versions, whose rows receivers withdraw | It needs its own anti-entropy, size limit and saved state. If the owner restarts, receivers keep a withdrawal that no digest shows |
+| Never wait for the fsync | Every power loss could then lose a version that peers hold |
+| Flood the verdict's transaction when the fsync has failed or is 250 ms late | Chosen, and the only one built |
 
-The clean form is the last one for all verdicts: a set of failed versions for each owner, with a sequence number like the drain's.
-It needs its own anti-entropy and size limit (a set can have 250,000 ranges, and a notice 64 KiB), a place in the saved state,
-and a reversible withdrawal in the table.
+The last was first rejected, because a lost verdict seemed to be a lost write. With the rule above it is not: it repeats a
+committed row and wins over nothing. If the owner's log never gets it, the next start recovers it from the table or from peers,
+like any version that a disk has lost. Replicas already apply transactions across a gap, so it passes the writes that wait.
+Positive verdicts take the same path, so an instance also returns without the disk.
+
+A verdict can now replace a row that a stalled checkpoint has yet to copy, so the checkpoint keeps a copy of that row.
+
+A verdict on a row whose own write still waits would publish that write, so it follows it. And a row whose stop waits is no longer
+checked. On a stalled disk such a row stays routed; on a failing one the write fails, and the verdict follows in the next epoch.

@@ -16,7 +16,7 @@ pub(crate) struct ObservedRow {
     pub(crate) is_routed: bool,
     /// A lookup returns the row as stale, because its app has no other route.
     pub(crate) is_last_known: bool,
-    pub(crate) is_expired: bool,
+    pub(crate) is_healthy: bool,
 }
 
 /// What one node shows of one owner.
@@ -145,7 +145,7 @@ impl Scanner {
                     version: row.version,
                     is_routed: false,
                     is_last_known: false,
-                    is_expired: HealthVerdict::decode(row.health) == HealthVerdict::Expired,
+                    is_healthy: HealthVerdict::decode(row.health) == HealthVerdict::Healthy,
                 });
             }
         }

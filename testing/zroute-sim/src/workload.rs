@@ -12,7 +12,7 @@ use std::sync::LazyLock;
 use rand::distr::{Alphanumeric, SampleString};
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
-use zroute_proto::{ChangeSetBuilder, Upsert, Write};
+use zroute_proto::{ChangeSetBuilder, Health, Upsert, Write};
 use zroute_table::{Row, State};
 
 use crate::history::{Key, OwnerHistory};
@@ -45,8 +45,8 @@ pub enum ClientWrite {
         /// Length of each row's metadata value.
         padding_bytes: usize,
     },
-    /// One transaction that starts these keys with a lease of this many seconds.
-    Leased(Range<Key>, u32),
+    /// One transaction that starts these keys with the lease and the check of this value. The scenario runs the checks.
+    Monitored(Range<Key>, Health<'static>),
     /// Sends the last value of each key again.
     Repeat(Vec<Key>),
     /// Gives these keys new values and deletes all others.
@@ -94,7 +94,7 @@ impl ClientWrite {
             Self::Drain(is_drained) => return (history.record_drain(now, *is_drained), Write::Drain(*is_drained)),
             Self::Changes(changes) => changes.iter().map(|&(key, state)| create_change(key, state)).collect(),
             Self::Padded { keys, state, .. } => keys.clone().map(|key| create_change(key, Some(*state))).collect(),
-            Self::Leased(keys, _) => keys.clone().map(|key| create_change(key, Some(State::Running))).collect(),
+            Self::Monitored(keys, _) => keys.clone().map(|key| create_change(key, Some(State::Running))).collect(),
             Self::Repeat(keys) => keys.iter().map(|&key| create_change(key, Some(State::Running))).collect(),
             Self::Replace(rows) => {
                 let mut states: BTreeMap<_, _> = (0..history.keys.len()).map(|key| (key, None)).collect();
@@ -105,14 +105,12 @@ impl ClientWrite {
         let padding_bytes = if let Self::Padded { padding_bytes, .. } = self { *padding_bytes } else { 0 };
         let write = history.record_write(&changes, padding_bytes, matches!(self, Self::Repeat(_)));
         let is_replace = matches!(self, Self::Replace(_));
-        let ttl_seconds = if let Self::Leased(_, ttl_seconds) = self { Some(*ttl_seconds) } else { None };
+        let health = if let Self::Monitored(_, health) = self { Some(*health) } else { None };
         let mut builder = ChangeSetBuilder::default();
         for &(key, index) in &history.writes[write].changes {
             let revision = &history.keys[key].revisions[index];
             let result = match revision.state {
-                Some(state) => {
-                    push_row(&mut builder, key, index, state, revision.app, revision.padding_bytes, ttl_seconds)
-                }
+                Some(state) => push_row(&mut builder, key, index, state, revision.app, revision.padding_bytes, health),
                 None if is_replace => Ok(()),
                 None => builder.push_delete(&format_id(key)),
             };
@@ -130,13 +128,14 @@ pub(crate) fn push_row(
     state: State,
     app: usize,
     padding_bytes: usize,
-    ttl_seconds: Option<u32>,
+    health: Option<Health<'_>>,
 ) -> Result<(), zroute_proto::InvalidChange> {
     let value = get_metadata_value(key, revision, padding_bytes);
     let metadata = BTreeMap::from_iter(value.map(|value| (METADATA_KEY.to_owned(), value.into_owned())));
     let (id, app, address, weight) =
         (&format_id(key), APP_NAMES[app], get_address(key, revision), get_weight(revision));
-    builder.push_row(Upsert { id, app, address, state, weight, metadata: &metadata, ttl_seconds, check: None })
+    let Health { ttl_seconds, check, .. } = health.unwrap_or_default();
+    builder.push_row(Upsert { id, app, address, state, weight, metadata: &metadata, ttl_seconds, check })
 }
 
 pub(crate) fn format_id(key: Key) -> String {

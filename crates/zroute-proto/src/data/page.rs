@@ -8,11 +8,12 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::change::Change;
+use super::change::{Change, ChangeIter};
 use super::replica::{PREFETCH_BATCH_ENTRIES, Replica};
 use super::snapshot::Snapshot;
 use super::store::Store;
 use super::version_set::{Coverage, VersionSet, deserialize_seen_versions};
+use crate::encoding::HashMap;
 use crate::limits::{MAX_PAGE_BYTES, MAX_VERSION_RANGES, VERSION_LIMIT};
 use crate::rejection::{InputError, RejectionReason};
 use crate::storage::Usage;
@@ -104,12 +105,23 @@ impl Replica {
 
     /// Returns a snapshot that holds and sends the entries of `keys`, which must ascend by version.
     pub(crate) fn copy_page(&self, store: &Store, keys: &[EntryKey<'_>]) -> Snapshot {
+        self.copy_earlier_page(store, keys, &HashMap::default())
+    }
+
+    /// The same for `keys` of an earlier state. `replaced_rows` has, by version, the encoded rows that have changed since.
+    pub(crate) fn copy_earlier_page(
+        &self,
+        store: &Store,
+        keys: &[EntryKey<'_>],
+        replaced_rows: &HashMap<u64, Vec<u8>>,
+    ) -> Snapshot {
         let (mut entries, mut checksum) = (Vec::new(), 0u32);
         for batch in keys.chunks(PREFETCH_BATCH_ENTRIES) {
             store.table.prefetch_rows(batch.iter().map(|key| (self.index, key.id)));
             for &EntryKey { version, id, .. } in batch {
-                let row = store.table.get_row(self.index, id);
-                let change = row.map_or(Change { id, content: None }, Change::from);
+                let row = store.table.get_row(self.index, id).filter(|row| row.version == version);
+                let find_replaced_row = || ChangeIter(replaced_rows.get(&version)?).next();
+                let change = row.map(Change::from).or_else(find_replaced_row).unwrap_or(Change { id, content: None });
                 change.encode(&mut entries);
                 checksum = checksum
                     .wrapping_add(row.map_or_else(|| change.compute_checksum(self.owner, version), |row| row.checksum));

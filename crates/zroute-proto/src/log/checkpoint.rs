@@ -1,15 +1,18 @@
 //! The pages of a checkpoint, which are copied from the table one write at a time.
 
 use bytes::Bytes;
+use zroute_table::Row;
 
 use super::{Checkpoint, CheckpointPart, LogContent};
+use crate::data::change::Change;
 use crate::data::page::EntryKey;
 use crate::data::replica::Replica;
 use crate::data::snapshot::Snapshot;
 use crate::data::store::Store;
+use crate::encoding::{HashMap, encode_into};
 use crate::wire::DrainState;
 
-/// A checkpoint that is being written. The replica's rows must not change until its last page.
+/// A checkpoint that is being written. Until its last page, a row may change only after [`Self::preserve_row`].
 #[derive(Debug)]
 pub(crate) struct CheckpointWriter {
     /// The first frame without its entries, until that is taken.
@@ -18,6 +21,7 @@ pub(crate) struct CheckpointWriter {
     ids: String,
     /// The entries that remain, in the order of their versions.
     keys: std::vec::IntoIter<CompactKey>,
+    replaced_rows: HashMap<u64, Vec<u8>>,
 }
 
 /// An [`EntryKey`] with its id in [`CheckpointWriter::ids`].
@@ -41,7 +45,14 @@ impl CheckpointWriter {
         let mut snapshot = replica.copy_page(store, &[]);
         snapshot.held = keys.iter().map(|key| key.version).collect();
         let first_frame = Some(Box::new(Checkpoint { node: node.into(), snapshot, tombstone_floor, drain }));
-        Self { first_frame, ids, keys: keys.into_iter() }
+        Self { first_frame, ids, keys: keys.into_iter(), replaced_rows: HashMap::default() }
+    }
+
+    /// Keeps a copy of `row`, if a later page has it.
+    pub(crate) fn preserve_row(&mut self, row: Row<'_>) {
+        if self.keys.as_slice().binary_search_by_key(&row.version, |key| key.version).is_ok() {
+            self.replaced_rows.insert(row.version, encode_into(Vec::new(), &Change::from(row)));
+        }
     }
 
     /// Returns the next write, which has at least one entry if any remains. The last write ends with `transactions`.
@@ -61,7 +72,7 @@ impl CheckpointWriter {
                 break;
             }
         }
-        let page = replica.copy_page(store, &keys);
+        let page = replica.copy_earlier_page(store, &keys, &self.replaced_rows);
         let part = match self.first_frame.take() {
             Some(mut checkpoint) => {
                 checkpoint.snapshot = Snapshot { held: checkpoint.snapshot.held, ..page };

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+use super::pending::PlannedTransaction;
 use super::{Context, LocalWriter, WriterEvent};
+use crate::data::change::ChangeIter;
 use crate::data::transaction::Transaction;
 use crate::data::version_set::{Coverage, VersionSet};
 use crate::event::{DiskError, Event, WriteError};
@@ -23,6 +25,8 @@ const ANNOUNCEMENT_INTERVAL: Duration = millis(100);
 /// Time that replicas give a bulk transaction to arrive, plus one millisecond per [`BULK_BYTES_PER_MS`].
 const BULK_DELAY_MS: usize = 1200;
 const BULK_BYTES_PER_MS: usize = 400;
+/// Time for which a verdict waits for the disk. Unlike a client's write it is not lost with the disk, but recomputed.
+const VERDICT_SYNC_TIMEOUT: Duration = millis(250);
 
 #[derive(Debug)]
 struct LoggedTransaction {
@@ -30,6 +34,16 @@ struct LoggedTransaction {
     transaction: Transaction,
     /// It only stops or deletes rows, so it is in the live class whatever else the owner writes.
     is_urgent: bool,
+    publication: Publication,
+}
+
+/// When a transaction is flooded and applied.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Publication {
+    AfterSync,
+    /// After the sync, or at [`LogState::verdict_deadline`]. It has only verdicts on committed rows.
+    ByDeadline,
+    Done,
 }
 
 #[derive(Debug)]
@@ -58,15 +72,26 @@ pub(super) struct LogState {
     /// Bulk versions that are not yet announced, and their size.
     unannounced: (VersionSet, usize),
     announced_at: Time,
+    /// When the verdicts that wait for the disk are published without it.
+    pub verdict_deadline: Option<Time>,
+    /// Versions that were published without the disk, until they are applied.
+    pub unsynced_versions: VersionSet,
 }
 
 impl LogState {
     pub(super) fn push(&mut self, encoded: Bytes, transaction: Transaction, is_urgent: bool) {
         self.pending_bytes += transaction.changes.len();
-        self.queued.push(LoggedTransaction { encoded, transaction, is_urgent });
+        self.queued.push(LoggedTransaction { encoded, transaction, is_urgent, publication: Publication::AfterSync });
     }
 
-    /// Returns whether a checkpoint has yet to copy some rows, which therefore must not change within their epoch.
+    /// Lets the transaction that was pushed last be published before it is durable, if the disk is late.
+    pub(super) fn set_verdict_deadline(&mut self, now: Time) {
+        if let Some(logged) = self.queued.last_mut() {
+            (logged.publication, self.verdict_deadline) = (Publication::ByDeadline, Some(now + VERDICT_SYNC_TIMEOUT));
+        }
+    }
+
+    /// Returns whether a checkpoint has yet to copy some rows, which only verdicts may then change within their epoch.
     pub(super) fn is_copying_rows(&self) -> bool {
         self.in_flight.as_ref().is_some_and(|write| write.pages.is_some())
     }
@@ -83,6 +108,19 @@ impl LogState {
     pub(super) fn get_checkpoint_write_count(&self) -> u64 {
         self.checkpoint_write_count
     }
+}
+
+/// Keeps for a checkpoint the rows that the verdicts of `unsynced_versions` are about to replace.
+fn preserve_replaced_rows(
+    pages: &mut CheckpointWriter,
+    cx: &Context<'_>,
+    unapplied: &[PlannedTransaction],
+    unsynced_versions: &VersionSet,
+) {
+    let verdicts = unapplied.iter().filter(|planned| unsynced_versions.contains(planned.versions.start));
+    let changes = verdicts.flat_map(|planned| ChangeIter(&planned.changes));
+    let rows = changes.filter_map(|change| cx.replicas.get_table().get_row(cx.env.own_index, change.id));
+    rows.for_each(|row| pages.preserve_row(row));
 }
 
 impl LocalWriter {
@@ -124,6 +162,7 @@ impl LocalWriter {
                 Some((pages, epoch)) if epoch == replica.epoch.start => pages,
                 _ => CheckpointWriter::new(replica, store, &config.node, self.tombstone_floor, drain),
             };
+            preserve_replaced_rows(&mut pages, cx, &self.unapplied, &self.log.unsynced_versions);
             let content = pages.take_page(replica, store, config.page_limits.max_page_bytes, transactions);
             write.pages = (!content.is_complete()).then_some((pages, replica.epoch.start));
             content
@@ -141,6 +180,9 @@ impl LocalWriter {
 
     /// Reports the outcome of the outstanding [`Event::WriteLog`].
     pub(crate) fn handle_log_result(&mut self, cx: &mut Context<'_>, result: Result<(), DiskError>) {
+        if result.is_err() {
+            self.publish_waiting_verdicts(cx);
+        }
         let Some(write) = self.log.in_flight.take() else { return };
         cx.env.timers.schedule(Timer::Owner, cx.env.now);
         if let Err(error) = result {
@@ -154,17 +196,48 @@ impl LocalWriter {
             cx.replicas.raise_drain(cx.env, cx.env.own_index, drain);
             self.writer_events.push_back(WriterEvent::DrainChanged);
         }
-        write.transactions.into_iter().for_each(|logged| self.publish_transaction(cx, logged));
+        for mut logged in write.transactions {
+            self.committed_end = self.committed_end.max(logged.transaction.header.get_versions().end);
+            self.log.pending_bytes -= logged.transaction.changes.len();
+            self.publish_transaction(cx, &mut logged);
+        }
     }
 
-    fn publish_transaction(
-        &mut self,
-        cx: &mut Context<'_>,
-        LoggedTransaction { encoded, transaction, is_urgent }: LoggedTransaction,
-    ) {
+    pub(super) fn publish_overdue_verdicts(&mut self, cx: &mut Context<'_>) {
+        match self.log.verdict_deadline {
+            Some(deadline) if cx.env.now < deadline => cx.env.timers.schedule(Timer::Owner, deadline),
+            Some(_) => self.publish_waiting_verdicts(cx),
+            None => {}
+        }
+    }
+
+    /// Publishes the verdicts that are not yet durable, ahead of the clients' writes. They still go to the log.
+    fn publish_waiting_verdicts(&mut self, cx: &mut Context<'_>) {
+        let (mut in_flight, mut queued) = (self.log.in_flight.take(), std::mem::take(&mut self.log.queued));
+        let transactions = in_flight.iter_mut().flat_map(|write| &mut write.transactions).chain(&mut queued);
+        for logged in transactions.filter(|logged| logged.publication == Publication::ByDeadline) {
+            let versions = logged.transaction.header.get_versions();
+            if self.committed_end == versions.start {
+                self.committed_end = versions.end;
+            }
+            self.log.unsynced_versions.insert(versions);
+            self.publish_transaction(cx, logged);
+        }
+        if let Some((pages, _)) = in_flight.as_mut().and_then(|write| write.pages.as_mut()) {
+            preserve_replaced_rows(pages, cx, &self.unapplied, &self.log.unsynced_versions);
+        }
+        (self.log.in_flight, self.log.queued) = (in_flight, queued);
+        cx.env.timers.schedule(Timer::Owner, cx.env.now);
+    }
+
+    fn publish_transaction(&mut self, cx: &mut Context<'_>, logged: &mut LoggedTransaction) {
+        match std::mem::replace(&mut logged.publication, Publication::Done) {
+            Publication::AfterSync => {}
+            Publication::ByDeadline => self.log.verdict_deadline = None,
+            Publication::Done => return,
+        }
+        let (encoded, transaction, is_urgent) = (logged.encoded.clone(), logged.transaction.clone(), logged.is_urgent);
         let versions = transaction.header.get_versions();
-        self.committed_end = versions.end;
-        self.log.pending_bytes -= transaction.changes.len();
         cx.env.counters.committed_changes += versions.end - versions.start;
         let is_live = encoded.len() <= MAX_LIVE_ITEM_BYTES
             && (is_urgent || self.live_limiter.admit(cx.env.now, OWNER_LIVE_RATE, encoded.len()).is_ok());
@@ -212,7 +285,9 @@ impl LocalWriter {
         if self.next_version > committed_end {
             self.epochs.abandon_versions(self.next_version);
         }
-        self.unapplied.retain(|planned| planned.versions.end <= committed_end);
+        self.unapplied.retain(|planned| {
+            planned.versions.end <= committed_end || log.unsynced_versions.contains(planned.versions.start)
+        });
         self.pending_rows.clear();
         // The cleared entries may have hidden durable changes that are still being applied.
         self.epochs.must_drain_writes = true;

@@ -63,7 +63,7 @@ pub(crate) struct Context<'a> {
 /// What peers must learn from the writer, in order.
 #[derive(Debug)]
 pub(crate) enum WriterEvent {
-    /// A transaction is durable, and is to be flooded in `class`.
+    /// A transaction is committed, and is to be flooded in `class`.
     Committed {
         header: TransactionHeader,
         encoded: Bytes,
@@ -91,7 +91,7 @@ pub(crate) struct LocalWriter {
     plan: Option<Plan>,
     waiters: Vec<Waiter>,
     next_version: u64,
-    /// Versions of the current epoch below this one are durable.
+    /// Versions of the current epoch below this one are published: durable, or verdicts for which the disk was late.
     committed_end: u64,
     /// The latest planned change of each key, by the hash of its id. An entry may outlive its application.
     pending_rows: HashMap<u64, PendingRow>,
@@ -142,6 +142,7 @@ impl LocalWriter {
     }
 
     pub(crate) fn advance(&mut self, cx: &mut Context<'_>) {
+        self.publish_overdue_verdicts(cx);
         self.acknowledge_writes(cx);
         if self.advance_epoch(cx) {
             self.track_changed_rows(cx);
@@ -162,6 +163,7 @@ impl LocalWriter {
                 .extend(is_done.then_some(Event::WriteDone { id: waiter.id, result: Ok(waiter.highest_version) }));
             !is_done
         });
+        self.log.unsynced_versions = self.log.unsynced_versions.difference(&replica.versions);
         self.unapplied.retain(|planned| !replica.versions.contains_range(&planned.versions));
         let unapplied_count: u64 =
             self.unapplied.iter().map(|planned| planned.versions.end - planned.versions.start).sum();
@@ -174,10 +176,11 @@ impl LocalWriter {
         self.evict_tombstones(cx);
     }
 
-    /// Returns the epoch and every durable version, including those that are still being applied.
+    /// Returns the epoch and every published version, including those that are still being applied.
     pub(crate) fn get_committed_coverage(&self, cx: &Context<'_>) -> Coverage {
         let mut coverage = cx.replicas[cx.env.own_index].replica.get_coverage();
         coverage.versions.insert(coverage.epoch..self.committed_end);
+        coverage.versions.insert_all(&self.log.unsynced_versions);
         coverage
     }
 

@@ -9,7 +9,7 @@ use zroute_table::{Row, State};
 
 use super::monitor::{CheckUpdate, HealthMonitor, TICK_INTERVAL};
 use super::plan::Growth;
-use super::{Context, LocalWriter};
+use super::{Context, LocalWriter, MAX_PENDING_BYTES};
 use crate::data::change::{Change, ChangeIter, Content};
 use crate::data::change_set::ChangeSet;
 use crate::data::health::{CheckFailure, Health};
@@ -27,8 +27,6 @@ pub(super) struct VerdictState {
     tracked_epoch: u64,
     /// The versions below this one were planned before the last tick of the lease clock.
     tick_version: u64,
-    /// The end of the versions of the latest verdicts.
-    verdict_version: u64,
 }
 
 impl VerdictState {
@@ -119,20 +117,21 @@ impl LocalWriter {
     pub(super) fn plan_verdicts(&mut self, cx: &mut Context<'_>) {
         // A recovery may be about to replace the row.
         let is_recovering = self.is_recovering(cx.env.now) || cx.replicas[cx.env.own_index].replica.is_loading;
-        if self.verdicts.monitor.is_empty() || self.log.completed_count < self.log.get_checkpoint_write_count() {
+        if self.verdicts.monitor.is_empty() {
             return;
         }
         if !cx.state.accepts_writes() || is_recovering {
             return cx.env.timers.schedule(Timer::Owner, cx.env.now + TICK_INTERVAL);
         }
         // A queued write may be a renewal, and a client that waits for the disk sends none.
-        let accepts_renewals = self.queue.is_empty() && self.committed_end >= self.verdicts.tick_version;
+        let accepts_renewals = self.queue.is_empty()
+            && self.committed_end >= self.verdicts.tick_version
+            && self.log.completed_count >= self.log.get_checkpoint_write_count();
         if accepts_renewals && self.verdicts.monitor.get_tick_time().is_some_and(|time| time <= cx.env.now) {
             self.verdicts.monitor.tick(cx.env.now);
             self.verdicts.tick_version = self.next_version;
         }
-        // Verdicts wait for the previous ones, which bounds those that a stalled disk holds.
-        if self.committed_end >= self.verdicts.verdict_version {
+        if self.log.verdict_deadline.is_none() && self.log.count_pending_bytes() < MAX_PENDING_BYTES {
             self.queue_due_verdicts(cx);
         }
         if let Some(time) = self.verdicts.monitor.get_tick_time().filter(|&time| time > cx.env.now) {
@@ -145,7 +144,7 @@ impl LocalWriter {
         if ids.len() == MAX_ATOMIC_CHANGES {
             cx.env.timers.schedule(Timer::Owner, cx.env.now);
         }
-        let (mut stops, mut recoveries) = <((ChangeSet, Growth), (ChangeSet, Growth))>::default();
+        let (mut stops, mut recoveries, mut followers) = <((ChangeSet, Growth), _, _)>::default();
         for id in &ids {
             let Some(stored) = self.track_row(cx, id) else { continue };
             let verdict = self.verdicts.monitor.take_verdict(id, Health::decode(&stored));
@@ -153,15 +152,28 @@ impl LocalWriter {
             let Some((version, content)) = self.find_latest_content(cx, id).filter(|_| is_changed) else { continue };
             let health = Health { write_version: verdict.write_version.or(Some(version)), ..verdict }.encode();
             let change = Change { id, content: Some(Content { health: &health, ..content }) };
-            let (changes, growth) = if change.is_routable() { &mut recoveries } else { &mut stops };
+            // A verdict repeats its row's content, so on a write that is not durable it must follow that write.
+            let is_committed = version < self.committed_end
+                || self.log.unsynced_versions.contains(version)
+                || cx.replicas[cx.env.own_index].replica.versions.contains(version);
+            let (changes, growth) = match (is_committed, change.is_routable()) {
+                (true, false) => &mut stops,
+                (true, true) => &mut recoveries,
+                (false, _) => &mut followers,
+            };
             changes.push(&change);
             growth.byte_count += health.len() as isize - stored.len() as isize;
         }
-        for ((changes, growth), is_urgent) in [(stops, true), (recoveries, false)] {
+        for ((changes, growth), is_urgent, has_deadline) in
+            [(stops, true, true), (recoveries, false, true), (followers, false, false)]
+        {
             if changes.change_count > 0 {
                 cx.env.counters.health_verdicts += changes.change_count as u64;
                 self.queue_changes(cx, changes, growth, is_urgent);
-                self.verdicts.verdict_version = self.next_version;
+                if has_deadline {
+                    self.log.set_verdict_deadline(cx.env.now);
+                    cx.env.timers.schedule(Timer::Owner, cx.env.now);
+                }
             }
         }
     }

@@ -1,5 +1,6 @@
 //! Old, empty, damaged and failing disks, and reboots.
 
+use zroute_proto::Health;
 use zroute_proto::log::{Damage, replay};
 use zroute_sim::{Action, ClientWrite, DiskMode, DiskState, HostIndex, Simulation, WriteOutcome};
 use zroute_table::State;
@@ -51,7 +52,8 @@ fn expire_leases_of_old_disk(simulation: &mut Simulation, max_page_bytes: usize)
         simulation.restart_agent(host, DiskState::Current)?;
         simulation.run_until_converged()?;
     }
-    simulation.commit_write(OWNER, ClientWrite::Leased(2..6, 20))?;
+    simulation
+        .commit_write(OWNER, ClientWrite::Monitored(2..6, Health { ttl_seconds: Some(20), ..Health::default() }))?;
     simulation.apply_action(Action::BackUpDisk(OWNER))?;
     simulation.stop_instance(OWNER, 2)?;
     simulation.commit_write(OWNER, ClientWrite::delete(3))?;

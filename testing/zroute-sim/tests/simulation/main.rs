@@ -9,3 +9,4 @@ mod regressions;
 mod resource_limits;
 mod seeds;
 mod support;
+mod verdicts;

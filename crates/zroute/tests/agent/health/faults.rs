@@ -132,3 +132,39 @@ async fn verdict_that_the_disk_refuses_is_written_once_the_disk_works() {
     agent.wait_for_routes("web", &["b"]).await;
     assert_eq!(agent.restart(Signal::KILL).await.get_route_ids("web").await, ["b"]);
 }
+
+#[tokio::test]
+async fn verdicts_reach_a_peer_while_the_disk_is_stalled_or_failing() {
+    for is_stalled in [true, false] {
+        let (peer, backend) = (TestAgent::start_single().await, Backend::start(OK).await);
+        let agent = TestAgent::new("syd-1").with_flag("join", &peer.status.gossip_address);
+        let (stall_path, log_path) = (agent.get_path("stall"), agent.get_path("data/rows.log"));
+        let mut agent = agent.with_flag("disk-stall-file", stall_path.display()).start().await;
+        agent.client.replace_instances(&[backend.create_http_row("a"), create_row("b", "web")]).await.unwrap();
+        peer.wait_for_routes("web", &["a", "b"]).await;
+        if is_stalled {
+            fs::write(&stall_path, "").unwrap();
+        } else {
+            fs::remove_file(&log_path).and_then(|()| fs::create_dir(&log_path)).unwrap();
+        }
+        // The verdicts must pass this write, and not reveal it.
+        let client = agent.client.clone();
+        let write = tokio::spawn(async move { client.put_instance(&create_row("c", "web")).await });
+        for (response, expected) in [(UNAVAILABLE, &["b"][..]), (OK, &["a", "b"]), (UNAVAILABLE, &["b"])] {
+            backend.set_responses(&[response]);
+            peer.wait_for_routes("web", expected).await;
+        }
+
+        fs::remove_file(&stall_path).or_else(|_| fs::remove_dir(&log_path)).unwrap();
+        assert_eq!(write.await.unwrap().is_ok(), is_stalled);
+        agent.client.put_instance(&create_row("c", "web")).await.unwrap();
+        agent.client.put_instance(&create_row("d", "web")).await.unwrap();
+        peer.wait_for_routes("web", &["b", "c", "d"]).await;
+        let digest = peer.client.get_status().await.unwrap().digest;
+        agent.stop(Signal::KILL).await;
+        fs::remove_file(agent.get_path("table")).unwrap();
+        let agent = agent.start().await;
+        assert_eq!(agent.client.get_status().await.unwrap().digest, digest);
+        assert_eq!(agent.get_metric("zroute_recovered_snapshots_total").await, 0.0, "the log has lacked versions");
+    }
+}
