@@ -43,6 +43,7 @@ define_counters! {
     received_message_bytes: "Bytes received on the control, bulk and sync channels",
     duplicate_items: "Flooded items that had been received before",
     retransmitted_datagrams: "Datagrams sent again on request",
+    standby_subscriptions: "Subscriptions over a standby link to another region",
     parent_failovers: "Subscriptions to a backup uplink",
     assembled_transactions: "Transactions that were received in parts",
     dropped_bulk_transactions: "Transactions and parts that did not fit in a slow neighbor's queue",

@@ -161,13 +161,8 @@ impl Fixture {
 
     /// Moves the time to `elapsed` after [`START`], and runs the links' timers.
     pub(crate) fn run_link_timers(&mut self, elapsed: Duration) -> RecordingNetwork {
-        let view = LocalView {
-            clock: self.detector.get_clock(),
-            is_joined: true,
-            is_hub: false,
-            uplink_candidates: &[],
-            region_members: &[],
-        };
+        let view =
+            LocalView { clock: self.detector.get_clock(), is_joined: true, is_hub: false, uplink_candidates: &[] };
         let mut network = RecordingNetwork::default();
         self.env.now = START + elapsed;
         self.links.run_timers(&mut self.env, view, &mut network);

@@ -18,6 +18,7 @@ pub(crate) enum Timer {
     FlushAcross,
     Hello,
     Links,
+    Standby,
     OwnRecord,
     Topology,
     Liveness,

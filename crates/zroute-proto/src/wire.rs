@@ -28,6 +28,8 @@ use crate::rejection::{InputError, contain_panic};
 pub const PROTOCOL_VERSION: u16 = 2;
 /// First byte of a flooded item that is a [`Notice`].
 pub const NOTICE_KIND: u8 = 1;
+/// The byte before a live item that the receiver's region should flood as its own.
+pub const ADOPTED_KIND: u8 = 4;
 
 /// An unreliable packet between neighbors.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,6 +51,17 @@ pub enum Datagram<'a> {
     },
     /// Asks for these `Data` datagrams again.
     Nack(VersionSet),
+    /// Makes the connection a standby link, and keeps it open.
+    StandbyHello(StandbyHello),
+}
+
+/// The dialer of a standby link sends this, and the other end replies with it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StandbyHello {
+    /// Sequence of the sender's next `Data`.
+    pub next_sequence: u64,
+    /// The dialer subscribes to all live items, starting this many milliseconds in the past.
+    pub subscription_ms: Option<u32>,
 }
 
 /// The sender's identity and its view of one link.
@@ -348,6 +361,11 @@ pub fn split_items(mut items: &[u8]) -> impl Iterator<Item = postcard::Result<&[
 }
 
 impl Notice {
+    /// Returns whether `item` is an encoded [`Notice::Record`], which is the first variant.
+    pub(crate) fn is_record(item: &[u8]) -> bool {
+        item.starts_with(&[NOTICE_KIND, 0])
+    }
+
     /// Returns the encoding with its checksum.
     pub fn encode(&self) -> Bytes {
         append_checksum(encode_into(Vec::new(), &(NOTICE_KIND, self))).into()

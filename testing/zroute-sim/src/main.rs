@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use clap::{Parser, Subcommand};
 use rayon::prelude::*;
-use zroute_sim::scale::{self, HealOptions, OverloadOptions, ScaleOptions};
+use zroute_sim::scale::{self, FailoverOptions, HealOptions, OverloadOptions, ScaleOptions, measure_failover};
 use zroute_sim::{RandomScenario, run_seed};
 
 /// With glibc's allocator, blocks that one thread allocates and another frees took a fifth of a large fleet's time.
@@ -63,6 +63,8 @@ enum Command {
     Scale(ScaleOptions),
     /// Measures the heal of a long cut of the largest region. Exits with 1 if a promise is broken.
     Heal(HealOptions),
+    /// Measures propagation while nodes are paused or killed under load.
+    Failover(FailoverOptions),
     /// Measures an overload with limited CPU and bandwidth. Exits with 1 if a healthy server is unrouted or a table is stale.
     Overload(OverloadOptions),
 }
@@ -139,6 +141,7 @@ fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             })
         }
         Command::Replay { seed, trace } => replay_seed(seed, trace),
+        Command::Failover(options) => measure_failover(&options, |line| println!("{line}")).map(drop),
         Command::Heal(options) => scale::measure_heal(&options, |line| println!("{line}")).map(drop),
         Command::Overload(options) => {
             let report = scale::measure_overload(&options, |line| println!("{line}"))?;

@@ -5,8 +5,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use zroute_table::OwnerIndex;
 
+use super::adoption::{add_adoption_prefix, is_for_standby};
 use super::path::{Path, Role};
-use super::{Context, Flooder};
+use super::{Context, Flooder, RecentItem};
 use crate::config::{FloodingTopology, FlushPolicy};
 use crate::data::label::NodeId;
 use crate::data::transaction::TRANSACTION_KIND;
@@ -15,7 +16,7 @@ use crate::link::{Direction, Link, get_flush_timer};
 use crate::network::{Channel, ConnectionId};
 use crate::rate_limiter::Rate;
 use crate::state::Class;
-use crate::timers::millis;
+use crate::timers::{Time, millis};
 use crate::wire::{Message, Notice};
 
 /// Batch interval toward the hubs for the region's own items, which the whole fleet waits for.
@@ -72,12 +73,7 @@ impl Flooder {
             }
             return;
         }
-        let mut has_downlink = false;
-        let is_target = |connection, link: &Link| {
-            has_downlink |= link.get_direction() == Some(Direction::Down);
-            is_primary(connection, link)
-        };
-        cx.links.queue_item(now, item, is_target, |direction, link| {
+        cx.links.queue_item(now, item, is_primary, |direction, link| {
             let interval = match direction {
                 _ if link.count_waiting_datagrams() >= MAX_WAITING_DATAGRAMS => Duration::ZERO,
                 _ if tuning.topology != FloodingTopology::Tree => cross_interval,
@@ -90,13 +86,18 @@ impl Flooder {
                 FlushPolicy::Fixed => cx.env.timers.schedule(get_flush_timer(direction), now + interval),
             }
         });
-        if has_downlink || cx.topology.is_hub() {
-            let recent = &mut self.recent;
-            while recent.len() >= MAX_REPLAY_ITEMS || recent.front().is_some_and(|(at, _)| *at + REPLAY_WINDOW < now) {
-                recent.pop_front();
+        let is_outbound = path.is_regional && !path.is_from_above;
+        if is_for_standby(item) {
+            cx.links.queue_for_subscribers(cx.env, source, item);
+            if is_outbound {
+                cx.links.queue_for_providers(cx.env, || add_adoption_prefix(item));
             }
-            recent.push_back((now, item.clone()));
         }
+        let is_expired = |recent: &RecentItem| recent.received_at + REPLAY_WINDOW < now;
+        while self.recent.len() >= MAX_REPLAY_ITEMS || self.recent.front().is_some_and(is_expired) {
+            self.recent.pop_front();
+        }
+        self.recent.push_back(RecentItem { received_at: now, item: item.clone(), is_outbound });
     }
 
     /// Returns the interval between batches toward the children that an item allows.
@@ -118,11 +119,26 @@ impl Flooder {
 
     /// Sends a new subscriber the live items of the last `window`.
     pub(super) fn replay_recent_items(&mut self, cx: &mut Context<'_>, connection: ConnectionId, window: Duration) {
-        if !cx.links.admit_work(cx.env, connection, REPLAY_WORK_PER_ITEM * self.recent.len()) {
-            return;
+        // The rate of a standby link bounds its replays.
+        let is_standby = cx.links.get_standby().contains(connection);
+        if is_standby || cx.links.admit_work(cx.env, connection, REPLAY_WORK_PER_ITEM * self.recent.len()) {
+            let items = self.iter_recent_items(cx.env.now, window, is_standby).map(|recent| recent.item.clone());
+            cx.links.replay_items(cx.env, connection, items);
         }
-        let now = cx.env.now;
-        let recent = self.recent.iter().filter(|(received_at, _)| *received_at + window >= now);
-        cx.links.replay_items(cx.env, connection, recent.map(|(_, item)| item));
+    }
+
+    /// Sends a new parent the items of the last `window` that the previous one may have held when it failed.
+    pub(super) fn replay_outbound_items(&mut self, cx: &mut Context<'_>, connection: ConnectionId, window: Duration) {
+        let is_standby = cx.links.get_standby().contains(connection);
+        let outbound = self.iter_recent_items(cx.env.now, window, is_standby).filter(|recent| recent.is_outbound);
+        let items =
+            outbound.map(|RecentItem { item, .. }| if is_standby { add_adoption_prefix(item) } else { item.clone() });
+        cx.links.replay_items(cx.env, connection, items);
+    }
+
+    fn iter_recent_items(&self, now: Time, window: Duration, is_standby: bool) -> impl Iterator<Item = &RecentItem> {
+        self.recent
+            .iter()
+            .filter(move |recent| recent.received_at + window >= now && (!is_standby || is_for_standby(&recent.item)))
     }
 }

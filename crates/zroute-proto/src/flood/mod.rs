@@ -3,6 +3,7 @@
 //! An item goes up from its origin to the region's hubs, across to the other regions' hubs, and down their trees.
 //! Each node validates it, forwards it once, and then queues it in the replica store. A large transaction is forwarded in parts.
 
+mod adoption;
 mod bulk;
 mod forward;
 mod offers;
@@ -48,11 +49,19 @@ pub(crate) struct ReceivedNotice {
     pub class: Class,
 }
 
+#[derive(Debug)]
+struct RecentItem {
+    received_at: Time,
+    item: Bytes,
+    /// It was on its way from this region to the others.
+    is_outbound: bool,
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct Flooder {
     seen: SeenItems,
     /// Recent live items, for a neighbor that subscribes because its parent has stalled.
-    recent: VecDeque<(Time, Bytes)>,
+    recent: VecDeque<RecentItem>,
     /// One for each link.
     bulk_queues: BTreeMap<ConnectionId, BulkQueue>,
     offers: Offers,
@@ -74,6 +83,9 @@ impl Flooder {
             LinkEvent::Closed(connection) => _ = self.bulk_queues.remove(&connection),
             LinkEvent::Subscribed { connection, replay_window } => {
                 self.replay_recent_items(cx, connection, replay_window)
+            }
+            LinkEvent::SubscriptionSent { connection, replay_window } => {
+                self.replay_outbound_items(cx, connection, replay_window)
             }
             _ => {}
         }

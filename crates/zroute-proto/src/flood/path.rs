@@ -51,7 +51,8 @@ impl Path {
         Self {
             is_regional: origin
                 .is_some_and(|origin| cx.replicas[origin].region == cx.replicas[cx.env.own_index].region),
-            is_from_above: source_peer.is_some_and(|peer| peer.direction == Direction::Up && peer.root == root),
+            is_from_above: source_peer.is_some_and(|peer| peer.direction == Direction::Up && peer.root == root)
+                || source.is_some_and(|source| cx.links.get_standby().is_provider(source)),
             class,
             source,
             origin_segment: origin.and_then(|origin| cx.topology.get_graph().get_known_segment(origin)),
@@ -81,7 +82,6 @@ impl Path {
         let is_relayed = |segment| link.role.relayed_segments.binary_search(&segment).is_ok();
         let is_primary = match (peer.direction, self.topology) {
             (_, FloodingTopology::Uniform) => true,
-            (Direction::Across, _) if peer.is_subscribed && !is_bulk => true,
             (Direction::Across, _) if self.relay_links.as_ref().is_some_and(|links| links.contains(&connection)) => {
                 true
             }

@@ -193,11 +193,6 @@ impl Lifecycle {
         };
         (self.can_start_alone(cx) || (has_whole_map && reachable_count > 1)).then(|| {
             self.state = LifecycleState::CatchingUp;
-            // Only a neighbor that has finished its own start can say that the name is new.
-            let is_name_checked = self.best_neighbor_phase.is_none_or(|phase| phase == Phase::Ready);
-            if is_name_checked && !self.is_restart(cx.replicas) {
-                cx.replicas.mark_history_complete();
-            }
             LifecycleEvent::Established
         })
     }

@@ -6,8 +6,10 @@ use bytes::Bytes;
 
 use super::LinkSet;
 use super::connection::{Direction, Link};
-use super::fragments::FRAGMENT_KIND;
+use super::fragments::{FRAGMENT_KIND, Reassembly};
 use super::parents::OVERDUE_TIMEOUT;
+use super::repair::{LiveReceiver, LiveSender};
+use super::standby::StandbyLink;
 use crate::config::Redundancy;
 use crate::data::version_set::VersionSet;
 use crate::durations::{PROBE_TIMEOUT, assert_ascending};
@@ -17,7 +19,7 @@ use crate::network::{ConnectionId, Network};
 use crate::timers::{Time, Timer, millis};
 
 /// Silence after which a tail follows data within a region. It is below the receiver's overdue timeout.
-const REGION_TAIL_DELAY: Duration = millis(36);
+pub(super) const REGION_TAIL_DELAY: Duration = millis(36);
 /// The same across regions, where the pair's second link covers most loss.
 const CROSS_TAIL_DELAY: Duration = millis(100);
 /// Weight of one datagram in the average of cross-region loss.
@@ -36,12 +38,36 @@ pub(crate) fn get_flush_timer(direction: Direction) -> Timer {
     }
 }
 
+/// The numbered datagrams of an ordinary or a standby link, and the timer that repairs them.
+struct Stream<'a> {
+    sender: &'a mut LiveSender,
+    receiver: &'a mut LiveReceiver,
+    reassembly: &'a mut Reassembly,
+    timer: Timer,
+}
+
 impl LinkSet {
+    fn get_stream(&mut self, connection: ConnectionId) -> Option<Stream<'_>> {
+        if let Some(Link { sender, receiver, reassembly, .. }) = self.links.get_mut(&connection) {
+            return Some(Stream { sender, receiver, reassembly, timer: Timer::Links });
+        }
+        let StandbyLink { sender, receiver, reassembly, .. } = self.standby.get_link_mut(connection)?;
+        Some(Stream { sender, receiver, reassembly, timer: Timer::Standby })
+    }
+
     /// Records the arrival of a `Data` datagram. Returns whether it is new.
-    pub(crate) fn accept_data(&mut self, env: &mut Environment, connection: ConnectionId, sequence: u64) -> bool {
+    pub(crate) fn accept_data(
+        &mut self,
+        env: &mut Environment,
+        connection: ConnectionId,
+        sequence: u64,
+        is_hub: bool,
+    ) -> bool {
         self.observe_data_end(env, connection, sequence);
-        let Some(link) = self.links.get_mut(&connection) else { return false };
-        env.timers.schedule(Timer::Links, link.expect_next_datagram(env.now));
+        let Some(link) = self.links.get_mut(&connection) else {
+            return self.standby.get_link_mut(connection).is_some_and(|link| link.receiver.accept(sequence));
+        };
+        env.timers.schedule(Timer::Links, link.expect_next_datagram(env.now, is_hub));
         let is_new = link.receiver.accept(sequence);
         if is_new && link.get_direction() == Some(Direction::Across) {
             self.record_loss_sample(0.0);
@@ -59,7 +85,7 @@ impl LinkSet {
         if item.first() != Some(&FRAGMENT_KIND) {
             return Some(item);
         }
-        let result = self.links.get_mut(&connection)?.reassembly.add_fragment(&item);
+        let result = self.get_stream(connection)?.reassembly.add_fragment(&item);
         result.map_err(|error| self.reject_from_link(env, connection, error, &item)).ok()?
     }
 
@@ -71,20 +97,20 @@ impl LinkSet {
     }
 
     pub(crate) fn handle_nack(&mut self, env: &mut Environment, connection: ConnectionId, sequences: &VersionSet) {
-        if let Some(link) = self.links.get_mut(&connection) {
-            link.sender.handle_nack(sequences);
-            env.timers.schedule(Timer::Links, env.now);
+        if let Some(stream) = self.get_stream(connection) {
+            stream.sender.handle_nack(sequences);
+            env.timers.schedule(stream.timer, env.now);
         }
     }
 
     /// Records that the neighbor has sent every datagram below `end`.
     pub(super) fn observe_data_end(&mut self, env: &mut Environment, connection: ConnectionId, end: u64) {
-        let Some(link) = self.links.get_mut(&connection) else { return };
-        let missing_count = link.receiver.observe_end(env.now, end.min(VERSION_LIMIT - 1));
+        let Some(stream) = self.get_stream(connection) else { return };
+        let missing_count = stream.receiver.observe_end(env.now, end.min(VERSION_LIMIT - 1));
         if missing_count > 0 {
-            env.timers.schedule(Timer::Links, env.now);
+            env.timers.schedule(stream.timer, env.now);
             // A long gap is an outage, which a second copy would not have survived, so a gap is one sample.
-            if link.get_direction() == Some(Direction::Across) {
+            if self.links.get(&connection).is_some_and(|link| link.get_direction() == Some(Direction::Across)) {
                 self.record_loss_sample(1.0);
             }
         }
@@ -124,16 +150,20 @@ impl LinkSet {
     }
 
     /// Sends `items` on one link with the next flush.
-    pub(crate) fn replay_items<'a>(
+    pub(crate) fn replay_items(
         &mut self,
         env: &mut Environment,
         connection: ConnectionId,
-        items: impl Iterator<Item = &'a Bytes>,
+        items: impl Iterator<Item = Bytes>,
     ) {
+        if let Some(link) = self.standby.get_link_mut(connection) {
+            items.for_each(|item| link.push_item(env.now, &item));
+            return env.timers.schedule(Timer::Standby, env.now);
+        }
         let Some(link) = self.links.get_mut(&connection) else { return };
         let Some(direction) = link.get_direction() else { return };
         for item in items {
-            link.sender.push_item(env.now, item);
+            link.sender.push_item(env.now, &item);
             env.timers.schedule(get_flush_timer(direction), env.now);
         }
     }
@@ -152,6 +182,9 @@ impl LinkSet {
                     env.timers.schedule(Timer::Links, link.sender.get_deadline());
                 }
             }
+        }
+        if env.timers.take_due(Timer::Standby, env.now) {
+            env.timers.schedule(Timer::Standby, self.standby.advance(env.now, network));
         }
         network.flush();
     }

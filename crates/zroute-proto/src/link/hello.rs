@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::connection::{Adjacency, Direction, Link, Peer};
 use super::{LinkEvent, LinkSet};
-use crate::durations::{PROBE_TIMEOUT, SILENCE_TIMEOUT, assert_ascending};
+use crate::durations::SILENCE_TIMEOUT;
 use crate::environment::Environment;
 use crate::network::ConnectionId;
 use crate::stall_clock::StallClock;
@@ -13,12 +13,8 @@ use crate::wire::{Datagram, Hello};
 
 /// Least time between hellos that are sent in reply, which ends any exchange in which both ends ask for one.
 const MIN_REPLY_INTERVAL: Duration = millis(20);
-/// A detour starts once a hello is late, and needs the items since that hello.
-const DETOUR_REPLAY_MS: u32 = 1000;
 /// Of two connections to one process, the newer wins if it is this much newer: the peer has lost the older.
 const SIMULTANEOUS_DIAL_WINDOW: Duration = millis(2000);
-
-const _: () = assert_ascending(&[PROBE_TIMEOUT, millis(DETOUR_REPLAY_MS as u64)]);
 
 impl Link {
     /// Returns microseconds since the connection opened.
@@ -28,14 +24,7 @@ impl Link {
 }
 
 impl LinkSet {
-    pub(super) fn encode_hello(
-        &self,
-        env: &Environment,
-        connection: ConnectionId,
-        link: &Link,
-        is_joined: bool,
-        needs_reply: bool,
-    ) -> Vec<u8> {
+    pub(super) fn encode_hello(&self, env: &Environment, link: &Link, is_joined: bool, needs_reply: bool) -> Vec<u8> {
         let since = |time: Time| env.now.saturating_sub(time);
         let recent_hello = link.last_hello.filter(|(_, received_at)| since(*received_at) < SILENCE_TIMEOUT);
         Datagram::Hello(Hello {
@@ -49,8 +38,7 @@ impl LinkSet {
             next_sequence: link.sender.get_transmitted_end(),
             subscription_ms: link
                 .subscription
-                .map(|subscription| since(subscription.replay_from).as_millis().min(10_000) as u32)
-                .or((self.detour == Some(connection)).then_some(DETOUR_REPLAY_MS)),
+                .map(|subscription| since(subscription.replay_from).as_millis().min(10_000) as u32),
             needs_bulk: link.is_bulk_parent,
             is_forwarding: link.peer.is_some_and(|peer| peer.is_subscribed),
             is_joined,

@@ -4,13 +4,13 @@
 
 mod connection;
 mod datagrams;
-mod detour;
 mod fragments;
 mod hello;
 mod messages;
 mod monitor;
 mod parents;
 mod repair;
+mod standby;
 #[cfg(test)]
 mod tests;
 
@@ -27,6 +27,7 @@ pub(crate) use self::connection::{Direction, Link};
 pub(crate) use self::datagrams::get_flush_timer;
 pub(crate) use self::messages::BYTES_PER_WORK_UNIT;
 use self::messages::OutgoingMessage;
+use self::standby::StandbyLinks;
 use crate::data::label::NodeId;
 use crate::environment::Environment;
 use crate::limits::MAX_LINKS;
@@ -51,6 +52,11 @@ pub(crate) enum LinkEvent {
         connection: ConnectionId,
         replay_window: Duration,
     },
+    /// This node has subscribed, so the neighbor needs the items that were on their way up `replay_window` ago.
+    SubscriptionSent {
+        connection: ConnectionId,
+        replay_window: Duration,
+    },
     /// Repair has given up on a datagram.
     DataLost(ConnectionId),
     /// The working links or the adjacencies have changed, and `adjacency_count` of those remained.
@@ -67,8 +73,6 @@ pub(crate) struct LocalView<'a> {
     pub is_hub: bool,
     /// Members of this region with a lower rank, in order of preference.
     pub uplink_candidates: &'a [NodeId],
-    /// The reachable members of this region, in rank order.
-    pub region_members: &'a [NodeId],
 }
 
 #[derive(Debug)]
@@ -81,8 +85,7 @@ pub(crate) struct LinkSet {
     uplinks: SmallVec<[ConnectionId; 4]>,
     /// When a subscribed uplink was last heard.
     parent_heard_at: Time,
-    /// The cross-region link on which this hub has subscribed to all live items.
-    detour: Option<ConnectionId>,
+    standby: StandbyLinks,
     /// Moving average of the share of cross-region datagrams that were lost.
     cross_region_loss: f32,
     is_lossy: bool,
@@ -108,7 +111,7 @@ impl LinkSet {
             root: id,
             uplinks: SmallVec::new(),
             parent_heard_at: Time::ZERO,
-            detour: None,
+            standby: StandbyLinks::default(),
             cross_region_loss: 0.0,
             is_lossy: false,
             decoding_limiters: MemberLimiters::default(),
@@ -129,6 +132,9 @@ impl LinkSet {
         connection: ConnectionId,
         dialed_address: Option<SocketAddr>,
     ) {
+        if self.standby.handle_connected(env.now, connection) {
+            return env.timers.schedule(Timer::Standby, env.now);
+        }
         if dialed_address.is_none() && self.links.len() >= MAX_LINKS {
             return self.closing.push(connection);
         }
@@ -150,6 +156,7 @@ impl LinkSet {
     /// Handles the end of a connection or a failed attempt.
     pub(crate) fn remove_link(&mut self, env: &mut Environment, connection: ConnectionId) {
         let Some(link) = self.links.remove(&connection) else {
+            self.standby.handle_closed(connection);
             return self.link_events.push_back(LinkEvent::Aborted(connection));
         };
         if let Some(peer) = link.peer
@@ -227,6 +234,10 @@ impl LinkSet {
 
     pub(crate) fn get_uplinks(&self) -> &[ConnectionId] {
         &self.uplinks
+    }
+
+    pub(crate) fn get_parent_heard_time(&self) -> Time {
+        self.parent_heard_at
     }
 
     pub(crate) fn has_working_link(&self) -> bool {

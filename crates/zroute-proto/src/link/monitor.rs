@@ -23,7 +23,8 @@ impl Link {
 }
 
 impl LinkSet {
-    pub(crate) fn run_timers(&mut self, env: &mut Environment, view: LocalView<'_>, network: &mut dyn Network) {
+    /// Returns whether any timer was due.
+    pub(crate) fn run_timers(&mut self, env: &mut Environment, view: LocalView<'_>, network: &mut dyn Network) -> bool {
         let now = env.now;
         // A timer that fires slightly early, while the node is awake for a batch, saves a wake-up.
         let slack = env.config.tuning.get_max_tree_interval() + millis(2);
@@ -38,10 +39,9 @@ impl LinkSet {
             env.timers.schedule(Timer::Links, now);
         }
         if env.timers.get_deadline(Timer::Links) > now {
-            return;
+            return false;
         }
         let mut deadline = self.expire_neighbors(env, view.clock).min(self.select_parents(env, view.uplink_candidates));
-        self.select_detour(env, view);
         env.timers.take_due(Timer::Links, now);
         let (mut hello_links, mut lossy_link) = (SmallVec::<[ConnectionId; 8]>::new(), None);
         for (&connection, link) in &mut self.links {
@@ -63,18 +63,17 @@ impl LinkSet {
                 link.hello_sent_at = now;
                 link.hello_due_at = if link.needs_reply(now) { now + PROBE_INTERVAL } else { NEVER };
             }
+            deadline = deadline.min(link.overdue_at.filter(|overdue_at| *overdue_at > now).unwrap_or(NEVER));
             deadline =
                 deadline.min(link.hello_due_at).min(link.sender.get_deadline()).min(link.receiver.get_deadline());
         }
         for connection in hello_links {
             let link = &self.links[&connection];
-            network.send_datagram(
-                connection,
-                &self.encode_hello(env, connection, link, view.is_joined, link.needs_reply(now)),
-            );
+            network.send_datagram(connection, &self.encode_hello(env, link, view.is_joined, link.needs_reply(now)));
         }
         self.link_events.extend(lossy_link.map(LinkEvent::DataLost));
         env.timers.schedule(Timer::Links, deadline);
+        true
     }
 
     /// Marks silent links, closes and withdraws expired ones, and returns the time of the next expiry.

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 
-use super::LinkSet;
 use super::connection::{Direction, Link, Subscription};
+use super::{LinkEvent, LinkSet};
 use crate::data::label::NodeId;
 use crate::durations::{HELLO_INTERVAL, PROBE_TIMEOUT};
 use crate::environment::Environment;
@@ -18,7 +18,7 @@ use crate::timers::{NEVER, Time, Timer, millis};
 pub(super) const OVERDUE_TIMEOUT: Duration = millis(70);
 const MIN_SUBSCRIPTION_TIME: Duration = millis(1000);
 /// A new parent replays this much more than the old one's silence, for items that were in flight.
-const REPLAY_MARGIN: Duration = millis(50);
+pub(super) const REPLAY_MARGIN: Duration = millis(50);
 
 impl Link {
     /// Returns when the neighbor stops counting as on time.
@@ -26,14 +26,21 @@ impl Link {
         self.overdue_at.unwrap_or(NEVER).min(self.last_heard_at + PROBE_TIMEOUT)
     }
 
-    pub(super) fn is_on_time(&self, now: Time) -> bool {
+    pub(crate) fn get_heard_time(&self) -> Time {
+        self.last_heard_at
+    }
+
+    pub(crate) fn is_on_time(&self, now: Time) -> bool {
         self.is_working && now < self.get_late_time()
     }
 
     /// Records a `Data` datagram, which promises another datagram. Returns the deadline to watch, if any.
-    pub(super) fn expect_next_datagram(&mut self, now: Time) -> Time {
+    ///
+    /// A node watches its parent, and a hub the other hub too.
+    pub(super) fn expect_next_datagram(&mut self, now: Time, is_hub: bool) -> Time {
         self.last_heard_at = now;
-        self.overdue_at = self.subscription.map(|_| now + OVERDUE_TIMEOUT);
+        let is_watched = self.subscription.is_some() || (is_hub && self.is_in_region());
+        self.overdue_at = is_watched.then_some(now + OVERDUE_TIMEOUT);
         self.overdue_at.unwrap_or(NEVER)
     }
 }
@@ -81,6 +88,8 @@ impl LinkSet {
                 link.subscription = Some(Subscription { replay_from, keep_until: now + MIN_SUBSCRIPTION_TIME });
                 link.overdue_at = Some(now + OVERDUE_TIMEOUT);
                 link.request_hello(Duration::ZERO);
+                let event = LinkEvent::SubscriptionSent { connection: *connection, replay_window: now - replay_from };
+                self.link_events.push_back(event);
                 env.counters.parent_failovers += u64::from(position > 0);
             } else if let Some(subscription) = &mut link.subscription {
                 if !has_parent {

@@ -51,7 +51,10 @@ fn adjacency_outlives_its_connection() {
 #[test]
 fn gap_in_the_sequence_is_requested_and_a_duplicate_is_dropped() {
     let mut fixture = create_fixture();
-    assert_eq!([2, 2].map(|sequence| fixture.links.accept_data(&mut fixture.env, CONNECTION, sequence)), [true, false]);
+    assert_eq!(
+        [2, 2].map(|sequence| fixture.links.accept_data(&mut fixture.env, CONNECTION, sequence, false)),
+        [true, false]
+    );
     let nack = Datagram::Nack((0..2).into()).encode();
     assert!(fixture.run_link_timers(millis(1)).datagrams.contains(&(CONNECTION, nack)));
 }

@@ -15,7 +15,9 @@ use crate::network::{Channel, ConnectionId};
 use crate::rejection::{InputError, RejectionReason};
 use crate::sync::{OwnHeadDiffers, SnapshotQuery};
 use crate::timers::{Time, millis};
-use crate::wire::{Datagram, Differences, Head, Hello, Message, Notice, OwnerHead, Payload, Routed, split_items};
+use crate::wire::{
+    ADOPTED_KIND, Datagram, Differences, Head, Hello, Message, Notice, OwnerHead, Payload, Routed, split_items,
+};
 
 /// Longest time that an owner's notice can postpone a fetch.
 const MAX_BULK_DELAY_MS: u32 = 10_000;
@@ -44,6 +46,7 @@ impl Node {
             Ok(Datagram::Data { sequence, items }) => self.handle_data(connection, sequence, items),
             Ok(Datagram::Tail { next_sequence }) => self.links.handle_tail(&mut self.env, connection, next_sequence),
             Ok(Datagram::Nack(sequences)) => self.links.handle_nack(&mut self.env, connection, &sequences),
+            Ok(Datagram::StandbyHello(hello)) => self.links.handle_standby_hello(&mut self.env, connection, &hello),
             Err(error) => self.links.reject_from_link(&mut self.env, connection, error, datagram),
         }
         self.dispatch_events();
@@ -81,19 +84,27 @@ impl Node {
     }
 
     fn handle_data(&mut self, connection: ConnectionId, sequence: u64, items: &[u8]) {
-        if !self.links.accept_data(&mut self.env, connection, sequence) {
+        if !self.links.accept_data(&mut self.env, connection, sequence, self.topology.is_hub()) {
             return;
         }
         self.with_flooder(|flooder, cx| flooder.prefetch_items(cx, items));
         let buffer = Bytes::copy_from_slice(items);
         for item in split_items(&buffer) {
             match item.map(|item| self.links.reassemble_item(&mut self.env, connection, buffer.slice_ref(item))) {
+                Ok(Some(item)) if item.first() == Some(&ADOPTED_KIND) => {
+                    self.handle_adopted_item(connection, &item.slice(1..))
+                }
                 Ok(Some(item)) => self.handle_item(connection, &item, None),
                 Ok(None) => {}
                 Err(error) => self.links.reject_from_link(&mut self.env, connection, error.into(), items),
             }
             self.dispatch_events();
         }
+    }
+
+    fn handle_adopted_item(&mut self, connection: ConnectionId, item: &Bytes) {
+        self.handle_item(connection, item, None);
+        self.with_flooder(|flooder, cx| flooder.adopt_item(cx, item, connection));
     }
 
     fn handle_item(&mut self, connection: ConnectionId, item: &Bytes, channel: Option<Channel>) {

@@ -114,15 +114,16 @@ impl Node {
     }
 
     fn run_link_timers(&mut self, network: &mut dyn Network) {
-        let (graph, region) = (self.topology.get_graph(), self.topology[self.env.own_index].region);
+        let graph = self.topology.get_graph();
         let view = LocalView {
             clock: self.detector.get_clock(),
             is_joined: self.get_state().is_joined(),
             is_hub: self.topology.is_hub(),
             uplink_candidates: &graph.uplink_candidates,
-            region_members: graph.ranked_members.get(usize::from(region.0)).map_or(&[], Vec::as_slice),
         };
-        self.links.run_timers(&mut self.env, view, network);
+        if self.links.run_timers(&mut self.env, view, network) {
+            self.with_topology(|topology, cx| topology.update_standby(cx, network));
+        }
         self.dispatch_events();
     }
 

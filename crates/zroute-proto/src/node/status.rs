@@ -37,6 +37,8 @@ pub struct Status {
     pub fetch_count: usize,
     /// Working links.
     pub link_count: usize,
+    /// Standby links in either direction, including those that are being dialed.
+    pub standby_link_count: usize,
     /// Whether this node holds links to the other regions.
     pub is_hub: bool,
     /// Changes applied from transactions since the start.
@@ -137,6 +139,7 @@ impl Node {
             }),
             fetch_count: self.sync.count_fetches(),
             link_count: self.links.iter_links().filter(|link| link.is_working).count(),
+            standby_link_count: self.links.get_standby().count_links(),
             is_hub: self.topology.is_hub(),
             applied_change_count: self.env.counters.applied_changes,
             voided_transaction_count: self.env.counters.voided_transactions,

@@ -139,7 +139,7 @@ impl ReplicaStore {
     pub(crate) fn purge_rows(&mut self, env: &mut Environment, index: OwnerIndex) {
         let member = &mut self.members[index];
         (member.is_purged, member.confirmation) = (true, Confirmation::Needed);
-        (member.is_monotonic, member.has_dropped_rows) = (false, true);
+        member.is_monotonic = false;
         if member.liveness == Liveness::Unverified {
             member.liveness = Liveness::Dead;
         }

@@ -48,8 +48,6 @@ pub(crate) struct OwnerState {
     pub(super) deferral: Option<Box<Deferral>>,
     /// The replica includes all that this node has ever shown of the owner, so reading it shows no version going back.
     pub is_monotonic: bool,
-    /// This node has dropped rows of the owner that it had shown.
-    pub has_dropped_rows: bool,
 
     /// A later epoch of the owner that lacks versions which the replica holds.
     pub ahead_of_epoch: Option<u64>,
@@ -83,7 +81,6 @@ impl OwnerState {
             quarantined: None,
             deferral: None,
             is_monotonic: false,
-            has_dropped_rows: false,
 
             ahead_of_epoch: None,
             lost_state: None,

@@ -165,7 +165,6 @@ impl ReplicaStore {
             return self.update_visibility(env, index);
         }
         env.counters.abandoned_loads += 1;
-        member.has_dropped_rows |= member.replica.epoch.start != 0;
         (member.is_monotonic, member.ahead_of_epoch) = (false, None);
         if member.is_alive() {
             self.mark_unconfirmed(index, env.now);

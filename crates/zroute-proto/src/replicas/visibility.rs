@@ -117,7 +117,7 @@ impl OwnerState {
         // A server that has just joined has no rows, so it makes no table incomplete.
         let may_have_rows = match &self.confirmation {
             _ if self.is_awaited || self.liveness == Liveness::Unverified || self.deferral.is_some() => true,
-            _ if !self.replica.versions.is_empty() => true,
+            _ if !self.replica.versions.is_empty() || self.replica.is_loading => true,
             Confirmation::Answered { target } => !target.versions.is_empty(),
             _ => self.is_established && self.replica.epoch.start == 0,
         };
@@ -137,11 +137,6 @@ impl ReplicaStore {
     pub(super) fn update_visibility(&mut self, env: &mut Environment, index: OwnerIndex) {
         self.saved_state.mark_changed(index);
         let (member, table) = (&mut self.members[index], &mut self.store.table);
-        // A dead owner cannot confirm its rows, and need not if this node remembers all that it has shown.
-        member.is_monotonic |= !member.is_alive()
-            && member.replica.epoch.start != 0
-            && self.saved_state.has_full_history
-            && !member.has_dropped_rows;
         let is_own_and_current = index == env.own_index && member.confirmation == Confirmation::Confirmed;
         if self.is_frozen && !is_own_and_current && !member.must_hide_rows() {
             return;

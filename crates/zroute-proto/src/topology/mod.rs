@@ -9,6 +9,7 @@ mod records;
 mod regions;
 mod relay_tree;
 mod segments;
+mod standby;
 #[cfg(test)]
 mod tests;
 

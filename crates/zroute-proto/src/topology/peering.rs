@@ -47,7 +47,7 @@ const MIN_LINK_AGE: Duration = millis(2000);
 /// Time for which neither end must need a link before it closes.
 const CLOSE_DELAY: Duration = millis(700);
 /// A link relays only from this age on. Younger ones belong to joining nodes, which fetch the table anyway.
-const MIN_RELAY_LINK_AGE: Duration = millis(1500);
+pub(super) const MIN_RELAY_LINK_AGE: Duration = millis(1500);
 /// Intervals at which a hub, and any other node, dials the next dead member.
 const HUB_PROBE_INTERVAL: Duration = millis(1000);
 const PROBE_INTERVAL: Duration = millis(10_000);

@@ -15,7 +15,7 @@ use zroute_proto::{
 use crate::fixture::{EPOCH, NAMES, get_address, get_region};
 use crate::inputs::{create_snapshot, create_upsert, encode_changes};
 
-pub(crate) const DATAGRAM_KINDS: u8 = 4;
+pub(crate) const DATAGRAM_KINDS: u8 = 5;
 pub(crate) const NOTICE_KINDS: u8 = 3;
 pub(crate) const MESSAGE_KINDS: u8 = 15;
 pub(crate) const PAYLOAD_KINDS: u8 = 12;
@@ -207,7 +207,10 @@ impl<'a> Generator<'a> {
             }),
             1 => Datagram::Data { sequence: self.draw_number(), items },
             2 => Datagram::Tail { next_sequence: self.draw_number() },
-            _ => Datagram::Nack(self.draw_versions()),
+            3 => Datagram::Nack(self.draw_versions()),
+            _ => {
+                Datagram::StandbyHello(StandbyHello { next_sequence: self.draw_number(), subscription_ms: self.draw() })
+            }
         }
     }
 

@@ -9,8 +9,7 @@ use zroute_client::State;
 use zroute_fleet::{Disk, Fleet, PortReservation};
 
 use crate::fixture::{
-    Answer, OBSERVATION_TIME, Proxy, STEP_TIMEOUT, count_listed_rows, create_fleet, create_row, start_fleet,
-    wait_until, write_rows,
+    Answer, OBSERVATION_TIME, Proxy, STEP_TIMEOUT, count_listed_rows, create_row, start_fleet, wait_until, write_rows,
 };
 
 const REGIONS: &[(&str, usize)] = &[("iad", 3), ("ord", 3)];
@@ -103,13 +102,9 @@ async fn owner_that_is_cut_off_recovers_an_old_disk_from_its_table() -> Result<(
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn restarted_node_and_new_node_list_the_rows_of_a_dead_owner() -> Result<()> {
-    let fleet = create_fleet(&[("iad", 4)])?;
-    let [peer, owner, restarted, newcomer] = fleet.get_agents() else { unreachable!() };
-    for agent in [peer, owner, restarted] {
-        agent.start()?;
-        agent.wait_until_ready(STEP_TIMEOUT).await?;
-    }
+async fn restarted_node_lists_the_rows_of_a_dead_owner() -> Result<()> {
+    let fleet = start_fleet(&[("iad", 3)]).await?;
+    let [peer, owner, restarted] = fleet.get_agents() else { unreachable!() };
     write_rows(owner, "app", 10, 0).await?;
     let proxy = Proxy::open(&restarted.table_path)?;
     proxy.wait_for_answer("app-9", Answer::fresh(&["app-9"])).await?;
@@ -117,8 +112,7 @@ async fn restarted_node_and_new_node_list_the_rows_of_a_dead_owner() -> Result<(
     proxy.wait_for_answer("app-9", Answer::fresh(&[])).await?;
 
     restarted.restart(Disk::Current)?;
-    newcomer.start()?;
-    for agent in [peer, restarted, newcomer] {
+    for agent in [peer, restarted] {
         wait_until(async || {
             let row_count = count_listed_rows(agent).await?;
             ensure!(row_count == 10, "{} lists {row_count} rows", agent.name);

@@ -4,6 +4,7 @@
 //! [`measure_overload`].
 
 mod driver;
+mod failover;
 mod heal;
 mod overload;
 mod propagation;
@@ -19,6 +20,7 @@ use rand::seq::index::sample;
 use zroute_proto::{Node, NodeId, Tuning};
 
 use self::driver::Driver;
+pub use self::failover::{FailoverOptions, FailoverReport, Failure, measure_failover};
 pub use self::heal::{HealOptions, HealReport, measure_heal};
 pub use self::overload::{OverloadOptions, OverloadReport, measure_overload};
 pub use self::propagation::Propagation;

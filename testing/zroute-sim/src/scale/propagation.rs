@@ -1,6 +1,6 @@
 //! Times each change from its owner's commit until the nodes have applied it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -51,9 +51,15 @@ pub(super) struct PropagationRecorder {
     changes: BTreeMap<(NodeId, u64), Change>,
     /// Number of hosts outside region 0, and in it.
     side_sizes: Option<[usize; 2]>,
+    /// Hosts that fail during the recording, and do not count.
+    excluded_hosts: BTreeSet<HostIndex>,
 }
 
 impl PropagationRecorder {
+    pub(super) fn excluding(hosts: &[HostIndex]) -> Self {
+        Self { excluded_hosts: hosts.iter().copied().collect(), ..Self::default() }
+    }
+
     /// Records that `host` has applied `versions` of `owner`. The owner does so first, at its commit. Versions that
     /// were committed before the recording began are ignored.
     pub(super) fn record(
@@ -64,6 +70,9 @@ impl PropagationRecorder {
         owner: NodeId,
         versions: RangeInclusive<u64>,
     ) {
+        if self.excluded_hosts.contains(&host) {
+            return;
+        }
         let is_inside = |host| topology.get_region(host) == 0;
         let side_sizes = *self.side_sizes.get_or_insert_with(|| {
             let inside_count = topology.get_region_hosts(0).len();
@@ -86,7 +95,7 @@ impl PropagationRecorder {
             let (delay, region) = (now - change.commit_time, &mut change.regions[topology.get_region(host)]);
             *region = (region.0 + 1, delay);
             change.applied_count += 1;
-            if change.applied_count == (topology.get_host_count() * 99).div_ceil(100) {
+            if change.applied_count == ((topology.get_host_count() - self.excluded_hosts.len()) * 99).div_ceil(100) {
                 change.quantile_delay = delay;
             }
             if is_inside(host) == is_inside(change.owner) {
@@ -116,9 +125,11 @@ impl PropagationRecorder {
         };
         let floors: Vec<_> = regions.iter().map(get_floor).collect();
         let collect = |get_delay: &dyn Fn(&Change) -> Duration| self.changes.values().map(get_delay).collect();
+        let count_included = |hosts: &Vec<_>| hosts.iter().filter(|host| !self.excluded_hosts.contains(host)).count();
+        let host_counts: Vec<_> = regions.iter().map(count_included).collect();
         let get_region_percentile = |region: usize, percent: usize| {
             let get_delay = |change: &Change| match change.regions[region] {
-                (count, delay) if count == regions[region].len() => delay,
+                (count, delay) if count == host_counts[region] => delay,
                 _ => Duration::MAX,
             };
             get_percentile(collect(&get_delay), percent)

@@ -1,6 +1,7 @@
 //! Scripted and random scenarios. Every checker runs in each of them, in addition to the test's own assertions.
 
 mod disks;
+mod failover;
 mod identity;
 mod load;
 mod partitions;

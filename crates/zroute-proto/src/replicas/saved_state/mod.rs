@@ -39,8 +39,6 @@ struct NodeState {
     incarnation: u64,
     /// The host's clock when that process last ran.
     run_time: Duration,
-    /// See [`SavedState::has_full_history`].
-    has_full_history: bool,
     /// Starts that have ended while they restored this table.
     failed_restore_count: u8,
 }
@@ -84,8 +82,6 @@ pub(crate) struct SavedState {
     boot_id: u64,
     /// The process whose table this one has resumed. It has ended, since only one process writes a table.
     pub previous_incarnation: Option<u64>,
-    /// The table reflects everything that any process with this node's name has shown.
-    pub has_full_history: bool,
     /// Owners of which only the watermark has changed since the last save, and those of which more may have.
     advanced_owners: Vec<OwnerIndex>,
     changed_owners: Vec<OwnerIndex>,
@@ -99,7 +95,6 @@ impl SavedState {
             start_time,
             boot_id,
             previous_incarnation: None,
-            has_full_history: false,
             advanced_owners: Vec::new(),
             changed_owners: Vec::new(),
             next_save_time: Time::ZERO,
@@ -175,7 +170,6 @@ impl ReplicaStore {
                 boot_id: saved.boot_id,
                 incarnation: env.incarnation,
                 run_time: saved.to_host_time(env.now),
-                has_full_history: saved.has_full_history,
                 failed_restore_count: 0,
             };
             // On a full file system the previous state stays, and only dates the members' deaths earlier.
@@ -186,10 +180,5 @@ impl ReplicaStore {
     /// Returns the process whose table this one has resumed.
     pub(crate) fn get_previous_incarnation(&self) -> Option<u64> {
         self.saved_state.previous_incarnation
-    }
-
-    /// Records that no earlier process with this node's name has shown anything that the table lacks.
-    pub(crate) fn mark_history_complete(&mut self) {
-        self.saved_state.has_full_history = true;
     }
 }

@@ -98,7 +98,6 @@ impl ReplicaStore {
         state.failed_restore_count += 1;
         let _ = self.store.table.set_table_state(&encode_state(&state));
         self.saved_state.previous_incarnation = Some(state.incarnation);
-        self.saved_state.has_full_history = state.has_full_history;
         self.is_frozen = true;
         let copy_owner =
             |owner: OwnerInfo<'_>| (owner.index, owner.node.into(), owner.region, owner.region_name.into());
@@ -152,7 +151,6 @@ impl ReplicaStore {
         let Some((replica, state)) = restored else {
             if table.get_row_count(index) > 0 {
                 table.expire_freshness();
-                self.saved_state.has_full_history = false;
             }
             clear_owner_state(table, index);
             table.remove_owner(index);

@@ -107,11 +107,16 @@ fn check_region_outage(effect: LinkEffect, duration: Duration, includes_other_re
     let configure = |options: &mut FleetOptions| options.profile.region_bits_per_second = Some(10_000_000);
     run_configured_scenario(&regions, 2, configure, |simulation| {
         let region = simulation.get_topology().get_region_hosts(0);
+        // Idle standby links have their own bound.
+        let count_standby_links = |simulation: &Simulation| -> usize {
+            region.iter().map(|&host| simulation.get_node(host).unwrap().get_status().standby_link_count).sum()
+        };
         let count_cross_links = |simulation: &Simulation| {
-            region.iter().flat_map(|&host| simulation.get_neighbors(host)).filter(|host| !region.contains(host)).count()
+            let neighbors = region.iter().flat_map(|&host| simulation.get_neighbors(host));
+            neighbors.filter(|host| !region.contains(host)).count().saturating_sub(count_standby_links(simulation))
         };
         simulation.run_for(seconds(5.0))?;
-        let usual_count = count_cross_links(simulation);
+        let (usual_count, usual_standby_count) = (count_cross_links(simulation), count_standby_links(simulation));
         let peers = if includes_other_regions { simulation.list_hosts() } else { region.clone() };
         simulation.apply_action(Action::AddLinkFault(0, LinkFault::new(&peers, &region, effect)))?;
         simulation.run_for(duration)?;
@@ -120,6 +125,7 @@ fn check_region_outage(effect: LinkEffect, duration: Duration, includes_other_re
             simulation.run_for(seconds(0.1))?;
             let link_count = count_cross_links(simulation);
             assert!(link_count <= 8 * region.len(), "{} hosts have {link_count} cross-region links", region.len());
+            assert!(count_standby_links(simulation) <= 2 * usual_standby_count);
         }
         assert!(count_cross_links(simulation) <= 2 * usual_count, "{} links remain", count_cross_links(simulation));
         assert_no_flaps(simulation, &[]);

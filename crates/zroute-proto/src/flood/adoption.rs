@@ -1,0 +1,45 @@
+//! Items that a region floods on behalf of another, whose hubs have failed.
+//!
+//! They arrive over a standby link with a prefix. Each node handles such an item as usual, and then passes it on with
+//! the prefix toward the hubs, which send it to every other region.
+
+use bytes::Bytes;
+
+use super::path::{Path, Role};
+use super::{Context, Flooder};
+use crate::encoding::get_checksum;
+use crate::link::{Direction, Link, get_flush_timer};
+use crate::network::ConnectionId;
+use crate::state::Class;
+use crate::timers::millis;
+use crate::wire::{ADOPTED_KIND, Notice};
+
+/// Returns whether standby links carry `item`. Link records stay off them, since an outage causes a burst of those.
+pub(super) fn is_for_standby(item: &[u8]) -> bool {
+    !Notice::is_record(item)
+}
+
+pub(super) fn add_adoption_prefix(item: &[u8]) -> Bytes {
+    [&[ADOPTED_KIND], item].concat().into()
+}
+
+impl Flooder {
+    /// Sends an item that this node has handled on its way to the other regions, once and only if it was valid.
+    pub(crate) fn adopt_item(&mut self, cx: &mut Context<'_>, item: &[u8], source: ConnectionId) {
+        let (now, adoption_id) = (cx.env.now, !get_checksum(item));
+        if !self.seen.contains(get_checksum(item)) || self.seen.contains(adoption_id) {
+            return;
+        }
+        self.seen.insert(now, &adoption_id.to_le_bytes());
+        let (mut path, prefixed) = (Path::new(cx, Class::Live, None, Some(source)), add_adoption_prefix(item));
+        path.is_regional = true;
+        for (direction, item) in [(Direction::Up, &prefixed[..]), (Direction::Across, item)] {
+            let is_target = |connection, link: &Link| {
+                link.get_direction() == Some(direction) && path.find_role(connection, link) == Some(Role::Primary)
+            };
+            let schedule = |_, _: &Link| cx.env.timers.schedule_throttled(get_flush_timer(direction), millis(5));
+            cx.links.queue_item(now, item, is_target, schedule);
+        }
+        cx.links.queue_for_providers(cx.env, || prefixed.clone());
+    }
+}

@@ -1,0 +1,344 @@
+//! Idle links to nodes of nearby regions, which carry live items while a node's own region cannot.
+//!
+//! Replacing a failed uplink or hub takes seconds of silence, handshakes and link records. A node that has no supply
+//! meanwhile subscribes over a standby link. It then receives all items there, and sends those of its own region, which
+//! the other region adopts. Standby links are in no link record, so they affect neither roles nor routes.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use bytes::Bytes;
+use smallvec::SmallVec;
+
+use super::datagrams::REGION_TAIL_DELAY;
+use super::fragments::Reassembly;
+use super::parents::REPLAY_MARGIN;
+use super::repair::{LiveReceiver, LiveSender};
+use super::{LinkEvent, LinkSet};
+use crate::data::label::NodeId;
+use crate::environment::Environment;
+use crate::limits::VERSION_LIMIT;
+use crate::network::{ConnectionId, Network};
+use crate::rate_limiter::{Rate, RateLimiter};
+use crate::timers::{NEVER, Time, Timer, millis};
+use crate::wire::{Datagram, StandbyHello};
+
+/// Links that a node dials. The second is used only if the first is late too.
+const STANDBY_LINK_COUNT: usize = 2;
+/// Links that a node holds while it replaces failed ones.
+const MAX_DIALED_LINKS: usize = 2 * STANDBY_LINK_COUNT;
+/// Links that a node accepts, and how many of them it supplies at once.
+const MAX_INBOUND_LINKS: usize = 64;
+const MAX_SUBSCRIBERS: usize = 8;
+/// The dialer sends a hello at this interval while the link is idle, and the other end replies.
+const IDLE_HELLO_INTERVAL: Duration = millis(2000);
+/// A link closes after this much silence. It outlasts a pause of 4 s.
+const SILENCE_TIMEOUT: Duration = millis(7000);
+/// Interval of the hellos that renew a subscription, and the time after which one ends without them.
+const RENEWAL_INTERVAL: Duration = millis(100);
+const SUBSCRIPTION_TIMEOUT: Duration = millis(600);
+/// A subscription outlasts its cause by this long, for the items that were in flight when the new supply began.
+const SUBSCRIPTION_OVERLAP: Duration = millis(500);
+/// A reply is late this long after the round-trip time.
+const REPLY_MARGIN: Duration = millis(70);
+const FLUSH_INTERVAL: Duration = millis(5);
+/// Bytes of items on one link. The live class has no congestion control, and overload can look like a failure.
+const STREAM_RATE: Rate = Rate { per_second: 1 << 20, burst: 512 << 10 };
+
+/// The dialer's state of a link.
+#[derive(Debug)]
+struct Provider {
+    id: NodeId,
+    hello_due_at: Time,
+    /// When the oldest unanswered hello was sent.
+    asked_at: Option<Time>,
+    /// `None` until the first reply.
+    rtt: Option<Duration>,
+    /// Items from this time on are needed.
+    replay_from: Option<Time>,
+}
+
+impl Provider {
+    fn get_late_time(&self) -> Time {
+        self.asked_at.map_or(NEVER, |asked_at| asked_at + self.rtt.unwrap_or_default() + REPLY_MARGIN)
+    }
+}
+
+#[derive(Debug)]
+pub(super) struct StandbyLink {
+    pub sender: LiveSender,
+    pub receiver: LiveReceiver,
+    pub reassembly: Reassembly,
+    /// `None` if the other end has dialed.
+    provider: Option<Provider>,
+    /// Until when the other end has subscribed.
+    subscribed_until: Time,
+    needs_reply: bool,
+    last_heard_at: Time,
+    limiter: RateLimiter,
+}
+
+impl StandbyLink {
+    fn new(now: Time, provider: Option<Provider>) -> Self {
+        Self {
+            sender: LiveSender::new(),
+            receiver: LiveReceiver::default(),
+            reassembly: Reassembly::default(),
+            provider,
+            subscribed_until: Time::ZERO,
+            needs_reply: false,
+            last_heard_at: now,
+            limiter: RateLimiter::default(),
+        }
+    }
+
+    /// Queues `item` within the link's rate. Sync delivers what exceeds it.
+    pub(super) fn push_item(&mut self, now: Time, item: &[u8]) {
+        if self.limiter.admit(now, STREAM_RATE, item.len()).is_ok() {
+            self.sender.push_item(now, item);
+        }
+    }
+
+    fn is_subscribed_here(&self) -> bool {
+        self.provider.as_ref().is_some_and(|provider| provider.replay_from.is_some())
+    }
+}
+
+/// Items that must be sent again on a link whose subscription has just begun.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Replay {
+    connection: ConnectionId,
+    from: Time,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct StandbyLinks {
+    links: BTreeMap<ConnectionId, StandbyLink>,
+    /// The node subscribes until this time.
+    needed_until: Time,
+    /// Some link carries items, in either direction.
+    is_active: bool,
+}
+
+impl StandbyLinks {
+    pub(crate) fn count_links(&self) -> usize {
+        self.links.len()
+    }
+
+    pub(super) fn get_link_mut(&mut self, connection: ConnectionId) -> Option<&mut StandbyLink> {
+        self.links.get_mut(&connection)
+    }
+
+    /// Returns whether the node should dial another link: it has too few, or all have failed it while it needs one.
+    pub(crate) fn needs_link(&self, now: Time) -> bool {
+        let providers = || self.links.values().filter_map(|link| link.provider.as_ref());
+        let has_failed = |provider: &Provider| provider.replay_from.is_some() && now >= provider.get_late_time();
+        let provider_count = providers().count();
+        provider_count < STANDBY_LINK_COUNT || (provider_count < MAX_DIALED_LINKS && providers().all(has_failed))
+    }
+
+    pub(crate) fn contains(&self, connection: ConnectionId) -> bool {
+        self.links.contains_key(&connection)
+    }
+
+    /// Returns whether `connection` is a link that this node has dialed, so that its items come from above.
+    pub(crate) fn is_provider(&self, connection: ConnectionId) -> bool {
+        self.links.get(&connection).is_some_and(|link| link.provider.is_some())
+    }
+
+    pub(crate) fn iter_providers(&self) -> impl Iterator<Item = NodeId> {
+        self.links.values().filter_map(|link| Some(link.provider.as_ref()?.id))
+    }
+
+    fn dial(&mut self, now: Time, network: &mut dyn Network, id: NodeId, address: SocketAddr) {
+        let provider = Provider { id, hello_due_at: NEVER, asked_at: Some(now), rtt: None, replay_from: None };
+        self.links.insert(network.connect(address), StandbyLink::new(now, Some(provider)));
+    }
+
+    /// Returns whether `connection` is a standby link.
+    pub(super) fn handle_connected(&mut self, now: Time, connection: ConnectionId) -> bool {
+        let Some(provider) = self.links.get_mut(&connection).and_then(|link| link.provider.as_mut()) else {
+            return false;
+        };
+        (provider.hello_due_at, provider.asked_at) = (now, None);
+        true
+    }
+
+    pub(super) fn handle_closed(&mut self, connection: ConnectionId) {
+        self.links.remove(&connection);
+    }
+
+    /// Takes over an inbound connection whose peer has sent a standby hello. Returns false if there are too many.
+    fn accept(&mut self, now: Time, connection: ConnectionId) -> bool {
+        let has_capacity = self.links.len() < MAX_INBOUND_LINKS;
+        if has_capacity {
+            self.links.insert(connection, StandbyLink::new(now, None));
+        }
+        has_capacity
+    }
+
+    /// Returns the replay that a new subscriber needs.
+    fn handle_hello(&mut self, now: Time, connection: ConnectionId, hello: &StandbyHello) -> Option<Replay> {
+        let subscriber_count = self.links.values().filter(|link| link.subscribed_until > now).count();
+        let link = self.links.get_mut(&connection)?;
+        link.last_heard_at = now;
+        link.receiver.observe_end(now, hello.next_sequence.min(VERSION_LIMIT - 1));
+        if let Some(provider) = &mut link.provider {
+            let elapsed = now - provider.asked_at.take()?;
+            // The hellos of a subscription overlap, so a reply may be to an earlier one.
+            if provider.replay_from.is_none() {
+                provider.rtt = Some(provider.rtt.map_or(elapsed, |rtt| rtt.min(elapsed)));
+            }
+            return None;
+        }
+        let is_new = link.subscribed_until <= now;
+        let window = hello.subscription_ms.map(|window_ms| millis(window_ms.into()));
+        // Without a reply, the subscriber turns to its other link.
+        link.needs_reply = window.is_none() || !is_new || subscriber_count < MAX_SUBSCRIBERS;
+        let window = window.filter(|_| link.needs_reply);
+        link.subscribed_until = window.map_or(Time::ZERO, |_| now + SUBSCRIPTION_TIMEOUT);
+        self.is_active |= window.is_some();
+        window.filter(|_| is_new).map(|window| Replay { connection, from: now.saturating_sub(window) })
+    }
+
+    /// Subscribes while the node has had no supply since `unsupplied_since`: on one link, and on the next if that is late.
+    ///
+    /// Returns the links on which this region's recent items must be sent.
+    fn update_subscriptions(&mut self, now: Time, unsupplied_since: Option<Time>) -> SmallVec<[Replay; 2]> {
+        if unsupplied_since.is_some() {
+            self.needed_until = now + SUBSCRIPTION_OVERLAP;
+        }
+        let mut replays = SmallVec::new();
+        let mut providers: SmallVec<[_; STANDBY_LINK_COUNT]> = (self.links.iter_mut())
+            .filter_map(|(connection, link)| Some((*connection, link.provider.as_mut()?)))
+            .collect();
+        providers.sort_by_key(|(_, provider)| (provider.replay_from.is_none(), provider.rtt));
+        let mut from = unsupplied_since;
+        for (connection, provider) in providers.into_iter().filter(|(_, provider)| provider.rtt.is_some()) {
+            if now >= self.needed_until {
+                provider.hello_due_at = provider.replay_from.take().map_or(provider.hello_due_at, |_| now);
+                continue;
+            }
+            if let Some(from) = from.filter(|_| provider.replay_from.is_none()) {
+                (provider.replay_from, provider.hello_due_at, self.is_active) = (Some(from), now, true);
+                replays.push(Replay { connection, from });
+            }
+            from = from.filter(|_| now >= provider.get_late_time());
+        }
+        replays
+    }
+
+    /// Queues an item on the links that `is_target` selects.
+    fn queue_item(
+        &mut self,
+        env: &mut Environment,
+        is_target: impl Fn(ConnectionId, &StandbyLink) -> bool,
+        create_item: impl Fn() -> Bytes,
+    ) {
+        if !self.is_active {
+            return;
+        }
+        for (_, link) in self.links.iter_mut().filter(|(connection, link)| is_target(**connection, link)) {
+            link.push_item(env.now, &create_item());
+            env.timers.schedule_throttled(Timer::Standby, FLUSH_INTERVAL);
+        }
+    }
+
+    /// Sends what is due, and closes silent links. Returns the time of the next call.
+    ///
+    /// Idle links need no timer of their own, since the node calls this with its other hellos.
+    pub(super) fn advance(&mut self, now: Time, network: &mut dyn Network) -> Time {
+        let (mut deadline, mut is_active) = (NEVER, false);
+        let providers = self.links.iter().filter_map(|(connection, link)| Some((link.provider.as_ref()?, *connection)));
+        let has_surplus = now >= self.needed_until && providers.clone().count() > STANDBY_LINK_COUNT;
+        let surplus = providers.filter(|_| has_surplus).min_by_key(|(provider, _)| provider.get_late_time());
+        let surplus = surplus.map(|(_, connection)| connection);
+        self.links.retain(|&connection, link| {
+            if now >= link.last_heard_at + SILENCE_TIMEOUT || surplus == Some(connection) {
+                network.close(connection);
+                return false;
+            }
+            let mut send = |datagram: &[u8]| network.send_datagram(connection, datagram);
+            let rtt = link.provider.as_ref().and_then(|provider| provider.rtt).unwrap_or(REPLY_MARGIN);
+            link.sender.flush(now, REGION_TAIL_DELAY, false, &mut send);
+            link.sender.run_timers(now, rtt, &mut send);
+            link.receiver.poll_nack(now, rtt).inspect(|nack| send(&nack.encode()));
+            let mut hello = StandbyHello { next_sequence: link.sender.get_transmitted_end(), subscription_ms: None };
+            if let Some(provider) = link.provider.as_mut().filter(|provider| provider.hello_due_at <= now) {
+                hello.subscription_ms = provider.replay_from.map(|from| (now - from).as_millis().min(10_000) as u32);
+                let is_urgent = provider.replay_from.is_some() || provider.asked_at.is_some();
+                provider.hello_due_at = now + if is_urgent { RENEWAL_INTERVAL } else { IDLE_HELLO_INTERVAL };
+                provider.asked_at.get_or_insert(now);
+                link.needs_reply = true;
+            }
+            if std::mem::take(&mut link.needs_reply) {
+                send(&Datagram::StandbyHello(hello).encode());
+            }
+            if let Some(provider) = link.provider.as_ref().filter(|provider| provider.replay_from.is_some()) {
+                let late_at = Some(provider.get_late_time()).filter(|time| *time > now);
+                deadline = deadline.min(provider.hello_due_at).min(late_at.unwrap_or(NEVER));
+            }
+            is_active |= link.is_subscribed_here() || link.subscribed_until > now;
+            deadline = deadline.min(link.sender.get_deadline()).min(link.receiver.get_deadline());
+            true
+        });
+        self.is_active = is_active;
+        deadline
+    }
+}
+
+impl LinkSet {
+    pub(crate) fn get_standby(&self) -> &StandbyLinks {
+        &self.standby
+    }
+
+    pub(crate) fn dial_standby(&mut self, now: Time, network: &mut dyn Network, id: NodeId, address: SocketAddr) {
+        self.standby.dial(now, network, id, address);
+    }
+
+    /// Subscribes if the node may have missed items since `gap_start`, and otherwise lets subscriptions end.
+    pub(crate) fn update_standby_subscriptions(&mut self, env: &mut Environment, gap_start: Option<Time>) {
+        let unsupplied_since = gap_start.map(|time| time.saturating_sub(REPLAY_MARGIN));
+        for Replay { connection, from } in self.standby.update_subscriptions(env.now, unsupplied_since) {
+            env.counters.standby_subscriptions += 1;
+            self.link_events.push_back(LinkEvent::SubscriptionSent { connection, replay_window: env.now - from });
+        }
+        env.timers.schedule(Timer::Standby, env.now);
+    }
+
+    pub(crate) fn handle_standby_hello(
+        &mut self,
+        env: &mut Environment,
+        connection: ConnectionId,
+        hello: &StandbyHello,
+    ) {
+        if self.links.get(&connection).is_some_and(|link| link.peer.is_none()) {
+            self.links.remove(&connection);
+            self.link_events.push_back(LinkEvent::Closed(connection));
+            if !self.standby.accept(env.now, connection) {
+                return self.closing.push(connection);
+            }
+        }
+        if let Some(Replay { connection, from }) = self.standby.handle_hello(env.now, connection, hello) {
+            self.link_events.push_back(LinkEvent::Subscribed { connection, replay_window: env.now - from });
+        }
+        env.timers.schedule(Timer::Standby, env.now);
+    }
+
+    /// Queues a live item for the nodes that have subscribed over a standby link.
+    pub(crate) fn queue_for_subscribers(&mut self, env: &mut Environment, source: Option<ConnectionId>, item: &Bytes) {
+        let now = env.now;
+        let is_subscriber = |connection, link: &StandbyLink| link.subscribed_until > now && Some(connection) != source;
+        self.standby.queue_item(env, is_subscriber, || item.clone());
+    }
+
+    /// Queues an item on the standby links on which this node has subscribed.
+    pub(crate) fn queue_for_providers(&mut self, env: &mut Environment, create_item: impl Fn() -> Bytes) {
+        self.standby.queue_item(env, |_, link| link.is_subscribed_here(), create_item);
+    }
+}
+
+#[cfg(test)]
+#[path = "standby_tests.rs"]
+mod tests;

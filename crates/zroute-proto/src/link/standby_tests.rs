@@ -1,0 +1,59 @@
+//! The choice of the standby link that carries a subscription, and the bounds on a provider.
+
+use super::*;
+
+const FIRST: ConnectionId = ConnectionId(1);
+const SECOND: ConnectionId = ConnectionId(2);
+const START: Time = millis(10_000);
+
+/// Returns idle links with round-trip times of 10 and 30 ms.
+fn create_links() -> StandbyLinks {
+    let mut standby = StandbyLinks::default();
+    for (connection, rtt_ms) in [(FIRST, 10), (SECOND, 30)] {
+        let (id, rtt) = (NodeId(connection.0), Some(millis(rtt_ms)));
+        let provider = Provider { id, hello_due_at: NEVER, asked_at: None, rtt, replay_from: None };
+        standby.links.insert(connection, StandbyLink::new(START, Some(provider)));
+    }
+    standby
+}
+
+/// Updates the subscriptions of a node without supply, and records their hellos as sent.
+fn subscribe(standby: &mut StandbyLinks, now: Time) -> Vec<ConnectionId> {
+    let replays = standby.update_subscriptions(now, Some(START));
+    for replay in &replays {
+        standby.links.get_mut(&replay.connection).unwrap().provider.as_mut().unwrap().asked_at = Some(now);
+    }
+    replays.iter().map(|replay| replay.connection).collect()
+}
+
+#[test]
+fn second_link_is_used_only_when_the_nearer_one_is_late_and_a_third_when_both_are() {
+    let mut standby = create_links();
+    assert_eq!(subscribe(&mut standby, START), [FIRST]);
+    assert_eq!(subscribe(&mut standby, START + millis(79)), []);
+    assert_eq!(subscribe(&mut standby, START + millis(80)), [SECOND]);
+    assert!(!standby.needs_link(START + millis(179)));
+    assert!(standby.needs_link(START + millis(180)));
+}
+
+#[test]
+fn subscription_outlasts_its_cause_by_the_overlap() {
+    let mut standby = create_links();
+    subscribe(&mut standby, START);
+    standby.update_subscriptions(START + SUBSCRIPTION_OVERLAP - millis(1), None);
+    assert!(standby.links[&FIRST].is_subscribed_here());
+    standby.update_subscriptions(START + SUBSCRIPTION_OVERLAP, None);
+    assert!(!standby.links[&FIRST].is_subscribed_here());
+}
+
+#[test]
+fn provider_bounds_its_links_and_subscribers_and_replays_once_for_each() {
+    let mut standby = StandbyLinks::default();
+    let connections: Vec<_> =
+        (0..100).map(ConnectionId).filter(|connection| standby.accept(START, *connection)).collect();
+    assert_eq!(connections.len(), MAX_INBOUND_LINKS);
+    let hello = StandbyHello { next_sequence: 0, subscription_ms: Some(100) };
+    let mut count_replays =
+        || connections.iter().filter_map(|connection| standby.handle_hello(START, *connection, &hello)).count();
+    assert_eq!([count_replays(), count_replays()], [MAX_SUBSCRIBERS, 0]);
+}
