@@ -1,6 +1,6 @@
 //! Applies an action to the fleet and records it as evidence.
 
-use zroute_proto::WriteId;
+use zroute_proto::{PageLimits, WriteId};
 
 use super::Simulation;
 use crate::faulty_owner::FaultyOwner;
@@ -62,6 +62,10 @@ impl Simulation {
             Action::ResetConnections(_) => {}
             Action::InvalidateNextTransaction(host) => {
                 hosts[host].faulty_owner = Some(FaultyOwner::new(&hosts[host].config.node));
+                // A fetch repairs the quarantine. Pages of a few rows multiply its round trips, so only P3's 10 s apply.
+                if hosts[host].config.page_limits.max_page_bytes < PageLimits::default().max_page_bytes {
+                    health.last_change_time = now;
+                }
             }
             Action::RemoveMember(host, member) => {
                 if let Some(process) = hosts[host].process.as_mut().filter(|process| !process.is_paused) {
