@@ -108,6 +108,7 @@ fn run_command(command: Command) -> Result<ExitCode> {
             let plan = Plan::generate(settings, hosts.iter().map(|host| parse_host(host)).collect(), scope, get_port)?;
             plan.save(&output)?;
             print_faults(&plan)?;
+            writeln!(std::io::stdout(), "Sampled changes per second: {:.1}", plan.estimate_sampled_rate())?;
         }
         Command::Record(options) => recorder::record_host(options)?,
         Command::Pack { output_directory, files } => {

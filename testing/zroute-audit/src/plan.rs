@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use zroute_fleet::{FleetOptions, Layout, Topology};
 
 use crate::faults::{self, Fault, Scenario};
+use crate::rows::{RowKey, RowModel};
 
 /// Microseconds since the start of the run.
 pub(crate) type Time = i64;
@@ -149,6 +150,17 @@ impl Plan {
 
     pub(crate) fn list_host_nodes(&self, host: usize) -> Vec<usize> {
         (0..self.nodes.len()).filter(|&node| self.nodes[node].host == host).collect()
+    }
+
+    /// Estimates the small changes per second whose arrival every node stores, which determine the size of a history.
+    pub(crate) fn estimate_sampled_rate(&self) -> f64 {
+        const DRAW_COUNT: usize = 10_000;
+        let (model, mut rng) = (RowModel::new(&self.settings), StdRng::seed_from_u64(0));
+        let estimate_share = |(owner, node): (u16, &Node)| {
+            let keys = (0..DRAW_COUNT).map(|_| RowKey { owner, index: model.draw_index(owner, &mut rng) });
+            node.write_share * keys.filter(|&key| model.is_sampled(key)).count() as f64 / DRAW_COUNT as f64
+        };
+        f64::from(self.settings.rate) * (0..).zip(&self.nodes).map(estimate_share).sum::<f64>()
     }
 
     pub(crate) fn get_faults_start(&self) -> Time {

@@ -5,17 +5,22 @@ use zroute_client::State;
 
 use super::Run;
 use super::report::{Promise, Report, Severity};
+use super::writes::Write;
 use crate::history::{Event, ListedRow};
 use crate::plan::Time;
-use crate::rows::RowKey;
+use crate::rows::{RowKey, Stamp};
 
 pub(super) fn check_own_rows(run: &Run, report: &mut Report) {
     for record in &run.records {
         let Event::OwnRows { start, rows } = &record.event else { continue };
         let mut listed: HashMap<u32, &ListedRow> = rows.iter().map(|row| (row.index, row)).collect();
+        // The rows of a bulk write share the verdict on it.
+        let mut losable_writes: HashMap<Stamp, bool> = HashMap::default();
+        let mut may_be_lost =
+            |write: &Write| *losable_writes.entry(write.stamp).or_insert_with(|| run.may_be_lost(write, record.time));
         for index in run.writes.list_written_indexes(record.node) {
             let (key, row) = (RowKey { owner: record.node, index }, listed.remove(&index));
-            check_row(run, report, key, row, (*start, record.time));
+            check_row(run, report, key, row, (*start, record.time), &mut may_be_lost);
             if let Some(row) = row {
                 check_routability(run, report, key, row, (*start, record.time));
             }
@@ -28,7 +33,14 @@ pub(super) fn check_own_rows(run: &Run, report: &mut Report) {
 }
 
 /// Requires that no acknowledged write is newer than the write that the listing shows.
-fn check_row(run: &Run, report: &mut Report, key: RowKey, row: Option<&ListedRow>, (start, end): (Time, Time)) {
+fn check_row(
+    run: &Run,
+    report: &mut Report,
+    key: RowKey,
+    row: Option<&ListedRow>,
+    (start, end): (Time, Time),
+    may_be_lost: &mut impl FnMut(&Write) -> bool,
+) {
     let shown_stamp = match row {
         Some(row) if run.writes.find_write(key, row.stamp).is_none() => {
             let description = format!("{} is listed as {row:?}, which no accepted write stored", run.format_row(key));
@@ -39,9 +51,9 @@ fn check_row(run: &Run, report: &mut Report, key: RowKey, row: Option<&ListedRow
     };
     report.add_cases(Promise::Durability, 1);
     let newer = run.writes.list_row_writes(key, shown_stamp + 1).filter(|write| write.is_acknowledged_by(start));
-    let Some(lost) = newer.min_by_key(|write| run.may_be_lost(write, end)) else { return };
+    let Some(lost) = newer.min_by_key(|write| may_be_lost(write)) else { return };
     let description = format!("the owner lists {} as {row:?} after {}", run.format_row(key), lost.describe());
-    report.add_finding(Severity::select(run.may_be_lost(lost, end)), Promise::Durability, end, description);
+    report.add_finding(Severity::select(may_be_lost(lost)), Promise::Durability, end, description);
 }
 
 /// Requires that a running row is routable exactly if it was written since the host's last reboot.

@@ -126,11 +126,13 @@ fn classify_flap(run: &Run, node: u16, owner: u16, previous_poll: Time, time: Ti
         // The process was replaced in time, and then took long to become ready.
         return Some(Severity::Limit);
     }
-    // A cold start may publish its table while a long transfer goes on, and then gives stale answers for that owner.
+    // After a start or a long pause, a node may answer for the others while one owner's long transfer goes on.
     let is_large = |write: &Write| write.owner == owner && write.sent < time && write.indexes.len() >= LARGE_OWNER_ROWS;
     let observer = run.timeline.get_node(node);
+    let is_catching_up = observer.has_lost_table(observer.find_table_time(previous_poll), time)
+        || observer.dead.list_overlapping(previous_poll, time).any(is_long);
     if node != owner
-        && observer.has_lost_table(observer.find_table_time(previous_poll), time)
+        && is_catching_up
         && (run.timeline.slow_links.overlaps(start, time) || run.writes.all.iter().any(is_large))
     {
         return Some(Severity::Limit);
