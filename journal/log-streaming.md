@@ -43,3 +43,10 @@ The figure is the highest sampled `RssAnon` of four agents, with 250,000 rows of
 
 - A frame is one group commit, which can hold all 192 MiB of waiting writes.
 - A log of format 1 is read in one piece, once.
+
+## The memory of stalled watchers
+
+`stalled_watchers_stay_within_the_documented_memory` once took 175 MiB against its bound of 173. Two things were outside that
+bound. The test's writes cause checkpoints, whose copies cost about 7 MiB more than pages do: 160 to 163 MiB before and 151 to
+163 after, in eight runs each. And the changes that wait for the watch thread were limited only by their number. With that
+thread at nice 12 on a loaded machine, a run took 165 MiB. They now count toward the watchers' 64 MiB.

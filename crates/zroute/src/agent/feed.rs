@@ -10,6 +10,8 @@ use super::page::{OwnerView, RowPage};
 
 /// Rows that wait for the watch thread. Beyond this bound every watcher is reset. It admits the largest owner.
 const MAX_QUEUED_ROWS: usize = 300_000;
+/// The memory of the changes that wait for the watch thread or for watchers.
+pub(crate) const MAX_QUEUED_CHANGE_BYTES: usize = 64 << 20;
 
 /// How far subscribers can rely on the rows.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -42,11 +44,22 @@ impl FeedItem {
             _ => 1,
         }
     }
+
+    /// Returns the memory of the item's changes. A page counts toward the budget of copies instead.
+    fn count_change_bytes(&self) -> usize {
+        let Self::Rows(_, changes) = self else { return 0 };
+        let count_bytes = |RowChange { id, previous_app, row }: &RowChange| {
+            let row_bytes = row.as_ref().map_or(0, |row| row.app.len() + row.metadata.len() + row.health.len());
+            size_of::<RowChange>() + id.len() + previous_app.as_ref().map_or(0, String::len) + row_bytes
+        };
+        changes.iter().map(count_bytes).sum()
+    }
 }
 
 pub(crate) struct FeedReceiver {
     receiver: mpsc::Receiver<(u64, FeedItem)>,
     queued_rows: Arc<AtomicUsize>,
+    queued_bytes: Arc<AtomicUsize>,
 }
 
 impl FeedReceiver {
@@ -54,7 +67,13 @@ impl FeedReceiver {
     pub(crate) fn receive_item(&self) -> Option<(u64, FeedItem)> {
         let (sequence, item) = self.receiver.recv().ok()?;
         self.queued_rows.fetch_sub(item.get_row_count(), Ordering::Relaxed);
+        self.queued_bytes.fetch_sub(item.count_change_bytes(), Ordering::Relaxed);
         Some((sequence, item))
+    }
+
+    /// Returns the counter of the memory of the changes that have not been received.
+    pub(crate) fn get_queued_bytes(&self) -> Arc<AtomicUsize> {
+        self.queued_bytes.clone()
     }
 }
 
@@ -75,6 +94,7 @@ pub(super) struct PublishedState {
 pub(super) struct Feed {
     sender: mpsc::Sender<(u64, FeedItem)>,
     queued_rows: Arc<AtomicUsize>,
+    queued_bytes: Arc<AtomicUsize>,
     is_overflowing: bool,
     subscription_token: Arc<()>,
     pub(super) sequence: u64,
@@ -85,11 +105,19 @@ pub(super) struct Feed {
 impl Feed {
     pub(super) fn new() -> (Self, FeedReceiver) {
         let (sender, receiver) = mpsc::channel();
-        let queued_rows = Arc::new(AtomicUsize::new(0));
-        let receiver = FeedReceiver { receiver, queued_rows: queued_rows.clone() };
+        let (queued_rows, queued_bytes) = <(Arc<AtomicUsize>, Arc<AtomicUsize>)>::default();
+        let receiver = FeedReceiver { receiver, queued_rows: queued_rows.clone(), queued_bytes: queued_bytes.clone() };
         let subscription_token = Arc::new(());
         (
-            Self { sender, queued_rows, is_overflowing: false, subscription_token, sequence: 0, published: None },
+            Self {
+                sender,
+                queued_rows,
+                queued_bytes,
+                is_overflowing: false,
+                subscription_token,
+                sequence: 0,
+                published: None,
+            },
             receiver,
         )
     }
@@ -105,7 +133,8 @@ impl Feed {
     }
 
     pub(super) fn publish_item(&mut self, item: FeedItem) {
-        let is_full = self.queued_rows.load(Ordering::Relaxed) >= MAX_QUEUED_ROWS;
+        let is_full = self.queued_rows.load(Ordering::Relaxed) >= MAX_QUEUED_ROWS
+            || self.queued_bytes.load(Ordering::Relaxed) >= MAX_QUEUED_CHANGE_BYTES;
         match (std::mem::replace(&mut self.is_overflowing, is_full), is_full) {
             (_, false) => self.send_item(item),
             (false, true) => self.send_item(FeedItem::Overflow),
@@ -116,7 +145,35 @@ impl Feed {
     fn send_item(&mut self, item: FeedItem) {
         self.sequence += 1;
         self.queued_rows.fetch_add(item.get_row_count(), Ordering::Relaxed);
+        self.queued_bytes.fetch_add(item.count_change_bytes(), Ordering::Relaxed);
         // The agent exits when the watch thread has ended.
         let _ = self.sender.send((self.sequence, item));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use zroute_client::{MemberStatus, Verdict};
+
+    use super::*;
+
+    #[test]
+    fn feed_that_is_not_read_overflows_at_its_memory_bound() {
+        let (mut feed, receiver) = Feed::new();
+        let owner = OwnerView {
+            id: NodeId::from_name("nrt-1"),
+            node: "nrt-1".into(),
+            region: "nrt".into(),
+            status: MemberStatus::Alive,
+            is_readable: true,
+            verdict: Verdict::Routable,
+            min_routable_version: 0,
+        };
+        let change = RowChange { id: "x".repeat(1 << 20), previous_app: None, row: None };
+        (0..100).for_each(|_| feed.publish_item(FeedItem::Rows(owner.clone(), vec![change.clone()])));
+        drop(feed);
+        let items = Vec::from_iter(std::iter::from_fn(|| receiver.receive_item()));
+        assert!(matches!(items[MAX_QUEUED_CHANGE_BYTES >> 20..], [(_, FeedItem::Overflow)]));
+        assert_eq!(receiver.get_queued_bytes().load(Ordering::Relaxed), 0);
     }
 }

@@ -11,13 +11,12 @@ use zroute_table::Row;
 use super::queue::{Chunk, WatchQueue};
 use super::top::ChangeCounts;
 use crate::agent::{
-    FeedItem, FeedReceiver, Freshness, OwnerView, ProtocolHandle, ProtocolStopped, RowPage, Subscription,
+    FeedItem, FeedReceiver, Freshness, MAX_QUEUED_CHANGE_BYTES, OwnerView, ProtocolHandle, ProtocolStopped, RowPage,
+    Subscription,
 };
 use crate::api::json::{encode_event_line, encode_member_line, write_delete_line, write_upsert_line};
 use crate::api::stream::CHUNK_BYTES;
 
-/// Above this total for all watchers, those that have been behind for longest are reset.
-const MAX_TOTAL_QUEUED_BYTES: usize = 64 << 20;
 /// The key of the watchers without a filter. No app has this name.
 const ALL_APPS: &str = "";
 
@@ -59,6 +58,7 @@ pub(crate) struct Dispatcher {
     watchers_by_app: HashMap<String, Vec<Weak<WatchQueue>>>,
     counters: Vec<Weak<Mutex<ChangeCounts>>>,
     total_queued_bytes: Arc<AtomicUsize>,
+    feed_bytes: Arc<AtomicUsize>,
     feed_sequence: u64,
     /// Lines of the current item that are not yet queued, by app.
     pending_text: HashMap<String, Vec<u8>>,
@@ -72,6 +72,7 @@ impl Dispatcher {
             watchers_by_app: HashMap::new(),
             counters: Vec::new(),
             total_queued_bytes: total_queued_bytes.clone(),
+            feed_bytes: Arc::default(),
             feed_sequence: 0,
             pending_text: HashMap::new(),
         };
@@ -80,6 +81,7 @@ impl Dispatcher {
 
     /// Runs until the protocol thread ends.
     pub(crate) fn run(mut self, feed: FeedReceiver) -> anyhow::Result<()> {
+        self.feed_bytes = feed.get_queued_bytes();
         while let Some((sequence, item)) = feed.receive_item() {
             self.feed_sequence = sequence;
             self.handle_item(item);
@@ -191,8 +193,12 @@ impl Dispatcher {
         self.enforce_total_limit();
     }
 
+    /// Resets the watchers that have been behind for longest, until their queues and the feed fit in the bound.
     fn enforce_total_limit(&self) {
-        let is_over_limit = || self.total_queued_bytes.load(Ordering::Relaxed) > MAX_TOTAL_QUEUED_BYTES;
+        let is_over_limit = || {
+            self.total_queued_bytes.load(Ordering::Relaxed) + self.feed_bytes.load(Ordering::Relaxed)
+                > MAX_QUEUED_CHANGE_BYTES
+        };
         if is_over_limit() {
             let queues = self.iter_queues().filter_map(|queue| Some((queue.get_backlog_start_time()?, queue)));
             let mut queues: Vec<_> = queues.collect();
