@@ -29,15 +29,16 @@ overwrites whatever differs.
 
 ## Measurements
 
-`cargo test -p zroute --test promises largest_owner -- --nocapture`, one run in the test profile at a load average near 50.
+`cargo test -p zroute --test promises largest_owner -- --nocapture`, in the test profile at a load average near 50.
+The first run kept each id of a checkpoint in an allocation of its own.
 The figure is the highest sampled `RssAnon` of four agents, with 250,000 rows of 1 KiB and 512 MiB of `RLIMIT_DATA`.
 
-| The owner restarts with | MiB |
-| --- | --- |
-| Its log and its table | 22 |
-| Its log alone | 26 |
-| Its table alone | 25 |
-| Neither | 54 |
+| The owner restarts with | MiB, first run | MiB, second run |
+| --- | --- | --- |
+| Its log and its table | 22 | 13 |
+| Its log alone | 26 | 18 |
+| Its table alone | 25 | 16 |
+| Neither | 54 | 54 |
 
 ## Open
 

@@ -69,7 +69,7 @@ is stored. Neither was measured alone.
 | Replicas while transactions of 5 MB flood | 17 to 78 |
 | Replicas while transactions of 57 MB flood | 103 and 175 |
 | The owner of those transactions | 235 |
-| An owner of 220,000 rows that restarts; 22 to 54 since [log-streaming.md](log-streaming.md) | 766 |
+| An owner of 220,000 rows that restarts; 13 to 54 since [log-streaming.md](log-streaming.md) | 766 |
 
 ## Open
 

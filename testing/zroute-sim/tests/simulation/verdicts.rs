@@ -14,6 +14,7 @@ use zroute_table::State;
 use crate::support::{Scenario, TestResult, run_configured_scenario, seconds};
 
 const OWNER: HostIndex = 1;
+const REPLICA: HostIndex = 3;
 const CHECKED_KEYS: std::ops::Range<Key> = 2..8;
 
 /// The instances, and the agent's checks of them.
@@ -53,7 +54,7 @@ fn change_results_during_disk_faults(simulation: &mut Simulation, restart_disk: 
         let mode =
             *[DiskMode::Healthy, DiskMode::Stalled, DiskMode::Failing, DiskMode::Full].choose(&mut random).unwrap();
         simulation.apply_action(Action::SetDiskMode(OWNER, mode))?;
-        match random.random_range(0..8) {
+        match random.random_range(0..10) {
             0..3 => _ = simulation.submit_write(OWNER, &ClientWrite::set_state([0, 1], State::Running)),
             // Undraining after a start writes a checkpoint.
             3 => _ = simulation.submit_write(OWNER, &ClientWrite::Drain(false)),
@@ -61,6 +62,16 @@ fn change_results_during_disk_faults(simulation: &mut Simulation, restart_disk: 
                 simulation.restart_agent(OWNER, restart_disk)?;
                 simulation.run_for(seconds(5.0))?;
             }
+            // A stalled write leaves a gap in the owner's versions, which a replica must fetch and keep.
+            5 => {
+                simulation.apply_action(Action::Kill(REPLICA))?;
+                if random.random() {
+                    simulation.apply_action(Action::DeleteTable(REPLICA))?;
+                }
+                simulation.apply_action(Action::Start(REPLICA, DiskState::Current))?;
+                simulation.run_for(seconds(5.0))?;
+            }
+            6 => simulation.run_for(seconds(30.0))?,
             _ => {}
         }
         simulation.run_for(seconds(random.random_range(0.0..1.0)))?;
@@ -84,7 +95,7 @@ fn verdicts_reach_every_node_whatever_the_disk_does() -> TestResult {
         [1 << 20, 200].map(|max_page_bytes| [DiskState::Current, DiskState::Torn].map(|disk| (max_page_bytes, disk)));
     cases.into_iter().flatten().try_for_each(|(max_page_bytes, disk)| {
         let configure = |options: &mut zroute_sim::FleetOptions| options.page_limits.max_page_bytes = max_page_bytes;
-        run_configured_scenario(&[("nrt", 3), ("icn", 2)], 100, configure, |simulation| {
+        run_configured_scenario(&[("nrt", 3), ("icn", 2)], 50, configure, |simulation| {
             change_results_during_disk_faults(simulation, disk)
         })
     })
