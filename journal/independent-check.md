@@ -34,9 +34,16 @@ was written by a model that read only the mission, `docs/`, `--help` and the rus
 | A `Reader` follows the table across restarts | route-table.md | P2, P3; readers are never reopened |
 | After a long pause, lookups are stale for at most 8 s unless rows are still being fetched | protocol.md | P3, at its bound of 10 s |
 | Only `running` rows are routed, with the fields that were written, sorted by region | api.md, dns.md | answers |
+| A fresh empty answer means that no instance runs; a node that lacks rows or hears no peer says `Stale` | Design, guarantees.md | empty answers |
+| Last known routes never include a row that the node has seen stopped | Design, dns.md | P2, P6 |
+| An owner whose change does not fit is masked, and its stops do not wait | Design | full tables |
+| A restart keeps what the node knew; an owner recovers an old or empty disk from its table | Design, storage.md | P1, P2, P6 |
+| A rejected update travels no further than the first node | P5 | faulty peers |
+| A failed check or an expired lease ends the route, and the verdict survives a restart; a healthy row stays routed | health.md | health, empty answers |
+| A watch has a line every second | api.md | heartbeats |
+| 20,000 changes/s are carried, and a peak changes no route | Mission | P3, no flaps |
 
-Not checked here: a rejected update travels no further than the first node (it needs a faulty peer, which needs the wire
-format); 5 ms for HTTP, DNS and xDS lookups, and that they wait for no other request; replacements of all rows; purges; drains; mutes; key rotation; quotas; access control; the cost targets.
+Not checked here: 5 ms for HTTP, DNS and xDS lookups, and that they wait for no other request; replacements of all rows; purges; drains; mutes; key rotation; quotas; access control; the cost targets.
 
 Since 737cb17, guarantees.md has gained limits for a bulk change that exhausts a node, for P3 when both hubs of a region fail,
 for P7 under chains of failures, for consecutive pauses of a node and its only neighbor, for a table that turns stale early while a death is overdue, and for a
@@ -139,6 +146,27 @@ one for 19 s. A file written without a sync just before a power loss had 0 bytes
 
 Most of these are worse than at 50c35d6, above all the time to ready. The plans differ, so the record does not tell whether the
 faults or the code are the cause.
+
+### Runs with scenarios
+
+A second model, which read only the documents, added the scenarios and the last five checks. Its faulty peer uses the protocol's
+library to produce input. All runs were on one machine at a load average of 40 to 60, with the agent of the test profile.
+
+| Commit | Seeds | Fleet and faults | Result |
+| --- | --- | --- | --- |
+| 4a06e51 | 1 to 3 | `.ci/audit`: 9 to 12 agents, every scenario, a peak of 50,000 changes/s | No violation. The 250,000 rows arrived in 1.03 s |
+| 4a06e51 | 201 | 24 agents in four recorders, pinned to 8 cores; every scenario and 50 s of random faults at 2,000 changes/s | **P3 violated:** 248,327 rows took up to 2.9 s. The 8 cores are the likely cause, but the audit records only the whole machine's load |
+| 1b9f402 | 202 | 36 agents; nine stops of most of a region, with standby links | No violation. Small changes: p99 304 ms, maximum 1.21 s |
+| 1b9f402 | 203 | 16 agents, 130 s of random faults with `--membership-faults` | No violation |
+
+- No fresh empty answer was wrong, and no stop was undone while any copy of it existed.
+- In `cold-start`, an old disk brings back instances that every node had seen stopped. Only a copy on the replicas' disks could prevent
+  that. A real loss of all tables is a reboot, after which those rows are unroutable.
+- In seed 201 a node resumed from a pause of 8 s, was stale for 4.9 s more, and lacked a fresh route to an owner that had written
+  100,000 rows meanwhile until 9.5 s after the resume. The bound is 10 s.
+- A restart takes 3 to 5 s to become ready even with its table, so one of under a second can still make the table stale.
+- The last route to a dead server lasted up to 11.3 s under overlapping faults, against a target of 7 s.
+- The audit's own mistake: it took an answer from a reader's deleted table as proof that the node still held the write.
 
 ## Findings
 

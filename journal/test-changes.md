@@ -159,3 +159,26 @@ A model that wrote none of this code read the diff of every existing test and ch
 | 2eb399e | SRV weights are scaled; the xDS stream limit evicts the largest client | The behavior changed on purpose, and each test asserts more than before |
 | d46d332 | The largest snapshot has one page of entries; the faulty peer's list has 2.2 million replies | As strict: both follow the smaller message limit, and the list is still rejected for its length |
 | | `0.0.0.0` and `[::]` left the test of canonical addresses; the golden wire file is that of version 2 | As strict. Those addresses are now refused, and the released log file is still read |
+
+## Changes from 4a06e51 on
+
+The same model read these.
+
+| Commit | Change | Verdict |
+| --- | --- | --- |
+| f10f7c5 | With small pages, an invalid transaction counts as a disturbance | **Weaker.** The original was wrong for the faulty owner's own writes, whose repair takes a round trip for each page. But the disturbance is the whole fleet's: in a third of the seeds it suspends the 2 s for every owner, and restarts the 2 minutes of P8 |
+| cb39893, d5002b6 | The simulator does not require a route to a row that is expired or unhealthy | **Slightly weaker.** It takes the verdict from the product, also for a row that was written without a lease or check |
+| 815ca39 | The test of a region's outage counts standby links apart, and bounds them at twice their usual number | As strict for the other links. It does not bound subscriptions over standby links |
+| 815ca39 | A new node need not list a dead owner's rows | The original was wrong, since it broke P2. Nothing replaces it for the rows that such a node must still hold |
+| 7870e1e | The largest owner restarts in four ways, not one, and its own memory is bounded too | Stricter |
+
+### Changes to the audit
+
+Their author made them, so they still need another reader.
+
+| Commit | Change | Reason |
+| --- | --- | --- |
+| 20228ce | A write may be lost only if the owner lost its table with its disk, and a node may regress only if it lost its table | Stricter. Half of the random kills delete the table; the seed's other draws are the same |
+| 20228ce | A loss is a limit if every node has lost its table. One planted case, which required a stop to survive that, now keeps the tables | No copy exists in that case. A new planted test requires the stop if any table is kept |
+| 20228ce | A table counts as stale only if it is not renewed. A stale answer from a renewed table counts as the loss of those routes | Answers are now stale for each app. The loss is still a flap |
+| 20228ce, 1b9f402 | A missing route in the first fresh table after a cold start or a pause of over 4 s is a limit, if the owner has written 50,000 rows at once or links are capped | **Weaker**, and made after runs had shown it. The design lets a node answer for small owners before a large one has arrived. The answer must be stale and not empty, and on a healthy network the route must return within 10 s |
