@@ -1,7 +1,12 @@
 use super::{Context, LocalWriter, WriterEvent};
+use crate::data::change::{Change, Content};
+use crate::data::change_set::ChangeSet;
+use crate::data::health::{Check, Health};
 use crate::event::{DiskError, Event, Write, WriteError, WriteId};
 use crate::fixture::{Fixture, create_changes};
+use crate::log::replay;
 use crate::state::LifecycleState;
+use crate::timers::millis;
 
 /// Submits one write in `state`, and ends its log write with `log_result`. Returns its result and whether it is flooded.
 fn run_write(state: LifecycleState, log_result: Result<(), DiskError>) -> (Result<u64, WriteError>, bool) {
@@ -40,4 +45,53 @@ fn failed_log_write_fails_the_write_and_floods_nothing() {
 #[test]
 fn write_is_refused_until_the_table_is_published() {
     assert_eq!(run_write(LifecycleState::CatchingUp, Ok(())), (Err(WriteError::NotReady), false));
+}
+
+/// Returns the upserts of rows with a check.
+fn create_checked_changes(ids: &[&str]) -> ChangeSet {
+    let health = &Health { check: Some(Check { http_path: None, interval_seconds: 1 }), ..Health::default() }.encode();
+    let (template, mut changes) = (create_changes("a"), ChangeSet::default());
+    let content = template.iter().next().unwrap().content.map(|content| Content { health, ..content });
+    ids.iter().for_each(|id| changes.push(&Change { id, content }));
+    changes
+}
+
+#[test]
+fn checkpoint_has_the_rows_that_verdicts_replace_while_it_waits_for_the_disk() {
+    let (Fixture { env, replicas, .. }, mut writer) = (&mut Fixture::new(), LocalWriter::new(1, 5000));
+    env.config.page_limits.max_page_bytes = 1;
+    let cx = &mut Context { env, state: LifecycleState::Fresh, replicas };
+    let complete_log_writes = |writer: &mut LocalWriter, cx: &mut Context<'_>| {
+        let mut file = Vec::new();
+        while let Some(event) = cx.env.events.pop_front() {
+            if let Event::WriteLog { content, .. } = event {
+                file.extend(content.encode());
+                writer.handle_log_result(cx, Ok(()));
+            }
+        }
+        while cx.replicas.apply_next_live(cx.env) {}
+        file
+    };
+    writer.open_epoch(cx);
+    writer.submit_write(cx, WriteId(1), Write::Changes(create_checked_changes(&["a", "b", "c"])));
+    writer.advance(cx);
+    complete_log_writes(&mut writer, cx);
+    let digest = cx.replicas[cx.env.own_index].replica.digest;
+
+    writer.submit_write(cx, WriteId(2), Write::Drain(true));
+    writer.advance(cx);
+    for (id, task) in writer.take_check_updates() {
+        writer.handle_check_result(cx, &id, task.unwrap().generation, None);
+    }
+    writer.advance(cx);
+    cx.env.now += millis(1000);
+    writer.advance(cx);
+    while cx.replicas.apply_next_live(cx.env) {}
+    assert_eq!(cx.replicas.get_table().iter_rows(cx.env.own_index).filter(|row| row.is_serving()).count(), 3);
+    let file = complete_log_writes(&mut writer, cx);
+
+    let Fixture { env, replicas, .. } = &mut Fixture::new();
+    let cx = &mut Context { env, state: LifecycleState::Fresh, replicas };
+    LocalWriter::new(1, 9000).restore_rows(cx, replay(&file).unwrap(), None).unwrap();
+    assert_eq!(cx.replicas[cx.env.own_index].replica.digest, digest);
 }

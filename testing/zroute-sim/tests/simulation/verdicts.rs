@@ -90,7 +90,7 @@ fn change_results_during_disk_faults(simulation: &mut Simulation, restart_disk: 
 
 #[test]
 fn verdicts_reach_every_node_whatever_the_disk_does() -> TestResult {
-    // With small pages, verdicts replace rows that a checkpoint has yet to copy.
+    // With small pages, faults interrupt a checkpoint between its writes.
     let cases =
         [1 << 20, 200].map(|max_page_bytes| [DiskState::Current, DiskState::Torn].map(|disk| (max_page_bytes, disk)));
     cases.into_iter().flatten().try_for_each(|(max_page_bytes, disk)| {
