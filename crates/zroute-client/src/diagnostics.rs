@@ -66,6 +66,9 @@ pub struct ExplainedInstance {
     pub reason: String,
     /// The row. It is absent while the owner is masked, because the copy on this node may be outdated.
     pub row: Option<Route>,
+    /// The age in milliseconds of the owner's last heartbeat here. Absent for this node, and before the first one.
+    #[serde(default)]
+    pub lag_ms: Option<u64>,
     /// Present if the instance is running, and another running row of its owner has the same address.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub warning: Option<String>,

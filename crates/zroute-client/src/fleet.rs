@@ -111,6 +111,9 @@ pub struct Member {
     pub change_count: u64,
     /// Seconds since the node died.
     pub dead_seconds: Option<u64>,
+    /// The age in milliseconds of the node's last heartbeat here. Absent for this node, and before the first one.
+    #[serde(default)]
+    pub lag_ms: Option<u64>,
 }
 
 /// All known servers.

@@ -51,7 +51,6 @@ define_counters! {
     rejected_inputs: "Inputs from peers that were quarantined or deferred",
     digest_mismatches: "Owners found with equal versions and unequal rows",
     member_deaths: "Members that were declared dead",
-    suspicion_timeouts: "Members that were unrouted because they had neither a steady path of links nor answered",
     withdrawn_links: "Neighbors withdrawn after silence",
     issued_records: "Link records issued by this node",
     log_failures: "Failed writes of the log",

@@ -108,7 +108,13 @@ impl Fixture {
             ReplicaStore::new(Writer::create_anonymous().unwrap(), &config, saved_state).unwrap();
         let env = Environment::new(config, own_index, START, 1 << 40, 0);
         let topology = Topology::new(&env, 1, &[(replicas[own_index].region, "home".into())], Contacts::default());
-        Self { links: LinkSet::new(env.id), topology, detector: FailureDetector::new(START, own_index), replicas, env }
+        Self {
+            links: LinkSet::new(env.id),
+            topology,
+            detector: FailureDetector::new(&env, replicas[own_index].region),
+            replicas,
+            env,
+        }
     }
 
     /// Adds the member `peer` of the region `far`, which counts as dead and has opened [`EPOCH`] without rows.

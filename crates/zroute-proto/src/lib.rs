@@ -47,6 +47,7 @@ pub use data::snapshot::{Epoch, Snapshot};
 pub use data::store::{CapturedRow, RowChange};
 pub use data::transaction::{SealedTransaction, Transaction, TransactionHeader};
 pub use data::version_set::{Coverage, VersionSet};
+pub use detector::OVERDUE_LAG;
 pub use event::{DiskError, Event, Rejection, Write, WriteError, WriteId};
 pub use node::{MemberView, Node, RemoveError, Status};
 pub use rejection::{InputError, RejectionReason};

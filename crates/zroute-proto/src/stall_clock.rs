@@ -75,11 +75,6 @@ impl StallClock {
         })
     }
 
-    /// Returns the duration of the last stall if it ended after `time`, and otherwise zero.
-    pub(crate) fn get_stall_duration_since(&self, time: Time) -> Duration {
-        if self.last_stall.end > time { self.last_stall.end - self.last_stall.start } else { Duration::ZERO }
-    }
-
     /// Returns when a neighbor's timeout that ends at `deadline` may be acted on, given the arrival of its last hello.
     pub(crate) fn extend_deadline(&self, deadline: Time, last_hello_at: Option<Time>) -> Time {
         // A neighbor that sent hellos until the end of a stall has only stopped echoing, and always gets the grace period.

@@ -19,6 +19,7 @@ pub(crate) enum Timer {
     Hello,
     Links,
     Standby,
+    Heartbeats,
     OwnRecord,
     Topology,
     Liveness,

@@ -3,6 +3,7 @@
 //! Values are postcard-encoded, so the order of fields and variants is part of [`PROTOCOL_VERSION`].
 
 mod fetch;
+mod heartbeat;
 mod part;
 mod validation;
 
@@ -13,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 pub use self::fetch::{FetchReply, FetchRequest};
+pub use self::heartbeat::{DelayReport, HeartbeatPacket, HeartbeatSection, RosterId};
 pub(crate) use self::part::PART_KIND;
 pub use self::part::Part;
 use crate::data::compression::{append_block, read_block};
@@ -53,6 +55,8 @@ pub enum Datagram<'a> {
     Nack(VersionSet),
     /// Makes the connection a standby link, and keeps it open.
     StandbyHello(StandbyHello),
+    /// Evidence that members are alive.
+    Heartbeats(#[serde(borrow)] HeartbeatPacket<'a>),
 }
 
 /// The dialer of a standby link sends this, and the other end replies with it.

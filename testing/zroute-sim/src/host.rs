@@ -32,8 +32,6 @@ pub(crate) struct Process {
     pub(crate) has_resumed_table: bool,
     /// When the driver last renewed the table's freshness.
     pub(crate) renewal_time: Option<Time>,
-    /// By how much that renewal was backdated.
-    pub(crate) renewal_backdating: Duration,
     /// The virtual time at which the process's monotonic clock reads zero.
     clock_origin: Time,
     inputs: VecDeque<Input>,
@@ -124,7 +122,6 @@ impl Host {
             is_ready: false,
             has_resumed_table,
             renewal_time: None,
-            renewal_backdating: Duration::ZERO,
             clock_origin,
             inputs: VecDeque::new(),
             writes: Vec::new(),
@@ -219,7 +216,7 @@ impl Host {
             }
         }
         if process.renewal_time.is_none_or(|time| time + RENEWAL_INTERVAL <= now) && node.is_fresh() {
-            (process.renewal_time, process.renewal_backdating) = (Some(now), node.get_renewal_backdating());
+            process.renewal_time = Some(now);
         }
 
         let is_busy = deadline <= clock;

@@ -1,76 +1,62 @@
 //! [`FailureDetector`]: which members are alive.
 //!
-//! The link map, whether any link works, the owners' answers and the time go in. Each member's [`Liveness`], its changes
-//! and the backdating of renewals come out. The detector holds the only clock of this node's own stalls.
+//! Heartbeats, the link map, whether any link works and the time go in. Each member's [`Liveness`] and its changes come
+//! out. The detector holds the only clock of this node's own stalls.
 
-mod suspicion;
+mod heartbeats;
+mod roles;
 #[cfg(test)]
 mod tests;
 
 use std::time::Duration;
 
-use zroute_table::OwnerIndex;
+use zroute_table::{OwnerIndex, RegionIndex};
 
-use self::suspicion::Suspicion;
-use crate::durations::{DEATH_BOUND, WITHDRAWAL_TIMEOUT, assert_ascending};
+pub use self::heartbeats::OVERDUE_LAG;
+use self::heartbeats::{Heartbeats, MemberInfo};
+use self::roles::iter_link_roles;
+use crate::durations::{PROBE_TIMEOUT, WITHDRAWAL_TIMEOUT, assert_ascending};
 use crate::environment::Environment;
+use crate::link::{LinkEvent, LinkSet};
+use crate::network::{ConnectionId, Network};
 use crate::owner_map::OwnerMap;
 use crate::stall_clock::StallClock;
 use crate::state::{Death, Liveness};
 use crate::timers::{NEVER, Time, Timer, millis};
 use crate::topology::Topology;
+use crate::wire::HeartbeatPacket;
 
-/// A member is dead after this long without a path of link records.
-const DEATH_DELAY: Duration = millis(1500);
-/// It must also have had no working path for this long. A record that restores one is never paced, so this is the time
-/// that such a record has to arrive, whatever other records overtake it.
-const MIN_SUSPICION_TIME: Duration = millis(4000);
+/// An owner that returns may be confirmed by an answer of this age. Nodes see a return at different times, and all
+/// of a region's can then share one answer. It is well below the time that a death takes.
+pub(crate) const MAX_RETURN_ANSWER_AGE: Duration = millis(2500);
 /// A node that has heard peers for this long would have heard of every member that is alive.
 const VERIFICATION_TIME: Duration = WITHDRAWAL_TIMEOUT;
 /// Least time between two passes over the members that no update of the topology has caused.
 const MIN_LIVENESS_INTERVAL: Duration = millis(20);
 
-const _: () = assert_ascending(&[WITHDRAWAL_TIMEOUT.saturating_add(DEATH_DELAY), DEATH_BOUND]);
+const _: () = assert_ascending(&[MAX_RETURN_ANSWER_AGE, WITHDRAWAL_TIMEOUT]);
 
 /// What an update has found out about one member.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum DetectorEvent {
+    /// It was dead and unreachable, and the link map leads to it again.
+    Reached,
     /// It counted as dead, and is alive.
     Returned,
-    /// An answer that it gives after `valid_from` would show that it is alive.
-    ProbeDue {
-        valid_from: Time,
-    },
-    /// Nothing has shown for too long that it is alive, so it must not be routed until it answers.
-    TimedOut,
     Died,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Reachability {
-    Reachable,
-    /// No path of link records has led to the member since `since`. It still counts as alive.
-    Unreachable {
-        since: Time,
-    },
-    Dead(Death),
 }
 
 #[derive(Debug)]
 struct MemberState {
-    index: OwnerIndex,
-    reachability: Reachability,
+    death: Option<Death>,
     is_death_unverified: bool,
-    /// Set while a live member has no working path, or has only just regained one.
-    suspicion: Option<Box<Suspicion>>,
 }
 
 #[derive(Debug)]
 pub(crate) struct FailureDetector {
     clock: StallClock,
     members: OwnerMap<MemberState>,
-    /// The start of the oldest suspicion of a routed member, as of the last update.
-    oldest_suspicion_at: Time,
+    heartbeats: Heartbeats,
     /// From this time on the node has heard peers for long enough to know who is dead. `NEVER` while it hears none.
     deaths_verified_at: Time,
 }
@@ -81,18 +67,11 @@ pub(crate) fn schedule_liveness(env: &mut Environment, deadline: Time) {
 }
 
 impl FailureDetector {
-    pub(crate) fn new(now: Time, own_index: OwnerIndex) -> Self {
+    pub(crate) fn new(env: &Environment, region: RegionIndex) -> Self {
         let mut members = OwnerMap::default();
-        members.insert(
-            own_index,
-            MemberState {
-                index: own_index,
-                reachability: Reachability::Reachable,
-                is_death_unverified: false,
-                suspicion: None,
-            },
-        );
-        Self { clock: StallClock::new(now), members, oldest_suspicion_at: NEVER, deaths_verified_at: NEVER }
+        members.insert(env.own_index, MemberState { death: None, is_death_unverified: false });
+        let own = MemberInfo { index: env.own_index, id: env.id, region, region_name: &env.config.region };
+        Self { clock: StallClock::new(env.now), members, heartbeats: Heartbeats::new(own), deaths_verified_at: NEVER }
     }
 
     pub(crate) fn get_clock(&self) -> &StallClock {
@@ -101,24 +80,36 @@ impl FailureDetector {
 
     /// Records the time between two calls into the node. Returns whether it was a long pause.
     pub(crate) fn observe_gap(&mut self, now: Time, gap: Duration) -> bool {
+        if gap > PROBE_TIMEOUT {
+            self.heartbeats.record_stall(now - gap..now);
+        }
         self.clock.observe_gap(now, gap)
     }
 
-    /// Verifies no further death until the node has heard its peers again.
-    pub(crate) fn restart_verification(&mut self) {
+    /// Gives the live members time to be heard after a long pause, in which all heartbeats have aged. The node
+    /// confirms each of them again, and verifies no further death until it has heard its peers.
+    pub(crate) fn handle_long_pause(&mut self, now: Time, topology: &Topology) {
         self.deaths_verified_at = NEVER;
+        for member in topology.iter_members() {
+            if self.get_death(member.index).is_none() {
+                self.presume_alive(now, member.index);
+            }
+        }
     }
 
-    /// Adds a member, which counts as dead until a path leads to it.
+    /// Adds a member, which counts as dead until a path leads to it and it has a recent heartbeat.
     pub(crate) fn add_member(&mut self, index: OwnerIndex, death: Death, is_death_unverified: bool) {
-        self.members.insert(
-            index,
-            MemberState { index, reachability: Reachability::Dead(death), is_death_unverified, suspicion: None },
-        );
+        self.members.insert(index, MemberState { death: Some(death), is_death_unverified });
+    }
+
+    /// Lets a member that the node has yet to confirm count as alive before its next heartbeat arrives.
+    pub(crate) fn presume_alive(&mut self, now: Time, index: OwnerIndex) {
+        self.heartbeats.presume_alive(now, index, MAX_RETURN_ANSWER_AGE);
     }
 
     pub(crate) fn remove_member(&mut self, index: OwnerIndex) {
         self.members.remove(index);
+        self.heartbeats.remove_member(index);
     }
 
     /// Takes a later time of death from a peer, since the member has lived on out of this node's sight.
@@ -131,7 +122,7 @@ impl FailureDetector {
         reported_dead_for: Option<Duration>,
     ) -> Option<Duration> {
         let dead_for = self.get_dead_time(now, index)?.min(reported_dead_for.unwrap_or(Duration::MAX));
-        self.members[index].reachability = Reachability::Dead(Death { as_of: now, dead_for });
+        self.members[index].death = Some(Death { as_of: now, dead_for });
         Some(dead_for)
     }
 
@@ -149,10 +140,12 @@ impl FailureDetector {
     }
 
     pub(crate) fn get_death(&self, index: OwnerIndex) -> Option<Death> {
-        match self.members[index].reachability {
-            Reachability::Dead(death) => Some(death),
-            _ => None,
-        }
+        self.members[index].death
+    }
+
+    /// Returns the age of another member's last heartbeat.
+    pub(crate) fn get_lag(&self, now: Time, index: OwnerIndex) -> Option<Duration> {
+        self.heartbeats.get_lag(now, index)
     }
 
     pub(crate) fn get_dead_time(&self, now: Time, index: OwnerIndex) -> Option<Duration> {
@@ -164,71 +157,105 @@ impl FailureDetector {
         self.deaths_verified_at == NEVER && self.members.iter().any(|member| member.is_death_unverified)
     }
 
-    /// Applies the current graph and the time to every member. Returns the events in ascending order of index.
-    ///
-    /// `is_confirmed` tells whether a member has answered since it returned, so that its records are current.
+    pub(crate) fn handle_link_event(&mut self, env: &mut Environment, event: LinkEvent) {
+        match event {
+            LinkEvent::HellosDue => self.heartbeats.start_round(),
+            LinkEvent::Changed { .. } | LinkEvent::Subscribed { .. } => {}
+            _ => return,
+        }
+        env.timers.schedule(Timer::Heartbeats, env.now);
+    }
+
+    /// Records a hello, which may end a silence during which no heartbeats were sent.
+    pub(crate) fn observe_hello(&self, env: &mut Environment) {
+        env.timers.schedule(Timer::Heartbeats, env.now);
+    }
+
+    pub(crate) fn handle_heartbeats(
+        &mut self,
+        env: &mut Environment,
+        links: &LinkSet,
+        connection: ConnectionId,
+        packet: &HeartbeatPacket<'_>,
+    ) {
+        let is_from_parent = match links.get(connection) {
+            Some(link) => link.subscription.is_some(),
+            None if links.get_standby().contains(connection) => links.get_standby().is_provider(connection),
+            None => return,
+        };
+        if self.heartbeats.handle_packet(env.now, connection, is_from_parent, packet) {
+            env.timers.schedule_throttled(Timer::Liveness, MIN_LIVENESS_INTERVAL);
+        }
+        env.timers.schedule(Timer::Heartbeats, env.now);
+    }
+
+    /// Sends the heartbeats that are due, or that would otherwise soon need a wake-up of their own.
+    pub(crate) fn send_heartbeats(
+        &mut self,
+        env: &mut Environment,
+        links: &LinkSet,
+        is_hub: bool,
+        network: &mut dyn Network,
+    ) {
+        let (slack, roles) = (env.config.tuning.get_max_tree_interval(), iter_link_roles(env.now, links, is_hub));
+        let send = |connection, packet: &[u8]| network.send_datagram(connection, packet);
+        env.timers.schedule(Timer::Heartbeats, self.heartbeats.send_packets(env.now, slack, roles, send));
+    }
+
+    /// Applies the heartbeats, the current graph and the time to every member. Returns the events in ascending order
+    /// of index.
     pub(crate) fn update(
         &mut self,
         env: &mut Environment,
         topology: &Topology,
         hears_peer: bool,
-        is_confirmed: impl Fn(OwnerIndex) -> bool,
+        is_purged: impl Fn(OwnerIndex) -> bool,
     ) -> Vec<(OwnerIndex, DetectorEvent)> {
-        let (now, mut events) = (env.now, Vec::new());
-        self.record_witnessed_members(now, topology.get_graph(), is_confirmed);
+        let (now, graph, mut events) = (env.now, topology.get_graph(), Vec::new());
         self.deaths_verified_at = if hears_peer { self.deaths_verified_at.min(now + VERIFICATION_TIME) } else { NEVER };
         let mut deadline = if self.deaths_verified_at > now { self.deaths_verified_at } else { NEVER };
-        for entry in topology.iter_members() {
-            deadline = deadline.min(self.update_member(now, topology, entry.index, &mut events));
-            self.members[entry.index].is_death_unverified &= now < self.deaths_verified_at && !entry.is_removed;
+        for entry in topology.iter_members().filter(|entry| entry.index != env.own_index) {
+            let (index, is_reachable) = (entry.index, graph.is_reachable(entry.index));
+            self.heartbeats.observe_path(now, index, graph.has_working_path(index));
+            deadline = deadline.min(self.update_member(now, index, is_reachable, &mut events));
+            let member = &mut self.members[index];
+            member.is_death_unverified &= now < self.deaths_verified_at && !entry.is_removed;
+            let info = MemberInfo { index, id: entry.id, region: entry.region, region_name: &entry.record.region };
+            if !is_reachable && is_purged(index) {
+                // Nodes that have started since the purge do not know the member, and have no position for it.
+                self.heartbeats.remove_member(index);
+            } else if self.heartbeats.update_member(info, member.death.is_some(), is_reachable) {
+                events.push((index, DetectorEvent::Reached));
+                env.timers.schedule(Timer::Heartbeats, now);
+            }
         }
         env.timers.cancel(Timer::Liveness);
         schedule_liveness(env, deadline);
         events
     }
 
-    /// Ends an update whose events have been dispatched. Only a routed member's suspicion backdates renewals.
-    pub(crate) fn observe_routes(&mut self, is_routable: impl Fn(OwnerIndex) -> bool) {
-        let get_start =
-            |member: &MemberState| Some(member.suspicion.as_ref().filter(|_| is_routable(member.index))?.since);
-        self.oldest_suspicion_at = self.members.iter().filter_map(get_start).min().unwrap_or(NEVER);
-    }
-
-    /// Returns when the member's state next changes if the link map does not.
+    /// Returns when the member's state can next change if the link map does not.
     fn update_member(
         &mut self,
         now: Time,
-        topology: &Topology,
         index: OwnerIndex,
+        is_reachable: bool,
         events: &mut Vec<(OwnerIndex, DetectorEvent)>,
     ) -> Time {
-        let (member, graph) = (&mut self.members[index], topology.get_graph());
-        match (member.reachability, graph.is_reachable(index)) {
-            (Reachability::Dead(_), true) => {
-                (member.reachability, member.is_death_unverified) = (Reachability::Reachable, false);
-                events.push((index, DetectorEvent::Returned));
-            }
-            (Reachability::Dead(_), false) => return NEVER,
-            (_, true) => member.reachability = Reachability::Reachable,
-            (Reachability::Reachable, false) => {
-                // The delay counts from the withdrawal, however long this update has waited for its turn.
-                member.reachability =
-                    Reachability::Unreachable { since: topology.get_withdrawal_time().unwrap_or(now) };
-            }
-            (Reachability::Unreachable { .. }, false) => {}
-        }
-        let deadline = self.update_suspicion(now, index, graph.has_working_path(index), events);
         let member = &mut self.members[index];
-        let (Reachability::Unreachable { since }, Some(suspicion)) = (member.reachability, &member.suspicion) else {
-            return deadline;
-        };
-        let dead_at = (since + DEATH_DELAY).max(suspicion.path_lost_at + MIN_SUSPICION_TIME);
-        if now < dead_at {
-            return deadline.min(dead_at);
+        if member.death.is_some() {
+            // Its confirmation needs a path.
+            if !is_reachable || !self.heartbeats.has_returned(now, index) {
+                return NEVER;
+            }
+            *member = MemberState { death: None, is_death_unverified: false };
+            events.push((index, DetectorEvent::Returned));
         }
-        member.reachability = Reachability::Dead(Death { as_of: now, dead_for: Duration::ZERO });
-        (member.suspicion, member.is_death_unverified) = (None, true);
-        events.push((index, DetectorEvent::Died));
-        NEVER
+        self.heartbeats.check_expiry(now, index).unwrap_or_else(|| {
+            *member =
+                MemberState { death: Some(Death { as_of: now, dead_for: Duration::ZERO }), is_death_unverified: true };
+            events.push((index, DetectorEvent::Died));
+            NEVER
+        })
     }
 }

@@ -1,36 +1,62 @@
 use std::time::Duration;
 
+use xxhash_rust::xxh3::xxh3_64;
 use zroute_table::OwnerIndex;
 
-use super::{DEATH_DELAY, DetectorEvent, VERIFICATION_TIME};
+use super::{DetectorEvent, VERIFICATION_TIME};
+use crate::data::label::NodeId;
 use crate::durations::{PROBE_TIMEOUT, SILENCE_TIMEOUT, TOLERATED_PAUSE, WITHDRAWAL_TIMEOUT};
 use crate::fixture::{Fixture, START};
 use crate::network::ConnectionId;
 use crate::state::Liveness;
 use crate::timers::millis;
+use crate::wire::{DelayReport, HeartbeatPacket, HeartbeatSection, RosterId};
 
 fn update_detector(fixture: &mut Fixture, elapsed: Duration, hears_peer: bool) -> Vec<DetectorEvent> {
     fixture.run_link_timers(elapsed);
     fixture.publish_links();
-    let events = fixture.detector.update(&mut fixture.env, &fixture.topology, hears_peer, |_| true);
-    fixture.detector.observe_routes(|_| true);
+    let events = fixture.detector.update(&mut fixture.env, &fixture.topology, hears_peer, |_| false);
     events.into_iter().map(|(_, event)| event).collect()
 }
 
-/// Returns a member whose only link has been silent for [`SILENCE_TIMEOUT`].
-fn create_suspect() -> (Fixture, OwnerIndex) {
+/// Returns a member that the link map shows as a neighbor, and that has sent no heartbeat.
+fn create_neighbor() -> (Fixture, OwnerIndex) {
     let mut fixture = Fixture::new();
     let index = fixture.add_peer();
     fixture.connect_neighbor("peer", ConnectionId(1));
-    assert_eq!(update_detector(&mut fixture, Duration::ZERO, true), [DetectorEvent::Returned]);
-    assert_eq!(update_detector(&mut fixture, SILENCE_TIMEOUT, false), []);
+    assert_eq!(update_detector(&mut fixture, Duration::ZERO, true), [DetectorEvent::Reached]);
     (fixture, index)
 }
 
+fn receive_heartbeat(fixture: &mut Fixture) {
+    let roster = RosterId { region: xxh3_64(b"far") as u32, digest: 0 };
+    let sections = vec![HeartbeatSection::NamedAges { roster, ages: vec![(NodeId::from_name("peer"), 0)] }];
+    let delay = DelayReport::default();
+    let packet = HeartbeatPacket {
+        sent_at_ms: 0,
+        echo_ms: Some(START.as_millis() as u64 + 2),
+        needs_echo: false,
+        delay,
+        sections,
+    };
+    fixture.detector.handle_heartbeats(&mut fixture.env, &fixture.links, ConnectionId(1), &packet);
+}
+
 #[test]
-fn withdrawn_member_dies_after_the_delay_and_is_unverified_until_peers_are_heard() {
-    let ((mut fixture, index), dead_at) = (create_suspect(), WITHDRAWAL_TIMEOUT + DEATH_DELAY);
-    assert_eq!(update_detector(&mut fixture, WITHDRAWAL_TIMEOUT, false), []);
+fn link_records_alone_bring_no_dead_member_back() {
+    let (mut fixture, index) = create_neighbor();
+    assert!(fixture.topology.get_graph().has_working_path(index));
+    assert_eq!(fixture.detector.get_liveness(index), Liveness::Dead);
+    receive_heartbeat(&mut fixture);
+    assert_eq!(update_detector(&mut fixture, Duration::ZERO, true), [DetectorEvent::Returned]);
+}
+
+#[test]
+fn silent_member_dies_with_its_heartbeat_and_is_unverified_until_peers_are_heard() {
+    let ((mut fixture, index), dead_at) = (create_neighbor(), millis(6900));
+    receive_heartbeat(&mut fixture);
+    assert_eq!(update_detector(&mut fixture, Duration::ZERO, true), [DetectorEvent::Returned]);
+    assert_eq!(update_detector(&mut fixture, SILENCE_TIMEOUT, false), []);
     assert_eq!(update_detector(&mut fixture, dead_at - millis(1), false), []);
     assert_eq!(update_detector(&mut fixture, dead_at, false), [DetectorEvent::Died]);
     assert!(fixture.detector.is_isolated());
@@ -39,15 +65,6 @@ fn withdrawn_member_dies_after_the_delay_and_is_unverified_until_peers_are_heard
         update_detector(&mut fixture, elapsed, true);
         assert_eq!(fixture.detector.get_liveness(index), expected);
     }
-}
-
-#[test]
-fn old_suspicion_backdates_renewals_until_the_member_answers() {
-    let ((mut fixture, index), now) = (create_suspect(), START + SILENCE_TIMEOUT + millis(6000));
-    assert!(fixture.detector.get_renewal_backdating(now) > Duration::ZERO);
-    fixture.detector.record_alive_time(index, now);
-    fixture.detector.observe_routes(|_| true);
-    assert_eq!(fixture.detector.get_renewal_backdating(now), Duration::ZERO);
 }
 
 #[test]

@@ -106,7 +106,7 @@ pub(crate) struct Link {
     pub dialed_address: Option<SocketAddr>,
     pub(super) nonce: u32,
     /// `sent_at_us` of the last hello received, and its arrival time.
-    pub(super) last_hello: Option<(u64, Time)>,
+    pub last_hello: Option<(u64, Time)>,
     /// Arrival of the last hello that showed that the peer hears this node.
     pub(super) confirmed_at: Option<Time>,
     pub(super) hello_sent_at: Time,

@@ -57,6 +57,8 @@ pub(crate) enum LinkEvent {
         connection: ConnectionId,
         replay_window: Duration,
     },
+    /// The periodic hellos are sent on all links.
+    HellosDue,
     /// Repair has given up on a datagram.
     DataLost(ConnectionId),
     /// The working links or the adjacencies have changed, and `adjacency_count` of those remained.

@@ -33,6 +33,7 @@ impl LinkSet {
             env.timers.schedule(Timer::Hello, now + HELLO_INTERVAL);
             env.timers.schedule(Timer::Links, now);
             env.timers.schedule(Timer::Peering, now);
+            self.link_events.push_back(LinkEvent::HellosDue);
         }
         // Each batch postpones the deadlines of the tree's links. A hub is awake anyway and has many links.
         if !view.is_hub && env.timers.get_deadline(Timer::Links) <= now + slack {

@@ -151,6 +151,16 @@ impl StandbyLinks {
         self.links.values().filter_map(|link| Some(link.provider.as_ref()?.id))
     }
 
+    /// Iterates over the links with a subscription whose other end is heard, and tells whether that end is the provider.
+    pub(crate) fn iter_active(&self, now: Time) -> impl Iterator<Item = (ConnectionId, bool)> {
+        let is_active = move |link: &StandbyLink| {
+            link.subscribed_until > now
+                || (link.is_subscribed_here() && now < link.last_heard_at + SUBSCRIPTION_TIMEOUT)
+        };
+        let links = self.links.iter().filter(move |(_, link)| is_active(link));
+        links.map(|(connection, link)| (*connection, link.provider.is_some()))
+    }
+
     fn dial(&mut self, now: Time, network: &mut dyn Network, id: NodeId, address: SocketAddr) {
         let provider = Provider { id, hello_due_at: NEVER, asked_at: Some(now), rtt: None, replay_from: None };
         self.links.insert(network.connect(address), StandbyLink::new(now, Some(provider)));

@@ -36,6 +36,7 @@ impl Node {
 
     fn dispatch_link_event(&mut self, event: LinkEvent) {
         self.topology.handle_link_event(&mut self.env, event);
+        self.detector.handle_link_event(&mut self.env, event);
         self.with_flooder(|flooder, cx| flooder.handle_link_event(cx, event));
         self.with_sync(|sync, cx| sync.handle_link_event(cx, event));
         if let LinkEvent::StoppedWorking(connection) | LinkEvent::Closed(connection) = event {

@@ -45,6 +45,9 @@ impl Node {
             Ok(Datagram::Hello(hello)) => self.handle_hello(connection, &hello),
             Ok(Datagram::Data { sequence, items }) => self.handle_data(connection, sequence, items),
             Ok(Datagram::Tail { next_sequence }) => self.links.handle_tail(&mut self.env, connection, next_sequence),
+            Ok(Datagram::Heartbeats(packet)) => {
+                self.detector.handle_heartbeats(&mut self.env, &self.links, connection, &packet)
+            }
             Ok(Datagram::Nack(sequences)) => self.links.handle_nack(&mut self.env, connection, &sequences),
             Ok(Datagram::StandbyHello(hello)) => self.links.handle_standby_hello(&mut self.env, connection, &hello),
             Err(error) => self.links.reject_from_link(&mut self.env, connection, error, datagram),
@@ -77,6 +80,7 @@ impl Node {
 
     fn handle_hello(&mut self, connection: ConnectionId, hello: &Hello<'_>) {
         let confirmation = self.links.handle_hello(&mut self.env, self.detector.get_clock(), connection, hello);
+        self.detector.observe_hello(&mut self.env);
         self.dispatch_events();
         if let Some((peer, confirmed_at)) = confirmation {
             self.links.confirm_adjacency(&mut self.env, connection, peer, confirmed_at);
@@ -302,9 +306,7 @@ impl Node {
     }
 
     fn handle_head_answer(&mut self, owner: NodeId, nonce: u64, head: OwnerHead) {
-        if let Some((index, given_after)) = self.with_sync(|sync, cx| sync.handle_head_answer(cx, owner, nonce, head)) {
-            self.detector.record_alive_time(index, given_after);
-        }
+        self.with_sync(|sync, cx| sync.handle_head_answer(cx, owner, nonce, head));
     }
 
     fn handle_holder_answer(&mut self, source: NodeId, incarnation: u64, held: &Coverage) {

@@ -1,26 +1,16 @@
 //! Changes of the link map and of liveness, which reach every component that keeps state for a member.
 
-use std::time::Duration;
-
 use zroute_table::{CapacityError, OwnerIndex, RegionIndex};
 
 use super::Node;
 use crate::data::label::NodeId;
-use crate::detector::{DetectorEvent, schedule_liveness};
-use crate::durations::{WITHDRAWAL_TIMEOUT, assert_ascending};
+use crate::detector::{DetectorEvent, MAX_RETURN_ANSWER_AGE, schedule_liveness};
 use crate::network::{ConnectionId, Network};
 use crate::rejection::{InputError, RejectionReason};
-use crate::replicas::Confirmation;
 use crate::state::Death;
 use crate::timers::{NEVER, Time, millis};
 use crate::topology::{self, DuplicateName, EntryKind};
 use crate::wire::{LinkRecord, MapEntry, Notice};
-
-/// An owner that returns may be confirmed by an answer of this age. Nodes see a return at different times, and all
-/// of a region's can then share one answer. It is well below the time that a death takes.
-const MAX_RETURN_ANSWER_AGE: Duration = millis(2500);
-
-const _: () = assert_ascending(&[MAX_RETURN_ANSWER_AGE, WITHDRAWAL_TIMEOUT]);
 
 impl Node {
     pub(super) fn issue_own_record(&mut self) {
@@ -60,8 +50,8 @@ impl Node {
 
     /// Updates the failure detector, and applies its verdicts and the retention period to every member.
     pub(super) fn update_liveness(&mut self) {
-        let is_confirmed = |index| self.replicas[index].confirmation == Confirmation::Confirmed;
-        let events = self.detector.update(&mut self.env, &self.topology, self.links.has_working_link(), is_confirmed);
+        let is_purged = |index| self.replicas[index].is_purged;
+        let events = self.detector.update(&mut self.env, &self.topology, self.links.has_working_link(), is_purged);
         let (mut events, mut deadline) = (events.into_iter().peekable(), NEVER);
         for index in self.replicas.list_indexes() {
             if events.next_if_eq(&(index, DetectorEvent::Returned)).is_some() {
@@ -79,27 +69,20 @@ impl Node {
             self.dispatch_events();
         }
         schedule_liveness(&mut self.env, deadline);
-        self.detector.observe_routes(|index| self.replicas[index].visibility.is_routable());
         let dead_members = self.replicas.iter().filter(|member| !member.is_alive() && !member.is_purged);
         self.topology.set_dead_members(dead_members.map(|member| member.index));
     }
 
     fn dispatch_detector_event(&mut self, index: OwnerIndex, event: DetectorEvent) {
-        let (now, is_confirmed) = (self.env.now, self.replicas[index].confirmation == Confirmation::Confirmed);
+        let now = self.env.now;
         match event {
             DetectorEvent::Returned => {
                 let valid_from =
                     now.saturating_sub(MAX_RETURN_ANSWER_AGE).max(self.detector.get_clock().get_resume_time());
                 self.replicas.mark_alive(&mut self.env, index, valid_from);
+            }
+            DetectorEvent::Reached => {
                 self.with_topology(|topology, cx| topology.reset_dial(cx, topology[index].record.address));
-            }
-            DetectorEvent::ProbeDue { valid_from } if is_confirmed => {
-                self.with_sync(|sync, cx| sync.probe_owner(cx, index, valid_from))
-            }
-            DetectorEvent::ProbeDue { .. } => {}
-            DetectorEvent::TimedOut => {
-                self.env.counters.suspicion_timeouts += u64::from(is_confirmed);
-                self.replicas.require_confirmation(&mut self.env, index, now);
             }
             DetectorEvent::Died => {
                 self.env.counters.member_deaths += 1;
@@ -210,6 +193,9 @@ impl Node {
             .map_err(|error| RejectionReason::OverBudget.with_detail(format!("member {:?}: {error}", record.node)))?;
         self.replicas.add_owner(&mut self.env, index, region, &record);
         self.detector.add_member(index, Death { as_of: self.env.now, dead_for }, false);
+        if dead_for_ms.is_none() {
+            self.detector.presume_alive(self.env.now, index);
+        }
         self.topology.add_member(index, region, record, is_removed);
         self.topology.schedule_update(&mut self.env);
         Ok(true)

@@ -66,6 +66,9 @@ impl Node {
         self.run_if_due(Timer::OwnRecord, Self::issue_own_record);
         self.run_if_due(Timer::Topology, Self::update_topology);
         self.run_if_due(Timer::Liveness, Self::update_liveness);
+        self.run_if_due(Timer::Heartbeats, |node| {
+            node.detector.send_heartbeats(&mut node.env, &node.links, node.topology.is_hub(), network)
+        });
         self.run_if_due(Timer::Peering, |node| node.update_peering(network));
         self.run_if_due(Timer::Startup, Self::advance_startup);
         self.run_if_due(Timer::Contacts, Self::save_contacts);

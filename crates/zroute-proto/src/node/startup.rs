@@ -39,7 +39,7 @@ impl Node {
         let mut node = Self {
             links: LinkSet::new(env.id),
             topology: Topology::new(&env, unix_time_us, &regions, contacts.unwrap_or_default()),
-            detector: FailureDetector::new(now, own_index),
+            detector: FailureDetector::new(&env, replicas[own_index].region),
             replicas,
             flooder: Flooder::default(),
             sync: Synchronizer::new(env.rng.random_range(0..1 << 40)),
@@ -65,7 +65,7 @@ impl Node {
         let gap = now.saturating_sub(self.env.now);
         self.env.now += gap;
         if self.detector.observe_gap(self.env.now, gap) && self.topology.count_members() > 1 {
-            self.detector.restart_verification();
+            self.detector.handle_long_pause(self.env.now, &self.topology);
             // Neighbors of higher rank consider this node dead, and would find it only by a probe.
             self.topology.restart_search();
             self.with_lifecycle(Lifecycle::handle_long_pause);

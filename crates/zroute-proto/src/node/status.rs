@@ -64,6 +64,8 @@ pub struct MemberView<'a> {
     pub is_alive: bool,
     /// Time since its death.
     pub dead_for: Option<Duration>,
+    /// The age of its last heartbeat. `None` for this node, and before the first one.
+    pub lag: Option<Duration>,
     /// Whether interfaces may show its rows. Otherwise a version could appear to go backward.
     pub is_readable: bool,
     /// Whether lookups return its running rows.
@@ -92,11 +94,6 @@ impl Node {
     /// Returns whether the driver should renew the table's freshness.
     pub fn is_fresh(&self) -> bool {
         self.get_state().is_fresh()
-    }
-
-    /// Returns by how much the driver should backdate a renewal of the table's freshness.
-    pub fn get_renewal_backdating(&self) -> Duration {
-        self.detector.get_renewal_backdating(self.env.now)
     }
 
     /// Returns the table, for reading rows by [`MemberView::index`].
@@ -186,6 +183,7 @@ impl Node {
             region: &record.region,
             address: record.address,
             is_alive: member.is_alive(),
+            lag: self.detector.get_lag(self.env.now, member.index),
             dead_for: self.detector.get_dead_time(self.env.now, member.index),
             is_readable: member.visibility.is_readable,
             is_routable: member.visibility.is_routable(),

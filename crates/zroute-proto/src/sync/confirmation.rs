@@ -45,12 +45,6 @@ impl Synchronizer {
         self.open_queries.get_mut(&member.index).filter(|_| member.confirmation == Confirmation::Asking)
     }
 
-    /// Asks an owner for an answer that it gives after `valid_from`, and keeps routing to it meanwhile.
-    pub(crate) fn probe_owner(&mut self, cx: &mut Context<'_>, index: OwnerIndex, valid_from: Time) {
-        self.head_requests.request_answer(cx.env.now, cx.replicas[index].id, valid_from);
-        self.schedule_head_queries(cx);
-    }
-
     pub(super) fn schedule_head_queries(&mut self, cx: &mut Context<'_>) {
         cx.env.timers.schedule(Timer::HeadQueries, self.next_head_query_at);
     }
@@ -107,22 +101,15 @@ impl Synchronizer {
         }
     }
 
-    /// Returns the owner and the time after which it gave the answer, unless that matches no query.
-    pub(crate) fn handle_head_answer(
-        &mut self,
-        cx: &mut Context<'_>,
-        owner: NodeId,
-        nonce: u64,
-        head: OwnerHead,
-    ) -> Option<(OwnerIndex, Time)> {
-        let given_after = self.record_head_answer(cx, owner, nonce, &head)?;
-        let (index, now) = (cx.topology.get_index(owner)?, cx.env.now);
+    pub(crate) fn handle_head_answer(&mut self, cx: &mut Context<'_>, owner: NodeId, nonce: u64, head: OwnerHead) {
+        let Some(given_after) = self.record_head_answer(cx, owner, nonce, &head) else { return };
+        let Some(index) = cx.topology.get_index(owner) else { return };
         let member = &cx.replicas[index];
         if let Some(query) = self.get_open_query(member).filter(|query| query.valid_from <= given_after) {
             if head.coverage.epoch < member.replica.epoch.start {
                 // Either the answer is late, or the owner has lost its disk and its clock is behind.
                 let coverage = member.replica.get_coverage();
-                query.valid_from = now;
+                query.valid_from = cx.env.now;
                 self.send_routed(cx, &[owner], Payload::Ahead(coverage));
             } else {
                 self.open_queries.remove(&index);
@@ -130,6 +117,5 @@ impl Synchronizer {
                 cx.replicas.accept_head(cx.env, index, head);
             }
         }
-        Some((index, given_after))
     }
 }

@@ -94,7 +94,7 @@ impl Graph {
             graph.ranked_members[usize::from(member.region.0)].push(member.id);
         }
         graph.edges.shrink_to_fit();
-        graph.working_paths = graph.find_working_paths(|_| true);
+        graph.working_paths = graph.find_working_paths();
         graph.ranked_members.iter_mut().for_each(|ids| ids.sort_unstable());
         let own = &members[source];
         let ranked = &graph.ranked_members[usize::from(own.region.0)];
@@ -106,15 +106,14 @@ impl Graph {
         matches!(self.vertices.get(usize::from(index.0)), Some(Some(_)))
     }
 
-    /// Returns, by owner index, whether a path of working links leads to a member through relays that satisfy `predicate`.
-    pub(crate) fn find_working_paths(&self, predicate: impl Fn(OwnerIndex) -> bool) -> Vec<bool> {
+    /// Returns, by owner index, whether a path of working links leads to a member.
+    fn find_working_paths(&self) -> Vec<bool> {
         let (mut has_path, mut pending) = (vec![false; self.vertices.len()], vec![self.source]);
         has_path[self.source] = true;
         while let Some(index) = pending.pop() {
             let edges = self.get_edges(self.get_vertex(index)).iter().filter(|edge| edge.is_working);
             let targets = edges.map(|edge| usize::from(edge.target));
-            let new_targets = targets.filter(|target| !std::mem::replace(&mut has_path[*target], true));
-            pending.extend(new_targets.filter(|target| predicate(OwnerIndex(*target as u16))));
+            pending.extend(targets.filter(|target| !std::mem::replace(&mut has_path[*target], true)));
         }
         has_path
     }

@@ -65,8 +65,6 @@ pub(crate) struct Topology {
     graph: Graph,
     /// The factor on the interval between updates of `graph`, and the time of the last update.
     topology_backoff: (u32, Time),
-    /// Arrival of the last record since that update that withdrew a silent link.
-    withdrawal_received_at: Option<Time>,
     own_record: OwnRecordState,
     record_interner: RecordInterner,
     notice_limiters: MemberLimiters,
@@ -104,7 +102,6 @@ impl Topology {
             regions: Regions::default(),
             graph: Graph::default(),
             topology_backoff: (1, env.now),
-            withdrawal_received_at: None,
             own_record: OwnRecordState::default(),
             record_interner: Box::new(Arc::new),
             notice_limiters: MemberLimiters::default(),
@@ -170,11 +167,6 @@ impl Topology {
         self.peering.is_hub
     }
 
-    /// Returns the arrival of the last record that withdrew a silent link, if the graph is being updated for it.
-    pub(crate) fn get_withdrawal_time(&self) -> Option<Time> {
-        self.withdrawal_received_at
-    }
-
     /// Returns the most nodes that this one has seen join at once.
     pub(crate) fn get_peak_joiner_count(&self) -> usize {
         self.own_record.pacing.get_peak_joiner_count()
@@ -237,7 +229,6 @@ impl Topology {
         cx: &mut Context<'_>,
         is_routable: impl Fn(OwnerIndex) -> bool,
     ) -> Option<RelayAdded> {
-        self.withdrawal_received_at = None;
         if self.has_unpublished_path(cx, is_routable) {
             self.schedule_own_record(cx);
         }

@@ -20,8 +20,8 @@ use crate::wire::{DrainState, LinkRecord, MapEntry, Notice, Phase, RecordLink};
 /// Least time between two records, plus [`RECORD_INTERVAL_PER_LINK`] for each link, since large records cost more.
 const MIN_RECORD_INTERVAL: Duration = millis(60);
 const RECORD_INTERVAL_PER_LINK: Duration = millis(2);
-/// A link that is still listed as working after this much silence is published like a withdrawal, since a death takes
-/// 4 s from that record.
+/// A link that is still listed as working after this much silence is published like a withdrawal, since a working
+/// path postpones a death.
 const MAX_UNPUBLISHED_SILENCE: Duration = millis(2000);
 /// How far a node jumps above another process's record under its name. No late record of a process that has ended
 /// reaches that far, so a record above the jump proves that the other process is alive.
@@ -204,10 +204,6 @@ impl Topology {
         let (previous, record) = (&self.members[index].record, entry.record);
         let is_newly_established =
             record.is_established && (previous.incarnation != record.incarnation || !previous.is_established);
-        let is_kept = |id| record.links.binary_search_by_key(&id, |link| link.id).is_ok();
-        if previous.links.iter().any(|link| !link.is_working && !is_kept(link.id)) {
-            self.withdrawal_received_at = Some(env.now);
-        }
         self.members.replace_record(index, (self.record_interner)(record));
         self.members[index].is_removed = entry.is_removed;
         self.schedule_update(env);

@@ -6,6 +6,7 @@
 
 use arbitrary::{Arbitrary, Unstructured};
 use bytes::Bytes;
+use xxhash_rust::xxh3::xxh3_64;
 use zroute_proto::limits::VERSION_LIMIT;
 use zroute_proto::wire::*;
 use zroute_proto::{
@@ -15,7 +16,7 @@ use zroute_proto::{
 use crate::fixture::{EPOCH, NAMES, get_address, get_region};
 use crate::inputs::{create_snapshot, create_upsert, encode_changes};
 
-pub(crate) const DATAGRAM_KINDS: u8 = 5;
+pub(crate) const DATAGRAM_KINDS: u8 = 6;
 pub(crate) const NOTICE_KINDS: u8 = 3;
 pub(crate) const MESSAGE_KINDS: u8 = 15;
 pub(crate) const PAYLOAD_KINDS: u8 = 12;
@@ -208,10 +209,24 @@ impl<'a> Generator<'a> {
             1 => Datagram::Data { sequence: self.draw_number(), items },
             2 => Datagram::Tail { next_sequence: self.draw_number() },
             3 => Datagram::Nack(self.draw_versions()),
-            _ => {
+            4 => {
                 Datagram::StandbyHello(StandbyHello { next_sequence: self.draw_number(), subscription_ms: self.draw() })
             }
+            _ => Datagram::Heartbeats(self.draw_heartbeats(items)),
         }
+    }
+
+    fn draw_heartbeats<'b>(&mut self, bytes: &'b [u8]) -> HeartbeatPacket<'b> {
+        let region = xxh3_64(self.choose(&["nrt", "syd"]).as_bytes()) as u32;
+        let roster = RosterId { region, digest: self.draw_id().0 as u32 };
+        let sections = vec![
+            HeartbeatSection::Ages { roster, first_position: self.draw_number() as u16, ages: bytes },
+            HeartbeatSection::NamedAges { roster, ages: vec![(self.draw_id(), self.draw())] },
+            HeartbeatSection::Request { roster, positions: bytes },
+        ];
+        let (sent_at_ms, echo_ms) = (self.draw_number(), self.draw::<bool>().then(|| self.draw_number()));
+        let delay = DelayReport { excess_ms: self.draw_number() as u16, hop_count: self.draw() };
+        HeartbeatPacket { sent_at_ms, echo_ms, needs_echo: self.draw(), delay, sections }
     }
 
     pub(crate) fn draw_notice(&mut self, kind: u8) -> Notice {

@@ -198,8 +198,7 @@ impl Driver {
     }
 
     fn write_renewal(&mut self) {
-        let renewal_time = self.advance_time.saturating_sub(self.node.get_renewal_backdating());
-        self.node.table_mut().renew_freshness_from(self.agent.start_time + renewal_time);
+        self.node.table_mut().renew_freshness_from(self.agent.start_time + self.advance_time);
     }
 
     fn handle_events(&mut self) -> anyhow::Result<()> {

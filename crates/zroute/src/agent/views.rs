@@ -1,17 +1,20 @@
 //! Converts the state machine's view of the fleet into the API's types, on the protocol thread.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 
 use tokio::sync::mpsc;
-use zroute_client::{Member, MemberStatus, Region, RegionLink, Status, SurveyNode, Verdict};
-use zroute_proto::{MemberView, NodeId, RemoveError, SurveyReport, UnroutableReason};
+use zroute_client::{ExplainedInstance, Member, MemberStatus, Region, RegionLink, Status, SurveyNode, Verdict};
+use zroute_proto::{MemberView, NodeId, OVERDUE_LAG, RemoveError, SurveyReport, UnroutableReason};
 
 use super::{Agent, Driver, OwnerView, Sample};
 
 /// A log write that takes longer is reported as a warning.
 const DISK_STALL_THRESHOLD: Duration = Duration::from_secs(5);
 const MAX_MISSING_OWNERS: usize = 100;
+/// Bounds the series of `member_lag_seconds`.
+const MAX_LAGGING_MEMBERS: usize = 10;
 
 pub(super) fn get_verdict(member: &MemberView<'_>) -> Verdict {
     match member.unroutable_reason {
@@ -26,6 +29,10 @@ pub(super) fn get_verdict(member: &MemberView<'_>) -> Verdict {
             | UnroutableReason::OwnerRecovering,
         ) => Verdict::Masked,
     }
+}
+
+fn get_lag_ms(member: &MemberView<'_>) -> Option<u64> {
+    member.lag.map(|lag| lag.as_millis() as u64)
 }
 
 fn get_member_status(member: &MemberView<'_>) -> MemberStatus {
@@ -129,6 +136,7 @@ impl Driver {
             link_count: if member.is_alive { member.links.len() as u64 } else { 0 },
             change_count: member.change_count,
             dead_seconds: member.dead_for.map(|duration| duration.as_secs()),
+            lag_ms: get_lag_ms(&member),
         };
         self.node.iter_members().map(convert_member).collect()
     }
@@ -140,6 +148,35 @@ impl Driver {
         let mut owners: Vec<_> = owners.map(|member| (member.node, get_verdict(&member))).collect();
         owners.sort_unstable_by_key(|&(node, _)| node);
         owners.into_iter().take(MAX_MISSING_OWNERS).map(|(node, verdict)| (node.to_owned(), verdict)).collect()
+    }
+
+    /// Sets the lag of each instance's owner.
+    pub(crate) fn add_owner_lags(&self, mut instances: Vec<ExplainedInstance>) -> Vec<ExplainedInstance> {
+        for instance in &mut instances {
+            instance.lag_ms = self.node.get_member(NodeId::from_name(&instance.node)).as_ref().and_then(get_lag_ms);
+        }
+        instances
+    }
+
+    /// Returns the highest lag of a live member in each region, and the lags of the members that are the most overdue.
+    fn collect_lag_samples(&self) -> Vec<Sample> {
+        let (mut region_lags, mut overdue_lags) = (BTreeMap::<&str, Duration>::new(), Vec::new());
+        for member in self.node.iter_members().filter(|member| member.is_alive) {
+            let Some(lag) = member.lag else { continue };
+            let region_lag = region_lags.entry(member.region).or_default();
+            *region_lag = lag.max(*region_lag);
+            overdue_lags.extend((lag >= OVERDUE_LAG).then_some((Reverse(lag), member.node)));
+        }
+        overdue_lags.sort_unstable();
+        let region_samples = region_lags.into_iter().map(|(region, lag)| {
+            Sample::from_seconds("region_lag_seconds", "Age of the oldest heartbeat of a live member.", lag)
+                .with_label("region", region)
+        });
+        let member_samples = overdue_lags.into_iter().take(MAX_LAGGING_MEMBERS).map(|(Reverse(lag), node)| {
+            Sample::from_seconds("member_lag_seconds", "Age of a live member's heartbeat, if it is overdue.", lag)
+                .with_label("member", node)
+        });
+        region_samples.chain(member_samples).collect()
     }
 
     pub(super) fn list_region_order(&self) -> Vec<String> {
@@ -244,6 +281,7 @@ impl Driver {
             counters.map(|counter| Sample::new(format!("{}_total", counter.name), counter.help, counter.value)),
         );
         samples.extend(self.peer_errors.collect_samples());
+        samples.extend(self.collect_lag_samples());
         samples
     }
 }

@@ -75,7 +75,15 @@ impl Collector {
             let (node, reason) = (owner.node.clone(), describe_verdict(verdict, &owner.node, row));
             let row = owner.is_readable.then(|| convert_row(owner, row));
             self.owners.insert(node.clone());
-            self.instances.push(ExplainedInstance { node, routable, verdict, reason, row, warning: None });
+            self.instances.push(ExplainedInstance {
+                node,
+                routable,
+                verdict,
+                reason,
+                row,
+                lag_ms: None,
+                warning: None,
+            });
         }
     }
 }
@@ -92,7 +100,8 @@ async fn explain_rows(agent: Arc<Agent>, name: &str, filter: RowFilter, limit: u
     warn_of_shared_addresses(&agent, &mut instances).await?;
     let mut quarantine = agent.quarantine.list_entries();
     quarantine.retain(|entry| owners.contains(&entry.source) || mentions_name(entry, name));
-    let missing_owners = agent.protocol.run_query(|driver| driver.list_missing_owners()).await?;
+    let (instances, missing_owners) =
+        agent.protocol.run_query(|driver| (driver.add_owner_lags(instances), driver.list_missing_owners())).await?;
     Ok(Json(Explanation { instances, instance_count, routable_count, quarantine, missing_owners }))
 }
 
@@ -108,7 +117,7 @@ fn describe_verdict(verdict: Verdict, node: &str, row: &Row<'_>) -> String {
     match verdict {
         Verdict::Routable => format!("the instance is running and its owner {node} is alive"),
         Verdict::NotRunning => format!("the instance's state is {}; only running is routable", row.state.as_str()),
-        Verdict::Dead => format!("the owner {node} is dead: no live server has a link to it"),
+        Verdict::Dead => format!("the owner {node} is dead: its heartbeats have stopped"),
         Verdict::Drained => format!("the owner {node} is drained"),
         Verdict::Masked | Verdict::Unknown => {
             format!("the owner {node} is masked: this node has not caught up with it")

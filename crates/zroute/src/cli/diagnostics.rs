@@ -85,12 +85,15 @@ fn print_explanation_text(output: &mut Output, kind: &str, name: &str, explanati
         let row_count = format_count(instance_count, "row");
         output.print_line(format_args!("{kind} {name} {verdict}: {routable_count} of {row_count} routable."))?;
         output.print_line("")?;
-        let mut table = Table::with_header(&["ID", "APP", "OWNER", "VERSION", "STATE", "ROUTABLE", "REASON"]);
+        let mut table = Table::with_header(&["ID", "APP", "OWNER", "LAG", "VERSION", "STATE", "ROUTABLE", "REASON"]);
         for instance in instances {
             let (owner, routable, reason) = (&instance.node, format_boolean(instance.routable), &instance.reason);
+            let lag = instance.lag_ms.map_or("-".into(), |lag_ms| format!("{:.1}s", lag_ms as f64 / 1000.0));
             match &instance.row {
-                Some(row) => table.push_row(&[&row.id, &row.app, owner, &row.version, &row.state, &routable, reason]),
-                None => table.push_row(&[&"-", &"-", owner, &"-", &"-", &routable, reason]),
+                Some(row) => {
+                    table.push_row(&[&row.id, &row.app, owner, &lag, &row.version, &row.state, &routable, reason])
+                }
+                None => table.push_row(&[&"-", &"-", owner, &lag, &"-", &"-", &routable, reason]),
             }
         }
         output.print_table(&table)?;

@@ -79,6 +79,23 @@ async fn muted_owner_stays_unroutable_across_a_restart() {
 }
 
 #[tokio::test]
+async fn lag_of_an_owner_is_explained_and_has_its_own_series_only_while_it_is_overdue() {
+    let owner = TestAgent::start_single().await;
+    let agent = owner.start_peer("syd-1").await;
+    owner.client.put_instance(&create_row("a", "web")).await.unwrap();
+    agent.wait_for_routes("web", &["a"]).await;
+    assert_eq!(owner.client.explain_instance("a").await.unwrap().instances[0].lag_ms, None);
+
+    drop(owner);
+    let series = "zroute_member_lag_seconds{member=\"nrt-1\"}";
+    let has_series = async || agent.client.get_metrics().await.unwrap().contains(series);
+    wait_until("the heartbeat is overdue", has_series).await;
+    assert!(agent.get_metric("zroute_region_lag_seconds{region=\"nrt\"}").await >= 2.0);
+    assert!(agent.client.explain_instance("a").await.unwrap().instances[0].lag_ms >= Some(2000));
+    wait_until("the dead owner has no series", async || !has_series().await).await;
+}
+
+#[tokio::test]
 async fn muted_owner_is_named_where_its_rows_are_missing() {
     let owner = TestAgent::start_single().await;
     let mut agent = owner.start_peer("syd-1").await;

@@ -1,11 +1,14 @@
 //! One test for each of P1, P2 and P5 to P8.
 
-use anyhow::Result;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
 use zroute_client::{Change, State, Verdict};
 use zroute_fleet::Disk;
 
 use crate::harness::{
-    CONVERGENCE_LIMIT, DEATH_LIMIT, Harness, NODES, PROPAGATION_LIMIT, STEP_TIMEOUT, create_row, list_other_nodes,
+    CONVERGENCE_LIMIT, DEATH_LIMIT, FLAP_OBSERVATION_TIME, Harness, NODES, PROPAGATION_LIMIT, STEP_TIMEOUT, create_row,
+    list_other_nodes, wait_until,
 };
 
 #[tokio::test(flavor = "multi_thread")]
@@ -116,6 +119,30 @@ async fn p7_dead_server_and_dead_region_are_unroutable_everywhere_and_no_other()
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn pause_of_under_four_seconds_while_a_death_is_overdue_leaves_the_table_fresh() -> Result<()> {
+    let (harness, observer) = (Harness::start().await?, "iad-2");
+    harness.set_affected_nodes(&["syd-2"]);
+    // A graceful stop closes the connections, so the link map shows the death from its first moment.
+    harness.get_agent("syd-2").terminate(STEP_TIMEOUT).await?;
+    let client = &harness.get_agent(observer).client;
+    wait_until(DEATH_LIMIT, async || {
+        let lag_ms = client.explain_instance("steady-syd-2").await?.instances.first().and_then(|row| row.lag_ms);
+        ensure!(lag_ms >= Some(6300), "{observer} explains the stopped server with lag_ms {lag_ms:?}");
+        Ok(())
+    })
+    .await?;
+
+    // The load's reader records a violation for each stale answer, and for each route that a healthy server loses.
+    harness.get_agent(observer).pause()?;
+    tokio::time::sleep(Duration::from_millis(3700)).await;
+    harness.get_agent(observer).resume()?;
+    let survivors = list_other_nodes(&["syd-2"]);
+    harness.wait_for_routable_nodes(&survivors, &survivors, DEATH_LIMIT).await?;
+    tokio::time::sleep(FLAP_OBSERVATION_TIME).await;
+    harness.finish().await
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn p8_tables_are_identical_after_a_cut_with_writes_on_both_sides_heals() -> Result<()> {
     let harness = Harness::start().await?;
     for (node, id) in [("syd-1", "stopped"), ("iad-1", "deleted")] {
@@ -136,6 +163,6 @@ async fn p8_tables_are_identical_after_a_cut_with_writes_on_both_sides_heals() -
     harness.fleet.heal_cut(cut);
     harness.wait_for_routable_nodes(&NODES, &NODES, CONVERGENCE_LIMIT).await?;
     // An owner is routable again only once its rows are caught up, so no further wait is allowed.
-    harness.wait_for_routes(&NODES, "web", &["new-in-nrt", "new-in-syd"], std::time::Duration::ZERO).await?;
+    harness.wait_for_routes(&NODES, "web", &["new-in-nrt", "new-in-syd"], Duration::ZERO).await?;
     harness.finish().await
 }

@@ -24,7 +24,7 @@ pub(crate) const PROPAGATION_LIMIT: Duration = Duration::from_secs(10);
 pub(crate) const DEATH_LIMIT: Duration = Duration::from_secs(15);
 /// P8: tables are identical within this time after a heal.
 pub(crate) const CONVERGENCE_LIMIT: Duration = Duration::from_secs(120);
-/// Longer than the 6.5 s after which a silent node is dead, so that a delayed flap is seen.
+/// Longer than the 6.9 s after which a silent node is dead, so that a delayed flap is seen.
 pub(crate) const FLAP_OBSERVATION_TIME: Duration = Duration::from_secs(8);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_REPORTED_VIOLATIONS: usize = 10;

@@ -16,6 +16,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use rand::SeedableRng;
+use rand::seq::SliceRandom;
 use rand::seq::index::sample;
 use zroute_proto::{Node, NodeId, Tuning};
 
@@ -144,6 +145,8 @@ pub struct ScaleReport {
     pub region_death_time: Duration,
     /// From the end of that cut until all tables are identical and all live owners are routed.
     pub heal_time: Duration,
+    /// From the death of a tenth of the nodes at once until no other routes to any of them.
+    pub mass_death_time: Duration,
 }
 
 fn is_routable(node: &Node, owner: NodeId) -> bool {
@@ -220,6 +223,21 @@ fn measure_traffic(
     Ok(TrafficRate::compute(&before, &driver.collect_traffic(), driver.fleet.now - start))
 }
 
+/// Kills a tenth of the running `hosts`, and returns the time until the others route to none of those.
+fn measure_mass_death(driver: &mut Driver, mut hosts: Vec<HostIndex>) -> anyhow::Result<Duration> {
+    hosts.shuffle(&mut driver.random);
+    let (killed_hosts, survivors) = hosts.split_at(hosts.len() / 10);
+    let count_deaths = |driver: &Driver| survivors.iter().map(|&host| driver.count_deaths(host)).sum::<u64>();
+    let (start, initial_count) = (driver.fleet.now, count_deaths(driver));
+    killed_hosts.iter().for_each(|&host| driver.fleet.end_process(host, false));
+    let is_unrouted = |_, node: &Node| killed_hosts.iter().all(|&host| !is_routable(node, get_node_id(host)));
+    let death_time = driver.wait_for_all_nodes(start, DEATH_LIMIT, "the dead servers are unrouted", is_unrouted)?;
+    driver.run_for(SETTLING_TIME)?;
+    let (death_count, expected) = (count_deaths(driver) - initial_count, survivors.len() * killed_hosts.len());
+    ensure!(death_count == expected as u64, "the survivors declared {death_count} deaths, expected {expected}");
+    Ok(death_time)
+}
+
 /// Runs all measurements on one fleet, and passes a line of text to `report` after each. Fails if P3, P7 or P8 is
 /// broken, or if a node declares a healthy member dead.
 pub fn measure_fleet(options: &ScaleOptions, mut report: impl FnMut(&str)) -> anyhow::Result<ScaleReport> {
@@ -293,6 +311,9 @@ pub fn measure_fleet(options: &ScaleOptions, mut report: impl FnMut(&str)) -> an
         ensure!(deaths == expected as u64, "n{host} declared {deaths} deaths, expected {expected}");
     }
     report(format!("false deaths: {} during the cold start, 0 afterwards", initial_deaths.iter().sum::<u64>()));
+    driver.run_for(SETTLING_TIME)?;
+    let mass_death_time = measure_mass_death(&mut driver, [inside, outside].concat())?;
+    report(format!("death of a tenth of the nodes: {mass_death_time:.1?}"));
     if options.restart {
         (0..host_count).for_each(|host| driver.fleet.end_process(host, false));
         report(format!("restart of all agents: {:.1?}", measure_start(&mut driver, RESTART_PERIOD)?));
@@ -305,5 +326,6 @@ pub fn measure_fleet(options: &ScaleOptions, mut report: impl FnMut(&str)) -> an
         server_death_time,
         region_death_time,
         heal_time,
+        mass_death_time,
     })
 }

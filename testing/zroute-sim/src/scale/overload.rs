@@ -27,7 +27,7 @@ const OWNER_SKEW: f64 = 1.1;
 const PADDING_BYTES: usize = 36;
 const NORMAL_RATE: u32 = 2000;
 const LEAD_IN_SECONDS: u32 = 2;
-const REPORTED_COUNTERS: [(&str, &str); 8] = [
+const REPORTED_COUNTERS: [(&str, &str); 7] = [
     ("retransmitted_datagrams", "resent"),
     ("parent_failovers", "failovers"),
     ("duplicate_items", "duplicates"),
@@ -35,7 +35,6 @@ const REPORTED_COUNTERS: [(&str, &str); 8] = [
     ("issued_records", "records"),
     ("withdrawn_links", "withdrawn"),
     ("member_deaths", "deaths"),
-    ("suspicion_timeouts", "timeouts"),
 ];
 
 fn parse_core_share(text: &str) -> Result<f64, &'static str> {
@@ -129,7 +128,7 @@ fn collect_totals(driver: &Driver) -> Vec<u64> {
 }
 
 fn count_flaps(driver: &Driver) -> u64 {
-    driver.sum_counter("member_deaths") + driver.sum_counter("suspicion_timeouts")
+    driver.sum_counter("member_deaths")
 }
 
 fn start_fleet(options: &OverloadOptions) -> anyhow::Result<Driver> {

@@ -51,6 +51,7 @@ impl TrafficMeter {
                         );
                     }
                 }
+                Ok(Datagram::Heartbeats(_)) => add_bytes("heartbeats", bytes.len()),
                 _ => add_bytes("hellos and repair", bytes.len()),
             },
             Input::Message(_, Channel::Bulk, bytes) => add_bytes("bulk", bytes.len()),

@@ -184,8 +184,7 @@ impl Simulation {
                 if time > view.fresh_until {
                     view.first_renewal_time = time;
                 }
-                (view.last_renewal_time, view.fresh_until) =
-                    (time, time + FRESHNESS_DURATION - process.renewal_backdating);
+                (view.last_renewal_time, view.fresh_until) = (time, time + FRESHNESS_DURATION);
             }
         }
         let is_required = view.first_scan_time.is_zero() || has_purged || !acknowledged_writes.is_empty();

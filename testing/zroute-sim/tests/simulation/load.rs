@@ -204,7 +204,7 @@ fn fleet_on_the_reference_topology_meets_the_targets_in_virtual_time() {
     let report = measure_fleet(&options, |line| println!("{line}")).unwrap();
     assert!(report.propagation.p99 <= report.propagation.floor.mul_f64(1.25));
     assert!(report.propagation.maximum <= seconds(1.0));
-    assert!(report.server_death_time.max(report.region_death_time) <= seconds(7.0));
+    assert!(report.server_death_time.max(report.region_death_time).max(report.mass_death_time) <= seconds(7.0));
     assert!(report.heal_time <= seconds(10.0));
 }
 

@@ -2,7 +2,7 @@
 
 use zroute_sim::{Action, DiskState, LinkEffect, LinkFault, Simulation};
 
-use crate::support::{INITIAL_KEYS, Scenario, THREE_REGIONS, TestResult, assert_no_flaps, run_scenario, seconds};
+use crate::support::{Scenario, THREE_REGIONS, TestResult, assert_no_flaps, run_scenario, seconds};
 
 #[test]
 fn witnesses_that_fail_one_after_another_do_not_delay_a_death() -> TestResult {
@@ -210,36 +210,45 @@ fn observer_that_misses_the_withdrawals_unroutes_a_dead_server_within_ten_second
 }
 
 #[test]
-fn observer_that_hangs_during_a_late_suspicion_is_stale_within_fifteen_seconds_of_the_death() -> TestResult {
-    run_scenario(&[("ams", 1), ("fra", 1), ("cdg", 1), ("lhr", 1), ("waw", 1), ("arn", 1)], |simulation| {
-        form_chain(simulation)?;
-        // Each witness dies before it has noticed the next one's silence, and the observer misses the withdrawal.
-        for host in [5, 4, 3, 2] {
-            simulation.apply_action(Action::Kill(host))?;
-            simulation.run_for(seconds(0.9))?;
-        }
-        simulation.run_for(seconds(3.0))?;
-        simulation.isolate_hosts(9, &[0])?;
-        simulation.run_for(seconds(4.2))?;
-        simulation.apply_action(Action::Pause(0))?;
-        assert!(simulation.is_fresh(0) && simulation.get_routed_keys(0, 5) == INITIAL_KEYS);
-        simulation.run_for(seconds(4.0))?;
-        assert!(!simulation.is_fresh(0));
-        Ok(())
-    })
+fn observer_that_hangs_while_old_records_lead_to_a_dead_server_has_no_fresh_route_after_fifteen_seconds() -> TestResult
+{
+    for hang_seconds in [8.0, 9.0, 9.6, 9.9, 10.8] {
+        run_scenario(&[("ams", 1), ("fra", 1), ("cdg", 1), ("lhr", 1), ("waw", 1), ("arn", 1)], |simulation| {
+            form_chain(simulation)?;
+            // Each witness dies before it has noticed the next one's silence, and the observer misses the withdrawal.
+            for host in [5, 4, 3, 2] {
+                simulation.apply_action(Action::Kill(host))?;
+                simulation.run_for(seconds(0.9))?;
+            }
+            simulation.run_for(seconds(3.0))?;
+            simulation.isolate_hosts(9, &[0])?;
+            simulation.run_for(seconds(hang_seconds - 6.6))?;
+            simulation.apply_action(Action::Pause(0))?;
+            simulation.run_for(seconds(14.8 - hang_seconds))?;
+            assert!(!simulation.is_fresh(0) || simulation.get_routed_keys(0, 5).is_empty(), "hung at {hang_seconds} s");
+            Ok(())
+        })?;
+    }
+    Ok(())
 }
 
 #[test]
-fn pause_of_four_seconds_during_an_ordinary_death_leaves_the_table_fresh() -> TestResult {
-    for delay_seconds in [4.0, 5.0, 5.5, 6.0, 6.3, 6.6] {
-        run_scenario(THREE_REGIONS, |simulation| {
-            simulation.apply_action(Action::Kill(9))?;
-            simulation.run_for(seconds(delay_seconds))?;
-            simulation.apply_action(Action::Pause(0))?;
-            simulation.run_for(seconds(4.0))?;
-            assert!(simulation.is_fresh(0), "the pause began {delay_seconds} s after the death");
-            Ok(())
-        })?;
+fn pause_of_four_seconds_during_any_death_leaves_the_table_fresh_and_changes_no_other_route() -> TestResult {
+    // A graceful stop closes the connections, so its neighbors notice it sooner than a crash.
+    for end_process in [Action::Kill, Action::Stop] {
+        for delay_seconds in [4.0, 5.0, 5.5, 6.0, 6.3, 6.6] {
+            run_scenario(THREE_REGIONS, |simulation| {
+                simulation.apply_action(end_process(9))?;
+                simulation.run_for(seconds(delay_seconds))?;
+                simulation.apply_action(Action::Pause(0))?;
+                simulation.run_for(seconds(4.0))?;
+                assert!(simulation.is_fresh(0), "the pause began {delay_seconds} s after the death");
+                simulation.apply_action(Action::Resume(0))?;
+                simulation.run_for(seconds(8.0))?;
+                assert_no_flaps(simulation, &[9]);
+                Ok(())
+            })?;
+        }
     }
     Ok(())
 }

@@ -1,0 +1,294 @@
+//! Evidence that members are alive, which expires by itself.
+//!
+//! For each member a node keeps a lower bound, on its own clock, on the last time at which that member ran. Neighbors
+//! exchange these times as ages, and the later time wins. They flow along the flooding tree. A node requests those that
+//! are overdue from all its neighbors, so a member stays alive as long as any path leads from it.
+
+mod clock;
+mod delay;
+mod link;
+mod table;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+use std::time::Duration;
+
+use zroute_table::{OwnerIndex, RegionIndex, STALE_TIMEOUT};
+
+use self::clock::{Millis, to_millis, to_time};
+use self::delay::merge_delays;
+pub(crate) use self::link::{Cadence, LinkRole, Scope};
+use self::link::{HeartbeatLink, MIN_REPAIR_INTERVAL, Poll};
+use self::table::{HeartbeatTable, NO_HEARTBEAT};
+use crate::data::label::NodeId;
+use crate::durations::{DEATH_BOUND, TOLERATED_PAUSE};
+use crate::network::ConnectionId;
+use crate::timers::{NEVER, Time, millis};
+use crate::wire::{HeartbeatPacket, HeartbeatSection};
+
+/// The regular flow delivers heartbeats below this age. Older ones are requested from every neighbor.
+pub const OVERDUE_LAG: Duration = millis(2000);
+const OVERDUE_AGE: Millis = to_millis(OVERDUE_LAG);
+/// A dead member returns with a heartbeat below this age. The distance to [`DEAD_AGE`] prevents flapping.
+const RETURN_AGE: Millis = 5500;
+/// A member is dead at this age, not counting this node's own stalls.
+const DEAD_AGE: Millis = 6900;
+/// Stalls extend that to this age at most, and so does a working path in the link map. The table of an agent that hangs
+/// just before is stale within 15 s of the death.
+const MAX_AGE: Millis = 9900;
+/// While the fleet has a slow link, a path may have this many, and the limits of a member with a working path grow so.
+const SLOW_LINK_COUNT: Millis = 3;
+/// Overload also makes links fall silent. A lost path then counts for up to this long, in which records can restore it.
+const MAX_PATH_GRACE: Millis = MAX_AGE - OVERDUE_AGE;
+/// Interval at which a member is checked while only the link map keeps it alive.
+const RECHECK_INTERVAL: Millis = 100;
+
+const _: () = assert!(OVERDUE_AGE + to_millis(TOLERATED_PAUSE) < DEAD_AGE && RETURN_AGE < DEAD_AGE);
+const _: () = assert!(MAX_AGE + to_millis(STALE_TIMEOUT) < to_millis(DEATH_BOUND));
+
+#[derive(Clone, Copy, Debug)]
+struct MemberState {
+    /// The member's id and region, while it is in that region's roster.
+    listing: Option<(NodeId, RegionIndex)>,
+    /// Its heartbeats are requested when they are overdue.
+    is_expected: bool,
+    is_dead: bool,
+    /// Since when the link map has had no working path to it. `Millis::MAX` while it has one.
+    path_lost_at: Millis,
+    /// Takes the place of an earlier heartbeat on this node. It is never sent.
+    presumed_at: Millis,
+}
+
+const UNKNOWN_MEMBER: MemberState = MemberState {
+    listing: None,
+    is_expected: false,
+    is_dead: true,
+    path_lost_at: NO_HEARTBEAT,
+    presumed_at: NO_HEARTBEAT,
+};
+
+/// What the detector needs to know of a member.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct MemberInfo<'a> {
+    pub index: OwnerIndex,
+    pub id: NodeId,
+    pub region: RegionIndex,
+    pub region_name: &'a str,
+}
+
+#[derive(Debug)]
+pub(crate) struct Heartbeats {
+    own_index: OwnerIndex,
+    own_region: usize,
+    table: HeartbeatTable,
+    /// Indexed by owner index.
+    members: Vec<MemberState>,
+    /// The links that have been listed or opened within [`MAX_AGE`].
+    links: BTreeMap<ConnectionId, HeartbeatLink>,
+    /// This node's stalls within [`MAX_AGE`], in order.
+    stalls: VecDeque<Range<Millis>>,
+    /// The overdue positions of each region, when they were computed, and when they can next grow.
+    overdue: Vec<Vec<u8>>,
+    scanned_at: Millis,
+    next_overdue_at: Millis,
+    /// The time that slow links can add to a path.
+    path_delay: Millis,
+    is_round: bool,
+    has_parent_batch: bool,
+}
+
+impl Heartbeats {
+    pub(crate) fn new(own: MemberInfo<'_>) -> Self {
+        let mut table = HeartbeatTable::default();
+        table.insert_member(own.index, own.id, own.region, own.region_name);
+        Self {
+            own_index: own.index,
+            own_region: own.region.0.into(),
+            table,
+            members: Vec::new(),
+            links: BTreeMap::new(),
+            stalls: VecDeque::new(),
+            overdue: Vec::new(),
+            scanned_at: NO_HEARTBEAT,
+            next_overdue_at: Millis::MAX,
+            path_delay: 0,
+            is_round: false,
+            has_parent_batch: false,
+        }
+    }
+
+    fn get_state(&self, index: usize) -> MemberState {
+        self.members.get(index).copied().unwrap_or(UNKNOWN_MEMBER)
+    }
+
+    fn get_state_mut(&mut self, index: OwnerIndex) -> &mut MemberState {
+        self.members.resize(self.members.len().max(usize::from(index.0) + 1), UNKNOWN_MEMBER);
+        &mut self.members[usize::from(index.0)]
+    }
+
+    /// Adds another member or updates it. A dead one is expected only if the link map leads to it.
+    ///
+    /// Returns whether [`Self::send_packets`] has a new request to send.
+    pub(crate) fn update_member(&mut self, member: MemberInfo<'_>, is_dead: bool, is_reachable: bool) -> bool {
+        let (is_expected, state) = (!is_dead || is_reachable, self.get_state_mut(member.index));
+        let previous = std::mem::replace(
+            state,
+            MemberState { listing: Some((member.id, member.region)), is_expected, is_dead, ..*state },
+        );
+        if previous.listing.is_none() {
+            self.table.insert_member(member.index, member.id, member.region, member.region_name);
+        }
+        let is_newly_expected = is_expected && !previous.is_expected;
+        if is_newly_expected {
+            self.next_overdue_at = NO_HEARTBEAT;
+        }
+        is_newly_expected
+    }
+
+    pub(crate) fn remove_member(&mut self, index: OwnerIndex) {
+        if let Some((id, region)) = std::mem::replace(self.get_state_mut(index), UNKNOWN_MEMBER).listing {
+            self.table.remove_member(id, region);
+        }
+    }
+
+    /// Treats a member as if it had a heartbeat of `age`.
+    ///
+    /// The caller must not route to the member until it has an answer that is no older.
+    pub(crate) fn presume_alive(&mut self, now: Time, index: OwnerIndex, age: Duration) {
+        self.get_state_mut(index).presumed_at = to_millis(now) - to_millis(age);
+    }
+
+    /// Records that this node did not run during `stall`.
+    pub(crate) fn record_stall(&mut self, stall: Range<Time>) {
+        let stall = to_millis(stall.start)..to_millis(stall.end);
+        self.stalls.retain(|earlier| earlier.end + MAX_AGE > stall.end);
+        self.stalls.push_back(stall);
+    }
+
+    /// Records whether the link map has a path of working links to a member.
+    pub(crate) fn observe_path(&mut self, now: Time, index: OwnerIndex, has_working_path: bool) {
+        let state = self.get_state_mut(index);
+        state.path_lost_at = if has_working_path { Millis::MAX } else { state.path_lost_at.min(to_millis(now)) };
+    }
+
+    fn get_evidence_time(&self, index: OwnerIndex) -> Millis {
+        self.table.get_alive_time(index.0.into()).max(self.get_state(index.0.into()).presumed_at)
+    }
+
+    /// Returns when a live member can next expire, or `None` if it has.
+    pub(crate) fn check_expiry(&self, now: Time, index: OwnerIndex) -> Option<Time> {
+        let (now, alive_at) = (to_millis(now), self.get_evidence_time(index));
+        let stalled_time: Millis = self.stalls.iter().map(|stall| (stall.end - stall.start.max(alive_at)).max(0)).sum();
+        let earliest_time = alive_at + MAX_AGE.min(DEAD_AGE + stalled_time);
+        if now < earliest_time {
+            return Some(to_time(earliest_time));
+        }
+        let path_ends_at =
+            self.get_state(index.0.into()).path_lost_at.saturating_add(self.path_delay.min(MAX_PATH_GRACE));
+        let expires_at = path_ends_at.min(alive_at + MAX_AGE + self.path_delay);
+        (now < expires_at).then(|| to_time(expires_at.min(now + RECHECK_INTERVAL)))
+    }
+
+    /// Returns whether a dead member's heartbeat is recent enough for it to count as alive again.
+    pub(crate) fn has_returned(&self, now: Time, index: OwnerIndex) -> bool {
+        let has_working_path = self.get_state(index.0.into()).path_lost_at == Millis::MAX;
+        to_millis(now) < self.get_evidence_time(index) + RETURN_AGE + if has_working_path { self.path_delay } else { 0 }
+    }
+
+    /// Returns an upper bound on the time since another member last ran, if this node has had a heartbeat of it.
+    pub(crate) fn get_lag(&self, now: Time, index: OwnerIndex) -> Option<Duration> {
+        let alive_at = self.table.get_alive_time(index.0.into());
+        (alive_at != NO_HEARTBEAT && index != self.own_index).then(|| to_time(to_millis(now) - alive_at))
+    }
+
+    /// Makes the next [`Self::send_packets`] send what accompanies a round of hellos.
+    pub(crate) fn start_round(&mut self) {
+        self.is_round = true;
+    }
+
+    /// Handles a packet. Call [`Self::send_packets`] next. Returns whether a dead member has a newer heartbeat.
+    pub(crate) fn handle_packet(
+        &mut self,
+        now: Time,
+        connection: ConnectionId,
+        is_from_parent: bool,
+        packet: &HeartbeatPacket<'_>,
+    ) -> bool {
+        let (now, mut has_return) = (to_millis(now), false);
+        let link = self.links.entry(connection).or_insert_with(|| HeartbeatLink::new(now));
+        let sent_at = link.handle_timestamps(now, packet);
+        for section in &packet.sections {
+            let (HeartbeatSection::Ages { roster, .. }
+            | HeartbeatSection::NamedAges { roster, .. }
+            | HeartbeatSection::Request { roster, .. }) = *section;
+            let Some(region) = self.table.find_region(roster) else { continue };
+            if let HeartbeatSection::Request { positions, .. } = section {
+                link.handle_request(now, region, roster, positions);
+                continue;
+            }
+            if roster != self.table.rosters[region].id {
+                link.record_mismatch(region);
+            }
+            let Some(sent_at) = sent_at else { continue };
+            self.has_parent_batch |= is_from_parent;
+            self.table.merge_section(region, sent_at, section, |index| {
+                has_return |= self.members.get(index).is_some_and(|member| member.is_dead && member.is_expected);
+            });
+        }
+        has_return
+    }
+
+    /// Recomputes the overdue positions. Returns whether any is new.
+    fn update_overdue(&mut self, now: Millis) -> bool {
+        let mut next_overdue_at = Millis::MAX;
+        let mut is_overdue = |index: usize| {
+            if !self.get_state(index).is_expected {
+                return false;
+            }
+            let overdue_at = self.table.get_alive_time(index) + OVERDUE_AGE;
+            if overdue_at > now {
+                next_overdue_at = next_overdue_at.min(overdue_at);
+            }
+            overdue_at <= now
+        };
+        let overdue: Vec<_> =
+            self.table.rosters.iter().map(|roster| roster.select_positions(&mut is_overdue)).collect();
+        let get_previous = |region: usize, offset: usize| self.overdue.get(region)?.get(offset).copied();
+        let has_grown = overdue.iter().enumerate().any(|(region, bits)| {
+            bits.iter().enumerate().any(|(offset, byte)| byte & !get_previous(region, offset).unwrap_or(0) != 0)
+        });
+        (self.overdue, self.scanned_at, self.next_overdue_at) = (overdue, now, next_overdue_at);
+        has_grown
+    }
+
+    /// Sends what is due on `links`, or will be within `slack`. Returns the time of the next call.
+    ///
+    /// The caller lists only neighbors that it hears. A node or a group that hears nobody thus expires.
+    pub(crate) fn send_packets(
+        &mut self,
+        now: Time,
+        slack: Duration,
+        links: impl Iterator<Item = (ConnectionId, LinkRole)>,
+        mut send: impl FnMut(ConnectionId, &[u8]),
+    ) -> Time {
+        let (now, slack) = (to_millis(now), to_millis(slack));
+        let (is_round, has_parent_batch) =
+            (std::mem::take(&mut self.is_round), std::mem::take(&mut self.has_parent_batch));
+        self.table.record_own_heartbeat(self.own_index, now);
+        self.links.retain(|_, link| now < link.polled_at + MAX_AGE);
+        let (excess_delay, delay) = merge_delays(now, self.links.values().map(|link| &link.delay));
+        self.path_delay = SLOW_LINK_COUNT * excess_delay;
+        let get_scan_time = |this: &Self| this.next_overdue_at.max(this.scanned_at + MIN_REPAIR_INTERVAL);
+        let has_overdue_grown = (is_round || now >= get_scan_time(self)) && self.update_overdue(now);
+        let mut deadline = get_scan_time(self);
+        let (own_region, overdue) = (self.own_region, self.overdue.as_slice());
+        let poll = Poll { now, slack, is_round, has_parent_batch, own_region, delay, overdue, has_overdue_grown };
+        for (connection, role) in links {
+            let link = self.links.entry(connection).or_insert_with(|| HeartbeatLink::new(now));
+            deadline = deadline.min(link.send_packets(&poll, role, &self.table, |packet| send(connection, packet)));
+        }
+        if deadline == Millis::MAX { NEVER } else { millis(deadline.max(now + 1) as u64) }
+    }
+}

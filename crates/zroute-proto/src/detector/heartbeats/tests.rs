@@ -1,0 +1,212 @@
+//! Nodes in a line, with clocks of different origins, that exchange only heartbeat packets.
+
+use super::*;
+use crate::network::MAX_DATAGRAM_BYTES;
+use crate::wire::Datagram;
+
+const STEP: Duration = millis(10);
+const ROUND_INTERVAL_MS: u128 = 500;
+const REGULAR: LinkRole = LinkRole { scope: Scope::Fleet, cadence: Cadence::Round };
+const ON_REQUEST: LinkRole = LinkRole { scope: Scope::None, cadence: Cadence::Round };
+
+struct Line {
+    nodes: Vec<Heartbeats>,
+    role: LinkRole,
+    delay: Duration,
+    /// Nodes that neither send nor read. Their packets wait, as in a socket buffer.
+    paused_nodes: Vec<usize>,
+    /// Arrival time, source, destination and bytes.
+    packets: Vec<(Time, usize, usize, Vec<u8>)>,
+    sent_bytes: usize,
+    now: Time,
+}
+
+fn get_index(observer: usize, member: usize) -> OwnerIndex {
+    // Each node has its own order of owner indexes.
+    OwnerIndex((member ^ observer) as u16)
+}
+
+fn get_info(observer: usize, member: usize) -> MemberInfo<'static> {
+    let id = NodeId::from_name(&format!("node-{member}"));
+    MemberInfo { index: get_index(observer, member), id, region: RegionIndex(0), region_name: "ams" }
+}
+
+impl Line {
+    /// Creates `node_count` nodes that all know `member_count` members.
+    fn new(node_count: usize, member_count: usize, role: LinkRole) -> Self {
+        let create_node = |node| {
+            let mut heartbeats = Heartbeats::new(get_info(node, node));
+            for member in (0..member_count).filter(|member| *member != node) {
+                heartbeats.update_member(get_info(node, member), false, true);
+            }
+            heartbeats
+        };
+        let nodes = (0..node_count).map(create_node).collect();
+        Self { nodes, role, delay: STEP, paused_nodes: Vec::new(), packets: Vec::new(), sent_bytes: 0, now: Time::ZERO }
+    }
+
+    fn read_clock(&self, node: usize) -> Time {
+        self.now + millis(100_000 * (node as u64 % 3 + 1))
+    }
+
+    fn run_for(&mut self, duration: Duration) {
+        let end = self.now + duration;
+        while self.now < end {
+            self.now += STEP;
+            (0..self.nodes.len()).for_each(|node| self.run_node(node));
+        }
+    }
+
+    fn run_node(&mut self, node: usize) {
+        if self.paused_nodes.contains(&node) {
+            return;
+        }
+        let (clock, node_count) = (self.read_clock(node), self.nodes.len());
+        let heartbeats = &mut self.nodes[node];
+        for (_, source, _, bytes) in self.packets.extract_if(.., |packet| packet.0 <= self.now && packet.2 == node) {
+            let Ok(Datagram::Heartbeats(packet)) = Datagram::decode(&bytes) else { panic!("invalid packet {bytes:?}") };
+            heartbeats.handle_packet(clock, ConnectionId(source as u64), false, &packet);
+        }
+        if self.now.as_millis().is_multiple_of(ROUND_INTERVAL_MS) {
+            heartbeats.start_round();
+        }
+        let neighbors = (0..node_count).filter(|other| other.abs_diff(node) == 1);
+        let links = neighbors.map(|neighbor| (ConnectionId(neighbor as u64), self.role));
+        heartbeats.send_packets(clock, Duration::ZERO, links, |connection, bytes| {
+            assert!(bytes.len() <= MAX_DATAGRAM_BYTES, "a packet has {} bytes", bytes.len());
+            self.sent_bytes += bytes.len();
+            self.packets.push((self.now + self.delay, node, connection.0 as usize, bytes.into()));
+        });
+    }
+
+    fn get_lag(&self, observer: usize, member: usize) -> Duration {
+        self.nodes[observer].get_lag(self.read_clock(observer), get_index(observer, member)).unwrap_or(Duration::MAX)
+    }
+
+    /// Returns the lag at which a member expires if no further packet arrives.
+    fn find_expiry_lag(&mut self, observer: usize, member: usize, has_working_path: bool) -> Duration {
+        let (mut now, index) = (self.read_clock(observer), get_index(observer, member));
+        let heartbeats = &mut self.nodes[observer];
+        heartbeats.observe_path(now, index, has_working_path);
+        while let Some(time) = heartbeats.check_expiry(now, index) {
+            now = time;
+        }
+        heartbeats.get_lag(now, index).unwrap()
+    }
+
+    /// Gives node 0 a current heartbeat of each member from `first_member` to `member_count`.
+    fn add_remote_heartbeats(&mut self, first_member: usize, member_count: usize) {
+        let now = to_millis(self.read_clock(0));
+        (first_member..member_count)
+            .for_each(|member| self.nodes[0].table.record_own_heartbeat(get_index(0, member), now));
+    }
+}
+
+#[test]
+fn heartbeat_that_circulates_never_gets_younger() {
+    let mut line = Line::new(3, 3, REGULAR);
+    line.run_for(millis(3000));
+    assert!(line.get_lag(0, 2) < millis(1200));
+    line.paused_nodes = vec![2];
+    for elapsed in (1..=100).map(|step| step * millis(69)) {
+        line.run_for(millis(69));
+        assert!(line.get_lag(0, 2) >= elapsed && line.get_lag(1, 2) >= elapsed);
+    }
+    assert_eq!(line.nodes[0].check_expiry(line.read_clock(0), get_index(0, 2)), None);
+}
+
+#[test]
+fn packet_that_waited_in_the_socket_buffer_is_dated_by_its_sender() {
+    let mut line = Line::new(2, 2, REGULAR);
+    line.run_for(millis(3000));
+    line.paused_nodes = vec![0];
+    line.run_for(millis(1000));
+    line.paused_nodes = vec![0, 1];
+    line.run_for(millis(3000));
+    line.paused_nodes = vec![1];
+    line.run_for(STEP);
+    assert!((millis(3000)..millis(3100)).contains(&line.get_lag(0, 1)), "{:?}", line.get_lag(0, 1));
+    assert_eq!(line.find_expiry_lag(0, 1, true), millis(9900));
+}
+
+#[test]
+fn overdue_heartbeats_arrive_on_links_outside_the_regular_flow() {
+    let mut line = Line::new(6, 6, ON_REQUEST);
+    line.run_for(millis(2000));
+    for _ in 0..500 {
+        line.run_for(millis(20));
+        assert!(line.get_lag(0, 5) < millis(2500), "{:?}", line.get_lag(0, 5));
+    }
+}
+
+#[test]
+fn shared_roster_costs_one_byte_for_each_member() {
+    const MEMBER_COUNT: usize = 3000;
+    let mut line = Line::new(2, MEMBER_COUNT, REGULAR);
+    for _ in 0..4 {
+        line.add_remote_heartbeats(2, MEMBER_COUNT);
+        line.sent_bytes = 0;
+        line.run_for(millis(500));
+    }
+    assert!((2..MEMBER_COUNT).all(|member| line.get_lag(1, member) < millis(1100)));
+    assert!(line.sent_bytes < 2 * MEMBER_COUNT * 11 / 10, "both directions took {} bytes", line.sent_bytes);
+}
+
+#[test]
+fn neighbor_with_another_roster_gets_heartbeats_by_id() {
+    const MEMBER_COUNT: usize = 400;
+    let mut line = Line::new(2, MEMBER_COUNT, REGULAR);
+    line.nodes[1].remove_member(get_index(1, 7));
+    for _ in 0..6 {
+        line.add_remote_heartbeats(200, MEMBER_COUNT);
+        line.run_for(millis(500));
+    }
+    assert!((200..MEMBER_COUNT).all(|member| line.get_lag(1, member) < millis(1100)));
+    assert!((2..200).all(|member| line.get_lag(1, member) == Duration::MAX));
+}
+
+#[test]
+fn stalls_and_a_working_path_extend_the_timeout_only_up_to_the_maximum_age() {
+    let mut line = Line::new(2, 2, REGULAR);
+    line.run_for(millis(3000));
+    let now = line.read_clock(0);
+    assert_eq!(line.find_expiry_lag(0, 1, false), millis(6900));
+    assert_eq!(line.find_expiry_lag(0, 1, true), millis(9900));
+    line.nodes[0].record_stall(now..now + millis(1000));
+    assert_eq!(line.find_expiry_lag(0, 1, false), millis(7900));
+    line.nodes[0].record_stall(now + millis(1500)..now + millis(5500));
+    assert_eq!(line.find_expiry_lag(0, 1, false), millis(9900));
+}
+
+#[test]
+fn slow_links_postpone_deaths_only_while_they_last() {
+    let mut line = Line::new(4, 4, REGULAR);
+    line.run_for(millis(3000));
+    line.delay = millis(3500);
+    line.run_for(millis(30_000));
+    assert!(line.get_lag(0, 3) > millis(9900));
+    assert!(line.find_expiry_lag(0, 3, true) > line.get_lag(0, 3) + millis(4000));
+    assert!(line.nodes[0].has_returned(line.read_clock(0), get_index(0, 3)));
+    assert!(line.find_expiry_lag(0, 3, false) <= line.get_lag(0, 3) + millis(7900));
+    line.delay = STEP;
+    line.run_for(millis(12_000));
+    assert_eq!(line.find_expiry_lag(0, 3, true), millis(9900));
+}
+
+#[test]
+fn timestamps_from_the_future_date_no_heartbeat() {
+    let mut line = Line::new(2, 2, REGULAR);
+    let (now, roster) = (line.read_clock(0), line.nodes[0].table.rosters[0].id);
+    for (sent_at_ms, echo_ms) in [(0, u64::MAX), (u64::MAX, now.as_millis() as u64 + 60_000)] {
+        let sections = vec![HeartbeatSection::Ages { roster, first_position: 0, ages: &[0, 0, 0] }];
+        let packet = HeartbeatPacket {
+            sent_at_ms,
+            echo_ms: Some(echo_ms),
+            needs_echo: false,
+            delay: Default::default(),
+            sections,
+        };
+        line.nodes[0].handle_packet(now, ConnectionId(1), false, &packet);
+        assert_eq!(line.get_lag(0, 1), Duration::MAX);
+    }
+}
