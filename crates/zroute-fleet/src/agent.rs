@@ -28,6 +28,23 @@ pub enum Disk {
     Empty,
 }
 
+impl Disk {
+    /// Returns the state of the table that goes with this disk. A host that loses writes also loses its table.
+    pub fn get_default_table(self) -> TableState {
+        if self == Self::Current { TableState::Kept } else { TableState::Deleted }
+    }
+}
+
+/// The route table with which an agent restarts. An agent recovers its own rows from a kept table, so only a restart
+/// without it tests the log and the recovery from peers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TableState {
+    /// The file as the agent left it.
+    Kept,
+    /// No file.
+    Deleted,
+}
+
 /// The command line of the next start.
 #[derive(Debug)]
 pub(crate) struct Launch {
@@ -160,9 +177,17 @@ impl Agent {
         result
     }
 
-    /// Kills the process if it runs, and starts it with `disk`.
+    /// Kills the process if it runs, and starts it with `disk` and [`Disk::get_default_table`].
     pub fn restart(&self, disk: Disk) -> Result<()> {
+        self.restart_with_table(disk, disk.get_default_table())
+    }
+
+    /// Kills the process if it runs, and starts it with `disk` and `table`.
+    pub fn restart_with_table(&self, disk: Disk, table: TableState) -> Result<()> {
         self.kill()?;
+        if table == TableState::Deleted && self.table_path.exists() {
+            fs::remove_file(&self.table_path)?;
+        }
         match disk {
             Disk::Current => {}
             Disk::Old => replace_directory(&self.data_directory, Some(&self.get_saved_directory()))?,

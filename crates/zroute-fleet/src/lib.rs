@@ -21,7 +21,7 @@ mod layout;
 mod ports;
 mod reaper;
 
-pub use agent::{Agent, Disk};
+pub use agent::{Agent, Disk, TableState};
 pub use fleet::{Cut, Fleet, FleetOptions};
 pub use layout::{Layout, NodeSpec};
 pub use ports::{PortReservation, get_bind_address};

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 use std::time::Duration;
 
-use zroute_fleet::{Disk, Fleet, FleetOptions};
+use zroute_fleet::{Disk, Fleet, FleetOptions, TableState};
 
 const TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -42,6 +42,24 @@ fn a_restart_uses_the_current_the_saved_or_no_directory() {
         agent.restart(disk).unwrap();
         assert_ne!(agent.get_process_id().unwrap(), previous_id);
         assert_eq!(fs::read_to_string(&file).ok().as_deref(), expected);
+    }
+}
+
+#[test]
+fn a_restart_keeps_the_table_by_default_only_with_the_current_disk() {
+    let fleet = create_fleet();
+    let agent = fleet.find_agent("syd-1").unwrap();
+    fs::create_dir(&agent.data_directory).unwrap();
+    agent.save_disk().unwrap();
+    for disk in [Disk::Current, Disk::Old, Disk::Empty] {
+        fs::write(&agent.table_path, "").unwrap();
+        agent.restart(disk).unwrap();
+        assert_eq!(agent.table_path.exists(), disk == Disk::Current);
+        for table in [TableState::Kept, TableState::Deleted] {
+            fs::write(&agent.table_path, "").unwrap();
+            agent.restart_with_table(disk, table).unwrap();
+            assert_eq!(agent.table_path.exists(), table == TableState::Kept);
+        }
     }
 }
 

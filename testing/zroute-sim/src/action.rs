@@ -16,7 +16,7 @@ pub enum Action {
     Reboot(HostIndex),
     /// Deletes the table of a stopped agent. A reboot does so too, and a start with a disk that has lost writes.
     DeleteTable(HostIndex),
-    /// Makes the table survive the next loss of the disk.
+    /// Makes the table survive the next start that would delete it.
     KeepTable(HostIndex),
     /// Begins or ends a lack of space on the table's file system.
     SetTableFull(HostIndex, bool),

@@ -60,6 +60,10 @@ pub(crate) struct Host {
     /// The published table, while no process runs.
     pub(crate) table: Option<Writer>,
     pub(crate) keeps_table: bool,
+    /// Whether a start with the current disk also deletes the table.
+    pub(crate) deletes_table: bool,
+    /// Whether a start has resumed the table without [`crate::Action::KeepTable`].
+    pub(crate) has_resumed_by_default: bool,
     pub(crate) is_table_full: bool,
     pub(crate) outbox: Outbox,
     /// The node's events that the driver does not handle itself.
@@ -84,6 +88,8 @@ impl Host {
             process: None,
             table: None,
             keeps_table: false,
+            deletes_table: false,
+            has_resumed_by_default: false,
             is_table_full: false,
             outbox: Outbox::new(index),
             events: Vec::new(),

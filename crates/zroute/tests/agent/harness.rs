@@ -10,6 +10,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
 use zroute_client::{Change, Client, Error, InstanceFilter, Row, State, Status};
+use zroute_fleet::TableState;
 
 /// Only a failing test waits this long.
 pub(crate) const TIMEOUT: Duration = Duration::from_secs(90);
@@ -198,8 +199,21 @@ impl TestAgent {
         self.wait_for_exit().await
     }
 
-    pub(crate) async fn restart(mut self, signal: Signal) -> Self {
+    /// Restarts the agent with its table, as a service manager does.
+    pub(crate) async fn restart(self, signal: Signal) -> Self {
+        self.restart_with_table(signal, TableState::Kept).await
+    }
+
+    pub(crate) async fn restart_with_table(mut self, signal: Signal, table: TableState) -> Self {
         self.stop(signal).await;
+        self.start_with_table(table).await
+    }
+
+    /// Starts a stopped agent.
+    pub(crate) async fn start_with_table(self, table: TableState) -> Self {
+        if table == TableState::Deleted {
+            fs::remove_file(&self.status.table_path).unwrap();
+        }
         self.start().await
     }
 

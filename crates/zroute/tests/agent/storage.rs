@@ -5,45 +5,52 @@ use std::process::Command;
 
 use rustix::process::{Pid, Resource, Rlimit, Signal, prlimit};
 use zroute_client::{Change, InstanceFilter, Row, Verdict};
+use zroute_fleet::TableState;
 use zroute_table::{LookupError, Reader};
 
 use crate::harness::{TestAgent, create_row, create_stopped_row, get_refusal, wait_until};
 
+const TABLE_STATES: [TableState; 2] = [TableState::Deleted, TableState::Kept];
+
 #[tokio::test]
 async fn acknowledged_writes_and_drain_survive_a_kill() {
-    let agent = TestAgent::start_single().await;
-    agent
-        .client
-        .replace_instances(&[create_row("a", "web"), create_row("b", "web"), create_row("c", "web")])
-        .await
-        .unwrap();
-    agent.client.delete_instance("b").await.unwrap();
-    let version = agent.client.put_instance(&create_stopped_row("c", "web")).await.unwrap();
-    agent.client.set_drained(true).await.unwrap();
+    for table in TABLE_STATES {
+        let agent = TestAgent::start_single().await;
+        agent
+            .client
+            .replace_instances(&[create_row("a", "web"), create_row("b", "web"), create_row("c", "web")])
+            .await
+            .unwrap();
+        agent.client.delete_instance("b").await.unwrap();
+        let version = agent.client.put_instance(&create_stopped_row("c", "web")).await.unwrap();
+        agent.client.set_drained(true).await.unwrap();
 
-    let agent = agent.restart(Signal::KILL).await;
-    assert_eq!(agent.list_ids(InstanceFilter::default()).await, ["a", "c"]);
-    assert_eq!(agent.client.explain_instance("a").await.unwrap().instances[0].verdict, Verdict::Drained);
-    agent.client.set_drained(false).await.unwrap();
-    assert_eq!(agent.get_route_ids("web").await, ["a"]);
-    assert!(agent.client.put_instance(&create_row("d", "web")).await.unwrap() > version);
+        let agent = agent.restart_with_table(Signal::KILL, table).await;
+        assert_eq!(agent.list_ids(InstanceFilter::default()).await, ["a", "c"]);
+        assert_eq!(agent.client.explain_instance("a").await.unwrap().instances[0].verdict, Verdict::Drained);
+        agent.client.set_drained(false).await.unwrap();
+        assert_eq!(agent.get_route_ids("web").await, ["a"]);
+        assert!(agent.client.put_instance(&create_row("d", "web")).await.unwrap() > version);
+    }
 }
 
 #[tokio::test]
 async fn write_to_a_deleted_or_replaced_log_is_not_acknowledged() {
-    let agent = TestAgent::start_single().await;
-    let (log_path, copy_path) = (agent.get_path("data/rows.log"), agent.get_path("data/copy"));
-    agent.client.put_instance(&create_row("a", "web")).await.unwrap();
-    fs::copy(&log_path, &copy_path).unwrap();
-    fs::remove_file(&log_path).unwrap();
-    assert_eq!(get_refusal(agent.client.put_instance(&create_row("b", "web")).await), (507, "disk_error".into()));
-    agent.client.put_instance(&create_row("b", "web")).await.unwrap();
-    fs::rename(&copy_path, &log_path).unwrap();
-    assert_eq!(get_refusal(agent.client.put_instance(&create_row("c", "web")).await), (507, "disk_error".into()));
-    agent.client.put_instance(&create_row("c", "web")).await.unwrap();
+    for table in TABLE_STATES {
+        let agent = TestAgent::start_single().await;
+        let (log_path, copy_path) = (agent.get_path("data/rows.log"), agent.get_path("data/copy"));
+        agent.client.put_instance(&create_row("a", "web")).await.unwrap();
+        fs::copy(&log_path, &copy_path).unwrap();
+        fs::remove_file(&log_path).unwrap();
+        assert_eq!(get_refusal(agent.client.put_instance(&create_row("b", "web")).await), (507, "disk_error".into()));
+        agent.client.put_instance(&create_row("b", "web")).await.unwrap();
+        fs::rename(&copy_path, &log_path).unwrap();
+        assert_eq!(get_refusal(agent.client.put_instance(&create_row("c", "web")).await), (507, "disk_error".into()));
+        agent.client.put_instance(&create_row("c", "web")).await.unwrap();
 
-    let agent = agent.restart(Signal::KILL).await;
-    assert_eq!(agent.list_ids(InstanceFilter::default()).await, ["a", "b", "c"]);
+        let agent = agent.restart_with_table(Signal::KILL, table).await;
+        assert_eq!(agent.list_ids(InstanceFilter::default()).await, ["a", "b", "c"]);
+    }
 }
 
 #[tokio::test]
@@ -66,45 +73,45 @@ async fn torn_tail_is_dropped() {
     let mut agent = TestAgent::start_single().await;
     agent.client.put_instance(&create_row("a", "web")).await.unwrap();
     agent.client.put_instance(&create_row("b", "web")).await.unwrap();
-    let table_path = agent.client.get_status().await.unwrap().table_path;
     agent.stop(Signal::KILL).await;
     let log = fs::read(agent.get_path("data/rows.log")).unwrap();
     fs::write(agent.get_path("data/rows.log"), &log[..log.len() - 3]).unwrap();
-    // The power loss that tears a log also ends the table.
-    fs::remove_file(table_path).unwrap();
 
-    let agent = agent.start().await;
+    // The power loss that tears a log also ends the table.
+    let agent = agent.start_with_table(TableState::Deleted).await;
     agent.client.put_instance(&create_row("c", "web")).await.unwrap();
-    let agent = agent.restart(Signal::KILL).await;
+    let agent = agent.restart_with_table(Signal::KILL, TableState::Deleted).await;
     assert_eq!(agent.get_route_ids("web").await, ["a", "c"]);
     assert_eq!(agent.client.get_status().await.unwrap().warnings, [""; 0]);
 }
 
 #[tokio::test]
 async fn corrupt_log_is_kept_and_reported_and_rows_come_from_the_saved_members() {
-    let peer = TestAgent::start_single().await;
-    let mut agent = peer.start_peer("syd-1").await.without_flag("join");
-    for id in ["a", "b", "c"] {
-        agent.client.put_instance(&create_row(id, "web")).await.unwrap();
-    }
-    peer.wait_for_routes("web", &["a", "b", "c"]).await;
-    let has_contact = async || {
-        fs::read_to_string(agent.get_path("data/members.json"))
-            .is_ok_and(|text| text.contains(&peer.status.gossip_address))
-    };
-    wait_until("the member list is saved", has_contact).await;
-    agent.stop(Signal::KILL).await;
-    let mut log = fs::read(agent.get_path("data/rows.log")).unwrap();
-    let index = log.len() / 2;
-    log[index] ^= 1;
-    fs::write(agent.get_path("data/rows.log"), &log).unwrap();
+    for table in TABLE_STATES {
+        let peer = TestAgent::start_single().await;
+        let mut agent = peer.start_peer("syd-1").await.without_flag("join");
+        for id in ["a", "b", "c"] {
+            agent.client.put_instance(&create_row(id, "web")).await.unwrap();
+        }
+        peer.wait_for_routes("web", &["a", "b", "c"]).await;
+        let has_contact = async || {
+            fs::read_to_string(agent.get_path("data/members.json"))
+                .is_ok_and(|text| text.contains(&peer.status.gossip_address))
+        };
+        wait_until("the member list is saved", has_contact).await;
+        agent.stop(Signal::KILL).await;
+        let mut log = fs::read(agent.get_path("data/rows.log")).unwrap();
+        let index = log.len() / 2;
+        log[index] ^= 1;
+        fs::write(agent.get_path("data/rows.log"), &log).unwrap();
 
-    let agent = agent.start().await;
-    agent.wait_for_routes("web", &["a", "b", "c"]).await;
-    agent.wait_for_warning("rows.log.corrupt-").await;
-    let mut paths = fs::read_dir(agent.get_path("data")).unwrap().map(|entry| entry.unwrap().path());
-    let copy_path = paths.find(|path| path.to_string_lossy().contains("corrupt-")).unwrap();
-    assert_eq!(fs::read(copy_path).unwrap(), log);
+        let agent = agent.start_with_table(table).await;
+        agent.wait_for_routes("web", &["a", "b", "c"]).await;
+        agent.wait_for_warning("rows.log.corrupt-").await;
+        let mut paths = fs::read_dir(agent.get_path("data")).unwrap().map(|entry| entry.unwrap().path());
+        let copy_path = paths.find(|path| path.to_string_lossy().contains("corrupt-")).unwrap();
+        assert_eq!(fs::read(copy_path).unwrap(), log);
+    }
 }
 
 #[tokio::test]
@@ -115,39 +122,41 @@ async fn unreadable_member_list_and_quarantine_do_not_prevent_a_start() {
     for name in ["data/members.json", "data/quarantine.json"] {
         fs::write(agent.get_path(name), "{\"format\": 1, \"con").unwrap();
     }
-    assert_eq!(agent.start().await.get_route_ids("web").await, ["a"]);
+    assert_eq!(agent.start_with_table(TableState::Deleted).await.get_route_ids("web").await, ["a"]);
 }
 
 #[tokio::test]
 async fn full_disk_fails_writes_with_the_cause_until_there_is_space() {
-    let mut agent = TestAgent::new("nrt-1").with_flag("bootstrap", true);
-    // A file size limit stands in for a full disk. With SIGXFSZ ignored, a write beyond it fails with EFBIG.
-    let command = agent.create_command();
-    let mut shell = Command::new("/bin/sh");
-    shell
-        .args(["-c", "trap '' XFSZ; exec \"$@\" 2>/dev/null", "sh"])
-        .arg(command.get_program())
-        .args(command.get_args());
-    agent.spawn_command(shell).await;
-    agent.wait_until_ready().await;
-    let changes = [Change::Upsert(create_row("a", "web")), Change::Upsert(create_row("b", "web"))];
-    agent.client.commit_transaction(&changes).await.unwrap();
-    let process_id = Pid::from_raw(agent.status.process_id as i32);
-    let set_limit = |current| prlimit(process_id, Resource::Fsize, Rlimit { current, maximum: None }).unwrap();
+    for table in TABLE_STATES {
+        let mut agent = TestAgent::new("nrt-1").with_flag("bootstrap", true);
+        // A file size limit stands in for a full disk. With SIGXFSZ ignored, a write beyond it fails with EFBIG.
+        let command = agent.create_command();
+        let mut shell = Command::new("/bin/sh");
+        shell
+            .args(["-c", "trap '' XFSZ; exec \"$@\" 2>/dev/null", "sh"])
+            .arg(command.get_program())
+            .args(command.get_args());
+        agent.spawn_command(shell).await;
+        agent.wait_until_ready().await;
+        let changes = [Change::Upsert(create_row("a", "web")), Change::Upsert(create_row("b", "web"))];
+        agent.client.commit_transaction(&changes).await.unwrap();
+        let process_id = Pid::from_raw(agent.status.process_id as i32);
+        let set_limit = |current| prlimit(process_id, Resource::Fsize, Rlimit { current, maximum: None }).unwrap();
 
-    set_limit(Some(fs::metadata(agent.get_path("data/rows.log")).unwrap().len() + 10));
-    let metadata = [("random".into(), (0..50).map(|_| format!("{:x}", rand::random::<u64>())).collect())].into();
-    let large_row = Row { metadata, ..create_row("refused", "web") };
-    for _ in 0..2 {
-        assert_eq!(get_refusal(agent.client.put_instance(&large_row).await), (507, "disk_full".into()));
+        set_limit(Some(fs::metadata(agent.get_path("data/rows.log")).unwrap().len() + 10));
+        let metadata = [("random".into(), (0..50).map(|_| format!("{:x}", rand::random::<u64>())).collect())].into();
+        let large_row = Row { metadata, ..create_row("refused", "web") };
+        for _ in 0..2 {
+            assert_eq!(get_refusal(agent.client.put_instance(&large_row).await), (507, "disk_full".into()));
+        }
+        assert_eq!(agent.get_route_ids("web").await, ["a", "b"]);
+        agent.wait_for_warning("cannot write the log").await;
+
+        set_limit(None);
+        agent.client.put_instance(&create_row("c", "web")).await.unwrap();
+        assert_eq!(agent.client.get_status().await.unwrap().warnings, [""; 0]);
+        assert_eq!(agent.restart_with_table(Signal::KILL, table).await.get_route_ids("web").await, ["a", "b", "c"]);
     }
-    assert_eq!(agent.get_route_ids("web").await, ["a", "b"]);
-    agent.wait_for_warning("cannot write the log").await;
-
-    set_limit(None);
-    agent.client.put_instance(&create_row("c", "web")).await.unwrap();
-    assert_eq!(agent.client.get_status().await.unwrap().warnings, [""; 0]);
-    assert_eq!(agent.restart(Signal::KILL).await.get_route_ids("web").await, ["a", "b", "c"]);
 }
 
 #[tokio::test]

@@ -1,13 +1,12 @@
 //! A health verdict does not win over a client's write that the owner's disk has lost.
 
-use std::fs;
 use std::net::TcpListener;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use serde_json::{from_value, json};
 use zroute_client::{InstanceFilter, Row, State};
-use zroute_fleet::Disk;
+use zroute_fleet::{Disk, TableState};
 
 use crate::fixture::{Answer, Proxy, STEP_TIMEOUT, start_fleet, wait_until};
 
@@ -37,8 +36,6 @@ async fn verdicts_after_an_old_disk_undo_no_lost_write() -> Result<()> {
     .await?;
 
     let cut = fleet.cut_off_nodes(&[holder.index])?;
-    owner.kill()?;
-    fs::remove_file(&owner.table_path)?;
     owner.restart(Disk::Old)?;
     neighbor.start()?;
     fleet.wait_until_ready(STEP_TIMEOUT).await?;
@@ -66,7 +63,7 @@ async fn verdicts_after_an_old_disk_undo_no_lost_write() -> Result<()> {
     };
     tokio::select! { result = wait_for_routes => result?, () = watch_holder => {} }
 
-    owner.restart(Disk::Current)?;
+    owner.restart_with_table(Disk::Current, TableState::Deleted)?;
     owner.wait_until_ready(STEP_TIMEOUT).await?;
     for agent in fleet.get_agents() {
         let instances = agent.client.list_instances(&InstanceFilter::default()).await?.collect().await?;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use zroute_client::State;
-use zroute_fleet::{Disk, Fleet, PortReservation};
+use zroute_fleet::{Disk, Fleet, PortReservation, TableState};
 
 use crate::fixture::{
     Answer, OBSERVATION_TIME, Proxy, STEP_TIMEOUT, count_listed_rows, create_row, start_fleet, wait_until, write_rows,
@@ -67,7 +67,6 @@ async fn assert_fleet_restart_loses_nothing(disk: Disk) -> Result<()> {
 
     fleet.get_agents().iter().try_for_each(|agent| agent.kill())?;
     // Only the peers' tables hold the lost writes.
-    fs::remove_file(&owner.table_path)?;
     owner.restart(disk)?;
     peers.iter().try_for_each(|agent| agent.start())?;
     proxies[1].assert_routes_stay("web", &["created", "kept"], OBSERVATION_TIME).await;
@@ -93,7 +92,7 @@ async fn owner_that_is_cut_off_recovers_an_old_disk_from_its_table() -> Result<(
     write_after_backup(&fleet, &proxies).await?;
 
     let cut = fleet.cut_off_nodes(&[owner.index])?;
-    owner.restart(Disk::Old)?;
+    owner.restart_with_table(Disk::Old, TableState::Kept)?;
     proxies[0].assert_routes_stay("web", &["created", "kept"], OBSERVATION_TIME).await;
     owner.wait_until_ready(STEP_TIMEOUT).await?;
     assert_eq!(count_listed_rows(owner).await?, 3);

@@ -1,10 +1,10 @@
-//! One test for each of P1, P2 and P5 to P8.
+//! Tests of P1, P2 and P5 to P8.
 
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use zroute_client::{Change, State, Verdict};
-use zroute_fleet::Disk;
+use zroute_fleet::{Disk, TableState};
 
 use crate::harness::{
     CONVERGENCE_LIMIT, DEATH_LIMIT, FLAP_OBSERVATION_TIME, Harness, NODES, PROPAGATION_LIMIT, STEP_TIMEOUT, create_row,
@@ -13,6 +13,15 @@ use crate::harness::{
 
 #[tokio::test(flavor = "multi_thread")]
 async fn p1_acknowledged_write_that_no_peer_holds_survives_sigkill() -> Result<()> {
+    assert_unreplicated_write_survives_sigkill(TableState::Deleted).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p1_acknowledged_write_that_no_peer_holds_survives_sigkill_with_a_kept_table() -> Result<()> {
+    assert_unreplicated_write_survives_sigkill(TableState::Kept).await
+}
+
+async fn assert_unreplicated_write_survives_sigkill(table: TableState) -> Result<()> {
     let harness = Harness::start().await?;
     let owner = harness.get_agent("syd-1");
     harness.set_affected_nodes(&["syd-1"]);
@@ -22,7 +31,7 @@ async fn p1_acknowledged_write_that_no_peer_holds_survives_sigkill() -> Result<(
     harness.fleet.heal_cut(cut);
     harness.wait_for_verdict(&list_other_nodes(&["syd-1"]), "saved", None).await?;
 
-    harness.restart_agent("syd-1", Disk::Current).await?;
+    harness.restart_agent_with_table("syd-1", Disk::Current, table).await?;
     harness.wait_for_routes(&NODES, "web", &["saved"], STEP_TIMEOUT).await?;
     assert!(harness.put_row("syd-1", "later", State::Running).await? > version);
     harness.finish().await
@@ -30,10 +39,19 @@ async fn p1_acknowledged_write_that_no_peer_holds_survives_sigkill() -> Result<(
 
 #[tokio::test(flavor = "multi_thread")]
 async fn p1_acknowledged_writes_survive_sigkill_of_the_whole_fleet() -> Result<()> {
+    assert_writes_survive_sigkill_of_the_fleet(TableState::Deleted).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p1_acknowledged_writes_survive_sigkill_of_the_whole_fleet_with_a_kept_table() -> Result<()> {
+    assert_writes_survive_sigkill_of_the_fleet(TableState::Kept).await
+}
+
+async fn assert_writes_survive_sigkill_of_the_fleet(table: TableState) -> Result<()> {
     let harness = Harness::start().await?;
     harness.set_affected_nodes(&NODES);
     harness.fleet.get_agents().iter().try_for_each(|agent| agent.kill())?;
-    harness.fleet.start_all()?;
+    harness.fleet.get_agents().iter().try_for_each(|agent| agent.restart_with_table(Disk::Current, table))?;
     harness.fleet.wait_until_ready(STEP_TIMEOUT).await?;
     harness.wait_for_writes().await?;
     harness.finish().await
@@ -41,6 +59,15 @@ async fn p1_acknowledged_writes_survive_sigkill_of_the_whole_fleet() -> Result<(
 
 #[tokio::test(flavor = "multi_thread")]
 async fn p2_no_version_goes_backward_when_a_node_restarts_next_to_a_lagging_peer() -> Result<()> {
+    assert_no_version_goes_backward_at_a_restart(TableState::Deleted).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p2_no_version_goes_backward_when_a_node_restarts_next_to_a_lagging_peer_with_a_kept_table() -> Result<()> {
+    assert_no_version_goes_backward_at_a_restart(TableState::Kept).await
+}
+
+async fn assert_no_version_goes_backward_at_a_restart(table: TableState) -> Result<()> {
     let harness = Harness::start().await?;
     harness.put_row("iad-1", "web-1", State::Running).await?;
     harness.wait_for_routes(&NODES, "web", &["web-1"], PROPAGATION_LIMIT).await?;
@@ -54,7 +81,7 @@ async fn p2_no_version_goes_backward_when_a_node_restarts_next_to_a_lagging_peer
     harness.get_agent("nrt-1").kill()?;
     let region_cut = harness.fleet.cut_off_region("nrt")?;
     harness.fleet.heal_cut(peer_cut);
-    harness.restart_agent("nrt-1", Disk::Current).await?;
+    harness.restart_agent_with_table("nrt-1", Disk::Current, table).await?;
     assert!(harness.get_agent("nrt-1").client.get_routes("web", 8, true).await?.routes.is_empty());
     harness.wait_for_writes().await?;
 
@@ -96,9 +123,13 @@ async fn p6_stopped_instance_stays_unrouted_across_restarts_until_its_owner_writ
         harness.wait_for_verdict(&[node], "web-1", Some(Verdict::NotRunning)).await?;
         assert!(harness.lookup_ids(node, "web")?.is_empty(), "{node} reported the stop before lookups saw it");
     }
-    for node in ["iad-2", "syd-1"] {
-        harness.restart_agent(node, Disk::Current).await?;
-        assert!(harness.lookup_ids(node, "web")?.is_empty(), "{node} routes to the instance after a restart");
+    for table in [TableState::Deleted, TableState::Kept] {
+        for node in ["iad-2", "syd-1"] {
+            harness.restart_agent_with_table(node, Disk::Current, table).await?;
+            // A reader can still have the deleted table open, so the agent is asked too.
+            assert!(harness.get_agent(node).client.get_routes("web", 8, true).await?.routes.is_empty());
+            assert!(harness.lookup_ids(node, "web")?.is_empty(), "{node} routes to the instance after a restart");
+        }
     }
     harness.put_row("syd-1", "web-1", State::Running).await?;
     harness.wait_for_routes(&NODES, "web", &["web-1"], PROPAGATION_LIMIT).await?;

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use tokio::sync::OwnedMutexGuard;
 use tokio::task::JoinSet;
 use zroute_client::{Row, State, Verdict};
-use zroute_fleet::{Agent, Disk, Fleet, FleetOptions};
+use zroute_fleet::{Agent, Disk, Fleet, FleetOptions, TableState};
 use zroute_table::Reader;
 
 use crate::command::{BINARY, CommandResult, run_cli};
@@ -105,7 +105,11 @@ impl Harness {
     }
 
     pub(crate) async fn restart_agent(&self, node: &str, disk: Disk) -> Result<()> {
-        self.get_agent(node).restart(disk)?;
+        self.restart_agent_with_table(node, disk, disk.get_default_table()).await
+    }
+
+    pub(crate) async fn restart_agent_with_table(&self, node: &str, disk: Disk, table: TableState) -> Result<()> {
+        self.get_agent(node).restart_with_table(disk, table)?;
         self.get_agent(node).wait_until_ready(STEP_TIMEOUT).await
     }
 

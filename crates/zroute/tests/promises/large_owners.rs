@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use rand::distr::{Alphanumeric, SampleString};
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use zroute_client::{Change, Row, State, Verdict};
-use zroute_fleet::{Agent, Disk, Fleet, FleetOptions};
+use zroute_fleet::{Agent, Disk, Fleet, FleetOptions, TableState};
 
 use crate::command::BINARY;
 use crate::harness::{CONVERGENCE_LIMIT, STEP_TIMEOUT, create_row, wait_until};
@@ -107,15 +107,14 @@ async fn largest_owner_is_served_merged_and_recovered_within_the_memory_bound() 
     }
 
     let digest = owner.client.get_status().await?.digest;
-    for (disk, keeps_table) in
-        [(Disk::Current, true), (Disk::Current, false), (Disk::Empty, true), (Disk::Empty, false)]
-    {
-        println!("the owner restarts with {disk:?}; keeps_table is {keeps_table}");
-        owner.kill()?;
-        if !keeps_table {
-            fs::remove_file(&owner.table_path)?;
-        }
-        owner.restart(disk)?;
+    for (disk, table) in [
+        (Disk::Current, TableState::Kept),
+        (Disk::Current, TableState::Deleted),
+        (Disk::Empty, TableState::Kept),
+        (Disk::Empty, TableState::Deleted),
+    ] {
+        println!("the owner restarts with the disk {disk:?} and the table {table:?}");
+        owner.restart_with_table(disk, table)?;
         limit_memory(owner)?;
         wait_for_equal_tables(&fleet, fleet.get_agents(), 250_000).await?;
         ensure!(owner.client.get_status().await?.digest == digest, "the owner has restored other rows");

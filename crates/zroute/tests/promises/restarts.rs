@@ -5,7 +5,7 @@ use std::process::Stdio;
 
 use anyhow::Result;
 use zroute_client::{State, Verdict};
-use zroute_fleet::{Disk, PortReservation};
+use zroute_fleet::{Disk, PortReservation, TableState};
 
 use crate::command::create_command;
 use crate::harness::{FLAP_OBSERVATION_TIME, Harness, NODES, PROPAGATION_LIMIT, STEP_TIMEOUT, list_other_nodes};
@@ -29,9 +29,8 @@ async fn assert_rows_are_recovered(harness: &Harness, disk: Disk, damage: impl F
     harness.set_affected_nodes(&[OWNER]);
     owner.kill()?;
     damage()?;
-    fs::remove_file(&owner.table_path)?;
     drop(suspended_writer);
-    harness.restart_agent(OWNER, disk).await?;
+    harness.restart_agent_with_table(OWNER, disk, TableState::Deleted).await?;
     assert_eq!(harness.lookup_ids(OWNER, "web")?, ["created", "kept"].map(String::from).into());
     assert!(harness.put_row(OWNER, "later", State::Running).await? > lost_version);
     harness.wait_for_routes(&NODES, "web", &["created", "kept", "later"], STEP_TIMEOUT).await?;
@@ -91,9 +90,11 @@ async fn host_reboot_makes_each_row_unroutable_until_it_is_written_again() -> Re
     harness.wait_for_routes(&NODES, "web", &["restarted"], PROPAGATION_LIMIT).await?;
 
     // Both outcomes survive a restart of the agent within the same boot.
-    harness.restart_agent(OWNER, Disk::Current).await?;
-    harness.wait_for_writes().await?;
-    harness.wait_for_routes(&NODES, "web", &["restarted"], PROPAGATION_LIMIT).await?;
+    for table in [TableState::Deleted, TableState::Kept] {
+        harness.restart_agent_with_table(OWNER, Disk::Current, table).await?;
+        harness.wait_for_writes().await?;
+        harness.wait_for_routes(&NODES, "web", &["restarted"], PROPAGATION_LIMIT).await?;
+    }
     harness.finish().await
 }
 

@@ -4,7 +4,6 @@ use serde::Serialize;
 
 use super::{Report, Run};
 use crate::history::{History, Violations, WriteClass};
-use crate::plan::phase::Kind;
 use crate::plan::schedule::LimitedChanges;
 
 const P3_MOST_NODES_MS: f64 = 2000.0;
@@ -59,7 +58,7 @@ pub(super) fn run_checks(run: &Run, report: &Report) -> Vec<Check> {
         check_durability(run),
         Check::new("P2 monotonicity", answers.answer_count, "answers", answers.regressions.clone()),
         check_propagation(run, report),
-        check_lookups(run, report),
+        check_lookups(report),
         check_quarantine(run),
         Check::new(
             "P6 stops",
@@ -122,8 +121,8 @@ fn check_propagation(run: &Run, report: &Report) -> Check {
 }
 
 /// P4: no lookup takes over 5 ms. One that is late only because its thread had no core neither passes nor fails.
-/// Nor do stalls, if calls also stall in an idle phase, which is the control.
-fn check_lookups(run: &Run, report: &Report) -> Check {
+/// An idle phase runs the same lookups, so a stall in it excuses no other.
+fn check_lookups(report: &Report) -> Check {
     let mut violations = Violations::default();
     for window in report.windows.iter().filter(|window| window.lookups.calls.stalled_count > 0) {
         violations.record(|| format!("{}: {} calls took over 5 ms", window.label, window.lookups.calls.stalled_count));
@@ -133,13 +132,6 @@ fn check_lookups(run: &Run, report: &Report) -> Check {
     let late_count: u64 = lookups().map(|figures| figures.over_5ms_count + figures.skipped_count).sum();
     if late_count > 0 {
         check.add_doubt(&format!("{late_count} were over 5 ms after their scheduled time"));
-    }
-    let schedule = &run.experiment.schedule;
-    let windows = report.windows.iter().zip(&schedule.windows);
-    let mut idle_windows = windows.filter(|(_, window)| schedule.phases[window.phase].phase.kind == Kind::Idle);
-    if idle_windows.any(|(figures, _)| figures.lookups.calls.stalled_count > 0) {
-        check.add_doubt("calls stalled in the idle control too");
-        check.verdict = Verdict::Inconclusive;
     }
     check
 }

@@ -201,10 +201,8 @@ fn an_overload_may_delay_changes_but_not_stops_and_its_recovery_is_timed() {
 }
 
 #[test]
-fn p4_is_inconclusive_only_if_calls_stall_in_the_idle_phase_too() {
-    for (stalled_counts, expected) in
-        [([0, 1], Verdict::Failed), ([1, 1], Verdict::Inconclusive), ([1, 0], Verdict::Inconclusive)]
-    {
+fn a_stall_in_the_idle_phase_fails_p4_and_excuses_no_other() {
+    for stalled_counts in [[0, 1], [1, 0], [1, 1], [1, 1000]] {
         let mut history =
             build_host_history(&Experiment::create_for_test(&["idle", "steady"]), 0, 0, get_timely_arrival);
         history
@@ -213,7 +211,7 @@ fn p4_is_inconclusive_only_if_calls_stall_in_the_idle_phase_too() {
             .iter_mut()
             .zip(stalled_counts)
             .for_each(|(window, count)| window.calls.stalled_count = count);
-        assert_eq!(Report::build(vec![history]).unwrap().checks[3].verdict, expected);
+        assert_eq!(Report::build(vec![history]).unwrap().checks[3].verdict, Verdict::Failed, "{stalled_counts:?}");
     }
 }
 

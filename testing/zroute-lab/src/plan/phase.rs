@@ -6,7 +6,7 @@ use std::str::FromStr;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::ValueEnum;
-use zroute_fleet::Disk;
+use zroute_fleet::{Disk, TableState};
 
 const MAX_SECONDS: u32 = 14_400;
 const COMMON_KEYS: [&str; 5] = ["duration", "recovery", "rate", "loss", "cap"];
@@ -81,6 +81,8 @@ pub(crate) struct Phase {
     pub(crate) interval_ms: u32,
     pub(crate) percent: f64,
     pub(crate) disk: Disk,
+    /// `None` selects the default for `disk`.
+    pub(crate) table: Option<TableState>,
     pub(crate) quiet: bool,
 }
 
@@ -100,9 +102,9 @@ impl Phase {
             Kind::Pause => (4, 6, &["region", "level", "nodes"]),
             Kind::StallDisk => (15, 5, &["region", "level", "nodes"]),
             Kind::Starve | Kind::NodeLoss => (15, 5, &["region", "level", "nodes", "percent"]),
-            Kind::Kill => (16, 10, &["region", "level", "nodes", "disk"]),
-            Kind::Restart => (10, 0, &["region", "level", "nodes", "disk"]),
-            Kind::RollingRestart => (30, 10, &["region", "nodes"]),
+            Kind::Kill => (16, 10, &["region", "level", "nodes", "disk", "table"]),
+            Kind::Restart => (10, 0, &["region", "level", "nodes", "disk", "table"]),
+            Kind::RollingRestart => (30, 10, &["region", "nodes", "table"]),
         };
         let phase = Self {
             text: text.to_owned(),
@@ -125,6 +127,7 @@ impl Phase {
             interval_ms: 2000,
             percent: if kind == Kind::Starve { 5.0 } else { 20.0 },
             disk: Disk::Current,
+            table: None,
             quiet: false,
         };
         (phase, keys)
@@ -152,6 +155,13 @@ impl Phase {
             "interval" => self.interval_ms = parse_number(value.strip_suffix("ms").unwrap_or(value), 1..=60_000)?,
             "percent" => self.percent = parse_number(without_unit('%'), 1.0..=99.0)?,
             "quiet" => self.quiet = value.parse()?,
+            "table" => {
+                self.table = Some(match value {
+                    "kept" => TableState::Kept,
+                    "deleted" => TableState::Deleted,
+                    _ => bail!("expected kept or deleted"),
+                });
+            }
             _ => {
                 self.disk = match value {
                     "current" => Disk::Current,

@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use rand::SeedableRng;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::SliceRandom;
-use zroute_fleet::{Disk, Layout, Topology};
+use zroute_fleet::{Disk, Layout, TableState, Topology};
 use zroute_proto::NodeId;
 
 use super::phase::{Kind, Phase};
@@ -72,6 +72,7 @@ pub(crate) struct Fault {
     pub(crate) nodes: Vec<usize>,
     pub(crate) time: Range<Micros>,
     pub(crate) disk: Disk,
+    pub(crate) table: TableState,
 }
 
 impl Fault {
@@ -200,7 +201,8 @@ impl Schedule {
         let mut add_fault = |kind, mut nodes: Vec<usize>, time| {
             nodes.sort_unstable();
             if !nodes.is_empty() {
-                self.faults.push(Fault { kind, phase: index, nodes, time, disk: phase.disk });
+                let table = phase.table.unwrap_or(phase.disk.get_default_table());
+                self.faults.push(Fault { kind, phase: index, nodes, time, disk: phase.disk, table });
             }
         };
         match phase.kind {
@@ -283,6 +285,18 @@ mod tests {
         assert_eq!(cut.time, 12 * SECOND..612 * SECOND);
         assert!(cut.nodes.iter().all(|&node| experiment.get_node_name(node).starts_with("iad-")));
         assert!(cut.separates(deaths.nodes[0], deaths.nodes[1]));
+    }
+
+    #[test]
+    fn a_restart_keeps_the_table_unless_it_loses_the_disk_or_the_phase_says_otherwise() {
+        for (phase, expected) in [
+            ("kill", TableState::Kept),
+            ("kill:table=deleted", TableState::Deleted),
+            ("restart:disk=old", TableState::Deleted),
+            ("restart:table=kept,disk=empty", TableState::Kept),
+        ] {
+            assert_eq!(Experiment::create_for_test(&[phase]).schedule.faults[0].table, expected, "{phase}");
+        }
     }
 
     #[test]

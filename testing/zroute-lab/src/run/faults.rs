@@ -86,7 +86,7 @@ async fn inject_process_fault(
     agent: &Agent,
 ) -> Result<Option<ProcessRecord>> {
     let schedule = &share.experiment.schedule;
-    let Fault { kind, time, phase, disk, .. } = &schedule.faults[index];
+    let Fault { kind, time, phase, disk, table, .. } = &schedule.faults[index];
     let pause_until = async |end| {
         agent.pause()?;
         clock.sleep_until(end).await;
@@ -116,7 +116,7 @@ async fn inject_process_fault(
             block_in_place(|| agent.kill())?;
             clock.sleep_until(time.end).await;
             let started = clock.get_time();
-            block_in_place(|| agent.restart(*disk))?;
+            block_in_place(|| agent.restart_with_table(*disk, *table))?;
             let is_ready = agent.wait_until_ready(clock.get_remaining(share.get_deadline())).await.is_ok();
             let ready = is_ready.then(|| clock.get_time());
             return Ok(Some(ProcessRecord { fault: index, node: agent.index, killed, started, ready }));

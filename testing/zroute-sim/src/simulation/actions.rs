@@ -111,16 +111,30 @@ impl Simulation {
         }
     }
 
+    /// Makes every later start delete the host's table, except after [`Action::KeepTable`].
+    pub fn delete_tables_at_starts(&mut self) {
+        self.fleet.hosts.iter_mut().for_each(|host| host.deletes_table = true);
+    }
+
+    /// Returns whether a start has kept a table that [`Self::delete_tables_at_starts`] would have deleted.
+    pub fn has_resumed_table_by_default(&self) -> bool {
+        self.fleet.hosts.iter().any(|host| host.has_resumed_by_default)
+    }
+
     fn start_agent(&mut self, host: HostIndex, disk: DiskState) -> Result<(), Violation> {
         let (now, simulated_host) = (self.fleet.now, &mut self.fleet.hosts[host]);
         if simulated_host.process.is_some() {
             return Ok(());
         }
         let kept_until = simulated_host.disk.prepare_start(disk);
-        if let Some(kept_until) = kept_until.filter(|_| simulated_host.start_count > 0) {
-            if !std::mem::take(&mut simulated_host.keeps_table) {
-                simulated_host.table = None;
-            }
+        let kept_until = kept_until.filter(|_| simulated_host.start_count > 0);
+        let loses_table = kept_until.is_some() || simulated_host.deletes_table;
+        if loses_table && !std::mem::take(&mut simulated_host.keeps_table) {
+            simulated_host.table = None;
+        }
+        simulated_host.has_resumed_by_default |=
+            !loses_table && !simulated_host.keeps_table && simulated_host.table.is_some();
+        if let Some(kept_until) = kept_until {
             self.evidence.owners[self.host_owners[host]].record_disk_loss(now, kept_until);
             self.evidence.health.record_long_outage(now, host);
         }

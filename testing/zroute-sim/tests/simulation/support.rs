@@ -28,6 +28,10 @@ pub(crate) fn seconds(count: f64) -> Duration {
 }
 
 /// Runs `scenario` on a formed fleet, once for each of a few seeds.
+///
+/// An agent recovers its rows from a kept table, which would hide a defect in the log or in the recovery from peers.
+/// So a run in which a start keeps a table is repeated with every start deleting it. A scenario that needs one outcome
+/// applies [`Action::KeepTable`] or [`Action::DeleteTable`] before the start.
 pub(crate) fn run_scenario(regions: &[(&str, usize)], scenario: impl Fn(&mut Simulation) -> TestResult) -> TestResult {
     run_configured_scenario(regions, SEEDS_PER_SCENARIO, |_| {}, scenario)
 }
@@ -43,9 +47,19 @@ pub(crate) fn run_configured_scenario(
         let mut options = FleetOptions::new(seed, Topology::new(regions));
         options.is_tracing = std::env::var("ZROUTE_SIM_TRACE_SEED").is_ok_and(|text| text == seed.to_string());
         configure(&mut options);
+        let run = |simulation: &mut Simulation| {
+            simulation.form_fleet(&simulation.list_hosts())?;
+            scenario(simulation)
+        };
         let mut simulation = Simulation::new(&options);
-        simulation.form_fleet(&simulation.list_hosts())?;
-        scenario(&mut simulation)
+        run(&mut simulation)?;
+        if simulation.has_resumed_table_by_default() {
+            println!("seed {seed}, with deleted tables");
+            simulation = Simulation::new(&options);
+            simulation.delete_tables_at_starts();
+            run(&mut simulation)?;
+        }
+        Ok(())
     })
 }
 
