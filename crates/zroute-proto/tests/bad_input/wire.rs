@@ -153,13 +153,22 @@ fn frame_is_rejected_unless_it_is_exactly_one_standard_zstd_frame() {
 
 #[test]
 fn long_list_of_small_values_is_rejected_before_it_is_decoded_whole() {
-    const RAW_BYTES: usize = 19 << 20;
-    let encoded = Message::FetchReplies(vec![(NodeId(0), FetchReply::Unavailable); RAW_BYTES / 9]).encode();
+    const MAX_LIST_BYTES: u64 = 96 << 20;
+    const BOXED_REPLY_COUNT: usize = 10_000;
+    // A message can be only a little longer than the decoder's limit of 16 MiB, so the peak memory does not show where
+    // decoding stopped. The list therefore ends with replies that each take an allocation.
+    let mut replies = vec![(NodeId(0), FetchReply::Unavailable); (17 << 20) / 9];
+    let boxed_reply = FetchReply::Snapshot(Box::new(create_snapshot(get_id(FAULTY), 1, &[])));
+    replies.extend(std::iter::repeat_n((NodeId(0), boxed_reply), BOXED_REPLY_COUNT));
+    let message = Message::FetchReplies(replies);
+    let (raw_bytes, encoded) = (postcard::to_stdvec(&message).unwrap().len() as u64, message.encode());
+    assert!(raw_bytes <= Channel::Sync.get_max_message_bytes() as u64, "{raw_bytes} bytes do not reach the decoder");
     let allocations = allocation_counter::measure(|| {
         let error = Message::decode(&encoded, Channel::Sync).map(drop).unwrap_err();
         assert_eq!(error.reason, RejectionReason::TooLarge);
     });
-    assert!(allocations.bytes_max < 192 << 20, "allocated {}", allocations.bytes_max);
+    assert!(allocations.count_total < BOXED_REPLY_COUNT as u64 / 100, "{} allocations", allocations.count_total);
+    assert!(allocations.bytes_max < raw_bytes + MAX_LIST_BYTES, "allocated {}", allocations.bytes_max);
 }
 
 #[test]
