@@ -11,7 +11,7 @@ use std::{
     slice,
     sync::{
         Arc,
-        atomic::{AtomicU64, AtomicUsize, Ordering, fence},
+        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering, fence},
     },
 };
 
@@ -42,6 +42,7 @@ enum Storage {
         mapping: MmapRaw,
         file: File,
         word_count: AtomicUsize,
+        is_unlinked: AtomicBool,
     },
     Private(Box<[AtomicU64]>),
 }
@@ -49,7 +50,8 @@ enum Storage {
 impl Memory {
     pub(crate) fn map_read_only(file: File) -> io::Result<Self> {
         let mapping = MmapOptions::new().len(MAX_WORD_COUNT * WORD_BYTES).map_raw_read_only(&file)?;
-        let memory = Self(Storage::Mapped { mapping, file, word_count: AtomicUsize::new(0) });
+        let memory =
+            Self(Storage::Mapped { mapping, file, word_count: AtomicUsize::new(0), is_unlinked: false.into() });
         memory.refresh_length()?;
         Ok(memory)
     }
@@ -83,6 +85,18 @@ impl Memory {
     pub(crate) fn maps_file(&self, metadata: &Metadata) -> bool {
         let own = self.get_file().and_then(|file| file.metadata().ok());
         own.is_some_and(|own| (own.dev(), own.ino()) == (metadata.dev(), metadata.ino()))
+    }
+
+    /// Records for [`Self::is_unlinked`] whether the file has no name.
+    pub(crate) fn refresh_link_state(&self) {
+        if let Storage::Mapped { file, is_unlinked, .. } = &self.0 {
+            is_unlinked.store(file.metadata().is_ok_and(|metadata| metadata.nlink() == 0), Ordering::Relaxed);
+        }
+    }
+
+    #[inline]
+    pub(crate) fn is_unlinked(&self) -> bool {
+        matches!(&self.0, Storage::Mapped { is_unlinked, .. } if is_unlinked.load(Ordering::Relaxed))
     }
 
     pub(crate) fn get_file(&self) -> Option<&File> {
@@ -175,7 +189,8 @@ impl MemoryWriter {
     /// Maps `file`, which nothing else may write.
     pub(crate) fn map_file(file: File) -> io::Result<Self> {
         let mapping = MmapOptions::new().len(MAX_WORD_COUNT * WORD_BYTES).map_raw(&file)?;
-        let memory = Memory(Storage::Mapped { mapping, file, word_count: AtomicUsize::new(0) });
+        let memory =
+            Memory(Storage::Mapped { mapping, file, word_count: AtomicUsize::new(0), is_unlinked: false.into() });
         memory.refresh_length()?;
         // The file may be a sparse copy.
         if let (Some(file), word_count @ 1..) = (memory.get_file(), memory.get_words().len()) {

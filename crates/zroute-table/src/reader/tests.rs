@@ -132,3 +132,21 @@ fn lookup_switches_to_a_table_that_was_mapped_before_its_publication() {
     assert_eq!(pick_node(), "second");
     assert!(Arc::ptr_eq(&staged, &reader.current.load()));
 }
+
+#[test]
+fn first_lookup_after_the_publication_of_a_deleted_tables_successor_uses_the_successor() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("table");
+    create_table(&path, "first").publish().unwrap();
+    let reader = Reader::open(&path).unwrap();
+    for node in ["second", "third", "fourth"] {
+        std::fs::remove_file(&path).unwrap();
+        let start = Instant::now();
+        while !reader.current.load().is_unlinked() {
+            assert!(start.elapsed() < Duration::from_secs(120), "timeout waiting until the deletion is noticed");
+            thread::sleep(Duration::from_millis(1));
+        }
+        create_table(&path, node).publish().unwrap();
+        assert_eq!(reader.pick("web", 0).or_else(LookupError::into_last_known).unwrap().unwrap().node(), node);
+    }
+}

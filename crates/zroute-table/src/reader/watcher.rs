@@ -38,6 +38,7 @@ fn run_watcher(source: &Weak<PathSource>, current: &ArcSwap<Memory>, mut tables:
         let staged = source.map_staged_table();
         // This finds a successor that could not mark the table, because the file had been deleted.
         source.follow(current, &current.load_full());
+        current.load().refresh_link_state();
         hold_table(&mut tables, current.load_full());
         match staged {
             Some(staged) => hold_table(&mut tables, staged),
