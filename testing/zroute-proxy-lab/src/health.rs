@@ -11,6 +11,7 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, sleep_until};
 use zroute_client::{Change, Check, Row};
 use zroute_fleet::Agent;
+use zroute_statistics::select_quantile;
 use zroute_table::Reader;
 
 use crate::backend::{serve_backend, start_backend};
@@ -60,9 +61,9 @@ fn create_check() -> Option<Check> {
 
 /// Formats the median, the 99th percentile and the maximum, in milliseconds.
 fn format_quantiles(mut durations: Vec<Duration>) -> String {
-    durations.sort();
-    let get_quantile = |percent: usize| durations[(durations.len() * percent).div_ceil(100) - 1].as_secs_f64();
-    [50, 99, 100].map(|percent| format!("{:.1}", get_quantile(percent) * 1e3)).join(" | ")
+    let mut get_seconds =
+        |quantile| select_quantile(&mut durations, quantile).expect("there are samples").as_secs_f64();
+    [0.5, 0.99, 1.0].map(|quantile| format!("{:.1}", get_seconds(quantile) * 1e3)).join(" | ")
 }
 
 impl Benchmark<'_> {

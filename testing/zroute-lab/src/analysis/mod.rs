@@ -14,6 +14,7 @@ use std::ops::Range;
 
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
+use zroute_statistics::select_quantile;
 
 use self::clocks::{ClockSummary, Clocks};
 use self::faults::FaultFigures;
@@ -139,10 +140,4 @@ impl Report {
     pub fn list_failed_checks(&self) -> Vec<&'static str> {
         self.checks.iter().filter(|check| check.verdict == Verdict::Failed).map(|check| check.name).collect()
     }
-}
-
-/// Returns the smallest value that at least `quantile` of `values` do not exceed. It reorders `values`.
-fn select_quantile(values: &mut [Micros], quantile: f64) -> Option<Micros> {
-    let index = ((values.len() as f64 * quantile).ceil() as usize).checked_sub(1)?;
-    Some(*values.select_nth_unstable(index).1)
 }

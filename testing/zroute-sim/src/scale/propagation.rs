@@ -42,8 +42,7 @@ struct Change {
 
 /// Returns the smallest value that at least `percent` percent of `values` do not exceed.
 fn get_percentile(mut values: Vec<Duration>, percent: usize) -> Duration {
-    values.sort_unstable();
-    values.get((values.len() * percent).div_ceil(100).saturating_sub(1)).copied().unwrap_or_default()
+    zroute_statistics::select_quantile(&mut values, percent as f64 / 100.0).unwrap_or_default()
 }
 
 #[derive(Default)]
