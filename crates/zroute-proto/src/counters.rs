@@ -44,6 +44,8 @@ define_counters! {
     duplicate_items: "Flooded items that had been received before",
     retransmitted_datagrams: "Datagrams sent again on request",
     standby_subscriptions: "Subscriptions over a standby link to another region",
+    congestion_reports: "Reports by neighbors that a link is congested",
+    shed_owners: "Times that a congested link left an owner's transactions to sync",
     parent_failovers: "Subscriptions to a backup uplink",
     assembled_transactions: "Transactions that were received in parts",
     dropped_bulk_transactions: "Transactions and parts that did not fit in a slow neighbor's queue",

@@ -34,7 +34,7 @@ pub(crate) const MAX_SNAPSHOT_ENTRIES: usize = 2 * MAX_OWNER_ROWS + MAX_REPLICA_
 /// Largest number of connections. A node closes further inbound ones, and the dialer tries another address.
 pub(crate) const MAX_LINKS: usize = 512;
 /// Largest flooded item that fits in one datagram. The remainder holds the header, length prefix and checksum.
-pub(crate) const MAX_WHOLE_ITEM_BYTES: usize = MAX_DATAGRAM_BYTES - 24;
+pub(crate) const MAX_WHOLE_ITEM_BYTES: usize = MAX_DATAGRAM_BYTES - 28;
 /// Largest flooded item that travels in datagrams, as fragments.
 pub(crate) const MAX_LIVE_ITEM_BYTES: usize = 8 << 10;
 

@@ -4,6 +4,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::data::change::ChangeIter;
+use crate::data::label::NodeId;
+use crate::data::transaction::Transaction;
 use crate::timers::Time;
 use crate::wire::Phase;
 
@@ -79,4 +82,22 @@ pub(crate) enum Class {
     Bulk,
     /// On the control channel, over the paths of the live class: a notice that does not fit in a datagram.
     Control,
+}
+
+/// The order in which a link sends live items.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Priority {
+    /// Never delayed or shed. Each member's notices have their own budget.
+    Notice,
+    /// A transaction of this owner that makes some row unroutable.
+    Stop(NodeId),
+    /// Any other transaction of this owner.
+    Ordinary(NodeId),
+}
+
+impl Priority {
+    pub(crate) fn from_transaction(Transaction { header, changes }: &Transaction) -> Self {
+        let has_stop = ChangeIter(changes).any(|change| !change.is_routable());
+        if has_stop { Self::Stop(header.owner) } else { Self::Ordinary(header.owner) }
+    }
 }

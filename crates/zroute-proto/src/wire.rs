@@ -42,6 +42,9 @@ pub enum Datagram<'a> {
     Data {
         /// Position in the connection's sequence of `Data` datagrams, from 0.
         sequence: u64,
+        /// Time of this transmission in milliseconds, on the sender's clock and modulo 2^32. It reveals queues.
+        #[serde(with = "postcard::fixint::le")]
+        sent_at_ms: u32,
         /// Items for [`split_items`], each with a length prefix: an encoded transaction or [`Notice`], or a fragment of one.
         #[serde(serialize_with = "serialize_bytes")]
         items: &'a [u8],
@@ -57,6 +60,17 @@ pub enum Datagram<'a> {
     StandbyHello(StandbyHello),
     /// Evidence that members are alive.
     Heartbeats(#[serde(borrow)] HeartbeatPacket<'a>),
+    /// `Data` queues on the path or in the sender's socket. It is repeated while that lasts.
+    Congestion(Congestion),
+}
+
+/// A receiver's report on one link's live class.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Congestion {
+    /// The rate of items above which ordinary transactions must wait.
+    pub bytes_per_second: u32,
+    /// Stops must wait too.
+    pub is_severe: bool,
 }
 
 /// The dialer of a standby link sends this, and the other end replies with it.

@@ -32,7 +32,7 @@ impl FaultyOwner {
     }
 
     pub(crate) fn rewrite_datagram(&mut self, datagram: &mut Bytes) {
-        let Ok(Datagram::Data { sequence, items }) = Datagram::decode(datagram) else { return };
+        let Ok(Datagram::Data { sequence, sent_at_ms, items }) = Datagram::decode(datagram) else { return };
         let mut rewritten_items = Vec::new();
         for item in split_items(items).flatten() {
             let mut item = Bytes::copy_from_slice(item);
@@ -44,6 +44,6 @@ impl FaultyOwner {
             }
             rewritten_items.extend(postcard::to_stdvec(item.as_ref()).expect("a slice has an encoding"));
         }
-        *datagram = Datagram::Data { sequence, items: &rewritten_items }.encode().into();
+        *datagram = Datagram::Data { sequence, sent_at_ms, items: &rewritten_items }.encode().into();
     }
 }

@@ -31,7 +31,7 @@ fn describe_input(input: &Input) -> String {
         Input::Closed(_) => "closed".to_owned(),
         Input::ChannelDrained => "drained".to_owned(),
         Input::Datagram(_, bytes) => match Datagram::decode(bytes) {
-            Ok(Datagram::Data { sequence, items }) => {
+            Ok(Datagram::Data { sequence, items, .. }) => {
                 let descriptions = split_items(items).flatten().map(describe_item);
                 descriptions.fold(format!("Data {sequence}"), |text, description| format!("{text} | {description}"))
             }

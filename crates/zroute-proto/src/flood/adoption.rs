@@ -5,14 +5,15 @@
 
 use bytes::Bytes;
 
-use super::path::{Path, Role};
+use super::path::Path;
 use super::{Context, Flooder};
+use crate::data::transaction::SealedTransaction;
 use crate::encoding::get_checksum;
 use crate::link::{Direction, Link, get_flush_timer};
 use crate::network::ConnectionId;
-use crate::state::Class;
+use crate::state::{Class, Priority};
 use crate::timers::millis;
-use crate::wire::{ADOPTED_KIND, Notice};
+use crate::wire::{ADOPTED_KIND, NOTICE_KIND, Notice};
 
 /// Returns whether standby links carry `item`. Link records stay off them, since an outage causes a burst of those.
 pub(super) fn is_for_standby(item: &[u8]) -> bool {
@@ -25,21 +26,25 @@ pub(super) fn add_adoption_prefix(item: &[u8]) -> Bytes {
 
 impl Flooder {
     /// Sends an item that this node has handled on its way to the other regions, once and only if it was valid.
-    pub(crate) fn adopt_item(&mut self, cx: &mut Context<'_>, item: &[u8], source: ConnectionId) {
+    pub(crate) fn adopt_item(&mut self, cx: &mut Context<'_>, item: &Bytes, source: ConnectionId) {
         let (now, adoption_id) = (cx.env.now, !get_checksum(item));
         if !self.seen.contains(get_checksum(item)) || self.seen.contains(adoption_id) {
             return;
         }
         self.seen.insert(now, &adoption_id.to_le_bytes());
+        let priority = match SealedTransaction::decode(item.clone()).map(SealedTransaction::validate) {
+            Ok(Ok(transaction)) => Priority::from_transaction(&transaction),
+            Err(_) if item.first() == Some(&NOTICE_KIND) => Priority::Notice,
+            _ => return,
+        };
         let (mut path, prefixed) = (Path::new(cx, Class::Live, None, Some(source)), add_adoption_prefix(item));
         path.is_regional = true;
-        for (direction, item) in [(Direction::Up, &prefixed[..]), (Direction::Across, item)] {
-            let is_target = |connection, link: &Link| {
-                link.get_direction() == Some(direction) && path.find_role(connection, link) == Some(Role::Primary)
-            };
+        for (direction, item) in [(Direction::Up, &prefixed), (Direction::Across, item)] {
+            let is_target =
+                |connection, link: &Link| link.get_direction() == Some(direction) && path.is_primary(connection, link);
             let schedule = |_, _: &Link| cx.env.timers.schedule_throttled(get_flush_timer(direction), millis(5));
-            cx.links.queue_item(now, item, is_target, schedule);
+            cx.links.queue_item(item, priority, is_target, schedule);
         }
-        cx.links.queue_for_providers(cx.env, || prefixed.clone());
+        cx.links.queue_for_providers(cx.env, priority, || prefixed.clone());
     }
 }

@@ -6,16 +6,15 @@ use bytes::Bytes;
 use zroute_table::OwnerIndex;
 
 use super::adoption::{add_adoption_prefix, is_for_standby};
-use super::path::{Path, Role};
+use super::path::Path;
 use super::{Context, Flooder, RecentItem};
 use crate::config::{FloodingTopology, FlushPolicy};
 use crate::data::label::NodeId;
-use crate::data::transaction::TRANSACTION_KIND;
+use crate::data::transaction::Transaction;
 use crate::limits::MAX_LIVE_ITEM_BYTES;
 use crate::link::{Direction, Link, get_flush_timer};
 use crate::network::{Channel, ConnectionId};
-use crate::rate_limiter::Rate;
-use crate::state::Class;
+use crate::state::{Class, Priority};
 use crate::timers::{Time, millis};
 use crate::wire::{Message, Notice};
 
@@ -26,10 +25,6 @@ const MAX_WAITING_DATAGRAMS: u64 = 24;
 const REPLAY_WINDOW: Duration = millis(1000);
 const MAX_REPLAY_ITEMS: usize = 4096;
 const REPLAY_WORK_PER_ITEM: usize = 8;
-/// The live class has no congestion control. Beyond this many bytes of larger transactions, a node forwards them as bulk.
-const FLEET_LIVE_RATE: Rate = Rate { per_second: 128 << 10, burst: 64 << 10 };
-/// Transactions up to this size, a few rows, always stay in the live class.
-const MAX_SMALL_TRANSACTION_BYTES: usize = 400;
 
 impl Flooder {
     /// Floods a notice that starts at this node or was learned by sync from `source`.
@@ -42,7 +37,7 @@ impl Flooder {
     ) {
         let item = notice.encode();
         let class = if item.len() <= MAX_LIVE_ITEM_BYTES { Class::Live } else { Class::Control };
-        self.forward_item(cx, &item, class, cx.topology.get_index(origin), source);
+        self.forward_item(cx, &item, class, Priority::Notice, cx.topology.get_index(origin), source);
     }
 
     /// Queues a valid item on every link that should carry it.
@@ -51,29 +46,54 @@ impl Flooder {
         cx: &mut Context<'_>,
         item: &Bytes,
         class: Class,
+        priority: Priority,
         origin: Option<OwnerIndex>,
         source: Option<ConnectionId>,
     ) {
-        let (now, tuning) = (cx.env.now, cx.env.config.tuning);
-        let is_large_transaction = item.len() > MAX_SMALL_TRANSACTION_BYTES && item[0] == TRANSACTION_KIND;
-        if class == Class::Bulk
-            || (is_large_transaction && self.live_limiter.admit(now, FLEET_LIVE_RATE, item.len()).is_err())
-        {
+        if class == Class::Bulk {
             return self.forward_bulk_item(cx, item, origin, source, 0);
         }
-        self.seen.insert(now, item);
+        self.seen.insert(cx.env.now, item);
         let path = Path::new(cx, class, origin, source);
-        let cross_interval = Duration::from_micros(tuning.cross_flush_us.into());
-        let down_interval = self.get_down_interval(cx, &path, origin);
-        let is_primary = |connection, link: &Link| path.find_role(connection, link) == Some(Role::Primary);
-        if class == Class::Control {
-            let links = cx.links.iter().filter(|(connection, link)| is_primary(*connection, link));
-            for connection in links.map(|(connection, _)| connection).collect::<Vec<_>>() {
-                cx.links.send_message(connection, Channel::Control, &Message::Notice(item.clone()));
-            }
-            return;
+        if class == Class::Live {
+            return self.queue_live_item(cx, item, priority, origin, &path);
         }
-        cx.links.queue_item(now, item, is_primary, |direction, link| {
+        let links = cx.links.iter().filter(|(connection, link)| path.is_primary(*connection, link));
+        for connection in links.map(|(connection, _)| connection).collect::<Vec<_>>() {
+            cx.links.send_message(connection, Channel::Control, &Message::Notice(item.clone()));
+        }
+    }
+
+    /// Forwards a valid live transaction that sync has delivered first, if it is a stop. Under overload the neighbors'
+    /// fetches are slow. It cannot circulate, since it goes up only from below, and otherwise only down.
+    pub(super) fn forward_merged_stop(
+        &mut self,
+        cx: &mut Context<'_>,
+        transaction: &Transaction,
+        item: &Bytes,
+        origin: OwnerIndex,
+        source: ConnectionId,
+    ) {
+        if let priority @ Priority::Stop(_) = Priority::from_transaction(transaction) {
+            let mut path = Path::new(cx, Class::Live, Some(origin), Some(source));
+            path.is_down_only = cx.links.get(source).and_then(Link::get_direction) != Some(Direction::Down);
+            self.queue_live_item(cx, item, priority, Some(origin), &path);
+        }
+    }
+
+    fn queue_live_item(
+        &mut self,
+        cx: &mut Context<'_>,
+        item: &Bytes,
+        priority: Priority,
+        origin: Option<OwnerIndex>,
+        path: &Path,
+    ) {
+        let (now, tuning) = (cx.env.now, cx.env.config.tuning);
+        let cross_interval = Duration::from_micros(tuning.cross_flush_us.into());
+        let down_interval = self.get_down_interval(cx, path, origin);
+        let is_primary = |connection, link: &Link| path.is_primary(connection, link);
+        cx.links.queue_item(item, priority, is_primary, |direction, link| {
             let interval = match direction {
                 _ if link.count_waiting_datagrams() >= MAX_WAITING_DATAGRAMS => Duration::ZERO,
                 _ if tuning.topology != FloodingTopology::Tree => cross_interval,
@@ -86,18 +106,18 @@ impl Flooder {
                 FlushPolicy::Fixed => cx.env.timers.schedule(get_flush_timer(direction), now + interval),
             }
         });
-        let is_outbound = path.is_regional && !path.is_from_above;
-        if is_for_standby(item) {
-            cx.links.queue_for_subscribers(cx.env, source, item);
+        let is_outbound = path.is_regional && !path.is_from_above && !path.is_down_only;
+        if is_for_standby(item) && !path.is_down_only {
+            cx.links.queue_for_subscribers(cx.env, path.source, item, priority);
             if is_outbound {
-                cx.links.queue_for_providers(cx.env, || add_adoption_prefix(item));
+                cx.links.queue_for_providers(cx.env, priority, || add_adoption_prefix(item));
             }
         }
         let is_expired = |recent: &RecentItem| recent.received_at + REPLAY_WINDOW < now;
         while self.recent.len() >= MAX_REPLAY_ITEMS || self.recent.front().is_some_and(is_expired) {
             self.recent.pop_front();
         }
-        self.recent.push_back(RecentItem { received_at: now, item: item.clone(), is_outbound });
+        self.recent.push_back(RecentItem { received_at: now, item: item.clone(), priority, is_outbound });
     }
 
     /// Returns the interval between batches toward the children that an item allows.
@@ -122,7 +142,9 @@ impl Flooder {
         // The rate of a standby link bounds its replays.
         let is_standby = cx.links.get_standby().contains(connection);
         if is_standby || cx.links.admit_work(cx.env, connection, REPLAY_WORK_PER_ITEM * self.recent.len()) {
-            let items = self.iter_recent_items(cx.env.now, window, is_standby).map(|recent| recent.item.clone());
+            let items = self
+                .iter_recent_items(cx.env.now, window, is_standby)
+                .map(|recent| (recent.item.clone(), recent.priority));
             cx.links.replay_items(cx.env, connection, items);
         }
     }
@@ -131,8 +153,9 @@ impl Flooder {
     pub(super) fn replay_outbound_items(&mut self, cx: &mut Context<'_>, connection: ConnectionId, window: Duration) {
         let is_standby = cx.links.get_standby().contains(connection);
         let outbound = self.iter_recent_items(cx.env.now, window, is_standby).filter(|recent| recent.is_outbound);
-        let items =
-            outbound.map(|RecentItem { item, .. }| if is_standby { add_adoption_prefix(item) } else { item.clone() });
+        let items = outbound.map(|RecentItem { item, priority, .. }| {
+            (if is_standby { add_adoption_prefix(item) } else { item.clone() }, *priority)
+        });
         cx.links.replay_items(cx.env, connection, items);
     }
 

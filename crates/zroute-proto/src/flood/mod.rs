@@ -27,9 +27,8 @@ use crate::encoding::{HashSet, get_checksum};
 use crate::environment::Environment;
 use crate::link::{LinkEvent, LinkSet};
 use crate::network::ConnectionId;
-use crate::rate_limiter::RateLimiter;
 use crate::replicas::ReplicaStore;
-use crate::state::Class;
+use crate::state::{Class, Priority};
 use crate::timers::{Time, millis};
 use crate::topology::Topology;
 use crate::wire::Notice;
@@ -53,6 +52,7 @@ pub(crate) struct ReceivedNotice {
 struct RecentItem {
     received_at: Time,
     item: Bytes,
+    priority: Priority,
     /// It was on its way from this region to the others.
     is_outbound: bool,
 }
@@ -66,8 +66,6 @@ pub(crate) struct Flooder {
     bulk_queues: BTreeMap<ConnectionId, BulkQueue>,
     offers: Offers,
     partial: PartialTransactions,
-    /// Measures the larger live transactions of all owners.
-    live_limiter: RateLimiter,
     /// Arrival of the last item on a bulk channel. Unlike for offers, requested ones count: a fetch would repeat them too.
     bulk_received_at: Option<Time>,
 }

@@ -9,14 +9,15 @@ use std::time::Duration;
 use bytes::Bytes;
 use zroute_table::OwnerIndex;
 
+use super::receive::find_interested_replica;
 use super::{Context, Flooder};
-use crate::data::transaction::{PrefixValidation, TransactionHeader};
+use crate::data::transaction::{PrefixValidation, Transaction};
 use crate::durations::{TOLERATED_PAUSE, assert_ascending};
 use crate::encoding::{HashMap, get_checksum};
 use crate::limits::{MAX_OWNER_PENDING_BYTES, MAX_PENDING_BYTES, PART_BYTES};
 use crate::network::ConnectionId;
 use crate::rejection::InputError;
-use crate::state::Class;
+use crate::state::{Class, Priority};
 use crate::timers::{NEVER, Time, Timer, millis};
 use crate::wire::Part;
 
@@ -121,16 +122,16 @@ impl Flooder {
     pub(crate) fn forward_transaction(
         &mut self,
         cx: &mut Context<'_>,
-        header: &TransactionHeader,
+        transaction: &Transaction,
         item: &Bytes,
         class: Class,
         origin: OwnerIndex,
         source: Option<ConnectionId>,
     ) {
         if item.len() <= PART_BYTES {
-            return self.forward_item(cx, item, class, Some(origin), source);
+            return self.forward_item(cx, item, class, Priority::from_transaction(transaction), Some(origin), source);
         }
-        for part in Part::split(header, item).map(|part| part.encode()) {
+        for part in Part::split(&transaction.header, item).map(|part| part.encode()) {
             if !self.seen.contains(get_checksum(&part)) {
                 self.forward_bulk_item(cx, &part, Some(origin), source, item.len());
             }
@@ -145,7 +146,10 @@ impl Flooder {
     ) -> Result<(), InputError> {
         let part = Part::decode(item)?;
         let header = part.header;
-        let Some(index) = self.find_interested_replica(cx, &header, item) else { return Ok(()) };
+        let Some(index) = find_interested_replica(cx, &header) else { return Ok(()) };
+        if self.detect_duplicate(cx, index, &header, item) {
+            return Ok(());
+        }
         if header.epoch < cx.replicas[index].replica.epoch.start || self.partial.contains(index, &part) {
             cx.env.counters.duplicate_items += 1;
             return Ok(());

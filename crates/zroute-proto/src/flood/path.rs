@@ -28,8 +28,9 @@ pub(super) struct Path {
     /// The item's origin is in this node's region.
     pub is_regional: bool,
     pub is_from_above: bool,
+    pub is_down_only: bool,
     class: Class,
-    source: Option<ConnectionId>,
+    pub source: Option<ConnectionId>,
     origin_segment: Option<SegmentId>,
     /// For a part, the links that lead to the next segments of its relay tree.
     relay_links: Option<SmallVec<[ConnectionId; 8]>>,
@@ -53,6 +54,7 @@ impl Path {
                 .is_some_and(|origin| cx.replicas[origin].region == cx.replicas[cx.env.own_index].region),
             is_from_above: source_peer.is_some_and(|peer| peer.direction == Direction::Up && peer.root == root)
                 || source.is_some_and(|source| cx.links.get_standby().is_provider(source)),
+            is_down_only: false,
             class,
             source,
             origin_segment: origin.and_then(|origin| cx.topology.get_graph().get_known_segment(origin)),
@@ -76,11 +78,16 @@ impl Path {
         });
     }
 
+    pub(super) fn is_primary(&self, connection: ConnectionId, link: &Link) -> bool {
+        self.find_role(connection, link) == Some(Role::Primary)
+    }
+
     pub(super) fn find_role(&self, connection: ConnectionId, link: &Link) -> Option<Role> {
         let peer = link.peer.filter(|peer| peer.is_joined && self.source != Some(connection))?;
         let is_bulk = self.class == Class::Bulk;
         let is_relayed = |segment| link.role.relayed_segments.binary_search(&segment).is_ok();
         let is_primary = match (peer.direction, self.topology) {
+            (Direction::Up | Direction::Across, _) if self.is_down_only => return None,
             (_, FloodingTopology::Uniform) => true,
             (Direction::Across, _) if self.relay_links.as_ref().is_some_and(|links| links.contains(&connection)) => {
                 true

@@ -17,6 +17,16 @@ use crate::wire::{Notice, PART_KIND};
 /// A live transaction up to this size is validated in one slice.
 const MAX_UNSTAGED_BYTES: usize = 64 << 10;
 
+/// Returns the owner of a transaction or part with a good checksum, unless the node has no use for it.
+pub(super) fn find_interested_replica(cx: &Context<'_>, header: &TransactionHeader) -> Option<OwnerIndex> {
+    // A transaction of an unknown owner has overtaken the link record. The first confirmation fetches it.
+    let index = cx.topology.get_index(header.owner)?;
+    let is_quarantined = cx.replicas[index].quarantined.as_ref().is_some_and(|quarantined| {
+        quarantined.epoch == header.epoch && quarantined.versions.intersects(&header.get_versions().into())
+    });
+    (!is_quarantined && index != cx.env.own_index).then_some(index)
+}
+
 impl Flooder {
     /// Handles one item, which arrived on `channel` or in a datagram.
     pub(crate) fn handle_item(
@@ -53,31 +63,25 @@ impl Flooder {
         result.map_err(|error| cx.links.reject_from_link(cx.env, connection, error, item)).ok()?
     }
 
-    /// Returns the owner of a transaction or part with a good checksum, unless the node has no use for `item`.
-    pub(super) fn find_interested_replica(
+    /// Returns whether the replica has the versions of a transaction or part already, and if so counts `item` as seen.
+    ///
+    /// Queues can hold a transaction for longer than `seen` remembers it, and it would then circulate. One that sync
+    /// delivered first has been announced to the same neighbors. One of an earlier epoch ends after its validation.
+    pub(super) fn detect_duplicate(
         &mut self,
         cx: &mut Context<'_>,
+        index: OwnerIndex,
         header: &TransactionHeader,
         item: &[u8],
-    ) -> Option<OwnerIndex> {
-        // A transaction of an unknown owner has overtaken the link record. The first confirmation fetches it.
-        let index = cx.topology.get_index(header.owner)?;
-        let member = &cx.replicas[index];
-        let is_quarantined = member.quarantined.as_ref().is_some_and(|quarantined| {
-            quarantined.epoch == header.epoch && quarantined.versions.intersects(&header.get_versions().into())
-        });
-        if is_quarantined || index == cx.env.own_index {
-            return None;
-        }
-        // Queues can hold a transaction for longer than `seen` remembers it, and it would then circulate. One that sync
-        // delivered first has been announced to the same neighbors. One of an earlier epoch ends after its validation.
-        if header.epoch >= member.replica.epoch.start && member.replica.versions.contains_range(&header.get_versions())
-        {
+    ) -> bool {
+        let replica = &cx.replicas[index].replica;
+        let is_duplicate =
+            header.epoch >= replica.epoch.start && replica.versions.contains_range(&header.get_versions());
+        if is_duplicate {
             cx.env.counters.duplicate_items += 1;
             self.seen.insert(cx.env.now, item);
-            return None;
         }
-        Some(index)
+        is_duplicate
     }
 
     pub(super) fn handle_transaction(
@@ -90,11 +94,16 @@ impl Flooder {
     ) -> Result<(), InputError> {
         let sealed = SealedTransaction::decode(item.clone())?;
         let (header, staged_bytes) = (sealed.header, sealed.get_staged_bytes());
-        let Some(index) = self.find_interested_replica(cx, &header, item) else { return Ok(()) };
-
+        let Some(index) = find_interested_replica(cx, &header) else { return Ok(()) };
         let is_staged = class != Class::Live
             || header.change_count as usize > MAX_ATOMIC_CHANGES
             || staged_bytes > MAX_UNSTAGED_BYTES;
+        if self.detect_duplicate(cx, index, &header, item) {
+            if !is_staged && let Ok(transaction) = sealed.validate() {
+                self.forward_merged_stop(cx, &transaction, item, index, connection);
+            }
+            return Ok(());
+        }
         let excess = if class == Class::Live && !cx.replicas.admit_live_bytes(cx.env.now, index, item.len()) {
             Some("rate")
         } else {

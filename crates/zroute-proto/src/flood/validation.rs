@@ -15,14 +15,7 @@ impl Flooder {
             Ok(Some(transaction)) => {
                 if !pending.is_forwarded {
                     let source = Some(pending.source);
-                    self.forward_transaction(
-                        cx,
-                        &transaction.header,
-                        &pending.item,
-                        pending.class,
-                        pending.index,
-                        source,
-                    );
+                    self.forward_transaction(cx, &transaction, &pending.item, pending.class, pending.index, source);
                 }
                 cx.replicas.queue_transaction(cx.env, pending.index, transaction, pending.class);
             }

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use super::fragments::Reassembly;
 use super::messages::LinkBudgets;
-use super::repair::{LiveReceiver, LiveSender};
+use super::parents::OverdueTimeout;
+use super::repair::LiveReceiver;
+use super::sender::LiveSender;
 use crate::data::label::NodeId;
 use crate::network::ConnectionId;
 use crate::timers::{Time, millis};
@@ -100,6 +102,7 @@ pub(crate) struct Link {
     pub last_heard_at: Time,
     /// When the datagram that must follow the last `Data` or subscription is overdue.
     pub(super) overdue_at: Option<Time>,
+    pub(super) overdue_timeout: OverdueTimeout,
     pub role: CrossRole,
     pub rtt: RttFilter,
     pub opened_at: Time,
@@ -129,6 +132,7 @@ impl Link {
             is_bulk_parent: false,
             last_heard_at: now,
             overdue_at: None,
+            overdue_timeout: OverdueTimeout::default(),
             role: CrossRole::default(),
             rtt: RttFilter::default(),
             opened_at: now,

@@ -1,5 +1,6 @@
 //! The live class on each link: queued items, their batches, and the detection of loss.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -8,15 +9,19 @@ use super::LinkSet;
 use super::connection::{Direction, Link};
 use super::fragments::{FRAGMENT_KIND, Reassembly};
 use super::parents::OVERDUE_TIMEOUT;
-use super::repair::{LiveReceiver, LiveSender};
+use super::repair::LiveReceiver;
+use super::sender::LiveSender;
 use super::standby::StandbyLink;
 use crate::config::Redundancy;
+use crate::data::label::NodeId;
 use crate::data::version_set::VersionSet;
 use crate::durations::{PROBE_TIMEOUT, assert_ascending};
 use crate::environment::Environment;
 use crate::limits::VERSION_LIMIT;
 use crate::network::{ConnectionId, Network};
-use crate::timers::{Time, Timer, millis};
+use crate::state::Priority;
+use crate::timers::{Timer, millis};
+use crate::wire::Congestion;
 
 /// Silence after which a tail follows data within a region. It is below the receiver's overdue timeout.
 pub(super) const REGION_TAIL_DELAY: Duration = millis(36);
@@ -61,9 +66,16 @@ impl LinkSet {
         env: &mut Environment,
         connection: ConnectionId,
         sequence: u64,
+        sent_at_ms: u32,
+        byte_count: usize,
         is_hub: bool,
     ) -> bool {
         self.observe_data_end(env, connection, sequence);
+        if let Some(stream) = self.get_stream(connection)
+            && stream.receiver.measure_datagram(env.now, sent_at_ms, byte_count)
+        {
+            env.timers.schedule(stream.timer, env.now);
+        }
         let Some(link) = self.links.get_mut(&connection) else {
             return self.standby.get_link_mut(connection).is_some_and(|link| link.receiver.accept(sequence));
         };
@@ -103,14 +115,28 @@ impl LinkSet {
         }
     }
 
+    pub(crate) fn handle_congestion(&mut self, env: &mut Environment, connection: ConnectionId, report: Congestion) {
+        if let Some(stream) = self.get_stream(connection) {
+            stream.sender.handle_congestion(env.now, report);
+            env.counters.congestion_reports += 1;
+        }
+    }
+
+    pub(crate) fn take_shed_owners(&mut self, connection: ConnectionId) -> BTreeSet<NodeId> {
+        self.links.get_mut(&connection).map(|link| link.sender.take_shed_owners()).unwrap_or_default()
+    }
+
     /// Records that the neighbor has sent every datagram below `end`.
     pub(super) fn observe_data_end(&mut self, env: &mut Environment, connection: ConnectionId, end: u64) {
         let Some(stream) = self.get_stream(connection) else { return };
         let missing_count = stream.receiver.observe_end(env.now, end.min(VERSION_LIMIT - 1));
         if missing_count > 0 {
             env.timers.schedule(stream.timer, env.now);
-            // A long gap is an outage, which a second copy would not have survived, so a gap is one sample.
-            if self.links.get(&connection).is_some_and(|link| link.get_direction() == Some(Direction::Across)) {
+            // A long gap is an outage, which a second copy would not have survived, so a gap is one sample. A copy
+            // would add to the loss of a full queue.
+            let is_sample =
+                |link: &Link| link.get_direction() == Some(Direction::Across) && !link.receiver.is_congested();
+            if self.links.get(&connection).is_some_and(is_sample) {
                 self.record_loss_sample(1.0);
             }
         }
@@ -134,8 +160,8 @@ impl LinkSet {
     /// Adds `item` to the next batch of each link that `is_target` selects, and then passes that link to `on_queued`.
     pub(crate) fn queue_item(
         &mut self,
-        now: Time,
-        item: &[u8],
+        item: &Bytes,
+        priority: Priority,
         mut is_target: impl FnMut(ConnectionId, &Link) -> bool,
         mut on_queued: impl FnMut(Direction, &Link),
     ) {
@@ -143,7 +169,7 @@ impl LinkSet {
             if let Some(direction) = link.get_direction()
                 && is_target(connection, link)
             {
-                link.sender.push_item(now, item);
+                link.sender.push_item(item, priority);
                 on_queued(direction, link);
             }
         }
@@ -154,16 +180,16 @@ impl LinkSet {
         &mut self,
         env: &mut Environment,
         connection: ConnectionId,
-        items: impl Iterator<Item = Bytes>,
+        items: impl Iterator<Item = (Bytes, Priority)>,
     ) {
         if let Some(link) = self.standby.get_link_mut(connection) {
-            items.for_each(|item| link.push_item(env.now, &item));
+            items.for_each(|(item, priority)| link.sender.push_item(&item, priority));
             return env.timers.schedule(Timer::Standby, env.now);
         }
         let Some(link) = self.links.get_mut(&connection) else { return };
         let Some(direction) = link.get_direction() else { return };
-        for item in items {
-            link.sender.push_item(env.now, &item);
+        for (item, priority) in items {
+            link.sender.push_item(&item, priority);
             env.timers.schedule(get_flush_timer(direction), env.now);
         }
     }

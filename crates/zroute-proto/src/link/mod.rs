@@ -1,7 +1,8 @@
 //! [`LinkSet`]: connections to neighbors, and the adjacencies that outlive them.
 //!
-//! It owns hellos, sequence numbers, repair, fragments, the choice of a parent and each neighbor's budgets.
+//! It owns hellos, sequence numbers, repair, congestion control, fragments, the choice of a parent and each neighbor's budgets.
 
+mod congestion;
 mod connection;
 mod datagrams;
 mod fragments;
@@ -10,6 +11,10 @@ mod messages;
 mod monitor;
 mod parents;
 mod repair;
+mod send_queue;
+mod sender;
+#[cfg(test)]
+mod sender_tests;
 mod standby;
 #[cfg(test)]
 mod tests;
@@ -61,6 +66,8 @@ pub(crate) enum LinkEvent {
     HellosDue,
     /// Repair has given up on a datagram.
     DataLost(ConnectionId),
+    /// The link has shed transactions, whose owners [`LinkSet::take_shed_owners`] returns.
+    ItemsShed(ConnectionId),
     /// The working links or the adjacencies have changed, and `adjacency_count` of those remained.
     Changed {
         adjacency_count: usize,

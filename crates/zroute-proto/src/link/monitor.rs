@@ -48,8 +48,9 @@ impl LinkSet {
         for (&connection, link) in &mut self.links {
             let mut send = |datagram: &[u8]| network.send_datagram(connection, datagram);
             env.counters.retransmitted_datagrams += link.sender.run_timers(now, link.rtt.get(), &mut send) as u64;
-            if let Some(nack) = link.receiver.poll_nack(now, link.rtt.get()) {
-                send(&nack.encode());
+            link.receiver.run_timers(now, link.rtt.get(), &mut send);
+            if link.sender.poll_shed_announcement(now) {
+                self.link_events.push_back(LinkEvent::ItemsShed(connection));
             }
             if std::mem::take(&mut link.receiver.has_lost_data) {
                 lossy_link = Some(connection);

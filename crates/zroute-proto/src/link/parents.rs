@@ -7,6 +7,7 @@ use std::time::Duration;
 use smallvec::SmallVec;
 
 use super::connection::{Direction, Link, Subscription};
+use super::datagrams::REGION_TAIL_DELAY;
 use super::{LinkEvent, LinkSet};
 use crate::data::label::NodeId;
 use crate::durations::{HELLO_INTERVAL, PROBE_TIMEOUT};
@@ -19,6 +20,30 @@ pub(super) const OVERDUE_TIMEOUT: Duration = millis(70);
 const MIN_SUBSCRIPTION_TIME: Duration = millis(1000);
 /// A new parent replays this much more than the old one's silence, for items that were in flight.
 pub(super) const REPLAY_MARGIN: Duration = millis(50);
+
+/// A parent that was late and then continued is busy, and so are its peers, whose second copy would add to the load.
+/// So the timeout grows with the recent gaps between its datagrams.
+#[derive(Debug, Default)]
+pub(super) struct OverdueTimeout {
+    /// The longest recent gap beyond the tail delay. It decays with [`Self::DECAY_TIME`].
+    peak_lateness: Duration,
+    /// Arrival of the last `Data`.
+    data_at: Time,
+}
+
+impl OverdueTimeout {
+    const DECAY_TIME: Duration = millis(2000);
+
+    /// Records a `Data` datagram, and returns the timeout for the next one. `is_promised` if the previous was one too.
+    fn observe_data(&mut self, now: Time, is_promised: bool) -> Duration {
+        let gap = now - std::mem::replace(&mut self.data_at, now);
+        self.peak_lateness -= self.peak_lateness.mul_f32(gap.div_duration_f32(Self::DECAY_TIME).min(0.99));
+        if is_promised && gap < PROBE_TIMEOUT {
+            self.peak_lateness = self.peak_lateness.max(gap.saturating_sub(REGION_TAIL_DELAY));
+        }
+        OVERDUE_TIMEOUT + 4 * self.peak_lateness
+    }
+}
 
 impl Link {
     /// Returns when the neighbor stops counting as on time.
@@ -40,7 +65,8 @@ impl Link {
     pub(super) fn expect_next_datagram(&mut self, now: Time, is_hub: bool) -> Time {
         self.last_heard_at = now;
         let is_watched = self.subscription.is_some() || (is_hub && self.is_in_region());
-        self.overdue_at = is_watched.then_some(now + OVERDUE_TIMEOUT);
+        let is_promised = self.overdue_at.is_some();
+        self.overdue_at = is_watched.then(|| now + self.overdue_timeout.observe_data(now, is_promised));
         self.overdue_at.unwrap_or(NEVER)
     }
 }
@@ -108,5 +134,20 @@ impl LinkSet {
         self.uplinks = uplinks.iter().map(|(.., connection)| *connection).collect();
         self.uplinks.sort_by_key(is_late);
         deadline
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_timeout_grows_after_a_late_datagram_and_returns_to_its_base() {
+        let mut timeout = OverdueTimeout::default();
+        let mut observe = |time_ms, is_promised| timeout.observe_data(millis(time_ms), is_promised);
+        assert_eq!([observe(1000, false), observe(1024, true), observe(1500, false)], [OVERDUE_TIMEOUT; 3]);
+        assert!(observe(1600, true) > millis(300));
+        let last_timeout = (1..500).map(|step| observe(1600 + 24 * step, true)).last();
+        assert!(last_timeout.is_some_and(|timeout| timeout < OVERDUE_TIMEOUT + millis(1)));
     }
 }

@@ -14,13 +14,14 @@ use smallvec::SmallVec;
 use super::datagrams::REGION_TAIL_DELAY;
 use super::fragments::Reassembly;
 use super::parents::REPLAY_MARGIN;
-use super::repair::{LiveReceiver, LiveSender};
+use super::repair::LiveReceiver;
+use super::sender::LiveSender;
 use super::{LinkEvent, LinkSet};
 use crate::data::label::NodeId;
 use crate::environment::Environment;
 use crate::limits::VERSION_LIMIT;
 use crate::network::{ConnectionId, Network};
-use crate::rate_limiter::{Rate, RateLimiter};
+use crate::state::Priority;
 use crate::timers::{NEVER, Time, Timer, millis};
 use crate::wire::{Datagram, StandbyHello};
 
@@ -43,8 +44,6 @@ const SUBSCRIPTION_OVERLAP: Duration = millis(500);
 /// A reply is late this long after the round-trip time.
 const REPLY_MARGIN: Duration = millis(70);
 const FLUSH_INTERVAL: Duration = millis(5);
-/// Bytes of items on one link. The live class has no congestion control, and overload can look like a failure.
-const STREAM_RATE: Rate = Rate { per_second: 1 << 20, burst: 512 << 10 };
 
 /// The dialer's state of a link.
 #[derive(Debug)]
@@ -76,7 +75,6 @@ pub(super) struct StandbyLink {
     subscribed_until: Time,
     needs_reply: bool,
     last_heard_at: Time,
-    limiter: RateLimiter,
 }
 
 impl StandbyLink {
@@ -89,14 +87,6 @@ impl StandbyLink {
             subscribed_until: Time::ZERO,
             needs_reply: false,
             last_heard_at: now,
-            limiter: RateLimiter::default(),
-        }
-    }
-
-    /// Queues `item` within the link's rate. Sync delivers what exceeds it.
-    pub(super) fn push_item(&mut self, now: Time, item: &[u8]) {
-        if self.limiter.admit(now, STREAM_RATE, item.len()).is_ok() {
-            self.sender.push_item(now, item);
         }
     }
 
@@ -244,13 +234,14 @@ impl StandbyLinks {
         &mut self,
         env: &mut Environment,
         is_target: impl Fn(ConnectionId, &StandbyLink) -> bool,
+        priority: Priority,
         create_item: impl Fn() -> Bytes,
     ) {
         if !self.is_active {
             return;
         }
         for (_, link) in self.links.iter_mut().filter(|(connection, link)| is_target(**connection, link)) {
-            link.push_item(env.now, &create_item());
+            link.sender.push_item(&create_item(), priority);
             env.timers.schedule_throttled(Timer::Standby, FLUSH_INTERVAL);
         }
     }
@@ -273,7 +264,11 @@ impl StandbyLinks {
             let rtt = link.provider.as_ref().and_then(|provider| provider.rtt).unwrap_or(REPLY_MARGIN);
             link.sender.flush(now, REGION_TAIL_DELAY, false, &mut send);
             link.sender.run_timers(now, rtt, &mut send);
-            link.receiver.poll_nack(now, rtt).inspect(|nack| send(&nack.encode()));
+            link.receiver.run_timers(now, rtt, &mut send);
+            // A standby link carries no fetches, so what it sheds is left to anti-entropy.
+            if link.sender.poll_shed_announcement(now) {
+                link.sender.take_shed_owners();
+            }
             let mut hello = StandbyHello { next_sequence: link.sender.get_transmitted_end(), subscription_ms: None };
             if let Some(provider) = link.provider.as_mut().filter(|provider| provider.hello_due_at <= now) {
                 hello.subscription_ms = provider.replay_from.map(|from| (now - from).as_millis().min(10_000) as u32);
@@ -337,15 +332,26 @@ impl LinkSet {
     }
 
     /// Queues a live item for the nodes that have subscribed over a standby link.
-    pub(crate) fn queue_for_subscribers(&mut self, env: &mut Environment, source: Option<ConnectionId>, item: &Bytes) {
+    pub(crate) fn queue_for_subscribers(
+        &mut self,
+        env: &mut Environment,
+        source: Option<ConnectionId>,
+        item: &Bytes,
+        priority: Priority,
+    ) {
         let now = env.now;
         let is_subscriber = |connection, link: &StandbyLink| link.subscribed_until > now && Some(connection) != source;
-        self.standby.queue_item(env, is_subscriber, || item.clone());
+        self.standby.queue_item(env, is_subscriber, priority, || item.clone());
     }
 
     /// Queues an item on the standby links on which this node has subscribed.
-    pub(crate) fn queue_for_providers(&mut self, env: &mut Environment, create_item: impl Fn() -> Bytes) {
-        self.standby.queue_item(env, |_, link| link.is_subscribed_here(), create_item);
+    pub(crate) fn queue_for_providers(
+        &mut self,
+        env: &mut Environment,
+        priority: Priority,
+        create_item: impl Fn() -> Bytes,
+    ) {
+        self.standby.queue_item(env, |_, link| link.is_subscribed_here(), priority, create_item);
     }
 }
 

@@ -52,7 +52,7 @@ fn adjacency_outlives_its_connection() {
 fn gap_in_the_sequence_is_requested_and_a_duplicate_is_dropped() {
     let mut fixture = create_fixture();
     assert_eq!(
-        [2, 2].map(|sequence| fixture.links.accept_data(&mut fixture.env, CONNECTION, sequence, false)),
+        [2, 2].map(|sequence| fixture.links.accept_data(&mut fixture.env, CONNECTION, sequence, 0, 100, false)),
         [true, false]
     );
     let nack = Datagram::Nack((0..2).into()).encode();

@@ -47,8 +47,9 @@ impl Node {
     fn dispatch_writer_event(&mut self, event: WriterEvent) {
         let (id, own_index) = (self.env.id, self.env.own_index);
         match event {
-            WriterEvent::Committed { header, encoded, class } => self
-                .with_flooder(|flooder, cx| flooder.forward_transaction(cx, &header, &encoded, class, own_index, None)),
+            WriterEvent::Committed { transaction, encoded, class } => self.with_flooder(|flooder, cx| {
+                flooder.forward_transaction(cx, &transaction, &encoded, class, own_index, None)
+            }),
             WriterEvent::Announced(notice) => self.flood_notice(&notice, id, None),
             WriterEvent::RecoveryNeeded { peer, request } => {
                 let connection = self.with_sync(|sync, cx| sync.find_route(cx, peer, false));

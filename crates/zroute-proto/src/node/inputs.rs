@@ -13,6 +13,7 @@ use crate::event::Event;
 use crate::flood::ReceivedNotice;
 use crate::network::{Channel, ConnectionId};
 use crate::rejection::{InputError, RejectionReason};
+use crate::state::Priority;
 use crate::sync::{OwnHeadDiffers, SnapshotQuery};
 use crate::timers::{Time, millis};
 use crate::wire::{
@@ -43,13 +44,16 @@ impl Node {
         self.env.counters.received_datagram_bytes += datagram.len() as u64;
         match Datagram::decode(datagram) {
             Ok(Datagram::Hello(hello)) => self.handle_hello(connection, &hello),
-            Ok(Datagram::Data { sequence, items }) => self.handle_data(connection, sequence, items),
+            Ok(Datagram::Data { sequence, sent_at_ms, items }) => {
+                self.handle_data(connection, sequence, sent_at_ms, items)
+            }
             Ok(Datagram::Tail { next_sequence }) => self.links.handle_tail(&mut self.env, connection, next_sequence),
             Ok(Datagram::Heartbeats(packet)) => {
                 self.detector.handle_heartbeats(&mut self.env, &self.links, connection, &packet)
             }
             Ok(Datagram::Nack(sequences)) => self.links.handle_nack(&mut self.env, connection, &sequences),
             Ok(Datagram::StandbyHello(hello)) => self.links.handle_standby_hello(&mut self.env, connection, &hello),
+            Ok(Datagram::Congestion(report)) => self.links.handle_congestion(&mut self.env, connection, report),
             Err(error) => self.links.reject_from_link(&mut self.env, connection, error, datagram),
         }
         self.dispatch_events();
@@ -87,8 +91,9 @@ impl Node {
         }
     }
 
-    fn handle_data(&mut self, connection: ConnectionId, sequence: u64, items: &[u8]) {
-        if !self.links.accept_data(&mut self.env, connection, sequence, self.topology.is_hub()) {
+    fn handle_data(&mut self, connection: ConnectionId, sequence: u64, sent_at_ms: u32, items: &[u8]) {
+        if !self.links.accept_data(&mut self.env, connection, sequence, sent_at_ms, items.len(), self.topology.is_hub())
+        {
             return;
         }
         self.with_flooder(|flooder, cx| flooder.prefetch_items(cx, items));
@@ -152,7 +157,9 @@ impl Node {
             }
         };
         let origin = self.topology.get_index(origin);
-        self.with_flooder(|flooder, cx| flooder.forward_item(cx, item, class, origin, Some(connection)));
+        self.with_flooder(|flooder, cx| {
+            flooder.forward_item(cx, item, class, Priority::Notice, origin, Some(connection))
+        });
         Ok(())
     }
 

@@ -125,6 +125,15 @@ impl Synchronizer {
         }
     }
 
+    /// Tells a neighbor to fetch the owners whose transactions its congested link has shed.
+    pub(super) fn offer_shed_owners(cx: &mut Context<'_>, connection: ConnectionId) {
+        let ids = cx.links.take_shed_owners(connection);
+        cx.env.counters.shed_owners += ids.len() as u64;
+        let members = ids.into_iter().filter_map(|id| cx.get_owner(id));
+        let owners = members.map(|member| (member.id, member.replica.get_coverage())).collect();
+        cx.links.send_message(connection, Channel::Control, &Message::Merged(owners));
+    }
+
     pub(crate) fn request_anti_entropy(&mut self, cx: &mut Context<'_>, connection: ConnectionId) {
         self.preferred_link = Some(connection);
         cx.env.timers.schedule_throttled(Timer::AntiEntropy, FAST_ROUND_INTERVAL);

@@ -120,7 +120,11 @@ impl Synchronizer {
             fetch.next_target.extend(target);
         }
         fetch.trim_targets(&member.replica.versions);
-        fetch.hint = hint.or(fetch.hint);
+        let has_oldest_missing = |_: &ConnectionId| {
+            let missing = fetch.target.versions.difference(&member.replica.versions);
+            missing.get_ranges().first().is_none_or(|range| target.versions.contains(range.start))
+        };
+        fetch.hint = hint.filter(has_oldest_missing).or(fetch.hint);
         let due_at = fetch.due_at;
         self.schedule_fetch_pass(cx, due_at);
     }
@@ -182,7 +186,9 @@ impl Synchronizer {
     pub(super) fn describe_fetch(&self, cx: &Context<'_>, index: OwnerIndex) -> FetchReply {
         let Some(fetch) = self.fetches.get(&index) else { return FetchReply::Unavailable };
         let source = fetch.in_flight.and_then(|connection| cx.links.get(connection));
-        let is_receiving = fetch.is_merging || (fetch.attempt_count <= 1 && cx.replicas.get_transfer(index).is_some());
+        // A transfer that waits for this very neighbor is not incoming, or each would wait for the other.
+        let is_receiving = fetch.is_merging
+            || (fetch.attempt_count <= 1 && fetch.wait_count == 0 && cx.replicas.get_transfer(index).is_some());
         if is_receiving || (fetch.attempt_count <= 2 && source.is_some_and(|link| !link.is_in_region())) {
             FetchReply::Incoming
         } else if fetch.attempt_count == 1 && (source.is_some() || fetch.wait_count > 0) {

@@ -137,6 +137,7 @@ impl Synchronizer {
                 self.sessions.remove(&connection);
                 self.release_fetches(cx, connection);
             }
+            LinkEvent::ItemsShed(connection) => Self::offer_shed_owners(cx, connection),
             LinkEvent::DataLost(connection) => self.request_anti_entropy(cx, connection),
             _ => {}
         }

@@ -246,7 +246,7 @@ impl LocalWriter {
             self.log.unannounced.1 += encoded.len();
         }
         let class = if is_live { Class::Live } else { Class::Bulk };
-        self.writer_events.push_back(WriterEvent::Committed { header: transaction.header, encoded, class });
+        self.writer_events.push_back(WriterEvent::Committed { transaction: transaction.clone(), encoded, class });
         cx.replicas.queue_transaction(cx.env, cx.env.own_index, transaction, class);
     }
 

@@ -27,7 +27,7 @@ use self::recovery_pages::RecoveryTransfer;
 use self::verdicts::VerdictState;
 use crate::data::label::NodeId;
 use crate::data::page::PageRequest;
-use crate::data::transaction::TransactionHeader;
+use crate::data::transaction::Transaction;
 use crate::data::version_set::Coverage;
 use crate::encoding::HashMap;
 use crate::environment::Environment;
@@ -65,7 +65,7 @@ pub(crate) struct Context<'a> {
 pub(crate) enum WriterEvent {
     /// A transaction is committed, and is to be flooded in `class`.
     Committed {
-        header: TransactionHeader,
+        transaction: Transaction,
         encoded: Bytes,
         class: Class,
     },

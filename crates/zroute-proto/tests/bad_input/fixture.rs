@@ -241,7 +241,10 @@ impl Fixture {
     pub(crate) fn send_item(&mut self, peer: usize, item: &[u8]) {
         let (sequence, items) = (self.next_sequences[peer], postcard::to_stdvec(item).unwrap());
         self.next_sequences[peer] += 1;
-        self.send_datagram(peer, &Datagram::Data { sequence, items: &items }.encode());
+        self.send_datagram(
+            peer,
+            &Datagram::Data { sequence, sent_at_ms: self.now.as_millis() as u32, items: &items }.encode(),
+        );
     }
 
     pub(crate) fn send_bytes(&mut self, peer: usize, channel: Channel, bytes: Bytes) {

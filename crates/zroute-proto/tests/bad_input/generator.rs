@@ -16,7 +16,7 @@ use zroute_proto::{
 use crate::fixture::{EPOCH, NAMES, get_address, get_region};
 use crate::inputs::{create_snapshot, create_upsert, encode_changes};
 
-pub(crate) const DATAGRAM_KINDS: u8 = 6;
+pub(crate) const DATAGRAM_KINDS: u8 = 7;
 pub(crate) const NOTICE_KINDS: u8 = 3;
 pub(crate) const MESSAGE_KINDS: u8 = 15;
 pub(crate) const PAYLOAD_KINDS: u8 = 12;
@@ -206,13 +206,17 @@ impl<'a> Generator<'a> {
                 needs_reply: self.draw(),
                 needs_redundancy: self.draw(),
             }),
-            1 => Datagram::Data { sequence: self.draw_number(), items },
+            1 => Datagram::Data { sequence: self.draw_number(), sent_at_ms: self.draw_number() as u32, items },
             2 => Datagram::Tail { next_sequence: self.draw_number() },
             3 => Datagram::Nack(self.draw_versions()),
             4 => {
                 Datagram::StandbyHello(StandbyHello { next_sequence: self.draw_number(), subscription_ms: self.draw() })
             }
-            _ => Datagram::Heartbeats(self.draw_heartbeats(items)),
+            5 => Datagram::Heartbeats(self.draw_heartbeats(items)),
+            _ => Datagram::Congestion(Congestion {
+                bytes_per_second: self.draw_number() as u32,
+                is_severe: self.draw_number().is_multiple_of(2),
+            }),
         }
     }
 

@@ -1,5 +1,6 @@
 //! Runs a large fleet without the checkers, whose state grows with the square of the number of nodes.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -29,6 +30,8 @@ pub(super) struct Driver {
     /// The writes that owners have refused because of their rate. With `None`, a refusal is an error.
     pub(super) refused_write_count: Option<u64>,
     write_count: usize,
+    /// The unfinished writes that the recorder counts as stops.
+    stop_writes: BTreeSet<u64>,
     record_pool: Arc<RecordPool>,
 }
 
@@ -42,6 +45,7 @@ impl Driver {
             progress_time,
             refused_write_count: None,
             write_count: 0,
+            stop_writes: BTreeSet::new(),
             record_pool: Arc::default(),
         }
     }
@@ -72,6 +76,11 @@ impl Driver {
                                 owner,
                                 first_version..=last_version,
                             );
+                        }
+                        (Event::WriteDone { id, result: Ok(version) }, Some(recorder))
+                            if self.stop_writes.remove(&id.0) =>
+                        {
+                            recorder.mark_stop(host, version)
                         }
                         (Event::WriteDone { result: Err(WriteError::RateLimited { .. }), .. }, _)
                             if let Some(count) = &mut self.refused_write_count =>
@@ -125,6 +134,12 @@ impl Driver {
         self.write_count += 1;
         self.fleet.hosts[owner].push_write(WriteId(self.write_count as u64), write);
         self.fleet.schedule_host(owner);
+    }
+
+    /// Submits a write of one stop, which the recorder also times separately.
+    pub(super) fn submit_stop(&mut self, owner: HostIndex, write: Write) {
+        self.submit_write(owner, write);
+        self.stop_writes.insert(self.write_count as u64);
     }
 
     /// Writes single rows at exponentially distributed intervals. The first of `owners` make most changes.

@@ -25,9 +25,13 @@ const KEYS_PER_OWNER: usize = 133;
 const OWNER_SKEW: f64 = 1.1;
 /// This much metadata makes a transaction of one row as large as one of the lab's.
 const PADDING_BYTES: usize = 36;
+/// The share of the changes that stop a row.
+const STOP_SHARE: f64 = 0.2;
 const NORMAL_RATE: u32 = 2000;
 const LEAD_IN_SECONDS: u32 = 2;
-const REPORTED_COUNTERS: [(&str, &str); 7] = [
+const REPORTED_COUNTERS: [(&str, &str); 9] = [
+    ("congestion_reports", "congested"),
+    ("shed_owners", "shed"),
     ("retransmitted_datagrams", "resent"),
     ("parent_failovers", "failovers"),
     ("duplicate_items", "duplicates"),
@@ -84,13 +88,17 @@ pub struct OverloadOptions {
 pub struct OverloadReport {
     /// For the changes of each second, the 99th percentile of the time until 99% of the nodes had applied them.
     pub tails: Vec<Duration>,
+    /// The longest time until 99% of the nodes had applied a stop.
+    pub max_stop_delay: Duration,
+    /// For each second, the changes that the mean node applied or merged.
+    pub throughputs: Vec<u64>,
     /// Packets dropped by the access links.
     pub link_drop_count: u64,
     /// Datagrams dropped by full socket buffers.
     pub socket_drop_count: u64,
     /// The times that a node unrouted a healthy member.
     pub flap_count: u64,
-    /// The most nodes that were not fresh at the end of one second.
+    /// The most nodes that were not fresh, or masked an owner, at the end of one second.
     pub stale_count: usize,
 }
 
@@ -103,8 +111,10 @@ fn run_load(driver: &mut Driver, owners: &[HostIndex], cumulative_weights: &[f64
         let owner = owners[cumulative_weights.partition_point(|&sum| sum < weight)];
         let (key, revision) = (driver.random.random_range(0..KEYS_PER_OWNER), driver.random.random_range(1..1 << 20));
         let mut builder = ChangeSetBuilder::default();
-        push_row(&mut builder, key, revision, State::Running, (owner + key) % APP_NAMES.len(), PADDING_BYTES, None)?;
-        driver.submit_write(owner, Write::Changes(builder.finish()?));
+        let state = if driver.random.random_bool(STOP_SHARE) { State::Stopped } else { State::Running };
+        push_row(&mut builder, key, revision, state, (owner + key) % APP_NAMES.len(), PADDING_BYTES, None)?;
+        let submit = if state == State::Stopped { Driver::submit_stop } else { Driver::submit_write };
+        submit(driver, owner, Write::Changes(builder.finish()?));
         time += Duration::from_secs_f64(-(1.0 - driver.random.random::<f64>()).ln() / f64::from(rate));
     }
     driver.run_until(end)
@@ -125,6 +135,10 @@ fn collect_totals(driver: &Driver) -> Vec<u64> {
     let kilobytes = driver.collect_traffic().iter().map(|traffic| traffic.byte_count).sum::<u64>() / 2000;
     let counters = REPORTED_COUNTERS.map(|(name, _)| driver.sum_counter(name));
     [&[kilobytes, driver.sum_counter("applied_changes")][..], &count_drops(&driver.fleet), &counters].concat()
+}
+
+fn count_changes(driver: &Driver) -> u64 {
+    driver.sum_counter("applied_changes") + driver.sum_counter("merged_entries")
 }
 
 fn count_flaps(driver: &Driver) -> u64 {
@@ -173,10 +187,10 @@ pub fn measure_overload(options: &OverloadOptions, mut report: impl FnMut(&str))
     report(&format!("second    rate  CPU % busiest stale{header}"));
 
     let overload = LEAD_IN_SECONDS..LEAD_IN_SECONDS + options.seconds;
-    let mut stale_count = 0;
+    let (mut stale_count, mut throughputs) = (0, Vec::new());
     for second in 0..overload.end + options.recovery_seconds {
         let rate = if overload.contains(&second) { options.rate } else { NORMAL_RATE };
-        let previous_totals = collect_totals(&driver);
+        let (previous_totals, previous_change_count) = (collect_totals(&driver), count_changes(&driver));
         let previous_times: Vec<_> = iter_processors(&driver.fleet).map(|processor| processor.used_time).collect();
         if second == overload.start {
             driver.fleet.meter = Some(TrafficMeter::default());
@@ -189,7 +203,9 @@ pub fn measure_overload(options: &OverloadOptions, mut report: impl FnMut(&str))
         let (mean, busiest) =
             (percents.iter().sum::<f64>() / host_count as f64, percents.iter().copied().fold(0.0, f64::max));
         let nodes = driver.fleet.hosts.iter().filter_map(|host| Some(&host.process.as_ref()?.node));
-        let stale = nodes.filter(|node: &&Node| !node.is_fresh()).count();
+        let stale =
+            nodes.filter(|node: &&Node| !node.is_fresh() || node.get_status().incomplete_owner_count > 0).count();
+        throughputs.push((count_changes(&driver) - previous_change_count) / host_count as u64);
         stale_count = stale_count.max(stale);
         let totals = collect_totals(&driver).into_iter().zip(previous_totals);
         let cells: String = totals.map(|(total, previous)| format!("{:11}", total - previous)).collect();
@@ -200,11 +216,21 @@ pub fn measure_overload(options: &OverloadOptions, mut report: impl FnMut(&str))
     }
     let end = driver.fleet.now;
     let convergence_time = wait_for_convergence(&mut driver, end, host_count)?;
-    let tails = driver.recorder.take().context("the recorder is missing")?.list_tails(start, SECOND);
+    let recorder = driver.recorder.take().context("the recorder is missing")?;
+    let (tails, max_stop_delay) = (recorder.list_tails(start, SECOND), recorder.get_stop_delay(100));
     let ([link_drop_count, socket_drop_count], flap_count) =
         (count_drops(&driver.fleet), count_flaps(&driver) - initial_flap_count);
     report(&format!("{} writes were refused", driver.refused_write_count.unwrap_or(0)));
     report(&format!("p99 by second: {tails:.1?}"));
+    report(&format!("stops: p99 {:.1?}, maximum {max_stop_delay:.1?}", recorder.get_stop_delay(99)));
     report(&format!("{flap_count} route flaps; tables equal {convergence_time:.1?} after the last change"));
-    Ok(OverloadReport { tails, link_drop_count, socket_drop_count, flap_count, stale_count })
+    Ok(OverloadReport {
+        tails,
+        max_stop_delay,
+        throughputs,
+        link_drop_count,
+        socket_drop_count,
+        flap_count,
+        stale_count,
+    })
 }

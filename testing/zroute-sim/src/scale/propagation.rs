@@ -48,6 +48,7 @@ fn get_percentile(mut values: Vec<Duration>, percent: usize) -> Duration {
 #[derive(Default)]
 pub(super) struct PropagationRecorder {
     changes: BTreeMap<(NodeId, u64), Change>,
+    stops: Vec<(NodeId, u64)>,
     /// Number of hosts outside region 0, and in it.
     side_sizes: Option<[usize; 2]>,
     /// Hosts that fail during the recording, and do not count.
@@ -104,6 +105,15 @@ impl PropagationRecorder {
                 }
             }
         }
+    }
+
+    pub(super) fn mark_stop(&mut self, owner: HostIndex, version: u64) {
+        self.stops.push((get_node_id(owner), version));
+    }
+
+    /// Returns a percentile, over the marked stops, of the time until 99% of the nodes have applied one.
+    pub(super) fn get_stop_delay(&self, percent: usize) -> Duration {
+        get_percentile(self.stops.iter().map(|key| self.changes[key].quantile_delay).collect(), percent)
     }
 
     /// Returns the 99th percentile for the changes of each `interval` from `start` on.

@@ -4,6 +4,7 @@ mod disks;
 mod failover;
 mod identity;
 mod load;
+mod overload;
 mod partitions;
 mod planted_faults;
 mod regressions;

@@ -81,7 +81,9 @@ impl Synchronizer {
             fetch.trim_targets(&cx.replicas[index].replica.versions);
         }
         match outcome {
-            MergeOutcome::Merged => {}
+            // What is still missing lies toward the owner. Two hubs that keep losing different versions would otherwise
+            // ask only each other.
+            MergeOutcome::Merged => (fetch.attempt_count, fetch.wait_count, fetch.has_asked_region) = (1, 0, true),
             MergeOutcome::Refused => fetch.back_off(cx.env.now),
             MergeOutcome::Continued => {
                 (fetch.page_source, fetch.attempt_count, fetch.wait_count) = (Some(connection), 1, 0);

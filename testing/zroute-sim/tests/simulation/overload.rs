@@ -1,0 +1,41 @@
+//! Twice the sustainable load may delay ordinary changes, and nothing else.
+
+use std::time::Duration;
+
+use clap::Parser;
+use zroute_sim::scale::{OverloadOptions, OverloadReport, measure_overload};
+
+/// The seconds of the report in which the load is raised.
+const OVERLOAD: std::ops::Range<usize> = 2..12;
+/// Both fleets below are saturated at half of this rate.
+const RATE: u64 = 10_000;
+
+fn run_overload(limits: &str) -> OverloadReport {
+    let arguments = format!(
+        "overload --regions iad,fra --region-nodes 12 --rate {RATE} --seconds 10 --recovery-seconds 6 {limits}"
+    );
+    measure_overload(&OverloadOptions::parse_from(arguments.split_whitespace()), |line| println!("{line}")).unwrap()
+}
+
+fn assert_only_ordinary_changes_wait(report: &OverloadReport) {
+    assert!(report.tails[OVERLOAD.start + 1] > Duration::from_secs(2), "the fleet is not overloaded: {report:?}");
+    assert_eq!((report.flap_count, report.stale_count), (0, 0));
+    assert!(report.max_stop_delay < Duration::from_secs(2), "{report:?}");
+    assert!(report.throughputs[OVERLOAD].iter().all(|change_count| *change_count > RATE / 2), "{report:?}");
+    assert!(report.tails[OVERLOAD.end + 5] < 2 * report.tails[0], "{report:?}");
+}
+
+#[test]
+fn overloaded_links_delay_only_ordinary_changes() {
+    assert_only_ordinary_changes_wait(&run_overload("--nodes-per-link 4 --link-megabits 28"));
+}
+
+#[test]
+fn overloaded_processors_delay_only_ordinary_changes() {
+    assert_only_ordinary_changes_wait(&run_overload("--core-share 0.03"));
+}
+
+#[test]
+fn overloaded_processors_with_small_socket_buffers_delay_only_ordinary_changes() {
+    assert_only_ordinary_changes_wait(&run_overload("--core-share 0.03 --socket-buffer-kib 416"));
+}
