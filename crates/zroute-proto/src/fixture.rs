@@ -132,11 +132,15 @@ impl Fixture {
 
     /// Opens a working link to a subscribed neighbor in the region `far`.
     pub(crate) fn connect_neighbor(&mut self, node: &str, connection: ConnectionId) {
+        self.connect_neighbor_in_region(node, "far", connection);
+    }
+
+    pub(crate) fn connect_neighbor_in_region(&mut self, node: &str, region: &str, connection: ConnectionId) {
         self.links.open_link(&mut self.env, connection, None);
         let id = NodeId::from_name(node);
         let hello = Hello {
             id,
-            region: "far",
+            region,
             incarnation: 1,
             nonce: 0,
             sent_at_us: 0,

@@ -11,8 +11,9 @@ use crate::timers::millis;
 fn receive_items(items: &[&Bytes]) -> (Fixture, Vec<ConnectionId>) {
     let (mut fixture, mut flooder, mut network) = (Fixture::new(), Flooder::default(), RecordingNetwork::default());
     fixture.add_peer();
-    fixture.connect_neighbor("peer", ConnectionId(1));
-    fixture.connect_neighbor("other", ConnectionId(2));
+    let region = fixture.env.config.region.clone();
+    fixture.connect_neighbor_in_region("peer", &region, ConnectionId(1));
+    fixture.connect_neighbor_in_region("other", &region, ConnectionId(2));
     let Fixture { env, links, topology, replicas, .. } = &mut fixture;
     for item in items {
         assert!(
