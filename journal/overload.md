@@ -1,7 +1,7 @@
 # Overload
 
 On the testbed (3,000 agents, 38 on each host of 8 cores), 8c60425 reached a p99 of 22 s at 20,000 changes/s, and a following
-burst unrouted a healthy server. This entry is the diagnosis. None of the fixes below is in the agent yet.
+burst unrouted a healthy server. This entry is the diagnosis, and [congestion-control.md](congestion-control.md) the remedy.
 
 Real figures come from a shared 32-core machine with a load average of 10 to 95, so only large differences count. Each is one run
 unless stated.

@@ -1,0 +1,44 @@
+# Congestion control of the live class
+
+[overload.md](overload.md) shows why the fleet collapsed: the live class had no rate control, repair fed the loss, and a busy parent
+looked like a failed one. `docs/protocol.md` describes the result. Simulated figures are one seed each.
+
+## Choice of the signal
+
+| Option | Verdict |
+| --- | --- |
+| A window with acknowledgements | Not built. By arithmetic a parent of 8 reads about 90 more packets a second at 2,000/s, and a paused child stalls its stream |
+| Loss | It cannot tell 20% random loss from congestion, and a CPU-bound node loses nothing until its 8 MiB socket buffer holds seconds |
+| One-way delay, reported only while a queue stands | Built. It costs 4 bytes a datagram and no packet until there is congestion, and covers the network and the socket alike |
+
+The target of 50 ms lies above the 30 to 40 ms at which the channels yield, or a bulk transfer would throttle live changes. The price
+is that sync gets little while the network is the limit, so the ordinary changes of busy owners wait until the overload ends.
+
+## Steps
+
+Runs 4 (links) and 5 (CPU) of overload.md, with a fifth of the changes being stops.
+
+| Step | Result |
+| --- | --- |
+| One rate for everything, stops first, shedding of the busiest owners | Run 5: worst p99 from 11.1 s to 2.5 s, stops within 0.7 s, no failover. Run 4: drops from 135,000 to about 5,000 a second, but stops took 12 s |
+| Forward a stop that sync has delivered first | No measurable gain at that load, which is 3 to 5 times the sustainable one. Kept, since a snapshot holds the stops in flight, which then reached no child |
+| After a partial merge, ask toward the owner | Traces showed two hubs fetching from each other for 6 s: each always had something new for the other, and neither had the oldest gap |
+| A second rate for stops, lowered only by severe congestion | At twice the sustainable rate (60 nodes): stops within 1.2 s (links) and 0.5 s (CPU) |
+| A least rate of 4 KiB/s instead of 32 | Ten children at 32 KiB/s alone saturated a slow hub. Stops from 3.9 s to 1.0 s |
+| Triple the rate in 2 s instead of 1, and count loss as severe only after 0.8 s | The overshoot dropped over half of some links' packets, which throttled stops. Stops from 4.0 s to 1.6 s |
+
+Wrong guesses: a timestamp of 16 bits made a pause of 35 s look like a severe queue. Taking a constant delay for a longer route after two
+intervals also matched a full tail-drop queue, so it now takes four.
+
+## Results
+
+`testing/zroute-sim/tests/simulation/overload.rs`: 24 nodes at 10,000 changes/s for 10 s, where 5,000 is at or above the limit. Simulated.
+
+| Limit | Slowest stop | Worst p99 | p99 normal again after | Flaps, stale or masked |
+| --- | --- | --- | --- | --- |
+| Links | 1.6 s | 8.0 s | 2 s | 0 |
+| CPU | 1.2 s | 6.2 s | 2 s | 0 |
+| CPU, 416 KiB socket buffers | 0.8 s | 7.5 s | 2 s | 0 |
+
+Stops that alone exceed the capacity are shed like any change. A transaction counts as a stop if any of its changes is unroutable, which
+holds for over a third of the lab's changes.
