@@ -182,3 +182,24 @@ Their author made them, so they still need another reader.
 | 20228ce | A loss is a limit if every node has lost its table. One planted case, which required a stop to survive that, now keeps the tables | No copy exists in that case. A new planted test requires the stop if any table is kept |
 | 20228ce | A table counts as stale only if it is not renewed. A stale answer from a renewed table counts as the loss of those routes | Answers are now stale for each app. The loss is still a flap |
 | 20228ce, 1b9f402 | A missing route in the first fresh table after a cold start or a pause of over 4 s is a limit, if the owner has written 50,000 rows at once or links are capped | **Weaker**, and made after runs had shown it. The design lets a node answer for small owners before a large one has arrived. The answer must be stale and not empty, and on a healthy network the route must return within 10 s |
+
+## Weaker tests that were restored
+
+Their author made these changes, so they still need another reader. Each defect was planted by hand and not committed.
+
+| Commit | Change | Planted defect | Result |
+| --- | --- | --- | --- |
+| 78a73ed | The kill, deleted log and full disk tests of `storage.rs`, and the P1, P2 and P6 restart tests, run with a deleted table and with a kept one. An old or empty disk deletes the table by default | The agent ignores its log | The three storage tests fail. `p1_acknowledged_write_that_no_peer_holds_survives_sigkill` fails, and passes with a kept table. The whole-fleet, P2 and P6 tests got no planted defect |
+| 78a73ed | The same for the corrupt log test | An agent with a corrupt log drops sync messages | It fails, and passes with a kept table |
+| 78a73ed | A simulator script in which a start keeps a table runs again with every start deleting it | The driver ignores the log | Of 38 scripts on disks, recovery and starts, 13 fail; without the second run, 6 |
+| 78a73ed | The lab's restart phases take `table=kept` or `table=deleted` | The agent ignores its log; 6 nodes, `kill:nodes=100%` | P1 fails on 858 rows with `deleted`, and passes with `kept` or without the defect |
+| 78a73ed | Any stalled call fails the lab's P4 again, also in an idle phase | The former excuse | The checker's test fails |
+| 9174d1d | The long list ends with 10,000 boxed replies, and the decoder may allocate fewer than 100 times. It may hold 96 MiB beside the input, as it first could | The test also decodes the list whole | It fails with 10,017 allocations |
+
+A bound on memory alone cannot fail for the long list: 16 and 20 MiB of it can round to the same capacity.
+The corrupt log test still passes when the agent ignores its saved members, probably because the peer dials it.
+
+With deleted tables, the whole-fleet P1 test and the P6 test failed at once: lookups returned older rows than the API had. A new agent
+cannot mark a deleted file, so a reader followed only at its thread's next poll, up to 25 ms after the agent was ready. Since
+aa13cda that thread notices the deletion, and each lookup then checks the path. The tests were not changed. A gap remains if the
+thread does not run at all between the deletion and the publication of the new table.
