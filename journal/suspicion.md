@@ -1,5 +1,7 @@
 # Suspicion: one rule for late and false deaths
 
+[Heartbeats](heartbeats.md) have since replaced this design.
+
 ## Problem
 
 Link records are issued only when links change, so an observer cannot tell an old record from a current one. Five special
