@@ -42,3 +42,17 @@ intervals also matched a full tail-drop queue, so it now takes four.
 
 Stops that alone exceed the capacity are shed like any change. A transaction counts as a stop if any of its changes is unroutable, which
 holds for over a third of the lab's changes.
+
+## Packs
+
+A link with 6 KiB queued compresses its items with zstd, and a cache makes that once for the children that get the same items. Forwarding a
+pack unchanged was not built: each node's children also get the items that came from below, and P5 would need a second path.
+
+| 60 nodes at 20,000 changes/s, simulated, 36 random bytes of metadata in each row | Without | With |
+| --- | --- | --- |
+| Bytes sent in a second | 147 MB | 98 MB |
+| Payload within regions, 2 s | 244 MB | 157 MB |
+| Payload between regions, 2 s | 15.6 MB | 15.0 MB |
+| p99 | 144 ms | 144 ms |
+
+A link between regions holds too little in its 5 ms to gain, and at 2,000/s nothing is packed. The simulator has no cost for zstd.

@@ -32,6 +32,8 @@ pub const PROTOCOL_VERSION: u16 = 2;
 pub const NOTICE_KIND: u8 = 1;
 /// The byte before a live item that the receiver's region should flood as its own.
 pub const ADOPTED_KIND: u8 = 4;
+/// First byte of a live item that is a compressed block of other items, with a checksum.
+pub const PACK_KIND: u8 = 5;
 
 /// An unreliable packet between neighbors.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,7 +47,7 @@ pub enum Datagram<'a> {
         /// Time of this transmission in milliseconds, on the sender's clock and modulo 2^32. It reveals queues.
         #[serde(with = "postcard::fixint::le")]
         sent_at_ms: u32,
-        /// Items for [`split_items`], each with a length prefix: an encoded transaction or [`Notice`], or a fragment of one.
+        /// Items for [`split_items`], each with a length prefix: an encoded transaction or [`Notice`], a pack of them, or a fragment.
         #[serde(serialize_with = "serialize_bytes")]
         items: &'a [u8],
     },

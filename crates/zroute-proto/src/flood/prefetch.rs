@@ -13,8 +13,8 @@ use crate::data::transaction::TRANSACTION_KIND;
 use crate::encoding::get_checksum;
 use crate::wire::split_items;
 
-/// A datagram holds at most this many transactions of one upsert.
-const MAX_PREFETCHED_ITEMS: usize = 24;
+/// A pack holds about this many transactions of one upsert.
+const MAX_PREFETCHED_ITEMS: usize = 128;
 
 impl Flooder {
     /// Loads what handling the transactions among `items` will read. It changes nothing, and trusts nothing in them.

@@ -208,6 +208,11 @@ impl Pacer {
         self.interval_bytes += byte_count;
     }
 
+    pub(super) fn refund(&mut self, byte_count: usize) {
+        self.credit += byte_count as f64;
+        self.interval_bytes = self.interval_bytes.saturating_sub(byte_count);
+    }
+
     /// Returns whether a retransmission of `byte_count` bytes is within its share, and if so takes it from that.
     pub(super) fn admit_repair(&mut self, byte_count: usize) -> bool {
         let is_admitted = self.repair_credit > 0.0;

@@ -8,6 +8,7 @@ use bytes::Bytes;
 
 use super::congestion::{MEASUREMENT_INTERVAL, Pacer, get_timestamp};
 use super::fragments::split_item;
+use super::packing::{MAX_PACKED_BYTES, pack_items};
 use super::repair::{MAX_NACK_ATTEMPTS, MAX_RETAINED_DATAGRAMS};
 use super::send_queue::SendQueue;
 use crate::data::label::NodeId;
@@ -20,6 +21,8 @@ use crate::timers::{NEVER, Time, millis};
 use crate::wire::{Congestion, Datagram};
 
 const LENGTH_PREFIX_BYTES: usize = 2;
+/// Fewer queued bytes are sent as they are. Packing them would save few packets, and a lost one would delay all.
+const MIN_PACKED_BYTES: usize = 6 << 10;
 /// Delay of a redundant copy, so that one burst of loss is less likely to take both.
 const REDUNDANCY_DELAY: Duration = millis(6);
 /// Interval at which a link with a backlog sends.
@@ -50,14 +53,26 @@ impl Pacers {
         self.stops.charge(byte_count);
         self.ordinary.charge(byte_count);
     }
+
+    fn refund(&mut self, byte_count: usize) {
+        self.stops.refund(byte_count);
+        self.ordinary.refund(byte_count);
+    }
 }
 
-/// The content of one `Data` datagram.
+/// The content of one `Data` datagram, or of one pack.
 #[derive(Debug, Default)]
 struct Batch {
     items: Vec<u8>,
     /// It holds a notice or a stop.
     is_urgent: bool,
+}
+
+impl Batch {
+    fn push(&mut self, item: &[u8], is_urgent: bool) {
+        self.items = encode_into(std::mem::take(&mut self.items), &to_bytes(item));
+        self.is_urgent |= is_urgent;
+    }
 }
 
 #[derive(Debug)]
@@ -142,15 +157,35 @@ impl LiveSender {
     }
 
     fn build_datagrams(&mut self, now: Time, send: &mut impl FnMut(&[u8])) {
-        let mut batch = Batch::default();
-        while let Some((item, is_urgent)) = self.pop_item() {
-            if item.len() <= MAX_WHOLE_ITEM_BYTES {
+        let (mut batch, mut pack) = (Batch::default(), Batch::default());
+        let is_packing = self.queue.count_bytes() >= MIN_PACKED_BYTES;
+        loop {
+            let Some((item, is_urgent)) = self.pop_item() else {
+                if pack.items.is_empty() {
+                    break;
+                }
+                // Compression returns credit, which may admit further items.
+                self.append_pack(now, &mut batch, std::mem::take(&mut pack), send);
+                continue;
+            };
+            self.pacers.charge(item.len());
+            // A larger transaction is compressed already.
+            if !is_packing || item.len() > MAX_WHOLE_ITEM_BYTES {
                 self.append_item(now, &mut batch, &item, is_urgent, send);
-            } else {
-                split_item(&item).for_each(|fragment| self.append_item(now, &mut batch, &fragment, is_urgent, send));
+                continue;
             }
+            if pack.items.len() + item.len() + LENGTH_PREFIX_BYTES > MAX_PACKED_BYTES {
+                self.append_pack(now, &mut batch, std::mem::take(&mut pack), send);
+            }
+            pack.push(&item, is_urgent);
         }
         self.finish_datagram(now, batch, send);
+    }
+
+    fn append_pack(&mut self, now: Time, batch: &mut Batch, pack: Batch, send: &mut impl FnMut(&[u8])) {
+        let item = pack_items(&pack.items);
+        self.pacers.refund(pack.items.len().saturating_sub(item.len()));
+        self.append_item(now, batch, &item, pack.is_urgent, send);
     }
 
     /// Takes the next item for which there is credit, and returns whether it is urgent.
@@ -170,6 +205,9 @@ impl LiveSender {
         is_urgent: bool,
         send: &mut impl FnMut(&[u8]),
     ) {
+        if item.len() > MAX_WHOLE_ITEM_BYTES {
+            return split_item(item).for_each(|fragment| self.append_item(now, batch, &fragment, is_urgent, send));
+        }
         if batch.items.len() + item.len() > MAX_WHOLE_ITEM_BYTES {
             self.finish_datagram(now, std::mem::take(batch), send);
         }
@@ -177,9 +215,7 @@ impl LiveSender {
             let expected_bytes = item.len() + self.queue.count_bytes() * 9 / 8;
             batch.items.reserve(expected_bytes.min(MAX_WHOLE_ITEM_BYTES) + LENGTH_PREFIX_BYTES);
         }
-        batch.items = encode_into(std::mem::take(&mut batch.items), &to_bytes(item));
-        batch.is_urgent |= is_urgent;
-        self.pacers.charge(item.len());
+        batch.push(item, is_urgent);
     }
 
     fn finish_datagram(&mut self, now: Time, batch: Batch, send: &mut impl FnMut(&[u8])) {

@@ -1,17 +1,31 @@
 //! Tests of a sender's rate, priorities and repair.
 
 use bytes::Bytes;
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::{RngExt, SeedableRng};
 
+use super::fragments::{FRAGMENT_KIND, Reassembly};
+use super::packing::unpack_items;
 use super::sender::LiveSender;
 use crate::data::label::NodeId;
 use crate::state::Priority;
 use crate::timers::{NEVER, millis};
-use crate::wire::{Congestion, Datagram, split_items};
+use crate::wire::{Congestion, Datagram, PACK_KIND, split_items};
 
 const RATE: usize = 100_000;
 const ITEM_BYTES: usize = 100;
 
-/// Offers `item_count` items of each priority every 10 ms for a second, under constant reports of [`RATE`].
+/// Returns the items that `datagram` completes.
+fn decode_items(reassembly: &mut Reassembly, datagram: &[u8]) -> Vec<Bytes> {
+    let Datagram::Data { items, .. } = Datagram::decode(datagram).unwrap() else { return Vec::new() };
+    let split = |items: &[u8]| split_items(items).map(|item| Bytes::copy_from_slice(item.unwrap())).collect::<Vec<_>>();
+    let reassemble =
+        |item: Bytes| if item[0] == FRAGMENT_KIND { reassembly.add_fragment(&item).unwrap() } else { Some(item) };
+    let unpack = |item: Bytes| if item[0] == PACK_KIND { split(&unpack_items(&item).unwrap()) } else { vec![item] };
+    split(items).into_iter().filter_map(reassemble).flat_map(unpack).collect()
+}
+
+/// Offers `item_count` incompressible items of each priority every 10 ms for a second, under constant reports of [`RATE`].
 ///
 /// Returns the bytes sent of each priority, retransmissions included.
 fn run_congested_link(
@@ -21,17 +35,20 @@ fn run_congested_link(
     has_nacks: bool,
 ) -> [usize; 3] {
     let priorities = [Priority::Notice, Priority::Stop(NodeId(1)), Priority::Ordinary(NodeId(2))];
-    let mut byte_counts = [0; 3];
+    let (mut byte_counts, mut reassembly) = ([0; 3], Reassembly::default());
+    let mut rng = Xoshiro256PlusPlus::seed_from_u64(1);
     let mut send = |datagram: &[u8]| {
-        if let Datagram::Data { items, .. } = Datagram::decode(datagram).unwrap() {
-            split_items(items).flatten().for_each(|item| byte_counts[usize::from(item[1])] += item.len());
+        for item in decode_items(&mut reassembly, datagram) {
+            byte_counts[usize::from(item[1])] += item.len();
         }
     };
     for now in (0..100).map(|step| millis(10 * step)) {
         sender.handle_congestion(now, Congestion { bytes_per_second: RATE as u32, is_severe });
         for (index, priority) in priorities.into_iter().enumerate() {
-            let item = Bytes::from(vec![index as u8; ITEM_BYTES]);
-            (0..item_counts[index]).for_each(|_| sender.push_item(&item, priority));
+            for _ in 0..item_counts[index] {
+                let item = [0, index as u8].into_iter().chain((2..ITEM_BYTES).map(|_| rng.random())).collect();
+                sender.push_item(&item, priority);
+            }
         }
         if has_nacks {
             sender.handle_nack(&(0..u64::MAX).into());
@@ -70,19 +87,29 @@ fn retransmissions_stay_within_the_rate_and_leave_half_of_it_to_new_items() {
     assert!(sender.take_shed_owners().is_empty());
 }
 
-#[test]
-fn a_backlog_drains_by_timers_alone() {
-    let (mut sender, mut item_count) = (LiveSender::new(), 0);
+/// Queues `items` at once and runs the timers until none remains. Returns the items and the bytes that were sent.
+fn drain_backlog(items: &[Bytes]) -> (Vec<Bytes>, usize) {
+    let (mut sender, mut reassembly) = (LiveSender::new(), Reassembly::default());
+    let (mut sent_items, mut byte_count) = (Vec::new(), 0);
     let mut send = |datagram: &[u8]| {
-        if let Datagram::Data { items, .. } = Datagram::decode(datagram).unwrap() {
-            item_count += split_items(items).count();
-        }
+        sent_items.extend(decode_items(&mut reassembly, datagram));
+        byte_count += datagram.len();
     };
-    (0..4000).for_each(|_| sender.push_item(&vec![0; ITEM_BYTES].into(), Priority::Ordinary(NodeId(1))));
+    items.iter().for_each(|item| sender.push_item(item, Priority::Ordinary(NodeId(1))));
     sender.flush(millis(1000), millis(36), false, &mut send);
     while sender.get_deadline() != NEVER {
         assert!(sender.get_deadline() < millis(1250));
         sender.run_timers(sender.get_deadline(), millis(1), &mut send);
     }
-    assert_eq!(item_count, 4000);
+    (sent_items, byte_count)
+}
+
+#[test]
+fn a_backlog_drains_by_timers_alone_in_order_and_compressed() {
+    let mut rng = Xoshiro256PlusPlus::seed_from_u64(1);
+    let mut create_item = |_| (0..ITEM_BYTES).map(|index| if index < 60 { 0 } else { rng.random() }).collect();
+    let items: Vec<Bytes> = (0..8000).map(&mut create_item).collect();
+    let (sent_items, byte_count) = drain_backlog(&items);
+    assert!(sent_items == items);
+    assert!(byte_count < items.len() * ITEM_BYTES / 2, "{byte_count} bytes");
 }

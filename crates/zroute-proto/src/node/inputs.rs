@@ -11,13 +11,15 @@ use crate::data::version_set::Coverage;
 use crate::durations::MERGE_GRACE;
 use crate::event::Event;
 use crate::flood::ReceivedNotice;
+use crate::link::unpack_items;
 use crate::network::{Channel, ConnectionId};
 use crate::rejection::{InputError, RejectionReason};
 use crate::state::Priority;
 use crate::sync::{OwnHeadDiffers, SnapshotQuery};
 use crate::timers::{Time, millis};
 use crate::wire::{
-    ADOPTED_KIND, Datagram, Differences, Head, Hello, Message, Notice, OwnerHead, Payload, Routed, split_items,
+    ADOPTED_KIND, Datagram, Differences, Head, Hello, Message, Notice, OwnerHead, PACK_KIND, Payload, Routed,
+    split_items,
 };
 
 /// Longest time that an owner's notice can postpone a fetch.
@@ -100,10 +102,8 @@ impl Node {
         let buffer = Bytes::copy_from_slice(items);
         for item in split_items(&buffer) {
             match item.map(|item| self.links.reassemble_item(&mut self.env, connection, buffer.slice_ref(item))) {
-                Ok(Some(item)) if item.first() == Some(&ADOPTED_KIND) => {
-                    self.handle_adopted_item(connection, &item.slice(1..))
-                }
-                Ok(Some(item)) => self.handle_item(connection, &item, None),
+                Ok(Some(item)) if item.first() == Some(&PACK_KIND) => self.handle_pack(connection, &item),
+                Ok(Some(item)) => self.handle_live_item(connection, &item),
                 Ok(None) => {}
                 Err(error) => self.links.reject_from_link(&mut self.env, connection, error.into(), items),
             }
@@ -111,9 +111,27 @@ impl Node {
         }
     }
 
-    fn handle_adopted_item(&mut self, connection: ConnectionId, item: &Bytes) {
-        self.handle_item(connection, item, None);
-        self.with_flooder(|flooder, cx| flooder.adopt_item(cx, item, connection));
+    fn handle_pack(&mut self, connection: ConnectionId, pack: &Bytes) {
+        let result = unpack_items(pack).and_then(|items| {
+            self.with_flooder(|flooder, cx| flooder.prefetch_items(cx, &items));
+            for item in split_items(&items) {
+                self.handle_live_item(connection, &items.slice_ref(item?));
+                self.dispatch_events();
+            }
+            Ok(())
+        });
+        if let Err(error) = result {
+            self.links.reject_from_link(&mut self.env, connection, error, pack);
+        }
+    }
+
+    fn handle_live_item(&mut self, connection: ConnectionId, item: &Bytes) {
+        if item.first() != Some(&ADOPTED_KIND) {
+            return self.handle_item(connection, item, None);
+        }
+        let item = item.slice(1..);
+        self.handle_item(connection, &item, None);
+        self.with_flooder(|flooder, cx| flooder.adopt_item(cx, &item, connection));
     }
 
     fn handle_item(&mut self, connection: ConnectionId, item: &Bytes, channel: Option<Channel>) {
