@@ -43,6 +43,21 @@ intervals also matched a full tail-drop queue, so it now takes four.
 Stops that alone exceed the capacity are shed like any change. A transaction counts as a stop if any of its changes is unroutable, which
 holds for over a third of the lab's changes.
 
+## Real agents
+
+56 agents in 7 regions with `cap=10` and short rows, on a machine with a load average of 50 to 160, where the emulator sent a third of the packets
+late. One run each, without packs, standby links and heartbeats. 3,000 changes/s already gave a p99 of 1.2 s, so 6,000 is over twice the limit.
+
+| 10 s at | Build | p99 | Stops, p99 and slowest | All changes everywhere after | Flaps |
+| --- | --- | --- | --- | --- | --- |
+| 6,000/s | 8c60425 | 9.7 s | Not measured apart | | 0 |
+| 6,000/s | Before the last step above | 11.7 s | 10.9 s, 12.8 s | 3.4 s | 0 |
+| 6,000/s | After it, with no second copies into a full queue | 8.5 s | 4.9 s, 6.5 s | 3.1 s | 0 |
+| 20,000/s | Before the last step | 21.8 s (29.8 s in overload.md) | 21.7 s, 24.5 s | 14.6 s | 0 |
+
+**The 2 s for stops are missed here.** The likely cause, not verified: the lab's unroutable changes alone nearly fill the cap, since stops still leave every 5 ms in
+small packets, and both hubs send them. To try next: batch a congested link for 25 ms, and send from only one hub while the links are congested.
+
 ## Packs
 
 A link with 6 KiB queued compresses its items with zstd, and a cache makes that once for the children that get the same items. Forwarding a
