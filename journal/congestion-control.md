@@ -71,3 +71,13 @@ pack unchanged was not built: each node's children also get the items that came 
 | p99 | 144 ms | 144 ms |
 
 A link between regions holds too little in its 5 ms to gain, and at 2,000/s nothing is packed. The simulator has no cost for zstd.
+
+28 real agents, one run each, at a load average of 150 to 180, so the figures settle nothing and do not isolate packs. The second column also has
+standby links and heartbeats.
+
+| | 8c60425 | With rate control and packs |
+| --- | --- | --- |
+| 2,000/s: p99 over the floor, mean CPU, bytes across regions for each change | 1.11, 6.8%, 1,318 | 1.10, 7.3%, 1,325 |
+| 20,000/s: p99, mean CPU, bytes across regions | 439 ms, 8.3%, 323 | 331 ms, 10.3%, 494 |
+
+The cross-region bytes at 20,000/s probably rose because larger transactions no longer move to the bulk class, which sends one copy instead of two.
