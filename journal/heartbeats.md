@@ -64,6 +64,7 @@ only nodes that they hear. A link that has been silent now carries the region's 
 | Heal | 2.6 s | 2.1 s |
 | False deaths at `--core-share 0.02` and at `--link-megabits 10`, with standby links | 48 and 78 | 1 and 89 |
 | False deaths at `--core-share 0.02` and `0.01`, with congestion control too | Not measured | 0 and 0 |
+| False deaths at `--link-megabits 10`, with congestion control too | Not measured | 142 in the first 26 s. Not traced |
 
 Traffic and times are from `zroute-sim scale --nodes 1000 --rank-order`, before congestion control, and packets count in both directions. The first 2,000 of those
 seeds had been run once on an earlier version. One failed, since a table counted as complete while it loaded the first page of an
