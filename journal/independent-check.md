@@ -150,7 +150,7 @@ faults or the code are the cause.
 ### Runs with scenarios
 
 A second model, which read only the documents, added the scenarios and the last five checks. Its faulty peer uses the protocol's
-library to produce input. All runs were on one machine at a load average of 40 to 60, with the agent of the test profile.
+library to produce input. All runs were on one machine at a load average of 40 or more, with the agent of the test profile.
 
 | Commit | Seeds | Fleet and faults | Result |
 | --- | --- | --- | --- |
@@ -158,6 +158,9 @@ library to produce input. All runs were on one machine at a load average of 40 t
 | 4a06e51 | 201 | 24 agents in four recorders, pinned to 8 cores; every scenario and 50 s of random faults at 2,000 changes/s | **P3 violated:** 248,327 rows took up to 2.9 s. The 8 cores are the likely cause, but the audit records only the whole machine's load |
 | 1b9f402 | 202 | 36 agents; nine stops of most of a region, with standby links | No violation. Small changes: p99 304 ms, maximum 1.21 s |
 | 1b9f402 | 203 | 16 agents, 130 s of random faults with `--membership-faults` | No violation |
+| 22139f9 | 1 to 3 | `.ci/audit`, with heartbeats | No violation |
+| f101851 | 204 | 20 agents, with congestion control; six scenarios, a peak of 100,000 changes/s | No violation |
+| f101851 | 205 | As seed 203, at a load average of over 100 | **P4 violated:** the pick at the switch from a deleted table to its successor slept, and took 9.7 ms. It resembles V5 |
 
 - No fresh empty answer was wrong, and no stop was undone while any copy of it existed.
 - In `cold-start`, an old disk brings back instances that every node had seen stopped. Only a copy on the replicas' disks could prevent

@@ -160,7 +160,7 @@ A model that wrote none of this code read the diff of every existing test and ch
 | d46d332 | The largest snapshot has one page of entries; the faulty peer's list has 2.2 million replies | As strict: both follow the smaller message limit, and the list is still rejected for its length |
 | | `0.0.0.0` and `[::]` left the test of canonical addresses; the golden wire file is that of version 2 | As strict. Those addresses are now refused, and the released log file is still read |
 
-## Changes from 4a06e51 on
+## Changes from 4a06e51 to f101851
 
 The same model read these.
 
@@ -171,6 +171,10 @@ The same model read these.
 | 815ca39 | The test of a region's outage counts standby links apart, and bounds them at twice their usual number | As strict for the other links. It does not bound subscriptions over standby links |
 | 815ca39 | A new node need not list a dead owner's rows | The original was wrong, since it broke P2. Nothing replaces it for the rows that such a node must still hold |
 | 7870e1e | The largest owner restarts in four ways, not one, and its own memory is bounded too | Stricter |
+| 78a73ed, 9174d1d | The restart tests also run without the table, the lab's P4 excuses no stall, and the long list shows where decoding stops | They restore the three weaker tests above. The random scenarios still delete the table in 30% of the kills |
+| 22139f9 | A hanging observer must have no fresh route to the dead server at 14.8 s, for five times of the hang. It had to be stale at 14.8 s, for one | As strict for P7: early staleness was the old detector's means. The test no longer asserts that the route existed at the hang |
+| 22139f9 | The pause during a death also follows a graceful stop, and a mass death must take at most 7 s | Stricter |
+| 652a139 | The overload model stops a fifth of its rows and counts a masked owner as stale. The flooder's unit tests have neighbors in their own region | Stricter, and as strict. Overload figures across this commit are not comparable |
 
 ### Changes to the audit
 
