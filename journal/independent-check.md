@@ -161,6 +161,7 @@ library to produce input. All runs were on one machine at a load average of 40 o
 | 22139f9 | 1 to 3 | `.ci/audit`, with heartbeats | No violation |
 | f101851 | 204 | 20 agents, with congestion control; six scenarios, a peak of 100,000 changes/s | No violation |
 | f101851 | 205 | As seed 203, at a load average of over 100 | **P4 violated:** the pick at the switch from a deleted table to its successor slept, and took 9.7 ms. It resembles V5 |
+| f101851 | 1 to 3 | `.ci/audit`, at a similar load | **P4 violated** in the same way, for 18 ms. No run before aa13cda, which changed that switch, had it. P3 inconclusive: the largest write took just over 2 s to one node |
 
 - No fresh empty answer was wrong, and no stop was undone while any copy of it existed.
 - In `cold-start`, an old disk brings back instances that every node had seen stopped. Only a copy on the replicas' disks could prevent
