@@ -27,6 +27,8 @@ const OWNER_SKEW: f64 = 1.1;
 const PADDING_BYTES: usize = 36;
 /// The share of the changes that stop a row.
 const STOP_SHARE: f64 = 0.2;
+/// Each of the reference fleet's 3,000 owners has this share of a change of 100,000 rows.
+const BURST_TRANSACTION_ROWS: usize = 33;
 const NORMAL_RATE: u32 = 2000;
 const LEAD_IN_SECONDS: u32 = 2;
 const REPORTED_COUNTERS: [(&str, &str); 9] = [
@@ -57,6 +59,9 @@ pub struct OverloadOptions {
     /// Changes per second during the overload. There are 2,000 before and after it.
     #[arg(long, default_value_t = 20_000, value_parser = clap::value_parser!(u32).range(1..=1_000_000))]
     pub rate: u32,
+    /// Rows that all owners together rewrite when the overload starts, in transactions of 33 rows.
+    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u32).range(0..=1_000_000))]
+    pub burst_rows: u32,
     /// Seconds of overload.
     #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u32).range(1..3600))]
     pub seconds: u32,
@@ -118,6 +123,19 @@ fn run_load(driver: &mut Driver, owners: &[HostIndex], cumulative_weights: &[f64
         time += Duration::from_secs_f64(-(1.0 - driver.random.random::<f64>()).ln() / f64::from(rate));
     }
     driver.run_until(end)
+}
+
+/// Submits `row_count` rows at once, one transaction to each owner in turn.
+fn submit_burst(driver: &mut Driver, owners: &[HostIndex], row_count: usize) -> anyhow::Result<()> {
+    for (index, &owner) in (0..row_count / BURST_TRANSACTION_ROWS).zip(owners.iter().cycle()) {
+        let mut builder = ChangeSetBuilder::default();
+        for key in (index / owners.len() * BURST_TRANSACTION_ROWS..).take(BURST_TRANSACTION_ROWS) {
+            let (revision, app) = (driver.random.random_range(1..1 << 20), (owner + key) % APP_NAMES.len());
+            push_row(&mut builder, key, revision, State::Running, app, PADDING_BYTES, None)?;
+        }
+        driver.submit_write(owner, Write::Changes(builder.finish()?));
+    }
+    Ok(())
 }
 
 fn iter_processors(fleet: &Fleet) -> impl Iterator<Item = &Processor> {
@@ -194,6 +212,7 @@ pub fn measure_overload(options: &OverloadOptions, mut report: impl FnMut(&str))
         let previous_times: Vec<_> = iter_processors(&driver.fleet).map(|processor| processor.used_time).collect();
         if second == overload.start {
             driver.fleet.meter = Some(TrafficMeter::default());
+            submit_burst(&mut driver, &owners, options.burst_rows as usize)?;
         }
         run_load(&mut driver, &owners, &cumulative_weights, rate)?;
 
