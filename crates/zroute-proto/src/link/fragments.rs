@@ -1,6 +1,6 @@
 //! Live items that span several datagrams of one link.
 //!
-//! A transaction of a few hundred rows thus takes the redundant live paths, and does not wait behind a bulk transfer.
+//! A stop of a few hundred rows thus takes the redundant live paths, and does not wait behind a bulk transfer.
 
 use std::collections::VecDeque;
 
@@ -21,45 +21,50 @@ const MAX_PARTIAL_ITEMS: usize = 32;
 #[derive(Serialize, Deserialize)]
 struct Fragment<'a> {
     kind: u8,
-    /// The checksum of the whole item.
+    /// Identifies the whole item. See [`get_item_id`].
     #[serde(with = "postcard::fixint::le")]
-    checksum: u64,
+    item_id: u64,
     index: u8,
     count: u8,
     #[serde(serialize_with = "serialize_bytes")]
     bytes: &'a [u8],
 }
 
+/// An adopted item has the checksum of the plain one, and one link can carry both, so the id includes the length.
+fn get_item_id(item: &[u8]) -> u64 {
+    get_checksum(item) ^ item.len() as u64
+}
+
 /// Returns the encoded fragments of an item of at most [`MAX_LIVE_ITEM_BYTES`].
 pub(super) fn split_item(item: &[u8]) -> impl Iterator<Item = Vec<u8>> {
-    let (checksum, count) = (get_checksum(item), item.len().div_ceil(FRAGMENT_BYTES) as u8);
+    let (item_id, count) = (get_item_id(item), item.len().div_ceil(FRAGMENT_BYTES) as u8);
     (0..).zip(item.chunks(FRAGMENT_BYTES)).map(move |(index, bytes)| {
-        let fragment = Fragment { kind: FRAGMENT_KIND, checksum, index, count, bytes };
+        let fragment = Fragment { kind: FRAGMENT_KIND, item_id, index, count, bytes };
         encode_into(Vec::with_capacity(MAX_WHOLE_ITEM_BYTES), &fragment)
     })
 }
 
 #[derive(Debug, Default)]
 pub(crate) struct Reassembly {
-    /// The checksum and the received fragments of each item, oldest first.
+    /// The id and the received fragments of each item, oldest first.
     partial_items: VecDeque<(u64, Vec<Option<Bytes>>)>,
 }
 
 impl Reassembly {
     /// Returns the item that `encoded` completes, if any. The caller verifies its checksum.
     pub(crate) fn add_fragment(&mut self, encoded: &Bytes) -> Result<Option<Bytes>, InputError> {
-        let Fragment { checksum, index, count, bytes, .. } = decode(encoded)?;
+        let Fragment { item_id, index, count, bytes, .. } = decode(encoded)?;
         let (index, count) = (usize::from(index), usize::from(count));
         if index >= count || count > MAX_FRAGMENTS {
             return Err(RejectionReason::Malformed.with_detail(format!("fragment {index} of {count}")));
         }
         let items = &mut self.partial_items;
-        let position = items.iter().position(|(other, fragments)| *other == checksum && fragments.len() == count);
+        let position = items.iter().position(|(other, fragments)| *other == item_id && fragments.len() == count);
         let position = position.unwrap_or_else(|| {
             if items.len() == MAX_PARTIAL_ITEMS {
                 items.pop_front();
             }
-            items.push_back((checksum, vec![None; count]));
+            items.push_back((item_id, vec![None; count]));
             items.len() - 1
         });
         let fragments = &mut items[position].1;
@@ -76,6 +81,7 @@ impl Reassembly {
 mod tests {
     use super::*;
     use crate::encoding::append_checksum;
+    use crate::wire::ADOPTED_KIND;
 
     fn create_item(seed: usize, length: usize) -> (Vec<u8>, Vec<Bytes>) {
         let item = append_checksum((0..length - 8).map(|index| (index * 7 + seed) as u8).collect());
@@ -96,6 +102,16 @@ mod tests {
     }
 
     #[test]
+    fn fragments_of_a_plain_and_an_adopted_item_do_not_mix() {
+        let (plain, plain_fragments) = create_item(0, 2000);
+        let adopted_fragments: Vec<_> = split_item(&[&[ADOPTED_KIND], &plain[..]].concat()).map(Bytes::from).collect();
+        let mut reassembly = Reassembly::default();
+        assert_eq!(reassembly.add_fragment(&plain_fragments[0]).unwrap(), None);
+        assert_eq!(reassembly.add_fragment(&adopted_fragments[1]).unwrap(), None);
+        assert_eq!(reassembly.add_fragment(&plain_fragments[1]).unwrap(), Some(plain.into()));
+    }
+
+    #[test]
     fn incomplete_items_are_bounded() {
         let mut reassembly = Reassembly::default();
         for seed in 0..3 * MAX_PARTIAL_ITEMS {
@@ -107,7 +123,7 @@ mod tests {
     #[test]
     fn an_index_or_count_out_of_range_is_rejected() {
         for (index, count) in [(2, 2), (0, 0), (0, MAX_FRAGMENTS as u8 + 1)] {
-            let fragment = Fragment { kind: FRAGMENT_KIND, checksum: 1, index, count, bytes: b"x" };
+            let fragment = Fragment { kind: FRAGMENT_KIND, item_id: 1, index, count, bytes: b"x" };
             assert!(Reassembly::default().add_fragment(&encode_into(Vec::new(), &fragment).into()).is_err());
         }
     }
