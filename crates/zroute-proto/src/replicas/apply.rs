@@ -128,6 +128,7 @@ impl ReplicaStore {
         let versions = staged.next_version..end.min(staged.next_version + MAX_ATOMIC_CHANGES as u64);
         slice.change_count += versions.end - versions.start;
         if staged.next_offset > 0 || self.admit_transaction(env, staged.index, &staged.transaction) {
+            let previous_row_count = self.store.table.get_row_count(staged.index);
             match self.apply_changes(
                 env,
                 staged.index,
@@ -144,6 +145,7 @@ impl ReplicaStore {
                 }
             }
             if staged.next_version < end {
+                self.reserve_remaining_rows(staged.index, previous_row_count, (end - staged.next_version) as usize);
                 if staged.next_offset > 0 && staged.index != env.own_index {
                     self.sliced_owners.insert(staged.index);
                 }
@@ -157,6 +159,13 @@ impl ReplicaStore {
         self.members[staged.index].staged_bytes -= staged.count_bytes();
         self.staged_bytes -= staged.count_bytes();
         true
+    }
+
+    /// Sizes the owner's index for `remaining_count` more changes, which probably add rows as the last slice has.
+    fn reserve_remaining_rows(&mut self, index: OwnerIndex, previous_row_count: usize, remaining_count: usize) {
+        let row_count = self.store.table.get_row_count(index);
+        let expected_count = row_count.saturating_sub(previous_row_count) * remaining_count / MAX_ATOMIC_CHANGES;
+        self.store.table.reserve_owner_rows(index, row_count + expected_count);
     }
 
     fn commit_slice(&mut self, env: &mut Environment, slice: &StagedSlice) {

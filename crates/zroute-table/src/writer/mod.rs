@@ -242,6 +242,11 @@ impl Writer {
         self.reserve_words(record_words, insertion_count, insertion_count)
     }
 
+    /// Sizes the owner's private index for `row_count` rows in total, so that it is not rehashed while they are added.
+    pub fn reserve_owner_rows(&mut self, owner: OwnerIndex, row_count: usize) {
+        self.rows.reserve_rows(&self.heap, owner, row_count);
+    }
+
     /// Keeps the table from growing beyond `byte_count`, as a full file system would, except for the 64 KiB that no
     /// reservation can use. Space that the table already has stays available.
     pub fn set_capacity_limit(&mut self, byte_count: Option<usize>) {

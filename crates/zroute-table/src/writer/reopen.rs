@@ -113,7 +113,7 @@ impl Writer {
         }
         require(current_offsets.len() <= MAX_ROWS, "there are too many rows")?;
         for owner in self.topology.iter_owners(heap) {
-            self.rows.reserve_rows(owner.index, row_counts[usize::from(owner.index.0)]);
+            self.rows.reserve_rows(&self.heap, owner.index, row_counts[usize::from(owner.index.0)]);
         }
 
         let mut validator = TrieValidator {

@@ -105,6 +105,16 @@ fn resize_index(records: &mut IdIndex, heap: &Heap, seed: u64, capacity: usize) 
     }
 }
 
+/// Grows an index by at least a quarter if it cannot hold `row_count` rows. Returns the added bytes.
+#[inline]
+fn grow_index(records: &mut IdIndex, heap: &Heap, seed: u64, row_count: usize) -> usize {
+    let (previous_size, capacity) = (records.get_byte_count(), records.get_capacity());
+    if row_count > capacity {
+        resize_index(records, heap, seed, row_count.max(capacity + capacity / 4 + 1));
+    }
+    records.get_byte_count() - previous_size
+}
+
 /// Yields the offsets in `records`, and prefetches the records that come next.
 fn prefetch_ahead<'a>(heap: &'a Heap, records: &'a IdIndex) -> impl Iterator<Item = u32> {
     let mut upcoming = records.iter_offsets().map(|offset| prefetch_record(heap.memory.get_words(), offset as usize));
@@ -253,20 +263,15 @@ impl RowStore {
             records.replace(position, offset as u32);
             return Some(replaced as usize);
         }
-        let (previous_size, row_count) = (records.get_byte_count(), records.get_row_count());
-        if row_count == records.get_capacity() {
-            resize_index(records, heap, self.seed, row_count + row_count / 4 + 1);
-        }
+        self.index_byte_count += grow_index(records, heap, self.seed, records.get_row_count() + 1);
         records.insert(id_hash, offset as u32);
-        self.index_byte_count += records.get_byte_count() - previous_size;
         None
     }
 
-    /// Sizes the index of an owner without rows for `row_count` of them.
-    pub(super) fn reserve_rows(&mut self, owner: OwnerIndex, row_count: usize) {
-        let records = IdIndex::with_capacity(row_count);
-        self.index_byte_count += records.get_byte_count();
-        self.get_owner_mut(owner).records = records;
+    /// Sizes the owner's index for at least `row_count` rows.
+    pub(super) fn reserve_rows(&mut self, heap: &Heap, owner: OwnerIndex, row_count: usize) {
+        let records = &mut self.owners[usize::from(owner.0)].as_mut().expect(VALID_OWNER).records;
+        self.index_byte_count += grow_index(records, heap, self.seed, row_count);
     }
 
     #[inline]
