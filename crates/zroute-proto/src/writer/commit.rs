@@ -12,7 +12,7 @@ use crate::data::version_set::{Coverage, VersionSet};
 use crate::event::{DiskError, Event, WriteError};
 use crate::limits::{MAX_LIVE_ITEM_BYTES, OWNER_LIVE_RATE};
 use crate::log::{CheckpointWriter, LogContent};
-use crate::state::Class;
+use crate::state::{Class, Priority};
 use crate::timers::{Time, Timer, millis};
 use crate::wire::{DrainState, Notice};
 
@@ -20,6 +20,9 @@ use crate::wire::{DrainState, Notice};
 const MIN_COMPACTION_BYTES: usize = 1 << 20;
 /// Interval at which a failed log is rewritten when no write asks for it.
 const RETRY_INTERVAL: Duration = millis(2000);
+/// A larger transaction without a stop is bulk. All owners may write one at once, and the live class, which sends two
+/// copies without flow control, would shed most of them.
+const MAX_ORDINARY_LIVE_CHANGES: u32 = 16;
 /// Least time between two announcements of bulk transactions.
 const ANNOUNCEMENT_INTERVAL: Duration = millis(100);
 /// Time that replicas give a bulk transaction to arrive, plus one millisecond per [`BULK_BYTES_PER_MS`].
@@ -240,6 +243,8 @@ impl LocalWriter {
         let versions = transaction.header.get_versions();
         cx.env.counters.committed_changes += versions.end - versions.start;
         let is_live = encoded.len() <= MAX_LIVE_ITEM_BYTES
+            && (transaction.header.change_count <= MAX_ORDINARY_LIVE_CHANGES
+                || matches!(Priority::from_transaction(&transaction), Priority::Stop(_)))
             && (is_urgent || self.live_limiter.admit(cx.env.now, OWNER_LIVE_RATE, encoded.len()).is_ok());
         if !is_live {
             self.log.unannounced.0.insert(versions);
