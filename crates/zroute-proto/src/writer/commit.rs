@@ -252,7 +252,8 @@ impl LocalWriter {
         }
         let class = if is_live { Class::Live } else { Class::Bulk };
         self.writer_events.push_back(WriterEvent::Committed { transaction: transaction.clone(), encoded, class });
-        cx.replicas.queue_transaction(cx.env, cx.env.own_index, transaction, class);
+        // The client waits for this, so it does not queue behind other owners' bulk transactions.
+        cx.replicas.queue_transaction(cx.env, cx.env.own_index, transaction, Class::Live);
     }
 
     /// Tells all replicas over the redundant live paths which versions went by the single bulk path.
