@@ -39,3 +39,13 @@ fn overloaded_processors_delay_only_ordinary_changes() {
 fn overloaded_processors_with_small_socket_buffers_delay_only_ordinary_changes() {
     assert_only_ordinary_changes_wait(&run_overload("--core-share 0.03 --socket-buffer-kib 416"));
 }
+
+#[test]
+fn change_that_all_owners_share_is_not_left_to_fetches() {
+    let arguments = "overload --regions iad,fra,syd --region-nodes 8 --rate 2000 --seconds 2 --recovery-seconds 0 \
+        --burst-rows 100000 --core-share 0.3";
+    let options = OverloadOptions::parse_from(arguments.split_whitespace());
+    let report = measure_overload(&options, |line| println!("{line}")).unwrap();
+    assert!(report.tails.iter().all(|tail| *tail < Duration::from_secs(2)), "{report:?}");
+    assert_eq!(report.socket_drop_count, 0);
+}
