@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use zroute_table::{OwnerIndex, OwnerVisibility, Writer};
+use zroute_table::{OwnerIndex, Writer};
 
 use super::Node;
 use crate::counters::Counter;
@@ -158,6 +158,17 @@ impl Node {
         self.replicas.iter().filter_map(|member| self.create_view(member))
     }
 
+    /// Returns a counter that rises when [`Self::iter_members`] gains or loses a member, or one changes in
+    /// [`MemberView::is_alive`] or [`MemberView::unroutable_reason`]. It may also rise without such a change.
+    pub fn get_member_revision(&self) -> u64 {
+        self.replicas.get_member_revision()
+    }
+
+    /// Returns whether any member has [`MemberView::is_last_known`] set, in constant time.
+    pub fn has_last_known_member(&self) -> bool {
+        self.replicas.has_last_known_owner()
+    }
+
     /// Returns a member, unless it is unknown or purged.
     pub fn get_member(&self, id: NodeId) -> Option<MemberView<'_>> {
         self.get_member_by_index(self.topology.get_index(id)?)
@@ -187,7 +198,7 @@ impl Node {
             dead_for: self.detector.get_dead_time(self.env.now, member.index),
             is_readable: member.visibility.is_readable,
             is_routable: member.visibility.is_routable(),
-            is_last_known: member.visibility.routes == OwnerVisibility::LastKnown,
+            is_last_known: member.visibility.is_last_known(),
             unroutable_reason: (!member.visibility.is_routable())
                 .then(|| member.get_unroutable_reason().unwrap_or(UnroutableReason::CatchingUp)),
             is_drained: member.drain.is_drained,

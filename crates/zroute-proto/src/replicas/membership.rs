@@ -50,6 +50,8 @@ impl ReplicaStore {
 
     pub(super) fn insert_owner(&mut self, member: OwnerState) {
         self.member_count += 1;
+        self.member_revision += 1;
+        self.last_known_owner_count += usize::from(member.visibility.is_last_known());
         self.members.insert(member.index, member);
     }
 
@@ -57,6 +59,7 @@ impl ReplicaStore {
     pub(crate) fn remove_owner(&mut self, index: OwnerIndex) -> bool {
         self.store.table.remove_owner(index);
         self.member_count -= 1;
+        self.member_revision += 1;
         self.members.remove(index).is_some_and(|member| self.store.table.remove_region(member.region))
     }
 
@@ -150,7 +153,7 @@ impl ReplicaStore {
 
     /// Accepts rows of a purged owner again, because it has lived for longer than this node knew.
     pub(crate) fn cancel_purge(&mut self, index: OwnerIndex) {
-        self.members[index].is_purged = false;
+        self.member_revision += u64::from(std::mem::take(&mut self.members[index].is_purged));
     }
 
     /// Forgets the rows and versions of an owner that is not routed.

@@ -72,6 +72,10 @@ pub(crate) struct ReplicaStore {
     is_frozen: bool,
     /// The members whose [`Visibility::may_lack_rows`](visibility::Visibility) is set.
     incomplete_owner_count: usize,
+    /// The members whose rows are routed as last known.
+    last_known_owner_count: usize,
+    /// Rises whenever a member is added or removed, or its liveness or routability may have changed.
+    member_revision: u64,
     refused_members: HashSet<NodeId>,
     saved_state: SavedState,
     unvalidated: VecDeque<UnvalidatedTransaction>,
@@ -111,6 +115,8 @@ impl ReplicaStore {
             muted: HashSet::default(),
             is_frozen: false,
             incomplete_owner_count: 0,
+            last_known_owner_count: 0,
+            member_revision: 0,
             refused_members: HashSet::default(),
             saved_state,
             unvalidated: VecDeque::new(),

@@ -74,3 +74,31 @@ fn gap_asks_for_a_fetch() {
         Some(ReplicaEvent::FetchNeeded { index, target: create_coverage(3), grace: FLOOD_GRACE })
     );
 }
+
+#[test]
+fn member_revision_rises_with_routability_and_not_with_rows_or_records() {
+    let (mut fixture, index) = create_answered_owner();
+    let masked_revision = fixture.replicas.get_member_revision();
+    apply_transaction(&mut fixture, index, 0);
+    let routable_revision = fixture.replicas.get_member_revision();
+    assert!(routable_revision > masked_revision);
+
+    apply_transaction(&mut fixture, index, 1);
+    fixture.replicas.raise_drain(&mut fixture.env, index, DrainState::default());
+    assert_eq!(fixture.replicas.get_member_revision(), routable_revision);
+
+    fixture.replicas.freeze_visibility();
+    fixture.replicas.mark_dead(&mut fixture.env, index, Liveness::Dead);
+    assert!(fixture.replicas.get_member_revision() > routable_revision);
+}
+
+#[test]
+fn owner_counts_as_last_known_until_its_death_is_verified() {
+    let (mut fixture, index) = create_answered_owner();
+    apply_transaction(&mut fixture, index, 0);
+    assert!(!fixture.replicas.has_last_known_owner());
+    for (liveness, expected) in [(Liveness::Unverified, true), (Liveness::Dead, false)] {
+        fixture.replicas.mark_dead(&mut fixture.env, index, liveness);
+        assert_eq!(fixture.replicas.has_last_known_owner(), expected);
+    }
+}

@@ -56,6 +56,10 @@ impl Visibility {
     pub(crate) fn is_routable(&self) -> bool {
         self.routes == OwnerVisibility::Routable
     }
+
+    pub(crate) fn is_last_known(&self) -> bool {
+        self.routes == OwnerVisibility::LastKnown
+    }
 }
 
 impl OwnerState {
@@ -137,6 +141,8 @@ impl ReplicaStore {
     pub(super) fn update_visibility(&mut self, env: &mut Environment, index: OwnerIndex) {
         self.saved_state.mark_changed(index);
         let (member, table) = (&mut self.members[index], &mut self.store.table);
+        // A routable member that stays so is the common case: it has issued a link record.
+        self.member_revision += u64::from(!member.visibility.is_routable() || member.get_unroutable_reason().is_some());
         let is_own_and_current = index == env.own_index && member.confirmation == Confirmation::Confirmed;
         if self.is_frozen && !is_own_and_current && !member.must_hide_rows() {
             return;
@@ -148,6 +154,8 @@ impl ReplicaStore {
         }
         self.incomplete_owner_count += usize::from(visibility.may_lack_rows);
         self.incomplete_owner_count -= usize::from(previous.may_lack_rows);
+        self.last_known_owner_count += usize::from(visibility.is_last_known());
+        self.last_known_owner_count -= usize::from(previous.is_last_known());
         // No lookup may find the owner's rows hidden while the table counts as complete.
         if visibility.may_lack_rows {
             table.set_rows_missing(true);
@@ -169,6 +177,14 @@ impl ReplicaStore {
 
     pub(crate) fn count_incomplete_owners(&self) -> usize {
         self.incomplete_owner_count + self.refused_members.len()
+    }
+
+    pub(crate) fn has_last_known_owner(&self) -> bool {
+        self.last_known_owner_count > 0
+    }
+
+    pub(crate) fn get_member_revision(&self) -> u64 {
+        self.member_revision
     }
 
     fn update_rows_missing(&mut self) {

@@ -42,6 +42,8 @@ struct KnownMember {
 pub(super) struct MemberLog {
     members: HashMap<NodeId, KnownMember>,
     next_comparison_time: Time,
+    /// [`Node::get_member_revision`] at the last comparison, which reads every member.
+    compared_revision: u64,
 }
 
 fn get_condition(member: &MemberView<'_>) -> Condition {
@@ -68,10 +70,10 @@ fn list_transitions(previous: Option<Condition>, current: Condition) -> &'static
 impl MemberLog {
     /// Logs how the other members differ from the previous comparison, unless that was within [`COMPARISON_INTERVAL`].
     pub(super) fn log_changes(&mut self, now: Time, node: &Node, own_name: &str) {
-        if now < self.next_comparison_time {
+        if now < self.next_comparison_time || node.get_member_revision() == self.compared_revision {
             return;
         }
-        self.next_comparison_time = now + COMPARISON_INTERVAL;
+        (self.next_comparison_time, self.compared_revision) = (now + COMPARISON_INTERVAL, node.get_member_revision());
         let mut changes = BTreeMap::<Transition, Vec<(&str, &str)>>::new();
         for member in node.iter_members().filter(|member| member.node != own_name) {
             // A new member counts as dead until a link to it is known.

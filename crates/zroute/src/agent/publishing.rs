@@ -16,7 +16,7 @@ use super::views::create_owner_view;
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
 
 fn get_freshness(node: &Node, table: &Reader) -> Freshness {
-    let incomplete = table.are_rows_missing() || node.iter_members().any(|member| member.is_last_known);
+    let incomplete = table.are_rows_missing() || node.has_last_known_member();
     Freshness { stale: !table.is_fresh(), incomplete }
 }
 
