@@ -220,7 +220,8 @@ impl FailureDetector {
             deadline = deadline.min(self.update_member(now, index, is_reachable, &mut events));
             let member = &mut self.members[index];
             member.is_death_unverified &= now < self.deaths_verified_at && !entry.is_removed;
-            let info = MemberInfo { index, id: entry.id, region: entry.region, region_name: &entry.record.region };
+            let region_name = topology.get_regions().get_name(entry.region);
+            let info = MemberInfo { index, id: entry.id, region: entry.region, region_name };
             if !is_reachable && is_purged(index) {
                 // Nodes that have started since the purge do not know the member, and have no position for it.
                 self.heartbeats.remove_member(index);

@@ -6,7 +6,7 @@ use std::sync::OnceLock;
 
 use zroute_table::{OwnerIndex, RegionIndex};
 
-use super::link_map::LinkMap;
+use super::link_map::{LinkMap, Member};
 use super::segments::{SegmentId, Segments};
 use crate::data::label::NodeId;
 use crate::encoding::hash_pair;
@@ -34,6 +34,9 @@ pub(super) struct Vertex {
     pub id: NodeId,
     pub region: RegionIndex,
     edges: std::ops::Range<u32>,
+    is_established: bool,
+    /// The member's record has not been replaced since the edges were resolved.
+    is_reusable: bool,
 }
 
 /// The part of the link map that this node reaches, as of the last update of the topology.
@@ -42,6 +45,8 @@ pub(crate) struct Graph {
     /// Indexed by owner index.
     pub(super) vertices: Vec<Option<Vertex>>,
     edges: Vec<Edge>,
+    /// No member has been added or removed since the graph was built.
+    has_reusable_vertices: bool,
     pub(super) source: usize,
     /// The reachable members of each region, in rank order.
     pub ranked_members: Vec<Vec<NodeId>>,
@@ -71,27 +76,55 @@ fn order_uplink_candidates(id: NodeId, lower_ranks: &[NodeId]) -> Vec<NodeId> {
 }
 
 impl Graph {
+    /// Makes the next [`Self::rebuild`] read a member's record, which has been replaced.
+    pub(super) fn invalidate_record(&mut self, index: OwnerIndex) {
+        if let Some(Some(vertex)) = self.vertices.get_mut(usize::from(index.0)) {
+            vertex.is_reusable = false;
+        }
+    }
+
+    /// Makes the next [`Self::rebuild`] read all records, since any may list a member that was added or removed.
+    pub(super) fn invalidate_all_records(&mut self) {
+        self.has_reusable_vertices = false;
+    }
+
+    /// Returns a member's vertex, and appends its edges to `edges`.
+    ///
+    /// A copy from this graph saves two cache misses for the record, and a hash lookup for each link.
+    fn copy_or_read_vertex(&self, members: &LinkMap, index: OwnerIndex, edges: &mut Vec<Edge>) -> Vertex {
+        let first_edge = edges.len() as u32;
+        if self.has_reusable_vertices
+            && let Some(Some(vertex @ Vertex { is_reusable: true, .. })) = self.vertices.get(usize::from(index.0))
+        {
+            edges.extend_from_slice(self.get_edges(vertex));
+            return Vertex { edges: first_edge..edges.len() as u32, ..*vertex };
+        }
+        let Member { id, region, record, .. } = &members[index];
+        edges.extend(record.links.iter().filter_map(|&RecordLink { id, rtt_ms, is_working, is_selected }| {
+            Some(Edge { target: members.get_index(id)?.0, rtt_ms, is_working, is_selected })
+        }));
+        let (edges, is_established) = (first_edge..edges.len() as u32, record.is_established);
+        Vertex { id: *id, region: *region, edges, is_established, is_reusable: true }
+    }
+
     /// Follows link records from `source`. A link counts if the node nearer to `source` lists it.
-    pub(super) fn build(members: &LinkMap, source: OwnerIndex, region_count: usize) -> Self {
-        let mut graph = Self { source: source.0.into(), ..Self::default() };
+    pub(super) fn rebuild(&mut self, members: &LinkMap, source: OwnerIndex, region_count: usize) {
+        // This node's own record is also changed in place.
+        self.invalidate_record(source);
+        let mut graph = Self { source: source.0.into(), has_reusable_vertices: true, ..Self::default() };
+        graph.edges.reserve_exact(self.edges.len());
         graph.vertices.resize(members.get_index_end(), None);
         graph.ranked_members.resize(region_count, Vec::new());
         let mut is_listed = vec![false; members.get_index_end()];
         is_listed[graph.source] = true;
         let mut pending = vec![source];
         while let Some(index) = pending.pop() {
-            let (member, first_edge) = (&members[index], graph.edges.len() as u32);
-            for &RecordLink { id, rtt_ms, is_working, is_selected } in &member.record.links {
-                let Some(target) = members.get_index(id) else { continue };
-                graph.edges.push(Edge { target: target.0, rtt_ms, is_working, is_selected });
-                if !std::mem::replace(&mut is_listed[usize::from(target.0)], true) {
-                    pending.push(target);
-                }
-            }
-            graph.joining_count += usize::from(!member.record.is_established);
-            let edges = first_edge..graph.edges.len() as u32;
-            graph.vertices[usize::from(index.0)] = Some(Vertex { id: member.id, region: member.region, edges });
-            graph.ranked_members[usize::from(member.region.0)].push(member.id);
+            let vertex = self.copy_or_read_vertex(members, index, &mut graph.edges);
+            let targets = graph.get_edges(&vertex).iter().map(|edge| OwnerIndex(edge.target));
+            pending.extend(targets.filter(|target| !std::mem::replace(&mut is_listed[usize::from(target.0)], true)));
+            graph.joining_count += usize::from(!vertex.is_established);
+            graph.ranked_members[usize::from(vertex.region.0)].push(vertex.id);
+            graph.vertices[usize::from(index.0)] = Some(vertex);
         }
         graph.edges.shrink_to_fit();
         graph.working_paths = graph.find_working_paths();
@@ -99,7 +132,7 @@ impl Graph {
         let own = &members[source];
         let ranked = &graph.ranked_members[usize::from(own.region.0)];
         graph.uplink_candidates = order_uplink_candidates(own.id, &ranked[..ranked.partition_point(|id| *id < own.id)]);
-        graph
+        *self = graph;
     }
 
     pub(crate) fn is_reachable(&self, index: OwnerIndex) -> bool {

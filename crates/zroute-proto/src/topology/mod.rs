@@ -123,10 +123,12 @@ impl Topology {
     pub(crate) fn add_member(&mut self, index: OwnerIndex, region: RegionIndex, record: LinkRecord, is_removed: bool) {
         let (id, record) = (NodeId::from_name(&record.node), (self.record_interner)(record));
         self.members.insert(Member { id, index, region, is_removed, record });
+        self.graph.invalidate_all_records();
     }
 
     pub(crate) fn remove_member(&mut self, index: OwnerIndex) {
         self.members.remove(index);
+        self.graph.invalidate_all_records();
     }
 
     pub(crate) fn mark_removed(&mut self, index: OwnerIndex) {
@@ -210,7 +212,7 @@ impl Topology {
         let (backoff, updated_at) = self.topology_backoff;
         let is_quiet = env.now > updated_at + self.get_update_interval(2 * backoff + 1);
         self.topology_backoff = (if is_quiet { 1 } else { MAX_TOPOLOGY_BACKOFF.min(backoff + 1) }, env.now);
-        self.graph = Graph::build(&self.members, env.own_index, self.regions.len());
+        self.graph.rebuild(&self.members, env.own_index, self.regions.len());
         env.timers.schedule(Timer::Topology, self.regions.update_rtts(env.now, &self.graph));
         self.own_record.pacing.observe_joiners(self.graph.joining_count);
         if self.peering.is_hub {

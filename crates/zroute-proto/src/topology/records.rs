@@ -205,6 +205,7 @@ impl Topology {
         let is_newly_established =
             record.is_established && (previous.incarnation != record.incarnation || !previous.is_established);
         self.members.replace_record(index, (self.record_interner)(record));
+        self.graph.invalidate_record(index);
         self.members[index].is_removed = entry.is_removed;
         self.schedule_update(env);
         is_newly_established

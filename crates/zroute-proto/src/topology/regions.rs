@@ -55,6 +55,10 @@ impl Regions {
         self.regions.len()
     }
 
+    pub(crate) fn get_name(&self, index: RegionIndex) -> &str {
+        &self.regions[usize::from(index.0)].name
+    }
+
     /// Iterates over the names and RTTs in milliseconds, nearest first.
     pub(crate) fn iter_in_order(&self) -> impl Iterator<Item = (&str, Option<u16>)> {
         self.order.iter().map(|index| &self.regions[usize::from(index.0)]).map(|region| (&*region.name, region.rtt_ms))

@@ -1,9 +1,13 @@
+use zroute_table::OwnerIndex;
+
 use super::Context;
 use super::records::EntryKind;
+use crate::data::label::NodeId;
 use crate::fixture::{Fixture, RecordingNetwork, create_address, create_entry};
 use crate::network::ConnectionId;
 use crate::state::LifecycleState;
 use crate::timers::millis;
+use crate::wire::RecordLink;
 
 #[test]
 fn entry_is_classified_by_name_sequence_and_region() {
@@ -28,6 +32,41 @@ fn published_link_makes_its_neighbor_reachable() {
     assert!(fixture.publish_links().is_none() && !fixture.topology.get_graph().is_reachable(index));
     fixture.connect_neighbor("peer", ConnectionId(1));
     assert!(fixture.publish_links().is_some() && fixture.topology.get_graph().has_working_path(index));
+}
+
+#[test]
+fn graph_follows_replaced_records_and_added_and_removed_members() {
+    let mut fixture = Fixture::new();
+    let (peer, other) = (fixture.add_peer(), OwnerIndex(7));
+    fixture.connect_neighbor("peer", ConnectionId(1));
+    fixture.publish_links();
+    let Fixture { env, topology, .. } = &mut fixture;
+    let create_peer_entry = |sequence, is_working| {
+        let mut entry = create_entry("peer", "far", sequence);
+        entry.record.links.push(RecordLink {
+            id: NodeId::from_name("other"),
+            rtt_ms: 0,
+            is_working,
+            is_selected: false,
+        });
+        entry
+    };
+    topology.replace_entry(env, peer, create_peer_entry(2, true));
+    topology.update_graph(env);
+    assert_eq!(topology.get_graph().count_reachable(), 2);
+
+    topology.add_member(other, topology[peer].region, create_entry("other", "far", 1).record, false);
+    for _ in 0..2 {
+        topology.update_graph(env);
+        assert!(topology.get_graph().has_working_path(other));
+    }
+    topology.replace_entry(env, peer, create_peer_entry(3, false));
+    topology.update_graph(env);
+    assert!(topology.get_graph().is_reachable(other) && !topology.get_graph().has_working_path(other));
+
+    topology.remove_member(other);
+    topology.update_graph(env);
+    assert_eq!(topology.get_graph().count_reachable(), 2);
 }
 
 #[test]
