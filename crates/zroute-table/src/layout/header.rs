@@ -37,6 +37,8 @@ pub(crate) const COMMIT_SEQUENCE: usize = 16;
 pub(crate) const RECORD_MAP: usize = 17;
 /// The [`Span`](super::Span) of the bytes of [`Writer::set_table_state`](crate::Writer::set_table_state).
 pub(crate) const TABLE_STATE: usize = 18;
+/// Nonzero once a staged table has been renamed to its path.
+pub(crate) const RENAMED: usize = 19;
 pub(crate) const WORD_COUNT: usize = 24;
 
 /// Reads the clock that all processes of a host share. The coarse clock costs a fifth of the precise one.

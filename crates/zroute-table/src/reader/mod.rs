@@ -274,8 +274,8 @@ impl Reader {
     fn load_current(&self) -> (Guard<Arc<Memory>>, bool) {
         let memory = self.current.load();
         let (is_superseded, age_ms) = load_status(&memory);
-        // A new agent cannot mark a deleted file as superseded, so each lookup in one checks the path.
-        if is_superseded || memory.is_unlinked() {
+        // A new agent cannot mark a deleted file as superseded, so each lookup in one looks for the successor.
+        if is_superseded || memory.is_unlinked() && !self.source.as_ref().is_some_and(|source| source.awaits_rename()) {
             self.follow_successor(&memory)
         } else {
             (memory, u128::from(age_ms) < STALE_TIMEOUT.as_millis())

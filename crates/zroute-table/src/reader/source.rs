@@ -40,6 +40,11 @@ impl PathSource {
         self.staged.load_full()
     }
 
+    /// Returns whether a table is staged and not yet at the path. A `stat` of the path could then wait for its rename.
+    pub(super) fn awaits_rename(&self) -> bool {
+        self.staged.load().as_ref().is_some_and(|staged| matches!(staged.get_words().acquire(header::RENAMED), Ok(0)))
+    }
+
     fn find_staged_table(&self, metadata: &fs::Metadata) -> Option<Arc<Memory>> {
         self.staged.load_full().filter(|staged| staged.maps_file(metadata))
     }

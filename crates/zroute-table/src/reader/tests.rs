@@ -150,3 +150,23 @@ fn first_lookup_after_the_publication_of_a_deleted_tables_successor_uses_the_suc
         assert_eq!(reader.pick("web", 0).or_else(LookupError::into_last_known).unwrap().unwrap().node(), node);
     }
 }
+
+#[test]
+fn lookup_in_a_deleted_table_ignores_the_path_until_the_staged_table_is_renamed() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("table");
+    create_table(&path, "first").publish().unwrap();
+    let reader = Reader::open(&path).unwrap();
+    let source = reader.source.as_ref().unwrap();
+    std::fs::remove_file(&path).unwrap();
+    let (mut second, start) = (create_table(&path, "second"), Instant::now());
+    while !(reader.current.load().is_unlinked() && source.awaits_rename()) {
+        assert!(start.elapsed() < Duration::from_secs(120), "timeout waiting until the staged table is mapped");
+        thread::sleep(Duration::from_millis(1));
+    }
+    let pick_node = || reader.pick("web", 0).or_else(LookupError::into_last_known).unwrap().unwrap().node().to_owned();
+    assert_eq!(pick_node(), "first");
+    second.publish().unwrap();
+    assert!(!source.awaits_rename());
+    assert_eq!(pick_node(), "second");
+}

@@ -64,6 +64,7 @@ impl Writer {
     pub fn publish(&mut self) -> io::Result<()> {
         if let Some(path) = self.path.as_ref().filter(|_| !self.is_published) {
             file::publish_file(self.heap.memory.get_memory(), path)?;
+            self.heap.memory.publish(header::RENAMED, 1);
         }
         self.is_published = true;
         Ok(())
