@@ -23,13 +23,13 @@ pub enum RemoveError {
 }
 
 impl Node {
-    /// Submits a write. [`Event::WriteDone`] reports its outcome. Writes take effect in the order submitted.
+    /// Submits a write. [`Event::WriteDone`](crate::Event::WriteDone) reports its outcome. Writes take effect in the order submitted.
     pub fn submit_write(&mut self, now: Time, id: WriteId, write: Write) {
         self.observe_time(now);
         self.with_writer(|writer, cx| writer.submit_write(cx, id, write));
     }
 
-    /// Reports the outcome of the outstanding [`Event::WriteLog`].
+    /// Reports the outcome of the outstanding [`Event::WriteLog`](crate::Event::WriteLog).
     pub fn handle_log_result(&mut self, now: Time, result: Result<(), DiskError>) {
         self.observe_time(now);
         self.with_writer(|writer, cx| writer.handle_log_result(cx, result));
@@ -57,14 +57,14 @@ impl Node {
         self.topology.set_record_interner(interner);
     }
 
-    /// Sets the text that this node returns in [`SurveyReport::description`].
+    /// Sets the text that this node returns in [`SurveyReport::description`](crate::wire::SurveyReport::description).
     pub fn set_description(&mut self, description: String) {
         self.sync.set_description(description);
     }
 
     /// Asks every live member, this node included, to compare its table with this node's. Returns the survey's id.
     ///
-    /// Answers arrive as [`Event::SurveyAnswer`] after about two seconds. A closed connection can lose a query or an
+    /// Answers arrive as [`Event::SurveyAnswer`](crate::Event::SurveyAnswer) after about two seconds. A closed connection can lose a query or an
     /// answer; see [`Self::repeat_survey`].
     pub fn start_survey(&mut self, now: Time) -> u64 {
         let survey = self.sync.allocate_survey_id();

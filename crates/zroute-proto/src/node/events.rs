@@ -62,6 +62,8 @@ impl Node {
     }
 
     pub(super) fn dispatch_lifecycle_event(&mut self, event: LifecycleEvent) {
+        let uptime_ms = (self.env.now - self.env.started_at).as_millis() as u64;
+        tracing::debug!(step = ?event, uptime_ms, "the start or catch-up has advanced");
         match event {
             LifecycleEvent::Joined => {
                 self.links.announce_join(&mut self.env);
