@@ -74,6 +74,9 @@ pub(crate) struct HostHealth {
     /// When the disk's current or last fault began and ended.
     pub(crate) disk_fault_start: Time,
     pub(crate) disk_fault_end: Time,
+    /// When the agent last became a faulty owner in a fleet with pages of a few rows, which multiply the round trips of
+    /// the fetch that repairs a quarantine.
+    pub(crate) slow_repair_time: Time,
     /// When the table's file system was last full.
     pub(crate) table_fault_end: Time,
     /// When no running host had this host's address, nor this host the address of one.

@@ -17,6 +17,8 @@ pub(crate) struct Revision {
     pub(crate) app: usize,
     /// Length of the incompressible metadata value, or zero for ordinary metadata.
     pub(crate) padding_bytes: usize,
+    /// The row was written with a lease or a check, so its owner may mark it unhealthy.
+    pub(crate) is_monitored: bool,
     /// The write that created this revision, unless another write has repeated it.
     pub(crate) only_write: Option<usize>,
     /// Number of writes of this revision that were not refused, and so may have taken effect.
@@ -132,6 +134,7 @@ impl OwnerHistory {
                     state,
                     app,
                     padding_bytes,
+                    is_monitored: false,
                     only_write: Some(write),
                     possible_write_count: 1,
                     first_boot: boot,

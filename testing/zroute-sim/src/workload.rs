@@ -108,7 +108,8 @@ impl ClientWrite {
         let health = if let Self::Monitored(_, health) = self { Some(*health) } else { None };
         let mut builder = ChangeSetBuilder::default();
         for &(key, index) in &history.writes[write].changes {
-            let revision = &history.keys[key].revisions[index];
+            let revision = &mut history.keys[key].revisions[index];
+            revision.is_monitored |= health.is_some();
             let result = match revision.state {
                 Some(state) => push_row(&mut builder, key, index, state, revision.app, revision.padding_bytes, health),
                 None if is_replace => Ok(()),

@@ -167,6 +167,7 @@ async fn log_names_a_member_that_is_masked() {
 async fn survey_names_the_node_that_does_not_answer() {
     let agent = TestAgent::start_single().await;
     let peer = agent.start_peer("syd-1").await;
+    wait_until("the peer is alive", async || agent.client.get_status().await.unwrap().alive_count == 2).await;
     agent.client.commit_transaction(&create_upserts(10, "web", 1)).await.unwrap();
     let survey = agent.client.run_survey(Duration::from_secs(50)).await.unwrap();
     assert!(survey.consistent, "{survey:?}");

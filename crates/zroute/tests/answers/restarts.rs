@@ -120,6 +120,18 @@ async fn restarted_node_lists_the_rows_of_a_dead_owner() -> Result<()> {
         .await?;
     }
     proxy.assert_routes_stay("app-9", &[], Duration::from_secs(1)).await;
+
+    // Without its table the node holds the rows too, although it cannot list them.
+    restarted.kill()?;
+    fs::remove_file(&restarted.table_path)?;
+    restarted.start()?;
+    let expected = peer.client.get_status().await?.digest;
+    wait_until(async || {
+        let status = restarted.client.get_status().await?;
+        ensure!((status.row_count, &status.digest) == (10, &expected), "the status is {status:?}");
+        Ok(())
+    })
+    .await?;
     Ok(())
 }
 

@@ -64,7 +64,10 @@ impl Checker for PropagationChecker {
             Ok(())
         };
         while let Some(acknowledgment) = pop_due(&mut self.awaiting_quantile, evidence.now, QUANTILE_LIMIT) {
-            if evidence.health.is_undisturbed_since(acknowledgment.2 - SETTLING_TIME) {
+            let start = acknowledgment.2 - SETTLING_TIME;
+            if evidence.health.is_undisturbed_since(start)
+                && evidence.health.hosts[acknowledgment.0].slow_repair_time <= start
+            {
                 check_write(acknowledgment, QUANTILE_LIMIT, evidence.views.len() / 100)?;
             }
         }

@@ -62,9 +62,8 @@ impl Simulation {
             Action::ResetConnections(_) => {}
             Action::InvalidateNextTransaction(host) => {
                 hosts[host].faulty_owner = Some(FaultyOwner::new(&hosts[host].config.node));
-                // A fetch repairs the quarantine. Pages of a few rows multiply its round trips, so only P3's 10 s apply.
                 if hosts[host].config.page_limits.max_page_bytes < PageLimits::default().max_page_bytes {
-                    health.last_change_time = now;
+                    health.hosts[host].slow_repair_time = now;
                 }
             }
             Action::RemoveMember(host, member) => {
