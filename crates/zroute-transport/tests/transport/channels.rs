@@ -30,7 +30,7 @@ fn message_larger_than_the_window_arrives_and_leaves_no_buffer() {
     let mut fixture = Fixture::new(&[0, 0]);
     let (connection, _) = fixture.connect(0, 1);
     let message = create_message(30 << 20);
-    fixture.nodes[0].transport.send_message(connection, Channel::Sync, message.clone());
+    fixture.nodes[0].transport.send_message(connection, Channel::Bulk, message.clone());
     fixture.wait_until(|nodes| !nodes[1].messages.is_empty());
     fixture.wait_until_idle(&[0, 1]);
     assert!(fixture.nodes[1].messages[0].1 == message && message.is_unique());
