@@ -107,3 +107,48 @@ after 1.0 s.
 Other changes still slow down to 286 and 505 ms. A busy owner's grouped writes exceed 400 bytes, so they wait in the bulk class
 with everyone's, and the hosts are saturated. Applying rows in the order of their hashes, and touching fewer fresh pages, have
 not been tried.
+
+## All owners at once, again
+
+With the lab's larger rows, a change from all owners took 6.7 s at 3,000 agents and sent about three times its size across
+regions. That run has no counters by kind of message, so its excess is not attributed. A transaction of 33 rows was live,
+though, and `zroute-sim overload --burst-rows 100000` shows what that costs under congestion control: two copies across, replays and standby
+streams for late parents, full socket buffers, and then fetches of what was shed.
+
+An owner now sends a transaction of over 16 changes without a stop as bulk, and applies its own ahead of others'. Simulated, with
+8 nodes in each of 6 regions at 0.2 cores, for seeds 1 to 3. Applying alone takes 1.1 s there.
+
+| | Live | Bulk |
+| --- | --- | --- |
+| p99 of the changes of the burst's second | 3.3, 3.3, 3.2 s | 2.4, 2.4, 2.4 s |
+| Slowest stop | 3.2, 2.5, 2.7 s | 1.4, 1.4, 1.2 s |
+| Payload across regions | 123, 111, 114 MB | 31 MB |
+| Socket drops | 46,000 to 62,000 | 0 |
+| Merged entries | 217,000 to 325,000 | 24,000 to 32,000 |
+
+On 42 real agents, 2,000 rows from all owners cost 416 bytes a row across regions, and now 269. They arrive after 187 ms instead of
+163, because hubs batch the bulk class. The effect on a busy owner at 20,000 changes/s was lost in the noise of a loaded machine.
+
+Transactions that contain a stop stay live up to 8 KiB, so a burst of those still takes the left column. At 0.1 cores with 30 nodes in a
+region, stops took 3.7 s even with bulk. The simulator's channels have no flow control, so they wait behind the whole burst there.
+
+The first simulated run also found a defect: an adopted item has the plain one's checksum, so their fragments could mix.
+
+## CPU for one owner's rows
+
+Samples of the protocol threads of 12 agents, at 2,000 a second, for 100,000 short rows. The three builds ran at the same time, once, on a
+loaded machine without instruction counters.
+
+| Build | One owner | Of that, inserting into and rehashing the owner's index | All owners |
+| --- | --- | --- | --- |
+| `8c60425` | 4,759 | Partly inlined | 3,614 |
+| Before | 5,703 | 1,014 | 4,033 |
+| The index is sized after the first slice | 4,472 | 149 | 4,265, with no change on this path |
+
+| Not kept | Why |
+| --- | --- |
+| Forced inlining of the row search | 1,160 to 1,079 ns a rewritten row, medians of five, with ranges of 920 to 1,390 |
+| Applying in the order of the id hashes | Not built. The trie has a quarter of the one-owner profile, but the order costs a pass and random reads, and does nothing for small transactions |
+| Decompressing twice | Not built. The buffer's page faults and unmapping have 5%, and a second decompression would take 2% |
+
+The 1.3 s from the schedule to the commit at 3,000 agents was 0.6 s of the lab building the request, and 0.68 s from the request to its response.
