@@ -19,7 +19,7 @@ use crate::rejection::RejectionReason;
 use crate::replicas::{Confirmation, OwnerState, RESTORED_SEQUENCE};
 use crate::timers::{Timer, millis};
 use crate::topology::Member;
-use crate::wire::{Differences, Head, Message, Payload, Phase};
+use crate::wire::{Differences, DrainState, Head, Message, Payload, Phase};
 
 const ROUND_INTERVAL: Duration = millis(2000);
 /// Interval while the node starts, and the least interval when loss asks for an early round.
@@ -59,15 +59,14 @@ impl Synchronizer {
     fn iter_shared_members<'a>(&self, cx: &'a Context<'_>) -> impl Iterator<Item = &'a Member> {
         cx.topology.iter_members().filter(|member| match cx.detector.get_dead_time(cx.env.now, member.index) {
             // A joining node asks for the whole map, as if it had restored no member.
-            Some(_) if member.record.sequence == RESTORED_SEQUENCE && !cx.state.is_joined() => false,
+            Some(_) if member.sequence == RESTORED_SEQUENCE && !cx.state.is_joined() => false,
             Some(dead_for) => dead_for < cx.env.config.retention,
             None => member.id != cx.env.id || cx.state.is_joined(),
         })
     }
 
     fn hash_map_buckets(&self, cx: &Context<'_>, bucket_count: usize) -> Vec<u32> {
-        let hash_entry =
-            |member: &Member| hash_pair(member.id.0, member.record.sequence * 2 + u64::from(member.is_removed));
+        let hash_entry = |member: &Member| hash_pair(member.id.0, member.sequence * 2 + u64::from(member.is_removed));
         sum_buckets(bucket_count, self.iter_shared_members(cx).map(|member| (member.id, hash_entry(member))))
     }
 
@@ -192,7 +191,11 @@ impl Synchronizer {
     /// Tells each owner whose link record has an earlier drain state than this node holds.
     fn report_lost_drains(&mut self, cx: &mut Context<'_>) {
         let is_behind = |member: &&OwnerState| {
-            member.drain > cx.topology[member.index].record.drain && member.is_alive() && member.id != cx.env.id
+            // Most members have never been drained, and their records need not be read.
+            member.drain != DrainState::default()
+                && member.drain > cx.topology[member.index].record.drain
+                && member.is_alive()
+                && member.id != cx.env.id
         };
         let drains: Vec<_> = cx.replicas.iter().filter(is_behind).map(|member| (member.id, member.drain)).collect();
         drains.into_iter().for_each(|(owner, drain)| self.send_routed(cx, &[owner], Payload::Drain(drain)));
@@ -223,7 +226,7 @@ impl Synchronizer {
                 link_count += member.record.links.len() + 10;
                 entries.push(cx.create_map_entry(member.index));
             } else if map_buckets[bucket] != own_buckets[bucket] {
-                entry_stamps.push((member.id, member.record.sequence, member.is_removed));
+                entry_stamps.push((member.id, member.sequence, member.is_removed));
             }
         }
         let heads = (!head_buckets.is_empty()).then(|| {
@@ -248,7 +251,7 @@ impl Synchronizer {
     ) -> MissingEntries {
         let is_newer = |&(id, sequence, is_removed): &(NodeId, u64, bool)| {
             let is_unchecked_name = id == cx.env.id && !cx.state.is_joined();
-            let held = cx.topology.get_member(id).map(|member| (member.record.sequence, member.is_removed));
+            let held = cx.topology.get_member(id).map(|member| (member.sequence, member.is_removed));
             is_unchecked_name || held.is_none_or(|held| held < (sequence, is_removed))
         };
         let missing: Vec<NodeId> = entry_stamps.into_iter().filter(is_newer).map(|(id, ..)| id).collect();

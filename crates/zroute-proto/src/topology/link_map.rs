@@ -22,6 +22,8 @@ pub(crate) struct Member {
     /// An operator has removed the member. It takes effect only while the member is dead.
     pub is_removed: bool,
     pub record: Arc<LinkRecord>,
+    /// Equals `record.sequence`. Anti-entropy hashes it for all members, and each record would cost a cache miss.
+    pub sequence: u64,
 }
 
 impl Member {
@@ -58,11 +60,11 @@ impl LinkMap {
         }
     }
 
-    /// The only way to change a member's links.
+    /// The only way to change a member's links or sequence.
     pub(super) fn replace_record(&mut self, index: OwnerIndex, record: Arc<LinkRecord>) {
         self.large_link_count += count_large_links(&record);
         self.large_link_count -= count_large_links(&self[index].record);
-        self[index].record = record;
+        (self[index].sequence, self[index].record) = (record.sequence, record);
     }
 
     /// Returns the links of all records that have more than [`MAX_SMALL_RECORD_LINKS`].

@@ -122,7 +122,7 @@ impl Topology {
 
     pub(crate) fn add_member(&mut self, index: OwnerIndex, region: RegionIndex, record: LinkRecord, is_removed: bool) {
         let (id, record) = (NodeId::from_name(&record.node), (self.record_interner)(record));
-        self.members.insert(Member { id, index, region, is_removed, record });
+        self.members.insert(Member { id, index, region, is_removed, sequence: record.sequence, record });
         self.graph.invalidate_all_records();
     }
 

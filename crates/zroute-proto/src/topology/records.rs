@@ -240,12 +240,13 @@ impl Topology {
 
     /// Makes this node's next record supersede an [`EntryKind::Own`].
     pub(crate) fn supersede_entry(&mut self, cx: &mut Context<'_>, entry: &MapEntry) -> Option<DuplicateName> {
-        let (other, own) = (&entry.record, &mut self.members[cx.env.own_index]);
+        let (other, own) = (&entry.record, &self.members[cx.env.own_index]);
         let is_other_process = other.incarnation != cx.env.incarnation;
         if other.sequence < own.record.sequence || !(is_other_process || entry.is_removed) {
             return None;
         }
-        Arc::make_mut(&mut own.record).sequence = other.sequence + SEQUENCE_JUMP;
+        let record = LinkRecord { sequence: other.sequence + SEQUENCE_JUMP, ..LinkRecord::clone(&own.record) };
+        self.members.replace_record(cx.env.own_index, record.into());
         self.invalidate_own_record(cx);
         (is_other_process && cx.state.is_joined()).then(|| {
             let is_alive = self.own_record.duplicate_incarnation.replace(other.incarnation) == Some(other.incarnation);

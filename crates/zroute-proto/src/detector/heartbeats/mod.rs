@@ -48,26 +48,28 @@ const RECHECK_INTERVAL: Millis = 100;
 const _: () = assert!(OVERDUE_AGE + to_millis(TOLERATED_PAUSE) < DEAD_AGE && RETURN_AGE < DEAD_AGE);
 const _: () = assert!(MAX_AGE + to_millis(STALE_TIMEOUT) < to_millis(DEATH_BOUND));
 
+/// Whether a member's heartbeats are requested when they are overdue, and what a new one means.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Expectation {
+    /// It is dead, and the link map has no path to it.
+    None,
+    /// It is dead, and a new heartbeat may make it alive.
+    Return,
+    Alive,
+}
+
 #[derive(Clone, Copy, Debug)]
 struct MemberState {
     /// The member's id and region, while it is in that region's roster.
     listing: Option<(NodeId, RegionIndex)>,
-    /// Its heartbeats are requested when they are overdue.
-    is_expected: bool,
-    is_dead: bool,
     /// Since when the link map has had no working path to it. `Millis::MAX` while it has one.
     path_lost_at: Millis,
     /// Takes the place of an earlier heartbeat on this node. It is never sent.
     presumed_at: Millis,
 }
 
-const UNKNOWN_MEMBER: MemberState = MemberState {
-    listing: None,
-    is_expected: false,
-    is_dead: true,
-    path_lost_at: NO_HEARTBEAT,
-    presumed_at: NO_HEARTBEAT,
-};
+const UNKNOWN_MEMBER: MemberState =
+    MemberState { listing: None, path_lost_at: NO_HEARTBEAT, presumed_at: NO_HEARTBEAT };
 
 /// What the detector needs to know of a member.
 #[derive(Clone, Copy, Debug)]
@@ -85,6 +87,8 @@ pub(crate) struct Heartbeats {
     table: HeartbeatTable,
     /// Indexed by owner index.
     members: Vec<MemberState>,
+    /// Indexed by owner index. Each packet and round reads all of them, so they are stored apart from `members`.
+    expectations: Vec<Expectation>,
     /// The links that have been listed or opened within [`MAX_AGE`].
     links: BTreeMap<ConnectionId, HeartbeatLink>,
     /// This node's stalls within [`MAX_AGE`], in order.
@@ -108,6 +112,7 @@ impl Heartbeats {
             own_region: own.region.0.into(),
             table,
             members: Vec::new(),
+            expectations: Vec::new(),
             links: BTreeMap::new(),
             stalls: VecDeque::new(),
             overdue: Vec::new(),
@@ -128,19 +133,26 @@ impl Heartbeats {
         &mut self.members[usize::from(index.0)]
     }
 
+    /// Returns the previous expectation.
+    fn replace_expectation(&mut self, index: OwnerIndex, expectation: Expectation) -> Expectation {
+        self.expectations.resize(self.expectations.len().max(usize::from(index.0) + 1), Expectation::None);
+        std::mem::replace(&mut self.expectations[usize::from(index.0)], expectation)
+    }
+
     /// Adds another member or updates it. A dead one is expected only if the link map leads to it.
     ///
     /// Returns whether [`Self::send_packets`] has a new request to send.
     pub(crate) fn update_member(&mut self, member: MemberInfo<'_>, is_dead: bool, is_reachable: bool) -> bool {
-        let (is_expected, state) = (!is_dead || is_reachable, self.get_state_mut(member.index));
-        let previous = std::mem::replace(
-            state,
-            MemberState { listing: Some((member.id, member.region)), is_expected, is_dead, ..*state },
-        );
-        if previous.listing.is_none() {
+        if self.get_state_mut(member.index).listing.replace((member.id, member.region)).is_none() {
             self.table.insert_member(member.index, member.id, member.region, member.region_name);
         }
-        let is_newly_expected = is_expected && !previous.is_expected;
+        let expectation = match (is_dead, is_reachable) {
+            (false, _) => Expectation::Alive,
+            (true, true) => Expectation::Return,
+            (true, false) => Expectation::None,
+        };
+        let previous = self.replace_expectation(member.index, expectation);
+        let is_newly_expected = expectation != Expectation::None && previous == Expectation::None;
         if is_newly_expected {
             self.next_overdue_at = NO_HEARTBEAT;
         }
@@ -148,6 +160,7 @@ impl Heartbeats {
     }
 
     pub(crate) fn remove_member(&mut self, index: OwnerIndex) {
+        self.replace_expectation(index, Expectation::None);
         if let Some((id, region)) = std::mem::replace(self.get_state_mut(index), UNKNOWN_MEMBER).listing {
             self.table.remove_member(id, region);
         }
@@ -234,7 +247,7 @@ impl Heartbeats {
             let Some(sent_at) = sent_at else { continue };
             self.has_parent_batch |= is_from_parent;
             self.table.merge_section(region, sent_at, section, |index| {
-                has_return |= self.members.get(index).is_some_and(|member| member.is_dead && member.is_expected);
+                has_return |= self.expectations.get(index) == Some(&Expectation::Return);
             });
         }
         has_return
@@ -244,7 +257,7 @@ impl Heartbeats {
     fn update_overdue(&mut self, now: Millis) -> bool {
         let mut next_overdue_at = Millis::MAX;
         let mut is_overdue = |index: usize| {
-            if !self.get_state(index).is_expected {
+            if matches!(self.expectations.get(index), None | Some(Expectation::None)) {
                 return false;
             }
             let overdue_at = self.table.get_alive_time(index) + OVERDUE_AGE;
