@@ -28,9 +28,9 @@ fn receive_items(items: &[&Bytes]) -> (Fixture, Vec<ConnectionId>) {
 #[test]
 fn transaction_is_forwarded_once_and_not_to_its_source() {
     let Transaction { header, changes } = create_transaction(0);
-    let (fixture, connections) = receive_items(&[&header.encode(&changes); 2]);
+    let (mut fixture, connections) = receive_items(&[&header.encode(&changes); 2]);
     assert_eq!((connections, fixture.env.counters.duplicate_items), (vec![ConnectionId(2)], 1));
-    assert!(fixture.replicas.prefetch_live());
+    assert!(fixture.replicas.prepare_live());
 }
 
 #[test]
@@ -38,5 +38,5 @@ fn invalid_transaction_is_quarantined_and_not_forwarded() {
     let (mut fixture, connections) =
         receive_items(&[&create_transaction(0).header.encode(&create_changes("not a label").encoded)]);
     assert_eq!((connections, fixture.replicas.poll_event()), (Vec::new(), Some(ReplicaEvent::Quarantined)));
-    assert!(!fixture.replicas.prefetch_live());
+    assert!(!fixture.replicas.prepare_live());
 }

@@ -131,7 +131,7 @@ impl Node {
     }
 
     fn apply_live_transactions(&mut self) {
-        if self.replicas.prefetch_live() {
+        if self.replicas.prepare_live() {
             while self.replicas.apply_next_live(&mut self.env) {
                 self.dispatch_events();
             }

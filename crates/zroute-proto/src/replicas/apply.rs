@@ -82,10 +82,15 @@ impl ReplicaStore {
     }
 
     /// Prepares calls of [`Self::apply_next_live`]. Returns whether any transaction waits.
-    pub(crate) fn prefetch_live(&self) -> bool {
+    pub(crate) fn prepare_live(&mut self) -> bool {
         if self.live.is_empty() {
             return false;
         }
+        // A batch has its stops first. Applying one before its owner's earlier versions would open a gap, which costs
+        // a fetch entry and a write of the saved state. Lookups see all of them with one commit in any order.
+        let get_position =
+            |(index, Transaction { header, .. }): &(OwnerIndex, _)| (index.0, header.epoch, header.offset);
+        self.live.make_contiguous().sort_by_key(get_position);
         self.store.table.prefetch_rows(self.live.iter().take(MAX_ATOMIC_CHANGES).filter_map(|(index, transaction)| {
             ChangeIter(&transaction.changes).next().map(|change| (*index, change.id))
         }));

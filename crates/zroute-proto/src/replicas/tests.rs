@@ -102,3 +102,16 @@ fn owner_counts_as_last_known_until_its_death_is_verified() {
         assert_eq!(fixture.replicas.has_last_known_owner(), expected);
     }
 }
+
+#[test]
+fn reordering_within_a_batch_asks_for_no_fetch() {
+    let (mut fixture, index) = create_answered_owner();
+    let Fixture { env, replicas, .. } = &mut fixture;
+    [2, 0, 1]
+        .into_iter()
+        .for_each(|offset| replicas.queue_transaction(env, index, create_transaction(offset), Class::Live));
+    assert!(replicas.prepare_live());
+    while replicas.apply_next_live(env) {}
+    assert_eq!(replicas[index].replica.get_coverage(), create_coverage(3));
+    assert_eq!(replicas.poll_event(), None);
+}
