@@ -58,6 +58,45 @@ late. One run each, without packs, standby links and heartbeats. 3,000 changes/s
 **The 2 s for stops are missed here.** The likely cause, not verified: the lab's unroutable changes alone nearly fill the cap, since stops still leave every 5 ms in
 small packets, and both hubs send them. To try next: batch a congested link for 25 ms, and send from only one hub while the links are congested.
 
+## Collapse behind a short buffer
+
+`zroute-sim overload --region-nodes 38 --link-megabits 10` still collapsed. A parent's link is full there at 2,000 changes/s, and at 20,000/s
+the stops alone exceed it. A temporary counter gave the datagram bytes offered to the links in the last second of the overload. Simulated, one seed.
+
+| MB/s | Before | After |
+| --- | --- | --- |
+| Retransmissions | 242 | 14 |
+| New data on ordinary links | 137 | 32 |
+| New data on standby links | 13 | Under 0.1 |
+| Datagrams that start with a notice | 7 | Under 0.1 |
+| NACKs | 7 | 0.5 |
+| Hellos and heartbeats | 3 | 1.5 |
+
+**The rate of stops was never lowered,** and it also bounds their retransmissions. A tail-drop queue of 100 ms cannot reach the severe delay of 400 ms.
+The other signal needed 50% loss and 16 arrivals in each of 8 consecutive intervals, but a child's share of this link is about 13 full datagrams an interval.
+Now any loss counts while a queue stands, and the count resets only when the congestion ends. No constant changed.
+
+| | Before | After |
+| --- | --- | --- |
+| Link drops: peak per second, and total | 505,000 and 5,615,000 | 61,000 and 221,000 |
+| Withdrawn links, false deaths, stale tables | 149, 1, 1 | 0, 0, 0 |
+| Slowest stop | 37 s | 36 s |
+
+The run of [heartbeats.md](heartbeats.md), on an earlier build, had 142 false deaths.
+
+| Rejected attempt | Result |
+| --- | --- |
+| No standby subscriptions | 97,000 drops a second instead of 129,000 after 4 s, and still growing. They amplify a collapse and do not cause it |
+| Reset the count in each interval without loss | 24 nodes: up to 25,000 drops a second throughout, against 10,000 after the first 2 s |
+| Count any interval with over 50% loss, whatever its sample size | No gain |
+| Severe at the first loss with a standing queue | Fewest drops, but stops that fit the link took 7.1 s instead of 1.5 s |
+
+**The 2 s for stops are still missed in this run,** since shed stops wait for sync, which gets little while the link is full. Where the stops fit
+(24 nodes, `--nodes-per-link 4 --link-megabits 28`, four seeds), the slowest took 1.7 s against 1.6 s before.
+
+Not measured: real agents, and random loss on a link that also has a standing queue, which now slows stops after 0.8 s. The rise in cross-region bytes on 3,000 agents
+while a region restarts is not traced.
+
 ## Packs
 
 A link with 6 KiB queued compresses its items with zstd, and a cache makes that once for the children that get the same items. Forwarding a

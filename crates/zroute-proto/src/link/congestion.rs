@@ -21,7 +21,8 @@ const DELAY_TOLERANCE_MS: u32 = 1;
 const CONSTANT_DELAY_INTERVALS: u8 = 4;
 /// Loss of more than half the datagrams is congestion too, in an interval in which this many have arrived.
 const MIN_LOSS_SAMPLES: usize = 16;
-/// It is severe after this many such intervals, in which slowing the ordinary transactions has not helped.
+/// Congestion is severe once this many of its intervals have had loss, since slowing the ordinary transactions has then
+/// not helped. A buffer shorter than [`SEVERE_DELAY_MS`] drops packets, hellos included, instead of delaying them more.
 const SEVERE_LOSS_INTERVALS: u8 = 8;
 
 /// Bytes per second. A hub has about 80 links, so the least rate must be far below what one node can process.
@@ -67,6 +68,7 @@ pub(super) struct CongestionDetector {
     previous_delay_ms: u32,
     queue_delay_ms: i32,
     constant_interval_count: u8,
+    /// Intervals with loss since the last one without congestion.
     lossy_interval_count: u8,
 }
 
@@ -109,14 +111,16 @@ impl CongestionDetector {
         let is_lossy = interval.lost_count > interval.received_count
             && interval.received_count >= MIN_LOSS_SAMPLES
             && duration < 2 * MEASUREMENT_INTERVAL;
-        self.lossy_interval_count = if is_lossy { self.lossy_interval_count.saturating_add(1) } else { 0 };
+        if queue_ms <= TARGET_DELAY_MS && !is_lossy {
+            self.lossy_interval_count = 0;
+            return None;
+        }
+        self.lossy_interval_count = self.lossy_interval_count.saturating_add(u8::from(interval.lost_count > 0));
         let is_severe = queue_ms > SEVERE_DELAY_MS || self.lossy_interval_count >= SEVERE_LOSS_INTERVALS;
-        (queue_ms > TARGET_DELAY_MS || is_lossy).then(|| {
-            let kept_ms = DRAIN_TIME_MS - (queue_ms.max(TARGET_DELAY_MS) as u64).min(DRAIN_TIME_MS / 2);
-            let received_rate = interval.byte_count as u64 * 1000 / duration.as_millis() as u64;
-            let bytes_per_second = (received_rate * kept_ms / DRAIN_TIME_MS).try_into().unwrap_or(u32::MAX);
-            Congestion { bytes_per_second, is_severe }
-        })
+        let kept_ms = DRAIN_TIME_MS - (queue_ms.max(TARGET_DELAY_MS) as u64).min(DRAIN_TIME_MS / 2);
+        let received_rate = interval.byte_count as u64 * 1000 / duration.as_millis() as u64;
+        let bytes_per_second = (received_rate * kept_ms / DRAIN_TIME_MS).try_into().unwrap_or(u32::MAX);
+        Some(Congestion { bytes_per_second, is_severe })
     }
 
     fn estimate_queue_delay(&mut self, now: Time, interval: &Interval) -> i32 {
@@ -269,6 +273,21 @@ mod tests {
         let reports: Vec<_> = (0..=800).filter_map(observe).collect();
         assert_eq!(reports[0], Congestion { bytes_per_second: 875_000, is_severe: false });
         assert_eq!(reports.iter().position(|report| report.is_severe), Some(7));
+    }
+
+    #[test]
+    fn a_standing_queue_with_loss_is_severe_at_a_low_packet_rate() {
+        let find_first_severe_report = |lost_count| {
+            let mut detector = CongestionDetector::default();
+            detector.observe_datagram(millis(0), 0, 1000);
+            let observe = |step: u64| {
+                detector.observe_loss(lost_count);
+                let (time_ms, delay_ms) = (100 * step, 80 + step % 2 * 10);
+                detector.observe_datagram(millis(time_ms), (time_ms - delay_ms) as u32, 1000)
+            };
+            (1..30).filter_map(observe).position(|report| report.is_severe)
+        };
+        assert_eq!([0, 1].map(find_first_severe_report), [None, Some(7)]);
     }
 
     #[test]

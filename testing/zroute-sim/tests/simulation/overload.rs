@@ -7,12 +7,12 @@ use zroute_sim::scale::{OverloadOptions, OverloadReport, measure_overload};
 
 /// The seconds of the report in which the load is raised.
 const OVERLOAD: std::ops::Range<usize> = 2..12;
-/// Both fleets below are saturated at half of this rate.
+/// The fleets below are saturated at half of this rate or less.
 const RATE: u64 = 10_000;
 
-fn run_overload(limits: &str) -> OverloadReport {
+fn run_overload(rate: u64, limits: &str) -> OverloadReport {
     let arguments = format!(
-        "overload --regions iad,fra --region-nodes 12 --rate {RATE} --seconds 10 --recovery-seconds 6 {limits}"
+        "overload --regions iad,fra --region-nodes 12 --rate {rate} --seconds 10 --recovery-seconds 6 {limits}"
     );
     measure_overload(&OverloadOptions::parse_from(arguments.split_whitespace()), |line| println!("{line}")).unwrap()
 }
@@ -27,17 +27,27 @@ fn assert_only_ordinary_changes_wait(report: &OverloadReport) {
 
 #[test]
 fn overloaded_links_delay_only_ordinary_changes() {
-    assert_only_ordinary_changes_wait(&run_overload("--nodes-per-link 4 --link-megabits 28"));
+    assert_only_ordinary_changes_wait(&run_overload(RATE, "--nodes-per-link 4 --link-megabits 28"));
 }
 
 #[test]
 fn overloaded_processors_delay_only_ordinary_changes() {
-    assert_only_ordinary_changes_wait(&run_overload("--core-share 0.03"));
+    assert_only_ordinary_changes_wait(&run_overload(RATE, "--core-share 0.03"));
 }
 
 #[test]
 fn overloaded_processors_with_small_socket_buffers_delay_only_ordinary_changes() {
-    assert_only_ordinary_changes_wait(&run_overload("--core-share 0.03 --socket-buffer-kib 416"));
+    assert_only_ordinary_changes_wait(&run_overload(RATE, "--core-share 0.03 --socket-buffer-kib 416"));
+}
+
+/// The stops alone exceed a parent's link, whose queue of 100 ms drops packets before its delay is severe.
+#[test]
+fn stops_beyond_the_link_capacity_cause_no_congestion_collapse() {
+    let report = run_overload(2 * RATE, "--link-megabits 10");
+    assert!(report.max_stop_delay > Duration::from_secs(2), "the stops do not exceed the capacity: {report:?}");
+    assert_eq!((report.flap_count, report.stale_count), (0, 0));
+    // Without rate control of the stops, the links drop over 1,000,000 packets, most of them retransmissions.
+    assert!(report.link_drop_count < 200_000, "{report:?}");
 }
 
 #[test]
