@@ -36,7 +36,7 @@ impl Writer {
         };
         file::remove_staged_table(&path)?;
         match initialize(MemoryWriter::map_file(file::create_unnamed_file(&path)?)?) {
-            Ok(writer) => file::announce_file(writer.heap.memory.get_memory(), &path).map(|()| writer),
+            Ok(writer) => file::stage_file(writer.heap.memory.get_memory(), &path).map(|()| writer),
             Err(error) => {
                 let previous = file::open_own_table(&path).and_then(MemoryWriter::map_file).ok();
                 let previous = previous.and_then(empty_previous_table).ok_or(error)?;

@@ -29,13 +29,10 @@ pub(super) fn create_unnamed_file(path: &Path) -> io::Result<File> {
     Ok(file)
 }
 
-/// Gives the new table its staging name if there is a previous one, whose readers then map it in advance.
-pub(super) fn announce_file(memory: &Memory, path: &Path) -> io::Result<()> {
-    if path.try_exists()? { stage_file(memory, path) } else { Ok(()) }
-}
-
+/// Gives the new table its staging name, so that readers of the previous one, even if that is deleted, map it in advance.
+///
 /// The staging name is fixed, so a file that a kill left there is removed by the next start.
-fn stage_file(memory: &Memory, path: &Path) -> io::Result<()> {
+pub(super) fn stage_file(memory: &Memory, path: &Path) -> io::Result<()> {
     let staging_path = get_staging_path(path);
     if fs::metadata(&staging_path).is_ok_and(|metadata| memory.maps_file(&metadata)) {
         return Ok(());

@@ -40,10 +40,10 @@ fn list_files(directory: &TempDir) -> Vec<String> {
 }
 
 #[test]
-fn table_has_no_name_until_it_is_published_with_mode_0640() {
+fn table_has_only_the_staging_name_until_it_is_published_with_mode_0640() {
     let (directory, path) = create_path();
     let mut writer = create_table(&path, "first");
-    assert!(list_files(&directory).is_empty());
+    assert_eq!(list_files(&directory), ["table.staging"]);
     assert!(matches!(Reader::open(&path), Err(OpenError::Io { .. })));
     assert_eq!(pick_id(&writer.create_reader().unwrap()), "first");
     writer.publish().unwrap();
