@@ -144,7 +144,7 @@ impl ReplicaStore {
         // A routable member that stays so is the common case: it has issued a link record.
         self.member_revision += u64::from(!member.visibility.is_routable() || member.get_unroutable_reason().is_some());
         let is_own_and_current = index == env.own_index && member.confirmation == Confirmation::Confirmed;
-        if self.is_frozen && !is_own_and_current && !member.must_hide_rows() {
+        if self.is_frozen && !is_own_and_current && member.is_readable() && !member.must_hide_rows() {
             return;
         }
         let visibility = member.derive_visibility();

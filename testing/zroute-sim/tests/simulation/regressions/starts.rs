@@ -256,3 +256,30 @@ fn node_that_resumes_from_a_long_pause_finds_its_neighbors_of_higher_rank_at_onc
         Ok(())
     })
 }
+
+#[test]
+fn starting_node_stops_routing_to_an_owner_that_has_lost_its_disk() -> TestResult {
+    for kill_delay_ms in (100..3000).step_by(400) {
+        println!("kill_delay_ms: {kill_delay_ms}");
+        run_scenario(&[("gru", 1), ("sea", 1), ("icn", 2), ("yyz", 1)], |simulation| {
+            // Only host 1 holds the write that host 0 loses.
+            simulation.isolate_hosts(0, &[0, 1])?;
+            simulation.start_instance(0, 20)?;
+            simulation.run_for(seconds(1.0))?;
+            simulation.apply_action(Action::KeepTable(1))?;
+            simulation.apply_to_hosts(&[0, 1], Action::Kill)?;
+            simulation.apply_action(Action::RemoveLinkFault(0))?;
+            simulation.apply_action(Action::DeleteTable(0))?;
+            simulation.apply_action(Action::Start(0, DiskState::Empty))?;
+            simulation.run_for(seconds(15.0))?;
+            simulation.apply_action(Action::Kill(0))?;
+            simulation.apply_action(Action::Start(1, DiskState::Current))?;
+            simulation.run_for(seconds(f64::from(kill_delay_ms) / 1000.0))?;
+            // The checker of stops sees the table of the interrupted start when the next one resumes it.
+            simulation.apply_action(Action::KeepTable(1))?;
+            simulation.restart_agent(1, DiskState::Current)?;
+            simulation.run_for(seconds(1.0))
+        })?;
+    }
+    Ok(())
+}
