@@ -30,6 +30,19 @@ Both are now one rule. A node sends its request to its parent, and the parent pa
 sent after that request. No clock is involved, and the fleet sends 70 queries a round instead of 3,000. A query of n owners
 is followed by 0.1 ms × n of silence, so that the next one serves many requests. [cold-start.md](cold-start.md) has the figures.
 
+## A starting node that is ahead of an owner
+
+A node that starts with rows which an owner has lost reports them before it is in the owner's link map. The owner's query for
+the rows then had no route and was dropped, and its 3 s timeout outlasted the start's 3 s wait, so the first table masked a
+healthy owner (9 of 200,000 seeds). The query now returns along the path of the report, like an answer, and a query that was
+never sent starts no timeout.
+
+Two rarer causes of a HealthyRoutes failure remain:
+
+- An owner recovers only in a new epoch, which waits for its pending writes, so on a stalled disk the holders keep it masked
+  (2 seeds). Failing those writes after a timeout was rejected: it would also discard restatements of acknowledged writes.
+- An owner with an empty disk and a full table file system waits in its start for space for its rows (1 seed).
+
 ## One thread
 
 The first plan gave hellos their own thread, so that apply work could not delay them. A second thread costs a second

@@ -52,8 +52,8 @@ impl Node {
             }),
             WriterEvent::Announced(notice) => self.flood_notice(&notice, id, None),
             WriterEvent::RecoveryNeeded { peer, request } => {
-                let connection = self.with_sync(|sync, cx| sync.find_route(cx, peer, false));
-                self.writer.set_recovery_link(connection);
+                let connection = self.with_sync(|sync, cx| sync.find_route(cx, peer, true));
+                self.writer.set_recovery_link(self.env.now, connection);
                 self.with_sync(|sync, cx| sync.send_routed(cx, &[peer], Payload::SnapshotQuery(id, request)));
             }
             WriterEvent::RecoveryAnswered => self.sync.repeat_holder_queries(self.env.now),

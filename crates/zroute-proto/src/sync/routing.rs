@@ -44,14 +44,23 @@ impl Payload {
     }
 }
 
+impl Routed {
+    /// Returns whether the message responds to one from its destination, and so returns along the path of that.
+    ///
+    /// An owner queries its own rows only in response to a peer's statement of what it holds.
+    fn is_response(&self) -> bool {
+        self.payload.is_answer() || matches!(self.payload, Payload::SnapshotQuery(owner, _) if owner == self.source)
+    }
+}
+
 impl Synchronizer {
     pub(crate) fn send_routed(&mut self, cx: &mut Context<'_>, destinations: &[NodeId], payload: Payload) {
         self.forward_routed(cx, Routed { source: cx.env.id, destinations: destinations.into(), hop_count: 0, payload });
     }
 
-    pub(crate) fn find_route(&self, cx: &Context<'_>, destination: NodeId, is_answer: bool) -> Option<ConnectionId> {
+    pub(crate) fn find_route(&self, cx: &Context<'_>, destination: NodeId, is_response: bool) -> Option<ConnectionId> {
         let reverse_path = self.reverse_paths.get(&destination).and_then(|&(connection, seen_at)| {
-            (is_answer && cx.env.now < seen_at + REVERSE_PATH_LIFETIME).then_some(connection)
+            (is_response && cx.env.now < seen_at + REVERSE_PATH_LIFETIME).then_some(connection)
         });
         (reverse_path.filter(|connection| cx.links.is_link_working(*connection)))
             .or_else(|| cx.links.find_working_link(destination))
@@ -65,7 +74,7 @@ impl Synchronizer {
     fn forward_routed(&mut self, cx: &mut Context<'_>, mut message: Routed) {
         let mut branches = SmallVec::<[(ConnectionId, SmallVec<[NodeId; 2]>); 1]>::new();
         for destination in std::mem::take(&mut message.destinations) {
-            let Some(connection) = self.find_route(cx, destination, message.payload.is_answer()) else { continue };
+            let Some(connection) = self.find_route(cx, destination, message.is_response()) else { continue };
             match branches.iter_mut().find(|(branch, _)| *branch == connection) {
                 Some((_, destinations)) => destinations.push(destination),
                 None => branches.push((connection, SmallVec::from_slice(&[destination]))),

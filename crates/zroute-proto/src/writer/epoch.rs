@@ -111,9 +111,14 @@ impl LocalWriter {
     }
 
     /// Records the link on which the last [`WriterEvent::RecoveryNeeded`] was sent.
-    pub(crate) fn set_recovery_link(&mut self, connection: Option<ConnectionId>) {
+    ///
+    /// If `connection` is `None`, the request had no route and was dropped, so another is allowed at once.
+    pub(crate) fn set_recovery_link(&mut self, now: Time, connection: Option<ConnectionId>) {
         if let Some(request) = &mut self.epochs.recovery_request {
             request.connection = connection;
+            if connection.is_none() {
+                request.retry_at = now;
+            }
         }
     }
 

@@ -315,3 +315,20 @@ fn removed_member_may_return_without_rows_between_two_scans_of_a_large_table() -
     }
     Ok(())
 }
+
+#[test]
+fn owner_recovers_from_a_starting_holder_that_is_not_yet_in_its_link_map() -> TestResult {
+    run_scenario(&[("lhr", 2)], |simulation| {
+        let (owner, holder) = (0, 1);
+        simulation.apply_action(Action::KeepTable(holder))?;
+        simulation.apply_to_hosts(&[owner, holder], Action::Kill)?;
+        simulation.apply_action(Action::DeleteTable(owner))?;
+        simulation.apply_action(Action::Start(owner, DiskState::Empty))?;
+        simulation.run_for(seconds(30.0))?;
+        simulation.start_instance(owner, 2)?;
+        simulation.apply_action(Action::Start(holder, DiskState::Current))?;
+        simulation.wait_until(seconds(10.0), |simulation| simulation.is_fresh(holder))?;
+        assert_eq!(simulation.get_routed_keys(holder, owner), [0, 1, 2]);
+        Ok(())
+    })
+}
