@@ -25,6 +25,14 @@ With an honest incomplete table, the start no longer has to guess. One timeout o
 six. That failed 3 of 9,500 seeds: with both hubs of a region paused, a healthy owner's answer took longer, and the first table
 lacked it. So answers of reachable owners get 8 s.
 
+A sweep of 200,000 seeds found 7 tables that wrongly counted as complete, with three causes.
+
+| Seeds | Cause | Fix |
+| --- | --- | --- |
+| 4 | An unconfirmed owner with an empty epoch got its first versions from a transaction, which did not recompute its visibility | The first transaction recomputes it, as a merge does. So does an abandoned load, after it clears the replica |
+| 1 | An owner returned while its only rows were saved outside the table | Saved rows count as rows |
+| 2 | After a pause of under 5 s, the grace period kept a link working, so an isolated node verified a death | Verification needs an echo from the last 1.5 s. The grace period only keeps the 5 s of contact from restarting |
+
 ## The previous table, or a checkpoint
 
 | Design | Survives | Cost | Why not |

@@ -1,6 +1,6 @@
 //! [`FailureDetector`]: which members are alive.
 //!
-//! Heartbeats, the link map, whether any link works and the time go in. Each member's [`Liveness`] and its changes come
+//! Heartbeats, the link map, the last contact with a peer and the time go in. Each member's [`Liveness`] and its changes come
 //! out. The detector holds the only clock of this node's own stalls.
 
 mod heartbeats;
@@ -15,7 +15,7 @@ use zroute_table::{OwnerIndex, RegionIndex};
 pub use self::heartbeats::OVERDUE_LAG;
 use self::heartbeats::{Heartbeats, MemberInfo};
 use self::roles::iter_link_roles;
-use crate::durations::{PROBE_TIMEOUT, WITHDRAWAL_TIMEOUT, assert_ascending};
+use crate::durations::{PROBE_TIMEOUT, SILENCE_TIMEOUT, WITHDRAWAL_TIMEOUT, assert_ascending};
 use crate::environment::Environment;
 use crate::link::{LinkEvent, LinkSet};
 use crate::network::{ConnectionId, Network};
@@ -203,23 +203,28 @@ impl FailureDetector {
     }
 
     /// Applies the heartbeats, the current graph and the time to every member. Returns the events in ascending order
-    /// of index.
+    /// of index. `last_contact_at` is `None` if no link works.
     pub(crate) fn update(
         &mut self,
         env: &mut Environment,
         topology: &Topology,
-        hears_peer: bool,
+        last_contact_at: Option<Time>,
         is_purged: impl Fn(OwnerIndex) -> bool,
     ) -> Vec<(OwnerIndex, DetectorEvent)> {
         let (now, graph, mut events) = (env.now, topology.get_graph(), Vec::new());
-        self.deaths_verified_at = if hears_peer { self.deaths_verified_at.min(now + VERIFICATION_TIME) } else { NEVER };
-        let mut deadline = if self.deaths_verified_at > now { self.deaths_verified_at } else { NEVER };
+        self.deaths_verified_at =
+            last_contact_at.map_or(NEVER, |_| self.deaths_verified_at.min(now + VERIFICATION_TIME));
+        // In the grace period after a stall, a link counts as working although its peer has not been heard.
+        let hears_peer = last_contact_at.is_some_and(|contact_at| now < contact_at + SILENCE_TIMEOUT);
+        let can_verify_deaths = hears_peer && now >= self.deaths_verified_at;
+        // A past deadline repeats the update until a hello arrives or the grace period ends.
+        let mut deadline = if can_verify_deaths { NEVER } else { self.deaths_verified_at };
         for entry in topology.iter_members().filter(|entry| entry.index != env.own_index) {
             let (index, is_reachable) = (entry.index, graph.is_reachable(entry.index));
             self.heartbeats.observe_path(now, index, graph.has_working_path(index));
             deadline = deadline.min(self.update_member(now, index, is_reachable, &mut events));
             let member = &mut self.members[index];
-            member.is_death_unverified &= now < self.deaths_verified_at && !entry.is_removed;
+            member.is_death_unverified &= !can_verify_deaths && !entry.is_removed;
             let region_name = topology.get_regions().get_name(entry.region);
             let info = MemberInfo { index, id: entry.id, region: entry.region, region_name };
             if !is_reachable && is_purged(index) {

@@ -15,7 +15,8 @@ use crate::wire::{DelayReport, HeartbeatPacket, HeartbeatSection, RosterId};
 fn update_detector(fixture: &mut Fixture, elapsed: Duration, hears_peer: bool) -> Vec<DetectorEvent> {
     fixture.run_link_timers(elapsed);
     fixture.publish_links();
-    let events = fixture.detector.update(&mut fixture.env, &fixture.topology, hears_peer, |_| false);
+    let last_contact_at = hears_peer.then_some(fixture.env.now);
+    let events = fixture.detector.update(&mut fixture.env, &fixture.topology, last_contact_at, |_| false);
     events.into_iter().map(|(_, event)| event).collect()
 }
 

@@ -255,6 +255,11 @@ impl LinkSet {
         self.links.values().any(|link| link.is_working)
     }
 
+    /// Returns when the last hello with an echo arrived on a working link, or `None` if no link works.
+    pub(crate) fn get_last_contact_time(&self) -> Option<Time> {
+        self.links.values().filter(|link| link.is_working).filter_map(|link| link.confirmed_at).max()
+    }
+
     /// Returns the connection to `id`, if it is a neighbor and the link works.
     pub(crate) fn find_working_link(&self, id: NodeId) -> Option<ConnectionId> {
         self.adjacencies.get(&id)?.connection.filter(|connection| self.is_link_working(*connection))

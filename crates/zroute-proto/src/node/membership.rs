@@ -51,7 +51,7 @@ impl Node {
     /// Updates the failure detector, and applies its verdicts and the retention period to every member.
     pub(super) fn update_liveness(&mut self) {
         let is_purged = |index| self.replicas[index].is_purged;
-        let events = self.detector.update(&mut self.env, &self.topology, self.links.has_working_link(), is_purged);
+        let events = self.detector.update(&mut self.env, &self.topology, self.links.get_last_contact_time(), is_purged);
         let (mut events, mut deadline) = (events.into_iter().peekable(), NEVER);
         for index in self.replicas.list_indexes() {
             if events.next_if_eq(&(index, DetectorEvent::Returned)).is_some() {

@@ -279,6 +279,7 @@ impl ReplicaStore {
                 replica.apply_change(&mut self.store, version, *change);
             }
         }
+        let is_first_change = replica.versions.is_empty();
         replica.versions.insert(versions.clone());
         member.change_count += change_count as u64;
         env.counters.applied_changes += change_count as u64;
@@ -304,6 +305,10 @@ impl ReplicaStore {
                 // Lookups must not see a newly routable owner before its rows.
                 self.store.table.commit();
                 self.check_confirmation(env, index);
+            }
+            if is_first_change {
+                // An unconfirmed owner makes the table incomplete once it has versions.
+                self.update_visibility(env, index);
             }
         }
         Some(encoded.len() - changes.0.len())

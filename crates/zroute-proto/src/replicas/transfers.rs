@@ -171,6 +171,8 @@ impl ReplicaStore {
         }
         self.update_visibility(env, index);
         self.clear_replica(env, index);
+        // Without an epoch, the replica may lack rows even if it had no versions.
+        self.update_visibility(env, index);
         self.request_fetch(index, basis, MERGE_GRACE);
     }
 

@@ -121,7 +121,7 @@ impl OwnerState {
         // A server that has just joined has no rows, so it makes no table incomplete.
         let may_have_rows = match &self.confirmation {
             _ if self.is_awaited || self.liveness == Liveness::Unverified || self.deferral.is_some() => true,
-            _ if !self.replica.versions.is_empty() || self.replica.is_loading => true,
+            _ if !self.replica.versions.is_empty() || self.replica.is_loading || self.lost_state.is_some() => true,
             Confirmation::Answered { target } => !target.versions.is_empty(),
             _ => self.is_established && self.replica.epoch.start == 0,
         };

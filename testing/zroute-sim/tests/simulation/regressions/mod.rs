@@ -2,6 +2,7 @@
 //!
 //! A seed's history changes with every change to the protocol, so a seed is no lasting regression test.
 
+mod answers;
 mod deaths;
 mod flooding;
 mod peering;
