@@ -1,13 +1,15 @@
 """The commands, metrics and links that the documentation and the alert rules name."""
 
 import re
+import signal
 import subprocess
+import time
 import urllib.error
 from pathlib import Path
 
 import pytest
 
-from conftest import REPOSITORY, Agent
+from conftest import REPOSITORY, TIMEOUT_SECONDS, Agent, StartAgent
 
 ALERTS = (REPOSITORY / "packaging/alerts.yml").read_text()
 
@@ -51,10 +53,21 @@ def test_metrics_pass_promtool(agent: Agent) -> None:
     subprocess.run(["promtool", "check", "metrics"], input=fetch_metrics(agent), text=True, check=True)
 
 
-def test_named_metrics_exist(agent: Agent) -> None:
-    exported = set(re.findall(r"^# TYPE (\w+)", fetch_metrics(agent), re.MULTILINE))
-    named = set(re.findall(r"\bzroute_[a-z_]+", ALERTS + read_page("monitoring.md")))
-    assert named and named - exported == set()
+def test_named_metrics_exist(agent: Agent, start_agent: StartAgent) -> None:
+    # The lag of a member has a series only while that member is alive and late.
+    peer = start_agent("syd-1", f"--join={agent.status['gossip_address']}")
+    peer.run_cli("status", "--wait", str(TIMEOUT_SECONDS))
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    while "zroute_region_lag_seconds" not in fetch_metrics(agent):
+        assert time.monotonic() < deadline, "the peer has no lag"
+        time.sleep(0.1)
+    peer.process.send_signal(signal.SIGSTOP)
+    missing = set(re.findall(r"\bzroute_[a-z_]+", ALERTS + read_page("monitoring.md")))
+    assert missing
+    while missing and time.monotonic() < deadline:
+        missing -= set(re.findall(r"^# TYPE (\w+)", fetch_metrics(agent), re.MULTILINE))
+        time.sleep(0.1)
+    assert missing == set()
 
 
 def test_every_alert_is_documented_and_links_to_the_runbook() -> None:
