@@ -82,7 +82,7 @@ zroute-lab plan --nodes 140 --hosts HOSTS --output plan.json --setup-seconds 25 
 
 A steady change cost 9.2 kB across regions, and the stop after the bulk write took 150 ms. The hosts were saturated in the
 bulk phases. P3 failed in those phases, and P4 failed there and under the steady load. The final tables equalled the
-acknowledged writes, and no route flapped. [docs/fault-figures.md](../docs/fault-figures.md) has later bulk figures, on
+acknowledged writes, and no route flapped. [fault-figures-0.1.0.md](fault-figures-0.1.0.md) has later bulk figures, on
 smaller fleets that leave each agent more CPU.
 
 ## 9c117d9 against f5e51b2

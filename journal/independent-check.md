@@ -229,3 +229,15 @@ With one iterator for items, the `receiver` example's steady case took a median 
 | --- | --- |
 | `Flooding::bulk_received_at` beside `Offers::progress_at` | A requested item must delay a fetch, and must not delay the next request |
 | `release_free_pages` in `zroute-table` | Another home would be a second module with `unsafe` code, or a crate for one call |
+
+## 300 agents on 24 hosts, at 7d4ef09
+
+Seed 404, every scenario and 50 s of random faults, with `--membership-faults`; 602 million rows read. It was run once, and failed.
+P1, P5, P7, P8, own writes, atomicity, empty answers, full tables, health and heartbeats held. Reboots and faulty peers had no case.
+
+| Check | Violations | Finding |
+| --- | --- | --- |
+| P2, P6 | 431, 193 | All are within 3.3 s of the `cold-start` scenario, for 21 owners that got an old disk while every table was deleted. No copy of those writes existed. The audit counted 185,000 such cases as the documented limit; why not these is not traced |
+| P3 | 276 | 10 to 14 s after that cold start, nodes had no fresh route to two healthy owners, one of which had 250,000 rows. Open. That owner's write also took up to 3.2 s, on saturated hosts, which is inconclusive |
+| P4 | 27 | Lookups slept for up to 38 ms. 26 were as an agent that had lost its table became ready: it staged its table only if the path existed, so a lookup mapped the file. It now always stages it. The run has not been repeated |
+| No flaps | 1 | One table became stale during the random faults. Not traced |

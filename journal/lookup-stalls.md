@@ -23,7 +23,7 @@ tested that with the sections over 5 ms, nearly all of which were waits for a co
 
 The first run had one stall, with no sleep, page fault or retry in its batch. The guess that lookups fault on a grown
 mapping was not confirmed: these runs and nine on a quiet machine, three of them with floods, had no page fault and no retry in any lookup. Nor did the bulk
-changes of [the fault figures](../docs/fault-figures.md#slow-lookups), which grow the table; a restart causes about one fault.
+changes of [the fault figures](fault-figures-0.1.0.md#slow-lookups), which grow the table; a restart causes about one fault.
 With `--pad-control` on a saturated machine, 31 lookups and 37 controls of 19 million took over 5 ms.
 
 ## The cost of the driver

@@ -1,0 +1,44 @@
+# Runs on the testbed
+
+3,000 agents on 80 hosts of 8 cores, with `--short-rows`. [docs/performance.md](../docs/performance.md) has the method and all
+of run 3. Each column is one run on other virtual machines, so a difference between columns can be the hosts'.
+
+| | 8c60425 | 1: 815ca39 | 2: f101851 with the restart change below | 3: 78627a4 |
+| --- | --- | --- | --- | --- |
+| New in it | | Standby links | Heartbeats, congestion control | Compressed batches, bulk class above 16 changes, loss as a signal |
+| Steal on the worst host | 12 to 62% | 14 to 47% | 23 to 56% | 14 to 37% |
+| Steady p99, ms | 166 | 172 | 254; one region had 1,734 | 167 |
+| Mean CPU, %; idle | 2.45 | 3.07; 1.08 | 3.33; 0.74 | 2.86; 0.72 |
+| Mean memory, MiB | 63 | 69 | 71 | 70.5 |
+| Cross-region kB per change | 10.2 | 10.1 | 10.9 | 10.9 |
+| 90% of a region paused, p99, ms | 2,598 | 188 | | 201 |
+| 80% of a region killed, p99, ms | 2,212 | 173 | 322 | 164 |
+| Those 192 ready, median, s | 14.0 | 10.4 | 13.6 | 10.2 |
+| 10% killed, p99, ms; kB per change | | 168; 17 | | 180; 41 |
+| 100,000 rows from one owner, s; others' p99, ms | 2.95; 386 | 3.1; 439 | | 3.1; 2,071 |
+| 100,000 rows from all, s; others' p99, ms | 3.24; 908 | 6.7 | | 4.6; 2,410 |
+| 5,000/s and 10,000/s, p99, ms | | | 2,723 and 6,191 | 167 and 194 |
+| 20,000/s for 10 s, p99 and stops' p99, s | 21.8 | | 26.0 and 23.2 | |
+| Flaps and stale tables | Under overload | 0 | 2,011 lookups passed over a running instance; 18 stale | 0 |
+
+## Open
+
+- **Other changes during a bulk change are slower than in the release**, since run 1. The likely cause is the congestion control: a
+  node that is busy with a bulk change reports a queue, its parent sheds ordinary changes, and their fetch waits behind the bulk. No
+  counter confirms that yet.
+- 100,000 rows from all owners, steady CPU and memory are worse than in the release. [bulk.md](bulk.md) and
+  [steady-cost.md](steady-cost.md) have what is known.
+- Without the standby links' fixed cap, a failure costs up to four times the steady bytes across regions.
+- Run 2 had one very slow host, and the restarted nodes were still catching up when its load rose. Its failed lookups and stale
+  tables were not traced. Run 3 did not reach overload, so overload is not measured on the current code.
+
+## Mass restart
+
+In run 2 the 192 nodes had checked their name after a median of 0.6 s, opened their epoch after 6.0 s, and caught up after 12.3 s.
+Both waits spread over 8 s or more, so neither is one timeout. They shared hosts on which every agent restarted, at up to 93% busy and
+with 38,000 socket drops. The simulator, without CPU cost, routes such a restart in 2.2 s at 1,000 nodes.
+
+Tried in run 2 and removed: a node took its link map as whole once a majority of its stored members ran, and after a downtime of 5 s it
+did not wait for owners that were themselves starting. It showed no gain, and two fixed seeds published a table without a healthy owner.
+Not tried: the check of the disk asks two hubs of every region for each node, about 13,000 routed queries for this restart, and repeats
+the open ones every 600 ms. A region could share one query, as it does for heads.
