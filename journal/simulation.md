@@ -192,10 +192,28 @@ at once. None of the six failing seeds from 300,000 to 359,999 had large writes.
 
 ## Open
 
-At 95b4ed3, seeds 0 to 99,999 pass. Two of seeds 4,000,000 to 4,099,999, which had never been run, fail. The rate among such seeds
-was 5 in 100,000 at f564040, and has been 1 to 3 in each large sweep since.
+At 7d4ef09, 34 of seeds 20,000,000 to 20,199,999 failed, and 26 of those were read. They led to three fixes:
 
-These are not fixed. The checkers do not excuse them, though a later change may alter a seed's history.
+| Seeds | Checker | Cause |
+| --- | --- | --- |
+| 4 | Stops | A frozen table kept routing to an owner that had opened an epoch without versions that the node held |
+| 7 | Answers | [answers.md](answers.md) |
+| 9 | Healthy routes | [restart-confirmation.md](restart-confirmation.md), which also has three that remain |
+
+At 69a212c, 10 of seeds 30,000,000 to 30,191,999 fail. None of them has been traced.
+
+| Seeds | Checker |
+| --- | --- |
+| 30003819, 30040679 | Quarantine: an owner shows a write without one change. Both have a full table file system |
+| 30011003, 30013807, 30084347 | Healthy routes: a first table lacks a healthy owner |
+| 30079927, 30099411, 30104554 | Healthy routes: a healthy owner stays masked |
+| 30075137, 30121337 | Availability |
+
+Three seeds of the first sweep failed like the first two, and 20121554 was traced. The owner's own delete of 843 ids was deferred for
+table space, and stayed unacknowledged. A later write repeated one of its deletes, which takes no version, and was applied first. The
+checker does not take that change for a repeat, because a refused write of the row came between. An owner should not defer a write that it has admitted.
+
+The seeds below failed at 95b4ed3. At 7d4ef09 they pass, which proves little, since their histories have changed.
 
 | Seed | Checker | What the trace shows |
 | --- | --- | --- |

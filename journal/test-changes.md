@@ -207,3 +207,13 @@ With deleted tables, the whole-fleet P1 test and the P6 test failed at once: loo
 cannot mark a deleted file, so a reader followed only at its thread's next poll, up to 25 ms after the agent was ready. Since
 aa13cda that thread notices the deletion, and each lookup then checks the path. The tests were not changed. A gap remains if the
 thread does not run at all between the deletion and the publication of the new table.
+
+## Further changes, not yet reviewed
+
+| Test | Change | Reason |
+| --- | --- | --- |
+| The simulator's propagation and healthy routes checkers | An invalid transaction exempts only its owner from the 2 s limit. Only a row with a lease or a check may be unhealthy | Stricter, as the review asked |
+| `message_larger_than_the_window_arrives_and_leaves_no_buffer` | The same 30 MiB go over the bulk channel | The sync channel now allows 20 MiB |
+| `survey_names_the_node_that_does_not_answer` | It first waits until the peer counts as alive | A survey asks live members, and a peer can be ready a moment earlier |
+| `table_has_only_the_staging_name_until_it_is_published_with_mode_0640` | A first table has the staging name, where it had none | Readers of a deleted table need it |
+| `test_named_metrics_exist` | It adds a stopped peer, and collects names over several requests | The lag has series only then |

@@ -24,7 +24,8 @@ of run 3. Each column is one run on other virtual machines, so a difference betw
 ## Open
 
 - **Other changes during a bulk change are slower than in the release**, since run 1. The likely cause is the congestion control: a
-  node that is busy with a bulk change reports a queue, its parent sheds ordinary changes, and their fetch waits behind the bulk. No
+  node that is busy with a bulk change reports a queue, its parent sheds ordinary changes, and their fetch waits behind the bulk. Each
+  report lowers the rate from what was received, even where live changes are not the load, and the rate needs 2 s to triple. No
   counter confirms that yet.
 - 100,000 rows from all owners, steady CPU and memory are worse than in the release. [bulk.md](bulk.md) and
   [steady-cost.md](steady-cost.md) have what is known.
