@@ -213,7 +213,7 @@ Three seeds of the first sweep failed like the first two, and 20121554 was trace
 table space, and stayed unacknowledged. A later write repeated one of its deletes, which takes no version, and was applied first. The
 checker does not take that change for a repeat, because a refused write of the row came between. An owner should not defer a write that it has admitted.
 
-The seeds below failed at 95b4ed3. At 7d4ef09 they pass, which proves little, since their histories have changed.
+The seeds below failed at 95b4ed3. At 69a212c they pass, which proves little, since their histories have changed.
 
 | Seed | Checker | What the trace shows |
 | --- | --- | --- |

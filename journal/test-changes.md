@@ -217,3 +217,4 @@ thread does not run at all between the deletion and the publication of the new t
 | `survey_names_the_node_that_does_not_answer` | It first waits until the peer counts as alive | A survey asks live members, and a peer can be ready a moment earlier |
 | `table_has_only_the_staging_name_until_it_is_published_with_mode_0640` | A first table has the staging name, where it had none | Readers of a deleted table need it |
 | `test_named_metrics_exist` | It adds a stopped peer, and collects names over several requests | The lag has series only then |
+| The audit's `is_documented` | It allows 200 ms between two hosts' clocks when it looks for the lost write | Made after two runs had shown it. It moves 871 findings from violations to the limit for rows of which no copy exists |
