@@ -242,3 +242,23 @@ have at most 6 hosts and cost a quarter as much, and they found most faults of r
 
 Scale mode runs hosts in parallel between time steps. On a busy machine the barrier at each step dominated: a cold start of
 500 nodes took 101 s with steps of 250 µs. Only the propagation phase needs those; the others use 2 ms.
+
+## Scale mode in release 0.1.0
+
+The commands are in [docs/simulator.md](../docs/simulator.md#scale-mode).
+These are simulated figures, with no CPU time: one run of each command, at 2,000 changes/s from 200 owners and no loss. The
+first two predate the sharing of one head answer within a region and the current rule for deaths. The third is commit `195a22e`.
+
+| Measure | 1,000 nodes | 3,000 nodes | 10,000 nodes |
+| --- | --- | --- | --- |
+| Propagation p99, floor and maximum | 155, 142 and 161 ms | 155, 141 and 164 ms | 155, 146 and 166 ms |
+| Packets per second, idle: mean and busiest node | 47 and 305 | 30 and 210 | 97 and 1,629, with link records from the start still flowing |
+| Packets per second, loaded: mean and busiest node | 673 and 9,570 | 541 and 9,472 | 422 and 9,564 |
+| Cross-region bytes per change | 10.4 kB | 11.5 kB | 11.3 kB |
+| Death of a server | 6.5 s | 6.5 s | 7.6 s |
+| Cut of the largest region, and its heal | 6.8 s and 3.2 s | not measured | 8.0 s and 6.4 s |
+| Cold start | 9.4 s | 33.8 s | not measured |
+| Restart of every agent | 9.3 s | not measured | not measured |
+
+The 10,000 nodes start over 48 s from the hubs down, and all are ready 5 s after the last. That is no cold start, which
+exceeds 80 GB at this size. No healthy member was declared dead. Deaths, the cut and the heal ran in steps of 10 ms.
