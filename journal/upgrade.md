@@ -17,3 +17,22 @@ old one, stale. A new agent publishes nothing until as many members as it has st
 
 The runs were on a machine with a load average near 50. The step is not measured on a larger fleet, whose cold start may exceed
 those 10 s.
+
+## One failed request through HAProxy
+
+A later run failed 1 of HAProxy's 9,413 requests with "No server is available". Every SRV target had been renamed since 0.1.0, from
+`HASH.REGION.APP` to `HASH.ID.REGION.APP`. HAProxy matches servers by target, and may remove the old one before it adds the new one.
+
+HAProxy 2.6 with the example configuration of 0.1.0, a mock DNS server, one instance and 11,000 requests/s:
+
+| Answers | Failed requests |
+| --- | --- |
+| Unchanged, with and without outages | 0 of 1,060,000 |
+| The target is renamed about 130 times | 4 of 1,710,000 |
+| The same, with `hold obsolete` | 0 of 1,340,000 |
+
+`hold obsolete` needs a reload before the upgrade, and delays stops. So the targets keep their released names, and only a name with
+256 instances or more adds the ID, where the search by hash fails. HAProxy's subset of such a name changes with each restart anyway.
+
+The rate above makes the failed run unlikely, at 400 requests/s, so a brief wrong answer was the other suspect. The upgrade test now
+queries both agents every 5 ms, and fails on NXDOMAIN or on any change of the targets.

@@ -12,7 +12,7 @@ pub(crate) const ZONE_WIRE_NAME: &[u8] = b"\x06zroute\x08internal\x00";
 /// Labels in the longest name of the zone, `_http._tcp.backup.all.APP`, without the zone's own.
 const MAX_RELATIVE_LABELS: usize = 5;
 
-const HASH_LABEL_LENGTH: usize = 8;
+const HASH_LABEL_LENGTH: usize = 16;
 
 /// What precedes `[REGION.]APP` in a name.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -23,8 +23,10 @@ pub(crate) enum Prefix<'a> {
     Service,
     /// `_tcp`: an empty non-terminal (RFC 8020), which exists but has no records.
     Protocol,
-    /// `HASH.ID`, an SRV target with one address record, or `ID`, an empty non-terminal. `hash` is from [`hash_address`].
-    Target { id: &'a str, region: &'a str, hash: Option<u32> },
+    /// `HASH`, an SRV target with one address record, or `ID`, the empty non-terminal above a [`Self::TargetWithId`].
+    Label { label: &'a str, region: &'a str },
+    /// `HASH.ID`, an SRV target of a large app. `hash` is from [`hash_address`].
+    TargetWithId { id: &'a str, region: &'a str, hash: u64 },
 }
 
 /// The position of a query name relative to the zone.
@@ -80,32 +82,35 @@ fn classify_labels<'a>(reversed_labels: &[&'a str]) -> ParsedName<'a> {
         ([], _) => Some(Prefix::None),
         (["_tcp"], _) => Some(Prefix::Protocol),
         (["_tcp", "_http"], _) => Some(Prefix::Service),
-        ([id], Scope::Region(region)) => Some(Prefix::Target { id, region, hash: None }),
-        ([id, label], Scope::Region(region)) if label.len() == HASH_LABEL_LENGTH => {
-            u32::from_str_radix(label, 16).ok().map(|hash| Prefix::Target { id, region, hash: Some(hash) })
-        }
+        ([label], Scope::Region(region)) => Some(Prefix::Label { label, region }),
+        ([id, label], Scope::Region(region)) => parse_hash(label).map(|hash| Prefix::TargetWithId { id, region, hash }),
         _ => None,
     };
     prefix.map_or(ParsedName::Nonexistent, |prefix| ParsedName::App { app, scope, prefix })
 }
 
-/// Returns the first label of an SRV target. It tells apart equal IDs on several nodes, and ensures that a name never
-/// changes its address.
-pub(crate) fn hash_address(address: SocketAddr) -> u32 {
+/// Returns the value of [`hash_address`] that `label` spells, if it is such a label.
+pub(crate) fn parse_hash(label: &str) -> Option<u64> {
+    u64::from_str_radix(label, 16).ok().filter(|_| label.len() == HASH_LABEL_LENGTH)
+}
+
+/// Returns the identity of an SRV target. It depends on `address` alone, so a name never changes its address. It must not
+/// change between releases: HAProxy replaces a server whose target is renamed, and fails the requests in between.
+pub(crate) fn hash_address(address: SocketAddr) -> u64 {
     let port = u64::from(address.port());
     match address.ip() {
-        IpAddr::V4(ip) => xxh3_64_with_seed(&ip.octets(), port) as u32,
-        IpAddr::V6(ip) => xxh3_64_with_seed(&ip.octets(), port) as u32,
+        IpAddr::V4(ip) => xxh3_64_with_seed(&ip.octets(), port),
+        IpAddr::V6(ip) => xxh3_64_with_seed(&ip.octets(), port),
     }
 }
 
-/// Appends `HASH.ID.REGION.APP.zroute.internal.` to `output` in wire format. The table can find a row by ID, so any
-/// agent resolves the name without a search through the app.
-pub(crate) fn write_target_name(output: &mut Vec<u8>, instance: &InstanceRef<'_>, app: &str) {
+/// Appends `HASH.REGION.APP.zroute.internal.` to `output` in wire format, with the instance's ID after `HASH` if `has_id`.
+pub(crate) fn write_target_name(output: &mut Vec<u8>, instance: &InstanceRef<'_>, app: &str, has_id: bool) {
     let hash = hash_address(instance.address);
     let digits: [u8; HASH_LABEL_LENGTH] =
-        std::array::from_fn(|index| b"0123456789abcdef"[(hash >> (28 - 4 * index)) as usize & 0xf]);
-    for label in [&digits, instance.id.as_bytes(), instance.region.as_bytes(), app.as_bytes()] {
+        std::array::from_fn(|index| b"0123456789abcdef"[(hash >> (60 - 4 * index)) as usize & 0xf]);
+    let id = has_id.then_some(instance.id.as_bytes());
+    for label in [Some(&digits[..]), id, Some(instance.region.as_bytes()), Some(app.as_bytes())].into_iter().flatten() {
         output.push(label.len() as u8);
         output.extend_from_slice(label);
     }

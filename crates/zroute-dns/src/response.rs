@@ -84,16 +84,9 @@ impl ResponseWriter {
         self.is_truncated = false;
     }
 
-    /// Returns an upper bound on the number of answers of `record_type` for `app` that fit.
-    pub(crate) fn estimate_capacity(&self, record_type: RecordType, app: &str) -> usize {
-        /// The fixed fields, then a target with an ID and a region of one letter, without the letters of the app.
-        const MIN_SERVICE_LENGTH: usize = 18 + 14 + ZONE_WIRE_NAME.len();
-        let min_answer_length = match record_type {
-            RecordType::SRV => MIN_SERVICE_LENGTH + app.len(),
-            RecordType::AAAA => 28,
-            _ => 16,
-        };
-        (self.size_limit - self.question_end) / min_answer_length
+    /// Returns an upper bound on the number of address records of `record_type` that fit.
+    pub(crate) fn estimate_address_capacity(&self, record_type: RecordType) -> usize {
+        (self.size_limit - self.question_end) / if record_type == RecordType::AAAA { 28 } else { 16 }
     }
 
     pub(crate) fn has_answers(&self) -> bool {
@@ -121,7 +114,14 @@ impl ResponseWriter {
     }
 
     /// Adds an SRV answer if it fits, and its target's address to the additional section if that fits too.
-    pub(crate) fn add_service(&mut self, priority: u16, weight: u16, instance: &InstanceRef<'_>, app: &str) {
+    pub(crate) fn add_service(
+        &mut self,
+        priority: u16,
+        weight: u16,
+        instance: &InstanceRef<'_>,
+        app: &str,
+        has_id: bool,
+    ) {
         let address = instance.address;
         let mut target_offset = 0;
         write_pointer(&mut self.message, HEADER_LENGTH);
@@ -131,7 +131,7 @@ impl ResponseWriter {
             }
             target_offset = output.len();
             // RFC 2782 forbids compression of the target.
-            write_target_name(output, instance, app);
+            write_target_name(output, instance, app, has_id);
         });
 
         if target_offset <= MAX_POINTER_OFFSET {

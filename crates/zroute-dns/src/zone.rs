@@ -7,11 +7,15 @@ use hickory_proto::op::{Query as Question, ResponseCode};
 use hickory_proto::rr::{DNSClass, RecordType};
 use zroute_table::{HistoryReader, InstanceBuffer, LookupError, Order, Query, Scope};
 
-use crate::name::{ParsedName, Prefix, hash_address, parse_name};
+use crate::name::{ParsedName, Prefix, hash_address, parse_hash, parse_name};
 use crate::response::{ResponseWriter, Section};
 
 /// Most instances that an answer is drawn from, also over TCP. It bounds the work per query.
 pub const MAX_ANSWER_INSTANCES: usize = 256;
+
+/// Most instances among which a target without an ID is searched. Only a name with fewer than [`MAX_ANSWER_INSTANCES`]
+/// has such targets; the rest allows for instances added since the SRV answer.
+const TARGET_SEARCH_LIMIT: usize = 2 * MAX_ANSWER_INSTANCES;
 
 /// HAProxy divides an SRV weight by this, rounding up.
 const WEIGHT_SCALE: u16 = 256;
@@ -97,13 +101,21 @@ impl AppRecords {
     fn write_answers(&mut self, question: &AppQuestion<'_>, writer: &mut ResponseWriter) -> NameResult {
         use RecordType::{A, AAAA, ANY, SRV};
         match (question.prefix, question.record_type) {
-            (Prefix::None, A | AAAA | ANY) => self.fill_response(question, writer, Self::write_addresses),
-            (Prefix::None, SRV) | (Prefix::Service, SRV | ANY) => {
-                self.fill_response(question, writer, Self::write_services)
+            (Prefix::None, A | AAAA | ANY) => self.answer_addresses(question, writer),
+            (Prefix::None, SRV) | (Prefix::Service, SRV | ANY) => self.answer_services(question, writer),
+            (Prefix::Label { label, region }, _) => {
+                if let Some(hash) = parse_hash(label) {
+                    self.load_instances(question, TARGET_SEARCH_LIMIT)?;
+                    if self.write_target(question, hash, writer) {
+                        return Ok(true);
+                    }
+                }
+                self.table.lookup_id_into(question.app, region, label, &mut self.instances)?;
+                Ok(!self.instances.is_empty())
             }
-            (Prefix::Target { id, region, hash }, _) => {
+            (Prefix::TargetWithId { id, region, hash }, _) => {
                 self.table.lookup_id_into(question.app, region, id, &mut self.instances)?;
-                Ok(hash.map_or(!self.instances.is_empty(), |hash| self.write_target(question, hash, writer)))
+                Ok(self.write_target(question, hash, writer))
             }
             _ => self.load_instances(question, 1),
         }
@@ -117,17 +129,12 @@ impl AppRecords {
 
     /// Reads one instance more than can fit, and reads further only if duplicates or the other address
     /// family left the response with room.
-    fn fill_response(
-        &mut self,
-        question: &AppQuestion<'_>,
-        writer: &mut ResponseWriter,
-        write: fn(&mut Self, &AppQuestion<'_>, &mut ResponseWriter),
-    ) -> NameResult {
-        let mut limit = (writer.estimate_capacity(question.record_type, question.app) + 1).min(MAX_ANSWER_INSTANCES);
+    fn answer_addresses(&mut self, question: &AppQuestion<'_>, writer: &mut ResponseWriter) -> NameResult {
+        let mut limit = (writer.estimate_address_capacity(question.record_type) + 1).min(MAX_ANSWER_INSTANCES);
         loop {
             let exists = self.load_instances(question, limit)?;
             self.written.clear();
-            write(self, question, writer);
+            self.write_addresses(question, writer);
             if writer.is_truncated() || self.instances.len() < limit || limit == MAX_ANSWER_INSTANCES {
                 return Ok(exists);
             }
@@ -151,7 +158,11 @@ impl AppRecords {
         }
     }
 
-    fn write_services(&mut self, question: &AppQuestion<'_>, writer: &mut ResponseWriter) {
+    fn answer_services(&mut self, question: &AppQuestion<'_>, writer: &mut ResponseWriter) -> NameResult {
+        let exists = self.load_instances(question, MAX_ANSWER_INSTANCES)?;
+        // Another agent orders the instances differently, and finds one of a large app only by its ID.
+        let has_ids = self.instances.len() == MAX_ANSWER_INSTANCES;
+        self.written.clear();
         let (mut priority, mut previous_rank) = (0, None);
         let max_weight = self.instances.iter().map(|instance| instance.weight).fold(1, u16::max);
         let weight_scale = WEIGHT_SCALE.min(u16::MAX / max_weight);
@@ -159,15 +170,16 @@ impl AppRecords {
             if previous_rank.replace(instance.region_rank).is_some_and(|rank| rank != instance.region_rank) {
                 priority += 1;
             }
-            writer.add_service(priority, instance.weight * weight_scale, &instance, question.app);
+            writer.add_service(priority, instance.weight * weight_scale, &instance, question.app, has_ids);
             if writer.is_truncated() {
                 break;
             }
         }
+        Ok(exists)
     }
 
     /// Returns whether one of the loaded instances has the address with this `hash`.
-    fn write_target(&self, question: &AppQuestion<'_>, hash: u32, writer: &mut ResponseWriter) -> bool {
+    fn write_target(&self, question: &AppQuestion<'_>, hash: u64, writer: &mut ResponseWriter) -> bool {
         let address =
             self.instances.iter().map(|instance| instance.address).find(|&address| hash_address(address) == hash);
         if let Some(address) = address.filter(|&address| question.accepts_address(address)) {

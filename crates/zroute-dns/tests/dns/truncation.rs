@@ -8,7 +8,7 @@ use zroute_dns::MAX_ANSWER_INSTANCES;
 
 use crate::client::*;
 
-/// Instance `iN` has port N + 1. N has six digits, so that all SRV records have the same length.
+/// Instance `iN` has port N + 1.
 fn start_instances(fixture: &Fixture, region: &str, app: &str, indexes: std::ops::Range<usize>) {
     for index in indexes {
         let address = format!("10.0.{}.{}:{}", index / 256, index % 256, index + 1);
@@ -76,13 +76,16 @@ fn a_stop_replaces_few_members_of_the_subset() {
 #[test]
 fn every_target_of_a_large_app_resolves_also_on_another_server() {
     let (fixture, other_fixture) = (Fixture::start(), Fixture::start());
-    start_instances(&fixture, "nrt", "shop", 0..5000);
-    start_instances(&other_fixture, "nrt", "shop", 0..5000);
-    let response = fixture.exchange_tcp(&build_query("shop", SRV));
-    assert_eq!(response.answers.len(), MAX_ANSWER_INSTANCES);
-    for (service, additional) in list_services(&response).iter().zip(&response.additionals) {
-        for fixture in [&fixture, &other_fixture] {
-            assert_eq!(fixture.query(&service.target.to_ascii(), A).answers, std::slice::from_ref(additional));
+    for (count, label_count) in [(MAX_ANSWER_INSTANCES - 1, 5), (MAX_ANSWER_INSTANCES, 6), (5000, 6)] {
+        start_instances(&fixture, "nrt", "shop", 0..count);
+        start_instances(&other_fixture, "nrt", "shop", 0..2 * count);
+        let response = fixture.exchange_tcp(&build_query("shop", SRV));
+        assert_eq!(response.answers.len(), count.min(MAX_ANSWER_INSTANCES));
+        for (service, additional) in list_services(&response).iter().zip(&response.additionals) {
+            assert_eq!(service.target.num_labels(), label_count);
+            for fixture in [&fixture, &other_fixture] {
+                assert_eq!(fixture.query(&service.target.to_ascii(), A).answers, std::slice::from_ref(additional));
+            }
         }
     }
 }

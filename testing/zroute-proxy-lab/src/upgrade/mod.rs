@@ -1,6 +1,7 @@
 //! The runbook's upgrade from release 0.1.0, under requests and writes.
 
 mod requests;
+mod targets;
 mod writes;
 
 use std::cell::Cell;
@@ -8,7 +9,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use futures_util::future::{try_join, try_join_all};
+use futures_util::future::{try_join_all, try_join3};
 use tokio::time::sleep;
 use zroute_client::Row;
 use zroute_fleet::{Agent, Fleet, FleetOptions, PortReservation};
@@ -80,7 +81,9 @@ pub(crate) async fn run_test(arguments: &Arguments) -> Result<()> {
         Ok(())
     };
     let writers = agents.iter().zip(&mut expected_rows).map(|(agent, rows)| writes::write_rows(agent, rows, &is_done));
-    let ((), write_counts) = try_join(upgrade, try_join_all(writers)).await?;
+    let target_checks = (proxy_hosts.iter())
+        .map(|(_, remote, dns_port)| targets::check_targets(dns_port.get_address(), get_app(remote), &is_done));
+    let ((), write_counts, _) = try_join3(upgrade, try_join_all(writers), try_join_all(target_checks)).await?;
     let results = Vec::from_iter(proxies.into_iter().map(LoadedProxy::stop));
 
     wait_for_equal_tables(agents).await?;
