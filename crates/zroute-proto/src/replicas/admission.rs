@@ -10,7 +10,7 @@ use crate::limits::{MAX_OWNER_PENDING_BYTES, MAX_PENDING_BYTES, OWNER_LIVE_RATE}
 use crate::network::ConnectionId;
 use crate::rate_limiter::Rate;
 use crate::state::Class;
-use crate::storage::{Role, StorageBudget, Usage};
+use crate::storage::{Excess, Role, StorageBudget, Usage};
 use crate::timers::Time;
 
 /// Live bytes that a receiver takes from one owner. It leaves a margin for stops, which owners exempt, and for replays.
@@ -75,6 +75,13 @@ impl ReplicaStore {
         budget.with_table_growth(self.estimate_admitted_growth())
     }
 
+    /// Returns the limit of `budget` that a growth by `added` exceeds. The cached capacity saves a system call for each
+    /// admitted transaction, but only a new measurement refuses one.
+    pub(crate) fn find_current_excess(&self, budget: StorageBudget, role: Role, added: Usage) -> Option<Excess> {
+        budget.find_excess(role, added)?;
+        StorageBudget { capacity_bytes: self.store.table.measure_capacity(), ..budget }.find_excess(role, added)
+    }
+
     /// Returns the receiver's budget that another owner exceeds if it grows by `added`.
     pub(crate) fn find_storage_excess(
         &self,
@@ -82,6 +89,6 @@ impl ReplicaStore {
         index: OwnerIndex,
         added: Usage,
     ) -> Option<&'static str> {
-        self.get_storage_budget(env, index).find_excess(Role::Receiver, added).map(|excess| excess.budget)
+        self.find_current_excess(self.get_storage_budget(env, index), Role::Receiver, added).map(|excess| excess.budget)
     }
 }

@@ -285,7 +285,7 @@ impl LocalWriter {
         let added = plan.growth.to_usage();
         let budget = cx.replicas.get_storage_budget(cx.env, cx.env.own_index).with_owner_usage(planned.to_usage());
         if let Some(Excess { budget, total, limit }) =
-            budget.find_excess(Role::Owner, added).filter(|_| plan.is_limited)
+            cx.replicas.find_current_excess(budget, Role::Owner, added).filter(|_| plan.is_limited)
         {
             let subject = match budget {
                 "owner rows" => "rows of this node",

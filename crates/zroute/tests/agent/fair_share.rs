@@ -1,4 +1,4 @@
-//! A small owner beside twelve that fill every table.
+//! A small owner beside twelve that fill every table, and a file system that another program fills.
 
 use std::fs;
 use std::process::Command;
@@ -66,4 +66,19 @@ async fn owner_within_its_share_is_admitted_at_the_row_limit() {
 #[tokio::test(flavor = "multi_thread")]
 async fn owner_within_its_share_is_admitted_on_a_full_tmpfs() {
     assert_small_owner_is_admitted(start_on_small_tmpfs).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn write_is_admitted_as_soon_as_the_tmpfs_has_space_again() {
+    let agent = start_on_small_tmpfs(TestAgent::new("nrt-0").with_flag("bootstrap", true)).await;
+    let filler_path = format!("/proc/{}/root{}", agent.get_process_id(), agent.get_path("tmpfs/filler").display());
+    fs::write(&filler_path, vec![1; 16 << 20]).expect_err("the tmpfs is smaller than the filler");
+    let changes = create_upserts(10_000, "app", 1);
+    wait_until("the agent has measured the full tmpfs", async || {
+        let error = agent.client.commit_transaction(&changes).await.unwrap_err();
+        error.get_status() == Some(507) && error.to_string().contains("bytes in the route table's file system")
+    })
+    .await;
+    fs::remove_file(&filler_path).unwrap();
+    agent.client.commit_transaction(&changes).await.unwrap();
 }

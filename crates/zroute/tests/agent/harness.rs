@@ -184,6 +184,10 @@ impl TestAgent {
         log
     }
 
+    pub(crate) fn get_process_id(&self) -> u32 {
+        self.process.as_ref().unwrap().id()
+    }
+
     pub(crate) fn send_signal(&self, signal: Signal) {
         kill_process(Pid::from_child(self.process.as_ref().unwrap()), signal).unwrap();
     }
