@@ -9,7 +9,7 @@ use std::{
 use super::{Writer, file, heap::Heap};
 use crate::{
     layout::header,
-    shared_memory::{MemoryWriter, WORD_BYTES},
+    shared_memory::{HUGE_PAGE_WORDS, MemoryWriter, WORD_BYTES},
 };
 
 const ANONYMOUS_SEED: u64 = 0x7a72_6f75_7465;
@@ -82,6 +82,7 @@ impl Writer {
         let words = self.heap.memory.get_words();
         copy.grow(words.len())?;
         copy.store_all(0, words.iter());
+        copy.collapse_pages(0..self.heap.record_map.offset / HUGE_PAGE_WORDS * HUGE_PAGE_WORDS);
         file::link_file(copy.get_memory(), path)?;
         let mut previous = std::mem::replace(&mut self.heap.memory, copy);
         self.heap.supersede_memory(&mut previous);

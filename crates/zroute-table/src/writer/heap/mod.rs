@@ -1,11 +1,12 @@
-//! The allocation of blocks in the file, the file's growth, and the delayed reuse of blocks.
+//! The allocation of blocks in the file, and their delayed reuse.
 //!
 //! Readers cannot announce themselves, so the writer never knows whether a block is still being read. It queues retired
 //! blocks, reuses only the oldest, and publishes their count first. A reader that was overtaken sees that and retries.
 
+mod growth;
+
 use std::{
     collections::VecDeque,
-    io,
     sync::{
         Arc,
         atomic::{Ordering, fence},
@@ -22,11 +23,9 @@ use super::{
 use crate::{
     CapacityError,
     layout::{Span, header},
-    shared_memory::{MAX_WORD_COUNT, Memory, MemoryWriter, WORD_BYTES},
+    shared_memory::{HUGE_PAGE_WORDS, MAX_WORD_COUNT, Memory, MemoryWriter, WORD_BYTES},
 };
 
-/// A file grows by whole steps of 256 KiB.
-const FILE_GROWTH_WORDS: usize = 32 * 1024;
 /// A file's retired blocks stay intact until at least 256 KiB more are retired.
 const MIN_FILE_RETAINED_WORDS: usize = 32 * 1024;
 /// The same for an anonymous table, of which a simulator has thousands.
@@ -64,6 +63,8 @@ pub(super) struct Heap {
     largest_app: (u32, usize),
     /// The memory does not grow beyond this.
     max_word_count: Option<usize>,
+    /// No block has been beyond this multiple of [`HUGE_PAGE_WORDS`].
+    used_pages_end: usize,
     /// The size of the last reservation that failed, until a compaction has considered it.
     pub(super) refused_word_count: Option<usize>,
 }
@@ -85,6 +86,7 @@ impl Heap {
             reclaimed_count: 0,
             largest_app: (0, 0),
             max_word_count: None,
+            used_pages_end: HUGE_PAGE_WORDS,
             refused_word_count: None,
             live_word_count: header::WORD_COUNT,
             min_retained_word_count: if is_file { MIN_FILE_RETAINED_WORDS } else { MIN_PRIVATE_RETAINED_WORDS },
@@ -111,6 +113,7 @@ impl Heap {
         let mut gaps = used.list_gaps(self.record_map.offset);
         let last_gap = gaps.pop_if(|&mut (offset, size)| offset + size == self.record_map.offset);
         self.free_space = FreeSpace::new(last_gap.map_or(self.record_map.offset, |gap| gap.0));
+        self.used_pages_end = self.free_space.top.next_multiple_of(HUGE_PAGE_WORDS);
         self.live_word_count = self.free_space.top - gaps.iter().map(|gap| gap.1).sum::<usize>();
         self.free_space.release_all(&mut self.memory, &gaps);
     }
@@ -244,7 +247,10 @@ impl Heap {
                 continue;
             }
             match self.extend_top(size) {
-                Ok(()) => return self.free_space.take_top(size),
+                Ok(()) => {
+                    self.prepare_huge_pages(self.free_space.top + size);
+                    return self.free_space.take_top(size);
+                }
                 Err(error) => {
                     assert!(self.evict_cached_blocks(0) || self.reclaim(0), "{size} words were not reserved: {error}")
                 }
@@ -342,51 +348,5 @@ impl Heap {
         let blocks = self.cache.evict(RECLAIM_BATCH_BLOCKS, kept_word_count);
         self.free_space.release_all(&mut self.memory, &blocks);
         !blocks.is_empty()
-    }
-
-    /// Grows the memory until `word_count` words are free at the top.
-    #[inline]
-    fn extend_top(&mut self, word_count: usize) -> Result<(), CapacityError> {
-        let needed = self.free_space.top.saturating_add(word_count);
-        if needed <= self.record_map.offset { Ok(()) } else { self.grow(needed) }
-    }
-
-    #[cold]
-    fn grow(&mut self, needed: usize) -> Result<(), CapacityError> {
-        // The new record map must not overlap the old one, which stays valid until it is replaced.
-        let needed = needed.max(self.record_map.offset + self.record_map.count);
-        let needed = needed.saturating_add(needed.div_ceil(64));
-        let word_count = match self.memory.get_memory().get_file() {
-            Some(_) => needed.checked_next_multiple_of(FILE_GROWTH_WORDS).unwrap_or(needed),
-            None => needed + (needed / 2).min(needed / 16 + 1024),
-        };
-        let word_count = word_count.min(self.max_word_count.unwrap_or(usize::MAX)).max(needed);
-        let byte_count = word_count.saturating_mul(WORD_BYTES);
-        if self.max_word_count.is_some_and(|limit| word_count > limit) {
-            return Err(CapacityError::Storage { byte_count, cause: io::ErrorKind::StorageFull.into() });
-        }
-        let previous = self.memory.grow(word_count).map_err(|cause| CapacityError::Storage { byte_count, cause })?;
-        self.move_record_map();
-        previous.into_iter().for_each(|mut previous| self.supersede_memory(&mut previous));
-        Ok(())
-    }
-
-    /// Moves the record map to the end of the memory.
-    fn move_record_map(&mut self) {
-        let (old, word_count) = (self.record_map, self.memory.get_words().len());
-        let count = word_count.div_ceil(65);
-        self.record_map = Span { offset: word_count - count, count };
-        self.memory.publish(header::FILE_WORD_COUNT, word_count as u64);
-        self.memory.copy_words(old.offset, self.record_map.offset, old.count);
-        self.memory.store_all(self.record_map.offset + old.count, std::iter::repeat_n(0, count - old.count));
-        self.memory.publish(header::RECORD_MAP, self.record_map.encode());
-    }
-
-    /// Sends the readers of `previous` to `self.memory`, which is a copy of it.
-    pub(super) fn supersede_memory(&mut self, previous: &mut MemoryWriter) {
-        self.current_memory.store(self.memory.get_memory().clone());
-        if previous.get_words().len() > 0 {
-            previous.publish(header::SUPERSEDED, 1);
-        }
     }
 }

@@ -3,6 +3,8 @@
 //! Every store, and every load that can be concurrent with a store, is an atomic access to an aligned `u64`.
 //! The files must not be truncated while they are mapped: as with any mapping, an access would raise `SIGBUS`.
 
+mod mapping;
+
 use std::{
     fs::{File, Metadata},
     io,
@@ -15,9 +17,10 @@ use std::{
     },
 };
 
-use memmap2::{Advice, MmapOptions, MmapRaw};
 use rustix::fs::{FallocateFlags, fallocate};
+use rustix::mm::ProtFlags;
 
+use self::mapping::Mapping;
 use crate::error::{InvalidRead, ReadResult};
 
 const _: () = assert!(cfg!(all(target_endian = "little", target_pointer_width = "64")));
@@ -26,6 +29,7 @@ pub(crate) const WORD_BYTES: usize = size_of::<u64>();
 const CACHE_LINE_WORDS: usize = 8;
 /// A table is mapped once at its maximum size, 8 GiB, so that growth moves nothing and keeps the page tables.
 pub(crate) const MAX_WORD_COUNT: usize = 1 << 30;
+pub(crate) const HUGE_PAGE_WORDS: usize = (2 << 20) / WORD_BYTES;
 
 /// Allocates the file's blocks now, so that a full file system gives an error here and no `SIGBUS` later.
 fn allocate_words(file: &File, range: Range<usize>) -> io::Result<()> {
@@ -39,7 +43,7 @@ pub(crate) struct Memory(Storage);
 enum Storage {
     /// `word_count` never exceeds the length of the file or of the mapping.
     Mapped {
-        mapping: MmapRaw,
+        mapping: Mapping,
         file: File,
         word_count: AtomicUsize,
         is_unlinked: AtomicBool,
@@ -49,7 +53,7 @@ enum Storage {
 
 impl Memory {
     pub(crate) fn map_read_only(file: File) -> io::Result<Self> {
-        let mapping = MmapOptions::new().len(MAX_WORD_COUNT * WORD_BYTES).map_raw_read_only(&file)?;
+        let mapping = Mapping::create(&file, ProtFlags::READ)?;
         let memory =
             Self(Storage::Mapped { mapping, file, word_count: AtomicUsize::new(0), is_unlinked: false.into() });
         memory.refresh_length()?;
@@ -74,8 +78,7 @@ impl Memory {
         if let Storage::Mapped { mapping, .. } = &self.0 {
             for offset in (start..end).step_by(CHUNK_WORDS) {
                 // An error, as from Linux before 5.14, leaves the pages to be mapped on their first access.
-                let byte_count = CHUNK_WORDS.min(end - offset) * WORD_BYTES;
-                let _ = mapping.advise_range(Advice::PopulateRead, offset * WORD_BYTES, byte_count);
+                let _ = mapping.populate(offset..end.min(offset + CHUNK_WORDS));
             }
         }
         end
@@ -113,7 +116,9 @@ impl Memory {
                 // SAFETY: the mapping is page-aligned, covers `word_count` words and lives as long as `self`. It may be
                 // read-only, which permits the relaxed 64-bit loads that `Words` makes ("Atomic accesses to read-only
                 // memory" in `std::sync::atomic`).
-                Words(unsafe { slice::from_raw_parts(mapping.as_ptr().cast(), word_count.load(Ordering::Relaxed)) })
+                Words(unsafe {
+                    slice::from_raw_parts(mapping.get_address().cast(), word_count.load(Ordering::Relaxed))
+                })
             }
             Storage::Private(words) => Words(words),
         }
@@ -188,7 +193,7 @@ pub(crate) struct MemoryWriter(Arc<Memory>);
 impl MemoryWriter {
     /// Maps `file`, which nothing else may write.
     pub(crate) fn map_file(file: File) -> io::Result<Self> {
-        let mapping = MmapOptions::new().len(MAX_WORD_COUNT * WORD_BYTES).map_raw(&file)?;
+        let mapping = Mapping::create(&file, ProtFlags::READ | ProtFlags::WRITE)?;
         let memory =
             Memory(Storage::Mapped { mapping, file, word_count: AtomicUsize::new(0), is_unlinked: false.into() });
         memory.refresh_length()?;
@@ -218,6 +223,15 @@ impl MemoryWriter {
         }
         let copy = words.iter().chain((words.len()..word_count).map(|_| 0)).map(AtomicU64::new).collect();
         Ok(Some(std::mem::replace(self, Self(Arc::new(Memory(Storage::Private(copy)))))))
+    }
+
+    /// Moves the words of `range`, whose bounds are multiples of [`HUGE_PAGE_WORDS`], to huge pages. An access to them
+    /// waits meanwhile, so no reader may have a reason for one.
+    pub(crate) fn collapse_pages(&mut self, range: Range<usize>) {
+        if let Storage::Mapped { mapping, .. } = &self.0.0 {
+            // An error, as from Linux before 6.1 or without a free huge page, leaves the small pages.
+            let _ = mapping.collapse_pages(range);
+        }
     }
 
     pub(crate) fn get_memory(&self) -> &Arc<Memory> {
