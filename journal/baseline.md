@@ -63,7 +63,7 @@ The floor is 140.5 ms. All six runs failed the P4 check on stalled calls, and pa
 ## The baseline's first run, on five hosts
 
 One run with 140 nodes on 5 hosts of 8 AMD EPYC cores. Clock offsets were corrected to within 1.4 ms. The plan ran with
-`share` and `merge`, as [docs/lab.md](../docs/lab.md#several-hosts) describes.
+`share` and `merge`, as [the lab's README](../testing/zroute-lab/README.md#several-hosts) describes.
 
 ```sh
 zroute-lab plan --nodes 140 --hosts HOSTS --output plan.json --setup-seconds 25 --phase idle:duration=8 \

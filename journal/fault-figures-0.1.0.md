@@ -1,6 +1,6 @@
 # Figures under faults and overload of release 0.1.0
 
-These figures come from [the lab](../docs/lab.md), which defines them: real agent processes on one host, over an emulated
+These figures come from [the lab](../testing/zroute-lab/README.md), which defines them: real agent processes on one host, over an emulated
 wide-area network. The fleets are small, so they say nothing about effects that need thousands of nodes.
 
 ## Method
@@ -22,7 +22,7 @@ the host's CPU, as a mean over the phase. Misses are in bold.
 
 ## Slow lookups
 
-Over all runs on this page, with [the control](../docs/lab.md#slow-lookups-and-their-control), whose sections are about a seventh as long:
+Over all runs on this page, with [the control](../testing/zroute-lab/README.md#slow-lookups-and-their-control), whose sections are about a seventh as long:
 
 | | Lookups | Control |
 | --- | --- | --- |

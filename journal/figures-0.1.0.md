@@ -2,11 +2,11 @@
 
 The reference load on 3,000 real agents, and a comparison with etcd. Other figures are in
 [fault-figures.md](fault-figures-0.1.0.md) (faults, bulk changes and headroom on smaller fleets),
-[route-table.md](../docs/route-table.md) and [proxies.md](../docs/proxies.md) (lookups), and [simulator.md](../docs/simulator.md).
+[route-table.md](../docs/route-table.md) and [proxies.md](../docs/proxies.md) (lookups), and [simulator.md](../testing/zroute-sim/README.md).
 
 ## Method
 
-[The lab](../docs/lab.md) defines each figure. It ran 3,000 agents in 35 regions with 400,000 rows, 2,000 changes/s and 50,000
+[The lab](../testing/zroute-lab/README.md) defines each figure. It ran 3,000 agents in 35 regions with 400,000 rows, 2,000 changes/s and 50,000
 lookups/s on every node, and checked every answer and the final tables.
 
 | | |
@@ -88,7 +88,7 @@ A 10-minute cut has been run on this commit only [at 56 nodes](fault-figures-0.1
 P1 to P3 and P5 to P8 held, every answer matched a write, and no route flapped.
 
 **The lab's check of P4 failed**, in the idle phase too. These hosts stop any code for milliseconds, so the run compares
-lookups with [a control](../docs/lab.md#slow-lookups-and-their-control) in the same threads:
+lookups with [a control](../testing/zroute-lab/README.md#slow-lookups-and-their-control) in the same threads:
 
 | Of 14.4 billion lookups | |
 | --- | --- |

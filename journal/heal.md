@@ -125,6 +125,23 @@ Still in one step, for an owner of 250,000 rows: copying from the table (45 ms),
 30 ms). Slicing the copy needs a cursor in the table and a pause of that owner's changes. At 4 million rows on 3,000 nodes, an
 average owner has 1,300 rows.
 
+## Simulated heals before heartbeats and congestion control
+
+Simulated figures, with no CPU time or congestion control: one run each of `heal --nodes 500 --rows 175000 --rate 1000 --seconds 10`
+and `heal --nodes 3000 --rows 6000 --rate 100 --seconds 5 --restarts 30`.
+
+| Measure | 500 nodes, 175,000 rows | 3,000 nodes, 6,000 rows |
+| --- | --- | --- |
+| Heal of the cut region, and of the others | 3.2 and 2.7 s | 2.1 and 2.1 s |
+| Copies of each missed row into the cut region | 1.15 | 1.00 |
+| Payload into the region and out of it, with the fresh changes | 6.1 and 20.6 MB | 1.1 and 1.9 MB |
+| Fresh changes' p99 to the owner's side; the floors are 146 and 142 ms | 160 ms | 158 ms |
+| The same to all nodes, which includes the time to reconnect | About 2 s | 500 ms |
+| Link records | 139 | 105 |
+| Restart of 30 servers at once | | 1.7 to 1.8 s |
+
+The first run takes 3 minutes on 4 threads. The second takes 14 minutes on 7, and 19 GB.
+
 ## Not tried
 
 - The cut region's hubs still send its rows 18 to 36 times; other regions relay them only by chance. That is up to 16 MB, or 1.3 s of a

@@ -51,7 +51,7 @@ versions wait in front of it, and peers would hold versions that the owner's dis
 
 The target is 2.5 s at an interval of 1 s. A confirmation at the next interval would take 2 s for a closed port and 2.5 s for a
 silent one, before propagation. An immediate confirmation and a timeout of half the interval take 1.25 s and 2 s.
-[docs/health.md](../docs/health.md#figures) has the measurements.
+[interface-figures.md](interface-figures.md#health-checks) has the measurements.
 
 ## Unspecified addresses
 

@@ -11,7 +11,7 @@ for that with settling times, probes, counted stalls and backdated renewals. Thr
 
 ## Design
 
-Each node keeps a lower bound on the time at which each member last ran. [protocol.md](../docs/protocol.md#membership) has the rules.
+Each node keeps a lower bound on the time at which each member last ran. [The README of `zroute-proto`](../crates/zroute-proto/README.md#membership) has the rules.
 
 | Question | Options | Choice |
 | --- | --- | --- |

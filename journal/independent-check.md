@@ -2,7 +2,7 @@
 
 The simulator and the lab were written with knowledge of the implementation, so they share its assumptions. `zroute-audit`
 was written by a model that read only the mission, `docs/`, `--help` and the rustdoc of the public libraries.
-[docs/audit.md](../docs/audit.md) describes it.
+[Its README](../testing/zroute-audit/README.md) describes it.
 
 ## The promises
 

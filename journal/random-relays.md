@@ -25,7 +25,7 @@ until those deaths are known.
 | Wake-ups/s, mean / busiest node | 42 to 83 for batches / up to 500 (b) | 61 / 311 | 61 / 305 | 65 / 405 |
 | Sessions of a node | About 11, and 34 more for a hub (b) | 2,999 | 2,999 | 2,999 |
 
-The hubs' steady figures are those of [3,000 nodes](../docs/simulator.md#scale-mode) before standby links. They include hellos and
+The hubs' steady figures are those of [3,000 nodes](../testing/zroute-sim/README.md#scale-mode) before standby links. They include hellos and
 anti-entropy, about 30 packets/s, which the relays' figures lack. At 400 nodes, standby links add 4 packets/s to an idle node and
 nothing measurable under load. The columns for two relays cover seeds 0 to 2 where they have a range.
 (a) `zroute-sim failover --nodes 400 --rate 1000`; one seed for 10% killed. The tables below have the relays at that size too.

@@ -114,6 +114,6 @@ The guess that the members limit the simulator was half right. The start does to
 | Random order in 40 s, 100 seeds | 7 and rising | 6.5 MB per node at 2,900 nodes, with 23 links each; stopped |
 | Random order in 160 s, 100 seeds | 16 | Hours of CPU time by extrapolation; stopped |
 | Rank order in 40 s, members of 328 bytes | 7 | 49 GB at 7,000 nodes; stopped |
-| Rank order in 48 s, members of 256 bytes | 9 | [docs/simulator.md](../docs/simulator.md#scale-mode) |
+| Rank order in 48 s, members of 256 bytes | 9 | [The simulator's README](../testing/zroute-sim/README.md#scale-mode) |
 
 mimalloc replaced glibc's allocator in the simulator, where that had 20% of the profile. Its gain was not timed alone.

@@ -245,7 +245,7 @@ Scale mode runs hosts in parallel between time steps. On a busy machine the barr
 
 ## Scale mode in release 0.1.0
 
-The commands are in [docs/simulator.md](../docs/simulator.md#scale-mode).
+The commands are in [the simulator's README](../testing/zroute-sim/README.md#scale-mode).
 These are simulated figures, with no CPU time: one run of each command, at 2,000 changes/s from 200 owners and no loss. The
 first two predate the sharing of one head answer within a region and the current rule for deaths. The third is commit `195a22e`.
 

@@ -101,4 +101,4 @@ backlog of 5 MB at 20% loss, since quinn-proto 0.11.19 merges adjacent chunks fi
 that ALPN had its own version constant, so a new wire format would not have changed it. Both are now `PROTOCOL_VERSION`.
 
 Nonces, replay, amplification and data before authentication needed no change. The deliberate differences are listed in
-[docs/transport.md](../docs/transport.md#differences-from-the-rfcs).
+[the transport's README](../crates/zroute-transport/README.md#differences-from-the-rfcs).

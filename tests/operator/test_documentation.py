@@ -85,7 +85,7 @@ def test_guarantees_name_existing_tests() -> None:
 
 def test_relative_links_resolve() -> None:
     broken = []
-    for page in [*REPOSITORY.glob("*.md"), *REPOSITORY.glob("*/*.md")]:
+    for page in [*REPOSITORY.glob("*.md"), *REPOSITORY.glob("*/*.md"), *REPOSITORY.glob("*/zroute*/README.md")]:
         for name, anchor in re.findall(r"\]\((?!http)([^)#]*)#?([^)]*)\)", page.read_text()):
             target = page.parent / name if name else page
             if not target.exists() or (anchor and anchor not in list_anchors(target.read_text())):

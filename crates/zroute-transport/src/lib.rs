@@ -1,8 +1,8 @@
 //! Authenticated datagrams and reliable channels between zroute agents on one UDP port.
 //!
 //! [`Transport`] implements [`zroute_network::Network`] on QUIC, without an async runtime. It sends no keep-alives and has
-//! no idle timeout: the protocol detects silence and closes connections. `docs/transport.md` describes the wire format,
-//! the limits and the measured performance.
+//! no idle timeout: the protocol detects silence and closes connections. The README describes the wire format
+//! and the limits.
 
 #![forbid(unsafe_code)]
 

@@ -1,5 +1,5 @@
 //! A black-box check of zroute's promises. It records what clients send and receive through the public interfaces while
-//! a fleet suffers random faults, and checks the record offline. See docs/audit.md.
+//! a fleet suffers random faults, and checks the record offline. See the README.
 
 #![forbid(unsafe_code)]
 

@@ -1,7 +1,7 @@
 //! Runs fleets of zroute agents under load and faults, checks the promises and reports the figures.
 //!
 //! A [`Plan`] expands to an [`Experiment`]. Each host passes that to [`run_share`], which returns its [`History`].
-//! [`Report::build`] combines the histories of all hosts. `docs/lab.md` is the manual.
+//! [`Report::build`] combines the histories of all hosts. The README is the manual.
 
 #![forbid(unsafe_code)]
 

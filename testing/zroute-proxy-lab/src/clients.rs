@@ -55,7 +55,7 @@ pub(crate) enum Client {
 
 impl Client {
     /// Returns how long after the table shows a change the client may still route as before. The limits of the
-    /// polling clients keep P7's 15 s with room for a busy host; `docs/proxies.md` has the usual delays.
+    /// polling clients keep P7's 15 s with room for a busy host; `docs/performance.md` has the usual delays.
     pub(crate) fn get_delay_limit(self) -> Duration {
         match self {
             Self::Example | Self::Dig => Duration::ZERO,

@@ -1,4 +1,4 @@
-//! Tests and benchmarks with real proxies, on a fleet of real agents. `docs/proxies.md` is the manual.
+//! Tests and benchmarks with real proxies, on a fleet of real agents. The README is the manual.
 
 #![forbid(unsafe_code)]
 

@@ -2,7 +2,7 @@
 //!
 //! Each simulated host runs the real [`zroute_proto::Node`] and route table on a virtual network, clock and disk, all
 //! driven by one seed. [`Simulation`] applies faults and writes and checks every promise as it runs; [`RandomScenario`]
-//! derives faults from a seed; [`scale`] measures large fleets. `docs/simulator.md` describes the model and its limits.
+//! derives faults from a seed; [`scale`] measures large fleets. The README describes the model and its limits.
 
 #![forbid(unsafe_code)]
 

@@ -1,6 +1,6 @@
 //! Messages on the reliable channels, and the budgets for the work that one neighbor can cause.
 //!
-//! A correct peer stays far below them. `docs/quarantine.md` lists all budgets.
+//! A correct peer stays far below them. The README lists all budgets.
 
 use bytes::Bytes;
 

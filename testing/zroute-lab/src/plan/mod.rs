@@ -42,7 +42,7 @@ pub struct Scenario {
     /// Lookups per second on each node's table
     #[arg(long, default_value_t = 50_000)]
     pub lookup_rate: u32,
-    /// A phase, as KIND[:KEY=VALUE,...]; repeat the flag for several (see docs/lab.md)
+    /// A phase, as KIND[:KEY=VALUE,...]; repeat the flag for several (see testing/zroute-lab/README.md)
     #[arg(long = "phase", default_values = ["idle", "steady"])]
     pub phases: Vec<String>,
     /// The seed of the rows, the load and the choice of faulty nodes

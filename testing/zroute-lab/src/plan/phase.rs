@@ -61,7 +61,7 @@ impl NodeCount {
     }
 }
 
-/// One phase. `docs/lab.md` describes the keys.
+/// One phase. The README describes the keys.
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) struct Phase {
     pub(crate) text: String,

@@ -27,7 +27,7 @@ const FLOOD_STRIDE_FACTOR: u64 = 64;
 pub(crate) const CLOCK_MARGIN: Micros = SECOND / 5;
 /// How long after a death or cut has ended its nodes may still be unroutable.
 pub(crate) const UNROUTABLE_MARGIN: Micros = 15 * SECOND;
-/// The shape of a region's flooding tree, from `docs/protocol.md`.
+/// The shape of a region's flooding tree, from the README of `zroute-proto`.
 const HUB_COUNT: usize = 2;
 const TREE_FANOUT: usize = 8;
 const DEFAULT_BULK_ROW_COUNT: u32 = 100_000;
