@@ -62,11 +62,13 @@ impl ReplicaStore {
     }
 
     pub(crate) fn get_storage_budget(&self, env: &Environment, index: OwnerIndex) -> StorageBudget {
+        // A rewrite of the same size passes every budget, and can end the sharing of a row's text.
+        let shared_bytes = self.store.table.get_shared_bytes();
         let budget = StorageBudget {
             owner: self.get_owner_usage(index),
             table_rows: self.store.table.get_total_row_count(),
-            table_bytes: self.store.table.get_used_bytes(),
-            live_bytes: self.store.table.get_live_bytes(),
+            table_bytes: self.store.table.get_used_bytes() + shared_bytes,
+            live_bytes: self.store.table.get_live_bytes() + shared_bytes,
             max_table_rows: env.config.max_table_rows,
             max_table_bytes: env.config.max_table_bytes,
             capacity_bytes: self.store.capacity_bytes,

@@ -30,6 +30,8 @@ pub(crate) const RECLAIMED_COUNT: usize = 10;
 pub(crate) const FILE_WORD_COUNT: usize = 11;
 /// The [`Span`](super::Span) of the directory's buckets.
 pub(crate) const DIRECTORY: usize = 12;
+/// The [`Span`](super::Span) of the template table.
+pub(crate) const TEMPLATES: usize = 13;
 /// Counts the commits that changed routes. It has its own cache line, which lookups do not read.
 pub(crate) const COMMIT_SEQUENCE: usize = 16;
 /// The [`Span`](super::Span) of the record map, which follows the last block. Its bit `i` is set if a row's current

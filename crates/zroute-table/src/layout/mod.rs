@@ -2,12 +2,13 @@
 //!
 //! The file is an array of 64-bit words, and an offset is an index into it. The [`header`] points to the app
 //! [`directory`] and to the owner and region tables ([`topology`]). A directory slot links to an app's [`trie`], whose
-//! leaves are row [`record`]s. Records and trie nodes are immutable: a commit writes copies and then replaces one slot
-//! for each app, so the file is valid after every store.
+//! leaves are row [`record`]s, which may share a [`template`]. All three are immutable: a commit writes copies and then
+//! replaces one slot for each app, so the file is valid after every store.
 
 pub(crate) mod directory;
 pub(crate) mod header;
 pub(crate) mod record;
+pub(crate) mod template;
 pub(crate) mod topology;
 pub(crate) mod trie;
 

@@ -1,8 +1,13 @@
 //! A stored row: a [`RecordHeader`], the version, the checksum with the health length and the port, the IP address in
-//! one or two words, and then the app, ID, metadata and health bytes with no padding between them.
+//! one or two words, and then the app, ID, metadata and health bytes with no padding between them. A record
+//! with a [`template`](super::template) has no app and metadata bytes.
 
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::{
+    net::{Ipv4Addr, Ipv6Addr, SocketAddr},
+    ops::Range,
+};
 
+use super::template::{MAX_TEMPLATES, decode_template, load_template};
 use crate::{
     HealthVerdict, MAX_HEALTH_BYTES, MAX_METADATA_BYTES, MAX_OWNERS, Row, State,
     error::ReadResult,
@@ -15,16 +20,20 @@ const PORT_WORD: usize = 2;
 const IP_WORD: usize = 3;
 /// The most words before the text.
 pub(crate) const MAX_FIXED_WORDS: usize = IP_WORD + 2;
+/// The first value of a header's app and metadata lengths that stands for a template.
+const FIRST_TEMPLATE: usize = (MAX_METADATA_BYTES + 1) << 6;
 
+const _: () = assert!(FIRST_TEMPLATE + MAX_TEMPLATES <= 1 << 19);
 const _: () = assert!(MAX_OWNERS <= 1 << 14 && MAX_HEALTH_BYTES.div_ceil(WORD_BYTES) < 1 << 5);
 
-/// From the low bit: weight (16), owner (14), app length (6), ID length (6), metadata length (13), state (2), IPv6 (1),
-/// and the words that the health bytes add to the record (5).
+/// From the low bit: weight (16), owner (14), ID length (6), app length (6), metadata length (13), state (2), IPv6 (1),
+/// and the words that the health bytes add to the record (5). In a record with a template, the 19 bits of the app and
+/// metadata lengths are [`FIRST_TEMPLATE`] plus its index.
 #[derive(Clone, Copy)]
 pub(crate) struct RecordHeader(pub(crate) u64);
 
 impl RecordHeader {
-    pub(crate) fn new(owner: u16, row: &Row<'_>) -> Self {
+    pub(crate) fn new(owner: u16, row: &Row<'_>, template: Option<usize>) -> Self {
         let (app_length, id_length, metadata_length) = (row.app.len(), row.id.len(), row.metadata.len());
         assert!(
             app_length.max(id_length) <= MAX_LABEL_BYTES && metadata_length <= MAX_METADATA_BYTES && row.weight > 0,
@@ -32,10 +41,13 @@ impl RecordHeader {
             row.weight
         );
         assert!(row.health.len() <= MAX_HEALTH_BYTES, "row was not validated: health has {} bytes", row.health.len());
-        let text_length = app_length + id_length + metadata_length;
+        let (text_length, shared_lengths) = match template {
+            Some(index) => (id_length, FIRST_TEMPLATE + index),
+            None => (app_length + id_length + metadata_length, app_length | metadata_length << 6),
+        };
         let health_word_count =
             (text_length + row.health.len()).div_ceil(WORD_BYTES) - text_length.div_ceil(WORD_BYTES);
-        let lengths = (app_length | id_length << 6 | metadata_length << 12) as u64;
+        let lengths = (id_length | shared_lengths << 6) as u64;
         let flags = row.state as u64 | u64::from(row.address.is_ipv6()) << 2 | (health_word_count as u64) << 3;
         Self(u64::from(row.weight) | u64::from(owner) << 16 | lengths << 30 | flags << 55)
     }
@@ -60,13 +72,19 @@ impl RecordHeader {
         self.0 >> 57 & 1 != 0
     }
 
+    /// Returns the index of the template that has the record's app and metadata.
+    #[inline]
+    pub(crate) fn get_template(self) -> Option<usize> {
+        ((self.0 >> 36) as usize & 0x7_ffff).checked_sub(FIRST_TEMPLATE)
+    }
+
     /// Returns the byte offsets, within the record, of the app, the ID, the metadata and the end of the metadata.
     #[inline]
     pub(crate) fn get_text_offsets(self) -> [usize; 4] {
-        let lengths = (self.0 >> 30) as usize;
+        let lengths = (self.0 >> 30) as usize & if self.get_template().is_some() { 63 } else { usize::MAX };
         let app = (IP_WORD + 1 + usize::from(self.is_ipv6())) * WORD_BYTES;
-        let id = app + (lengths & 63);
-        let metadata = id + (lengths >> 6 & 63);
+        let id = app + (lengths >> 6 & 63);
+        let metadata = id + (lengths & 63);
         [app, id, metadata, metadata + (lengths >> 12 & 0x1fff)]
     }
 
@@ -96,9 +114,13 @@ pub(crate) fn encode_record(header: RecordHeader, row: &Row<'_>, bytes: &mut Vec
     bytes.clear();
     bytes.extend_from_slice([header.0, row.version, port, ip[0], ip[1]].map(u64::to_le_bytes).as_flattened());
     bytes.truncate(header.get_text_offsets()[0]);
-    bytes.extend_from_slice(row.app.as_bytes());
-    bytes.extend_from_slice(row.id.as_bytes());
-    bytes.extend_from_slice(row.metadata);
+    if header.get_template().is_some() {
+        bytes.extend_from_slice(row.id.as_bytes());
+    } else {
+        bytes.extend_from_slice(row.app.as_bytes());
+        bytes.extend_from_slice(row.id.as_bytes());
+        bytes.extend_from_slice(row.metadata);
+    }
     bytes.extend_from_slice(row.health);
     bytes.extend_from_slice(&[0; WORD_BYTES]);
     bytes.truncate(header.get_word_count() * WORD_BYTES);
@@ -118,19 +140,25 @@ fn get_health(bytes: &[u8], header: RecordHeader, port_word: u64) -> &[u8] {
     bytes[header.get_text_offsets()[3]..].get(..usize::from((port_word >> 16) as u16)).unwrap_or_default()
 }
 
-/// Decodes the record at the start of `bytes`, which must hold all of it.
+/// Decodes the record at the start of `bytes`, which must hold all of it. If it has a template, `get_template` gets the
+/// index and returns the template's bytes.
 #[inline]
-pub(crate) fn decode_record(bytes: &[u8]) -> Row<'_> {
+pub(crate) fn decode_record<'a>(bytes: &'a [u8], get_template: impl FnOnce(usize) -> &'a [u8]) -> Row<'a> {
     let load = |index: usize| u64::from_le_bytes(bytes.as_chunks().0[index]);
     let header = RecordHeader(load(0));
     let [app, id, metadata, end] = header.get_text_offsets();
+    let id_bytes = &bytes[id..metadata];
+    let (app, metadata) = match header.get_template() {
+        Some(index) => decode_template(get_template(index)),
+        None => (&bytes[app..id], &bytes[metadata..end]),
+    };
     Row {
-        id: decode_text(&bytes[id..metadata]),
-        app: decode_text(&bytes[app..id]),
+        id: decode_text(id_bytes),
+        app: decode_text(app),
         address: header.decode_address(load),
         state: header.get_state(),
         weight: header.get_weight(),
-        metadata: &bytes[metadata..end],
+        metadata,
         health: get_health(bytes, header, load(PORT_WORD)),
         version: load(VERSION_WORD),
         checksum: (load(PORT_WORD) >> 32) as u32,
@@ -142,26 +170,54 @@ pub(crate) fn decode_record(bytes: &[u8]) -> Row<'_> {
 pub(crate) struct Record<'a> {
     pub(crate) header: RecordHeader,
     pub(crate) words: Words<'a>,
+    table: Words<'a>,
+}
+
+/// The words of a record or of its template, and the bytes of them that are the app and the metadata.
+pub(crate) struct SharedText<'a> {
+    pub(crate) words: Words<'a>,
+    app: Range<usize>,
+    pub(crate) metadata: Range<usize>,
 }
 
 impl<'a> Record<'a> {
     #[inline]
     pub(crate) fn load(words: Words<'a>, offset: usize) -> ReadResult<Self> {
         let header = RecordHeader(words.load(offset)?);
-        Ok(Self { header, words: words.slice(offset, header.get_word_count())? })
+        Ok(Self { header, words: words.slice(offset, header.get_word_count())?, table: words })
+    }
+
+    #[inline]
+    pub(crate) fn load_shared_text(self) -> ReadResult<SharedText<'a>> {
+        let Some(index) = self.header.get_template() else {
+            let [app, id, metadata, end] = self.header.get_text_offsets();
+            return Ok(SharedText { words: self.words, app: app..id, metadata: metadata..end });
+        };
+        let (header, words) = load_template(self.table, index)?;
+        let [app, metadata, end] = header.get_text_offsets();
+        Ok(SharedText { words, app: app..metadata, metadata: metadata..end })
+    }
+
+    /// Yields the record's words, and then those of its template.
+    #[inline]
+    pub(crate) fn iter_all_words(self) -> ReadResult<impl Iterator<Item = u64> + 'a> {
+        let template = match self.header.get_template() {
+            Some(index) => load_template(self.table, index)?.1,
+            None => self.words.slice(0, 0)?,
+        };
+        Ok(self.words.iter().chain(template.iter()))
     }
 
     #[inline]
     pub(crate) fn load_app(self) -> ReadResult<Label> {
-        let [app, id, ..] = self.header.get_text_offsets();
-        let mut label = Label::EMPTY;
-        label.fill(self.words, app, id - app).map(|()| label)
+        let (SharedText { words, app, .. }, mut label) = (self.load_shared_text()?, Label::EMPTY);
+        label.fill(words, app.start, app.len()).map(|()| label)
     }
 
     #[inline]
     pub(crate) fn has_app(self, name: &[u8]) -> ReadResult<bool> {
-        let [app, id, ..] = self.header.get_text_offsets();
-        Ok(id - app == name.len() && is_stored_at(self.words, app / WORD_BYTES, name)?)
+        let SharedText { words, app, .. } = self.load_shared_text()?;
+        Ok(app.len() == name.len() && is_stored_at(words, app.start / WORD_BYTES, name)?)
     }
 
     #[inline(always)]

@@ -5,7 +5,7 @@ use crate::{
     error::ReadResult,
     label::Label,
     layout::{
-        record::{Record, decode_record, prefetch_record},
+        record::{Record, RecordHeader, decode_record, prefetch_record},
         trie::Entry,
     },
     shared_memory::WORD_BYTES,
@@ -23,7 +23,7 @@ pub struct InstanceBuffer {
 
 #[derive(Default)]
 pub(super) struct Answer {
-    /// Copies of the records, which are decoded only after the read has been validated.
+    /// Copies of the records, each followed by its template. They are decoded only after the read has been validated.
     records: Vec<[u8; WORD_BYTES]>,
     pub(super) owners: Vec<AnswerOwner>,
     pub(super) regions: Vec<(Label, u8)>,
@@ -68,14 +68,16 @@ impl Answer {
                 prefetch_record(snapshot.words, item.record as usize);
             }
             let offset = std::mem::replace(&mut self.items[index].record, self.records.len() as u32);
-            self.records.extend(Record::load(snapshot.words, offset as usize)?.words.iter().map(u64::to_le_bytes));
+            self.records.extend(Record::load(snapshot.words, offset as usize)?.iter_all_words()?.map(u64::to_le_bytes));
             snapshot.validate()?;
         }
         Ok(())
     }
 
     fn decode(&self, item: Item) -> InstanceRef<'_> {
-        let row = decode_record(self.records[item.record as usize..].as_flattened());
+        let words = &self.records[item.record as usize..];
+        let get_template = |_| words[RecordHeader(u64::from_le_bytes(words[0])).get_word_count()..].as_flattened();
+        let row = decode_record(words.as_flattened(), get_template);
         let owner = &self.owners[item.owner as usize];
         let (region, region_rank) = &self.regions[owner.region];
         InstanceRef {

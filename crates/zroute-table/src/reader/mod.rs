@@ -166,10 +166,13 @@ impl Reader {
                 return snapshot.get_certainty_of_absence();
             };
             let content = match root.get_kind() {
-                Kind::Record => Record::load(snapshot.words, root.get_offset())?.words,
-                Kind::List | Kind::Branch => snapshot.words.slice(root.get_offset(), 1)?,
+                Kind::Record => {
+                    let words = Record::load(snapshot.words, root.get_offset())?.iter_all_words()?;
+                    words.fold(0, |content, word| mix_bits(content ^ word))
+                }
+                Kind::List | Kind::Branch => mix_bits(snapshot.words.load(root.get_offset())?),
             };
-            stamp = compute_stamp(snapshot, content.iter().fold(0, |stamp, word| mix_bits(stamp ^ word)));
+            stamp = compute_stamp(snapshot, content);
             pick::get_certainty(snapshot, subtree)
         });
         attach_answer(status, stamp)

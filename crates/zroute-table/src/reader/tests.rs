@@ -170,3 +170,29 @@ fn lookup_in_a_deleted_table_ignores_the_path_until_the_staged_table_is_renamed(
     assert!(!source.awaits_rename());
     assert_eq!(pick_node(), "second");
 }
+
+#[test]
+fn read_keeps_the_template_of_a_replaced_record_until_it_is_overtaken() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut writer = create_table(&directory.path().join("table"), "first");
+    let reader = writer.create_reader().unwrap();
+    let mut move_rows = |app: &str| {
+        for id in (0..40).map(|index| index.to_string()) {
+            let (address, state) = (([127, 0, 0, 1], 80).into(), State::Running);
+            let row =
+                Row { id: &id, app, address, state, weight: 1, metadata: &[], version: 1, checksum: 0, health: &[] };
+            writer.upsert_row(OwnerIndex(0), &row);
+        }
+        writer.commit();
+    };
+    // The second time, every row gets the template.
+    (0..2).for_each(|_| move_rows("first-app"));
+    let result = reader.read(|snapshot| {
+        let root = snapshot.find_root(b"first-app")?.expect("the read is not repeated");
+        let record = snapshot.load_first_record(root.link)?;
+        assert!(record.header.get_template().is_some());
+        (0..10).for_each(|index| move_rows(&format!("other-app-{index}")));
+        record.has_app(b"first-app")
+    });
+    assert_eq!(result.or_else(LookupError::into_last_known), Ok(true));
+}

@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, iter};
 
 use super::{
     Writer,
-    rows::{UnroutedRow, get_app, get_record},
+    rows::{UnroutedRow, decode_row, get_app, get_record},
     trie::VALID_TABLE,
 };
 use crate::{
@@ -16,7 +16,7 @@ use crate::{
     layout::{
         directory::find_slot,
         hash_label,
-        record::{decode_record, prefetch_record},
+        record::prefetch_record,
         trie::{Branch, Entry, Key, Kind, Link, load_list},
     },
 };
@@ -72,10 +72,9 @@ impl Writer {
         let unrouted = self.iter_unrouted_rows(app_hash, start).take_while(move |row| row.app_hash == app_hash);
         let groups = merge_groups(routed, unrouted.map(|row| (row.key, row.offset as usize)));
         let rows = groups.flat_map(move |(key, mut offsets)| {
-            offsets.sort_by_key(|&offset| decode_record(get_record(&self.heap, offset).1).id);
+            offsets.sort_by_key(|&offset| decode_row(&self.heap, offset).id);
             offsets.into_iter().map(move |offset| {
-                let (header, bytes) = get_record(&self.heap, offset);
-                let row = decode_record(bytes);
+                let (header, row) = (get_record(&self.heap, offset).0, decode_row(&self.heap, offset));
                 (RowCursor { key, id: Label::new(row.id).expect(VALID_TABLE) }, OwnerIndex(header.get_owner()), row)
             })
         });

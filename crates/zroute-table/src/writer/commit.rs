@@ -31,15 +31,17 @@ fn extract_unpaired_removals(toggles: &mut Vec<Toggle>) -> Vec<Toggle> {
 }
 
 impl Writer {
-    /// Makes room for `record_word_count` words, and for a commit that inserts and removes these numbers of rows.
+    /// Makes room for `record_word_count` words, for arrays of `array_word_count` words, and for a commit that inserts
+    /// and removes these numbers of rows.
     pub(super) fn reserve_words(
         &mut self,
         record_word_count: usize,
+        array_word_count: usize,
         insertion_count: usize,
         removal_count: usize,
     ) -> Result<(), CapacityError> {
         let word_count = record_word_count + self.tries.get_commit_word_count(insertion_count, removal_count);
-        self.heap.reserve(word_count, self.directory.get_growth_word_count(insertion_count))
+        self.heap.reserve(word_count, array_word_count + self.directory.get_growth_word_count(insertion_count))
     }
 
     /// Makes the changes since the last commit visible to readers. Those to one app become visible together.
@@ -53,7 +55,7 @@ impl Writer {
         if !toggles.is_empty() {
             let removal_count = toggles.iter().filter(|toggle| toggle.is_removal).count();
             let mut separate_removals = Vec::new();
-            if self.reserve_words(0, toggles.len() - removal_count, removal_count).is_err() {
+            if self.reserve_words(0, 0, toggles.len() - removal_count, removal_count).is_err() {
                 separate_removals = extract_unpaired_removals(&mut toggles);
             }
             self.tries.commit_sequence += 1;
@@ -62,8 +64,11 @@ impl Writer {
             separate_removals.iter().for_each(|toggle| self.remove_in_place(toggle));
             self.heap.memory.publish(header::COMMIT_SEQUENCE, self.tries.commit_sequence);
         }
-        for (offset, size) in self.rows.replaced_records.drain(..) {
-            self.heap.retire(offset as usize, size as usize);
+        for (offset, record) in self.rows.replaced_records.drain(..) {
+            self.heap.retire(offset, record.get_word_count());
+            if let Some(template) = record.get_template() {
+                self.rows.templates.release(&mut self.heap, template);
+            }
         }
         self.heap.finish_update();
         toggles.clear();

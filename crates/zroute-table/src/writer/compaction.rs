@@ -16,6 +16,7 @@ use crate::{
     error::{InvalidRead, ReadResult},
     layout::{
         Span, header,
+        template::TemplateHeader,
         trie::{Branch, Entry, Kind, Link, decode_node_header, load_list},
     },
     shared_memory::WORD_BYTES,
@@ -29,13 +30,15 @@ enum Block {
     Free,
     Record,
     Node(Kind),
+    /// A template, with its index.
+    Template(usize),
     /// A name or a saved state, with the offset of its [`Span`].
     Bytes(usize),
-    /// The directory, the owner table, the region table, or bytes that are too many to move.
+    /// The directory, the owner table, the region table, the template table, or bytes that are too many to move.
     Fixed,
 }
 
-/// The blocks that are neither free nor records nor trie nodes, with their sizes, by offset.
+/// The blocks that are neither free nor records, templates or trie nodes, with their sizes, by offset.
 type OtherBlocks = BTreeMap<usize, (Block, usize)>;
 
 impl Writer {
@@ -62,8 +65,8 @@ impl Writer {
     /// `None` if all of them would not make the reservation succeed.
     fn choose_sweep_start(&mut self, word_count: usize) -> Option<usize> {
         self.heap.reclaim_all();
-        // Each of the three tables that do not move can split the joined block, at the cost of its unusable words.
-        if self.heap.record_map.offset - self.heap.live_word_count < word_count.saturating_add(3 * UNUSABLE_WORDS) {
+        // Each of the four tables that do not move can split the joined block, at the cost of its unusable words.
+        if self.heap.record_map.offset - self.heap.live_word_count < word_count.saturating_add(4 * UNUSABLE_WORDS) {
             return None;
         }
         let (mut start, mut free_word_count) = (None, 0);
@@ -77,7 +80,8 @@ impl Writer {
     }
 
     fn list_other_blocks(&self) -> OtherBlocks {
-        let tables = self.topology.list_table_blocks().into_iter().chain([self.directory.block]);
+        let tables =
+            self.topology.list_table_blocks().into_iter().chain([self.directory.block, self.rows.templates.slots]);
         let pointers = self.topology.iter_byte_pointers(&self.heap).chain([header::TABLE_STATE]);
         let bytes = pointers.map(|pointer| {
             let span = Span::decode(self.heap.memory.load(pointer));
@@ -100,7 +104,11 @@ impl Writer {
             return (Block::Record, get_record(&self.heap, offset).0.get_word_count());
         }
         other_blocks.get(&offset).copied().unwrap_or_else(|| {
-            let (kind, length) = decode_node_header(self.heap.memory.load(offset));
+            let word = self.heap.memory.load(offset);
+            if let Some(template) = TemplateHeader::decode(word) {
+                return (Block::Template(template.get_index()), template.get_word_count());
+            }
+            let (kind, length) = decode_node_header(word);
             (Block::Node(kind), get_node_block_size(1 + if kind == Kind::Branch { 2 * length } else { length }))
         })
     }
@@ -148,6 +156,10 @@ impl Writer {
                 Block::Node(kind) => {
                     let copy = self.copy_block(offset, size);
                     self.redirect_link(Link::new(kind, offset), copy).expect(VALID_TABLE);
+                }
+                Block::Template(index) => {
+                    let copy = self.copy_block(offset, size);
+                    self.heap.memory.publish(self.rows.templates.slots.offset + index, copy as u64);
                 }
                 Block::Bytes(pointer) => {
                     let span =

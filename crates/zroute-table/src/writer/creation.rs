@@ -53,6 +53,7 @@ impl Writer {
     fn initialize(memory: MemoryWriter, seed: u64) -> io::Result<Self> {
         let mut heap = Heap::new(memory);
         heap.clear()?;
+        heap.memory.store(header::TEMPLATES, 0);
         heap.memory.store(header::SEED, seed);
         heap.memory.store(header::FORMAT_1_DIRECTORY, u64::MAX);
         heap.memory.store(header::MAGIC, u64::from_le_bytes(header::MAGIC_BYTES));

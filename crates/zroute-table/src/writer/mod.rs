@@ -18,6 +18,8 @@ mod reopen;
 mod reopen_tests;
 mod rows;
 mod saved_state;
+mod template_index;
+mod templates;
 #[cfg(test)]
 pub(crate) mod tests;
 mod topology;
@@ -27,7 +29,10 @@ mod validation;
 use std::{fmt, io, path::PathBuf, time::Instant};
 
 pub use self::{app_rows::RowCursor, topology::OwnerInfo};
-use self::{directory::Directory, heap::Heap, prefetch::PathScratch, rows::RowStore, topology::Topology, trie::Tries};
+use self::{
+    directory::Directory, heap::Heap, prefetch::PathScratch, rows::RowStore, templates::MAX_TEMPLATE_OVERHEAD_WORDS,
+    topology::Topology, trie::Tries,
+};
 use crate::{
     CapacityError, MAX_OWNERS, MAX_ROWS, OwnerIndex, OwnerVisibility, Reader, RegionIndex, Row,
     layout::{header, record::MAX_FIXED_WORDS, topology::OwnerField},
@@ -200,7 +205,7 @@ impl Writer {
         self.rows.get_row_count(owner)
     }
 
-    /// Returns the bytes of the owner's records, in constant time. Its share of the indexes is not included.
+    /// Returns the bytes of the owner's records, in constant time. Its share of the templates and indexes is not included.
     pub fn get_owner_bytes(&self, owner: OwnerIndex) -> usize {
         self.rows.get_owner(owner).record_word_count * WORD_BYTES
     }
@@ -220,6 +225,11 @@ impl Writer {
         self.heap.get_live_bytes()
     }
 
+    /// Returns about how many bytes the table saves because rows with the same app and metadata share one copy of both.
+    pub fn get_shared_bytes(&self) -> usize {
+        self.rows.templates.get_saved_bytes()
+    }
+
     /// Returns the size to which the file can grow, given the free space of its file system. It makes a system call.
     pub fn measure_capacity(&self) -> usize {
         self.heap.measure_capacity()
@@ -236,10 +246,11 @@ impl Writer {
         if change_count > MAX_ROWS - self.rows.row_count {
             return Err(CapacityError::Rows);
         }
-        let record_words = change_count * (MAX_FIXED_WORDS + 1) + byte_count / WORD_BYTES;
+        let record_words = change_count * (MAX_FIXED_WORDS + 1 + MAX_TEMPLATE_OVERHEAD_WORDS) + byte_count / WORD_BYTES;
         // A change inserts at most one row into a trie, and removes at most one.
         let insertion_count = change_count + self.rows.pending_insertion_count;
-        self.reserve_words(record_words, insertion_count, insertion_count)
+        let table_words = self.rows.templates.get_growth_word_count(change_count);
+        self.reserve_words(record_words, table_words, insertion_count, insertion_count)
     }
 
     /// Sizes the owner's private index for `row_count` rows in total, so that it is not rehashed while they are added.

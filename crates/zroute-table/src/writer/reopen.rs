@@ -11,6 +11,7 @@ use super::{
     directory::Directory,
     file,
     heap::{Heap, MAX_COUNTER},
+    templates::Templates,
     topology::Topology,
     trie::{MAX_PATH_WORDS, normalize_toggles},
     validation::{Blocks, TrieValidator, Validation, require},
@@ -97,6 +98,7 @@ impl Writer {
         let (heap, words, end) = (&self.heap, self.heap.memory.get_words(), record_map.offset);
         let mut blocks = Blocks::new(end);
         blocks.claim_bytes(heap.memory.load(header::TABLE_STATE))?;
+        blocks.claim_template_table(heap.memory.load(header::TEMPLATES))?;
         self.topology = Topology::load(heap, &mut blocks)?;
         self.directory = Directory::load(heap, &mut blocks)?;
         for owner in self.topology.iter_owners(heap) {
@@ -143,6 +145,7 @@ impl Writer {
         }
         let TrieValidator { indexed_records, replaced_records, node_word_count, .. } = validator;
         self.tries.word_count = node_word_count;
+        self.rows.templates = Templates::adopt(heap, &blocks.template_record_counts, current_offsets.len());
         self.heap.record_app_size(largest_app.1, largest_app.0);
         Ok(Inventory { blocks, current_offsets, indexed_records, replaced_records })
     }

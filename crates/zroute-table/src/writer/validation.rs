@@ -17,6 +17,7 @@ use crate::{
     layout::{
         Span, hash_label, header,
         record::{Record, RecordHeader, prefetch_record},
+        template::{MAX_TEMPLATES, TemplateHeader, decode_template, find_template},
         trie::{Branch, Entry, Key, Kind, Link, Subtree, decode_node_header, load_list},
     },
     shared_memory::WORD_BYTES,
@@ -53,6 +54,8 @@ pub(super) fn require(condition: bool, defect: &'static str) -> Validation<()> {
 /// The words that belong to a block. Each can be claimed once, which also bounds every traversal.
 pub(super) struct Blocks {
     pub(super) used: BitSet,
+    /// The number of claimed records with each slot of the template table.
+    pub(super) template_record_counts: Vec<u32>,
     end: usize,
 }
 
@@ -61,7 +64,7 @@ impl Blocks {
     pub(super) fn new(end: usize) -> Self {
         let mut used = BitSet::new(end);
         used.insert_range(0, header::WORD_COUNT);
-        Self { used, end }
+        Self { used, template_record_counts: Vec::new(), end }
     }
 
     #[inline]
@@ -76,16 +79,37 @@ impl Blocks {
         self.claim(span.offset, span.count.div_ceil(WORD_BYTES))
     }
 
-    /// Checks and claims the record at `offset`.
+    /// Claims the template table, whose encoded [`Span`] is `span`.
+    pub(super) fn claim_template_table(&mut self, span: u64) -> Validation<()> {
+        let slots = Span::decode(span);
+        require(slots.count <= MAX_TEMPLATES, "there are too many templates")?;
+        self.template_record_counts = vec![0; slots.count];
+        self.claim(slots.offset, slots.count)
+    }
+
+    /// Counts a record with the template `index`. For the first, it checks and claims the template.
+    fn claim_template(&mut self, heap: &Heap, index: usize) -> Validation<()> {
+        let record_count = self.template_record_counts.get_mut(index).ok_or("a row has no template")?;
+        *record_count += 1;
+        if *record_count > 1 {
+            return Ok(());
+        }
+        let offset = find_template(heap.memory.get_words(), index)?;
+        let header = TemplateHeader::decode(heap.memory.get_words().load(offset)?);
+        let header = header.filter(|header| header.get_index() == index).ok_or("a template has the wrong header")?;
+        self.claim(offset, header.get_word_count())?;
+        let (app, metadata) = decode_template(heap.memory.get_bytes(offset, header.get_word_count()));
+        require(decode_utf8(app).is_some() && metadata.len() <= MAX_METADATA_BYTES, "a template's text is invalid")
+    }
+
+    /// Checks and claims the record at `offset`, with its template.
     pub(super) fn claim_record(&mut self, heap: &Heap, rows: &RowStore, offset: usize) -> Validation<RecordHeader> {
         let header = Record::load(heap.memory.get_words(), offset)?.header;
         self.claim(offset, header.get_word_count())?;
         let bytes = heap.memory.get_bytes(offset, header.get_word_count());
-        let [app, id, metadata, end] = header.get_text_offsets();
-        require(
-            header.get_weight() > 0 && end - metadata <= MAX_METADATA_BYTES,
-            "a row's weight or length is invalid",
-        )?;
+        let [app, id, metadata, _] = header.get_text_offsets();
+        require(header.get_weight() > 0, "a row's weight is zero")?;
+        header.get_template().map_or(Ok(()), |index| self.claim_template(heap, index))?;
         require(decode_utf8(&bytes[app..id]).and(decode_utf8(&bytes[id..metadata])).is_some(), "a label is not UTF-8")?;
         require(rows.has_owner(OwnerIndex(header.get_owner())), "a row has no owner")?;
         Ok(header)

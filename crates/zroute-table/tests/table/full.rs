@@ -109,7 +109,9 @@ fn table_of_14_mib_is_rewritten_in_slices_on_a_tmpfs_of_24_mib() {
                 writer.reserve(1000, 1000 * 48).unwrap();
                 for index in (start..start + 1000).map(|index| index * (6 * version as usize - 5) % 150_000) {
                     let (id, app) = (format!("{index:014}"), format!("{:010}", index % app_count));
-                    let row = Row { metadata: &[0; 24], version, ..create_row(&id, &app) };
+                    // Rows with equal metadata would share it, and the table would be smaller.
+                    let metadata = format!("{index:024}");
+                    let row = Row { metadata: metadata.as_bytes(), version, ..create_row(&id, &app) };
                     writer.upsert_row(owners[index % owner_count], &row);
                 }
                 writer.commit();

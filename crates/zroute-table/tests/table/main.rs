@@ -14,3 +14,4 @@ mod restart;
 mod routing;
 mod selection;
 mod stress;
+mod templates;

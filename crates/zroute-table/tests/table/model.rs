@@ -178,13 +178,15 @@ impl Harness {
                         } else {
                             Ipv6Addr::from_bits(u128::from(version) << 80 | 9).into()
                         };
+                        // Half of the rows have the same metadata, so they share a template.
+                        let metadata_seed = version * (version % 2);
                         let row = ModelRow {
                             id: format!("{id:0>length$}", length = id % 64),
                             app: format_app((app + id % app_count) % APP_COUNT),
                             address: SocketAddr::new(ip, version as u16),
                             state,
                             weight: [1, 100, u16::MAX][version as usize % 3],
-                            metadata: (0..metadata_length).map(|index| (index as u64 + version) as u8).collect(),
+                            metadata: (0..metadata_length).map(|index| (index as u64 + metadata_seed) as u8).collect(),
                             version,
                             is_withdrawn: false,
                         };

@@ -45,7 +45,9 @@ fn compute_owner(app: usize, index: u64) -> usize {
 fn compute_content(app: usize, index: u64, generation: u64) -> (SocketAddr, u16, Vec<u8>) {
     let value = hash_values([app as u64, index, generation]);
     let address = SocketAddr::new(Ipv6Addr::from_bits(u128::from(value) * 0x1_0000_0001).into(), value as u16);
-    (address, (value >> 16) as u16 | 1, value.to_le_bytes().repeat((value >> 40) as usize % 6))
+    // Rows with an even index have the same metadata, so they share a template.
+    let metadata_value = hash_values([app as u64, index * (index % 2), generation]);
+    (address, (value >> 16) as u16 | 1, metadata_value.to_le_bytes().repeat((metadata_value >> 40) as usize % 6))
 }
 
 fn write_app(writer: &mut Writer, app: usize, generation: u64) {

@@ -5,7 +5,7 @@ use crate::{
     Route,
     error::ReadResult,
     label::{Label, fold_case},
-    layout::record::Record,
+    layout::record::{Record, SharedText},
     shared_memory::WORD_BYTES,
 };
 
@@ -41,12 +41,10 @@ impl<'a> RowFilter<'a> {
         if self.metadata.is_empty() {
             return Ok(true);
         }
-        let [.., start, end] = record.header.get_text_offsets();
-        let first_word = start / WORD_BYTES;
+        let SharedText { words, metadata, .. } = record.load_shared_text()?;
+        let (start, end, first_word) = (metadata.start, metadata.end, metadata.start / WORD_BYTES);
         buffer.clear();
-        buffer.extend(
-            record.words.slice(first_word, end.div_ceil(WORD_BYTES) - first_word)?.iter().map(u64::to_le_bytes),
-        );
+        buffer.extend(words.slice(first_word, end.div_ceil(WORD_BYTES) - first_word)?.iter().map(u64::to_le_bytes));
         let encoded = &buffer.as_flattened()[start % WORD_BYTES..][..end - start];
         Ok(self.metadata.iter().all(|(key, value)| find_value(encoded, key.as_bytes()) == Some(value.as_bytes())))
     }

@@ -266,6 +266,17 @@ impl Heap {
         self.live_word_count -= size;
     }
 
+    /// Returns the number of blocks that have ever been retired.
+    pub(super) fn get_retired_count(&self) -> u64 {
+        self.reclaimed_count + self.retired.len() as u64
+    }
+
+    /// Returns whether every read is overtaken that could reach a block from before [`Self::get_retired_count`] returned
+    /// `retired_count`.
+    pub(super) fn is_reclaimed(&self, retired_count: u64) -> bool {
+        self.reclaimed_count >= retired_count
+    }
+
     /// Records the size of an app that was just written, which decides how much is retained.
     pub(super) fn record_app_size(&mut self, app_hash: u32, row_count: usize) {
         if app_hash == self.largest_app.0 || row_count > self.largest_app.1 {
@@ -312,7 +323,7 @@ impl Heap {
 
     fn publish_unlinked_count(&mut self) {
         self.recent_word_count = 0;
-        self.unlinked_count = self.reclaimed_count + self.retired.len() as u64;
+        self.unlinked_count = self.get_retired_count();
         self.memory.publish(header::UNLINKED_COUNT, self.unlinked_count);
     }
 

@@ -1,9 +1,9 @@
 //! Indexing the validated records of a previous writer.
 
-use super::{RowStore, get_id, get_record, is_indexed};
+use super::{RowStore, decode_row, get_id, get_record, is_indexed};
 use crate::{
     OwnerIndex,
-    layout::{hash_label, record::decode_record},
+    layout::hash_label,
     writer::{heap::Heap, trie::Toggle},
 };
 
@@ -20,7 +20,7 @@ impl RowStore {
         }
         // A kill within an upsert or a move leaves both records. No reader has seen a change, so either may stay.
         let Some(mut other) = self.insert_record(heap, header, offset, id, id_hash) else { return };
-        let get_version = |offset| decode_record(get_record(heap, offset).1).version;
+        let get_version = |offset| decode_row(heap, offset).version;
         if (get_version(other), !is_in_trie) > (get_version(offset), false) {
             self.redirect_id(OwnerIndex(header.get_owner()), id_hash, offset, std::mem::replace(&mut other, offset));
         }
@@ -30,6 +30,6 @@ impl RowStore {
     /// Queues the removal of a validated record that a previous writer had replaced or deleted, but left in its trie.
     pub(in crate::writer) fn adopt_replaced_record(&mut self, heap: &Heap, offset: usize) {
         self.push_toggle(Toggle { is_removal: true, ..self.create_toggle(heap, offset) });
-        self.replaced_records.push((offset as u32, get_record(heap, offset).0.get_word_count() as u32));
+        self.replaced_records.push((offset, get_record(heap, offset).0));
     }
 }

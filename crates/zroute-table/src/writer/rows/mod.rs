@@ -1,18 +1,22 @@
 //! The row records, and the writer's private index from owner and ID to record.
 
 mod adoption;
+mod records;
 
 use std::collections::BTreeSet;
 
 use arrayvec::ArrayVec;
 
-use super::{block_cache::PrefetchCounts, heap::Heap, id_index::IdIndex, trie::Toggle};
+use self::records::{WITHDRAWN_FLAG, get_id, has_id, is_indexed, is_withdrawn};
+pub(super) use self::records::{decode_row, get_app, get_record};
+use super::{block_cache::PrefetchCounts, heap::Heap, id_index::IdIndex, templates::Templates, trie::Toggle};
 use crate::{
     OwnerIndex, RegionIndex, Row,
-    label::{are_labels_equal, pack_words},
+    label::pack_words,
     layout::{
         hash_label,
-        record::{RecordHeader, decode_record, decode_serving_state, encode_record, prefetch_record},
+        record::{RecordHeader, encode_record, prefetch_record},
+        template::find_template,
         trie::{Entry, Key},
     },
     shared_memory::WORD_BYTES,
@@ -48,54 +52,19 @@ pub(super) struct RowStore {
     pub(super) toggles: Vec<Toggle>,
     /// The number of insertions among `toggles`.
     pub(super) pending_insertion_count: usize,
-    /// The offset and size of each record that the next commit retires.
-    pub(super) replaced_records: Vec<(u32, u32)>,
+    /// The offset and header of each record that the next commit retires.
+    pub(super) replaced_records: Vec<(usize, RecordHeader)>,
+    pub(super) templates: Templates,
     pub(super) unrouted_rows: BTreeSet<UnroutedRow>,
     owners: Vec<Option<Owner>>,
     index_byte_count: usize,
     record_bytes: Vec<u8>,
 }
 
-/// The top bit of a [`RecordHeader`], which is the only part of a record that changes. Readers ignore it.
-const WITHDRAWN_FLAG: u64 = 1 << 63;
 const PREFETCH_DISTANCE: usize = 16;
 /// The index searches whose cache misses are overlapped.
 const PREFETCH_BATCH_ROWS: usize = 32;
 const VALID_OWNER: &str = "the owner index was returned by add_owner and not removed";
-
-#[inline(always)]
-pub(super) fn get_record(heap: &Heap, offset: usize) -> (RecordHeader, &[u8]) {
-    let header = RecordHeader(heap.memory.load(offset));
-    (header, heap.memory.get_bytes(offset, header.get_word_count()))
-}
-
-#[inline(always)]
-pub(super) fn get_app(heap: &Heap, offset: usize) -> &[u8] {
-    let (header, bytes) = get_record(heap, offset);
-    let [app, id, ..] = header.get_text_offsets();
-    &bytes[app..id]
-}
-
-#[inline(always)]
-fn get_id(heap: &Heap, offset: u32) -> &[u8] {
-    let (header, bytes) = get_record(heap, offset as usize);
-    let [_, id, metadata, _] = header.get_text_offsets();
-    &bytes[id..metadata]
-}
-
-#[inline(always)]
-fn has_id(heap: &Heap, offset: u32, id: &[u8]) -> bool {
-    are_labels_equal(get_id(heap, offset), id)
-}
-
-fn is_withdrawn(heap: &Heap, offset: usize) -> bool {
-    heap.memory.load(offset) & WITHDRAWN_FLAG != 0
-}
-
-fn is_indexed(heap: &Heap, offset: usize, min_routable_version: u64) -> bool {
-    let (is_serving, version) = decode_serving_state(get_record(heap, offset).1);
-    is_serving && version >= min_routable_version && !is_withdrawn(heap, offset)
-}
 
 /// Moves an index to a table for `capacity` rows.
 fn resize_index(records: &mut IdIndex, heap: &Heap, seed: u64, capacity: usize) {
@@ -133,7 +102,8 @@ impl RowStore {
             + self.unrouted_rows.len() * size_of::<UnroutedRow>() * 3 / 2
             + self.owners.capacity() * size_of::<Owner>()
             + self.toggles.capacity() * size_of::<Toggle>()
-            + self.replaced_records.capacity() * size_of::<(u32, u32)>()
+            + self.replaced_records.capacity() * size_of::<(usize, RecordHeader)>()
+            + self.templates.get_private_bytes()
     }
 
     pub(super) fn reserve_owners(&mut self, owner_count: usize) {
@@ -169,7 +139,7 @@ impl RowStore {
     }
 
     pub(super) fn get_row<'a>(&self, heap: &'a Heap, owner: OwnerIndex, id: &str) -> Option<Row<'a>> {
-        Some(decode_record(get_record(heap, self.find_record(heap, owner, id)?).1))
+        Some(decode_row(heap, self.find_record(heap, owner, id)?))
     }
 
     #[inline]
@@ -206,11 +176,13 @@ impl RowStore {
                 .collect();
             offsets.iter().for_each(|&offset| prefetch_record(words, offset as usize));
             offsets.iter().for_each(|&offset| heap.prefetch_mark(offset as usize));
+            let headers: ArrayVec<_, PREFETCH_BATCH_ROWS> =
+                offsets.iter().map(|&offset| RecordHeader(heap.memory.load(offset as usize))).collect();
+            let templates = headers.iter().filter_map(|header| find_template(words, header.get_template()?).ok());
+            templates.for_each(|offset| words.prefetch_range(offset, 8));
             // A row's next record probably has the size of its current one.
-            let mut sizes: ArrayVec<_, PREFETCH_BATCH_ROWS> = offsets
-                .iter()
-                .map(|&offset| RecordHeader(heap.memory.load(offset as usize)).get_word_count())
-                .collect();
+            let mut sizes: ArrayVec<_, PREFETCH_BATCH_ROWS> =
+                headers.iter().map(|header| header.get_word_count()).collect();
             sizes.extend((offsets.len()..searches.len()).map(|_| self.record_bytes.len() / WORD_BYTES));
             heap.prefetch_allocations(&sizes, &mut counts, |offset| heap.prefetch_mark(offset));
             if !searches.is_full() {
@@ -220,23 +192,24 @@ impl RowStore {
     }
 
     pub(super) fn iter_rows<'a>(&'a self, heap: &'a Heap, owner: OwnerIndex) -> impl Iterator<Item = Row<'a>> {
-        prefetch_ahead(heap, &self.get_owner(owner).records)
-            .map(|offset| decode_record(get_record(heap, offset as usize).1))
+        prefetch_ahead(heap, &self.get_owner(owner).records).map(|offset| decode_row(heap, offset as usize))
     }
 
     pub(super) fn upsert_row(&mut self, heap: &mut Heap, owner: OwnerIndex, row: &Row<'_>) {
-        let header = RecordHeader::new(owner.0, row);
+        let (app_hash, id_hash) = (hash_label(row.app.as_bytes(), self.seed), hash_label(row.id.as_bytes(), self.seed));
+        self.templates.reserve_rows(self.row_count);
+        let template = self.templates.acquire(heap, row, app_hash, id_hash.wrapping_add(owner.0.into()));
+        let header = RecordHeader::new(owner.0, row, template);
         encode_record(header, row, &mut self.record_bytes);
         let offset = heap.allocate(header.get_word_count());
         heap.memory.store_all(offset, pack_words(&self.record_bytes));
         heap.mark_record(offset, true);
 
-        let id_hash = hash_label(row.id.as_bytes(), self.seed);
         let Owner { region, min_routable_version, .. } = *self.get_owner(owner);
         if let Some(replaced) = self.insert_record(heap, header, offset, row.id.as_bytes(), id_hash) {
             self.discard_record(heap, replaced, min_routable_version);
         }
-        let (app_hash, key) = (hash_label(row.app.as_bytes(), self.seed), Key::new(region.0, owner.0, id_hash));
+        let key = Key::new(region.0, owner.0, id_hash);
         let toggle = Toggle { app_hash, key, entry: Entry::from_record(header, offset), is_removal: false };
         if row.is_serving() && row.version >= min_routable_version {
             self.push_toggle(toggle);
@@ -350,10 +323,10 @@ impl RowStore {
 
     pub(super) fn create_toggle(&self, heap: &Heap, offset: usize) -> Toggle {
         let (header, bytes) = get_record(heap, offset);
-        let [app, id, metadata, _] = header.get_text_offsets();
+        let [_, id, metadata, _] = header.get_text_offsets();
         let region = self.get_owner(OwnerIndex(header.get_owner())).region;
         Toggle {
-            app_hash: hash_label(&bytes[app..id], self.seed),
+            app_hash: hash_label(get_app(heap, offset), self.seed),
             key: Key::new(region.0, header.get_owner(), hash_label(&bytes[id..metadata], self.seed)),
             entry: Entry::from_record(header, offset),
             is_removal: false,
@@ -369,7 +342,7 @@ impl RowStore {
             self.unrouted_rows.remove(&toggle.into());
         }
         let header = RecordHeader(heap.memory.load(offset));
-        self.replaced_records.push((offset as u32, header.get_word_count() as u32));
+        self.replaced_records.push((offset, header));
         self.get_owner_mut(OwnerIndex(header.get_owner())).record_word_count -= header.get_word_count();
         self.row_count -= 1;
     }

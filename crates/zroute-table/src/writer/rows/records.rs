@@ -1,0 +1,53 @@
+//! Reading the records that the writer has written or validated.
+
+use crate::{
+    Row,
+    label::are_labels_equal,
+    layout::{
+        record::{RecordHeader, decode_record, decode_serving_state},
+        template::decode_template,
+    },
+    writer::{heap::Heap, templates::get_template},
+};
+
+/// The top bit of a [`RecordHeader`], which is the only part of a record that changes. Readers ignore it.
+pub(super) const WITHDRAWN_FLAG: u64 = 1 << 63;
+
+#[inline(always)]
+pub(in crate::writer) fn get_record(heap: &Heap, offset: usize) -> (RecordHeader, &[u8]) {
+    let header = RecordHeader(heap.memory.load(offset));
+    (header, heap.memory.get_bytes(offset, header.get_word_count()))
+}
+
+#[inline(always)]
+pub(in crate::writer) fn get_app(heap: &Heap, offset: usize) -> &[u8] {
+    let (header, bytes) = get_record(heap, offset);
+    let [app, id, ..] = header.get_text_offsets();
+    header.get_template().map_or_else(|| &bytes[app..id], |index| decode_template(get_template(heap, index)).0)
+}
+
+#[inline(always)]
+pub(in crate::writer) fn decode_row(heap: &Heap, offset: usize) -> Row<'_> {
+    decode_record(get_record(heap, offset).1, |index| get_template(heap, index))
+}
+
+#[inline(always)]
+pub(super) fn get_id(heap: &Heap, offset: u32) -> &[u8] {
+    let (header, bytes) = get_record(heap, offset as usize);
+    let [_, id, metadata, _] = header.get_text_offsets();
+    &bytes[id..metadata]
+}
+
+#[inline(always)]
+pub(super) fn has_id(heap: &Heap, offset: u32, id: &[u8]) -> bool {
+    are_labels_equal(get_id(heap, offset), id)
+}
+
+pub(super) fn is_withdrawn(heap: &Heap, offset: usize) -> bool {
+    heap.memory.load(offset) & WITHDRAWN_FLAG != 0
+}
+
+pub(super) fn is_indexed(heap: &Heap, offset: usize, min_routable_version: u64) -> bool {
+    let (is_serving, version) = decode_serving_state(get_record(heap, offset).1);
+    is_serving && version >= min_routable_version && !is_withdrawn(heap, offset)
+}
