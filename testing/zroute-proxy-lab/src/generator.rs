@@ -58,6 +58,11 @@ pub(crate) struct Measurement {
 }
 
 impl Measurement {
+    fn new(duration: Duration) -> Self {
+        let (latencies, longest_stall) = (Latencies::default(), Duration::ZERO);
+        Self { latencies, duration, late_count: 0, wrong_count: 0, first_error: None, longest_stall }
+    }
+
     /// Returns the column titles of [`Self::format_cells`].
     pub(crate) fn format_titles() -> String {
         format!("{} | over 5 ms | generator stall µs", Latencies::TITLES)
@@ -80,6 +85,27 @@ impl Measurement {
             self.first_error.get_or_insert(error);
         }
     }
+}
+
+/// Runs `call` in an open loop on this thread, `rate` times a second. Each call is timed from its scheduled time.
+pub(crate) fn measure_calls(
+    rate: u32,
+    duration: Duration,
+    mut call: impl FnMut() -> Result<()>,
+) -> Result<Measurement> {
+    let (mut measurement, start_time) = (Measurement::new(duration), Instant::now());
+    let mut now = start_time;
+    for offset in (0..).map(|index| Duration::from_secs(index) / rate).take_while(|&offset| offset < duration) {
+        let scheduled_time = start_time + offset;
+        while now < scheduled_time {
+            let previous_time = std::mem::replace(&mut now, Instant::now());
+            measurement.longest_stall = measurement.longest_stall.max(now - previous_time);
+        }
+        call()?;
+        now = Instant::now();
+        measurement.record_response(now - scheduled_time, Ok(true));
+    }
+    Ok(measurement)
 }
 
 struct Connection<Request> {
@@ -147,14 +173,7 @@ impl<W: Workload> Generator<W> {
 
     /// Sends requests for `duration`, then waits for their responses.
     pub(crate) fn run_load(&mut self, pacing: Pacing, duration: Duration) -> Result<Measurement> {
-        let mut measurement = Measurement {
-            latencies: Latencies::default(),
-            duration,
-            late_count: 0,
-            wrong_count: 0,
-            first_error: None,
-            longest_stall: Duration::ZERO,
-        };
+        let mut measurement = Measurement::new(duration);
         let mut events = Vec::with_capacity(self.connections.len());
         let mut read_buffer = vec![0; READ_BUFFER_BYTES];
         let start_time = Instant::now();

@@ -37,7 +37,7 @@ enum Command {
     Traffic(traffic::Arguments),
     /// Measure the throughput and latency of HTTP and DNS lookups
     Lookups(lookups::Arguments),
-    /// Measure whether writes, watches and listings on an agent delay its HTTP and DNS lookups
+    /// Measure whether writes, watches and listings on an agent delay lookups through any interface
     Isolation(lookups::isolation::Arguments),
     /// Measure the delay and the cost of xDS and watch streams
     Pushes(pushes::Arguments),

@@ -1,10 +1,13 @@
-//! Lookup requests over HTTP and DNS, and the check of each answer.
+//! Lookup requests over HTTP, DNS and shared memory, and the check of each answer.
+
+use std::net::{IpAddr, Ipv6Addr};
 
 use anyhow::{Result, ensure};
 use clap::ValueEnum;
 use memchr::memmem;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
+use zroute_table::Reader;
 
 use crate::dataset::{ROUTABLE_PREFIX, UNROUTABLE_PREFIX, encode_segments, format_app_name, format_segments};
 use crate::generator::Workload;
@@ -37,6 +40,29 @@ pub(super) enum Popularity {
     Single(usize),
 }
 
+impl Popularity {
+    pub(super) fn sample_app(self, random: &mut SmallRng) -> usize {
+        match self {
+            Self::Flat(app_count) => random.random_range(0..app_count),
+            Self::Skewed(app_count) => (app_count as f64).powf(random.random()) as usize - 1,
+            Self::Single(app_index) => app_index,
+        }
+    }
+}
+
+/// Picks an instance of one app through shared memory, and checks it.
+pub(super) fn pick_route(table: &Reader, popularity: Popularity, random: &mut SmallRng) -> Result<()> {
+    let app_index = popularity.sample_app(random);
+    let app = format_app_name(app_index);
+    let picked = table.pick(&app, random.random());
+    let is_expected =
+        |ip: Ipv6Addr| ip.segments().starts_with([ROUTABLE_PREFIX, encode_segments(app_index)].as_flattened());
+    let is_right =
+        matches!(&picked, Ok(Some(route)) if matches!(route.address.ip(), IpAddr::V6(ip) if is_expected(ip)));
+    ensure!(is_right, "wrong answer for {app}: {picked:?}");
+    Ok(())
+}
+
 pub(super) struct LookupWorkload {
     interface: Interface,
     popularity: Popularity,
@@ -62,11 +88,7 @@ impl Workload for LookupWorkload {
     type Request = usize;
 
     fn write_request(&mut self, output: &mut Vec<u8>) -> usize {
-        let app_index = match self.popularity {
-            Popularity::Flat(app_count) => self.random.random_range(0..app_count),
-            Popularity::Skewed(app_count) => (app_count as f64).powf(self.random.random()) as usize - 1,
-            Popularity::Single(app_index) => app_index,
-        };
+        let app_index = self.popularity.sample_app(&mut self.random);
         let app = format_app_name(app_index);
         let (prefix, record_type): (&[u8], u16) = match self.interface {
             Interface::Http => {
