@@ -190,7 +190,7 @@ impl Replica {
         let mut entries = entries.peekable();
         while entries.peek().is_some() {
             let batch: SmallVec<[_; PREFETCH_BATCH_ENTRIES]> = entries.by_ref().take(PREFETCH_BATCH_ENTRIES).collect();
-            store.table.prefetch_rows(batch.iter().map(|(_, change)| (self.index, change.id)));
+            store.prefetch_changes(batch.iter().map(|&(_, change)| (self.index, change)));
             for (version, change) in batch {
                 if change.content.is_none()
                     || accepts_new_row(version)

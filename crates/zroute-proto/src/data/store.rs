@@ -4,6 +4,8 @@ use std::net::SocketAddr;
 
 use zroute_table::{OwnerIndex, Row, State, Writer};
 
+use super::change::Change;
+
 /// A row that owns its fields.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct CapturedRow {
@@ -45,6 +47,13 @@ pub(crate) struct Store {
 impl Store {
     pub(crate) fn new(table: Writer) -> Self {
         Self { capacity_bytes: table.measure_capacity(), table, captured: None }
+    }
+
+    /// Overlaps the cache misses of changes that are about to be applied.
+    pub(crate) fn prefetch_changes<'a>(&self, changes: impl Iterator<Item = (OwnerIndex, Change<'a>)> + Clone) {
+        self.table.prefetch_rows(changes.clone().map(|(owner, change)| (owner, change.id)));
+        let contents = changes.filter_map(|(_, change)| change.content);
+        self.table.prefetch_texts(contents.map(|content| (content.app, content.metadata)));
     }
 
     /// Upserts `row`, or deletes `id` if it is `None`.

@@ -91,9 +91,11 @@ impl ReplicaStore {
         let get_position =
             |(index, Transaction { header, .. }): &(OwnerIndex, _)| (index.0, header.epoch, header.offset);
         self.live.make_contiguous().sort_by_key(get_position);
-        self.store.table.prefetch_rows(self.live.iter().take(MAX_ATOMIC_CHANGES).filter_map(|(index, transaction)| {
-            ChangeIter(&transaction.changes).next().map(|change| (*index, change.id))
-        }));
+        self.store.prefetch_changes(
+            self.live.iter().take(MAX_ATOMIC_CHANGES).filter_map(|(index, transaction)| {
+                ChangeIter(&transaction.changes).next().map(|change| (*index, change))
+            }),
+        );
         true
     }
 
@@ -273,7 +275,7 @@ impl ReplicaStore {
                 batch.push(change);
             }
             if change_count > 1 {
-                self.store.table.prefetch_rows(batch.iter().map(|change| (index, change.id)));
+                self.store.prefetch_changes(batch.iter().map(|&change| (index, change)));
             }
             for (version, change) in (first_version..).zip(&batch) {
                 replica.apply_change(&mut self.store, version, *change);

@@ -109,10 +109,12 @@ impl Table {
         for batch in rows.chunks(BATCH_ROWS) {
             self.writer.reserve(batch.len(), batch.len() * (24 + metadata_length))?;
             self.writer.prefetch_rows(batch.iter().map(|row| (row.owner, &*row.id)));
+            let metadata = &[b'm'; 64][..metadata_length];
+            self.writer.prefetch_texts(batch.iter().map(|row| (&*row.app, metadata)));
             for PreparedRow { owner, index, id, app } in batch {
                 self.version += 1;
                 let address = SocketAddr::new(Ipv6Addr::from_bits(0xfdaa << 112 | *index as u128).into(), 8080);
-                let (metadata, version) = (&[b'm'; 64][..metadata_length], self.version);
+                let version = self.version;
                 self.writer.upsert_row(
                     *owner,
                     &Row { id, app, address, state, weight: 100, metadata, version, checksum: 0, health: &[] },

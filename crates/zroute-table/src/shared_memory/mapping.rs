@@ -17,6 +17,7 @@ const MADV_COLLAPSE: i32 = 25;
 pub(super) struct Mapping {
     /// The address of the [`RESERVED_BYTES`] that contain the mapping.
     reservation: usize,
+    address: usize,
 }
 
 impl Mapping {
@@ -24,7 +25,8 @@ impl Mapping {
         // SAFETY: the kernel chooses an unused range.
         let address =
             unsafe { mmap_anonymous(ptr::null_mut(), RESERVED_BYTES, ProtFlags::empty(), MapFlags::PRIVATE) }?;
-        let mapping = Self { reservation: address.expose_provenance() };
+        let reservation = address.expose_provenance();
+        let mapping = Self { reservation, address: reservation.next_multiple_of(HUGE_PAGE_BYTES) };
         // SAFETY: this replaces only a part of the reservation, to which nothing refers.
         unsafe { mmap(mapping.get_address(), MAPPED_BYTES, protection, MapFlags::SHARED | MapFlags::FIXED, file, 0) }?;
         Ok(mapping)
@@ -32,7 +34,7 @@ impl Mapping {
 
     #[inline]
     pub(super) fn get_address(&self) -> *mut c_void {
-        ptr::with_exposed_provenance_mut(self.reservation.next_multiple_of(HUGE_PAGE_BYTES))
+        ptr::with_exposed_provenance_mut(self.address)
     }
 
     /// Maps the pages of the words in `range`, which starts at a page boundary.

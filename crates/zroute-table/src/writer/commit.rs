@@ -2,10 +2,9 @@
 
 use super::{
     Writer,
-    rows::get_app,
+    rows::have_same_app,
     trie::{Toggle, TrieUpdate, VALID_TABLE, normalize_toggles},
 };
-use crate::label::are_labels_equal;
 use crate::layout::{
     directory::{encode_slot, find_slot},
     header,
@@ -106,8 +105,8 @@ impl Writer {
     /// Applies toggles with one app hash, which nearly always means one app.
     fn update_apps(&mut self, mut toggles: &mut [Toggle]) {
         while let Some(first) = toggles.first() {
-            let app = get_app(&self.heap, first.entry.get_offset());
-            let is_other_app = |toggle: &Toggle| !are_labels_equal(get_app(&self.heap, toggle.entry.get_offset()), app);
+            let first_offset = first.entry.get_offset();
+            let is_other_app = |toggle: &Toggle| !have_same_app(&self.heap, toggle.entry.get_offset(), first_offset);
             let mut count = toggles.len();
             if toggles[1..].iter().any(is_other_app) {
                 toggles.sort_by_key(is_other_app);
@@ -129,9 +128,9 @@ impl Writer {
                 return Ok(slot);
             }
         }
-        let app = get_app(&self.heap, toggles[0].entry.get_offset());
+        let record = toggles[0].entry.get_offset();
         find_slot(words, buckets, app_hash, |offset, root| {
-            Ok(are_labels_equal(get_app(&self.heap, root.find_first_record(words)?), app).then_some((offset, root)))
+            Ok(have_same_app(&self.heap, root.find_first_record(words)?, record).then_some((offset, root)))
         })
     }
 

@@ -195,6 +195,11 @@ impl Writer {
         self.rows.prefetch_rows(&self.heap, keys.into_iter());
     }
 
+    /// Like [`Self::prefetch_rows`], for the app and metadata of rows that are about to be upserted.
+    pub fn prefetch_texts<'a>(&self, texts: impl IntoIterator<Item = (&'a str, &'a [u8])>) {
+        self.rows.templates.prefetch_texts(&self.heap, texts.into_iter());
+    }
+
     /// Returns the owner's rows in an unspecified order, including uncommitted changes.
     pub fn iter_rows(&self, owner: OwnerIndex) -> impl Iterator<Item = Row<'_>> {
         self.rows.iter_rows(&self.heap, owner)

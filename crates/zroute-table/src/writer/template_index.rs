@@ -66,9 +66,27 @@ impl TemplateIndex {
     }
 
     #[inline]
+    fn get_bucket_index(&self, hash: u32) -> usize {
+        hash as usize & self.buckets.len().wrapping_sub(1)
+    }
+
+    #[inline]
     fn get_bucket(&mut self, hash: u32) -> &mut Bucket {
-        let index = hash as usize & (self.buckets.len() - 1);
-        &mut self.buckets[index]
+        &mut self.buckets[self.get_bucket_index(hash)]
+    }
+
+    /// Loads the bucket of `hash`, and returns a value that depends on it.
+    #[inline]
+    pub(super) fn load_bucket(&self, hash: u32) -> u32 {
+        self.buckets.get(self.get_bucket_index(hash)).map_or(0, |bucket| bucket.0[0])
+    }
+
+    /// Returns the first template that may have the text with `hash`.
+    #[inline]
+    pub(super) fn guess_template(&self, hash: u32) -> Option<usize> {
+        let bucket = self.buckets.get(self.get_bucket_index(hash))?;
+        let matches = bucket.match_entries(!VALUE_MASK, hash & TAG_MASK | TEMPLATE_FLAG);
+        bucket.0.get(matches.trailing_zeros() as usize).map(|entry| (entry & VALUE_MASK) as usize)
     }
 
     /// Returns the template that satisfies `has_text`, or else records that the row with `row_hash` has the text.

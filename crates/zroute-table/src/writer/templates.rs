@@ -2,6 +2,8 @@
 
 use std::collections::VecDeque;
 
+use arrayvec::ArrayVec;
+
 use super::{
     heap::Heap,
     template_index::{Search, TemplateIndex},
@@ -19,6 +21,11 @@ use crate::{
 
 /// The most words that a new template adds to those of its row: its header and its padding.
 pub(super) const MAX_TEMPLATE_OVERHEAD_WORDS: usize = 2;
+
+/// The part of a template that is prefetched.
+const TYPICAL_WORDS: usize = 8;
+/// The searches whose cache misses are overlapped.
+const PREFETCH_BATCH_ROWS: usize = 32;
 
 #[derive(Clone, Copy, Default)]
 struct Usage {
@@ -122,6 +129,31 @@ impl Templates {
         for (template, usage) in self.usages.iter().enumerate().filter(|(_, usage)| usage.record_count > 0) {
             self.index.insert(usage.hash, template);
         }
+    }
+
+    /// Loads what [`Self::acquire`] will read for these apps and metadata. Each step is a short loop, so that its misses
+    /// overlap.
+    pub(super) fn prefetch_texts<'a>(&self, heap: &Heap, texts: impl Iterator<Item = (&'a str, &'a [u8])>) {
+        let seed = heap.memory.load(header::SEED);
+        let mut hashes = texts.map(|(app, metadata)| hash_text(hash_label(app.as_bytes(), seed), metadata));
+        loop {
+            let batch: ArrayVec<_, PREFETCH_BATCH_ROWS> = hashes.by_ref().take(PREFETCH_BATCH_ROWS).collect();
+            std::hint::black_box(batch.iter().map(|&hash| self.index.load_bucket(hash)).fold(0, u32::wrapping_add));
+            let templates: ArrayVec<_, PREFETCH_BATCH_ROWS> =
+                batch.iter().filter_map(|&hash| self.index.guess_template(hash)).collect();
+            self.prefetch_templates(heap, &templates);
+            if !batch.is_full() {
+                return;
+            }
+        }
+    }
+
+    pub(super) fn prefetch_templates(&self, heap: &Heap, templates: &[usize]) {
+        let words = heap.memory.get_words();
+        let load_slot = |&template: &usize| heap.memory.load(self.slots.offset + template) as u32;
+        let load_both = |template: &usize| load_slot(template) ^ self.usages[*template].hash;
+        std::hint::black_box(templates.iter().map(load_both).fold(0, u32::wrapping_add));
+        templates.iter().for_each(|template| words.prefetch_range(load_slot(template) as usize, TYPICAL_WORDS));
     }
 
     /// Returns the template for a new record of `row`, if it is to have one. `row_hash` identifies the row.

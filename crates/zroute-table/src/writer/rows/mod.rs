@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use arrayvec::ArrayVec;
 
 use self::records::{WITHDRAWN_FLAG, get_id, has_id, is_indexed, is_withdrawn};
-pub(super) use self::records::{decode_row, get_app, get_record};
+pub(super) use self::records::{decode_row, get_app, get_record, have_same_app};
 use super::{block_cache::PrefetchCounts, heap::Heap, id_index::IdIndex, templates::Templates, trie::Toggle};
 use crate::{
     OwnerIndex, RegionIndex, Row,
@@ -16,7 +16,6 @@ use crate::{
     layout::{
         hash_label,
         record::{RecordHeader, encode_record, prefetch_record},
-        template::find_template,
         trie::{Entry, Key},
     },
     shared_memory::WORD_BYTES,
@@ -178,8 +177,9 @@ impl RowStore {
             offsets.iter().for_each(|&offset| heap.prefetch_mark(offset as usize));
             let headers: ArrayVec<_, PREFETCH_BATCH_ROWS> =
                 offsets.iter().map(|&offset| RecordHeader(heap.memory.load(offset as usize))).collect();
-            let templates = headers.iter().filter_map(|header| find_template(words, header.get_template()?).ok());
-            templates.for_each(|offset| words.prefetch_range(offset, 8));
+            let templates: ArrayVec<_, PREFETCH_BATCH_ROWS> =
+                headers.iter().filter_map(|header| header.get_template()).collect();
+            self.templates.prefetch_templates(heap, &templates);
             // A row's next record probably has the size of its current one.
             let mut sizes: ArrayVec<_, PREFETCH_BATCH_ROWS> =
                 headers.iter().map(|header| header.get_word_count()).collect();

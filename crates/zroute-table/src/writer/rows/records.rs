@@ -27,6 +27,13 @@ pub(in crate::writer) fn get_app(heap: &Heap, offset: usize) -> &[u8] {
 }
 
 #[inline(always)]
+pub(in crate::writer) fn have_same_app(heap: &Heap, left: usize, right: usize) -> bool {
+    let get_index = |offset| RecordHeader(heap.memory.load(offset)).get_template();
+    get_index(left).is_some_and(|index| get_index(right) == Some(index))
+        || are_labels_equal(get_app(heap, left), get_app(heap, right))
+}
+
+#[inline(always)]
 pub(in crate::writer) fn decode_row(heap: &Heap, offset: usize) -> Row<'_> {
     decode_record(get_record(heap, offset).1, |index| get_template(heap, index))
 }
