@@ -108,9 +108,15 @@ pub(crate) fn get_checksum(bytes: &[u8]) -> u64 {
 
 /// Returns `bytes` without their trailing checksum, if it matches.
 pub(crate) fn verify_checksum(bytes: &[u8]) -> Result<&[u8], InputError> {
-    match bytes.split_last_chunk::<CHECKSUM_BYTES>() {
-        Some((content, checksum)) if xxh3_64(content) == u64::from_le_bytes(*checksum) => Ok(content),
-        _ => Err(RejectionReason::BadChecksum.with_detail("the bytes do not match their checksum")),
+    let (content, checksum) = bytes.split_at(bytes.len().saturating_sub(CHECKSUM_BYTES));
+    compare_checksum(xxh3_64(content), checksum).map(|()| content)
+}
+
+/// Fails unless `checksum` is the encoding of `computed`.
+pub(crate) fn compare_checksum(computed: u64, checksum: &[u8]) -> Result<(), InputError> {
+    match checksum == computed.to_le_bytes() {
+        true => Ok(()),
+        false => Err(RejectionReason::BadChecksum.with_detail("the bytes do not match their checksum")),
     }
 }
 

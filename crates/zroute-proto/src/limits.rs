@@ -42,9 +42,11 @@ pub(crate) const MAX_LIVE_ITEM_BYTES: usize = 8 << 10;
 pub(crate) const SEQUENCE_LIMIT: u64 = 1 << 62;
 /// Number of hubs, which form the first level of a region's tree.
 pub(crate) const HUB_COUNT: usize = 2;
-/// Bytes that may wait in one stage, for one owner and in total. Incomplete and staged transactions each have this budget.
+/// Bytes that may wait in one stage, for one owner and in total. Incomplete transactions have the first budget too.
 pub(crate) const MAX_OWNER_PENDING_BYTES: usize = MAX_TRANSACTION_BYTES + (8 << 20);
 pub(crate) const MAX_PENDING_BYTES: usize = 2 * MAX_OWNER_PENDING_BYTES;
+/// Compressed bytes of all transactions that arrive in parts, from the first part until they are applied.
+pub(crate) const MAX_COMPRESSED_PENDING_BYTES: usize = 96 << 20;
 /// An owner's transactions beyond this many bytes go in the bulk class, where queues are fair between owners.
 pub(crate) const OWNER_LIVE_RATE: Rate = Rate { per_second: 512 << 10, burst: 256 << 10 };
 

@@ -2,15 +2,13 @@
 
 use std::net::SocketAddr;
 
-use hashbrown::HashTable;
-use hashbrown::hash_table::Entry;
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use zroute_table::{HealthVerdict, MAX_HEALTH_BYTES, Row, State};
 
 use super::decoder::Decoder;
 use super::health::validate_health;
+use super::id_set::{ID_BATCH_SIZE, IdBatch, IdSet};
 use super::label::{InvalidLabel, NodeId, is_label};
 use crate::encoding::{encode_into, hash_pair, serialize_bytes};
 use crate::limits::MAX_METADATA_BYTES;
@@ -21,8 +19,6 @@ const MIN_CHANGE_BYTES: usize = 3;
 pub(crate) const MAX_CHANGE_BYTES: usize = 4300 + MAX_HEALTH_BYTES;
 /// Longest value that an error message quotes.
 const MAX_QUOTED_CHARACTERS: usize = 80;
-/// Ids that are inserted in one short loop, in which their cache misses overlap.
-const ID_BATCH_CHANGES: usize = 128;
 
 /// An upsert, or a delete if `content` is `None`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -265,80 +261,77 @@ impl<'a> Iterator for ChangeIter<'a> {
 pub(crate) struct ChangeValidator {
     change_count: usize,
     next_index: usize,
-    next_offset: usize,
-    /// The offsets of the checked changes, by the hash of their id.
-    offsets: HashTable<u32>,
+    ids: IdSet,
 }
 
 impl ChangeValidator {
-    pub(crate) fn new(change_count: usize) -> Self {
-        Self { change_count, next_index: 0, next_offset: 0, offsets: HashTable::new() }
+    /// `encoded_length` bounds the memory for a false `change_count`.
+    pub(crate) fn new(change_count: usize, encoded_length: usize) -> Self {
+        let id_count = if change_count > 1 { change_count.min(encoded_length / MIN_CHANGE_BYTES) } else { 0 };
+        Self { change_count, next_index: 0, ids: IdSet::with_capacity(id_count) }
     }
 
-    /// Checks the next `max_count` changes of `encoded`. Returns whether all have been checked.
-    pub(crate) fn validate_slice(&mut self, encoded: &[u8], max_count: usize) -> Result<bool, InvalidChange> {
-        let change_count = self.change_count;
-        if self.next_index == 0 && change_count > 1 {
-            self.offsets = HashTable::with_capacity(change_count.min(encoded.len() / MIN_CHANGE_BYTES));
-        }
-        let (mut changes, end) = (ChangeIter(&encoded[self.next_offset..]), self.next_index.saturating_add(max_count));
-        let mut batch = SmallVec::<[(u64, u32); ID_BATCH_CHANGES]>::new();
-        for first_index in (self.next_index..change_count.min(end)).step_by(ID_BATCH_CHANGES) {
-            let result = (first_index..change_count.min(end)).take(ID_BATCH_CHANGES).try_for_each(|index| {
-                let offset = (encoded.len() - changes.0.len()) as u32;
-                let change =
-                    changes.next().ok_or_else(|| InvalidChange::new(index, "encoding", "", "does not decode"))?;
-                change.validate(index)?;
-                if change_count > 1 {
-                    batch.push((xxh3_64(change.id.as_bytes()), offset));
-                }
-                Ok(())
-            });
+    pub(crate) fn get_next_index(&self) -> usize {
+        self.next_index
+    }
+
+    pub(crate) fn is_complete(&self) -> bool {
+        self.next_index == self.change_count
+    }
+
+    /// Checks up to `max_count` changes and removes them from `encoded`, while that has at least `min_length` bytes.
+    pub(crate) fn validate_next(
+        &mut self,
+        encoded: &mut &[u8],
+        max_count: usize,
+        min_length: usize,
+    ) -> Result<(), InvalidChange> {
+        let (mut changes, mut batch) = (ChangeIter(encoded), IdBatch::new());
+        let end = self.change_count.min(self.next_index.saturating_add(max_count));
+        while self.next_index < end && changes.0.len() >= min_length {
+            let (first_index, mut result) = (self.next_index, Ok(()));
+            let batch_end = end.min(first_index + ID_BATCH_SIZE);
+            while self.next_index < batch_end && changes.0.len() >= min_length && result.is_ok() {
+                result = self.validate_change(&mut changes, &mut batch);
+            }
             // The batch ends before an invalid change, so the first error is the one that is reported.
-            self.insert_ids(encoded, first_index, &batch).and(result)?;
+            self.ids.insert_batch(&batch).map_err(|(index, id)| {
+                InvalidChange::new(first_index + index, "id", id, "an earlier change has the same id")
+            })?;
+            result?;
             batch.clear();
         }
-        (self.next_index, self.next_offset) = (end, encoded.len() - changes.0.len());
-        match changes.0.len() {
-            _ if end < change_count => Ok(false),
-            0 => Ok(true),
-            length => {
-                Err(InvalidChange::new(change_count, "encoding", format!("{length} bytes"), "expected no more data"))
-            }
-        }
-    }
-
-    /// Checks the changes that lie safely within `prefix`, the beginning of an encoding.
-    pub(crate) fn validate_prefix(&mut self, prefix: &[u8]) -> Result<(), InvalidChange> {
-        // The set of ids takes its size from the first slice.
-        while prefix.len() >= self.change_count * MIN_CHANGE_BYTES
-            && let max_count @ 8.. = (prefix.len() - self.next_offset) / MAX_CHANGE_BYTES
-            && self.next_index + max_count < self.change_count
-        {
-            self.validate_slice(prefix, max_count)?;
-        }
+        *encoded = changes.0;
         Ok(())
     }
 
-    /// Adds the changes from `first_index` on, given by the hash of their id and their offset in `encoded`.
-    fn insert_ids(&mut self, encoded: &[u8], first_index: usize, batch: &[(u64, u32)]) -> Result<(), InvalidChange> {
-        let get_id = |offset: u32| Decoder(&encoded[offset as usize..]).take_text().unwrap_or_default();
-        let rehash = |&offset: &u32| xxh3_64(get_id(offset).as_bytes());
-        for (index, &(hash, offset)) in (first_index..).zip(batch) {
-            match self.offsets.entry(hash, |&other| get_id(other) == get_id(offset), rehash) {
-                Entry::Vacant(entry) => _ = entry.insert(offset),
-                Entry::Occupied(_) => {
-                    return Err(InvalidChange::new(index, "id", get_id(offset), "an earlier change has the same id"));
-                }
-            }
+    #[inline(always)]
+    fn validate_change(&mut self, changes: &mut ChangeIter<'_>, batch: &mut IdBatch) -> Result<(), InvalidChange> {
+        let index = self.next_index;
+        let change = changes.next().ok_or_else(|| InvalidChange::new(index, "encoding", "", "does not decode"))?;
+        change.validate(index)?;
+        if self.change_count > 1 {
+            self.ids.stage_id(change.id, batch);
+        }
+        self.next_index += 1;
+        Ok(())
+    }
+
+    /// Fails if all changes have been checked and `rest`, which follows them, is not empty.
+    pub(crate) fn check_end(&self, rest: &[u8]) -> Result<(), InvalidChange> {
+        if self.is_complete() && !rest.is_empty() {
+            let value = format!("{} bytes", rest.len());
+            return Err(InvalidChange::new(self.change_count, "encoding", value, "expected no more data"));
         }
         Ok(())
     }
 }
 
 /// Runs a [`ChangeValidator`] to its end.
-pub(crate) fn validate_changes(encoded: &[u8], change_count: usize) -> Result<(), InvalidChange> {
-    ChangeValidator::new(change_count).validate_slice(encoded, change_count).map(drop)
+pub(crate) fn validate_changes(mut encoded: &[u8], change_count: usize) -> Result<(), InvalidChange> {
+    let mut validator = ChangeValidator::new(change_count, encoded.len());
+    validator.validate_next(&mut encoded, change_count, 0)?;
+    validator.check_end(encoded)
 }
 
 impl From<InvalidChange> for InputError {
@@ -356,14 +349,14 @@ mod tests {
         let (mut ids, mut encoded) = (Vec::from_iter((0..1000).map(|index| index.to_string())), Vec::new());
         replaced_ids.iter().for_each(|&(index, id)| ids[index] = id.into());
         ids.iter().for_each(|id| Change { id, content: None }.encode(&mut encoded));
-        let mut validator = ChangeValidator::new(ids.len());
-        (0..4).find_map(|_| validator.validate_slice(&encoded, 300).err()).map(|error| error.index)
+        let (mut validator, mut rest) = (ChangeValidator::new(ids.len(), encoded.len()), &encoded[..]);
+        (0..4).find_map(|_| validator.validate_next(&mut rest, 300, 0).err()).map(|error| error.index)
     }
 
     #[test]
     fn first_invalid_change_is_reported_across_batches_and_slices() {
         assert_eq!(find_invalid_index(&[]), None);
-        for index in [4, ID_BATCH_CHANGES - 1, ID_BATCH_CHANGES, 299, 300, 998] {
+        for index in [4, ID_BATCH_SIZE - 1, ID_BATCH_SIZE, 299, 300, 998] {
             assert_eq!(find_invalid_index(&[(index, "3"), (index + 1, "_")]), Some(index));
             assert_eq!(find_invalid_index(&[(index, "_"), (index + 1, "3")]), Some(index));
         }

@@ -4,11 +4,13 @@
 //! A length of 0 means that the content follows uncompressed. Separate frames let a reader work in slices.
 
 use std::cell::RefCell;
+use std::ops::Range;
 
 use bytes::Bytes;
 use zstd::bulk::{Compressor, Decompressor};
 use zstd::zstd_safe::{MAGICNUMBER, find_frame_compressed_size};
 
+use super::rope::Rope;
 use crate::encoding::{encode_into, to_bytes};
 use crate::rejection::{InputError, RejectionReason};
 
@@ -16,7 +18,10 @@ use crate::rejection::{InputError, RejectionReason};
 const MIN_COMPRESSED_BYTES: usize = 1000;
 /// A block declares at most this many times its own size, so a sender cannot cause allocation cheaply.
 const MAX_RATIO: usize = 32;
-const FRAME_BYTES: usize = 128 << 10;
+pub(super) const FRAME_BYTES: usize = 128 << 10;
+/// More than any frame of [`FRAME_BYTES`] takes.
+const MAX_COMPRESSED_FRAME_BYTES: usize = 2 * FRAME_BYTES;
+const MAX_VARINT_BYTES: usize = 10;
 const ZSTD_LEVEL: i32 = 1;
 
 thread_local! {
@@ -80,85 +85,94 @@ pub(crate) fn get_raw_length(block: &[u8]) -> Result<usize, InputError> {
 
 /// Returns the most that reading `block` decompresses. A block that declares more than its limits is not read.
 pub(crate) fn count_decompressed_bytes(block: &[u8], max_bytes: usize) -> usize {
-    get_raw_length(block).ok().filter(|length| *length <= get_raw_limit(block, max_bytes)).unwrap_or(0)
+    get_raw_length(block).ok().filter(|length| *length <= get_raw_limit(block.len(), max_bytes)).unwrap_or(0)
 }
 
-fn get_raw_limit(block: &[u8], max_bytes: usize) -> usize {
-    max_bytes.min(block.len().saturating_mul(MAX_RATIO))
+fn get_raw_limit(block_length: usize, max_bytes: usize) -> usize {
+    max_bytes.min(block_length.saturating_mul(MAX_RATIO))
 }
 
-/// Decompresses a block one frame at a time.
-#[derive(Debug)]
+/// Decodes the length at the start of `range`, and returns it with the offset of its end.
+fn read_length(input: &Rope, range: Range<usize>) -> Result<(usize, usize), InputError> {
+    let bytes = input.read_range(range.start..range.end.min(range.start + MAX_VARINT_BYTES));
+    let (length, rest) = postcard::take_from_bytes::<usize>(&bytes)?;
+    Ok((length, range.start + bytes.len() - rest.len()))
+}
+
+/// A position in a block, which it decompresses one frame at a time. Every call must pass the same input, which may grow.
+#[derive(Clone, Copy, Debug)]
 pub(crate) struct BlockReader {
-    /// The frames that remain, or the content of an uncompressed block.
-    data: Bytes,
-    raw: Vec<u8>,
-    raw_length: usize,
-    /// The block is no longer than the ratio requires. Relays would forward any other padding.
-    may_have_padding: bool,
+    block_start: usize,
+    /// The offsets of the first frame and of the next one.
+    data_start: usize,
+    offset: usize,
+    /// Zero for an uncompressed block.
+    declared_length: usize,
+    decompressed_length: usize,
 }
 
 impl BlockReader {
-    /// Fails if the content of `block` is longer than `max_bytes`.
-    pub(crate) fn new(block: &Bytes, max_bytes: usize) -> Result<Self, InputError> {
-        let (raw_length, data) = postcard::take_from_bytes::<usize>(block)?;
-        let limit = get_raw_limit(block, max_bytes);
-        if raw_length.max(data.len()) > limit {
-            let detail = format!("a block of {} bytes declares {raw_length}; the limit is {limit}", block.len());
+    pub(crate) fn open(input: &Rope, block: Range<usize>) -> Result<Self, InputError> {
+        let (declared_length, offset) = read_length(input, block.clone())?;
+        Ok(Self { block_start: block.start, data_start: offset, offset, declared_length, decompressed_length: 0 })
+    }
+
+    pub(crate) fn get_raw_length(&self, block_end: usize) -> usize {
+        if self.declared_length == 0 { block_end - self.data_start } else { self.declared_length }
+    }
+
+    /// Returns the length of the content, or fails if that is more than `max_bytes`.
+    pub(crate) fn check_size(&self, block_end: usize, max_bytes: usize) -> Result<usize, InputError> {
+        let (block_length, declared_length) = (block_end - self.block_start, self.declared_length);
+        let limit = get_raw_limit(block_length, max_bytes);
+        if declared_length.max(block_end - self.data_start) > limit {
+            let detail = format!("a block of {block_length} bytes declares {declared_length}; the limit is {limit}");
             return Err(RejectionReason::TooLarge.with_detail(detail));
         }
-        if raw_length != 0 && block.len() >= raw_length {
-            let detail = format!("a compressed block of {} bytes declares only {raw_length}", block.len());
+        if declared_length != 0 && block_length >= declared_length {
+            let detail = format!("a compressed block of {block_length} bytes declares only {declared_length}");
             return Err(RejectionReason::Malformed.with_detail(detail));
         }
-        let (data, raw) = (block.slice(block.len() - data.len()..), Vec::with_capacity(raw_length));
-        Ok(Self { data, raw, raw_length, may_have_padding: block.len() == raw_length.div_ceil(MAX_RATIO) })
+        Ok(self.get_raw_length(block_end))
     }
 
-    /// Decompresses the next frame. Returns the content after the last.
-    pub(crate) fn read_frame(&mut self) -> Result<Option<Bytes>, InputError> {
-        if self.raw_length == 0 {
-            return Ok(Some(std::mem::take(&mut self.data)));
-        }
-        let (frame, rest) = postcard::take_from_bytes::<&[u8]>(&self.data)?;
-        let length = FRAME_BYTES.min(self.raw_length - self.raw.len());
-        append_frame(&mut self.raw, frame, length)?;
-        if self.raw.len() == self.raw_length && !rest.is_empty() && !self.may_have_padding {
-            return Err(report_failure(format!("{} bytes follow the last frame", rest.len())));
-        }
-        self.data = self.data.slice(self.data.len() - rest.len()..);
-        Ok((self.raw.len() == self.raw_length).then(|| std::mem::take(&mut self.raw).into()))
+    /// Returns whether `prefix`, a block that is still arriving, holds the next frame within the limits of
+    /// [`Self::check_size`], and that frame is not the last.
+    pub(crate) fn has_early_frame(&self, prefix: &Rope, max_bytes: usize) -> bool {
+        let end = self.decompressed_length + FRAME_BYTES;
+        (end + 1..=max_bytes).contains(&self.declared_length)
+            && end <= get_raw_limit(prefix.len() - self.block_start, max_bytes)
+            && self.find_frame(prefix, prefix.len()).is_ok()
     }
 
-    /// Continues after the frames that `prefix` has read from the same block.
-    pub(crate) fn skip_prefix(&mut self, prefix: PrefixReader) {
-        if prefix.frame_bytes > 0 && prefix.frame_bytes <= self.data.len() {
-            (self.data, self.raw) = (self.data.slice(prefix.frame_bytes..), prefix.raw);
+    fn find_frame(&self, input: &Rope, block_end: usize) -> Result<Range<usize>, InputError> {
+        let (length, start) = read_length(input, self.offset..block_end)?;
+        let limit = MAX_COMPRESSED_FRAME_BYTES.min(block_end - start);
+        if length > limit {
+            return Err(report_failure(format!("a frame declares {length} bytes; the limit is {limit}")));
         }
+        Ok(start..start + length)
     }
-}
 
-/// Decompresses the frames of a block that is still arriving. It leaves the last frame and all errors to [`BlockReader`].
-#[derive(Debug, Default)]
-pub(crate) struct PrefixReader {
-    raw: Vec<u8>,
-    /// Length of the frames that have been read.
-    frame_bytes: usize,
-}
-
-impl PrefixReader {
-    /// Decompresses the next frame if `prefix` holds it and it is valid. Returns the content so far.
-    pub(crate) fn read_frame(&mut self, prefix: &[u8], max_bytes: usize) -> Option<&[u8]> {
-        let (raw_length, frames) = postcard::take_from_bytes::<usize>(prefix).ok()?;
-        let end = self.raw.len() + FRAME_BYTES;
-        if raw_length > max_bytes || end >= raw_length || end > get_raw_limit(prefix, max_bytes) {
-            return None;
+    /// Appends the content of the next frame to `raw`. Returns whether it was the last.
+    pub(crate) fn read_frame(&mut self, input: &Rope, block_end: usize, raw: &mut Vec<u8>) -> Result<bool, InputError> {
+        if self.declared_length == 0 {
+            let end = block_end.min(self.offset + FRAME_BYTES);
+            input.iter_slices(self.offset..end).for_each(|slice| raw.extend_from_slice(slice));
+            self.offset = end;
+            return Ok(end == block_end);
         }
-        let (frame, rest) = postcard::take_from_bytes::<&[u8]>(&frames[self.frame_bytes..]).ok()?;
-        self.raw.reserve_exact(raw_length - self.raw.len());
-        append_frame(&mut self.raw, frame, FRAME_BYTES).ok()?;
-        self.frame_bytes = frames.len() - rest.len();
-        Some(&self.raw)
+        let frame = self.find_frame(input, block_end)?;
+        let length = FRAME_BYTES.min(self.declared_length - self.decompressed_length);
+        append_frame(raw, &input.read_range(frame.clone()), length)?;
+        (self.offset, self.decompressed_length) = (frame.end, self.decompressed_length + length);
+        let is_last = self.decompressed_length == self.declared_length;
+        // A block may be as long as the ratio requires. Relays would forward any other padding.
+        if is_last && frame.end < block_end && block_end - self.block_start != self.declared_length.div_ceil(MAX_RATIO)
+        {
+            return Err(report_failure(format!("{} bytes follow the last frame", block_end - frame.end)));
+        }
+        Ok(is_last)
     }
 }
 
@@ -185,10 +199,13 @@ fn append_frame(raw: &mut Vec<u8>, frame: &[u8], length: usize) -> Result<(), In
 
 /// Returns the content of `block`, if it is at most `max_bytes` long.
 pub(crate) fn read_block(block: &Bytes, max_bytes: usize) -> Result<Bytes, InputError> {
-    let mut reader = BlockReader::new(block, max_bytes)?;
-    loop {
-        if let Some(raw) = reader.read_frame()? {
-            return Ok(raw);
-        }
+    let input = Rope::from(block.clone());
+    let mut reader = BlockReader::open(&input, 0..block.len())?;
+    let raw_length = reader.check_size(block.len(), max_bytes)?;
+    if reader.declared_length == 0 {
+        return Ok(block.slice(reader.data_start..));
     }
+    let mut raw = Vec::with_capacity(raw_length);
+    while !reader.read_frame(&input, block.len(), &mut raw)? {}
+    Ok(raw.into())
 }

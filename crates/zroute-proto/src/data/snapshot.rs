@@ -95,6 +95,7 @@ impl EntryCursor {
 #[derive(Debug)]
 pub(crate) struct SnapshotValidator {
     changes: ChangeValidator,
+    validated_length: usize,
     cursor: EntryCursor,
     checksum: u32,
 }
@@ -111,14 +112,18 @@ impl SnapshotValidator {
         if !versions.is_superset(held) || !held.is_superset(sent) || epoch.start >= VERSION_LIMIT {
             return Err(RejectionReason::Malformed.with_detail("a snapshot's version sets contradict each other"));
         }
-        let changes = ChangeValidator::new(sent.count_versions() as usize);
-        Ok(Self { changes, cursor: EntryCursor::default(), checksum: 0 })
+        let changes = ChangeValidator::new(sent.count_versions() as usize, snapshot.entries.len());
+        Ok(Self { changes, validated_length: 0, cursor: EntryCursor::default(), checksum: 0 })
     }
 
     /// Checks the next `max_count` entries, and the checksum after the last. Returns whether all have been checked.
     pub(crate) fn validate_slice(&mut self, snapshot: &Snapshot, max_count: usize) -> Result<bool, InputError> {
         contain_panic(|| {
-            let is_complete = self.changes.validate_slice(&snapshot.entries, max_count)?;
+            let mut rest = &snapshot.entries[self.validated_length..];
+            self.changes.validate_next(&mut rest, max_count, 0)?;
+            self.changes.check_end(rest)?;
+            self.validated_length = snapshot.entries.len() - rest.len();
+            let is_complete = self.changes.is_complete();
             for (version, change) in self.cursor.take_entries(snapshot, max_count).0 {
                 self.checksum = self.checksum.wrapping_add(change.compute_checksum(snapshot.owner, version));
             }

@@ -4,6 +4,7 @@
 //! invalid one still stops at the first node. Later relays verify each part's checksum and forward it at once.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -11,12 +12,15 @@ use zroute_table::OwnerIndex;
 
 use super::receive::find_interested_replica;
 use super::{Context, Flooder};
-use crate::data::transaction::{PrefixValidation, Transaction};
+use crate::data::rope::Rope;
+use crate::data::stream::{PrefixValidation, Validation};
+use crate::data::transaction::{Transaction, TransactionHeader};
 use crate::durations::{TOLERATED_PAUSE, assert_ascending};
 use crate::encoding::{HashMap, get_checksum};
-use crate::limits::{MAX_OWNER_PENDING_BYTES, MAX_PENDING_BYTES, PART_BYTES};
+use crate::limits::{MAX_COMPRESSED_PENDING_BYTES, MAX_OWNER_PENDING_BYTES, PART_BYTES};
 use crate::network::ConnectionId;
-use crate::rejection::InputError;
+use crate::rejection::{InputError, RejectionReason};
+use crate::replicas::UnvalidatedTransaction;
 use crate::state::{Class, Priority};
 use crate::timers::{NEVER, Time, Timer, millis};
 use crate::wire::Part;
@@ -26,32 +30,27 @@ const PART_TIMEOUT: Duration = millis(5000);
 
 const _: () = assert_ascending(&[TOLERATED_PAUSE, PART_TIMEOUT]);
 
-/// The owner, the checksum and the number of parts.
-type TransactionKey = (OwnerIndex, u64, u32);
+/// What the parts of one transaction have in common: the owner, the epoch, the offset, the number of changes, the
+/// checksum and the number of parts.
+type TransactionKey = (OwnerIndex, u64, u64, u32, u64, u32);
+
+fn create_key(owner: OwnerIndex, part: &Part) -> TransactionKey {
+    let TransactionHeader { epoch, offset, change_count, .. } = part.header;
+    (owner, epoch, offset, change_count, part.transaction_checksum, part.part_count)
+}
 
 #[derive(Debug, Default)]
 struct PartialTransaction {
     /// The content of the parts before the first missing one, and their number.
-    prefix: Vec<u8>,
+    prefix: Rope,
     prefix_part_count: u32,
     /// The content of the other parts, by position.
     later_parts: BTreeMap<u32, Bytes>,
-    /// Some part has not been forwarded.
-    is_withheld: bool,
+    /// The encoded parts that have not been forwarded.
+    withheld_parts: Vec<Bytes>,
+    /// The size of all parts. It is reserved with the first, so that transactions cannot block each other halfway.
+    reserved_bytes: usize,
     updated_at: Time,
-}
-
-impl PartialTransaction {
-    fn count_parts(&self) -> usize {
-        self.prefix_part_count as usize + self.later_parts.len()
-    }
-}
-
-/// What has been done for a transaction while its parts arrived. The default is for one that arrived whole.
-#[derive(Debug, Default)]
-pub(super) struct Progress {
-    pub is_forwarded: bool,
-    pub validation: PrefixValidation,
 }
 
 #[derive(Debug, Default)]
@@ -59,45 +58,63 @@ pub(super) struct PartialTransactions {
     transactions: BTreeMap<TransactionKey, PartialTransaction>,
     /// One transaction at a time is validated as it arrives, which bounds the memory for that.
     validation: Option<(TransactionKey, PrefixValidation)>,
-    owner_part_counts: HashMap<OwnerIndex, usize>,
-    part_count: usize,
+    owner_reserved_bytes: HashMap<OwnerIndex, usize>,
+    reserved_bytes: usize,
 }
 
 impl PartialTransactions {
-    fn has_capacity(&self, owner: OwnerIndex) -> bool {
-        self.owner_part_counts.get(&owner).is_none_or(|count| count * PART_BYTES < MAX_OWNER_PENDING_BYTES)
-            && self.part_count * PART_BYTES < MAX_PENDING_BYTES
+    /// Returns whether the transaction of `key` has its memory, or can get `byte_count` beside `count_staged_bytes`.
+    fn reserve_memory(
+        &mut self,
+        key: TransactionKey,
+        byte_count: usize,
+        count_staged_bytes: impl FnOnce() -> usize,
+    ) -> bool {
+        let Entry::Vacant(entry) = self.transactions.entry(key) else { return true };
+        let owner_bytes = self.owner_reserved_bytes.entry(key.0).or_default();
+        if *owner_bytes + byte_count > MAX_OWNER_PENDING_BYTES
+            || self.reserved_bytes + byte_count + count_staged_bytes() > MAX_COMPRESSED_PENDING_BYTES
+        {
+            return false;
+        }
+        *owner_bytes += byte_count;
+        self.reserved_bytes += byte_count;
+        entry.insert(PartialTransaction { reserved_bytes: byte_count, ..PartialTransaction::default() });
+        true
     }
 
-    /// Stores a new part. Returns the transaction that it completes.
-    fn insert(&mut self, now: Time, owner: OwnerIndex, part: Part, is_forwarded: bool) -> Option<(Bytes, Progress)> {
-        let key = (owner, part.transaction_checksum, part.part_count);
-        let partial = self.transactions.entry(key).or_default();
+    /// Stores a new part of a reserved transaction. Returns the transaction if it is complete.
+    fn insert(
+        &mut self,
+        now: Time,
+        key: TransactionKey,
+        part: Part,
+        withheld_item: Option<Bytes>,
+    ) -> Option<(PartialTransaction, PrefixValidation)> {
+        let partial = self.transactions.get_mut(&key)?;
         partial.later_parts.insert(part.position, part.content);
         while let Some(content) = partial.later_parts.remove(&partial.prefix_part_count) {
-            partial.prefix.extend_from_slice(&content);
+            partial.prefix.push(content);
             partial.prefix_part_count += 1;
         }
-        (partial.is_withheld, partial.updated_at) = (partial.is_withheld || !is_forwarded, now);
-        self.part_count += 1;
-        *self.owner_part_counts.entry(owner).or_default() += 1;
+        partial.withheld_parts.extend(withheld_item);
+        partial.updated_at = now;
         self.validation.get_or_insert_with(|| (key, PrefixValidation::default()));
         (partial.prefix_part_count == part.part_count).then(|| self.remove(key))?
     }
 
-    fn contains(&self, owner: OwnerIndex, part: &Part) -> bool {
-        self.transactions.get(&(owner, part.transaction_checksum, part.part_count)).is_some_and(|partial| {
-            part.position < partial.prefix_part_count || partial.later_parts.contains_key(&part.position)
-        })
+    fn contains(&self, key: TransactionKey, position: u32) -> bool {
+        self.transactions
+            .get(&key)
+            .is_some_and(|partial| position < partial.prefix_part_count || partial.later_parts.contains_key(&position))
     }
 
-    fn remove(&mut self, key: TransactionKey) -> Option<(Bytes, Progress)> {
+    fn remove(&mut self, key: TransactionKey) -> Option<(PartialTransaction, PrefixValidation)> {
         let partial = self.transactions.remove(&key)?;
-        self.part_count -= partial.count_parts();
-        *self.owner_part_counts.get_mut(&key.0)? -= partial.count_parts();
+        self.reserved_bytes -= partial.reserved_bytes;
+        *self.owner_reserved_bytes.get_mut(&key.0)? -= partial.reserved_bytes;
         let validation = self.validation.take_if(|(validated_key, _)| *validated_key == key);
-        let validation = validation.map(|(_, validation)| validation).unwrap_or_default();
-        Some((partial.prefix.into(), Progress { is_forwarded: !partial.is_withheld, validation }))
+        Some((partial, validation.map(|(_, validation)| validation).unwrap_or_default()))
     }
 
     /// Validates one slice of what has arrived. Returns whether there was one.
@@ -112,7 +129,7 @@ impl PartialTransactions {
         for key in expired.map(|(key, _)| *key).collect::<Vec<_>>() {
             self.remove(key);
         }
-        self.owner_part_counts.retain(|_, count| *count > 0);
+        self.owner_reserved_bytes.retain(|_, byte_count| *byte_count > 0);
         self.transactions.values().map(|partial| partial.updated_at + PART_TIMEOUT).min().unwrap_or(NEVER)
     }
 }
@@ -128,12 +145,38 @@ impl Flooder {
         origin: OwnerIndex,
         source: Option<ConnectionId>,
     ) {
-        if item.len() <= PART_BYTES {
-            return self.forward_item(cx, item, class, Priority::from_transaction(transaction), Some(origin), source);
+        if class == Class::Bulk {
+            return self.forward_bulk_transaction(cx, &transaction.header, item, origin, source);
         }
-        for part in Part::split(&transaction.header, item).map(|part| part.encode()) {
+        self.forward_item(cx, item, class, Priority::from_transaction(transaction), Some(origin), source);
+    }
+
+    pub(super) fn forward_bulk_transaction(
+        &mut self,
+        cx: &mut Context<'_>,
+        header: &TransactionHeader,
+        item: &Bytes,
+        origin: OwnerIndex,
+        source: Option<ConnectionId>,
+    ) {
+        if item.len() <= PART_BYTES {
+            return self.forward_bulk_item(cx, item, Some(origin), source, 0);
+        }
+        self.forward_parts(cx, Part::split(header, item).map(|part| part.encode()), origin, source, item.len());
+    }
+
+    /// Forwards encoded parts of a valid transaction of `transaction_bytes`.
+    pub(super) fn forward_parts(
+        &mut self,
+        cx: &mut Context<'_>,
+        parts: impl IntoIterator<Item = Bytes>,
+        origin: OwnerIndex,
+        source: Option<ConnectionId>,
+        transaction_bytes: usize,
+    ) {
+        for part in parts {
             if !self.seen.contains(get_checksum(&part)) {
-                self.forward_bulk_item(cx, &part, Some(origin), source, item.len());
+                self.forward_bulk_item(cx, &part, Some(origin), source, transaction_bytes);
             }
         }
     }
@@ -150,27 +193,40 @@ impl Flooder {
         if self.detect_duplicate(cx, index, &header, item) {
             return Ok(());
         }
-        if header.epoch < cx.replicas[index].replica.epoch.start || self.partial.contains(index, &part) {
+        let (key, transaction_bytes) = (create_key(index, &part), part.part_count as usize * PART_BYTES);
+        if header.epoch < cx.replicas[index].replica.epoch.start || self.partial.contains(key, part.position) {
             cx.env.counters.duplicate_items += 1;
             return Ok(());
         }
-        if !self.partial.has_capacity(index) {
-            cx.replicas.defer_transaction(cx.env, index, &header, "incomplete transactions", &[]);
+        if !self.partial.reserve_memory(key, transaction_bytes, || cx.replicas.count_compressed_bytes()) {
+            cx.replicas.defer_transaction(cx.env, index, &header, "incomplete transactions");
             return Ok(());
         }
         let sender = cx.links.get(connection).and_then(|link| link.peer);
         let is_relayed = sender.is_some_and(|peer| peer.id != header.owner);
         if is_relayed {
-            self.forward_bulk_item(cx, item, Some(index), Some(connection), part.part_count as usize * PART_BYTES);
+            self.forward_bulk_item(cx, item, Some(index), Some(connection), transaction_bytes);
         }
         cx.env.timers.schedule(Timer::BulkExpiry, cx.env.now + PART_TIMEOUT);
         cx.env.timers.schedule(Timer::Validation, cx.env.now);
-        match self.partial.insert(cx.env.now, index, part, is_relayed) {
-            Some((transaction, progress)) => {
-                cx.env.counters.assembled_transactions += 1;
-                self.handle_transaction(cx, connection, &transaction, Class::Bulk, progress)
-            }
-            None => Ok(()),
+        let Some((partial, prefix)) = self.partial.insert(cx.env.now, key, part, (!is_relayed).then(|| item.clone()))
+        else {
+            return Ok(());
+        };
+        cx.env.counters.assembled_transactions += 1;
+        let validation = Validation::new(partial.prefix, prefix)?;
+        if validation.header != header {
+            let detail = format!("the parts of {:?} have the header {header:?}", validation.header);
+            return Err(RejectionReason::Malformed.with_detail(detail));
         }
+        let (staged_bytes, withheld_parts) = (validation.get_staged_bytes(), Some(partial.withheld_parts));
+        if cx.replicas.has_staging_capacity(index, staged_bytes) {
+            let pending =
+                UnvalidatedTransaction { index, source: connection, withheld_parts, staged_bytes, validation };
+            self.advance_validation(cx, pending);
+        } else {
+            cx.replicas.defer_transaction(cx.env, index, &header, "staged bytes");
+        }
+        Ok(())
     }
 }

@@ -3,8 +3,9 @@
 use bytes::Bytes;
 use zroute_table::OwnerIndex;
 
-use super::parts::Progress;
+use super::validation::detect_earlier_epoch;
 use super::{Context, Flooder, ReceivedNotice};
+use crate::data::stream::{PrefixValidation, Validation};
 use crate::data::transaction::{SealedTransaction, TRANSACTION_KIND, TransactionHeader};
 use crate::encoding::get_checksum;
 use crate::limits::{MAX_ATOMIC_CHANGES, MAX_LIVE_ITEM_BYTES};
@@ -14,7 +15,7 @@ use crate::replicas::UnvalidatedTransaction;
 use crate::state::Class;
 use crate::wire::{Notice, PART_KIND};
 
-/// A live transaction up to this size is validated in one slice.
+/// A live transaction up to this size needs no staging budget.
 const MAX_UNSTAGED_BYTES: usize = 64 << 10;
 
 /// Returns the owner of a transaction or part with a good checksum, unless the node has no use for it.
@@ -47,13 +48,7 @@ impl Flooder {
         let is_live = channel.is_none() && item.len() <= MAX_LIVE_ITEM_BYTES;
         let result = match item.first() {
             Some(&TRANSACTION_KIND) => self
-                .handle_transaction(
-                    cx,
-                    connection,
-                    item,
-                    if is_live { Class::Live } else { Class::Bulk },
-                    Progress::default(),
-                )
+                .handle_transaction(cx, connection, item, if is_live { Class::Live } else { Class::Bulk })
                 .map(|()| None),
             Some(&PART_KIND) if channel == Some(Channel::Bulk) => self.handle_part(cx, connection, item).map(|()| None),
             _ => Notice::decode(item).map(|notice| {
@@ -84,13 +79,12 @@ impl Flooder {
         is_duplicate
     }
 
-    pub(super) fn handle_transaction(
+    fn handle_transaction(
         &mut self,
         cx: &mut Context<'_>,
         connection: ConnectionId,
         item: &Bytes,
         class: Class,
-        progress: Progress,
     ) -> Result<(), InputError> {
         let sealed = SealedTransaction::decode(item.clone())?;
         let (header, staged_bytes) = (sealed.header, sealed.get_staged_bytes());
@@ -110,25 +104,23 @@ impl Flooder {
             (is_staged && !cx.replicas.has_staging_capacity(index, staged_bytes)).then_some("staged bytes")
         };
         if let Some(budget) = excess {
-            cx.replicas.defer_transaction(cx.env, index, &header, budget, &[]);
+            cx.replicas.defer_transaction(cx.env, index, &header, budget);
             return Ok(());
         }
-        match sealed.start_validation() {
-            Ok(mut validation) => {
-                validation.skip_prefix(progress.validation);
-                let (source, item) = (connection, item.clone());
-                self.advance_validation(
-                    cx,
-                    UnvalidatedTransaction {
-                        index,
-                        source,
-                        item,
-                        class,
-                        is_forwarded: progress.is_forwarded,
-                        staged_bytes,
-                        validation,
-                    },
-                );
+        // The size of a live item bounds its decompressed length.
+        if class != Class::Live && sealed.needs_streaming() {
+            self.seen.insert(cx.env.now, item);
+            let validation = Validation::new(item.clone().into(), PrefixValidation::default())?;
+            let pending =
+                UnvalidatedTransaction { index, source: connection, withheld_parts: None, staged_bytes, validation };
+            self.advance_validation(cx, pending);
+            return Ok(());
+        }
+        match sealed.validate() {
+            Ok(_) if detect_earlier_epoch(cx, index, &header) => {}
+            Ok(transaction) => {
+                self.forward_transaction(cx, &transaction, item, class, index, Some(connection));
+                cx.replicas.queue_transaction(cx.env, index, transaction, class);
             }
             Err(error) => cx.replicas.quarantine_transaction(cx.env, index, &header, error, item),
         }

@@ -1,35 +1,45 @@
 //! Validation of large transactions in slices, so that live items and hellos do not wait for it.
 
+use bytes::Bytes;
+use zroute_table::OwnerIndex;
+
 use super::{Context, Flooder};
+use crate::data::transaction::TransactionHeader;
+use crate::limits::PART_BYTES;
 use crate::replicas::UnvalidatedTransaction;
 use crate::timers::Timer;
 
+/// Returns whether a valid transaction is of an earlier epoch, and if so counts it as a duplicate.
+///
+/// No version set recognizes such a transaction, so forwarding it could make it circulate.
+pub(super) fn detect_earlier_epoch(cx: &mut Context<'_>, index: OwnerIndex, header: &TransactionHeader) -> bool {
+    let is_earlier = header.epoch < cx.replicas[index].replica.epoch.start;
+    cx.env.counters.duplicate_items += u64::from(is_earlier);
+    is_earlier
+}
+
 impl Flooder {
-    /// Does one slice of a validation, which is all of a small transaction's. A valid one is forwarded and applied.
+    /// Validates one frame of a large transaction. A valid one is forwarded and applied.
     pub(super) fn advance_validation(&mut self, cx: &mut Context<'_>, mut pending: UnvalidatedTransaction) {
+        let (index, header, source) = (pending.index, pending.validation.header, Some(pending.source));
         match pending.validation.advance() {
-            // No version set recognizes a transaction of an earlier epoch, so forwarding it could make it circulate.
-            Ok(Some(transaction)) if transaction.header.epoch < cx.replicas[pending.index].replica.epoch.start => {
-                cx.env.counters.duplicate_items += 1;
-            }
-            Ok(Some(transaction)) => {
-                if !pending.is_forwarded {
-                    let source = Some(pending.source);
-                    self.forward_transaction(cx, &transaction, &pending.item, pending.class, pending.index, source);
+            Ok(Some(_)) if detect_earlier_epoch(cx, index, &header) => {}
+            Ok(Some(changes)) => {
+                let encoded = pending.validation.get_encoded();
+                match pending.withheld_parts {
+                    Some(parts) => self.forward_parts(cx, parts, index, source, encoded.len()),
+                    None => {
+                        let item = Bytes::from(encoded.read_range(0..encoded.len()).into_owned());
+                        self.forward_bulk_transaction(cx, &header, &item, index, source);
+                    }
                 }
-                cx.replicas.queue_transaction(cx.env, pending.index, transaction, pending.class);
+                cx.replicas.stage_transaction(cx.env, index, header, changes);
             }
-            Ok(None) => {
-                self.seen.insert(cx.env.now, &pending.item);
-                cx.replicas.push_unvalidated(pending);
+            Ok(None) => cx.replicas.push_unvalidated(pending),
+            Err(error) => {
+                let sample = pending.validation.get_encoded().read_range(0..PART_BYTES);
+                cx.replicas.quarantine_transaction(cx.env, index, &header, error, &sample);
             }
-            Err(error) => cx.replicas.quarantine_transaction(
-                cx.env,
-                pending.index,
-                &pending.validation.header,
-                error,
-                &pending.item,
-            ),
         }
         if cx.replicas.has_unvalidated() {
             cx.env.timers.schedule(Timer::Validation, cx.env.now);

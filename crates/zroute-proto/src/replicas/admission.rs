@@ -4,27 +4,24 @@ use bytes::Bytes;
 use zroute_table::OwnerIndex;
 
 use super::ReplicaStore;
-use crate::data::transaction::Validation;
+use crate::data::stream::Validation;
 use crate::environment::Environment;
 use crate::limits::{MAX_OWNER_PENDING_BYTES, MAX_PENDING_BYTES, OWNER_LIVE_RATE};
 use crate::network::ConnectionId;
 use crate::rate_limiter::Rate;
-use crate::state::Class;
 use crate::storage::{Excess, Role, StorageBudget, Usage};
 use crate::timers::Time;
 
 /// Live bytes that a receiver takes from one owner. It leaves a margin for stops, which owners exempt, and for replays.
 const RECEIVER_LIVE_RATE: Rate = Rate { per_second: 4 * OWNER_LIVE_RATE.per_second, burst: 16 * OWNER_LIVE_RATE.burst };
 
-/// A transaction whose validation has begun. Its bytes count as staged.
+/// A large transaction whose validation has begun. Its bytes count as staged.
 #[derive(Debug)]
 pub(crate) struct UnvalidatedTransaction {
     pub index: OwnerIndex,
     pub source: ConnectionId,
-    pub item: Bytes,
-    pub class: Class,
-    /// Its parts have been forwarded as they arrived.
-    pub is_forwarded: bool,
+    /// The parts that have not been forwarded, or `None` if it has arrived whole.
+    pub withheld_parts: Option<Vec<Bytes>>,
     pub staged_bytes: usize,
     pub validation: Validation,
 }
@@ -50,6 +47,12 @@ impl ReplicaStore {
 
     pub(crate) fn has_unvalidated(&self) -> bool {
         !self.unvalidated.is_empty()
+    }
+
+    /// Returns the compressed length of the large transactions that wait for validation or application.
+    pub(crate) fn count_compressed_bytes(&self) -> usize {
+        let unvalidated = self.unvalidated.iter().map(|pending| pending.validation.get_encoded().len());
+        unvalidated.chain(self.staged.iter().map(|staged| staged.changes.count_compressed_bytes())).sum()
     }
 
     pub(crate) fn has_staging_capacity(&self, index: OwnerIndex, byte_count: usize) -> bool {

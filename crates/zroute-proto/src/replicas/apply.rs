@@ -9,6 +9,7 @@ use zroute_table::OwnerIndex;
 use super::ReplicaStore;
 use super::owner_state::Confirmation;
 use crate::data::change::{Change, ChangeIter, MAX_CHANGE_BYTES};
+use crate::data::stream::ChangeStream;
 use crate::data::transaction::{Transaction, TransactionHeader};
 use crate::data::version_set::Coverage;
 use crate::durations::{FLOOD_GRACE, MERGE_GRACE};
@@ -31,17 +32,18 @@ const BATCH_CHANGES: usize = 64;
 #[derive(Debug)]
 pub(super) struct StagedTransaction {
     index: OwnerIndex,
-    transaction: Transaction,
-    /// Versions and encoded changes that remain.
+    header: TransactionHeader,
+    /// The changes that remain, and the version of the first.
+    pub(super) changes: ChangeStream,
     next_version: u64,
-    next_offset: usize,
+    staged_bytes: usize,
     /// A slice has found no space, so the owner is masked and the transaction's stops have taken effect.
     is_deferred: bool,
 }
 
 impl StagedTransaction {
-    fn count_bytes(&self) -> usize {
-        self.transaction.changes.len() + STAGED_OVERHEAD_BYTES
+    fn is_started(&self) -> bool {
+        self.next_version > self.header.get_versions().start
     }
 }
 
@@ -64,10 +66,20 @@ impl ReplicaStore {
         if class == Class::Live && transaction.header.change_count as usize <= MAX_ATOMIC_CHANGES {
             return self.live.push_back((index, transaction));
         }
-        let next_version = transaction.header.get_versions().start;
-        let staged = StagedTransaction { index, transaction, next_version, next_offset: 0, is_deferred: false };
-        self.members[index].staged_bytes += staged.count_bytes();
-        self.staged_bytes += staged.count_bytes();
+        self.stage_transaction(env, index, transaction.header, ChangeStream::Decompressed(transaction.changes));
+    }
+
+    pub(crate) fn stage_transaction(
+        &mut self,
+        env: &mut Environment,
+        index: OwnerIndex,
+        header: TransactionHeader,
+        changes: ChangeStream,
+    ) {
+        let (next_version, staged_bytes) = (header.get_versions().start, changes.count_bytes() + STAGED_OVERHEAD_BYTES);
+        let staged = StagedTransaction { index, header, changes, next_version, staged_bytes, is_deferred: false };
+        self.members[index].staged_bytes += staged_bytes;
+        self.staged_bytes += staged_bytes;
         self.staged.push_back(staged);
         env.timers.schedule(Timer::Staged, env.now);
     }
@@ -101,17 +113,18 @@ impl ReplicaStore {
 
     /// Applies one live transaction and returns true, or commits the earlier ones if none remains.
     pub(crate) fn apply_next_live(&mut self, env: &mut Environment) -> bool {
-        let Some((index, transaction)) = self.live.pop_front() else {
+        let Some((index, Transaction { header, changes })) = self.live.pop_front() else {
             self.store.table.commit();
             return false;
         };
-        if self.admit_transaction(env, index, &transaction)
-            && self.apply_changes(env, index, transaction.header.get_versions(), &transaction.changes).is_none()
+        let (versions, mut changes) = (header.get_versions(), ChangeStream::Decompressed(changes));
+        if self.admit_transaction(env, index, &header, &changes)
+            && self.apply_changes(env, index, versions.clone(), changes.peek_slice()).is_none()
         {
             if index == env.own_index {
-                self.queue_transaction(env, index, transaction, Class::Bulk);
+                self.stage_transaction(env, index, header, changes);
             } else {
-                self.defer_transaction(env, index, &transaction.header, "table space", &transaction.changes);
+                self.defer_valid_transaction(env, index, &header, "table space", (versions.start, &changes));
             }
         }
         true
@@ -126,34 +139,32 @@ impl ReplicaStore {
             return false;
         };
         // The budgets count stored rows, so an owner's large transactions are admitted one after the other.
-        let is_large = staged.transaction.header.change_count as usize > MAX_ATOMIC_CHANGES;
-        if is_large && staged.next_offset == 0 && self.sliced_owners.contains(&staged.index) {
+        let is_large = staged.header.change_count as usize > MAX_ATOMIC_CHANGES;
+        if is_large && !staged.is_started() && self.sliced_owners.contains(&staged.index) {
             self.staged.push_back(staged);
             return true;
         }
-        let end = staged.transaction.header.get_versions().end;
+        let end = staged.header.get_versions().end;
         let versions = staged.next_version..end.min(staged.next_version + MAX_ATOMIC_CHANGES as u64);
         slice.change_count += versions.end - versions.start;
-        if staged.next_offset > 0 || self.admit_transaction(env, staged.index, &staged.transaction) {
+        if staged.is_started() || self.admit_transaction(env, staged.index, &staged.header, &staged.changes) {
             let previous_row_count = self.store.table.get_row_count(staged.index);
-            match self.apply_changes(
-                env,
-                staged.index,
-                versions.clone(),
-                &staged.transaction.changes[staged.next_offset..],
-            ) {
-                Some(length) => (staged.next_version, staged.next_offset) = (versions.end, staged.next_offset + length),
+            match self.apply_changes(env, staged.index, versions.clone(), staged.changes.peek_slice()) {
+                Some(length) => {
+                    staged.next_version = versions.end;
+                    staged.changes.skip_slice(length);
+                }
                 None => {
                     if !std::mem::replace(&mut staged.is_deferred, true) {
-                        let Transaction { header, changes } = &staged.transaction;
-                        self.defer_transaction(env, staged.index, header, "table space", changes);
+                        let changes = (staged.next_version, &staged.changes);
+                        self.defer_valid_transaction(env, staged.index, &staged.header, "table space", changes);
                     }
                     slice.delay = FULL_TABLE_RETRY_INTERVAL;
                 }
             }
             if staged.next_version < end {
                 self.reserve_remaining_rows(staged.index, previous_row_count, (end - staged.next_version) as usize);
-                if staged.next_offset > 0 && staged.index != env.own_index {
+                if staged.is_started() && staged.index != env.own_index {
                     self.sliced_owners.insert(staged.index);
                 }
                 self.staged.push_back(staged);
@@ -163,8 +174,8 @@ impl ReplicaStore {
                 self.sliced_owners.remove(&staged.index);
             }
         }
-        self.members[staged.index].staged_bytes -= staged.count_bytes();
-        self.staged_bytes -= staged.count_bytes();
+        self.members[staged.index].staged_bytes -= staged.staged_bytes;
+        self.staged_bytes -= staged.staged_bytes;
         true
     }
 
@@ -185,8 +196,14 @@ impl ReplicaStore {
     }
 
     /// Returns whether to apply a transaction now. If not, sync delivers it later where that is useful.
-    fn admit_transaction(&mut self, env: &mut Environment, index: OwnerIndex, transaction: &Transaction) -> bool {
-        let (member, header) = (&self.members[index], &transaction.header);
+    fn admit_transaction(
+        &mut self,
+        env: &mut Environment,
+        index: OwnerIndex,
+        header: &TransactionHeader,
+        changes: &ChangeStream,
+    ) -> bool {
+        let member = &self.members[index];
         if index == env.own_index {
             return true;
         }
@@ -201,51 +218,48 @@ impl ReplicaStore {
         if member.replica.versions.contains_range(&header.get_versions()) {
             return false;
         }
-        let excess = self.find_excess(env, index, transaction);
-        excess.inspect(|budget| self.defer_transaction(env, index, header, budget, &transaction.changes)).is_none()
+        let (excess, remaining) =
+            (self.find_excess(env, index, header, changes), (header.get_versions().start, changes));
+        excess.inspect(|budget| self.defer_valid_transaction(env, index, header, budget, remaining)).is_none()
     }
 
     /// Returns the budget that a transaction exceeds. Stops and deletes of existing rows add nothing, so they pass.
-    fn find_excess(&self, env: &Environment, index: OwnerIndex, transaction: &Transaction) -> Option<&'static str> {
-        let (replica, change_count) = (&self.members[index].replica, transaction.header.change_count as usize);
+    fn find_excess(
+        &self,
+        env: &Environment,
+        index: OwnerIndex,
+        header: &TransactionHeader,
+        changes: &ChangeStream,
+    ) -> Option<&'static str> {
+        let (replica, change_count) = (&self.members[index].replica, header.change_count as usize);
         if replica.versions.get_ranges().len() >= MAX_VERSION_RANGES - 1 {
             return Some("version gaps");
         }
         if self
-            .find_storage_excess(env, index, Usage { row_count: change_count, byte_count: transaction.changes.len() })
+            .find_storage_excess(env, index, Usage { row_count: change_count, byte_count: changes.count_bytes() })
             .is_none()
             && replica.tombstones.len() + change_count <= MAX_REPLICA_TOMBSTONES
         {
             return None;
         }
         let (mut added_rows, mut added_bytes, mut added_tombstones) = (0, 0, 0);
-        for change in ChangeIter(&transaction.changes) {
-            match (self.store.table.get_row(index, change.id), change.content) {
-                (None, None) => added_tombstones += 1,
-                (None, Some(_)) => (added_rows, added_bytes) = (added_rows + 1, added_bytes + change.count_bytes()),
-                (Some(row), _) => added_bytes += change.count_bytes().saturating_sub(Change::from(row).count_bytes()),
+        changes.visit_slices(|slice| {
+            for change in ChangeIter(slice) {
+                match (self.store.table.get_row(index, change.id), change.content) {
+                    (None, None) => added_tombstones += 1,
+                    (None, Some(_)) => (added_rows, added_bytes) = (added_rows + 1, added_bytes + change.count_bytes()),
+                    (Some(row), _) => {
+                        added_bytes += change.count_bytes().saturating_sub(Change::from(row).count_bytes())
+                    }
+                }
             }
-        }
+        });
         // The delete of an added row always passes, so the row counts as a tombstone now.
         let added_keys = added_tombstones + added_rows;
         if added_keys > 0 && replica.tombstones.len() + added_keys > MAX_REPLICA_TOMBSTONES {
             return Some("tombstones");
         }
         self.find_storage_excess(env, index, Usage { row_count: added_rows, byte_count: added_bytes })
-    }
-
-    /// Leaves a transaction to sync. `changes` are its changes if they have been validated, and otherwise empty.
-    pub(crate) fn defer_transaction(
-        &mut self,
-        env: &mut Environment,
-        index: OwnerIndex,
-        header: &TransactionHeader,
-        budget: &'static str,
-        changes: &[u8],
-    ) {
-        let coverage = Coverage { epoch: header.epoch, versions: header.get_versions().into() };
-        self.defer_changes(env, index, &coverage, budget, header.get_versions().zip(ChangeIter(changes)));
-        self.request_fetch(index, coverage, FLOOD_GRACE);
     }
 
     /// Applies the first changes of `encoded` under `versions`, without a commit.
@@ -348,10 +362,10 @@ impl ReplicaStore {
     /// Returns the most that the remaining slices of other owners' transactions can add to the table.
     pub(super) fn estimate_admitted_growth(&self) -> Usage {
         let started =
-            self.staged.iter().filter(|staged| staged.next_offset > 0 && self.sliced_owners.contains(&staged.index));
+            self.staged.iter().filter(|staged| staged.is_started() && self.sliced_owners.contains(&staged.index));
         started.take(self.sliced_owners.len()).fold(Usage::default(), |total, staged| {
-            let row_count = (staged.transaction.header.get_versions().end - staged.next_version) as usize;
-            total + Usage { row_count, byte_count: staged.transaction.changes.len() - staged.next_offset }
+            let row_count = (staged.header.get_versions().end - staged.next_version) as usize;
+            total + Usage { row_count, byte_count: staged.changes.count_bytes() }
         })
     }
 }

@@ -3,9 +3,11 @@
 use zroute_table::OwnerIndex;
 
 use super::{ReplicaEvent, ReplicaStore};
-use crate::data::change::Change;
+use crate::data::change::{Change, ChangeIter};
+use crate::data::stream::ChangeStream;
 use crate::data::transaction::TransactionHeader;
 use crate::data::version_set::Coverage;
+use crate::durations::FLOOD_GRACE;
 use crate::environment::Environment;
 use crate::rejection::{InputError, RejectionReason};
 
@@ -41,6 +43,46 @@ impl ReplicaStore {
         deferral.target.versions.keep_highest_ranges(MAX_TARGET_RANGES);
         deferral.budget = budget;
         self.update_visibility(env, index);
+        self.withdraw_stopped_rows(index, changes);
+        self.store.table.commit();
+        self.report_excess(env, index, budget);
+    }
+
+    /// Leaves a transaction to sync.
+    pub(crate) fn defer_transaction(
+        &mut self,
+        env: &mut Environment,
+        index: OwnerIndex,
+        header: &TransactionHeader,
+        budget: &'static str,
+    ) {
+        let coverage = Coverage { epoch: header.epoch, versions: header.get_versions().into() };
+        self.defer_changes(env, index, &coverage, budget, []);
+        self.request_fetch(index, coverage, FLOOD_GRACE);
+    }
+
+    /// Like [`Self::defer_transaction`], and applies the stops among the transaction's valid `changes`, which have the
+    /// versions from `first_version` on.
+    pub(super) fn defer_valid_transaction(
+        &mut self,
+        env: &mut Environment,
+        index: OwnerIndex,
+        header: &TransactionHeader,
+        budget: &'static str,
+        (first_version, changes): (u64, &ChangeStream),
+    ) {
+        self.defer_transaction(env, index, header, budget);
+        if self.members[index].deferral.is_some() {
+            let mut versions = first_version..;
+            changes.visit_slices(|slice| {
+                let changes = ChangeIter(slice).zip(&mut versions).map(|(change, version)| (version, change));
+                self.withdraw_stopped_rows(index, changes);
+            });
+            self.store.table.commit();
+        }
+    }
+
+    fn withdraw_stopped_rows<'a>(&mut self, index: OwnerIndex, changes: impl IntoIterator<Item = (u64, Change<'a>)>) {
         let (table, owner) = (&mut self.store.table, self.members[index].id);
         for (version, change) in changes {
             let is_stop = change.to_row(owner, version).is_none_or(|row| !row.is_serving());
@@ -48,8 +90,6 @@ impl ReplicaStore {
                 table.withdraw_row(index, change.id);
             }
         }
-        table.commit();
-        self.report_excess(env, index, budget);
     }
 
     /// Unmasks an owner whose deferred changes have all been applied.

@@ -14,6 +14,7 @@ use crate::command::BINARY;
 use crate::harness::{CONVERGENCE_LIMIT, STEP_TIMEOUT, create_row, wait_until};
 
 const TRANSACTION_ROWS: usize = 5000;
+const LARGEST_TRANSACTION_ROWS: usize = 58_000;
 /// The kernel refuses an agent more heap and stack than this.
 const MAX_DATA_BYTES: u64 = 512 << 20;
 /// Resident memory that an agent may use beside its table.
@@ -62,13 +63,22 @@ fn read_private_mib(agent: &Agent) -> Result<u64> {
     Ok(kibibytes.parse::<u64>()? >> 10)
 }
 
+/// Runs `task`, and returns the most memory that one of `agents` has used beside its table meanwhile.
+async fn measure_peak_mib(agents: &[Agent], task: impl Future<Output = Result<()>>) -> Result<u64> {
+    let (mut task, mut peak_mib) = (std::pin::pin!(task), 0);
+    loop {
+        for agent in agents {
+            peak_mib = peak_mib.max(read_private_mib(agent)?);
+        }
+        if let Ok(result) = tokio::time::timeout(Duration::from_millis(1), &mut task).await {
+            return result.map(|()| peak_mib);
+        }
+    }
+}
+
 /// Waits until all agents hold the same `row_count` rows, and checks the memory of `replicas` meanwhile.
 async fn wait_for_equal_tables(fleet: &Fleet, replicas: &[Agent], row_count: u64) -> Result<()> {
-    let mut peak_mib = 0;
-    wait_until(CONVERGENCE_LIMIT, async || {
-        for replica in replicas {
-            peak_mib = peak_mib.max(read_private_mib(replica)?);
-        }
+    let convergence = wait_until(CONVERGENCE_LIMIT, async || {
         let mut tables = Vec::new();
         for agent in fleet.get_agents() {
             agent.client.check_ready().await?;
@@ -77,8 +87,8 @@ async fn wait_for_equal_tables(fleet: &Fleet, replicas: &[Agent], row_count: u64
         }
         ensure!(tables.iter().all(|table| table.0 == row_count && *table == tables[0]), "the tables are {tables:?}");
         Ok(())
-    })
-    .await?;
+    });
+    let peak_mib = measure_peak_mib(replicas, convergence).await?;
     println!("an agent used up to {peak_mib} MiB beside its table");
     ensure!(peak_mib <= MAX_PRIVATE_MIB, "an agent used {peak_mib} MiB beside its table");
     Ok(())
@@ -119,13 +129,40 @@ async fn largest_owner_is_served_merged_and_recovered_within_the_memory_bound() 
         wait_for_equal_tables(&fleet, fleet.get_agents(), 250_000).await?;
         ensure!(owner.client.get_status().await?.digest == digest, "the owner has restored other rows");
         // A write waits for the checkpoint.
-        let (write, mut peak_mib) = (owner.client.delete_instance("absent"), 0);
-        let mut write = std::pin::pin!(write);
-        while tokio::time::timeout(Duration::from_millis(1), &mut write).await.ok().transpose()?.is_none() {
-            peak_mib = peak_mib.max(read_private_mib(owner)?);
-        }
+        let write = async { Ok(owner.client.delete_instance("absent").await.map(drop)?) };
+        let peak_mib = measure_peak_mib(std::slice::from_ref(owner), write).await?;
         ensure!(peak_mib <= MAX_PRIVATE_MIB, "the owner used {peak_mib} MiB beside its table for a checkpoint");
     }
+    Ok(())
+}
+
+/// Returns a transaction just below the limit on a request body, with metadata that hardly compresses.
+fn create_largest_transaction() -> Vec<Change> {
+    let create_change = |index: usize| {
+        let characters = rand::random_iter::<u8>().filter(|byte| matches!(byte, b'#'..=b'[' | b']'..=b'~'));
+        let metadata = [("k".into(), characters.map(char::from).take(1023).collect())].into();
+        Change::Upsert(Row { app: "large".into(), metadata, ..create_row(&format!("i{index}"), State::Running) })
+    };
+    (0..LARGEST_TRANSACTION_ROWS).map(create_change).collect()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn largest_transactions_of_two_owners_are_received_within_the_memory_bound() -> Result<()> {
+    let fleet = start_fleet(&[("nrt", 5)]).await?;
+    let ([first, second], replicas) = fleet.get_agents().split_first_chunk().unwrap();
+    let commit = async |owner: &Agent, changes: &[Change]| anyhow::Ok(owner.client.commit_transaction(changes).await?);
+    let (changes, row_count) = (create_largest_transaction(), LARGEST_TRANSACTION_ROWS as u64);
+    tokio::try_join!(commit(first, &changes), wait_for_equal_tables(&fleet, replicas, row_count))?;
+    for replica in replicas {
+        ensure!(get_counter(replica, "merged_pages").await? == 0.0, "{} has not applied the parts", replica.name);
+    }
+
+    let changes = create_largest_transaction();
+    tokio::try_join!(
+        commit(first, &changes),
+        commit(second, &changes),
+        wait_for_equal_tables(&fleet, replicas, 2 * row_count)
+    )?;
     Ok(())
 }
 
