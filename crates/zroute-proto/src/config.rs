@@ -198,6 +198,8 @@ pub enum Redundancy {
     Always,
 }
 
+pub(crate) const MAX_STORED_ADDRESSES: usize = 64;
+
 /// Addresses that a node stores in order to find the fleet after a restart.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Contacts {

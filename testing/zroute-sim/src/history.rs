@@ -45,6 +45,15 @@ impl KeyHistory {
         self.revisions.iter().rposition(|revision| revision.durable_since.is_some())
     }
 
+    /// Returns whether a write of `revision` may have found the key with that value already.
+    ///
+    /// That includes a delete of which only refused writes follow the previous delete.
+    pub(crate) fn is_repeated(&self, revision: usize) -> bool {
+        let previous = self.revisions[..revision].iter().rfind(|earlier| earlier.possible_write_count > 0);
+        let Revision { only_write, state, .. } = &self.revisions[revision];
+        only_write.is_none() || (state.is_none() && previous.is_some_and(|earlier| earlier.state.is_none()))
+    }
+
     /// Returns the first delete at or after `start` that may have taken effect.
     pub(crate) fn find_delete(&self, start: usize) -> Option<usize> {
         let is_delete = |revision: &Revision| revision.state.is_none() && revision.possible_write_count > 0;

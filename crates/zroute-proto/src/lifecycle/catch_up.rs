@@ -10,8 +10,8 @@ use crate::wire::Phase;
 
 /// A catch-up ends when no awaited owner has been confirmed for this long. The table then stays incomplete for the rest.
 const PROGRESS_TIMEOUT: Duration = millis(3000);
-/// Time for which a catch-up waits for the answers of owners that have working links. A frozen table, which is stale for
-/// all apps meanwhile, waits no longer for their rows either.
+/// Time for which a catch-up waits for owners that have working links and whose rows fit. After it, only a table that is
+/// not frozen, and so not stale for all apps meanwhile, waits for fetches that make progress.
 const ANSWER_TIMEOUT: Duration = millis(8000);
 /// A node also waits for the owners that its link map shows as alive within this time, since the first map can be
 /// incomplete, and a region's paths to the others may have led through this node's previous links.
@@ -57,16 +57,18 @@ impl Lifecycle {
     }
 
     /// Adds the owners that the node has found since `started_at`. Returns whether it should wait for more.
-    fn extend_catch_up(&self, cx: &mut Context<'_>, started_at: Duration) -> bool {
+    pub(super) fn extend_catch_up(&self, cx: &mut Context<'_>, started_at: Duration) -> bool {
         if cx.get_run_time() >= started_at + MAP_SETTLING_TIME {
             return false;
         }
         cx.replicas.set_awaited(|member| member.is_awaited || (member.is_established && member.is_alive()));
-        // A new member counts as dead, with its neighbor's time since death, until a path leads to it.
+        // A new member counts as dead, with its neighbor's time since death, until it has a path and a heartbeat.
         let may_be_new = |member: &OwnerState| {
+            let has_path = cx.topology.get_graph().has_working_path(member.index);
+            let dead_time = cx.detector.get_dead_time(cx.env.now, member.index);
             member.is_established
                 && !member.is_awaited
-                && cx.detector.get_dead_time(cx.env.now, member.index).is_some_and(|time| time < MAP_SETTLING_TIME)
+                && dead_time.is_some_and(|time| has_path || time < MAP_SETTLING_TIME)
         };
         // In a cold start every map is unsettled, and no proxy has routes to lose.
         let is_cold_start = cx.topology.get_peak_joiner_count() >= COLD_START_JOINER_COUNT;
@@ -102,12 +104,12 @@ impl Lifecycle {
             (catch_up.remaining_count, catch_up.last_progress_at) = (remaining_count, run_time);
         }
         let is_complete = remaining_count == 0 && !is_map_unsettled && cx.topology.get_regions().is_measured(graph);
-        let is_answer_due = |member: &OwnerState| {
-            member.confirmation == Confirmation::Asking && member.is_established && graph.has_working_path(member.index)
+        let can_progress = |member: &OwnerState| {
+            member.is_established && !member.is_deferred() && graph.has_working_path(member.index)
         };
         let is_progressing = run_time < catch_up.last_progress_at + PROGRESS_TIMEOUT;
         let should_wait = if run_time < catch_up.started_at + ANSWER_TIMEOUT {
-            is_progressing || cx.replicas.iter().filter(is_remaining).any(is_answer_due)
+            is_progressing || cx.replicas.iter().filter(is_remaining).any(can_progress)
         } else {
             let is_fetched = |member: &OwnerState| matches!(member.confirmation, Confirmation::Answered { .. });
             is_progressing && !cx.replicas.is_frozen() && cx.replicas.iter().filter(is_remaining).all(is_fetched)

@@ -1,6 +1,8 @@
 use super::{Context, FLEET_TIMEOUT, Lifecycle, LifecycleEvent, NAME_CONFLICT_TIMEOUT};
 use crate::fixture::{EPOCH, Fixture, create_entry};
-use crate::state::LifecycleState;
+use crate::network::ConnectionId;
+use crate::state::{Death, LifecycleState};
+use crate::timers::millis;
 
 fn run_with_context(test: impl FnOnce(&mut Context<'_>)) {
     let mut fixture = Fixture::new();
@@ -48,4 +50,18 @@ fn name_that_stays_alive_at_another_address_fences_the_node() {
             cx.env.now += NAME_CONFLICT_TIMEOUT;
         }
     });
+}
+
+#[test]
+fn restart_waits_for_the_heartbeat_of_a_long_dead_member_that_has_a_working_path() {
+    let mut fixture = Fixture::new();
+    fixture.replicas.open_own_epoch(&mut fixture.env, EPOCH);
+    let index = fixture.add_peer();
+    fixture.detector.add_member(index, Death { as_of: fixture.env.now, dead_for: millis(60_000) }, false);
+    fixture.connect_neighbor("peer", ConnectionId(1));
+    fixture.publish_links();
+    let Fixture { env, topology, detector, replicas, .. } = &mut fixture;
+    let cx = &mut Context { env, topology, detector, replicas };
+    let lifecycle = Lifecycle::new(&cx.env.config, true, None);
+    assert!(lifecycle.extend_catch_up(cx, cx.get_run_time()));
 }

@@ -69,8 +69,12 @@ impl Node {
             self.dispatch_events();
         }
         schedule_liveness(&mut self.env, deadline);
-        let dead_members = self.replicas.iter().filter(|member| !member.is_alive() && !member.is_purged);
-        self.topology.set_dead_members(dead_members.map(|member| member.index));
+        // Heartbeats over a standby link keep a member alive, but queries and fetches need a path in the link map.
+        let graph = self.topology.get_graph();
+        let members = self.replicas.iter().filter(|member| !member.is_purged);
+        let probed = members.filter(|member| !member.is_alive() || !graph.is_reachable(member.index));
+        let probed_indexes: Vec<_> = probed.map(|member| member.index).collect();
+        self.topology.set_dead_members(probed_indexes.into_iter());
     }
 
     fn dispatch_detector_event(&mut self, index: OwnerIndex, event: DetectorEvent) {

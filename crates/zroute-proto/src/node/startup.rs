@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use rand::RngExt;
 
 use super::Node;
-use crate::config::{Config, StartError, Startup};
+use crate::config::{Config, Contacts, MAX_STORED_ADDRESSES, StartError, Startup};
 use crate::data::label::{parse_label, parse_region};
 use crate::detector::FailureDetector;
 use crate::environment::Environment;
@@ -19,6 +19,12 @@ use crate::timers::{Time, Timer};
 use crate::topology::Topology;
 use crate::writer::{self, LocalWriter};
 
+/// Returns contacts for a node that has lost their file, from the `members` of its previous table.
+fn derive_contacts(members: &[RestoredMember]) -> Option<Contacts> {
+    let others = members.iter().take(MAX_STORED_ADDRESSES).map(|member| member.record.address).collect();
+    (!members.is_empty()).then(|| Contacts { neighbors: Vec::new(), others, alive_count: 1 + members.len() })
+}
+
 impl Node {
     /// Restores the node's own rows. Call [`Self::advance`] next.
     pub fn new(mut config: Config, startup: Startup, now: Time) -> Result<Self, StartError> {
@@ -30,12 +36,14 @@ impl Node {
         let (mut replicas, own_index) = ReplicaStore::new(table, &config, SavedState::new(now, host_time, boot_id))?;
         regions.insert(0, (replicas[own_index].region, config.region.clone()));
         let mut env = Environment::new(config, own_index, now, unix_time_us, seed);
-        let lifecycle = Lifecycle::new(&env.config, replay.is_some(), contacts.as_ref());
+        let has_log = replay.is_some();
         let mut writer = LocalWriter::new(boot_id, unix_time_us);
         let restored_members = replicas.restore_state(&mut env, |env, replicas, shown| {
-            let cx = &mut writer::Context { env, state: lifecycle.get_state(), replicas };
+            let cx = &mut writer::Context { env, state: LifecycleState::CheckingName, replicas };
             writer.restore_rows(cx, replay.unwrap_or_default(), shown)
         })?;
+        let contacts = contacts.or_else(|| derive_contacts(&restored_members));
+        let lifecycle = Lifecycle::new(&env.config, has_log, contacts.as_ref());
         let mut node = Self {
             links: LinkSet::new(env.id),
             topology: Topology::new(&env, unix_time_us, &regions, contacts.unwrap_or_default()),

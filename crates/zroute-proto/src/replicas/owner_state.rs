@@ -107,6 +107,11 @@ impl OwnerState {
         Head { owner: self.id, coverage: self.replica.get_coverage(), digest: self.replica.digest }
     }
 
+    /// Returns whether a committed change exceeds a budget here.
+    pub(crate) fn is_deferred(&self) -> bool {
+        self.deferral.is_some()
+    }
+
     pub(crate) fn is_ahead(&self) -> bool {
         self.ahead_of_epoch.is_some()
     }

@@ -112,7 +112,7 @@ impl Synchronizer {
                 self.sessions.get_mut(&connection).and_then(|session| session.fetch_queue.pop_front())
         {
             work_bytes += REPLY_BYTES;
-            let reply = self.build_fetch_reply(cx, &request);
+            let reply = self.build_fetch_reply(cx, connection, &request);
             if let Some(snapshot) = reply.get_snapshot() {
                 let row_count =
                     cx.get_owner(request.owner).map_or(0, |member| cx.replicas.get_table().get_row_count(member.index));
@@ -131,7 +131,7 @@ impl Synchronizer {
         cx.env.timers.schedule(Timer::Serve, cx.env.now);
     }
 
-    fn build_fetch_reply(&self, cx: &Context<'_>, request: &FetchRequest) -> FetchReply {
+    fn build_fetch_reply(&self, cx: &Context<'_>, connection: ConnectionId, request: &FetchRequest) -> FetchReply {
         let Some(member) = cx.get_owner(request.owner) else { return FetchReply::Unavailable };
         let (replica, seen) = (&member.replica, &request.seen);
         let is_later_epoch = replica.epoch.start > seen.epoch;
@@ -141,7 +141,7 @@ impl Synchronizer {
         } else if !member.can_serve()
             || !(is_later_epoch || (replica.epoch.start == seen.epoch && has_missing_versions()))
         {
-            self.describe_fetch(cx, member.index)
+            self.describe_fetch(cx, member.index, connection)
         } else if is_later_epoch && !replica.versions.is_superset(&seen.versions) {
             FetchReply::RequesterIsAhead(replica.epoch.start)
         } else {

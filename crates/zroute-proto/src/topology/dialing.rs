@@ -9,7 +9,7 @@ use zroute_table::OwnerIndex;
 
 use super::link_map::Member;
 use super::{Context, Topology};
-use crate::config::{Config, Contacts};
+use crate::config::{Config, Contacts, MAX_STORED_ADDRESSES};
 use crate::encoding::HashSet;
 use crate::environment::Environment;
 use crate::event::Event;
@@ -30,7 +30,6 @@ const FALLBACK_INTERVAL: Duration = millis(5000);
 /// About this many nodes of the fleet dial unmet addresses in each such interval. Together they dial as many as one stores,
 /// since at a heal each of those dials becomes a link.
 const UNMET_DIALER_COUNT: u32 = 32;
-const MAX_STORED_ADDRESSES: usize = 64;
 
 #[derive(Debug)]
 pub(super) struct Dial {

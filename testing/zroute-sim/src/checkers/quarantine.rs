@@ -42,7 +42,7 @@ impl Checker for QuarantineChecker {
                 let expected = &history.keys[key].revisions[revision];
                 // A repeated change takes no version, so it is not part of the transaction.
                 if expected.app == app
-                    && expected.only_write.is_some()
+                    && !history.keys[key].is_repeated(revision)
                     && !evidence.is_revision_visible(observer, owner, key, revision)
                 {
                     return Err(format!("n{observer} shows write {write} of n{owner} without its change to k{key}"));

@@ -4,6 +4,7 @@
 
 mod answers;
 mod deaths;
+mod first_tables;
 mod flooding;
 mod peering;
 mod recovery;

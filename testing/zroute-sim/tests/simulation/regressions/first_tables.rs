@@ -1,0 +1,63 @@
+//! Starts that ended without a healthy owner, or never ended. The checker of healthy routes judges each first table.
+
+use zroute_sim::{Action, ClientWrite, DiskState, FleetOptions};
+use zroute_table::State;
+
+use crate::support::{INITIAL_KEYS, Scenario, TestResult, run_configured_scenario, run_scenario, seconds};
+
+#[test]
+fn start_waits_for_an_owner_that_has_answered_and_whose_fetch_takes_seconds() -> TestResult {
+    let configure = |options: &mut FleetOptions| options.page_limits.max_page_bytes = 200;
+    run_configured_scenario(&[("syd", 1), ("ams", 1)], 4, configure, |simulation| {
+        simulation.commit_write(0, ClientWrite::set_state(0..50, State::Running))?;
+        simulation.run_until_converged()?;
+        simulation.apply_action(Action::Kill(1))?;
+        simulation.commit_write(0, ClientWrite::set_state(0..50, State::Running))?;
+        simulation.apply_action(Action::KeepTable(1))?;
+        simulation.apply_action(Action::Start(1, DiskState::Current))?;
+        let start_duration = simulation.wait_until(seconds(15.0), |simulation| simulation.is_fresh(1))?;
+        assert_eq!(simulation.get_routed_keys(1, 0).len(), 50);
+        assert!(start_duration > seconds(4.0), "the fetch must outlast the progress timeout: {start_duration:?}");
+        Ok(())
+    })
+}
+
+#[test]
+fn node_with_an_empty_disk_finds_the_members_of_its_table_while_the_seeds_are_down() -> TestResult {
+    run_scenario(&[("nrt", 8)], |simulation| {
+        let seed_addresses = simulation.get_config_mut(0).seeds.clone();
+        let mut hosts = simulation.list_hosts();
+        hosts.retain(|&host| !seed_addresses.contains(&simulation.get_config_mut(host).advertise_address));
+        simulation.apply_to_hosts(&simulation.list_hosts(), Action::Kill)?;
+        simulation.apply_action(Action::KeepTable(hosts[0]))?;
+        simulation.apply_to_hosts(&hosts[..2], |host| Action::Start(host, DiskState::Empty))?;
+        simulation.wait_until(seconds(20.0), |simulation| {
+            hosts[..2].iter().all(|&host| simulation.is_fresh(host))
+                && simulation.is_routed_everywhere(hosts[0], &INITIAL_KEYS)
+        })?;
+        Ok(())
+    })
+}
+
+#[test]
+fn member_that_is_alive_only_over_a_standby_link_gets_a_link() -> TestResult {
+    run_configured_scenario(
+        &[("cdg", 8), ("sin", 2)],
+        16,
+        |_| {},
+        |simulation| {
+            // Of the region cdg, host 8 first reaches only host 3, and then has no need for a second link.
+            simulation.apply_action(Action::Reboot(3))?;
+            simulation.isolate_hosts(0, &[1, 2, 3, 8])?;
+            simulation.run_for(seconds(0.7))?;
+            simulation.cut_paths(1, &[3, 8], &[1, 2])?;
+            simulation.run_for(seconds(0.3))?;
+            simulation.apply_action(Action::Start(3, DiskState::Empty))?;
+            simulation.run_for(seconds(3.6))?;
+            simulation.apply_action(Action::RemoveLinkFault(1))?;
+            simulation.run_for(seconds(30.0))?;
+            assert_eq!(simulation.get_routed_keys(3, 1), INITIAL_KEYS);
+            Ok(())
+        },
+    )
+}
