@@ -6,7 +6,7 @@ use std::net::{Ipv6Addr, SocketAddr};
 use bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 use zroute_proto::{Change, Content, NodeId, TransactionHeader};
-use zroute_table::State;
+use zroute_table::{State, compute_id_rank};
 
 pub(crate) const EPOCH: u64 = 1_800_000_000_000_000;
 pub(crate) const OWNER_COUNT: usize = 3000;
@@ -33,6 +33,10 @@ pub(crate) struct Workload {
     next_offsets: Vec<u64>,
     /// The number of rows that a receiver of all transactions holds.
     pub(crate) expected_row_count: usize,
+}
+
+fn format_id(row: usize) -> String {
+    format!("{:014x}", hash_index(row, 3) >> 8)
 }
 
 fn get_owner(row: usize) -> usize {
@@ -70,6 +74,11 @@ impl Workload {
     /// Changes `rows`, and returns one transaction for each of their owners, in random order.
     pub(crate) fn change_rows(&mut self, rows: impl Iterator<Item = usize>) -> Vec<Bytes> {
         let mut transactions = BTreeMap::<(u64, usize), (Vec<u8>, u32)>::new();
+        let mut rows = Vec::from_iter(rows);
+        // As `ChangeSet::sort_long_runs` does at an owner.
+        if rows[0] >= ROW_COUNT {
+            rows.sort_by_cached_key(|&row| compute_id_rank(&format_id(row)));
+        }
         for row in rows {
             let owner = get_owner(row);
             let (changes, change_count) = transactions.entry((hash_index(owner, 2), owner)).or_default();
@@ -92,7 +101,7 @@ impl Workload {
         self.expected_row_count += usize::from(state.is_some());
         self.expected_row_count -= usize::from(get_state(row, generation - 1).is_some());
 
-        let id = format!("{:014x}", hash_index(row, 3) >> 8);
+        let id = format_id(row);
         let app = format!("app-{:08x}", (get_app(row) as u32).wrapping_mul(0x9e37_79b1));
         let network = u128::from(hash_index(row, 4) >> 32);
         let ip = Ipv6Addr::from(0xfdaa << 112 | network << 64 | (row as u128) << 32 | u128::from(generation));

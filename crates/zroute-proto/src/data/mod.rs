@@ -7,6 +7,7 @@ mod decoder;
 pub(crate) mod health;
 mod id_set;
 pub(crate) mod label;
+mod order;
 pub(crate) mod page;
 pub(crate) mod recovery;
 pub(crate) mod replica;

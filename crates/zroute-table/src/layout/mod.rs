@@ -37,7 +37,24 @@ impl Span {
     }
 }
 
-/// Hashes an app name or instance ID. The seed is random for each file, so names cannot be chosen to collide.
+/// The number of values of [`compute_id_rank`]. They are the first three digits of an ID in its app's trie.
+pub const ID_RANK_COUNT: usize = 1 << 12;
+const SEEDED_ID_BITS: u32 = u32::BITS - ID_RANK_COUNT.ilog2();
+
+/// Returns a rank that is the same in every table. Many rows of one app are fastest to write in ascending order of it.
+#[inline]
+pub fn compute_id_rank(id: &str) -> usize {
+    (hash_id(id.as_bytes(), 0) >> SEEDED_ID_BITS) as usize
+}
+
+/// Hashes an instance ID. IDs can be chosen to have one rank, which adds three levels to their trie, but not to collide.
+#[inline]
+pub(crate) fn hash_id(id: &[u8], seed: u64) -> u32 {
+    let rank = xxhash_rust::xxh3::xxh3_64(id) as u32 >> SEEDED_ID_BITS;
+    rank << SEEDED_ID_BITS | hash_label(id, seed) & ((1 << SEEDED_ID_BITS) - 1)
+}
+
+/// Hashes a name. The seed is random for each file, so names cannot be chosen to collide.
 #[inline]
 pub(crate) fn hash_label(bytes: &[u8], seed: u64) -> u32 {
     xxhash_rust::xxh3::xxh3_64_with_seed(bytes, seed) as u32

@@ -14,7 +14,7 @@ use crate::{
     label::Label,
     layout::{
         directory::find_slot,
-        hash_label,
+        hash_id, hash_label,
         record::{Record, VERSION_WORD},
         trie::{Branch, Entry, FIRST_ID_LEVEL, Key, Kind, MIXED_OWNERS, Subtree, load_list},
     },
@@ -98,7 +98,7 @@ pub(super) fn get_certainty(snapshot: &Snapshot<'_>, root: Subtree) -> ReadResul
 
 /// Returns the key of an excluded route. Its region digit is never compared.
 pub(super) fn compute_excluded_key(route: &Route, seed: u64) -> Key {
-    Key::new(0, route.owner, hash_label(route.id.as_bytes(), seed))
+    Key::new(0, route.owner, hash_id(route.id.as_bytes(), seed))
 }
 
 #[inline(always)]

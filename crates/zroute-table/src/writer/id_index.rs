@@ -27,7 +27,8 @@ impl Bucket {
 
 #[inline]
 fn get_tag(id_hash: u32) -> u8 {
-    ((id_hash >> 24) as u8).max(1)
+    // The high bits are the rank, which has no seed.
+    ((id_hash >> 12) as u8).max(1)
 }
 
 /// The indexes of a bucket and of a slot in it.

@@ -81,7 +81,12 @@ async fn write_body(
     let is_small = permit.is_none();
     let parsing_agent = agent.clone();
     // The permit moves with the work, which goes on if the client disconnects.
-    let parse = move || (parse(&bytes).map_err(|error| quarantine_write(&parsing_agent, error, &bytes)), permit);
+    let parse = move || {
+        let mut changes = parse(&bytes).map_err(|error| quarantine_write(&parsing_agent, error, &bytes));
+        drop(bytes);
+        changes.iter_mut().for_each(ChangeSet::sort_long_runs);
+        (changes, permit)
+    };
     let (changes, permit) = if is_small { parse() } else { tokio::task::spawn_blocking(parse).await? };
     submit_write(&api, create_write(changes?), permit).await
 }

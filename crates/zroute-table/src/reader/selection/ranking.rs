@@ -18,7 +18,7 @@ use crate::{
     error::{InvalidRead, ReadResult},
     label::Label,
     layout::{
-        hash_label,
+        hash_id,
         record::{Record, prefetch_record},
         trie::{Branch, Entry, FIRST_ID_LEVEL, Key, Kind, MIXED_OWNERS, Subtree, Total, load_list},
     },
@@ -236,7 +236,7 @@ impl Ranking<'_> {
                 let branch = Branch::load(words, subtree.link, level)?;
                 let mut children = 0..branch.len();
                 if let Some(id) = &self.filter.id {
-                    let key = Key::new(0, scan.owner, hash_label(id.as_bytes(), self.snapshot.seed));
+                    let key = Key::new(0, scan.owner, hash_id(id.as_bytes(), self.snapshot.seed));
                     children = branch.find_by_digit(key.get_digit(level)).map_or(0..0, |index| index..index + 1);
                 } else if subtree.total.get_row_count() > self.visit_budget {
                     return Ok(false);

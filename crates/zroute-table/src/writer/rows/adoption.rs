@@ -3,7 +3,7 @@
 use super::{RowStore, decode_row, get_id, get_record, is_indexed};
 use crate::{
     OwnerIndex,
-    layout::hash_label,
+    layout::hash_id,
     writer::{heap::Heap, trie::Toggle},
 };
 
@@ -11,7 +11,7 @@ impl RowStore {
     /// Indexes a validated current record of a previous writer, and queues the change that its trie still lacks.
     pub(in crate::writer) fn adopt_record(&mut self, heap: &mut Heap, offset: usize, is_in_trie: bool) {
         let (header, id) = (get_record(heap, offset).0, get_id(heap, offset as u32));
-        let id_hash = hash_label(id, self.seed);
+        let id_hash = hash_id(id, self.seed);
         let min_routable_version = self.get_owner(OwnerIndex(header.get_owner())).min_routable_version;
         match (is_indexed(heap, offset, min_routable_version), is_in_trie) {
             (true, true) => {}

@@ -14,7 +14,7 @@ use crate::{
     OwnerIndex, RegionIndex, Row,
     label::pack_words,
     layout::{
-        hash_label,
+        hash_id, hash_label,
         record::{RecordHeader, encode_record, prefetch_record},
         trie::{Entry, Key},
     },
@@ -69,7 +69,7 @@ const VALID_OWNER: &str = "the owner index was returned by add_owner and not rem
 fn resize_index(records: &mut IdIndex, heap: &Heap, seed: u64, capacity: usize) {
     let previous = std::mem::replace(records, IdIndex::with_capacity(capacity));
     for offset in prefetch_ahead(heap, &previous) {
-        records.insert(hash_label(get_id(heap, offset), seed), offset);
+        records.insert(hash_id(get_id(heap, offset), seed), offset);
     }
 }
 
@@ -143,7 +143,7 @@ impl RowStore {
 
     #[inline]
     fn find_record(&self, heap: &Heap, owner: OwnerIndex, id: &str) -> Option<usize> {
-        let hash = hash_label(id.as_bytes(), self.seed);
+        let hash = hash_id(id.as_bytes(), self.seed);
         let (_, offset) = self.get_owner(owner).records.find(hash, |offset| has_id(heap, offset, id.as_bytes()))?;
         Some(offset as usize)
     }
@@ -165,7 +165,7 @@ impl RowStore {
         let (words, mut counts) = (heap.memory.get_words(), PrefetchCounts::default());
         loop {
             let searches: ArrayVec<_, PREFETCH_BATCH_ROWS> = (keys.by_ref().take(PREFETCH_BATCH_ROWS))
-                .map(|(owner, id)| (owner, hash_label(id.as_bytes(), self.seed)))
+                .map(|(owner, id)| (owner, hash_id(id.as_bytes(), self.seed)))
                 .collect();
             // A search branches on its bucket, which would keep the next search's miss from starting.
             let buckets = searches.iter().map(|&(owner, hash)| self.get_owner(owner).records.load_home_bucket(hash));
@@ -196,7 +196,7 @@ impl RowStore {
     }
 
     pub(super) fn upsert_row(&mut self, heap: &mut Heap, owner: OwnerIndex, row: &Row<'_>) {
-        let (app_hash, id_hash) = (hash_label(row.app.as_bytes(), self.seed), hash_label(row.id.as_bytes(), self.seed));
+        let (app_hash, id_hash) = (hash_label(row.app.as_bytes(), self.seed), hash_id(row.id.as_bytes(), self.seed));
         self.templates.reserve_rows(self.row_count);
         let template = self.templates.acquire(heap, row, app_hash, id_hash.wrapping_add(owner.0.into()));
         let header = RecordHeader::new(owner.0, row, template);
@@ -273,7 +273,7 @@ impl RowStore {
     pub(super) fn delete_row(&mut self, heap: &mut Heap, owner: OwnerIndex, id: &str) {
         let (seed, id) = (self.seed, id.as_bytes());
         let Owner { min_routable_version, records, .. } = self.get_owner_mut(owner);
-        let (id_hash, min_routable_version) = (hash_label(id, seed), *min_routable_version);
+        let (id_hash, min_routable_version) = (hash_id(id, seed), *min_routable_version);
         let Some((position, offset)) = records.find(id_hash, |offset| has_id(heap, offset, id)) else { return };
         records.remove(id_hash, position);
         let previous_size = records.get_byte_count();
@@ -327,7 +327,7 @@ impl RowStore {
         let region = self.get_owner(OwnerIndex(header.get_owner())).region;
         Toggle {
             app_hash: hash_label(get_app(heap, offset), self.seed),
-            key: Key::new(region.0, header.get_owner(), hash_label(&bytes[id..metadata], self.seed)),
+            key: Key::new(region.0, header.get_owner(), hash_id(&bytes[id..metadata], self.seed)),
             entry: Entry::from_record(header, offset),
             is_removal: false,
         }
