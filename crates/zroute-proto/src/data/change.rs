@@ -7,10 +7,11 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use zroute_table::{HealthVerdict, MAX_HEALTH_BYTES, Row, State};
 
 use super::decoder::Decoder;
+use super::encoder::append_change;
 use super::health::validate_health;
 use super::id_set::{ID_BATCH_SIZE, IdBatch, IdSet};
 use super::label::{InvalidLabel, NodeId, is_label};
-use crate::encoding::{encode_into, hash_pair, serialize_bytes};
+use crate::encoding::{hash_pair, serialize_bytes};
 use crate::limits::MAX_METADATA_BYTES;
 use crate::rejection::{InputError, RejectionReason};
 
@@ -139,7 +140,7 @@ impl<'a> From<Row<'a>> for Change<'a> {
 impl<'a> Change<'a> {
     /// Appends the change's encoding to `output`.
     pub fn encode(&self, output: &mut Vec<u8>) {
-        *output = encode_into(std::mem::take(output), self);
+        append_change(output, self);
     }
 
     /// Returns the row that a validated upsert writes, or `None` for a delete.

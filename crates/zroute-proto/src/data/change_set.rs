@@ -4,6 +4,7 @@ use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
+use serde::Serialize;
 use zroute_table::State;
 
 use super::change::{Change, ChangeIter, Content, InvalidChange, validate_changes};
@@ -38,7 +39,7 @@ impl ChangeSet {
 
 /// A row as a client writes it.
 #[derive(Clone, Copy, Debug)]
-pub struct Upsert<'a> {
+pub struct Upsert<'a, M = BTreeMap<String, String>> {
     /// Instance id.
     pub id: &'a str,
     /// App name.
@@ -49,8 +50,8 @@ pub struct Upsert<'a> {
     pub state: State,
     /// Share of traffic within the region.
     pub weight: u16,
-    /// Keys and values for proxies.
-    pub metadata: &'a BTreeMap<String, String>,
+    /// Keys and values for proxies: a map or a list of pairs of strings, in ascending order of key.
+    pub metadata: &'a M,
     /// The duration of the row's lease.
     pub ttl_seconds: Option<u32>,
     /// The row's check.
@@ -92,7 +93,7 @@ impl ChangeSetBuilder {
     }
 
     /// Adds an upsert. Some rules are checked only by [`Self::finish`].
-    pub fn push_row(&mut self, row: Upsert<'_>) -> Result<(), InvalidChange> {
+    pub fn push_row(&mut self, row: Upsert<'_, impl Serialize>) -> Result<(), InvalidChange> {
         let Upsert { id, app, address, state, weight, metadata, ttl_seconds, check } = row;
         let (id, app) = (self.parse_field("id", id)?, self.parse_field("app", app)?);
         if matches!(address, SocketAddr::V6(address) if address.scope_id() != 0) {
@@ -104,7 +105,11 @@ impl ChangeSetBuilder {
         }
         let mut buffer = std::mem::take(&mut self.metadata_buffer);
         buffer.clear();
-        let metadata = if metadata.is_empty() { buffer } else { encode_into(buffer, metadata) };
+        let mut metadata = encode_into(buffer, metadata);
+        if metadata == [0] {
+            // An empty map is stored without its length.
+            metadata.clear();
+        }
         let health = Health { ttl_seconds, check, ..Health::default() }.encode();
         let content = Content { app: &app, address, state: state as u8, weight, metadata: &metadata, health: &health };
         let result = self.push(&Change { id: &id, content: Some(content) });

@@ -88,7 +88,7 @@ mod tests {
         #![proptest_config(ProptestConfig::with_cases(20_000))]
 
         #[test]
-        fn decoder_agrees_with_postcard(
+        fn encoder_and_decoder_agree_with_postcard(
             (id, app) in ("[a-z0-9é]{0,20}", "[a-zé]{0,140}"),
             (ip, port, state, weight, is_upsert) in any::<(IpAddr, u16, u8, u16, bool)>(),
             metadata in prop::collection::vec(any::<u8>(), 0..200),
@@ -101,7 +101,9 @@ mod tests {
             let address = SocketAddr::new(ip, port);
             let content = Content { app: &app, address, state, weight, metadata: &metadata, health: &health };
             let mut encoded = Vec::new();
-            Change { id: &id, content: is_upsert.then_some(content) }.encode(&mut encoded);
+            let change = Change { id: &id, content: is_upsert.then_some(content) };
+            change.encode(&mut encoded);
+            prop_assert_eq!(&encoded, &postcard::to_stdvec(&change).unwrap());
             for (index, byte, kind) in edits {
                 let index = index.index(encoded.len());
                 match kind {

@@ -4,6 +4,7 @@ pub(crate) mod change;
 pub(crate) mod change_set;
 pub(crate) mod compression;
 mod decoder;
+mod encoder;
 pub(crate) mod health;
 mod id_set;
 pub(crate) mod label;

@@ -6,9 +6,10 @@ use serde::de::{DeserializeSeed, Deserializer, MapAccess, Visitor};
 use zroute_client::DEFAULT_WEIGHT;
 use zroute_proto::{MAX_TTL_SECONDS, Upsert};
 
+use super::address::parse_address;
 use super::check::{borrow_check, parse_check};
 use super::field::Field;
-use super::value::Value;
+use super::value::{Key, Value};
 use super::{Form, Parser};
 use crate::api::error::{ApiError, ApiResult, quote_value};
 use crate::api::parameters::{EXPECTED_STATES, parse_state};
@@ -47,11 +48,10 @@ impl ChangeSeed<'_, '_> {
         let row = Upsert {
             id,
             app: app.get_label()?,
-            address: address
-                .parse_string("IP:PORT, such as 10.0.0.3:8080 or [fdaa::3]:8080", |text| text.parse().ok())?,
+            address: address.parse_string("IP:PORT, such as 10.0.0.3:8080 or [fdaa::3]:8080", parse_address)?,
             state: state.parse_string(EXPECTED_STATES, parse_state)?,
             weight: weight.get_integer(u16::MAX)?.unwrap_or(DEFAULT_WEIGHT),
-            metadata: &*metadata.get_metadata()?,
+            metadata: metadata.get_metadata()?,
             ttl_seconds: ttl_seconds.get_integer(MAX_TTL_SECONDS)?,
             check: check.as_ref().map(borrow_check),
         };
@@ -77,13 +77,16 @@ impl<'de> Visitor<'de> for ChangeSeed<'_, '_> {
     fn visit_map<A: MapAccess<'de>>(mut self, mut entries: A) -> Result<(), A::Error> {
         let mut fields = WRITABLE_FIELDS.map(|name| Field { name, value: None });
         let first_allowed = usize::from(self.0.form != Form::Transaction);
-        while let Some(key) = entries.next_key::<Value<'de>>()? {
-            let is_named = |field: &&mut Field<'_>| matches!(&key, Value::String(name) if name == field.name);
-            let result = match fields[first_allowed..].iter_mut().find(is_named) {
+        while let Some(Key(key)) = entries.next_key()? {
+            // The loop over constants is unrolled into comparisons of fixed lengths.
+            let index =
+                WRITABLE_FIELDS.into_iter().position(|name| name == key).filter(|index| *index >= first_allowed);
+            let result = match index.map(|index| &mut fields[index]) {
                 Some(field) if field.name == "check" => field.set_value(Value::Raw(entries.next_value()?)),
                 Some(field) => field.set_value(entries.next_value()?),
                 None => {
                     let (value, allowed) = (entries.next_value::<Value<'de>>()?, &WRITABLE_FIELDS[first_allowed..]);
+                    let key = quote_value(&key);
                     Err(format!("unknown field {key} with value {value}: expected one of {}", allowed.join(", ")))
                 }
             };

@@ -1,10 +1,8 @@
 //! One field of an object, and errors that name it and its value.
 
-use std::borrow::Cow;
-use std::collections::BTreeMap;
 use std::fmt;
 
-use super::value::Value;
+use super::value::{Metadata, Value};
 
 /// A field that may be absent.
 pub(super) struct Field<'a> {
@@ -53,10 +51,10 @@ impl<'a> Field<'a> {
         }
     }
 
-    pub(super) fn get_metadata(&self) -> Result<Cow<'_, BTreeMap<String, String>>, String> {
+    pub(super) fn get_metadata(&self) -> Result<&Metadata<'a>, String> {
         match &self.value {
-            None => Ok(Cow::Owned(BTreeMap::new())),
-            Some(Value::Object(Ok(metadata))) => Ok(Cow::Borrowed(metadata)),
+            None => Ok(const { &Metadata::new() }),
+            Some(Value::Object(Ok(metadata))) => Ok(metadata),
             Some(Value::Object(Err(problem))) => Err(self.reject(problem)),
             _ => Err(self.reject("expected an object with string values")),
         }

@@ -1,5 +1,6 @@
 //! Parses the body of a write straight into a change set, in one pass and without an intermediate tree.
 
+mod address;
 mod change;
 mod check;
 mod field;

@@ -1,7 +1,6 @@
 //! A JSON value of any type, read without allocation, so that a type error can name the field and the value.
 
 use std::borrow::Cow;
-use std::collections::BTreeMap;
 use std::fmt;
 
 use serde::de::{Deserialize, Deserializer, Error, IgnoredAny, MapAccess, SeqAccess, Visitor};
@@ -10,11 +9,18 @@ use zroute_proto::limits::MAX_METADATA_BYTES;
 
 use crate::api::error::quote_value;
 
+/// Keys and values, in ascending order of key.
+pub(super) type Metadata<'a> = Vec<(Cow<'a, str>, Cow<'a, str>)>;
+
+/// The key of an object's entry.
+#[derive(serde::Deserialize)]
+pub(super) struct Key<'a>(#[serde(borrow)] pub(super) Cow<'a, str>);
+
 pub(super) enum Value<'a> {
     String(Cow<'a, str>),
     Unsigned(u64),
     /// An object that is valid metadata, or the problem with it.
-    Object(Result<BTreeMap<String, String>, String>),
+    Object(Result<Metadata<'a>, String>),
     /// A value that is parsed later.
     Raw(&'a RawValue),
     /// The description of any other value.
@@ -81,16 +87,17 @@ impl<'de> Visitor<'de> for ValueVisitor {
     }
 
     fn visit_map<A: MapAccess<'de>>(self, mut entries: A) -> Result<Value<'de>, A::Error> {
-        let (mut metadata, mut size) = (BTreeMap::new(), 0);
-        while let Some((key, value)) = entries.next_entry::<String, Value<'de>>()? {
+        let (mut metadata, mut size) = (Metadata::new(), 0);
+        while let Some((Key(key), value)) = entries.next_entry::<Key<'de>, Value<'de>>()? {
+            let position = metadata.binary_search_by(|(other, _)| other.cmp(&key));
             let problem = match value {
                 Value::String(text) if size + key.len() + text.len() > MAX_METADATA_BYTES => {
                     format!("keys and values exceed {MAX_METADATA_BYTES} bytes at key {}", quote_value(&key))
                 }
-                Value::String(_) if metadata.contains_key(&key) => format!("key {} is repeated", quote_value(&key)),
+                Value::String(_) if position.is_ok() => format!("key {} is repeated", quote_value(&key)),
                 Value::String(text) => {
                     size += key.len() + text.len();
-                    metadata.insert(key, text.into_owned());
+                    metadata.insert(position.unwrap_or_else(|index| index), (key, text));
                     continue;
                 }
                 other => format!("key {} has the value {other}, expected a string", quote_value(&key)),
