@@ -28,6 +28,8 @@ use crate::testbed::Testbed;
 
 const GENERATOR_COUNT: usize = 6;
 const CONTROL_SERVER_COUNT: usize = 2;
+/// The index of the agent that commits the peer's bulk writes. Those before it, but for the measured one, own the apps.
+const BULK_PEER: usize = 3;
 const APP_COUNT: usize = 100_000;
 const STREAM_COUNT: usize = 16;
 const STREAM_BUFFER_BYTES: usize = 256 << 10;
@@ -90,9 +92,10 @@ pub(crate) async fn run_benchmark(arguments: &Arguments) -> Result<()> {
     let [generator_cpus, control_cpus, agent_cpus] = counts.map(|count| other_cpus.split_off(other_cpus.len() - count));
     // The agents inherit the affinity of the thread that starts them.
     set_process_affinity(std::process::id(), &other_cpus)?;
-    let testbed = Testbed::start(&[("nrt", 3)], &[]).await?;
+    let testbed = Testbed::start(&[("nrt", BULK_PEER + 1)], &[]).await?;
     set_process_affinity(testbed.get_local_agent().get_process_id().context("the agent has exited")?, &agent_cpus)?;
-    dataset::load_rows(&testbed, &testbed.fleet.get_agents()[1..], dataset::iter_ordinary_rows(APP_COUNT)).await?;
+    dataset::load_rows(&testbed, &testbed.fleet.get_agents()[1..BULK_PEER], dataset::iter_ordinary_rows(APP_COUNT))
+        .await?;
     set_affinity(None, &control_cpus)?;
     let cases = create_cases(&testbed, arguments)?;
     set_affinity(None, &other_cpus)?;
@@ -162,7 +165,8 @@ fn start_load(testbed: &Testbed, load: Load) -> JoinSet<Result<()>> {
         Load::SmallWrites => (0..WRITER_COUNT).map(create_small_bodies).collect(),
         _ => vec![[0, 1].map(dataset::get_bulk_body)],
     };
-    let owner = &testbed.fleet.get_agents()[usize::from(matches!(load, Load::PeerBulk | Load::Malformed))];
+    let is_remote = matches!(load, Load::PeerBulk | Load::Malformed);
+    let owner = if is_remote { &testbed.fleet.get_agents()[BULK_PEER] } else { agent };
     for bodies in bodies {
         tasks.spawn(repeat_writes(owner.client.clone(), bodies));
     }
