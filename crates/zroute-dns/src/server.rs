@@ -99,7 +99,10 @@ impl DnsServer {
     }
 
     fn spawn_thread(&mut self, name: &str, run: impl FnOnce() + Send + 'static) -> io::Result<()> {
-        self.threads.push(thread::Builder::new().name(name.to_owned()).spawn(run)?);
+        self.threads.push(thread::Builder::new().name(name.to_owned()).spawn(|| {
+            zroute_sys::shorten_time_slice();
+            run();
+        })?);
         Ok(())
     }
 }

@@ -2,6 +2,8 @@
 
 #![allow(unsafe_code)]
 
+mod scheduler;
+
 use std::fs::OpenOptions;
 use std::io;
 use std::ops::Deref;
@@ -12,6 +14,8 @@ use std::sync::atomic::AtomicU64;
 
 use memmap2::MmapRaw;
 use rustix::fs::{FallocateFlags, fallocate};
+
+pub use self::scheduler::shorten_time_slice;
 
 const WORD_BYTES: usize = size_of::<u64>();
 

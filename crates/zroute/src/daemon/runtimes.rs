@@ -18,10 +18,11 @@ pub(super) struct Runtimes {
 
 impl Runtimes {
     pub(super) fn create(settings: &Settings) -> std::io::Result<Self> {
-        let build_api_runtime = |thread_name| {
+        let build_api_runtime = |thread_name, on_thread_start: fn()| {
             Builder::new_multi_thread()
                 .worker_threads(settings.api_threads.into())
                 .thread_name(thread_name)
+                .on_thread_start(on_thread_start)
                 .max_blocking_threads(MAX_API_POOL_THREADS)
                 .enable_all()
                 .build()
@@ -31,7 +32,8 @@ impl Runtimes {
             .max_blocking_threads(MAX_FILE_POOL_THREADS)
             .enable_all()
             .build()?;
-        Ok(Self { main, lookups: build_api_runtime("api-lookups")?, requests: build_api_runtime("api")? })
+        let lookups = build_api_runtime("api-lookups", zroute_sys::shorten_time_slice)?;
+        Ok(Self { main, lookups, requests: build_api_runtime("api", || {})? })
     }
 
     /// Dropping a runtime would wait for its threads, which may be hung or stalled.
