@@ -1,6 +1,6 @@
 //! Measures whether an agent's other work delays lookups through shared memory, HTTP and DNS.
 //!
-//! The measured agent has cores of its own, as on a server, and so do each generator and the controls' servers. The
+//! The measured agent has cores of its own, as on a server, and so do each generator and each control's server. The
 //! other agents and the clients that cause the load share the rest. All interfaces and their controls are measured at
 //! the same time, so a pause of the machine shows in all six.
 
@@ -96,8 +96,7 @@ pub(crate) async fn run_benchmark(arguments: &Arguments) -> Result<()> {
     set_process_affinity(testbed.get_local_agent().get_process_id().context("the agent has exited")?, &agent_cpus)?;
     dataset::load_rows(&testbed, &testbed.fleet.get_agents()[1..BULK_PEER], dataset::iter_ordinary_rows(APP_COUNT))
         .await?;
-    set_affinity(None, &control_cpus)?;
-    let cases = create_cases(&testbed, arguments)?;
+    let cases = create_cases(&testbed, arguments, &control_cpus)?;
     set_affinity(None, &other_cpus)?;
 
     println!("| load | interface | server | {} |", Measurement::format_titles());
@@ -119,8 +118,8 @@ pub(crate) async fn run_benchmark(arguments: &Arguments) -> Result<()> {
     Ok(())
 }
 
-/// Returns the interface and server cells of each case, with the case. The controls inherit this thread's affinity.
-fn create_cases(testbed: &Testbed, arguments: &Arguments) -> Result<Vec<(String, Case)>> {
+/// Returns the interface and server cells of each case, with the case. It changes this thread's affinity.
+fn create_cases(testbed: &Testbed, arguments: &Arguments, control_cpus: &[usize]) -> Result<Vec<(String, Case)>> {
     let (rate, duration) = (arguments.rate, Duration::from_secs(arguments.seconds));
     let (table, popularity) = (testbed.table.clone(), Popularity::Skewed(APP_COUNT));
     let measure_picks = move || {
@@ -131,7 +130,8 @@ fn create_cases(testbed: &Testbed, arguments: &Arguments) -> Result<Vec<(String,
         ("Table | agent".into(), Arc::new(measure_picks)),
         ("Table | control".into(), Arc::new(move || measure_calls(rate, duration, || Ok(())))),
     ];
-    for interface in [Interface::Http, Interface::DnsSrv] {
+    for (interface, &cpu) in [Interface::Http, Interface::DnsSrv].into_iter().zip(control_cpus) {
+        set_affinity(None, &[cpu])?;
         let target = Target::find_in_agent(testbed, interface)?;
         let control = ("control", target.start_control()?, Popularity::Single(0));
         for (server, target, popularity) in [("agent", target, popularity), control] {
