@@ -87,10 +87,9 @@ impl ChangeStore {
     pub(crate) fn summarize_propagation(&self) -> Propagation {
         let measured = self.changes.iter().filter(|change| MEASURED_PERIOD.contains(&change.commit_time));
         let mut delays: Vec<_> = measured.clone().map(|change| change.quantile_delay).collect();
-        delays.sort_unstable();
         Propagation {
             change_count: delays.len(),
-            p99: delays.get((delays.len() * 99).div_ceil(100).saturating_sub(1)).copied().unwrap_or_default(),
+            p99: zroute_statistics::select_quantile(&mut delays, 0.99).unwrap_or_default(),
             maximum: measured.map(|change| change.total_delay).max().unwrap_or_default(),
         }
     }

@@ -11,9 +11,9 @@ use flate2::Compression;
 use flate2::read::GzDecoder;
 use flate2::write::GzEncoder;
 use serde::{Deserialize, Serialize};
+use zroute_statistics::Distribution;
 
 use crate::arrivals::Segment;
-use crate::distribution::Distribution;
 use crate::plan::{Experiment, Plan};
 use crate::sections::SectionStatistics;
 use crate::time::Micros;

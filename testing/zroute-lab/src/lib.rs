@@ -7,7 +7,6 @@
 
 mod analysis;
 mod arrivals;
-mod distribution;
 mod history;
 mod plan;
 mod report;
@@ -20,4 +19,5 @@ pub use analysis::Report;
 pub use history::History;
 pub use plan::{Experiment, Host, Plan, Scenario};
 pub use run::{RunOptions, run_share};
+pub use workload::address::AddressFields;
 pub use workload::malformed::{CANARY_APP, build_malformed_body};

@@ -1,6 +1,7 @@
-//! Generated rows. An instance's address names its app and whether it may be routed, so that answers can be checked.
+//! Generated rows. An instance's address names its app and whether it may be routed, so that a search of an answer's
+//! bytes checks it. Parsing the answer would cost the load generator more than the server's work.
 
-use std::net::{Ipv6Addr, SocketAddr};
+use std::net::IpAddr;
 use std::sync::LazyLock;
 
 use anyhow::Result;
@@ -8,16 +9,19 @@ use futures_util::future::try_join_all;
 use hyper::body::Bytes;
 use zroute_client::{Change, Row, State, Transaction};
 use zroute_fleet::Agent;
+use zroute_lab::AddressFields;
 
 use crate::testbed::{Testbed, wait_until};
 
 pub(crate) const BULK_ROW_COUNT: usize = 100_000;
 
-/// The first two segments of the addresses that lookups may return, and of those that they must not.
-pub(crate) const ROUTABLE_PREFIX: [u16; 2] = [0xfdaa, 0xaaaa];
-pub(crate) const UNROUTABLE_PREFIX: [u16; 2] = [0xfdaa, 0xdead];
-/// The same for the row whose changes the benchmark of streams times.
-pub(crate) const PROBE_PREFIX: [u16; 2] = [0xfdaa, 0xbbbb];
+/// The kinds of the addresses that lookups may return, and of those that they must not.
+pub(crate) const ROUTABLE_KIND: u16 = 0xaaaa;
+pub(crate) const UNROUTABLE_KIND: u16 = 0xdead;
+/// The kind of the row whose changes the benchmark of streams times.
+pub(crate) const PROBE_KIND: u16 = 0xbbbb;
+/// Added to each field of an address, so that its text has no `::`.
+const FIELD_OFFSET: u32 = 1 << 28;
 
 /// The instance counts of ordinary apps repeat this pattern: most have one or two, and the mean is 4.
 const INSTANCE_COUNTS: [usize; 8] = [1, 2, 1, 3, 1, 2, 2, 20];
@@ -33,14 +37,27 @@ pub(crate) fn format_app_name(app_index: usize) -> String {
     format!("app-{app_index}")
 }
 
-/// Returns two address segments for a number below 2^24. Neither has a leading zero, so their text has a fixed form.
-pub(crate) fn encode_segments(number: usize) -> [u16; 2] {
-    [0x1000 | (number >> 12) as u16, 0x1000 | (number & 0xfff) as u16]
+fn create_fields(app_index: usize, instance_index: usize, kind: u16) -> AddressFields {
+    let [group, row, generation] = [app_index, instance_index, 0].map(|value| FIELD_OFFSET + value as u32);
+    AddressFields { kind, group, row, generation }
 }
 
-/// The inverse of [`encode_segments`].
-pub(crate) fn decode_segments([high, low]: [u16; 2]) -> usize {
-    usize::from(high & 0xfff) << 12 | usize::from(low & 0xfff)
+/// Returns the first segments of every address of `kind`, or of those that also belong to `app_index`.
+pub(crate) fn list_prefix_segments(kind: u16, app_index: Option<usize>) -> Vec<u16> {
+    let segments = create_fields(app_index.unwrap_or(0), 0, kind).encode_address().ip().segments();
+    segments[..if app_index.is_some() { 4 } else { 2 }].to_vec()
+}
+
+/// Returns whether a lookup of `app_index` may return `ip`.
+pub(crate) fn is_routable_address(ip: IpAddr, app_index: usize) -> bool {
+    let expected = create_fields(app_index, 0, ROUTABLE_KIND);
+    AddressFields::decode_ip(ip).is_some_and(|fields| (fields.kind, fields.group) == (expected.kind, expected.group))
+}
+
+/// Returns the instance index in `ip` if it has [`PROBE_KIND`].
+pub(crate) fn decode_probe(ip: IpAddr) -> Option<usize> {
+    let fields = AddressFields::decode_ip(ip).filter(|fields| fields.kind == PROBE_KIND)?;
+    Some(fields.row.checked_sub(FIELD_OFFSET)? as usize)
 }
 
 /// Returns the text with which an address that starts with `segments` starts.
@@ -48,17 +65,15 @@ pub(crate) fn format_segments(segments: &[u16]) -> String {
     segments.iter().map(|segment| format!("{segment:x}:")).collect()
 }
 
-pub(crate) fn create_row(app_index: usize, instance_index: usize, prefix: [u16; 2]) -> Row {
-    let segments = [prefix, encode_segments(app_index), [1, 1], encode_segments(instance_index)];
-    let ip = Ipv6Addr::from(<[u16; 8]>::try_from(segments.as_flattened()).expect("there are 8 segments"));
-    Row::new(format!("{app_index:07x}{instance_index:07x}"), format_app_name(app_index), SocketAddr::from((ip, 8080)))
+pub(crate) fn create_row(app_index: usize, instance_index: usize, kind: u16) -> Row {
+    let address = create_fields(app_index, instance_index, kind).encode_address();
+    Row::new(format!("{app_index:07x}{instance_index:07x}"), format_app_name(app_index), address.into())
 }
 
 /// Yields the rows of the ordinary apps with indexes below `app_count`.
 pub(crate) fn iter_ordinary_rows(app_count: usize) -> impl Iterator<Item = Row> {
-    let list_rows = |app| {
-        (0..INSTANCE_COUNTS[app % INSTANCE_COUNTS.len()]).map(move |index| create_row(app, index, ROUTABLE_PREFIX))
-    };
+    let list_rows =
+        |app| (0..INSTANCE_COUNTS[app % INSTANCE_COUNTS.len()]).map(move |index| create_row(app, index, ROUTABLE_KIND));
     (0..app_count).flat_map(list_rows)
 }
 
@@ -91,7 +106,7 @@ pub(crate) fn get_bulk_body(generation: usize) -> Bytes {
         [State::Running, State::Draining].map(|state| {
             // 1,000 apps of 100 instances, as in a fleet-wide configuration change.
             let create_change =
-                |index| Change::Upsert(Row { state, ..create_row(BULK_APP - index % 1000, index, ROUTABLE_PREFIX) });
+                |index| Change::Upsert(Row { state, ..create_row(BULK_APP - index % 1000, index, ROUTABLE_KIND) });
             let transaction = Transaction { changes: (0..BULK_ROW_COUNT).map(create_change).collect() };
             serde_json::to_vec(&transaction).expect("rows are serializable").into()
         })

@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use zroute_client::{Row, State};
 use zroute_fleet::Agent;
 
-use crate::dataset::{self, FIRST_SPECIAL_APP, ROUTABLE_PREFIX, UNROUTABLE_PREFIX, create_row, load_rows};
+use crate::dataset::{self, FIRST_SPECIAL_APP, ROUTABLE_KIND, UNROUTABLE_KIND, create_row, load_rows};
 use crate::testbed::{Testbed, wait_until};
 
 /// Enough owners for 4 million rows at 250,000 each. The first two take the bulk writes, the third writes the probes,
@@ -53,13 +53,13 @@ impl Fixture {
         let agents = testbed.fleet.get_agents();
         let (live_agents, dead_agents) = agents.split_at(agents.len() - DEAD_NODE_COUNT);
         let list_instances = |app, is_routable: bool| {
-            let prefix = if is_routable { ROUTABLE_PREFIX } else { UNROUTABLE_PREFIX };
+            let kind = if is_routable { ROUTABLE_KIND } else { UNROUTABLE_KIND };
             let indexes = (0..LARGE_APP_SIZE).filter(move |index| index.is_multiple_of(ROUTABLE_STRIDE) == is_routable);
-            indexes.map(move |index| create_row(app, index, prefix))
+            indexes.map(move |index| create_row(app, index, kind))
         };
         eprintln!("loading the table");
         let rows = dataset::iter_ordinary_rows(app_count)
-            .chain((0..LARGE_APP_SIZE).map(|index| create_row(RUNNING_APP, index, ROUTABLE_PREFIX)))
+            .chain((0..LARGE_APP_SIZE).map(|index| create_row(RUNNING_APP, index, ROUTABLE_KIND)))
             .chain(list_instances(STOPPED_APP, false).map(|row| Row { state: State::Stopped, ..row }))
             .chain(list_instances(STOPPED_APP, true))
             .chain(list_instances(DEAD_APP, true));

@@ -10,8 +10,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail};
 use rustix::buffer::spare_capacity;
 use rustix::event::{Timespec, epoll};
+use zroute_statistics::Distribution;
 
-use crate::latencies::Latencies;
+use crate::latencies::{LATENCY_TITLES, format_latencies};
 
 /// The latency that P4 promises.
 const LATENCY_LIMIT: Duration = Duration::from_millis(5);
@@ -48,7 +49,7 @@ pub(crate) enum Pacing {
 }
 
 pub(crate) struct Measurement {
-    pub(crate) latencies: Latencies,
+    pub(crate) latencies_us: Distribution,
     pub(crate) duration: Duration,
     late_count: u64,
     pub(crate) wrong_count: u64,
@@ -59,26 +60,26 @@ pub(crate) struct Measurement {
 
 impl Measurement {
     fn new(duration: Duration) -> Self {
-        let (latencies, longest_stall) = (Latencies::default(), Duration::ZERO);
-        Self { latencies, duration, late_count: 0, wrong_count: 0, first_error: None, longest_stall }
+        let (latencies_us, longest_stall) = (Distribution::default(), Duration::ZERO);
+        Self { latencies_us, duration, late_count: 0, wrong_count: 0, first_error: None, longest_stall }
     }
 
     /// Returns the column titles of [`Self::format_cells`].
     pub(crate) fn format_titles() -> String {
-        format!("{} | over 5 ms | generator stall µs", Latencies::TITLES)
+        format!("{LATENCY_TITLES} | over 5 ms | generator stall µs")
     }
 
     pub(crate) fn format_cells(&self) -> String {
-        format!("{} | {} | {}", self.latencies.format_cells(), self.late_count, self.longest_stall.as_micros())
+        format!("{} | {} | {}", format_latencies(&self.latencies_us), self.late_count, self.longest_stall.as_micros())
     }
 
     /// Returns the responses per second.
     pub(crate) fn get_rate(&self) -> f64 {
-        self.latencies.get_count() as f64 / self.duration.as_secs_f64()
+        self.latencies_us.get_count() as f64 / self.duration.as_secs_f64()
     }
 
     fn record_response(&mut self, latency: Duration, verdict: Result<bool>) {
-        self.latencies.record_latency(latency);
+        self.latencies_us.record(latency.as_micros() as u64);
         self.late_count += u64::from(latency > LATENCY_LIMIT);
         if let Err(error) = verdict {
             self.wrong_count += 1;

@@ -9,6 +9,7 @@ use clap::{Parser, Subcommand};
 use rayon::prelude::*;
 use zroute_sim::scale::{self, FailoverOptions, HealOptions, OverloadOptions, ScaleOptions, measure_failover};
 use zroute_sim::{RandomScenario, run_seed};
+use zroute_statistics::select_quantile;
 
 /// With glibc's allocator, blocks that one thread allocates and another frees took a fifth of a large fleet's time.
 #[global_allocator]
@@ -103,11 +104,9 @@ fn run_seeds(
             start.elapsed()
         );
     }
-    convergence_times.sort_unstable();
-    if let Some((slowest, seed)) = convergence_times.last() {
-        let get_percentile = |percent: usize| convergence_times[convergence_times.len() * percent / 100].0;
+    let quantiles = [0.5, 0.99, 1.0].map(|quantile| select_quantile(&mut convergence_times, quantile));
+    if let [Some((median, _)), Some((tail, _)), Some((slowest, seed))] = quantiles {
         println!("virtual time: {:.1} hours", elapsed.as_secs_f64() / 3600.0);
-        let (median, tail) = (get_percentile(50), get_percentile(99));
         println!(
             "convergence after the last action: p50 {median:.2?}, p99 {tail:.2?}, maximum {slowest:.2?} (seed {seed})"
         );

@@ -1,6 +1,10 @@
-//! The quantile that the simulator and the labs report.
+//! The quantiles that the simulator and the labs report: exact ones of a slice, and a histogram for larger samples.
 
 #![forbid(unsafe_code)]
+
+mod distribution;
+
+pub use distribution::Distribution;
 
 /// Returns the smallest value that at least `quantile` of `values` do not exceed, or `None` without values. It reorders
 /// `values`. `quantile` must be above 0 and at most 1.

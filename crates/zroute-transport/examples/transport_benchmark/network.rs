@@ -6,6 +6,7 @@ use rustix::time::{ClockId, clock_gettime};
 use tempfile::TempDir;
 use zroute_emulator::Controller;
 use zroute_network::{ConnectionId, Network};
+use zroute_statistics::select_quantile;
 use zroute_transport::{ClusterKey, Transport, TransportConfig, TransportEvent};
 
 pub(crate) struct Node {
@@ -105,11 +106,9 @@ pub(crate) fn measure_extra_delay(origin: Instant, probe: &[u8], rtt: Duration) 
 }
 
 pub(crate) fn format_percentiles(mut samples: Vec<Duration>) -> String {
-    samples.sort();
-    let get_millis = |percent: usize| {
-        samples.get(samples.len().saturating_sub(1) * percent / 100).map_or(0.0, |sample| sample.as_secs_f64() * 1e3)
-    };
-    format!("p50 {:.2} p99 {:.2} max {:.2} ms", get_millis(50), get_millis(99), get_millis(100))
+    let [p50, p99, maximum] = [0.5, 0.99, 1.0]
+        .map(|quantile| select_quantile(&mut samples, quantile).unwrap_or_default().as_secs_f64() * 1e3);
+    format!("p50 {p50:.2} p99 {p99:.2} max {maximum:.2} ms")
 }
 
 pub(crate) fn read_thread_cpu_time() -> Duration {

@@ -1,10 +1,10 @@
 //! The lookup, cost and load figures of each window.
 
 use serde::Serialize;
+use zroute_statistics::Distribution;
 
 use super::Run;
 use super::propagation::Propagation;
-use crate::distribution::Distribution;
 use crate::history::{NodeUsage, WindowUsage};
 use crate::sections::SectionStatistics;
 use crate::time::{SECOND, convert_to_seconds};

@@ -4,7 +4,7 @@
 //! both. So any host can check any answer without knowing what the owner's host has written.
 
 use std::collections::BTreeMap;
-use std::net::{IpAddr, Ipv6Addr, SocketAddr};
+use std::net::SocketAddr;
 use std::ops::Range;
 
 use rand::rngs::Xoshiro256PlusPlus;
@@ -13,6 +13,7 @@ use rand::{RngExt, SeedableRng};
 use rand_distr::{Distribution, Zipf};
 use zroute_client::{Change, Row, State};
 
+use super::address::AddressFields;
 use crate::plan::Experiment;
 use crate::plan::phase::Kind;
 
@@ -213,10 +214,9 @@ impl Dataset {
     }
 
     pub(crate) fn build_address(&self, row: u32, generation: u32) -> SocketAddr {
-        let network = u128::from(self.hash_row(row, 0) >> 32);
-        let row_bits = if self.has_short_rows { row } else { row.wrapping_mul(ROW_MULTIPLIERS.0) };
-        let bits = 0xfdaa << 112 | network << 64 | u128::from(row_bits) << 32 | u128::from(generation);
-        SocketAddr::new(Ipv6Addr::from(bits).into(), 8080)
+        let group = (self.hash_row(row, 0) >> 32) as u32;
+        let row = if self.has_short_rows { row } else { row.wrapping_mul(ROW_MULTIPLIERS.0) };
+        AddressFields { kind: 0, group, row, generation }.encode_address().into()
     }
 
     /// Returns the row and generation that `address` belongs to, if any.
@@ -226,9 +226,8 @@ impl Dataset {
 
     /// Returns the row and generation that `address` names if the row exists, and ignores its other bits.
     pub(crate) fn split_address(&self, address: SocketAddr) -> Option<(u32, u32)> {
-        let IpAddr::V6(ip) = address.ip() else { return None };
-        let (row_bits, generation) = ((ip.to_bits() >> 32) as u32, ip.to_bits() as u32);
-        let row = if self.has_short_rows { row_bits } else { row_bits.wrapping_mul(ROW_MULTIPLIERS.1) };
+        let AddressFields { row, generation, .. } = AddressFields::decode_ip(address.ip())?;
+        let row = if self.has_short_rows { row } else { row.wrapping_mul(ROW_MULTIPLIERS.1) };
         ((row as usize) < self.owners.len()).then_some((row, generation))
     }
 

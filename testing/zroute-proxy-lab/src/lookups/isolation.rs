@@ -22,7 +22,7 @@ use zroute_lab::{CANARY_APP, build_malformed_body};
 
 use super::workload::{Interface, Popularity, pick_route};
 use super::{OPEN_LOOP_SOCKET_COUNT, Target};
-use crate::dataset::{self, FIRST_SPECIAL_APP, ROUTABLE_PREFIX};
+use crate::dataset::{self, FIRST_SPECIAL_APP, ROUTABLE_KIND};
 use crate::generator::{Measurement, Pacing, measure_calls};
 use crate::testbed::Testbed;
 
@@ -191,7 +191,7 @@ fn start_load(testbed: &Testbed, load: Load) -> JoinSet<Result<()>> {
 fn create_small_bodies(writer: usize) -> [Bytes; 2] {
     [1, 2].map(|weight| {
         let create_change = |index| {
-            Change::Upsert(Row { weight, ..dataset::create_row(FIRST_SPECIAL_APP + writer, index, ROUTABLE_PREFIX) })
+            Change::Upsert(Row { weight, ..dataset::create_row(FIRST_SPECIAL_APP + writer, index, ROUTABLE_KIND) })
         };
         let transaction = Transaction { changes: (0..SMALL_WRITE_ROW_COUNT).map(create_change).collect() };
         serde_json::to_vec(&transaction).expect("rows are serializable").into()

@@ -1,7 +1,5 @@
 //! Lookup requests over HTTP, DNS and shared memory, and the check of each answer.
 
-use std::net::{IpAddr, Ipv6Addr};
-
 use anyhow::{Result, ensure};
 use clap::ValueEnum;
 use memchr::memmem;
@@ -9,7 +7,9 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use zroute_table::Reader;
 
-use crate::dataset::{ROUTABLE_PREFIX, UNROUTABLE_PREFIX, encode_segments, format_app_name, format_segments};
+use crate::dataset::{
+    ROUTABLE_KIND, UNROUTABLE_KIND, format_app_name, format_segments, is_routable_address, list_prefix_segments,
+};
 use crate::generator::Workload;
 use crate::http::{parse_response, write_get_request};
 
@@ -55,10 +55,7 @@ pub(super) fn pick_route(table: &Reader, popularity: Popularity, random: &mut Sm
     let app_index = popularity.sample_app(random);
     let app = format_app_name(app_index);
     let picked = table.pick(&app, random.random());
-    let is_expected =
-        |ip: Ipv6Addr| ip.segments().starts_with([ROUTABLE_PREFIX, encode_segments(app_index)].as_flattened());
-    let is_right =
-        matches!(&picked, Ok(Some(route)) if matches!(route.address.ip(), IpAddr::V6(ip) if is_expected(ip)));
+    let is_right = matches!(&picked, Ok(Some(route)) if is_routable_address(route.address.ip(), app_index));
     ensure!(is_right, "wrong answer for {app}: {picked:?}");
     Ok(())
 }
@@ -113,9 +110,10 @@ impl Workload for LookupWorkload {
         if self.interface == Interface::Http && parse_response(response)?.is_none() {
             return Ok(false);
         }
-        let contains = |segments: &[u16]| memmem::find(response, &self.encode_pattern(segments)).is_some();
+        let contains =
+            |kind, app| memmem::find(response, &self.encode_pattern(&list_prefix_segments(kind, app))).is_some();
         ensure!(
-            contains([ROUTABLE_PREFIX, encode_segments(app_index)].as_flattened()) && !contains(&UNROUTABLE_PREFIX),
+            contains(ROUTABLE_KIND, Some(app_index)) && !contains(UNROUTABLE_KIND, None),
             "wrong answer for {}: {}",
             format_app_name(app_index),
             response.escape_ascii()
@@ -131,15 +129,14 @@ mod tests {
 
     #[test]
     fn an_answer_without_the_app_or_with_an_unroutable_address_is_wrong() {
-        let check_addresses = |rows: &[(usize, [u16; 2])]| {
-            let body: String =
-                rows.iter().map(|&(app, prefix)| create_row(app, 0, prefix).address.to_string()).collect();
+        let check_addresses = |rows: &[(usize, u16)]| {
+            let body: String = rows.iter().map(|&(app, kind)| create_row(app, 0, kind).address.to_string()).collect();
             let response = format!("HTTP/1.1 200 OK\r\ncontent-length: {}\r\n\r\n{body}", body.len());
             LookupWorkload::new(Interface::Http, Popularity::Single(7)).check_response(&7, response.as_bytes())
         };
-        assert!(check_addresses(&[(7, ROUTABLE_PREFIX)]).unwrap());
+        assert!(check_addresses(&[(7, ROUTABLE_KIND)]).unwrap());
         assert!(check_addresses(&[]).is_err());
-        assert!(check_addresses(&[(8, ROUTABLE_PREFIX)]).is_err());
-        assert!(check_addresses(&[(7, ROUTABLE_PREFIX), (7, UNROUTABLE_PREFIX)]).is_err());
+        assert!(check_addresses(&[(8, ROUTABLE_KIND)]).is_err());
+        assert!(check_addresses(&[(7, ROUTABLE_KIND), (7, UNROUTABLE_KIND)]).is_err());
     }
 }

@@ -14,12 +14,13 @@ use futures_util::future::try_join_all;
 use tokio::task::spawn_blocking;
 use tokio::time::{MissedTickBehavior, interval, timeout};
 use zroute_client::Row;
+use zroute_statistics::Distribution;
 use zroute_table::Reader;
 
-use self::subscriber::{FellBehind, Interface, Subscriber, decode_probe};
-use crate::dataset::{PROBE_PREFIX, create_row, format_app_name};
+use self::subscriber::{FellBehind, Interface, Subscriber};
+use crate::dataset::{PROBE_KIND, create_row, decode_probe, format_app_name};
 use crate::fixture::{Fixture, FixtureArguments, SINGLE_APPS};
-use crate::latencies::Latencies;
+use crate::latencies::{LATENCY_TITLES, format_latencies};
 use crate::process::read_cpu_time;
 use crate::testbed::{SETUP_TIMEOUT, wait_until};
 
@@ -48,7 +49,7 @@ pub(crate) async fn run_benchmark(arguments: &Arguments) -> Result<()> {
     }
     cases.push((Interface::UnfilteredWatch, "all", 0, 1));
 
-    println!("| interface | app | writes | snapshot ms | messages/s | server cores | {} |", Latencies::TITLES);
+    println!("| interface | app | writes | snapshot ms | messages/s | server cores | {LATENCY_TITLES} |");
     let measure_cases = async |state: &str| {
         for &(interface, name, app_index, stream_count) in &cases {
             let run = measure_case(&fixture, interface, app_index, stream_count, arguments.writes as usize);
@@ -91,14 +92,14 @@ async fn measure_case(
     timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
     for number in 0..write_count {
         timer.tick().await;
-        owner.put_instance(&Row { id: PROBE_ID.to_owned(), ..create_row(app_index, number, PROBE_PREFIX) }).await?;
+        owner.put_instance(&Row { id: PROBE_ID.to_owned(), ..create_row(app_index, number, PROBE_KIND) }).await?;
     }
-    let (table_times, mut latencies, mut message_count) = (poller.await??, Latencies::default(), 0);
+    let (table_times, mut latencies_us, mut message_count) = (poller.await??, Distribution::default(), 0);
     for reader in readers {
         let arrivals = reader.await??;
         message_count += arrivals.message_count;
         for (arrival_time, table_time) in arrivals.times.iter().zip(&table_times) {
-            latencies.record_latency(arrival_time.saturating_duration_since(*table_time));
+            latencies_us.record(arrival_time.saturating_duration_since(*table_time).as_micros() as u64);
         }
     }
     let (duration, cpu_time) = (start_time.elapsed(), read_server_time()?.saturating_sub(initial_cpu_time));
@@ -109,7 +110,7 @@ async fn measure_case(
         "{snapshot_cell} | {:.0} | {:.2} | {}",
         message_count as f64 / duration.as_secs_f64(),
         cpu_time.div_duration_f64(duration),
-        latencies.format_cells()
+        format_latencies(&latencies_us)
     ))
 }
 

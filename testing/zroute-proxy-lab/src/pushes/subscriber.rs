@@ -1,6 +1,5 @@
 //! One xDS or watch stream, which reports the probe's number in each message.
 
-use std::net::IpAddr;
 use std::time::Instant;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -13,7 +12,7 @@ use tonic::Streaming;
 use zroute_client::{JsonLines, WatchEvent};
 
 use super::add_arrival;
-use crate::dataset::{PROBE_PREFIX, UNROUTABLE_PREFIX, decode_segments, format_segments};
+use crate::dataset::{PROBE_KIND, UNROUTABLE_KIND, decode_probe, format_segments, list_prefix_segments};
 use crate::testbed::Testbed;
 
 const ENDPOINTS_TYPE_URL: &str = "type.googleapis.com/envoy.config.endpoint.v3.ClusterLoadAssignment";
@@ -116,17 +115,10 @@ fn create_request(app: &str, nonce: String) -> DiscoveryRequest {
 
 /// Searches the text of the addresses in an encoded resource. Decoding it would cost more than the server's work.
 fn find_probe(resource: &[u8]) -> Result<Option<usize>> {
-    let find_prefix = |prefix: [u16; 2]| memmem::find(resource, format_segments(&prefix).as_bytes());
-    ensure!(find_prefix(UNROUTABLE_PREFIX).is_none(), "an xDS response has an unroutable address");
-    let Some(start) = find_prefix(PROBE_PREFIX) else { return Ok(None) };
+    let find_prefix = |kind| memmem::find(resource, format_segments(&list_prefix_segments(kind, None)).as_bytes());
+    ensure!(find_prefix(UNROUTABLE_KIND).is_none(), "an xDS response has an unroutable address");
+    let Some(start) = find_prefix(PROBE_KIND) else { return Ok(None) };
     // A short string's length is the byte before it.
     let text = resource.get(start..start + usize::from(resource[start - 1])).context("the address is incomplete")?;
     Ok(decode_probe(str::from_utf8(text)?.parse()?))
-}
-
-/// Returns the number of the write if `ip` is an address of the probe.
-pub(super) fn decode_probe(ip: IpAddr) -> Option<usize> {
-    let IpAddr::V6(ip) = ip else { return None };
-    let segments = ip.segments();
-    segments.starts_with(&PROBE_PREFIX).then(|| decode_segments([segments[6], segments[7]]))
 }

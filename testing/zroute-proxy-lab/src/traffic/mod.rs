@@ -153,8 +153,9 @@ async fn run_phases(
             (read_cpu_time(proxy.get_id(), "")? - initial_cpu_time).as_secs_f64() / seconds,
             measurement.format_cells(),
         );
-        if measurement.latencies.get_max() > stall_limit {
-            failures.push(format!("{phase:?}: a request took {:?}", measurement.latencies.get_max()));
+        let max_latency = Duration::from_micros(measurement.latencies_us.get_quantile(1.0));
+        if max_latency > stall_limit {
+            failures.push(format!("{phase:?}: a request took {max_latency:?}"));
         }
         if stop_count == 0 {
             failures.push(format!("{phase:?}: the table showed no stop"));

@@ -9,7 +9,7 @@ use zroute_client::{Change, Row};
 use zroute_fleet::Agent;
 use zroute_lab::{CANARY_APP, build_malformed_body};
 
-use crate::dataset::{ROUTABLE_PREFIX, create_row};
+use crate::dataset::{ROUTABLE_KIND, create_row};
 use crate::testbed::Testbed;
 
 const WRITE_INTERVAL: Duration = Duration::from_millis(10);
@@ -39,7 +39,7 @@ pub(crate) async fn write_changes(owners: &[Agent], rate: u32, committed_count: 
 }
 
 fn create_change(number: usize) -> Change {
-    let row = create_row(number % CHANGING_ROW_COUNT, FIRST_CHANGING_INSTANCE, ROUTABLE_PREFIX);
+    let row = create_row(number % CHANGING_ROW_COUNT, FIRST_CHANGING_INSTANCE, ROUTABLE_KIND);
     Change::Upsert(Row { weight: 1 + (number / CHANGING_ROW_COUNT % 1000) as u16, ..row })
 }
 

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 /// A histogram of values to within 1%, with an exact maximum.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(from = "Buckets", into = "Buckets")]
-pub(crate) struct Distribution {
+pub struct Distribution {
     histogram: Histogram<u64>,
     max: u64,
 }
@@ -26,22 +26,25 @@ impl Default for Distribution {
 }
 
 impl Distribution {
-    pub(crate) fn record(&mut self, value: u64) {
+    /// Adds one sample.
+    pub fn record(&mut self, value: u64) {
         self.histogram.saturating_record(value);
         self.max = self.max.max(value);
     }
 
-    pub(crate) fn merge(&mut self, other: &Self) {
+    /// Adds the samples of `other`.
+    pub fn merge(&mut self, other: &Self) {
         self.histogram += &other.histogram;
         self.max = self.max.max(other.max);
     }
 
-    pub(crate) fn get_count(&self) -> u64 {
+    /// Returns the number of samples.
+    pub fn get_count(&self) -> u64 {
         self.histogram.len()
     }
 
     /// Returns the value at `quantile`, rounded up; 1.0 gives the exact maximum.
-    pub(crate) fn get_quantile(&self, quantile: f64) -> u64 {
+    pub fn get_quantile(&self, quantile: f64) -> u64 {
         self.histogram.value_at_quantile(quantile).min(self.max)
     }
 }
