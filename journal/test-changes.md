@@ -178,7 +178,7 @@ The same model read these.
 
 ### Changes to the audit
 
-Their author made them, so they still need another reader.
+Their author made them. [The second reading](#second-reading-up-to-c4e0936) has the verdicts.
 
 | Commit | Change | Reason |
 | --- | --- | --- |
@@ -189,7 +189,7 @@ Their author made them, so they still need another reader.
 
 ## Weaker tests that were restored
 
-Their author made these changes, so they still need another reader. Each defect was planted by hand and not committed.
+Their author made these changes, and they had a second reading too. Each defect was planted by hand and not committed.
 
 | Commit | Change | Planted defect | Result |
 | --- | --- | --- | --- |
@@ -208,7 +208,7 @@ cannot mark a deleted file, so a reader followed only at its thread's next poll,
 aa13cda that thread notices the deletion, and each lookup then checks the path. The tests were not changed. A gap remains if the
 thread does not run at all between the deletion and the publication of the new table.
 
-## Further changes, not yet reviewed
+## Further changes up to c4e0936
 
 | Test | Change | Reason |
 | --- | --- | --- |
@@ -218,3 +218,25 @@ thread does not run at all between the deletion and the publication of the new t
 | `table_has_only_the_staging_name_until_it_is_published_with_mode_0640` | A first table has the staging name, where it had none | Readers of a deleted table need it |
 | `test_named_metrics_exist` | It adds a stopped peer, and collects names over several requests | The lag has series only then |
 | The audit's `is_documented` | It allows 200 ms between two hosts' clocks when it looks for the lost write | Made after two runs had shown it. It moves 871 findings from violations to the limit for rows of which no copy exists |
+
+## Second reading up to c4e0936
+
+A model that wrote none of the three sections above read their diffs, and every other change to a test or checker from f101851 to c4e0936.
+
+| Commit | Change | Verdict |
+| --- | --- | --- |
+| 0f3c394 | The audit allows 200 ms of clock error when it looks for the lost write | **Slightly weaker, restored.** The original was wrong: a node that shows a write proves that it was sent, whatever the clocks say, and every missing write must still have no copy. But the allowance also covered writes that the node never showed, so a lower version of one write was excused by another write up to 200 ms later. It now applies only if the earlier answer shows a newer write or a delete. The commit had no planted test; it now has two, and the second fails without the narrowing |
+| 20228ce, 1b9f402 | A missing route to a large owner after a cold start or a long pause is a limit | **Weaker, restored in part.** For a pause, any large write since the start of the run was enough, although the node already held those rows. The write must now have finished at most 10 s before the pause; a planted test fails without that. The excuse for a node without a table stays: it has all rows to fetch, its answer is stale, and P3 bounds the wait |
+| 20228ce | A loss is a limit if every node has lost its table | **Weaker, kept.** The planted case that changed was a true breach of P6 across a restart, which replicas in memory cannot prevent; guarantees.md states it. One gap remains: the tables count as all lost if each was lost within 10 s of the owner's copies, even if some node held the write at every moment. No scenario restarts a fleet that way |
+| 20228ce | A write may be lost only with the owner's table, and a holder counts again once it has recovered | Stricter |
+| 20228ce | Only a table that is not renewed counts as stale | As strict: a stale answer from a renewed table counts as the loss of every route, which is judged as a flap for each owner |
+| 20228ce | A full table excuses flaps and P3 on its node, and a load above 20,000 changes/s excuses P3. The tables above omit this | As strict: both apply only to new faults, and full tables have a check of their own |
+| 78a73ed | Restart tests run with a deleted table and with a kept one, and the lab's P4 excuses no stall | Stricter, with one exception, **restored:** the last restart of `verdicts_after_an_old_disk_undo_no_lost_write` had lost its case with a kept table |
+| 9174d1d | The long list ends with boxed replies | Stricter: about 113 MiB in place of 192, and the count of allocations can fail |
+| 40087fb | Two exemptions of the simulator are narrower | Stricter than before. A faulty owner with small pages remains exempt from the 2 s |
+| 40087fb | The survey test waits for its peer | As strict: its assertions are the same, and a peer that never counts as alive fails it |
+| 7d4ef09 | The 30 MiB message uses the bulk channel | As strict: the same size through the same 8 MiB window |
+| 5ebc398 | A first table has the staging name | As strict: the list of files is still exact, and opening the path must still fail |
+| dfbd63c | The metrics test has a stopped peer | As strict: every documented name must appear |
+| | The pause during an overdue death starts 5.9 s after the stop, where it waited for a lag of 6.3 s. The tables above omit this | As strict: the same 3.7 s still span the verdict at 6.9 s, and the reported lag must now be at least the true one |
+| | The sender's tests use incompressible items, and its backlog has 8,000 items, not 4,000 | As strict in rates and deadline. The backlog's order and content are now checked too |

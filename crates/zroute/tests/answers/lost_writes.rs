@@ -63,13 +63,15 @@ async fn verdicts_after_an_old_disk_undo_no_lost_write() -> Result<()> {
     };
     tokio::select! { result = wait_for_routes => result?, () = watch_holder => {} }
 
-    owner.restart_with_table(Disk::Current, TableState::Deleted)?;
-    owner.wait_until_ready(STEP_TIMEOUT).await?;
-    for agent in fleet.get_agents() {
-        let instances = agent.client.list_instances(&InstanceFilter::default()).await?.collect().await?;
-        let mut rows = Vec::from_iter(instances.into_iter().map(|instance| Row::from(instance.row)));
-        rows.sort_by(|left, right| left.id.cmp(&right.id));
-        assert_eq!(rows, [edited_row.clone(), create_row("kept"), create_row("repeated"), stopped_row.clone()]);
+    for table in [TableState::Deleted, TableState::Kept] {
+        owner.restart_with_table(Disk::Current, table)?;
+        owner.wait_until_ready(STEP_TIMEOUT).await?;
+        for agent in fleet.get_agents() {
+            let instances = agent.client.list_instances(&InstanceFilter::default()).await?.collect().await?;
+            let mut rows = Vec::from_iter(instances.into_iter().map(|instance| Row::from(instance.row)));
+            rows.sort_by(|left, right| left.id.cmp(&right.id));
+            assert_eq!(rows, [edited_row.clone(), create_row("kept"), create_row("repeated"), stopped_row.clone()]);
+        }
     }
     Ok(())
 }

@@ -127,13 +127,22 @@ fn classify_flap(run: &Run, node: u16, owner: u16, previous_poll: Time, time: Ti
         return Some(Severity::Limit);
     }
     // After a start or a long pause, a node may answer for the others while one owner's long transfer goes on.
-    let is_large = |write: &Write| write.owner == owner && write.sent < time && write.indexes.len() >= LARGE_OWNER_ROWS;
     let observer = run.timeline.get_node(node);
-    let is_catching_up = observer.has_lost_table(observer.find_table_time(previous_poll), time)
-        || observer.dead.list_overlapping(previous_poll, time).any(is_long);
+    let missed_since = if observer.has_lost_table(observer.find_table_time(previous_poll), time) {
+        Some(0)
+    } else {
+        observer
+            .dead
+            .list_overlapping(previous_poll, time)
+            .find(|&dead| is_long(dead))
+            .map(|dead| dead.0 - BOUND_FOR_ALL)
+    };
+    let has_large_write = |since: Time| {
+        let is_missed = |write: &&Write| write.owner == owner && write.sent < time && write.finished >= since;
+        run.writes.all.iter().filter(is_missed).any(|write| write.indexes.len() >= LARGE_OWNER_ROWS)
+    };
     if node != owner
-        && is_catching_up
-        && (run.timeline.slow_links.overlaps(start, time) || run.writes.all.iter().any(is_large))
+        && missed_since.is_some_and(|since| run.timeline.slow_links.overlaps(start, time) || has_large_write(since))
     {
         return Some(Severity::Limit);
     }

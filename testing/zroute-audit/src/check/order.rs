@@ -78,7 +78,10 @@ fn is_documented(run: &Run, node: u16, earlier: &Observation, later: &Observatio
     let is_cut = run.timeline.list_cuts(earlier.end, later.end).next().is_some();
     let is_down_with_owner = down.overlaps(earlier.end, earlier.end + REPLICATION_TIME);
     let newer = run.writes.list_row_writes(later.key, later.stamp + 1);
-    let mut missing = newer.take_while(|write| write.sent <= earlier.end + super::CLOCK_ERROR).peekable();
+    // The node's clock can put its answer before the write that it shows. No other write gets that allowance.
+    let shows_newer_write = earlier.stamp > later.stamp || earlier.presence == Presence::Deleted;
+    let last_send_time = earlier.end + if shows_newer_write { super::CLOCK_ERROR } else { 0 };
+    let mut missing = newer.take_while(|write| write.sent <= last_send_time).peekable();
     has_lost_table
         && (node == later.key.owner || is_cut || is_down_with_owner || is_cold_start)
         && missing.peek().is_some()

@@ -6,7 +6,8 @@ use super::RUNNING;
 use super::scenario::{OBSERVER, OWNER, Scenario};
 use crate::check::report::Promise;
 use crate::faults::{Disk, FaultKind, Table};
-use crate::history::{Event, Presence, Source};
+use crate::history::{Event, Indexes, Observation, Outcome, Presence, Source};
+use crate::plan::SECOND;
 
 #[test]
 fn owner_that_keeps_its_table_loses_no_write_with_its_disk() {
@@ -31,6 +32,62 @@ fn restart_of_the_fleet_may_undo_a_stop_only_if_no_table_is_kept() {
             Table::Kept => scenario.assert_findings(&[Promise::Stops], &[]),
             Table::Deleted => scenario.assert_findings(&[], &[Promise::Stops]),
         };
+    }
+}
+
+/// Restarts the owner with an old disk, and every node without its table.
+fn restart_fleet_without_copies(scenario: &mut Scenario) {
+    scenario.restart(OWNER, 50.0, 51.0, Disk::Old);
+    (1..4).for_each(|node| scenario.restart(node, 50.0, 51.0, Disk::Current));
+}
+
+#[test]
+fn lost_write_may_be_shown_before_it_was_sent_only_within_the_clock_error() {
+    for (shown_time, is_documented) in [(34.9, true), (34.7, false)] {
+        let mut scenario = Scenario::new(false);
+        let (running, stopped) = (scenario.write(30.0, RUNNING), scenario.write(35.0, Some(State::Stopped)));
+        scenario.observe(OBSERVER, shown_time, stopped, Presence::Unroutable, Source::Listing);
+        restart_fleet_without_copies(&mut scenario);
+        scenario.observe(OBSERVER, 52.0, running, Presence::Routable, Source::SharedMemory);
+        let (stops, none) = (&[Promise::Stops][..], &[][..]);
+        let (violations, limits) = if is_documented { (none, stops) } else { (stops, none) };
+        scenario.assert_findings(violations, limits);
+    }
+}
+
+#[test]
+fn lost_write_that_a_node_never_showed_excuses_no_lower_version() {
+    let mut scenario = Scenario::new(false);
+    let stamp = scenario.write(30.0, RUNNING);
+    scenario.write(35.1, RUNNING);
+    restart_fleet_without_copies(&mut scenario);
+    for (seconds, version) in [(35, 1000), (52, 999)] {
+        let (key, version, end) = (scenario.key, Some(version), seconds * SECOND);
+        let (presence, source) = (Presence::Routable, Source::SharedMemory);
+        let observation = Observation { key, stamp, version, presence, source, start: end - 1, end };
+        scenario.add(OBSERVER, seconds as f64, Event::Observed(observation));
+    }
+    scenario.assert_findings(&[Promise::Monotonicity], &[]);
+}
+
+#[test]
+fn paused_node_may_drop_a_large_owner_only_if_it_can_have_missed_the_large_write() {
+    for (write_time, is_documented) in [(52.0, true), (30.0, false)] {
+        let mut scenario = Scenario::new(false);
+        let indexes = Indexes::List(vec![scenario.key.index; 50_000]);
+        scenario.add(OWNER, write_time, Event::WriteSent { stamp: 2, indexes });
+        scenario.add(
+            OWNER,
+            write_time + 1.0,
+            Event::WriteFinished { stamp: 2, outcome: Outcome::Acknowledged { version: 2 } },
+        );
+        scenario.add(OBSERVER, 50.0, Event::Paused);
+        scenario.add(OBSERVER, 54.9, Event::Resumed);
+        scenario.set_routable(OBSERVER, 54.95, false);
+        scenario.set_routable(OBSERVER, 57.0, true);
+        let (flaps, none) = (&[Promise::NoFlaps][..], &[][..]);
+        let (violations, limits) = if is_documented { (none, flaps) } else { (flaps, none) };
+        scenario.assert_findings(violations, limits);
     }
 }
 
