@@ -93,6 +93,7 @@ pub(crate) fn are_labels_equal(left: &[u8], right: &[u8]) -> bool {
     match left.len() {
         length if length != right.len() => false,
         8..=16 => get_ends(left) == get_ends(right),
+        17..=32 => left.first_chunk::<16>() == right.first_chunk() && left.last_chunk::<16>() == right.last_chunk(),
         _ => left == right,
     }
 }

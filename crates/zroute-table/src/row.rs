@@ -109,3 +109,23 @@ pub struct OwnerIndex(pub u16);
 /// Identifies a region within one [`Writer`](crate::Writer).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct RegionIndex(pub u8);
+
+/// What a replica's accounting needs of a row.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RowSummary {
+    /// See [`Row::version`].
+    pub version: u64,
+    /// See [`Row::checksum`].
+    pub checksum: u32,
+    /// The sum of the lengths of the ID, the app, the metadata and the health bytes.
+    pub byte_count: usize,
+}
+
+impl Row<'_> {
+    /// Returns the row's version, checksum and size.
+    #[inline]
+    pub fn summarize(&self) -> RowSummary {
+        let byte_count = self.id.len() + self.app.len() + self.metadata.len() + self.health.len();
+        RowSummary { version: self.version, checksum: self.checksum, byte_count }
+    }
+}

@@ -144,6 +144,7 @@ impl<'a> Change<'a> {
     }
 
     /// Returns the row that a validated upsert writes, or `None` for a delete.
+    #[inline]
     pub(crate) fn to_row(self, owner: NodeId, version: u64) -> Option<Row<'a>> {
         let &Content { app, address, state, weight, metadata, health } = self.content.as_ref()?;
         let (state, checksum) = (State::ALL[usize::from(state)], self.compute_checksum(owner, version));

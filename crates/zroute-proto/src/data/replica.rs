@@ -10,7 +10,7 @@ use std::ops::{Deref, DerefMut};
 
 use foldhash::fast::FixedState;
 use smallvec::SmallVec;
-use zroute_table::{OwnerIndex, Row};
+use zroute_table::{OwnerIndex, Row, RowSummary};
 
 use super::change::Change;
 use super::label::NodeId;
@@ -67,7 +67,7 @@ pub(crate) enum Compatibility {
     ReplicaIsAhead,
 }
 
-fn hash_row(row: &Row<'_>) -> u64 {
+fn hash_row(row: RowSummary) -> u64 {
     hash_pair(row.version, row.checksum.into())
 }
 
@@ -103,11 +103,12 @@ impl Replica {
     }
 
     /// Applies `change` unless it was seen or its key has a later one. The caller then adds `version` to the set.
+    #[inline]
     pub(crate) fn apply_change(&mut self, store: &mut Store, version: u64, change: Change<'_>) {
         if self.versions.contains(version) || self.tombstones.get(change.id).is_some_and(|&later| later > version) {
             return;
         }
-        let previous = store.table.get_row(self.index, change.id);
+        let previous = store.table.get_row_summary(self.index, change.id);
         if previous.is_some_and(|row| row.version > version) {
             return;
         }
@@ -123,20 +124,20 @@ impl Replica {
     }
 
     pub(crate) fn write_row(&mut self, store: &mut Store, id: &str, row: Option<&Row<'_>>) {
-        if self.account_replacement(store.table.get_row(self.index, id), row) {
+        if self.account_replacement(store.table.get_row_summary(self.index, id), row) {
             store.write_row(self.index, id, row);
         }
     }
 
     /// Updates the digest and the byte count for replacing `previous` with `row`. Returns false if both are `None`.
-    pub(crate) fn account_replacement(&mut self, previous: Option<Row<'_>>, row: Option<&Row<'_>>) -> bool {
+    pub(crate) fn account_replacement(&mut self, previous: Option<RowSummary>, row: Option<&Row<'_>>) -> bool {
         if let Some(previous) = previous {
-            self.digest = self.digest.wrapping_sub(hash_row(&previous));
-            self.row_bytes = self.row_bytes.saturating_sub(Change::from(previous).count_bytes());
+            self.digest = self.digest.wrapping_sub(hash_row(previous));
+            self.row_bytes = self.row_bytes.saturating_sub(previous.byte_count);
         }
-        if let Some(row) = row {
+        if let Some(row) = row.map(Row::summarize) {
             self.digest = self.digest.wrapping_add(hash_row(row));
-            self.row_bytes += Change::from(*row).count_bytes();
+            self.row_bytes += row.byte_count;
         }
         previous.is_some() || row.is_some()
     }
@@ -236,7 +237,7 @@ impl Replica {
     pub(crate) fn overwrite(&mut self, store: &mut Store, snapshot: &Snapshot) {
         self.overwrite_entries(store, snapshot, &snapshot.sent);
         self.delete_rows_where(store, |row| !snapshot.held.contains(row.version));
-        self.digest = store.table.iter_rows(self.index).map(|row| hash_row(&row)).fold(0, u64::wrapping_add);
+        self.digest = store.table.iter_rows(self.index).map(|row| hash_row(row.summarize())).fold(0, u64::wrapping_add);
         self.versions = snapshot.versions.clone();
         self.tombstones = Tombstones::default();
     }

@@ -57,6 +57,7 @@ impl Store {
     }
 
     /// Upserts `row`, or deletes `id` if it is `None`.
+    #[inline]
     pub(crate) fn write_row(&mut self, owner: OwnerIndex, id: &str, row: Option<&Row<'_>>) {
         if let Some(captured) = &mut self.captured {
             captured.push(RowChange {

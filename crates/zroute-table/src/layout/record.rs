@@ -9,7 +9,7 @@ use std::{
 
 use super::template::{MAX_TEMPLATES, decode_template, load_template};
 use crate::{
-    HealthVerdict, MAX_HEALTH_BYTES, MAX_METADATA_BYTES, MAX_OWNERS, Row, State,
+    HealthVerdict, MAX_HEALTH_BYTES, MAX_METADATA_BYTES, MAX_OWNERS, Row, RowSummary, State,
     error::ReadResult,
     label::{Label, MAX_LABEL_BYTES, decode_text, is_stored_at},
     shared_memory::{WORD_BYTES, Words},
@@ -163,6 +163,18 @@ pub(crate) fn decode_record<'a>(bytes: &'a [u8], get_template: impl FnOnce(usize
         version: load(VERSION_WORD),
         checksum: (load(PORT_WORD) >> 32) as u32,
     }
+}
+
+/// Like [`decode_record`] followed by [`Row::summarize`].
+#[inline]
+pub(crate) fn summarize_record<'a>(bytes: &[u8], get_template: impl FnOnce(usize) -> &'a [u8]) -> RowSummary {
+    let load = |index: usize| u64::from_le_bytes(bytes.as_chunks().0[index]);
+    let (header, port_word) = (RecordHeader(load(0)), load(PORT_WORD));
+    let [start, .., end] = header.get_text_offsets();
+    let shared_text = header.get_template().map(|index| decode_template(get_template(index)));
+    let shared_length = shared_text.map_or(0, |(app, metadata)| app.len() + metadata.len());
+    let byte_count = end - start + shared_length + get_health(bytes, header, port_word).len();
+    RowSummary { version: load(VERSION_WORD), checksum: (port_word >> 32) as u32, byte_count }
 }
 
 /// A record in memory that the writer may be reusing.

@@ -50,6 +50,7 @@ impl Writer {
     pub fn commit(&mut self) {
         let mut toggles = std::mem::take(&mut self.rows.toggles);
         self.rows.pending_insertion_count = 0;
+        self.rows.app_runs.finish_commit();
         normalize_toggles(&mut toggles);
         if !toggles.is_empty() {
             let removal_count = toggles.iter().filter(|toggle| toggle.is_removal).count();
@@ -108,7 +109,11 @@ impl Writer {
             let first_offset = first.entry.get_offset();
             let is_other_app = |toggle: &Toggle| !have_same_app(&self.heap, toggle.entry.get_offset(), first_offset);
             let mut count = toggles.len();
-            if toggles[1..].iter().any(is_other_app) {
+            // A toggle in the run of its predecessor has that one's app.
+            if toggles
+                .array_windows()
+                .any(|[left, right]| !left.app_run.proves_same_app(right.app_run) && is_other_app(right))
+            {
                 toggles.sort_by_key(is_other_app);
                 count = toggles.partition_point(|toggle| !is_other_app(toggle));
             }

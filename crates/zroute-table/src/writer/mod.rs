@@ -34,7 +34,7 @@ use self::{
     topology::Topology, trie::Tries,
 };
 use crate::{
-    CapacityError, MAX_OWNERS, MAX_ROWS, OwnerIndex, OwnerVisibility, Reader, RegionIndex, Row,
+    CapacityError, MAX_OWNERS, MAX_ROWS, OwnerIndex, OwnerVisibility, Reader, RegionIndex, Row, RowSummary,
     layout::{header, record::MAX_FIXED_WORDS, topology::OwnerField},
     shared_memory::WORD_BYTES,
 };
@@ -186,6 +186,12 @@ impl Writer {
     /// Returns a row, including uncommitted changes.
     pub fn get_row(&self, owner: OwnerIndex, id: &str) -> Option<Row<'_>> {
         self.rows.get_row(&self.heap, owner, id)
+    }
+
+    /// Returns the summary of [`Self::get_row`], without decoding the rest of the row.
+    #[inline]
+    pub fn get_row_summary(&self, owner: OwnerIndex, id: &str) -> Option<RowSummary> {
+        self.rows.get_row_summary(&self.heap, owner, id)
     }
 
     /// Loads the rows with these owners and IDs into the processor's cache, all at once, and changes nothing.

@@ -1,6 +1,9 @@
 //! Copy-on-write updates of an app's trie. A commit copies each affected node once, however many rows change below it.
 
-use super::{heap::Heap, rows::RowStore};
+use super::{
+    heap::Heap,
+    rows::{AppRun, RowStore},
+};
 use crate::layout::record::prefetch_record;
 use crate::layout::trie::{
     Branch, Entry, Key, Kind, LEVEL_COUNT, Link, MAX_LIST_ENTRIES, MAX_MIXED_LIST_ENTRIES, MIXED_OWNERS, Subtree,
@@ -20,6 +23,7 @@ pub(super) const VALID_TABLE: &str = "the writer reads only structures that it w
 #[derive(Clone, Copy)]
 pub(super) struct Toggle {
     pub(super) app_hash: u32,
+    pub(super) app_run: AppRun,
     pub(super) key: Key,
     pub(super) entry: Entry,
     /// If a removal is left after [`normalize_toggles`], the trie has the record.

@@ -192,6 +192,7 @@ impl Harness {
                         };
                         self.writer.upsert_row(owner.index, &row.as_row());
                         assert_eq!(self.writer.get_row(owner.index, &row.id), Some(row.as_row()));
+                        assert_eq!(self.writer.get_row_summary(owner.index, &row.id), Some(row.as_row().summarize()));
                         owner.rows.insert(row.id.clone(), row);
                     }
                 }

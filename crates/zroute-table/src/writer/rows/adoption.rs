@@ -24,7 +24,7 @@ impl RowStore {
         if (get_version(other), !is_in_trie) > (get_version(offset), false) {
             self.redirect_id(OwnerIndex(header.get_owner()), id_hash, offset, std::mem::replace(&mut other, offset));
         }
-        self.discard_record(heap, other, min_routable_version);
+        self.discard_record(heap, other, id_hash);
     }
 
     /// Queues the removal of a validated record that a previous writer had replaced or deleted, but left in its trie.

@@ -1,17 +1,20 @@
 //! The row records, and the writer's private index from owner and ID to record.
 
 mod adoption;
+mod app_runs;
 mod records;
 
 use std::collections::BTreeSet;
 
 use arrayvec::ArrayVec;
 
-use self::records::{WITHDRAWN_FLAG, get_id, has_id, is_indexed, is_withdrawn};
+pub(super) use self::app_runs::AppRun;
+use self::app_runs::AppRuns;
+use self::records::{WITHDRAWN_FLAG, get_id, has_id, is_indexed, is_withdrawn, summarize_row};
 pub(super) use self::records::{decode_row, get_app, get_record, have_same_app};
 use super::{block_cache::PrefetchCounts, heap::Heap, id_index::IdIndex, templates::Templates, trie::Toggle};
 use crate::{
-    OwnerIndex, RegionIndex, Row,
+    OwnerIndex, RegionIndex, Row, RowSummary,
     label::pack_words,
     layout::{
         hash_id, hash_label,
@@ -53,6 +56,7 @@ pub(super) struct RowStore {
     pub(super) pending_insertion_count: usize,
     /// The offset and header of each record that the next commit retires.
     pub(super) replaced_records: Vec<(usize, RecordHeader)>,
+    pub(super) app_runs: AppRuns,
     pub(super) templates: Templates,
     pub(super) unrouted_rows: BTreeSet<UnroutedRow>,
     owners: Vec<Option<Owner>>,
@@ -142,6 +146,11 @@ impl RowStore {
     }
 
     #[inline]
+    pub(super) fn get_row_summary(&self, heap: &Heap, owner: OwnerIndex, id: &str) -> Option<RowSummary> {
+        Some(summarize_row(heap, self.find_record(heap, owner, id)?))
+    }
+
+    #[inline]
     fn find_record(&self, heap: &Heap, owner: OwnerIndex, id: &str) -> Option<usize> {
         let hash = hash_id(id.as_bytes(), self.seed);
         let (_, offset) = self.get_owner(owner).records.find(hash, |offset| has_id(heap, offset, id.as_bytes()))?;
@@ -196,7 +205,8 @@ impl RowStore {
     }
 
     pub(super) fn upsert_row(&mut self, heap: &mut Heap, owner: OwnerIndex, row: &Row<'_>) {
-        let (app_hash, id_hash) = (hash_label(row.app.as_bytes(), self.seed), hash_id(row.id.as_bytes(), self.seed));
+        let (app_hash, app_run) = self.app_runs.record_change(row.app.as_bytes(), self.seed);
+        let id_hash = hash_id(row.id.as_bytes(), self.seed);
         self.templates.reserve_rows(self.row_count);
         let template = self.templates.acquire(heap, row, app_hash, id_hash.wrapping_add(owner.0.into()));
         let header = RecordHeader::new(owner.0, row, template);
@@ -207,10 +217,10 @@ impl RowStore {
 
         let Owner { region, min_routable_version, .. } = *self.get_owner(owner);
         if let Some(replaced) = self.insert_record(heap, header, offset, row.id.as_bytes(), id_hash) {
-            self.discard_record(heap, replaced, min_routable_version);
+            self.discard_record(heap, replaced, id_hash);
         }
         let key = Key::new(region.0, owner.0, id_hash);
-        let toggle = Toggle { app_hash, key, entry: Entry::from_record(header, offset), is_removal: false };
+        let toggle = Toggle { app_hash, app_run, key, entry: Entry::from_record(header, offset), is_removal: false };
         if row.is_serving() && row.version >= min_routable_version {
             self.push_toggle(toggle);
         } else {
@@ -272,8 +282,7 @@ impl RowStore {
 
     pub(super) fn delete_row(&mut self, heap: &mut Heap, owner: OwnerIndex, id: &str) {
         let (seed, id) = (self.seed, id.as_bytes());
-        let Owner { min_routable_version, records, .. } = self.get_owner_mut(owner);
-        let (id_hash, min_routable_version) = (hash_id(id, seed), *min_routable_version);
+        let (records, id_hash) = (&mut self.get_owner_mut(owner).records, hash_id(id, seed));
         let Some((position, offset)) = records.find(id_hash, |offset| has_id(heap, offset, id)) else { return };
         records.remove(id_hash, position);
         let previous_size = records.get_byte_count();
@@ -281,17 +290,16 @@ impl RowStore {
             resize_index(records, heap, seed, 2 * records.get_row_count());
         }
         self.index_byte_count -= previous_size - records.get_byte_count();
-        self.discard_record(heap, offset as usize, min_routable_version);
+        self.discard_record(heap, offset as usize, id_hash);
     }
 
     pub(super) fn delete_all_rows(&mut self, heap: &mut Heap, owner: OwnerIndex) {
-        let owner = self.get_owner_mut(owner);
-        let (records, min_routable_version) = (std::mem::take(&mut owner.records), owner.min_routable_version);
+        let records = std::mem::take(&mut self.get_owner_mut(owner).records);
         self.index_byte_count -= records.get_byte_count();
         let mut upcoming = records.iter_offsets().skip(PREFETCH_DISTANCE);
         for offset in records.iter_offsets() {
             upcoming.next().inspect(|&next| prefetch_record(heap.memory.get_words(), next as usize));
-            self.discard_record(heap, offset as usize, min_routable_version);
+            self.discard_record(heap, offset as usize, hash_id(get_id(heap, offset), self.seed));
         }
     }
 
@@ -327,21 +335,26 @@ impl RowStore {
         let region = self.get_owner(OwnerIndex(header.get_owner())).region;
         Toggle {
             app_hash: hash_label(get_app(heap, offset), self.seed),
+            app_run: AppRun::default(),
             key: Key::new(region.0, header.get_owner(), hash_id(&bytes[id..metadata], self.seed)),
             entry: Entry::from_record(header, offset),
             is_removal: false,
         }
     }
 
-    fn discard_record(&mut self, heap: &mut Heap, offset: usize, min_routable_version: u64) {
+    #[inline]
+    fn discard_record(&mut self, heap: &mut Heap, offset: usize, id_hash: u32) {
         heap.mark_record(offset, false);
-        let toggle = Toggle { is_removal: true, ..self.create_toggle(heap, offset) };
+        let header = RecordHeader(heap.memory.load(offset));
+        let Owner { region, min_routable_version, .. } = *self.get_owner(OwnerIndex(header.get_owner()));
+        let (app_hash, app_run) = self.app_runs.record_change(get_app(heap, offset), self.seed);
+        let (key, entry) = (Key::new(region.0, header.get_owner(), id_hash), Entry::from_record(header, offset));
+        let toggle = Toggle { app_hash, app_run, key, entry, is_removal: true };
         if is_indexed(heap, offset, min_routable_version) {
             self.toggles.push(toggle);
         } else {
             self.unrouted_rows.remove(&toggle.into());
         }
-        let header = RecordHeader(heap.memory.load(offset));
         self.replaced_records.push((offset, header));
         self.get_owner_mut(OwnerIndex(header.get_owner())).record_word_count -= header.get_word_count();
         self.row_count -= 1;

@@ -1,10 +1,10 @@
 //! Reading the records that the writer has written or validated.
 
 use crate::{
-    Row,
+    Row, RowSummary,
     label::are_labels_equal,
     layout::{
-        record::{RecordHeader, decode_record, decode_serving_state},
+        record::{RecordHeader, decode_record, decode_serving_state, summarize_record},
         template::decode_template,
     },
     writer::{heap::Heap, templates::get_template},
@@ -36,6 +36,11 @@ pub(in crate::writer) fn have_same_app(heap: &Heap, left: usize, right: usize) -
 #[inline(always)]
 pub(in crate::writer) fn decode_row(heap: &Heap, offset: usize) -> Row<'_> {
     decode_record(get_record(heap, offset).1, |index| get_template(heap, index))
+}
+
+#[inline(always)]
+pub(super) fn summarize_row(heap: &Heap, offset: usize) -> RowSummary {
+    summarize_record(get_record(heap, offset).1, |index| get_template(heap, index))
 }
 
 #[inline(always)]
