@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::pending::PlannedTransaction;
-use super::{Context, LocalWriter, WriterEvent};
+use super::{Context, LocalWriter, Waiter, WriterEvent};
 use crate::data::change::ChangeIter;
 use crate::data::transaction::Transaction;
 use crate::data::version_set::{Coverage, VersionSet};
@@ -99,6 +99,10 @@ impl LogState {
         self.in_flight.as_ref().is_some_and(|write| write.pages.is_some())
     }
 
+    pub(super) fn is_writing(&self) -> bool {
+        self.in_flight.is_some()
+    }
+
     pub(super) fn count_pending_bytes(&self) -> usize {
         self.pending_bytes
     }
@@ -133,7 +137,7 @@ impl LocalWriter {
         // A checkpoint holds the table's rows, so it waits until those include every durable transaction.
         let is_applied = !member.replica.is_loading
             && member.replica.versions.contains_range(&(member.replica.epoch.start..self.committed_end));
-        if log.in_flight.is_some() || (log.needs_checkpoint && !is_applied) {
+        if log.in_flight.is_some() || self.stall.is_abandoned || (log.needs_checkpoint && !is_applied) {
             return;
         }
         let is_oversized = log.appended_bytes > MIN_COMPACTION_BYTES.max(2 * member.replica.row_bytes);
@@ -173,7 +177,7 @@ impl LocalWriter {
             LogContent::from_transactions(transactions.collect())
         };
         cx.env.events.push_back(Event::WriteLog { replace: write.drain.is_some(), content });
-        self.log.in_flight = Some(write);
+        (self.log.in_flight, self.stall.started_at) = (Some(write), cx.env.now);
     }
 
     /// Returns whether a log write has succeeded since the start. The first one is a checkpoint.
@@ -186,15 +190,19 @@ impl LocalWriter {
         if result.is_err() {
             self.publish_waiting_verdicts(cx);
         }
-        let Some(write) = self.log.in_flight.take() else { return };
         cx.env.timers.schedule(Timer::Owner, cx.env.now);
+        if std::mem::take(&mut self.stall.is_abandoned) {
+            self.stall.abandoned_duration = cx.env.now - self.stall.started_at;
+        }
         if let Err(error) = result {
             return self.fail_uncommitted_writes(cx, &error);
         }
+        let Some(write) = self.log.in_flight.take() else { return };
         if write.pages.is_some() {
             return self.continue_log_write(cx, write);
         }
         self.log.completed_count += 1;
+        self.stall.abandoned_duration = Duration::ZERO;
         if let Some(drain) = write.drain.filter(|drain| *drain > cx.replicas[cx.env.own_index].drain) {
             cx.replicas.raise_drain(cx.env, cx.env.own_index, drain);
             self.writer_events.push_back(WriterEvent::DrainChanged);
@@ -215,7 +223,7 @@ impl LocalWriter {
     }
 
     /// Publishes the verdicts that are not yet durable, ahead of the clients' writes. They still go to the log.
-    fn publish_waiting_verdicts(&mut self, cx: &mut Context<'_>) {
+    pub(super) fn publish_waiting_verdicts(&mut self, cx: &mut Context<'_>) {
         let (mut in_flight, mut queued) = (self.log.in_flight.take(), std::mem::take(&mut self.log.queued));
         let transactions = in_flight.iter_mut().flat_map(|write| &mut write.transactions).chain(&mut queued);
         for logged in transactions.filter(|logged| logged.publication == Publication::ByDeadline) {
@@ -272,21 +280,28 @@ impl LocalWriter {
     }
 
     /// Fails every write that is not durable.
+    fn fail_uncommitted_writes(&mut self, cx: &mut Context<'_>, error: &DiskError) {
+        cx.env.counters.log_failures += 1;
+        self.log.retry_at = cx.env.now + RETRY_INTERVAL;
+        for Waiter { id, write, .. } in self.abandon_uncommitted_versions() {
+            self.unanswered_bytes -= write.count_bytes();
+            cx.env.events.push_back(Event::WriteDone { id, result: Err(WriteError::Disk(error.clone())) });
+        }
+    }
+
+    /// Drops the outstanding log write and the queued transactions. Returns the writes that are not durable, in order.
     ///
     /// The file may hold some of them. So no write is acknowledged, not even a repeated one, until the file has been
     /// replaced, and their versions are not assigned again, since a backup may have copied it.
-    fn fail_uncommitted_writes(&mut self, cx: &mut Context<'_>, error: &DiskError) {
-        cx.env.counters.log_failures += 1;
+    pub(super) fn abandon_uncommitted_versions(&mut self) -> Vec<Waiter> {
         let (committed_end, log) = (self.committed_end, &mut self.log);
-        let is_durable = |waiter: &super::Waiter| {
+        let is_durable = |waiter: &Waiter| {
             (waiter.versions.is_empty() || waiter.versions.end <= committed_end)
                 && waiter.log_write_count <= log.completed_count
         };
-        for waiter in self.waiters.extract_if(.., |waiter| !is_durable(waiter)) {
-            cx.env.events.push_back(Event::WriteDone { id: waiter.id, result: Err(WriteError::Disk(error.clone())) });
-        }
+        let waiters = self.waiters.extract_if(.., |waiter| !is_durable(waiter)).collect();
         log.queued.clear();
-        (log.pending_bytes, log.planned_drain, log.retry_at) = (0, DrainState::default(), cx.env.now + RETRY_INTERVAL);
+        (log.in_flight, log.pending_bytes, log.planned_drain) = (None, 0, DrainState::default());
         log.require_checkpoint_for_write();
         if self.next_version > committed_end {
             self.epochs.abandon_versions(self.next_version);
@@ -297,5 +312,6 @@ impl LocalWriter {
         self.pending_rows.clear();
         // The cleared entries may have hidden durable changes that are still being applied.
         self.epochs.must_drain_writes = true;
+        waiters
     }
 }

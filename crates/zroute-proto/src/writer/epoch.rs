@@ -59,7 +59,7 @@ pub(super) struct EpochState {
     /// A snapshot to recover before the next epoch.
     recovery_snapshot: Option<Snapshot>,
     recovery_request: Option<RecoveryRequest>,
-    is_epoch_requested: bool,
+    pub is_epoch_requested: bool,
     /// No write is planned until all planned ones are applied.
     pub must_drain_writes: bool,
     /// A peer has held versions that the disk lacks.
@@ -357,5 +357,6 @@ impl LocalWriter {
             })
             .collect();
         change_sets.into_iter().for_each(|change_set| self.queue_changes(cx, change_set, Growth::default(), false));
+        self.stall.restated_end = self.next_version;
     }
 }

@@ -9,6 +9,7 @@ mod pending;
 mod plan;
 mod recovery_pages;
 mod restore;
+mod stall;
 #[cfg(test)]
 mod tests;
 mod verdicts;
@@ -24,6 +25,7 @@ pub use self::monitor::{CheckTask, CheckUpdate};
 use self::pending::{PendingRow, PlannedTransaction};
 use self::plan::{Growth, Plan};
 use self::recovery_pages::RecoveryTransfer;
+use self::stall::StallState;
 use self::verdicts::VerdictState;
 use crate::data::label::NodeId;
 use crate::data::page::PageRequest;
@@ -42,10 +44,20 @@ use crate::wire::{Notice, OwnerHead, Phase};
 const MAX_PENDING_WRITES: usize = 16_384;
 const MAX_PENDING_BYTES: usize = 192 << 20;
 
+/// A write that is not yet planned.
+#[derive(Debug)]
+struct QueuedWrite {
+    id: WriteId,
+    write: Write,
+    /// An abandoned log write may store it, so it can no longer be refused.
+    is_admitted: bool,
+}
+
 /// A planned write that awaits its acknowledgement.
 #[derive(Debug)]
 struct Waiter {
     id: WriteId,
+    write: Write,
     /// Versions that must be applied: the write's own, and any pending ones that it repeats.
     versions: Range<u64>,
     /// Number of log writes that must have succeeded.
@@ -84,9 +96,9 @@ pub(crate) enum WriterEvent {
 #[derive(Debug, Default)]
 pub(crate) struct LocalWriter {
     writer_events: VecDeque<WriterEvent>,
-    /// Writes that are not yet planned.
-    queue: VecDeque<(WriteId, Write)>,
-    queued_bytes: usize,
+    queue: VecDeque<QueuedWrite>,
+    /// The size of the writes in `queue` and `waiters`.
+    unanswered_bytes: usize,
     /// The incomplete plan of the first write in `queue`.
     plan: Option<Plan>,
     waiters: Vec<Waiter>,
@@ -104,6 +116,7 @@ pub(crate) struct LocalWriter {
     change_limiter: RateLimiter,
     live_limiter: RateLimiter,
     log: LogState,
+    stall: StallState,
     epochs: EpochState,
     recovery: RecoveryTransfer,
     verdicts: VerdictState,
@@ -128,14 +141,14 @@ impl LocalWriter {
     }
 
     pub(crate) fn submit_write(&mut self, cx: &mut Context<'_>, id: WriteId, write: Write) {
-        let pending_bytes = self.queued_bytes + self.log.count_pending_bytes();
+        let pending_bytes = self.unanswered_bytes.max(self.log.count_pending_bytes());
         let error = if !cx.state.accepts_writes() {
             WriteError::NotReady
         } else if self.queue.len() + self.waiters.len() >= MAX_PENDING_WRITES || pending_bytes >= MAX_PENDING_BYTES {
             WriteError::RateLimited { retry_after: millis(1000) }
         } else {
-            self.queued_bytes += write.count_bytes();
-            self.queue.push_back((id, write));
+            self.unanswered_bytes += write.count_bytes();
+            self.queue.push_back(QueuedWrite { id, write, is_admitted: false });
             return cx.env.timers.schedule(Timer::Owner, cx.env.now);
         };
         cx.env.events.push_back(Event::WriteDone { id, result: Err(error) });
@@ -149,6 +162,7 @@ impl LocalWriter {
             self.plan_queued_writes(cx);
         }
         self.start_log_write(cx);
+        self.abandon_stalled_write(cx);
         self.announce_bulk(cx);
         self.acknowledge_writes(cx);
     }
@@ -158,9 +172,10 @@ impl LocalWriter {
         self.waiters.retain(|waiter| {
             let is_done =
                 waiter.log_write_count <= self.log.completed_count && replica.versions.contains_range(&waiter.versions);
-            cx.env
-                .events
-                .extend(is_done.then_some(Event::WriteDone { id: waiter.id, result: Ok(waiter.highest_version) }));
+            if is_done {
+                self.unanswered_bytes -= waiter.write.count_bytes();
+                cx.env.events.push_back(Event::WriteDone { id: waiter.id, result: Ok(waiter.highest_version) });
+            }
             !is_done
         });
         self.log.unsynced_versions = self.log.unsynced_versions.difference(&replica.versions);

@@ -5,13 +5,13 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 use zroute_table::State;
 
 use super::pending::{PendingRow, PlannedTransaction};
-use super::{Context, LocalWriter, Waiter};
+use super::{Context, LocalWriter, QueuedWrite, Waiter};
 use crate::data::change::{Change, ChangeIter, Content, InvalidChange};
 use crate::data::change_set::{ChangeSet, check_address_is_specified};
 use crate::data::compression::BlockWriter;
 use crate::data::transaction::{Transaction, TransactionHeader};
 use crate::encoding::{HashMap, HashSet};
-use crate::event::{Event, Write, WriteError, WriteId};
+use crate::event::{Event, Write, WriteError};
 use crate::limits::{MAX_ATOMIC_CHANGES, MAX_TRANSACTION_CHANGES};
 use crate::rate_limiter::Rate;
 use crate::storage::{Excess, Role, Usage};
@@ -85,6 +85,9 @@ impl Plan {
 impl LocalWriter {
     /// Plans queued writes in order, up to about one slice of work, and then verdicts.
     pub(super) fn plan_queued_writes(&mut self, cx: &mut Context<'_>) {
+        if self.stall.is_abandoned {
+            return self.plan_verdicts(cx);
+        }
         let queued_count = self.queue.len();
         self.plan_client_writes(cx);
         // A verdict would void a partial plan, and a series of them could keep a replacement waiting.
@@ -95,7 +98,7 @@ impl LocalWriter {
 
     fn plan_client_writes(&mut self, cx: &mut Context<'_>) {
         let mut change_count = 0;
-        while let Some((_, write)) = self.queue.front() {
+        while let Some(QueuedWrite { write, .. }) = self.queue.front() {
             // A replacement deletes what the table holds, so it waits for earlier writes.
             if matches!(write, Write::Replace(_)) && !self.unapplied.is_empty() {
                 return;
@@ -103,32 +106,36 @@ impl LocalWriter {
             if change_count >= MAX_ATOMIC_CHANGES {
                 return cx.env.timers.schedule(Timer::Owner, cx.env.now);
             }
-            let Some((id, write)) = self.queue.pop_front() else { return };
-            let result = match &write {
-                Write::Changes(changes) | Write::Replace(changes) => {
-                    change_count += changes.change_count;
-                    let Some(plan) = self.advance_plan(cx, changes, matches!(write, Write::Replace(_))) else {
-                        self.queue.push_front((id, write));
-                        return cx.env.timers.schedule(Timer::Owner, cx.env.now);
-                    };
-                    self.accept_plan(cx, id, plan)
+            let Some(queued) = self.queue.pop_front() else { return };
+            let changes = match &queued.write {
+                Write::Changes(changes) | Write::Replace(changes) => changes,
+                &Write::Drain(is_drained) => {
+                    self.plan_drain(cx, is_drained);
+                    self.waiters.push(self.create_waiter(cx, queued));
+                    continue;
                 }
-                Write::Drain(is_drained) => Ok(self.plan_drain(cx, id, *is_drained)),
             };
-            self.queued_bytes -= write.count_bytes();
-            match result {
-                Ok(waiter) => self.waiters.push(waiter),
-                Err(error) => cx.env.events.push_back(Event::WriteDone { id, result: Err(error) }),
+            change_count += changes.change_count;
+            let Some(plan) = self.advance_plan(cx, changes, matches!(queued.write, Write::Replace(_))) else {
+                self.queue.push_front(queued);
+                return cx.env.timers.schedule(Timer::Owner, cx.env.now);
+            };
+            match self.admit_plan(cx, &plan, queued.is_admitted) {
+                Ok(()) => self.accept_plan(cx, queued, plan),
+                Err(error) => {
+                    self.unanswered_bytes -= queued.write.count_bytes();
+                    cx.env.events.push_back(Event::WriteDone { id: queued.id, result: Err(error) });
+                }
             }
         }
     }
 
-    fn create_waiter(&self, cx: &Context<'_>, id: WriteId) -> Waiter {
+    fn create_waiter(&self, cx: &Context<'_>, QueuedWrite { id, write, .. }: QueuedWrite) -> Waiter {
         let highest_version = self.get_committed_coverage(cx).versions.get_end().saturating_sub(1);
-        Waiter { id, versions: 0..0, log_write_count: self.log.get_checkpoint_write_count(), highest_version }
+        Waiter { id, write, versions: 0..0, log_write_count: self.log.get_checkpoint_write_count(), highest_version }
     }
 
-    fn plan_drain(&mut self, cx: &mut Context<'_>, id: WriteId, is_drained: bool) -> Waiter {
+    fn plan_drain(&mut self, cx: &mut Context<'_>, is_drained: bool) {
         let (member, log) = (&cx.replicas[cx.env.own_index], &mut self.log);
         let current = log.planned_drain.max(member.drain);
         // A drain state from before the start may come from an old disk, so repeating it is not redundant.
@@ -137,7 +144,6 @@ impl LocalWriter {
                 DrainState { sequence: member.replica.epoch.start.max(current.sequence + 1), is_drained };
             log.require_checkpoint_for_write();
         }
-        self.create_waiter(cx, id)
     }
 
     fn plan_change(&mut self, cx: &mut Context<'_>, plan: &mut Plan, change: &Change<'_>) {
@@ -239,14 +245,13 @@ impl LocalWriter {
         self.tombstone_floor < self.epochs.first_epoch
     }
 
-    fn accept_plan(&mut self, cx: &mut Context<'_>, id: WriteId, plan: Plan) -> Result<Waiter, WriteError> {
-        self.admit_plan(cx, &plan)?;
+    fn accept_plan(&mut self, cx: &mut Context<'_>, queued: QueuedWrite, plan: Plan) {
         if plan.listed_ids.is_some() && self.may_recover_earlier_rows() {
             // The replacement also deletes any row that the disk has lost and a peer still holds.
             self.tombstone_floor = self.epochs.first_epoch;
             self.log.require_checkpoint_for_write();
         }
-        let mut waiter = self.create_waiter(cx, id);
+        let mut waiter = self.create_waiter(cx, queued);
         let (start, epoch) = (self.next_version, cx.replicas[cx.env.own_index].replica.epoch.start);
         let end = start + plan.changes.change_count as u64;
         waiter.versions = start..end;
@@ -260,7 +265,7 @@ impl LocalWriter {
             waiter.highest_version = waiter.highest_version.max(waiter.versions.end - 1);
         }
         self.queue_plan(cx, plan);
-        Ok(waiter)
+        self.waiters.push(waiter);
     }
 
     fn get_applied_size(&self, cx: &Context<'_>) -> Growth {
@@ -274,19 +279,20 @@ impl LocalWriter {
         if self.unapplied.is_empty() { self.get_applied_size(cx) } else { self.planned_size }
     }
 
-    fn admit_plan(&mut self, cx: &mut Context<'_>, plan: &Plan) -> Result<(), WriteError> {
+    fn admit_plan(&mut self, cx: &mut Context<'_>, plan: &Plan, is_admitted: bool) -> Result<(), WriteError> {
         if let Some(error) = &plan.invalid_change {
             return Err(WriteError::Invalid(error.clone()));
         }
         if !plan.changes.is_within_limits() {
             return Err(WriteError::TooLarge);
         }
+        if is_admitted || !plan.is_limited {
+            return Ok(());
+        }
         let planned = self.get_planned_size(cx);
         let added = plan.growth.to_usage();
         let budget = cx.replicas.get_storage_budget(cx.env, cx.env.own_index).with_owner_usage(planned.to_usage());
-        if let Some(Excess { budget, total, limit }) =
-            cx.replicas.find_current_excess(budget, Role::Owner, added).filter(|_| plan.is_limited)
-        {
+        if let Some(Excess { budget, total, limit }) = cx.replicas.find_current_excess(budget, Role::Owner, added) {
             let subject = match budget {
                 "owner rows" => "rows of this node",
                 "owner bytes" => "row bytes of this node",
@@ -299,16 +305,12 @@ impl LocalWriter {
             )));
         }
         let config = &cx.env.config;
-        if plan.is_limited {
-            cx.replicas
-                .reserve_rows(added.row_count, added.byte_count)
-                .map_err(|error| WriteError::OverQuota(format!("the route table cannot grow: {error}")))?;
-            let rate =
-                Rate { per_second: config.max_changes_per_second.into(), burst: config.max_burst_changes.into() };
-            let admission = self.change_limiter.admit(cx.env.now, rate, plan.changes.change_count);
-            admission.map_err(|retry_after| WriteError::RateLimited { retry_after })?;
-        }
-        Ok(())
+        cx.replicas
+            .reserve_rows(added.row_count, added.byte_count)
+            .map_err(|error| WriteError::OverQuota(format!("the route table cannot grow: {error}")))?;
+        let rate = Rate { per_second: config.max_changes_per_second.into(), burst: config.max_burst_changes.into() };
+        let admission = self.change_limiter.admit(cx.env.now, rate, plan.changes.change_count);
+        admission.map_err(|retry_after| WriteError::RateLimited { retry_after })
     }
 
     /// Gives `changes` the next versions, and queues them for the log.

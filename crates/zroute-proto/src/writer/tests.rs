@@ -95,3 +95,26 @@ fn checkpoint_has_the_rows_that_verdicts_replace_while_it_waits_for_the_disk() {
     LocalWriter::new(1, 9000).restore_rows(cx, replay(&file).unwrap(), None).unwrap();
     assert_eq!(cx.replicas[cx.env.own_index].replica.digest, digest);
 }
+
+#[test]
+fn write_that_keeps_verdicts_waiting_completes_on_a_disk_that_is_always_slow() {
+    let (Fixture { env, replicas, .. }, mut writer) = (&mut Fixture::new(), LocalWriter::new(1, 5000));
+    let cx = &mut Context { env, state: LifecycleState::Fresh, replicas };
+    writer.open_epoch(cx);
+    let mut log_write_counts = Vec::new();
+    for write in [Write::Changes(create_checked_changes(&["a"])), Write::Changes(create_changes("a"))] {
+        writer.submit_write(cx, WriteId(1), write);
+        let log_write_count = (1..10).find(|_| {
+            for _ in 0..6 {
+                writer.advance(cx);
+                cx.env.now += millis(500);
+            }
+            writer.handle_log_result(cx, Ok(()));
+            while cx.replicas.apply_next_live(cx.env) {}
+            writer.advance(cx);
+            cx.env.events.drain(..).any(|event| matches!(event, Event::WriteDone { result: Ok(_), .. }))
+        });
+        log_write_counts.push(log_write_count);
+    }
+    assert_eq!(log_write_counts, [Some(1), Some(2)], "only the write of a row with a check is abandoned, and once");
+}

@@ -74,6 +74,9 @@ impl LocalWriter {
 
     /// Shows the monitor the latest content of a row, and returns its health bytes if the monitor follows it.
     fn track_row(&mut self, cx: &mut Context<'_>, id: &str) -> Option<Vec<u8>> {
+        if self.verdicts.monitor.contains_row(id) {
+            self.stall.monitored_end = self.next_version;
+        }
         let content = self.find_running_content(cx, id).filter(|content| !content.health.is_empty());
         let Some((address, health)) = content.map(|content| (content.address, content.health.to_vec())) else {
             self.verdicts.monitor.forget_row(id);

@@ -116,6 +116,31 @@ async fn stalled_disk_ends_no_lease_and_its_verdicts_follow_the_writes_that_wait
 }
 
 #[tokio::test]
+async fn row_gets_verdicts_while_its_own_write_waits_for_a_stalled_disk() {
+    let (agent, backend) = (TestAgent::new("nrt-1").with_flag("bootstrap", true), Backend::start(OK).await);
+    let stall_path = agent.get_path("stall");
+    let agent = agent.with_flag("disk-stall-file", stall_path.display()).start().await;
+    agent.client.replace_instances(&[backend.create_http_row("a"), create_row("b", "web")]).await.unwrap();
+    agent.wait_for_routes("web", &["a", "b"]).await;
+    fs::write(&stall_path, "").unwrap();
+    let (client, row) = (agent.client.clone(), Row { weight: 7, ..backend.create_http_row("a") });
+    let edited_row = row.clone();
+    let write = tokio::spawn(async move { client.put_instance(&edited_row).await });
+    agent.wait_for_warning("disk has not completed").await;
+    for (response, expected) in [(UNAVAILABLE, &["b"][..]), (OK, &["a", "b"]), (UNAVAILABLE, &["b"])] {
+        backend.set_responses(&[response]);
+        agent.wait_for_routes("web", expected).await;
+    }
+    assert!(!write.is_finished());
+
+    fs::remove_file(&stall_path).unwrap();
+    write.await.unwrap().unwrap();
+    assert_eq!(agent.get_route_ids("web").await, ["b"]);
+    let agent = agent.restart(Signal::KILL).await;
+    assert_eq!(Row::from(wait_for_verdict(&agent, "a", Verdict::Unhealthy).await.row.unwrap()), row);
+}
+
+#[tokio::test]
 async fn verdict_that_the_disk_refuses_is_written_once_the_disk_works() {
     let (agent, backend) = (TestAgent::start_single().await, Backend::start(OK).await);
     agent.client.replace_instances(&[backend.create_tcp_row("a"), create_row("b", "web")]).await.unwrap();

@@ -8,4 +8,5 @@ mod first_tables;
 mod flooding;
 mod peering;
 mod recovery;
+mod stalled_disks;
 mod starts;
