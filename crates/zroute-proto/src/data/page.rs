@@ -99,7 +99,10 @@ impl Replica {
         PageReply::Page(Box::new(Page {
             snapshot: self.copy_page(store, &keys),
             covered: self.versions.difference(skipped).difference(&(end..VERSION_LIMIT).into()),
-            owner_usage: Usage { row_count: store.table.get_row_count(self.index), byte_count: self.row_bytes },
+            owner_usage: Usage {
+                row_count: store.get_table(self.index).get_row_count(self.index),
+                byte_count: self.row_bytes,
+            },
         }))
     }
 
@@ -117,9 +120,9 @@ impl Replica {
     ) -> Snapshot {
         let (mut entries, mut checksum) = (Vec::new(), 0u32);
         for batch in keys.chunks(PREFETCH_BATCH_ENTRIES) {
-            store.table.prefetch_rows(batch.iter().map(|key| (self.index, key.id)));
+            store.get_table(self.index).prefetch_rows(batch.iter().map(|key| (self.index, key.id)));
             for &EntryKey { version, id, .. } in batch {
-                let row = store.table.get_row(self.index, id).filter(|row| row.version == version);
+                let row = store.get_table(self.index).get_row(self.index, id).filter(|row| row.version == version);
                 let find_replaced_row = || ChangeIter(replaced_rows.get(&version)?).next();
                 let change = row.map(Change::from).or_else(find_replaced_row).unwrap_or(Change { id, content: None });
                 change.encode(&mut entries);
@@ -143,7 +146,8 @@ impl Replica {
             id: change.id,
             byte_count: change.count_bytes() + ENTRY_OVERHEAD_BYTES,
         };
-        let rows = store.table.iter_rows(self.index).map(move |row| create_key(row.version, row.into()));
+        let rows =
+            store.get_table(self.index).iter_rows(self.index).map(move |row| create_key(row.version, row.into()));
         let tombstones = self.tombstones.iter().filter(move |(_, version)| **version >= min_tombstone_version);
         rows.chain(tombstones.map(move |(id, version)| create_key(*version, Change { id, content: None })))
     }
@@ -155,7 +159,7 @@ impl Replica {
         skipped: &VersionSet,
         max_bytes: usize,
     ) -> Option<(Vec<EntryKey<'a>>, u64)> {
-        let row_count = store.table.get_row_count(self.index);
+        let row_count = store.get_table(self.index).get_row_count(self.index);
         if self.tombstones.is_empty() && self.row_bytes + row_count * ENTRY_OVERHEAD_BYTES <= max_bytes {
             return None;
         }

@@ -12,6 +12,7 @@ use super::replica::Replica;
 use super::snapshot::Snapshot;
 use super::store::Store;
 use crate::encoding::HashSet;
+use crate::storage::Usage;
 
 /// Returns the version of the client's write that the change with `version` is or repeats.
 pub(crate) fn get_write_version(version: u64, change: &Change<'_>) -> u64 {
@@ -30,6 +31,10 @@ pub(crate) struct Winners(Vec<u8>);
 impl Winners {
     pub(crate) fn is_empty(&self) -> bool {
         self.0.is_empty()
+    }
+
+    pub(crate) fn measure_usage(&self) -> Usage {
+        Usage::sum_upserts(ChangeIter(&self.0))
     }
 
     fn push(&mut self, change: &Change<'_>, write_version: u64) {
@@ -55,7 +60,7 @@ impl Replica {
             return;
         }
         let write_version = get_write_version(version, &change);
-        if let Some(row) = store.table.get_row(self.index, change.id) {
+        if let Some(row) = store.get_table(self.index).get_row(self.index, change.id) {
             let row_write_version = get_row_write_version(&row);
             if row_write_version > write_version && row.version < version {
                 return winners.push(&row.into(), row_write_version);
@@ -114,7 +119,7 @@ impl Replica {
     pub(crate) fn rewrite_winners(&mut self, store: &mut Store, winners: Winners, first_version: u64) {
         for (version, mut change) in (first_version..).zip(ChangeIter(&winners.0)) {
             let (write_version, row) =
-                (get_write_version(version, &change), store.table.get_row(self.index, change.id));
+                (get_write_version(version, &change), store.get_table(self.index).get_row(self.index, change.id));
             if row.is_none_or(|row| get_row_write_version(&row) > write_version) {
                 continue;
             }
@@ -123,10 +128,6 @@ impl Replica {
                 && content.state == State::Running as u8
             {
                 content.state = State::Stopped as u8;
-            }
-            // A delete needs no space.
-            if store.table.reserve(1, change.count_bytes()).is_err() {
-                change.content = None;
             }
             self.apply_change(store, version, change);
             self.versions.insert(version..version + 1);

@@ -108,7 +108,7 @@ impl Replica {
         if self.versions.contains(version) || self.tombstones.get(change.id).is_some_and(|&later| later > version) {
             return;
         }
-        let previous = store.table.get_row_summary(self.index, change.id);
+        let previous = store.get_table(self.index).get_row_summary(self.index, change.id);
         if previous.is_some_and(|row| row.version > version) {
             return;
         }
@@ -124,7 +124,7 @@ impl Replica {
     }
 
     pub(crate) fn write_row(&mut self, store: &mut Store, id: &str, row: Option<&Row<'_>>) {
-        if self.account_replacement(store.table.get_row_summary(self.index, id), row) {
+        if self.account_replacement(store.get_table(self.index).get_row_summary(self.index, id), row) {
             store.write_row(self.index, id, row);
         }
     }
@@ -143,7 +143,8 @@ impl Replica {
     }
 
     pub(crate) fn delete_rows_where(&mut self, store: &mut Store, predicate: impl Fn(&Row<'_>) -> bool) {
-        let ids: Vec<String> = store.table.iter_rows(self.index).filter(predicate).map(|row| row.id.into()).collect();
+        let ids: Vec<String> =
+            store.get_table(self.index).iter_rows(self.index).filter(predicate).map(|row| row.id.into()).collect();
         ids.iter().for_each(|id| self.write_row(store, id, None));
     }
 
@@ -195,7 +196,7 @@ impl Replica {
             for (version, change) in batch {
                 if change.content.is_none()
                     || accepts_new_row(version)
-                    || store.table.get_row(self.index, change.id).is_some()
+                    || store.get_table(self.index).get_row(self.index, change.id).is_some()
                 {
                     self.apply_change(store, version, change);
                 }
@@ -227,7 +228,7 @@ impl Replica {
         self.delete_rows_where(store, |row| expected_ids.get(&row.version).is_some_and(|id| *id != row.id));
         for (version, change) in entries() {
             let row = change.to_row(self.owner, version);
-            if store.table.get_row(self.index, change.id) != row {
+            if store.get_table(self.index).get_row(self.index, change.id) != row {
                 self.write_row(store, change.id, row.as_ref());
             }
         }
@@ -237,7 +238,11 @@ impl Replica {
     pub(crate) fn overwrite(&mut self, store: &mut Store, snapshot: &Snapshot) {
         self.overwrite_entries(store, snapshot, &snapshot.sent);
         self.delete_rows_where(store, |row| !snapshot.held.contains(row.version));
-        self.digest = store.table.iter_rows(self.index).map(|row| hash_row(row.summarize())).fold(0, u64::wrapping_add);
+        self.digest = store
+            .get_table(self.index)
+            .iter_rows(self.index)
+            .map(|row| hash_row(row.summarize()))
+            .fold(0, u64::wrapping_add);
         self.versions = snapshot.versions.clone();
         self.tombstones = Tombstones::default();
     }

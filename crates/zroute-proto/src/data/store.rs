@@ -1,5 +1,6 @@
 //! The route table as the protocol's row store, with capture of changes for watchers.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
 use zroute_table::{OwnerIndex, Row, State, Writer};
@@ -36,17 +37,35 @@ pub struct RowChange {
     pub row: Option<CapturedRow>,
 }
 
+/// This node's own rows, in private memory, while the table has no space for their changes.
+pub(crate) struct Overflow {
+    pub owner: OwnerIndex,
+    pub table: Writer,
+    /// The ids whose rows may differ from the table's.
+    pub changed_ids: BTreeSet<Box<str>>,
+}
+
 pub(crate) struct Store {
     pub table: Writer,
     /// The size to which the table could grow when it was last measured.
     pub capacity_bytes: usize,
+    pub overflow: Option<Box<Overflow>>,
     /// Changes since they were last taken, or `None` while nobody watches.
     pub captured: Option<Vec<RowChange>>,
 }
 
 impl Store {
     pub(crate) fn new(table: Writer) -> Self {
-        Self { capacity_bytes: table.measure_capacity(), table, captured: None }
+        Self { capacity_bytes: table.measure_capacity(), table, overflow: None, captured: None }
+    }
+
+    /// Returns the table that has the current rows of `owner`.
+    #[inline]
+    pub(crate) fn get_table(&self, owner: OwnerIndex) -> &Writer {
+        self.overflow
+            .as_ref()
+            .filter(|overflow| overflow.owner == owner)
+            .map_or(&self.table, |overflow| &overflow.table)
     }
 
     /// Overlaps the cache misses of changes that are about to be applied.
@@ -59,6 +78,19 @@ impl Store {
     /// Upserts `row`, or deletes `id` if it is `None`.
     #[inline]
     pub(crate) fn write_row(&mut self, owner: OwnerIndex, id: &str, row: Option<&Row<'_>>) {
+        let Some(overflow) = self.overflow.as_mut().filter(|overflow| overflow.owner == owner) else {
+            return self.write_table_row(owner, id, row);
+        };
+        overflow.changed_ids.insert(id.into());
+        store_row(&mut overflow.table, owner, id, row);
+        if row.is_none_or(|row| !row.is_serving()) {
+            self.table.withdraw_row(owner, id);
+        }
+    }
+
+    /// Like [`Self::write_row`], but always in the table that lookups read.
+    #[inline]
+    pub(crate) fn write_table_row(&mut self, owner: OwnerIndex, id: &str, row: Option<&Row<'_>>) {
         if let Some(captured) = &mut self.captured {
             captured.push(RowChange {
                 id: id.to_owned(),
@@ -74,9 +106,13 @@ impl Store {
                 }),
             });
         }
-        match row {
-            Some(row) => self.table.upsert_row(owner, row),
-            None => self.table.delete_row(owner, id),
-        }
+        store_row(&mut self.table, owner, id, row);
+    }
+}
+
+fn store_row(table: &mut Writer, owner: OwnerIndex, id: &str, row: Option<&Row<'_>>) {
+    match row {
+        Some(row) => table.upsert_row(owner, row),
+        None => table.delete_row(owner, id),
     }
 }

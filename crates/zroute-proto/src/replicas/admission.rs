@@ -61,7 +61,10 @@ impl ReplicaStore {
     }
 
     pub(crate) fn get_owner_usage(&self, index: OwnerIndex) -> Usage {
-        Usage { row_count: self.store.table.get_row_count(index), byte_count: self.members[index].replica.row_bytes }
+        Usage {
+            row_count: self.store.get_table(index).get_row_count(index),
+            byte_count: self.members[index].replica.row_bytes,
+        }
     }
 
     pub(crate) fn get_storage_budget(&self, env: &Environment, index: OwnerIndex) -> StorageBudget {

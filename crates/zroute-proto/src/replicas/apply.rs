@@ -6,8 +6,8 @@ use std::time::Duration;
 use smallvec::SmallVec;
 use zroute_table::OwnerIndex;
 
-use super::ReplicaStore;
 use super::owner_state::Confirmation;
+use super::{ChangeSource, ReplicaStore};
 use crate::data::change::{Change, ChangeIter, MAX_CHANGE_BYTES};
 use crate::data::stream::ChangeStream;
 use crate::data::transaction::{Transaction, TransactionHeader};
@@ -24,7 +24,7 @@ use crate::timers::{Timer, millis};
 const STAGED_OVERHEAD_BYTES: usize = 256;
 
 /// Interval at which a staged transaction is tried again while the table has no capacity for it.
-const FULL_TABLE_RETRY_INTERVAL: Duration = millis(100);
+pub(super) const FULL_TABLE_RETRY_INTERVAL: Duration = millis(100);
 /// Changes that are decoded and prefetched together, on the stack.
 const BATCH_CHANGES: usize = 64;
 
@@ -121,11 +121,7 @@ impl ReplicaStore {
         if self.admit_transaction(env, index, &header, &changes)
             && self.apply_changes(env, index, versions.clone(), changes.peek_slice()).is_none()
         {
-            if index == env.own_index {
-                self.stage_transaction(env, index, header, changes);
-            } else {
-                self.defer_valid_transaction(env, index, &header, "table space", (versions.start, &changes));
-            }
+            self.defer_valid_transaction(env, index, &header, "table space", (versions.start, &changes));
         }
         true
     }
@@ -188,6 +184,7 @@ impl ReplicaStore {
 
     fn commit_slice(&mut self, env: &mut Environment, slice: &StagedSlice) {
         self.store.table.commit();
+        self.drain_overflow(env);
         if self.staged.is_empty() {
             self.staged = Default::default();
         } else {
@@ -275,7 +272,12 @@ impl ReplicaStore {
         let change_count = (versions.end - versions.start) as usize;
         let mut changes = ChangeIter(encoded);
         // A slice of a large transaction reserves little more than it needs.
-        self.store.table.reserve(change_count, encoded.len().min(change_count * MAX_CHANGE_BYTES)).ok()?;
+        let usage = Usage { row_count: change_count, byte_count: encoded.len().min(change_count * MAX_CHANGE_BYTES) };
+        if index == env.own_index {
+            self.reserve_own_rows(env, usage, ChangeSource::Transaction);
+        } else {
+            self.store.table.reserve(usage.row_count, usage.byte_count).ok()?;
+        }
         let member = &mut self.members[index];
         let replica = &mut member.replica;
         let (watermark, tombstone_count) = (replica.get_watermark(), replica.tombstones.len());

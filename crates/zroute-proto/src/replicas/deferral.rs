@@ -20,6 +20,15 @@ pub(crate) struct Deferral {
     target: Coverage,
     /// The budget that was exceeded last.
     pub budget: &'static str,
+    /// The table's rows are neither read nor last known.
+    pub hides_rows: bool,
+}
+
+impl Deferral {
+    /// Returns the deferral of this node's own rows, which no version ends.
+    pub(super) fn for_overflow() -> Self {
+        Self { target: Coverage { epoch: u64::MAX, ..Coverage::default() }, budget: "table space", hides_rows: false }
+    }
 }
 
 impl ReplicaStore {
@@ -38,7 +47,9 @@ impl ReplicaStore {
         if member.replica.covers(target) || !member.accepts_rows() {
             return;
         }
-        let deferral = member.deferral.get_or_insert_with(|| Box::new(Deferral { target: target.clone(), budget }));
+        let deferral = member
+            .deferral
+            .get_or_insert_with(|| Box::new(Deferral { target: target.clone(), budget, hides_rows: false }));
         deferral.target.extend(target);
         deferral.target.versions.keep_highest_ranges(MAX_TARGET_RANGES);
         deferral.budget = budget;

@@ -42,16 +42,21 @@ impl ReplicaStore {
     }
 
     /// The same for a snapshot that follows the staged pages of `transfer`.
-    pub(crate) fn reserve_for_pages(
+    fn reserve_for_pages(
         &mut self,
         index: OwnerIndex,
         snapshot: &Snapshot,
         transfer: &Transfer,
     ) -> Result<(), CapacityError> {
-        let dropped_count =
-            self.store.table.iter_rows(index).filter(|row| !snapshot.held.contains(row.version)).count();
-        let entries = measure_entries(snapshot, transfer);
-        self.store.table.reserve(entries.row_count + dropped_count, entries.byte_count)
+        let Usage { row_count, byte_count } = self.measure_merge(index, snapshot, transfer);
+        self.store.table.reserve(row_count, byte_count)
+    }
+
+    /// Returns the most that merging `snapshot` and the staged pages of `transfer` can write.
+    pub(super) fn measure_merge(&self, index: OwnerIndex, snapshot: &Snapshot, transfer: &Transfer) -> Usage {
+        let rows = self.store.get_table(index).iter_rows(index);
+        let row_count = rows.filter(|row| !snapshot.held.contains(row.version)).count();
+        measure_entries(snapshot, transfer) + Usage { row_count, byte_count: 0 }
     }
 
     /// Returns whether merging `snapshot` stays within the receiver's budgets, and if so reserves capacity for it.

@@ -1,11 +1,10 @@
 //! The changes to this node's own replica that are no transactions: replay of the log, recovery and epochs.
 
-use zroute_table::CapacityError;
-
-use super::ReplicaStore;
 use super::owner_state::Confirmation;
+use super::{ChangeSource, ReplicaStore};
 use crate::config::StartError;
 use crate::data::change::Change;
+use crate::data::page::Transfer;
 use crate::data::recovery::Winners;
 use crate::data::replica::Replica;
 use crate::data::snapshot::{Epoch, Snapshot};
@@ -45,8 +44,9 @@ impl ReplicaStore {
         Ok(result)
     }
 
-    pub(crate) fn reserve_rows(&mut self, row_count: usize, byte_count: usize) -> Result<(), CapacityError> {
-        self.store.table.reserve(row_count, byte_count)
+    /// Ensures that the recovery of `snapshot`, which follows the staged pages of `transfer`, succeeds.
+    pub(crate) fn reserve_for_recovery(&mut self, env: &mut Environment, snapshot: &Snapshot, transfer: &Transfer) {
+        self.reserve_own_rows(env, self.measure_merge(env.own_index, snapshot, transfer), ChangeSource::Recovery);
     }
 
     /// Makes the rows below `min_routable_version` unroutable with the next commit.
@@ -84,6 +84,7 @@ impl ReplicaStore {
 
     /// Commits `winners` under the versions from `first_version` on.
     pub(crate) fn rewrite_own_winners(&mut self, env: &mut Environment, winners: Winners, first_version: u64) {
+        self.reserve_own_rows(env, winners.measure_usage(), ChangeSource::Recovery);
         self.members[env.own_index].replica.rewrite_winners(&mut self.store, winners, first_version);
         self.commit_rows(env, env.own_index);
     }
@@ -92,7 +93,7 @@ impl ReplicaStore {
     pub(crate) fn finish_own_load(&mut self, env: &mut Environment) {
         let replica = &mut self.members[env.own_index].replica;
         if std::mem::take(&mut replica.is_loading) {
-            let rows = self.store.table.iter_rows(env.own_index).map(|row| row.version);
+            let rows = self.store.get_table(env.own_index).iter_rows(env.own_index).map(|row| row.version);
             let mut versions: Vec<u64> = rows.chain(replica.tombstones.values().copied()).collect();
             versions.sort_unstable();
             replica.versions.insert_all(&versions.into_iter().collect());

@@ -82,7 +82,9 @@ impl OwnerState {
 
     /// Returns whether the rows could show a version going back, or a part of a transaction.
     fn is_masked(&self) -> bool {
-        !self.is_monotonic || self.replica.is_loading
+        !self.is_monotonic
+            || self.replica.is_loading
+            || self.deferral.as_ref().is_some_and(|deferral| deferral.hides_rows)
     }
 
     /// Returns whether none of the rows may be routed, not even as last known.

@@ -126,7 +126,7 @@ fn preserve_replaced_rows(
 ) {
     let verdicts = unapplied.iter().filter(|planned| unsynced_versions.contains(planned.versions.start));
     let changes = verdicts.flat_map(|planned| ChangeIter(&planned.changes));
-    let rows = changes.filter_map(|change| cx.replicas.get_table().get_row(cx.env.own_index, change.id));
+    let rows = changes.filter_map(|change| cx.replicas.get_own_table(cx.env).get_row(cx.env.own_index, change.id));
     rows.for_each(|row| pages.preserve_row(row));
 }
 

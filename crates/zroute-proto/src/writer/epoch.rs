@@ -37,7 +37,7 @@ const MAX_RESTATED_RANGES: usize = 256;
 /// An unanswered request for this node's own rows.
 #[derive(Clone, Copy, Debug)]
 struct RecoveryRequest {
-    /// When it was first sent, or last answered with a page or with rows that did not fit.
+    /// When it was first sent, or last answered with a page.
     first_sent_at: Time,
     retry_at: Time,
     /// The link on which it was last sent.
@@ -161,7 +161,8 @@ impl LocalWriter {
             // Rows that the peer has not seen are in doubt, as is any that a verdict rewrites. Only the peer's
             // complete state tells which keys it holds.
             let has_rows_in_doubt = own.versions.difference(&held.versions).intersects(&(0..held.epoch).into());
-            let has_health = cx.replicas.get_table().iter_rows(cx.env.own_index).any(|row| !row.health.is_empty());
+            let has_health =
+                cx.replicas.get_own_table(cx.env).iter_rows(cx.env.own_index).any(|row| !row.health.is_empty());
             let seen = if has_rows_in_doubt || has_health { VersionSet::default() } else { own.versions };
             self.send_recovery_query(cx, peer, seen);
         }
@@ -174,13 +175,6 @@ impl LocalWriter {
         if cx.state.get_phase() != Phase::Joining {
             cx.env.timers.schedule(Timer::Owner, cx.env.now);
         }
-    }
-
-    /// Keeps a start waiting for rows that a peer has sent and for which the table has no capacity.
-    pub(super) fn defer_recovery(&mut self, cx: &mut Context<'_>) {
-        let (first_sent_at, retry_at) = (cx.env.now, cx.env.now + RECOVERY_TIMEOUT);
-        self.epochs.recovery_request = Some(RecoveryRequest { first_sent_at, retry_at, connection: None });
-        cx.replicas.report_excess(cx.env, cx.env.own_index, "table space");
     }
 
     pub(super) fn accepts_recovery_page(&self, cx: &Context<'_>, page: &Snapshot) -> bool {
@@ -221,9 +215,7 @@ impl LocalWriter {
         {
             return;
         }
-        if cx.replicas.reserve_for_pages(cx.env.own_index, snapshot, &transfer).is_err() {
-            return self.defer_recovery(cx);
-        }
+        cx.replicas.reserve_for_recovery(cx.env, snapshot, &transfer);
         self.recovery.transfer = transfer;
         self.raise_min_routable_version(cx, snapshot);
         let held_ids = self.apply_recovery_pages(cx, snapshot);
@@ -342,7 +334,8 @@ impl LocalWriter {
             return;
         }
         let replica = &cx.replicas[cx.env.own_index].replica;
-        let rows = cx.replicas.get_table().iter_rows(cx.env.own_index).map(|row| (row.version, Change::from(row)));
+        let rows =
+            cx.replicas.get_own_table(cx.env).iter_rows(cx.env.own_index).map(|row| (row.version, Change::from(row)));
         let tombstones = replica.tombstones.iter().map(|(id, version)| (*version, Change { id, content: None }));
         let changes: Vec<Change<'_>> = rows
             .chain(tombstones)

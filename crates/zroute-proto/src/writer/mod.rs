@@ -65,6 +65,17 @@ struct Waiter {
     highest_version: u64,
 }
 
+impl Waiter {
+    /// Returns whether the table that lookups read has the applied write. `is_readable` is of this node's rows there.
+    fn is_shown(&self, replicas: &ReplicaStore, is_readable: bool) -> bool {
+        replicas.get_outdated_ids().is_none_or(|outdated_ids| match &self.write {
+            Write::Changes(changes) => is_readable && changes.iter().all(|change| !outdated_ids.contains(change.id)),
+            Write::Replace(_) => false,
+            Write::Drain(_) => true,
+        })
+    }
+}
+
 /// What the writer uses.
 pub(crate) struct Context<'a> {
     pub env: &'a mut Environment,
@@ -169,9 +180,11 @@ impl LocalWriter {
 
     fn acknowledge_writes(&mut self, cx: &mut Context<'_>) {
         let replica = &cx.replicas[cx.env.own_index].replica;
+        let is_readable = cx.replicas[cx.env.own_index].visibility.is_readable;
         self.waiters.retain(|waiter| {
-            let is_done =
-                waiter.log_write_count <= self.log.completed_count && replica.versions.contains_range(&waiter.versions);
+            let is_done = waiter.log_write_count <= self.log.completed_count
+                && replica.versions.contains_range(&waiter.versions)
+                && waiter.is_shown(cx.replicas, is_readable);
             if is_done {
                 self.unanswered_bytes -= waiter.write.count_bytes();
                 cx.env.events.push_back(Event::WriteDone { id: waiter.id, result: Ok(waiter.highest_version) });

@@ -39,7 +39,7 @@ impl LocalWriter {
         (self.pending_rows.get(&xxh3_64(id.as_bytes())).copied())
             .or_else(|| {
                 cx.replicas
-                    .get_table()
+                    .get_own_table(cx.env)
                     .get_row(cx.env.own_index, id)
                     .map(|row| PendingRow::new(row.version, &row.into()))
             })
@@ -55,7 +55,7 @@ impl LocalWriter {
         {
             return Some((version, ChangeIter(&planned.changes[offset as usize..]).next()?.content?));
         }
-        let row = cx.replicas.get_table().get_row(cx.env.own_index, id)?;
+        let row = cx.replicas.get_own_table(cx.env).get_row(cx.env.own_index, id)?;
         Some((row.version, Change::from(row).content?))
     }
 }

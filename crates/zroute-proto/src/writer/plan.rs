@@ -191,7 +191,7 @@ impl LocalWriter {
     fn plan_slice(&mut self, cx: &mut Context<'_>, plan: &mut Plan, encoded: &[u8]) -> usize {
         let mut changes = ChangeIter(encoded);
         let slice: Vec<_> = changes.by_ref().take(MAX_ATOMIC_CHANGES).collect();
-        cx.replicas.get_table().prefetch_rows(slice.iter().map(|change| (cx.env.own_index, change.id)));
+        cx.replicas.get_own_table(cx.env).prefetch_rows(slice.iter().map(|change| (cx.env.own_index, change.id)));
         for change in &slice {
             self.plan_change(cx, plan, change);
             plan.planned_count += 1;
@@ -204,7 +204,7 @@ impl LocalWriter {
 
     fn encode_unlisted_deletes(&self, cx: &Context<'_>, listed_ids: &HashSet<u128>) -> Bytes {
         let mut deletes = Vec::new();
-        let ids = cx.replicas.get_table().iter_rows(cx.env.own_index).map(|row| row.id);
+        let ids = cx.replicas.get_own_table(cx.env).iter_rows(cx.env.own_index).map(|row| row.id);
         for id in ids.filter(|id| !listed_ids.contains(&xxh3_128(id.as_bytes()))) {
             Change { id, content: None }.encode(&mut deletes);
         }
@@ -269,8 +269,10 @@ impl LocalWriter {
     }
 
     fn get_applied_size(&self, cx: &Context<'_>) -> Growth {
-        let (row_count, byte_count) =
-            (cx.replicas.get_table().get_row_count(cx.env.own_index), cx.replicas[cx.env.own_index].replica.row_bytes);
+        let (row_count, byte_count) = (
+            cx.replicas.get_own_table(cx.env).get_row_count(cx.env.own_index),
+            cx.replicas[cx.env.own_index].replica.row_bytes,
+        );
         Growth { row_count: row_count as isize, byte_count: byte_count as isize }
     }
 
@@ -306,7 +308,7 @@ impl LocalWriter {
         }
         let config = &cx.env.config;
         cx.replicas
-            .reserve_rows(added.row_count, added.byte_count)
+            .check_capacity(added)
             .map_err(|error| WriteError::OverQuota(format!("the route table cannot grow: {error}")))?;
         let rate = Rate { per_second: config.max_changes_per_second.into(), burst: config.max_burst_changes.into() };
         let admission = self.change_limiter.admit(cx.env.now, rate, plan.changes.change_count);

@@ -14,6 +14,8 @@ use crate::data::snapshot::Snapshot;
 use crate::data::version_set::VersionSet;
 use crate::encoding::HashSet;
 use crate::limits::MAX_SNAPSHOT_ENTRIES;
+use crate::replicas::ChangeSource;
+use crate::storage::Usage;
 
 #[derive(Debug, Default)]
 pub(super) struct RecoveryTransfer {
@@ -53,23 +55,24 @@ impl LocalWriter {
         let is_over_limit = self.recovery.transfer.get_staged_bytes() >= cx.env.config.page_limits.max_staged_bytes;
         if (is_over_limit || cx.replicas[cx.env.own_index].replica.is_loading) && !self.load_recovery_pages(cx) {
             self.recovery.transfer = Transfer::default();
-            return self.defer_recovery(cx);
+            return cx.replicas.report_excess(cx.env, cx.env.own_index, "owner rows");
         }
         self.renew_recovery_request(cx);
         let seen = std::mem::take(&mut self.recovery.seen);
         self.send_recovery_query(cx, peer, seen);
     }
 
-    /// Moves the staged pages into the table. Returns whether it had capacity for them.
+    /// Moves the staged pages into the table. Returns false if the rows exceed what an owner can have.
     fn load_recovery_pages(&mut self, cx: &mut Context<'_>) -> bool {
         // A replacement that is being planned has listed the rows to delete.
         self.plan = None;
         for page in self.recovery.transfer.take_pages() {
-            let row_count = cx.replicas.get_table().get_row_count(cx.env.own_index);
-            let change_count = page.sent.count_versions() as usize;
-            if row_count > MAX_SNAPSHOT_ENTRIES || cx.replicas.reserve_rows(change_count, page.entries.len()).is_err() {
+            let row_count = cx.replicas.get_own_table(cx.env).get_row_count(cx.env.own_index);
+            if row_count > MAX_SNAPSHOT_ENTRIES {
                 return false;
             }
+            let usage = Usage { row_count: page.sent.count_versions() as usize, byte_count: page.entries.len() };
+            cx.replicas.reserve_own_rows(cx.env, usage, ChangeSource::Recovery);
             cx.replicas.start_loading(cx.env, cx.env.own_index);
             self.raise_min_routable_version(cx, &page);
             self.apply_recovered_entries(cx, page.iter_entries().collect());

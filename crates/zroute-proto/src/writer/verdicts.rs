@@ -92,7 +92,8 @@ impl LocalWriter {
         // Rows change without a plan only before an epoch opens: by replay, recovery, a reboot or a failed log write.
         if self.epochs.first_epoch != 0 && std::mem::replace(&mut verdicts.tracked_epoch, epoch) != epoch {
             let mut encoded = Vec::new();
-            let rows = cx.replicas.get_table().iter_rows(cx.env.own_index).filter(|row| !row.health.is_empty());
+            let rows =
+                cx.replicas.get_own_table(cx.env).iter_rows(cx.env.own_index).filter(|row| !row.health.is_empty());
             rows.for_each(|row| Change::from(Row { metadata: &[], ..row }).encode(&mut encoded));
             verdicts.monitor.iter_ids().for_each(|id| Change { id, content: None }.encode(&mut encoded));
             verdicts.untracked.push_back(encoded.into());
@@ -126,8 +127,9 @@ impl LocalWriter {
         if !cx.state.accepts_writes() || is_recovering {
             return cx.env.timers.schedule(Timer::Owner, cx.env.now + TICK_INTERVAL);
         }
-        // A queued write may be a renewal, and a client that waits for the disk sends none.
+        // A queued write may be a renewal, and a client that waits for the disk or the table sends none.
         let accepts_renewals = self.queue.is_empty()
+            && cx.replicas[cx.env.own_index].visibility.is_readable
             && self.committed_end >= self.verdicts.tick_version
             && self.log.completed_count >= self.log.get_checkpoint_write_count();
         if accepts_renewals && self.verdicts.monitor.get_tick_time().is_some_and(|time| time <= cx.env.now) {

@@ -28,6 +28,35 @@ fn run_with_small_tmpfs(size: &str, test: impl AsyncFnOnce(&Fleet, PathBuf) -> R
 }
 
 #[test]
+fn owner_with_an_empty_disk_whose_rows_do_not_fit_becomes_ready_and_stays_routed() {
+    run_with_small_tmpfs("24m", async |fleet, table_path| {
+        let [peer, _, owner] = fleet.get_agents() else { unreachable!() };
+        write_rows(owner, "own", 20_000, 200).await?;
+        peer.client.put_instance(&create_row("other", "other", State::Running)).await?;
+        Proxy::open(&peer.table_path)?.wait_for_answer("own-19999", Answer::fresh(&["own-19999"])).await?;
+        owner.kill()?;
+        fs::remove_file(&table_path)?;
+        let filler_path = table_path.with_file_name("filler");
+        fs::write(&filler_path, vec![1; 21 << 20])?;
+        owner.restart(Disk::Empty)?;
+        owner.wait_until_ready(STEP_TIMEOUT).await?;
+        let proxy = Proxy::open(&table_path)?;
+        proxy.wait_for_answer("other", Answer::fresh(&["other"])).await?;
+        assert_eq!(proxy.look_up("own-0"), Answer::stale(&[]));
+        wait_for_warning(owner, "table space").await?;
+
+        // A restarted peer routes to the owner only once that has answered.
+        peer.restart(Disk::Current)?;
+        peer.wait_until_ready(STEP_TIMEOUT).await?;
+        Proxy::open(&peer.table_path)?.wait_for_answer("own-0", Answer::fresh(&["own-0"])).await?;
+        fs::remove_file(filler_path)?;
+        proxy.wait_for_answer("own-0", Answer::fresh(&["own-0"])).await?;
+        assert_eq!(owner.client.get_status().await?.row_count, 20_001);
+        Ok(())
+    });
+}
+
+#[test]
 fn full_tmpfs_masks_only_the_owner_that_does_not_fit_and_applies_its_stops() {
     run_with_small_tmpfs("4m", async |fleet, table_path| {
         let [owner, bystander, observer] = fleet.get_agents() else { unreachable!() };

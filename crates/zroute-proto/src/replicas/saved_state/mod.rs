@@ -145,6 +145,11 @@ impl ReplicaStore {
     ) {
         let (saved, table) = (&mut self.saved_state, &mut self.store.table);
         let mut changed_owners = std::mem::take(&mut saved.changed_owners);
+        if let Some(overflow) = &self.store.overflow {
+            // The table reflects only the state that was saved before the overflow.
+            changed_owners.retain(|index| *index != overflow.owner);
+            saved.advanced_owners.retain(|index| *index != overflow.owner);
+        }
         changed_owners.sort_unstable();
         changed_owners.dedup();
         for member in changed_owners.into_iter().filter_map(|index| self.members.get(index)) {

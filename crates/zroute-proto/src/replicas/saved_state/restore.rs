@@ -125,7 +125,9 @@ impl ReplicaStore {
         }
         restore_own(env, self, shown)?;
         let member = &mut self.members[index];
+        self.last_known_owner_count -= usize::from(member.visibility.is_last_known());
         member.visibility.routes = self.store.table.get_owner_visibility(index);
+        self.last_known_owner_count += usize::from(member.visibility.is_last_known());
         if let Some(state) = state {
             (member.drain, member.is_monotonic) = (member.drain.max(state.drain), state.is_monotonic);
         }

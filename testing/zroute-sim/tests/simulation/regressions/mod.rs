@@ -6,6 +6,7 @@ mod answers;
 mod deaths;
 mod first_tables;
 mod flooding;
+mod full_tables;
 mod peering;
 mod recovery;
 mod stalled_disks;
