@@ -2,6 +2,8 @@
 //!
 //! The receiver measures the one-way queueing delay, which includes its own socket buffer, so a slow network and a slow
 //! processor give the same signal. It reports only while there is congestion, so an idle link pays no acknowledgements.
+//!
+//! A queue that consists of other traffic is not the live class's to drain: a lower rate would add delay and remove none.
 
 use std::time::Duration;
 
@@ -10,8 +12,10 @@ use crate::wire::Congestion;
 
 /// Both ends measure over this interval. Its least delay is a standing queue, which a scheduling delay does not cause.
 pub(super) const MEASUREMENT_INTERVAL: Duration = millis(100);
-/// A longer standing queue is congestion. The channels yield at 30 to 40 ms, so they cannot slow the live class.
+/// A longer delay is a standing queue. The channels yield below it.
 const TARGET_DELAY_MS: i32 = 50;
+/// A standing queue is congestion of the live class if it holds more of the node's live bytes than this, as in TCP Vegas.
+const MAX_QUEUED_BYTES: f32 = (128 << 10) as f32;
 /// A longer one is severe: it slows stops too, since hellos would soon be late.
 const SEVERE_DELAY_MS: i32 = 400;
 /// A report lowers the rate by the share that drains the queue in this time, and by half at most.
@@ -49,6 +53,25 @@ fn subtract_wrapping(left: u32, right: u32) -> i32 {
     left.wrapping_sub(right) as i32
 }
 
+/// A moving average of the bytes per second that a node receives in the live class, over all its links.
+#[derive(Debug, Default)]
+pub(super) struct InputRate {
+    bytes_per_second: f32,
+    updated_at: Time,
+}
+
+impl InputRate {
+    const TIME_CONSTANT: Duration = millis(DRAIN_TIME_MS);
+
+    /// Records a `Data` datagram, and returns the rate.
+    pub(super) fn observe_datagram(&mut self, now: Time, byte_count: usize) -> f32 {
+        let elapsed = now.saturating_sub(std::mem::replace(&mut self.updated_at, now));
+        self.bytes_per_second /= 1.0 + elapsed.div_duration_f32(Self::TIME_CONSTANT);
+        self.bytes_per_second += byte_count as f32 / Self::TIME_CONSTANT.as_secs_f32();
+        self.bytes_per_second
+    }
+}
+
 #[derive(Clone, Copy, Debug)]
 struct Interval {
     started_at: Time,
@@ -68,7 +91,7 @@ pub(super) struct CongestionDetector {
     previous_delay_ms: u32,
     queue_delay_ms: i32,
     constant_interval_count: u8,
-    /// Intervals with loss since the last one without congestion.
+    /// Intervals with loss since the last one with neither a standing queue nor heavy loss.
     lossy_interval_count: u8,
 }
 
@@ -86,8 +109,14 @@ impl CongestionDetector {
         self.interval.iter_mut().for_each(|interval| interval.lost_count += lost_count);
     }
 
-    /// Records a `Data` datagram. Returns a report if it ends a congested interval.
-    pub(super) fn observe_datagram(&mut self, now: Time, sent_at_ms: u32, byte_count: usize) -> Option<Congestion> {
+    /// Records a `Data` datagram. Returns a report if it ends a congested interval. `input_rate` is the [`InputRate`].
+    pub(super) fn observe_datagram(
+        &mut self,
+        now: Time,
+        sent_at_ms: u32,
+        byte_count: usize,
+        input_rate: f32,
+    ) -> Option<Congestion> {
         let delay_ms = get_timestamp(now).wrapping_sub(sent_at_ms);
         let next =
             Interval { started_at: now, min_delay_ms: delay_ms, byte_count: 0, received_count: 0, lost_count: 0 };
@@ -113,6 +142,10 @@ impl CongestionDetector {
             && duration < 2 * MEASUREMENT_INTERVAL;
         if queue_ms <= TARGET_DELAY_MS && !is_lossy {
             self.lossy_interval_count = 0;
+            return None;
+        }
+        // Little's law gives the live bytes in the queue. A queue that drops packets is full, whatever it holds.
+        if interval.lost_count == 0 && input_rate * queue_ms as f32 / 1000.0 <= MAX_QUEUED_BYTES {
             return None;
         }
         self.lossy_interval_count = self.lossy_interval_count.saturating_add(u8::from(interval.lost_count > 0));
@@ -231,8 +264,16 @@ impl Pacer {
 mod tests {
     use super::*;
 
-    /// Delivers 1,000 bytes sent every 5 ms for 3 s, across a wrap of the timestamps. Returns the reported rates.
+    /// The input rate of a node in an overloaded fleet, and that at 2,000 changes/s.
+    const HIGH_INPUT_RATE: f32 = 4e6;
+    const LOW_INPUT_RATE: f32 = 250e3;
+
     fn list_reports(get_delay_ms: impl Fn(u64) -> u64, is_lost: impl Fn(u64) -> bool) -> Vec<u32> {
+        list_reports_at(HIGH_INPUT_RATE, get_delay_ms, is_lost)
+    }
+
+    /// Delivers 1,000 bytes sent every 5 ms for 3 s, across a wrap of the timestamps. Returns the reported rates.
+    fn list_reports_at(input_rate: f32, get_delay_ms: impl Fn(u64) -> u64, is_lost: impl Fn(u64) -> bool) -> Vec<u32> {
         let mut detector = CongestionDetector::default();
         let observe = |time_ms: u64| {
             if is_lost(time_ms / 5) {
@@ -240,7 +281,7 @@ mod tests {
                 return None;
             }
             let now = millis(777 + time_ms + get_delay_ms(time_ms));
-            detector.observe_datagram(now, get_timestamp(millis((1 << 32) - 1500 + time_ms)), 1000)
+            detector.observe_datagram(now, get_timestamp(millis((1 << 32) - 1500 + time_ms)), 1000, input_rate)
         };
         (0..3000).step_by(5).filter_map(observe).map(|report| report.bytes_per_second).collect()
     }
@@ -259,6 +300,23 @@ mod tests {
     }
 
     #[test]
+    fn a_queue_of_other_traffic_is_reported_only_if_it_drops_packets_or_holds_many_live_bytes() {
+        let count_reports = |max_delay_ms: u64, has_loss: bool| {
+            let get_delay_ms = |time_ms: u64| time_ms.min(max_delay_ms + time_ms / 20);
+            list_reports_at(LOW_INPUT_RATE, get_delay_ms, |index| has_loss && index % 5 == 0).len()
+        };
+        assert_eq!(count_reports(200, false), 0);
+        assert!(count_reports(200, true) > 20 && count_reports(600, false) > 20);
+    }
+
+    #[test]
+    fn the_input_rate_follows_a_steady_stream() {
+        let mut input_rate = InputRate::default();
+        let rate = (0..600).map(|step| input_rate.observe_datagram(millis(5 * step), 1000)).last();
+        assert!(rate.is_some_and(|rate| (195e3..205e3).contains(&rate)), "{rate:?}");
+    }
+
+    #[test]
     fn a_longer_route_is_reported_only_until_it_proves_constant() {
         assert!(list_reports(|time_ms| if time_ms < 1000 { 10 } else { 300 }, |_| false).len() <= 4);
     }
@@ -268,7 +326,7 @@ mod tests {
         let mut detector = CongestionDetector::default();
         let observe = |time_ms| {
             detector.observe_loss(2);
-            detector.observe_datagram(millis(time_ms), time_ms as u32, 1000)
+            detector.observe_datagram(millis(time_ms), time_ms as u32, 1000, HIGH_INPUT_RATE)
         };
         let reports: Vec<_> = (0..=800).filter_map(observe).collect();
         assert_eq!(reports[0], Congestion { bytes_per_second: 875_000, is_severe: false });
@@ -279,11 +337,11 @@ mod tests {
     fn a_standing_queue_with_loss_is_severe_at_a_low_packet_rate() {
         let find_first_severe_report = |lost_count| {
             let mut detector = CongestionDetector::default();
-            detector.observe_datagram(millis(0), 0, 1000);
+            detector.observe_datagram(millis(0), 0, 1000, HIGH_INPUT_RATE);
             let observe = |step: u64| {
                 detector.observe_loss(lost_count);
                 let (time_ms, delay_ms) = (100 * step, 80 + step % 2 * 10);
-                detector.observe_datagram(millis(time_ms), (time_ms - delay_ms) as u32, 1000)
+                detector.observe_datagram(millis(time_ms), (time_ms - delay_ms) as u32, 1000, HIGH_INPUT_RATE)
             };
             (1..30).filter_map(observe).position(|report| report.is_severe)
         };

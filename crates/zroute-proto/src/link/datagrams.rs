@@ -71,8 +71,9 @@ impl LinkSet {
         is_hub: bool,
     ) -> bool {
         self.observe_data_end(env, connection, sequence);
+        let input_rate = self.input_rate.observe_datagram(env.now, byte_count);
         if let Some(stream) = self.get_stream(connection)
-            && stream.receiver.measure_datagram(env.now, sent_at_ms, byte_count)
+            && stream.receiver.measure_datagram(env.now, sent_at_ms, byte_count, input_rate)
         {
             env.timers.schedule(stream.timer, env.now);
         }

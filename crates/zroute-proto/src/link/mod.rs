@@ -28,6 +28,7 @@ use std::time::Duration;
 use rand::RngExt;
 use smallvec::SmallVec;
 
+use self::congestion::InputRate;
 use self::connection::{Adjacency, CrossRole};
 pub(crate) use self::connection::{Direction, Link};
 pub(crate) use self::datagrams::get_flush_timer;
@@ -100,6 +101,7 @@ pub(crate) struct LinkSet {
     /// Moving average of the share of cross-region datagrams that were lost.
     cross_region_loss: f32,
     is_lossy: bool,
+    input_rate: InputRate,
     decoding_limiters: MemberLimiters,
     outbox: Vec<OutgoingMessage>,
     closing: Vec<ConnectionId>,
@@ -125,6 +127,7 @@ impl LinkSet {
             standby: StandbyLinks::default(),
             cross_region_loss: 0.0,
             is_lossy: false,
+            input_rate: InputRate::default(),
             decoding_limiters: MemberLimiters::default(),
             outbox: Vec::new(),
             closing: Vec::new(),

@@ -53,8 +53,9 @@ impl LiveReceiver {
     }
 
     /// Measures a `Data` datagram, new or not. Returns whether a report of congestion is due.
-    pub(crate) fn measure_datagram(&mut self, now: Time, sent_at_ms: u32, byte_count: usize) -> bool {
-        self.pending_report = self.detector.observe_datagram(now, sent_at_ms, byte_count).or(self.pending_report);
+    pub(crate) fn measure_datagram(&mut self, now: Time, sent_at_ms: u32, byte_count: usize, input_rate: f32) -> bool {
+        self.pending_report =
+            self.detector.observe_datagram(now, sent_at_ms, byte_count, input_rate).or(self.pending_report);
         self.pending_report.is_some()
     }
 
