@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, iter};
 
 use super::{
     Writer,
-    rows::{UnroutedRow, decode_row, get_app, get_record},
+    rows::{decode_row, get_app, get_record},
     trie::VALID_TABLE,
 };
 use crate::{
@@ -69,7 +69,7 @@ impl Writer {
         let (app_hash, start) = (hash_label(app.as_bytes(), self.rows.seed), after.map_or(Key(0), |cursor| cursor.key));
         let mut stack = Vec::from_iter(self.find_root(app).map(|link| Pending::Node { link, level: 0, prefix: 0 }));
         let routed = iter::from_fn(move || self.pop_row(&mut stack, start).expect(VALID_TABLE));
-        let unrouted = self.iter_unrouted_rows(app_hash, start).take_while(move |row| row.app_hash == app_hash);
+        let unrouted = self.rows.unrouted_rows.iter_rows(app_hash..=app_hash, start);
         let groups = merge_groups(routed, unrouted.map(|row| (row.key, row.offset as usize)));
         let rows = groups.flat_map(move |(key, mut offsets)| {
             offsets.sort_by_key(|&offset| decode_row(&self.heap, offset).id);
@@ -86,7 +86,7 @@ impl Writer {
     /// Returns the number of the rows of `app` in any state. It costs a step for each one that is not routed.
     pub fn get_app_row_count(&self, app: &str) -> usize {
         let app_hash = hash_label(app.as_bytes(), self.rows.seed);
-        let unrouted = self.iter_unrouted_rows(app_hash, Key(0)).take_while(|row| row.app_hash == app_hash);
+        let unrouted = self.rows.unrouted_rows.iter_rows(app_hash..=app_hash, Key(0));
         unrouted.filter(|row| get_app(&self.heap, row.offset as usize) == app.as_bytes()).count()
             + self.find_root(app).map_or(0, |link| self.count_rows(link).expect(VALID_TABLE))
     }
@@ -100,7 +100,8 @@ impl Writer {
             let offset = link.find_first_record(words).expect(VALID_TABLE);
             (app_hash, (offset, self.count_rows(link).expect(VALID_TABLE)))
         });
-        let unrouted = self.iter_unrouted_rows(start, Key(0)).map(|row| (row.app_hash, (row.offset as usize, 1)));
+        let unrouted = self.rows.unrouted_rows.iter_rows(start..=u32::MAX, Key(0));
+        let unrouted = unrouted.map(|row| (row.app_hash, (row.offset as usize, 1)));
         merge_groups(routed, unrouted).flat_map(move |(app_hash, parts)| {
             let mut row_counts = BTreeMap::new();
             for (offset, row_count) in parts {
@@ -108,10 +109,6 @@ impl Writer {
             }
             row_counts.into_iter().filter(move |&(app, _)| Some((app_hash, app)) > after)
         })
-    }
-
-    fn iter_unrouted_rows(&self, app_hash: u32, key: Key) -> impl Iterator<Item = &UnroutedRow> {
-        self.rows.unrouted_rows.range(UnroutedRow { app_hash, key, offset: 0 }..)
     }
 
     fn find_root(&self, app: &str) -> Option<Link> {

@@ -15,7 +15,7 @@ impl RowStore {
         let min_routable_version = self.get_owner(OwnerIndex(header.get_owner())).min_routable_version;
         match (is_indexed(heap, offset, min_routable_version), is_in_trie) {
             (true, true) => {}
-            (false, false) => _ = self.unrouted_rows.insert(self.create_toggle(heap, offset).into()),
+            (false, false) => self.unrouted_rows.set_presence(self.create_toggle(heap, offset).into(), true),
             (is_routed, _) => self.set_routed(heap, offset, is_routed),
         }
         // A kill within an upsert or a move leaves both records. No reader has seen a change, so either may stay.

@@ -3,8 +3,7 @@
 mod adoption;
 mod app_runs;
 mod records;
-
-use std::collections::BTreeSet;
+mod unrouted;
 
 use arrayvec::ArrayVec;
 
@@ -12,6 +11,7 @@ pub(super) use self::app_runs::AppRun;
 use self::app_runs::AppRuns;
 use self::records::{WITHDRAWN_FLAG, get_id, has_id, is_indexed, is_withdrawn, summarize_row};
 pub(super) use self::records::{decode_row, get_app, get_record, have_same_app};
+use self::unrouted::UnroutedRows;
 use super::{block_cache::PrefetchCounts, heap::Heap, id_index::IdIndex, templates::Templates, trie::Toggle};
 use crate::{
     OwnerIndex, RegionIndex, Row, RowSummary,
@@ -32,20 +32,6 @@ pub(super) struct Owner {
     records: IdIndex,
 }
 
-/// A row that is stored but in no trie.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct UnroutedRow {
-    pub(super) app_hash: u32,
-    pub(super) key: Key,
-    pub(super) offset: u32,
-}
-
-impl From<Toggle> for UnroutedRow {
-    fn from(Toggle { app_hash, key, entry, .. }: Toggle) -> Self {
-        Self { app_hash, key, offset: entry.get_offset() as u32 }
-    }
-}
-
 #[derive(Default)]
 pub(super) struct RowStore {
     pub(super) seed: u64,
@@ -58,7 +44,7 @@ pub(super) struct RowStore {
     pub(super) replaced_records: Vec<(usize, RecordHeader)>,
     pub(super) app_runs: AppRuns,
     pub(super) templates: Templates,
-    pub(super) unrouted_rows: BTreeSet<UnroutedRow>,
+    pub(super) unrouted_rows: UnroutedRows,
     owners: Vec<Option<Owner>>,
     index_byte_count: usize,
     record_bytes: Vec<u8>,
@@ -100,9 +86,8 @@ impl RowStore {
     }
 
     pub(super) fn get_private_bytes(&self) -> usize {
-        // The nodes of a B-tree are about two thirds full.
         self.index_byte_count
-            + self.unrouted_rows.len() * size_of::<UnroutedRow>() * 3 / 2
+            + self.unrouted_rows.get_byte_count()
             + self.owners.capacity() * size_of::<Owner>()
             + self.toggles.capacity() * size_of::<Toggle>()
             + self.replaced_records.capacity() * size_of::<(usize, RecordHeader)>()
@@ -224,7 +209,7 @@ impl RowStore {
         if row.is_serving() && row.version >= min_routable_version {
             self.push_toggle(toggle);
         } else {
-            self.unrouted_rows.insert(toggle.into());
+            self.unrouted_rows.set_presence(toggle.into(), true);
         }
     }
 
@@ -267,11 +252,7 @@ impl RowStore {
     pub(super) fn move_record(&mut self, heap: &Heap, offset: usize, copy: usize) -> bool {
         let toggle = self.create_toggle(heap, offset);
         self.redirect_id(OwnerIndex(toggle.entry.get_owner()), toggle.key.0 as u32, offset, copy);
-        let is_unrouted = self.unrouted_rows.remove(&toggle.into());
-        if is_unrouted {
-            self.unrouted_rows.insert(UnroutedRow { offset: copy as u32, ..toggle.into() });
-        }
-        !is_unrouted
+        !self.unrouted_rows.move_row(toggle.into(), copy as u32)
     }
 
     fn redirect_id(&mut self, owner: OwnerIndex, id_hash: u32, offset: usize, new_offset: usize) {
@@ -322,11 +303,7 @@ impl RowStore {
     fn set_routed(&mut self, heap: &Heap, offset: usize, is_routed: bool) {
         let toggle = Toggle { is_removal: !is_routed, ..self.create_toggle(heap, offset) };
         self.push_toggle(toggle);
-        if is_routed {
-            self.unrouted_rows.remove(&toggle.into())
-        } else {
-            self.unrouted_rows.insert(toggle.into())
-        };
+        self.unrouted_rows.set_presence(toggle.into(), !is_routed);
     }
 
     pub(super) fn create_toggle(&self, heap: &Heap, offset: usize) -> Toggle {
@@ -353,7 +330,7 @@ impl RowStore {
         if is_indexed(heap, offset, min_routable_version) {
             self.toggles.push(toggle);
         } else {
-            self.unrouted_rows.remove(&toggle.into());
+            self.unrouted_rows.set_presence(toggle.into(), false);
         }
         self.replaced_records.push((offset, header));
         self.get_owner_mut(OwnerIndex(header.get_owner())).record_word_count -= header.get_word_count();
