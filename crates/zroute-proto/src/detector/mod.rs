@@ -189,15 +189,20 @@ impl FailureDetector {
         env.timers.schedule(Timer::Heartbeats, env.now);
     }
 
-    /// Sends the heartbeats that are due, or that would otherwise soon need a wake-up of their own.
+    /// Sends the heartbeats that are due, and if `may_be_early`, those that are due before the next batch.
     pub(crate) fn send_heartbeats(
         &mut self,
         env: &mut Environment,
         links: &LinkSet,
         is_hub: bool,
+        may_be_early: bool,
         network: &mut dyn Network,
     ) {
-        let (slack, roles) = (env.config.tuning.get_max_tree_interval(), iter_link_roles(env.now, links, is_hub));
+        let slack = if may_be_early { env.config.tuning.get_max_tree_interval() } else { Duration::ZERO };
+        if !env.timers.take_due(Timer::Heartbeats, env.now + slack) {
+            return;
+        }
+        let roles = iter_link_roles(env.now, links, is_hub);
         let send = |connection, packet: &[u8]| network.send_datagram(connection, packet);
         env.timers.schedule(Timer::Heartbeats, self.heartbeats.send_packets(env.now, slack, roles, send));
     }

@@ -59,16 +59,18 @@ impl Node {
         if self.get_state().is_fenced() {
             return now + FENCED_INTERVAL;
         }
-        // Forwarding comes first, since every node below this one waits for it.
+        // Heartbeats that leave with a batch cost the nodes below no wake-up of their own.
+        if self.env.timers.get_deadline(Timer::FlushDown) <= self.env.now {
+            self.send_heartbeats(true, network);
+        }
+        // Forwarding precedes all other work, since every node below this one waits for it.
         self.links.flush_live_items(&mut self.env, network);
         self.apply_live_transactions();
         self.run_link_timers(network);
         self.run_if_due(Timer::OwnRecord, Self::issue_own_record);
         self.run_if_due(Timer::Topology, Self::update_topology);
         self.run_if_due(Timer::Liveness, Self::update_liveness);
-        self.run_if_due(Timer::Heartbeats, |node| {
-            node.detector.send_heartbeats(&mut node.env, &node.links, node.topology.is_hub(), network)
-        });
+        self.send_heartbeats(!self.topology.is_hub(), network);
         self.run_if_due(Timer::Peering, |node| node.update_peering(network));
         self.run_if_due(Timer::Startup, Self::advance_startup);
         self.run_if_due(Timer::Contacts, Self::save_contacts);
@@ -128,6 +130,10 @@ impl Node {
             self.with_topology(|topology, cx| topology.update_standby(cx, network));
         }
         self.dispatch_events();
+    }
+
+    fn send_heartbeats(&mut self, may_be_early: bool, network: &mut dyn Network) {
+        self.detector.send_heartbeats(&mut self.env, &self.links, self.topology.is_hub(), may_be_early, network);
     }
 
     fn apply_live_transactions(&mut self) {
