@@ -75,6 +75,13 @@ fn order_uplink_candidates(id: NodeId, lower_ranks: &[NodeId]) -> Vec<NodeId> {
     candidates.into_iter().map(|(.., candidate)| candidate).collect()
 }
 
+/// Yields an edge for each link to a known member.
+fn resolve_links(members: &LinkMap, links: &[RecordLink]) -> impl Iterator<Item = Edge> {
+    links.iter().filter_map(|&RecordLink { id, rtt_ms, is_working, is_selected }| {
+        Some(Edge { target: members.get_index(id)?.0, rtt_ms, is_working, is_selected })
+    })
+}
+
 impl Graph {
     /// Makes the next [`Self::rebuild`] read a member's record, which has been replaced.
     pub(super) fn invalidate_record(&mut self, index: OwnerIndex) {
@@ -88,21 +95,37 @@ impl Graph {
         self.has_reusable_vertices = false;
     }
 
+    /// Copies the RTTs and selection marks of a member's new `links`. Returns false if the graph needs a rebuild instead:
+    /// the links differ otherwise, or segments have been derived from the previous values.
+    pub(super) fn update_edges(&mut self, members: &LinkMap, index: OwnerIndex, links: &[RecordLink]) -> bool {
+        let Some(vertex) = self.get_reusable_vertex(index).filter(|_| self.segments.get().is_none()) else {
+            return false;
+        };
+        let (range, edges) = (vertex.edges.clone(), Vec::from_iter(resolve_links(members, links)));
+        let get_path = |edge: &Edge| (edge.target, edge.is_working);
+        let has_same_paths = self.get_edges(vertex).iter().map(get_path).eq(edges.iter().map(get_path));
+        if has_same_paths {
+            self.edges[range.start as usize..range.end as usize].copy_from_slice(&edges);
+        }
+        has_same_paths
+    }
+
+    fn get_reusable_vertex(&self, index: OwnerIndex) -> Option<&Vertex> {
+        let vertex = self.vertices.get(usize::from(index.0))?.as_ref()?;
+        (self.has_reusable_vertices && vertex.is_reusable).then_some(vertex)
+    }
+
     /// Returns a member's vertex, and appends its edges to `edges`.
     ///
     /// A copy from this graph saves two cache misses for the record, and a hash lookup for each link.
     fn copy_or_read_vertex(&self, members: &LinkMap, index: OwnerIndex, edges: &mut Vec<Edge>) -> Vertex {
         let first_edge = edges.len() as u32;
-        if self.has_reusable_vertices
-            && let Some(Some(vertex @ Vertex { is_reusable: true, .. })) = self.vertices.get(usize::from(index.0))
-        {
+        if let Some(vertex) = self.get_reusable_vertex(index) {
             edges.extend_from_slice(self.get_edges(vertex));
             return Vertex { edges: first_edge..edges.len() as u32, ..*vertex };
         }
         let Member { id, region, record, .. } = &members[index];
-        edges.extend(record.links.iter().filter_map(|&RecordLink { id, rtt_ms, is_working, is_selected }| {
-            Some(Edge { target: members.get_index(id)?.0, rtt_ms, is_working, is_selected })
-        }));
+        edges.extend(resolve_links(members, &record.links));
         let (edges, is_established) = (first_edge..edges.len() as u32, record.is_established);
         Vertex { id: *id, region: *region, edges, is_established, is_reusable: true }
     }

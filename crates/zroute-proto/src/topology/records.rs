@@ -204,10 +204,17 @@ impl Topology {
         let (previous, record) = (&self.members[index].record, entry.record);
         let is_newly_established =
             record.is_established && (previous.incarnation != record.incarnation || !previous.is_established);
+        // Most records of a healthy fleet report an RTT, which matters only to hubs and to the member's own region.
+        let is_remote_report = !self.is_hub()
+            && self.members[index].region != self.members[env.own_index].region
+            && (entry.is_removed, entry.dead_for_ms) == (self.members[index].is_removed, None)
+            && (record.incarnation, record.is_established) == (previous.incarnation, previous.is_established);
+        if !(is_remote_report && self.graph.update_edges(&self.members, index, &record.links)) {
+            self.graph.invalidate_record(index);
+            self.schedule_update(env);
+        }
         self.members.replace_record(index, (self.record_interner)(record));
-        self.graph.invalidate_record(index);
         self.members[index].is_removed = entry.is_removed;
-        self.schedule_update(env);
         is_newly_established
     }
 

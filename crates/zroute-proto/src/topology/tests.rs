@@ -6,7 +6,7 @@ use crate::data::label::NodeId;
 use crate::fixture::{Fixture, RecordingNetwork, create_address, create_entry};
 use crate::network::ConnectionId;
 use crate::state::LifecycleState;
-use crate::timers::millis;
+use crate::timers::{NEVER, Timer, millis};
 use crate::wire::RecordLink;
 
 #[test]
@@ -67,6 +67,36 @@ fn graph_follows_replaced_records_and_added_and_removed_members() {
     topology.remove_member(other);
     topology.update_graph(env);
     assert_eq!(topology.get_graph().count_reachable(), 2);
+}
+
+#[test]
+fn remote_rtt_updates_the_edge_without_a_rebuild_unless_segments_depend_on_it() {
+    let mut fixture = Fixture::new();
+    let peer = fixture.add_peer();
+    fixture.connect_neighbor("peer", ConnectionId(1));
+    fixture.publish_links();
+    let Fixture { env, topology, .. } = &mut fixture;
+    for (sequence, rtt_ms, is_working, has_segments, expects_rebuild) in [
+        (2, 50, true, false, true),
+        (3, 60, true, false, false),
+        (4, 70, true, true, true),
+        (5, 70, false, false, true),
+    ] {
+        topology.update_graph(env);
+        env.timers.cancel(Timer::Topology);
+        if has_segments {
+            topology.get_graph().get_segments();
+        }
+        let mut entry = create_entry("peer", "far", sequence);
+        entry.record.links.push(RecordLink { id: env.id, rtt_ms, is_working, is_selected: false });
+        topology.replace_entry(env, peer, entry);
+        assert_eq!(env.timers.get_deadline(Timer::Topology) != NEVER, expects_rebuild, "record {sequence}");
+        if expects_rebuild {
+            topology.update_graph(env);
+        }
+        let graph = topology.get_graph();
+        assert_eq!(graph.get_edges(graph.get_vertex(peer.0))[0].rtt_ms, rtt_ms);
+    }
 }
 
 #[test]
