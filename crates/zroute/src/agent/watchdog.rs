@@ -7,6 +7,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicI32, AtomicU64, Ordering};
 use std::time::Duration;
 
+use tokio::runtime::Runtime;
+
 /// The time between two calls of [`Watchdog::check_progress`]. Every watched loop must iterate more often.
 pub(crate) const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -25,6 +27,20 @@ impl Heartbeat {
 
     pub(crate) fn record_iteration(&self) {
         self.iteration_count.fetch_add(1, Ordering::Relaxed);
+    }
+
+    /// Records an iteration once a worker of `runtime` can run a task. A parked one can, so it is not woken to prove it.
+    pub(crate) fn probe_runtime(self: &Arc<Self>, runtime: &Runtime) {
+        let metrics = runtime.metrics();
+        let is_parked = |worker| metrics.worker_park_unpark_count(worker) % 2 == 1;
+        if self.thread_id.load(Ordering::Relaxed) != 0 && (0..metrics.num_workers()).any(is_parked) {
+            return self.record_iteration();
+        }
+        let heartbeat = self.clone();
+        runtime.spawn(async move {
+            heartbeat.register_thread();
+            heartbeat.record_iteration();
+        });
     }
 }
 
@@ -124,6 +140,29 @@ mod tests {
     #[test]
     fn spinning_thread_is_hung() {
         assert_hang_is_detected(Duration::from_millis(100), std::hint::spin_loop);
+    }
+
+    #[test]
+    fn probe_detects_a_blocked_worker_and_does_not_wake_a_parked_one() {
+        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).build().unwrap();
+        let heartbeat = Arc::<Heartbeat>::default();
+        let get_iteration_count = || heartbeat.iteration_count.load(Ordering::Relaxed);
+        let get_park_count = || runtime.metrics().worker_park_unpark_count(0);
+        heartbeat.probe_runtime(&runtime);
+        while get_iteration_count() == 0 || get_park_count() % 2 == 0 {
+            std::thread::yield_now();
+        }
+        heartbeat.probe_runtime(&runtime);
+        assert_eq!((get_iteration_count(), runtime.metrics().num_alive_tasks()), (2, 0));
+
+        let barrier = Arc::new(std::sync::Barrier::new(2));
+        let worker_barrier = barrier.clone();
+        runtime.spawn(async move { (0..2).for_each(|_| _ = worker_barrier.wait()) });
+        barrier.wait();
+        heartbeat.probe_runtime(&runtime);
+        let blocked_count = get_iteration_count();
+        barrier.wait();
+        assert_eq!(blocked_count, 2);
     }
 
     #[test]

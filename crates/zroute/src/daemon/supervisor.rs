@@ -72,13 +72,8 @@ impl Supervisor {
             if have_all_advanced && has_service_watchdog {
                 notify_service_manager(&[NotifyState::Watchdog], &[]);
             }
-            for (runtime, heartbeat) in [(&runtimes.lookups, &lookup_heartbeat), (&runtimes.requests, &api_heartbeat)] {
-                let heartbeat = heartbeat.clone();
-                runtime.spawn(async move {
-                    heartbeat.register_thread();
-                    heartbeat.record_iteration();
-                });
-            }
+            lookup_heartbeat.probe_runtime(&runtimes.lookups);
+            api_heartbeat.probe_runtime(&runtimes.requests);
             let status = match (self.api.agent.is_ready(), self.api.agent.table.is_fresh()) {
                 (false, _) => "joining the cluster",
                 (true, false) => "serving stale routes",
