@@ -1,5 +1,6 @@
 //! The protocol thread: it connects the state machine to the transport, the clock and the other threads.
 
+use std::cell::LazyCell;
 use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::sync::atomic::Ordering;
@@ -14,7 +15,6 @@ use zroute_proto::{
 };
 use zroute_transport::{CloseReason, ClusterKeys, Transport, TransportEvent};
 
-use super::Agent;
 use super::feed::Feed;
 use super::handle::{CommandQueues, MAX_QUEUED_COMMANDS};
 use super::log_thread::LogWrite;
@@ -23,6 +23,7 @@ use super::page_cache::PageCache;
 use super::peer_errors::PeerErrors;
 use super::trace::Trace;
 use super::watchdog::Heartbeat;
+use super::{Agent, get_unix_time};
 
 /// The interval of the freshness renewal.
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(200);
@@ -203,6 +204,8 @@ impl Driver {
 
     fn handle_events(&mut self) -> anyhow::Result<()> {
         let mut changed_members = Vec::new();
+        // All transactions of these events are visible already.
+        let visibility_time = LazyCell::new(get_unix_time);
         while let Some(event) = self.node.poll_event() {
             match event {
                 Event::WriteLog { replace, content } => {
@@ -227,7 +230,7 @@ impl Driver {
                 }
                 Event::Applied { owner, first_version, last_version } => {
                     if let Some(trace) = &self.outputs.trace {
-                        trace.record_versions(owner, first_version, last_version);
+                        trace.record_versions(owner, first_version, last_version, *visibility_time);
                     }
                 }
                 Event::RowsChanged { owner, changes } => self.publish_changes(owner, changes),

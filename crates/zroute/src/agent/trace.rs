@@ -11,8 +11,6 @@ use std::time::Duration;
 
 use zroute_proto::NodeId;
 
-use super::get_unix_time;
-
 const FLUSH_INTERVAL: Duration = Duration::from_millis(400);
 /// Records beyond this size are dropped while the file is stalled.
 const MAX_BUFFERED_BYTES: usize = 32 << 20;
@@ -27,8 +25,8 @@ impl Trace {
         Ok(Self { file: File::options().create(true).append(true).open(path)?, buffer: Mutex::default() })
     }
 
-    pub(super) fn record_versions(&self, owner: NodeId, first_version: u64, last_version: u64) {
-        let record = [owner.0, first_version, last_version, get_unix_time().as_nanos() as u64].map(u64::to_le_bytes);
+    pub(super) fn record_versions(&self, owner: NodeId, first_version: u64, last_version: u64, unix_time: Duration) {
+        let record = [owner.0, first_version, last_version, unix_time.as_nanos() as u64].map(u64::to_le_bytes);
         let mut buffer = self.buffer.lock().unwrap_or_else(PoisonError::into_inner);
         if buffer.len() < MAX_BUFFERED_BYTES {
             buffer.extend_from_slice(record.as_flattened());
@@ -36,7 +34,10 @@ impl Trace {
     }
 
     pub(super) fn flush(&self) {
-        let records = std::mem::take(&mut *self.buffer.lock().unwrap_or_else(PoisonError::into_inner));
+        let mut buffer = self.buffer.lock().unwrap_or_else(PoisonError::into_inner);
+        let next_buffer = Vec::with_capacity(2 * buffer.len());
+        let records = std::mem::replace(&mut *buffer, next_buffer);
+        drop(buffer);
         if let Err(error) = (&self.file).write_all(&records) {
             tracing::warn!(%error, "cannot write to trace-file");
         }
