@@ -54,6 +54,12 @@ impl KeyHistory {
         only_write.is_none() || (state.is_none() && previous.is_some_and(|earlier| earlier.state.is_none()))
     }
 
+    /// Returns whether a stop or a delete after `revision` may have taken effect, and been lost with the owner's disk.
+    pub(crate) fn has_lost_stop(&self, revision: usize) -> bool {
+        let mut later = self.revisions[..self.lost_revision_count].iter().skip(revision + 1);
+        later.any(|later| later.state != Some(State::Running) && later.possible_write_count > 0)
+    }
+
     /// Returns the first delete at or after `start` that may have taken effect.
     pub(crate) fn find_delete(&self, start: usize) -> Option<usize> {
         let is_delete = |revision: &Revision| revision.state.is_none() && revision.possible_write_count > 0;

@@ -17,6 +17,9 @@ pub(crate) struct ObservedRow {
     /// A lookup returns the row as stale, because its app has no other route.
     pub(crate) is_last_known: bool,
     pub(crate) is_healthy: bool,
+    /// The node has withdrawn the row for a stop that did not fit in its table, and that the owner's disk has lost.
+    /// P6 keeps the row unrouted there, although no table holds the stop.
+    pub(crate) has_lost_stop: bool,
 }
 
 /// What one node shows of one owner.
@@ -146,6 +149,8 @@ impl Scanner {
                     is_routed: false,
                     is_last_known: false,
                     is_healthy: HealthVerdict::decode(row.health) == HealthVerdict::Healthy,
+                    has_lost_stop: history.keys[key].has_lost_stop(revision)
+                        && process.node.table().is_row_withdrawn(member.index, row.id),
                 });
             }
         }

@@ -5,12 +5,23 @@ use std::time::Duration;
 
 use super::{CHECK_INTERVAL, CheckResult, Checker, Evidence, Promise};
 use crate::HostIndex;
+use crate::view::ObservedRow;
 
 const LIMIT: Duration = Duration::from_secs(120);
 /// Tables are compared only when the last write has had this time to propagate.
 const PROPAGATION_LIMIT: Duration = Duration::from_secs(10);
 
 pub(super) struct ConvergenceChecker;
+
+/// Compares two nodes' rows, and their routes unless only one node can know of a stop.
+fn are_rows_equal(left: Option<ObservedRow>, right: Option<ObservedRow>) -> bool {
+    match (left, right) {
+        (Some(left), Some(right)) if left.has_lost_stop || right.has_lost_stop => {
+            (left.revision, left.version) == (right.revision, right.version)
+        }
+        _ => left == right,
+    }
+}
 
 /// Describes a difference between connected nodes: in rows, digests, or whether an owner is alive, readable and routed.
 pub(crate) fn find_divergence(evidence: &Evidence) -> Option<String> {
@@ -37,7 +48,9 @@ pub(crate) fn find_divergence(evidence: &Evidence) -> Option<String> {
             }
             let first_view = evidence.get_view(first_host, owner);
             let key_count = owner_view.rows.len().max(first_view.rows.len());
-            if let Some(key) = (0..key_count).find(|&key| owner_view.get_row(key) != first_view.get_row(key)) {
+            if let Some(key) =
+                (0..key_count).find(|&key| !are_rows_equal(owner_view.get_row(key), first_view.get_row(key)))
+            {
                 let (row, first_row) = (owner_view.get_row(key), first_view.get_row(key));
                 return Some(format!("n{owner}/k{key} is {row:?} on n{host} and {first_row:?} on n{first_host}"));
             }
