@@ -37,11 +37,8 @@ the rows then had no route and was dropped, and its 3 s timeout outlasted the st
 healthy owner (9 of 200,000 seeds). The query now returns along the path of the report, like an answer, and a query that was
 never sent starts no timeout.
 
-Two rarer causes of a HealthyRoutes failure remain:
-
-- An owner recovers only in a new epoch, which waits for its pending writes, so on a stalled disk the holders keep it masked
-  (2 seeds). Failing those writes after a timeout was rejected: it would also discard restatements of acknowledged writes.
-- An owner with an empty disk and a full table file system waits in its start for space for its rows (1 seed).
+Two rarer causes, a [stalled disk](verdicts-and-lost-writes.md#writes-that-wait-for-a-stalled-disk) and a
+[full table](own-rows-overflow.md), kept the owner from opening the epoch in which it recovers.
 
 ## One thread
 

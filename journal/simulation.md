@@ -198,27 +198,29 @@ At 7d4ef09, 34 of seeds 20,000,000 to 20,199,999 failed, and 26 of those were re
 | --- | --- | --- |
 | 4 | Stops | A frozen table kept routing to an owner that had opened an epoch without versions that the node held |
 | 7 | Answers | [answers.md](answers.md) |
-| 9 | Healthy routes | [restart-confirmation.md](restart-confirmation.md), which also has three that remain |
+| 9 | Healthy routes | [restart-confirmation.md](restart-confirmation.md) |
 
-At 69a212c, 10 of seeds 30,000,000 to 30,191,999 fail. None of them has been traced.
+At 69a212c, 10 of seeds 30,000,000 to 30,191,999 failed, and at c4e0936, 2 of the 40,000 from 40,000,000. All are traced. One
+guess was wrong: no masked owner among them had a stalled disk.
 
-| Seeds | Checker |
-| --- | --- |
-| 30003819, 30040679 | Quarantine: an owner shows a write without one change. Both have a full table file system |
-| 30011003, 30013807, 30084347 | Healthy routes: a first table lacks a healthy owner |
-| 30079927, 30099411, 30104554 | Healthy routes: a healthy owner stays masked |
-| 30075137, 30121337 | Availability |
+| Seeds | Checker | Cause | Fix |
+| --- | --- | --- | --- |
+| 40018359, 30104554, 40006507 | P8; healthy routes | After a cut, two parts of the fleet shared only a standby link. Its heartbeats kept them alive, so nobody dialed them, and without a path in the link map no query or fetch crossed. Tables differed for good | Nodes probe every member without a path, dead or not |
+| 30104554 too | | Two nodes in different regions each answered that the rows were on their way, from the other, for 10 s | A fetch that waits for the requester is not incoming. This one has no script |
+| 30075137, 30121337, 30079927, 20173463 | Availability; healthy routes | An owner with an empty disk waited in its start for table space for its own rows, and answered no query | [own-rows-overflow.md](own-rows-overflow.md) |
+| 30003819, 30040679, 20121554 | P5 | The owner deferred its own delete of hundreds of ids, for which it reserved as much space as for upserts. A later write repeated one of those deletes, which takes no version, and was applied first | The same. The checker also did not take a delete for a repeat if a refused write came between, and now does |
+| 30084347, 30013807 | Healthy routes | A start waited 8 s for a reachable owner's answer, but only 3 s for its rows. The fetch went through restarting nodes, or the owner had deferred its own transaction and served nothing | It waits 8 s for any reachable owner whose rows fit |
+| 30011003 | Healthy routes | A region restarted after 2 s. Its nodes reported the members of their previous tables as dead for 2.9 s. A node without a table waited only for members dead for under 3 s, and had the path to one before its heartbeat | It also waits for a member with a working path. Three scripts passed without the fix, so a unit test has the rule |
+| 30099411 | Healthy routes | A node with an empty disk kept its table, which had the address of the only node in reach, and waited 40 s for a seed | Without a file of contacts, the table's members are the contacts |
+| 3069467 | Healthy routes | A recovery's epoch waited for a write on a stalled disk | [verdicts-and-lost-writes.md](verdicts-and-lost-writes.md#writes-that-wait-for-a-stalled-disk) |
+| 41047533 | Healthy routes | A node withdrew a row for a stop that did not fit, and the owner then lost that stop with its disk. The row stays unrouted on that node until it is written again, as P6 requires | The checkers. Routing it again would agree with the other nodes, and send requests to an instance that its client has stopped |
+| 41089610 | Answers | With 1.8 s of delay each way, a node still received echoes 5 s after a one-way cut, and verified a true death | The checker adds the injected round trip, as that of P7 does |
 
-Three seeds of the first sweep failed like the first two, and 20121554 was traced. The owner's own delete of 843 ids was deferred for
-table space, and stayed unacknowledged. A later write repeated one of its deletes, which takes no version, and was applied first. The
-checker does not take that change for a repeat, because a refused write of the row came between. An owner should not defer a write that it has admitted.
-
-The seeds below failed at 95b4ed3. At 69a212c they pass, which proves little, since their histories have changed.
+The seeds below failed at 95b4ed3. At 69a212c and d560711 they pass, which proves little, since their histories have changed.
 
 | Seed | Checker | What the trace shows |
 | --- | --- | --- |
 | 466485 | P7 | A server was cut off in one direction. Its last witness was paused for 5 s, and then cut off before it noticed, and the next node on the chain was paused 1.5 s later. The observer was paused twice, and still routed 15 s after the cut. guarantees.md lists such a cascade as a limit |
-| 3069467 | Healthy routes | An owner with an empty disk learned of its lost rows after its start, while that disk was stalled. It opened no further epoch, so the holder masked it. guarantees.md lists that limit |
 | 3076654 | Availability | The whole fleet restarted twice under 20% loss and 370 ms of added delay per hop. One node was still confirming owners after 21 s, with a stale table |
 | 4020216 | Healthy routes | A node had not confirmed a healthy owner 20 s after a heal. It asked through its parent, over a path with 20% loss and 1.7 s of delay, whose channel was some 30 queries behind. Its own link to the owner had closed as unneeded |
 | 4021089 | Healthy routes | Not traced. A node masked a restarted owner of its region for 20 s, with 2.5 s of delay on the paths of half the fleet. It fails at f5e51b2 too |

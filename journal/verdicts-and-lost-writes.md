@@ -44,5 +44,26 @@ Positive verdicts take the same path, so an instance also returns without the di
 
 A verdict can now replace a row that a stalled checkpoint has yet to copy, so the checkpoint keeps a copy of that row.
 
-A verdict on a row whose own write still waits would publish that write, so it follows it. And a row whose stop waits is no longer
-checked. On a stalled disk such a row stays routed; on a failing one the write fails, and the verdict follows in the next epoch.
+## Writes that wait for a stalled disk
+
+A verdict on a row whose own write still waits would publish that write, so it followed it, and a row whose stop waited was no longer
+checked. On a stalled disk such a row stayed routed. A replacement that was queued behind a stalled write blocked all verdicts. And a
+recovery waited for its epoch, so the holders of the lost rows masked the owner.
+
+| Option | Why not |
+| --- | --- |
+| A verdict on the committed content, above the waiting write, and that write's change again above the verdict | The write's transaction becomes visible without that row, and a torn log can keep the verdict alone |
+| Reserve a version below each write of a checked row | Unused versions are gaps, which need a new kind of change on the wire |
+| Fail the waiting writes after a timeout | A disk that stalls for 2 s would fail writes that succeed today |
+| Give up their versions as after a failure, and plan them again when the disk responds | Chosen, and the only one built |
+
+The owner does that once a log write is 1 s old and a verdict, an epoch or a recovery may be waiting for it. It then has no pending
+write, so verdicts and recovery need no special case. The stalled write may still reach the file, like a failed one, so a repeated
+write skips admission: a refusal would promise that it has no effect. It costs one epoch and one checkpoint. Renewals wait for the disk
+from then on; leases do not age meanwhile.
+
+With a fixed timeout, a disk that always takes 3 s would never complete such a write. The repetition gets twice as long as the abandoned
+write took.
+
+Versions that restate acknowledged writes, after a quarantine or an epoch below a peer's, are not given up, since no client would write
+them again. A disk that stalls on those still delays the verdicts of the rows that wait, and the next epoch.
