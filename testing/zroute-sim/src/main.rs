@@ -66,6 +66,8 @@ enum Command {
     Heal(HealOptions),
     /// Measures propagation while nodes are paused or killed under load.
     Failover(FailoverOptions),
+    /// Measures the restart of many agents at once under load.
+    Restart(scale::RestartOptions),
     /// Measures an overload with limited CPU and bandwidth. Exits with 1 if a healthy server is unrouted or a table is stale.
     Overload(OverloadOptions),
 }
@@ -141,6 +143,7 @@ fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         }
         Command::Replay { seed, trace } => replay_seed(seed, trace),
         Command::Failover(options) => measure_failover(&options, |line| println!("{line}")).map(drop),
+        Command::Restart(options) => scale::measure_restart(&options, |line| println!("{line}")).map(drop),
         Command::Heal(options) => scale::measure_heal(&options, |line| println!("{line}")).map(drop),
         Command::Overload(options) => {
             let report = scale::measure_overload(&options, |line| println!("{line}"))?;

@@ -67,7 +67,7 @@ pub struct FailoverReport {
     pub recovery_time: Duration,
 }
 
-fn select_hosts(driver: &mut Driver, failure: Failure) -> Vec<HostIndex> {
+pub(super) fn select_hosts(driver: &mut Driver, failure: Failure) -> Vec<HostIndex> {
     let topology = &driver.fleet.network.topology;
     let (mut region, all) = (topology.get_region_hosts(0), topology.get_other_hosts(&[]));
     region.sort_by_key(|&host| get_node_id(host));

@@ -9,6 +9,7 @@ mod heal;
 mod overload;
 mod propagation;
 mod record_pool;
+mod restart;
 pub(crate) mod traffic;
 
 use std::fmt;
@@ -26,6 +27,7 @@ pub use self::heal::{HealOptions, HealReport, measure_heal};
 pub use self::overload::{OverloadOptions, OverloadReport, measure_overload};
 pub use self::propagation::Propagation;
 use self::propagation::PropagationRecorder;
+pub use self::restart::{RestartOptions, RestartReport, measure_restart};
 use crate::fleet::Fleet;
 use crate::workload::format_node_name;
 use crate::{FleetOptions, HostIndex, LinkEffect, LinkFault, REFERENCE_REGION_COUNT, Random, Topology, Traffic};

@@ -43,7 +43,7 @@ const REPORTED_COUNTERS: [(&str, &str); 9] = [
     ("member_deaths", "deaths"),
 ];
 
-fn parse_core_share(text: &str) -> Result<f64, &'static str> {
+pub(super) fn parse_core_share(text: &str) -> Result<f64, &'static str> {
     text.parse().ok().filter(|value| (0.001..=1.0).contains(value)).ok_or("expected a number from 0.001 to 1")
 }
 
