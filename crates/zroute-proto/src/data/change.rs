@@ -189,7 +189,7 @@ impl<'a> Change<'a> {
         hash_pair(self.hash_content() ^ owner.0, version) as u32
     }
 
-    fn validate(&self, index: usize) -> Result<(), InvalidChange> {
+    pub(crate) fn validate(&self, index: usize) -> Result<(), InvalidChange> {
         let check_label = |field, text: &str| match is_label(text) {
             true => Ok(()),
             false => Err(InvalidChange::new(index, field, text, InvalidLabel::Syntax)),

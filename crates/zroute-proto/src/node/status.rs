@@ -90,6 +90,11 @@ pub struct MemberView<'a> {
     pub links: &'a [RecordLink],
 }
 
+/// Returns why lookups do not route to `member`.
+fn get_shown_reason(member: &OwnerState) -> Option<UnroutableReason> {
+    (!member.visibility.is_routable()).then(|| member.get_unroutable_reason().unwrap_or(UnroutableReason::CatchingUp))
+}
+
 impl Node {
     /// Returns whether the driver should renew the table's freshness.
     pub fn is_fresh(&self) -> bool {
@@ -118,7 +123,15 @@ impl Node {
 
     /// Returns a summary, in time proportional to the number of members.
     pub fn get_status(&self) -> Status {
-        let count_members = |predicate: fn(&MemberView<'_>) -> bool| self.iter_members().filter(predicate).count();
+        let (mut alive_count, mut dead_count, mut unconfirmed_count) = (0, 0, 0);
+        for member in self.replicas.iter().filter(|member| !member.is_purged) {
+            alive_count += usize::from(member.is_alive());
+            dead_count += usize::from(!member.is_alive());
+            unconfirmed_count += usize::from(matches!(
+                get_shown_reason(member),
+                Some(UnroutableReason::OverBudget(_) | UnroutableReason::Masked | UnroutableReason::CatchingUp)
+            ));
+        }
         Status {
             phase: self.get_state().get_phase(),
             is_fresh: self.get_state().is_fresh(),
@@ -126,14 +139,9 @@ impl Node {
             is_isolated: self.detector.is_isolated(),
             row_count: self.table().get_total_row_count(),
             digest: self.replicas.compute_digest(),
-            alive_count: count_members(|member| member.is_alive),
-            dead_count: count_members(|member| !member.is_alive),
-            unconfirmed_count: count_members(|member| {
-                matches!(
-                    member.unroutable_reason,
-                    Some(UnroutableReason::OverBudget(_) | UnroutableReason::Masked | UnroutableReason::CatchingUp)
-                )
-            }),
+            alive_count,
+            dead_count,
+            unconfirmed_count,
             fetch_count: self.sync.count_fetches(),
             link_count: self.links.iter_links().filter(|link| link.is_working).count(),
             standby_link_count: self.links.get_standby().count_links(),
@@ -199,8 +207,7 @@ impl Node {
             is_readable: member.visibility.is_readable,
             is_routable: member.visibility.is_routable(),
             is_last_known: member.visibility.is_last_known(),
-            unroutable_reason: (!member.visibility.is_routable())
-                .then(|| member.get_unroutable_reason().unwrap_or(UnroutableReason::CatchingUp)),
+            unroutable_reason: get_shown_reason(member),
             is_drained: member.drain.is_drained,
             min_routable_version: member.replica.epoch.min_routable_version,
             epoch: member.replica.epoch.start,
