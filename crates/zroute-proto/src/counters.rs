@@ -37,6 +37,8 @@ define_counters! {
     abandoned_loads: "Partly stored snapshots that were dropped with all of their owner's rows",
     recovered_pages: "Pages that preceded the last reply of a recovery",
     served_snapshots: "Snapshots sent to peers",
+    relayed_pages: "Pages passed on from a snapshot that this node was still loading",
+    holder_queries: "Queries by a start for this node's own rows",
     recovered_snapshots: "Snapshots from which this node recovered its own rows",
     voided_transactions: "Reports by peers that they quarantined this node's versions",
     received_datagram_bytes: "Bytes received in hellos and in the live class",

@@ -65,6 +65,32 @@ impl Page {
         }
         Ok(())
     }
+
+    /// Returns the lowest entries that are not `skipped`: at least one, and otherwise at most `max_bytes`.
+    pub(crate) fn select_entries(&self, skipped: &VersionSet, max_bytes: usize) -> Option<Self> {
+        let Snapshot { owner, sent, .. } = &self.snapshot;
+        if skipped.is_superset(sent) {
+            return None;
+        }
+        // Subtraction keeps a mismatch between the stored checksums and the entries.
+        let (mut entries, mut checksum, mut end) = (Vec::new(), self.snapshot.checksum, VERSION_LIMIT);
+        for (version, change) in self.snapshot.iter_entries() {
+            if version < end && !skipped.contains(version) {
+                let previous_length = entries.len();
+                change.encode(&mut entries);
+                if previous_length == 0 || entries.len() <= max_bytes {
+                    continue;
+                }
+                entries.truncate(previous_length);
+                end = version;
+            }
+            checksum = checksum.wrapping_sub(change.compute_checksum(*owner, version));
+        }
+        let select_versions = |set: &VersionSet| set.difference(skipped).difference(&(end..VERSION_LIMIT).into());
+        let (sent, entries) = (select_versions(sent), entries.into());
+        let snapshot = Snapshot { held: sent.clone(), sent, entries, checksum, ..self.snapshot.clone() };
+        Some(Self { snapshot, covered: select_versions(&self.covered), owner_usage: self.owner_usage })
+    }
 }
 
 /// The answer to a [`PageRequest`].
@@ -99,11 +125,18 @@ impl Replica {
         PageReply::Page(Box::new(Page {
             snapshot: self.copy_page(store, &keys),
             covered: self.versions.difference(skipped).difference(&(end..VERSION_LIMIT).into()),
-            owner_usage: Usage {
-                row_count: store.get_table(self.index).get_row_count(self.index),
-                byte_count: self.row_bytes,
-            },
+            owner_usage: self.get_usage(store),
         }))
+    }
+
+    /// Converts the last reply for `skipped` into a page, which another last reply must follow.
+    pub(crate) fn convert_to_page(&self, store: &Store, last: Snapshot, skipped: &VersionSet) -> Page {
+        let snapshot = Snapshot { held: last.sent.clone(), ..last };
+        Page { snapshot, covered: self.versions.difference(skipped), owner_usage: self.get_usage(store) }
+    }
+
+    fn get_usage(&self, store: &Store) -> Usage {
+        Usage { row_count: store.get_table(self.index).get_row_count(self.index), byte_count: self.row_bytes }
     }
 
     /// Returns a snapshot that holds and sends the entries of `keys`, which must ascend by version.
@@ -185,7 +218,7 @@ impl Replica {
 /// The pages that a receiver has of one snapshot.
 #[derive(Debug, Default)]
 pub(crate) struct Transfer {
-    /// The state of the last page's sender. A sender that lacks part of it may hold entries which the pages left out.
+    /// The union of the pages' states. A last reply that lacks part of it may hold entries which the pages left out.
     pub basis: Coverage,
     /// Versions that the pages account for.
     pub received: VersionSet,

@@ -1,7 +1,7 @@
 //! [`Lifecycle`]: the path from a start, or from a long pause, to a fresh table.
 //!
-//! A node cannot tell whether its disk is current, so every start takes the same steps: fetch the link map and check
-//! that the name is free, recover own rows, open an epoch, catch up with every live owner, publish the table.
+//! Every start takes the same steps: fetch the link map and check that the name is free, recover own rows, open an
+//! epoch, catch up with every live owner, publish the table.
 
 mod catch_up;
 #[cfg(test)]
@@ -16,7 +16,7 @@ use crate::detector::FailureDetector;
 use crate::durations::{WITHDRAWAL_TIMEOUT, assert_ascending};
 use crate::environment::Environment;
 use crate::event::Event;
-use crate::replicas::ReplicaStore;
+use crate::replicas::{OwnerState, RESTORED_SEQUENCE, ReplicaStore};
 use crate::state::LifecycleState;
 use crate::timers::{Timer, millis};
 use crate::topology::Topology;
@@ -76,6 +76,9 @@ pub(crate) struct Lifecycle {
     name_conflict: Option<NameConflict>,
     /// A peer has held a link record of an earlier process with this node's name.
     has_predecessor: bool,
+    /// The name was new, or a check with all members connected found the disk current, in this process or in one whose
+    /// table it continues.
+    has_all_own_rows: bool,
     /// Live members at the last run, or `None` for an empty disk.
     stored_alive_count: Option<usize>,
     /// The most advanced phase among the neighbors whose link map and heads this node has received.
@@ -97,6 +100,7 @@ impl Lifecycle {
             state: LifecycleState::CheckingName,
             name_conflict: None,
             has_predecessor: false,
+            has_all_own_rows: false,
             stored_alive_count,
             best_neighbor_phase: None,
             catch_up: None,
@@ -118,6 +122,24 @@ impl Lifecycle {
         self.stored_alive_count.is_some() || replicas.get_previous_incarnation().is_some() || self.has_predecessor
     }
 
+    /// Returns whether no member can hold own rows that this node lacks.
+    pub(crate) fn has_all_own_rows(&self) -> bool {
+        self.has_all_own_rows
+    }
+
+    /// Records that the resumed table has all own rows, so that the start is like the end of a pause.
+    pub(crate) fn resume_own_rows(&mut self) {
+        self.has_all_own_rows = true;
+    }
+
+    /// Records that the start has opened its first epoch. `has_all_answers` tells whether every holder query was answered.
+    pub(crate) fn record_holder_check(&mut self, cx: &Context<'_>, has_all_answers: bool) {
+        let graph = cx.topology.get_graph();
+        let is_connected = |member: &OwnerState| member.is_alive() && graph.has_working_path(member.index);
+        let is_complete = || has_all_answers && cx.replicas.iter().all(is_connected);
+        self.has_all_own_rows |= graph.count_reachable() > 1 && (!self.is_restart(cx.replicas) || is_complete());
+    }
+
     /// Records that a neighbor in `phase` has sent its link map and heads.
     pub(crate) fn record_map_sync(&mut self, env: &mut Environment, phase: Phase) {
         if self.state.get_phase() == Phase::Joining {
@@ -128,10 +150,15 @@ impl Lifecycle {
 
     /// Records a peer's link map entry under this node's name.
     pub(crate) fn observe_own_entry(&mut self, cx: &Context<'_>, entry: &MapEntry) {
-        let LinkRecord { address, incarnation, .. } = entry.record;
-        self.has_predecessor |= incarnation != cx.env.incarnation;
+        let LinkRecord { address, incarnation, sequence, .. } = entry.record;
+        let is_resumed = cx.replicas.get_previous_incarnation() == Some(incarnation);
+        if incarnation != cx.env.incarnation {
+            self.has_predecessor = true;
+            // Another process may have written since the one whose table this node has resumed.
+            self.has_all_own_rows &= is_resumed || sequence == RESTORED_SEQUENCE;
+        }
         if !self.state.is_joined() && address != cx.env.config.advertise_address {
-            let has_ended = entry.dead_for_ms.is_some() || cx.replicas.get_previous_incarnation() == Some(incarnation);
+            let has_ended = entry.dead_for_ms.is_some() || is_resumed;
             let last_reported_at = cx.get_run_time();
             let first_reported_at = self.name_conflict.map_or(last_reported_at, |conflict| conflict.first_reported_at);
             self.name_conflict = (!has_ended).then_some(NameConflict { address, first_reported_at, last_reported_at });
@@ -186,7 +213,7 @@ impl Lifecycle {
         let reachable_count = cx.topology.get_graph().count_reachable();
         let has_whole_map = match self.best_neighbor_phase {
             Some(Phase::Ready) => true,
-            Some(Phase::CatchingUp) if cx.get_run_time() >= READY_NEIGHBOR_WAIT => true,
+            Some(Phase::CatchingUp) if self.has_all_own_rows || cx.get_run_time() >= READY_NEIGHBOR_WAIT => true,
             // After a restart of the whole fleet, nobody is ahead of anybody else.
             Some(_) => self.stored_alive_count.is_some_and(|alive_count| reachable_count >= alive_count),
             None => false,

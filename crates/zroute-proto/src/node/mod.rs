@@ -153,7 +153,8 @@ impl Node {
 
     fn save_state(&mut self) {
         let describe_member = |index| (self.topology[index].record.address, self.detector.get_death(index));
-        self.replicas.save_state(&mut self.env, describe_member);
+        let has_all_own_rows = self.lifecycle.has_all_own_rows() && !self.writer.is_disk_behind();
+        self.replicas.save_state(&mut self.env, has_all_own_rows, describe_member);
     }
 
     fn get_state(&self) -> LifecycleState {

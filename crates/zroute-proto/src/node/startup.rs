@@ -43,7 +43,10 @@ impl Node {
             writer.restore_rows(cx, replay.unwrap_or_default(), shown)
         })?;
         let contacts = contacts.or_else(|| derive_contacts(&restored_members));
-        let lifecycle = Lifecycle::new(&env.config, has_log, contacts.as_ref());
+        let mut lifecycle = Lifecycle::new(&env.config, has_log, contacts.as_ref());
+        if replicas.has_saved_all_own_rows() && replicas[own_index].is_monotonic {
+            lifecycle.resume_own_rows();
+        }
         let mut node = Self {
             links: LinkSet::new(env.id),
             topology: Topology::new(&env, unix_time_us, &regions, contacts.unwrap_or_default()),
@@ -91,6 +94,8 @@ impl Node {
             && self.check_disk()
             && let Some(event) = self.with_lifecycle(Lifecycle::finish_recovery)
         {
+            let has_all_answers = self.sync.has_all_holder_answers();
+            self.with_lifecycle(|lifecycle, cx| lifecycle.record_holder_check(cx, has_all_answers));
             self.dispatch_lifecycle_event(event);
         }
         if matches!(self.get_state(), LifecycleState::CatchingUp | LifecycleState::Stale) {
@@ -106,6 +111,7 @@ impl Node {
     fn check_disk(&mut self) -> bool {
         let check = HolderCheck {
             is_restart: self.lifecycle.is_restart(&self.replicas),
+            may_lack_own_rows: !self.lifecycle.has_all_own_rows(),
             is_disk_behind: self.writer.is_disk_behind(),
             is_recovering: self.writer.is_recovering(self.env.now),
             run_time: self.detector.get_clock().get_run_time(self.env.now),

@@ -98,7 +98,13 @@ impl ReplicaStore {
 
     /// Decides on a valid page. Unless it is refused, the transfer continues from its sender's state.
     pub(super) fn admit_page(&mut self, env: &mut Environment, index: OwnerIndex, page: &Page) -> PageAction {
-        let snapshot = &page.snapshot;
+        // A page of an earlier state in the same epoch is as good as one that had arrived earlier.
+        let snapshot = &mut page.snapshot.clone();
+        if let Some(transfer) =
+            self.transfers.get(index).filter(|transfer| transfer.basis.epoch == snapshot.epoch.start)
+        {
+            snapshot.versions.insert_all(&transfer.basis.versions);
+        }
         if !self.is_mergeable(env, index, snapshot) {
             return PageAction::Refuse;
         }

@@ -22,7 +22,7 @@ use crate::topology::Member;
 use crate::wire::{Differences, DrainState, Head, Message, Payload, Phase};
 
 const ROUND_INTERVAL: Duration = millis(2000);
-/// Interval while the node starts, and the least interval when loss asks for an early round.
+/// Interval while the node joins or its table is frozen, and the least interval when loss asks for an early round.
 const FAST_ROUND_INTERVAL: Duration = millis(400);
 /// A neighbor's digests are answered at most this often.
 const MIN_ANSWER_INTERVAL: Duration = millis(20);
@@ -139,7 +139,7 @@ impl Synchronizer {
     }
 
     pub(crate) fn start_anti_entropy(&mut self, cx: &mut Context<'_>) {
-        let interval = cx.env.add_jitter(if cx.state.get_phase() == Phase::Joining {
+        let interval = cx.env.add_jitter(if cx.state.get_phase() == Phase::Joining || cx.replicas.is_frozen() {
             FAST_ROUND_INTERVAL
         } else {
             ROUND_INTERVAL
@@ -148,6 +148,7 @@ impl Synchronizer {
         cx.replicas.update_capacity();
         self.expire_reverse_paths(cx);
         self.expire_head_requests(cx);
+        self.page_cache.remove_expired_pages(cx.env.now);
         self.report_lost_drains(cx);
         self.offer_own_versions(cx);
         // News comes from above, so most rounds go up, or across on a hub. The rest go to any neighbor.

@@ -3,7 +3,7 @@
 mod replies;
 mod source;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use zroute_table::OwnerIndex;
@@ -46,8 +46,12 @@ pub(super) struct Fetch {
     bulk_expected_until: Time,
     /// A neighbor that is known to have the target.
     hint: Option<ConnectionId>,
-    /// The neighbor that has sent the last page, and is asked for the next.
+    /// The neighbor that is asked for the next page.
     page_source: Option<ConnectionId>,
+    /// A neighbor has made this fetch wait for a page until the limit, so it no longer follows the relay tree.
+    has_stalled: bool,
+    /// Neighbors that have asked for versions which this node lacked, and are told of the next page.
+    waiting_links: BTreeSet<ConnectionId>,
     in_flight: Option<ConnectionId>,
     /// The reply to the request in flight is a snapshot or a page, which is in the merge queue.
     is_merging: bool,
@@ -105,6 +109,8 @@ impl Synchronizer {
             bulk_expected_until: Time::ZERO,
             hint: None,
             page_source: None,
+            has_stalled: false,
+            waiting_links: BTreeSet::new(),
             in_flight: None,
             is_merging: false,
             is_awaited_by_uplink: false,
@@ -157,7 +163,8 @@ impl Synchronizer {
             let member = &cx.replicas[index];
             // A starting node fetches an owner once it has answered, and then from within the region if possible.
             let is_deferred = !cx.state.is_fresh() && member.confirmation != Confirmation::Confirmed;
-            if member.replica.covers(coverage) || (is_deferred && !is_in_region) {
+            let is_source = self.fetches.get(&index).is_some_and(|fetch| fetch.page_source == Some(connection));
+            if member.replica.covers(coverage) || (is_deferred && !is_in_region && !is_source) {
                 continue;
             }
             self.request_fetch(cx, index, coverage, MERGE_GRACE, Some(connection));
@@ -180,6 +187,14 @@ impl Synchronizer {
 
     pub(crate) fn is_fetch_in_flight(&self, index: OwnerIndex, connection: ConnectionId) -> bool {
         self.fetches.get(&index).is_some_and(|fetch| fetch.is_in_flight(connection))
+    }
+
+    /// Makes the next page of an owner that is being loaded wake the fetch of the neighbor on `connection`.
+    pub(super) fn add_waiting_link(&mut self, cx: &Context<'_>, index: OwnerIndex, connection: ConnectionId) {
+        if let Some(fetch) = self.fetches.get_mut(&index) {
+            fetch.waiting_links.retain(|link| cx.links.contains(*link));
+            fetch.waiting_links.insert(connection);
+        }
     }
 
     /// Returns the reply for the neighbor on `requester`, which needs versions that this node lacks too.

@@ -106,8 +106,10 @@ impl HeadRequests {
 
 impl Synchronizer {
     /// Sends one query for `owners`: to the parent, or from a hub to the owners themselves.
-    pub(super) fn send_head_query(&mut self, cx: &mut Context<'_>, owners: Vec<NodeId>) {
+    pub(super) fn send_head_query(&mut self, cx: &mut Context<'_>, mut owners: Vec<NodeId>) {
         let parent = cx.links.find_parent_link().filter(|_| !cx.topology.is_hub());
+        // An owner without a route is asked at the next request, and not after the timeout of this query.
+        owners.retain(|owner| parent.is_some() || self.find_route(cx, *owner, false).is_some());
         self.last_nonce += 1;
         let (nonce, requests) = (self.last_nonce, &mut self.head_requests);
         let valid_from = if parent.is_some() { requests.valid_from } else { cx.env.now };

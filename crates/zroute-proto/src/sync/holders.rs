@@ -3,6 +3,7 @@
 //! One neighbor's word is not enough, since it may just have returned from a cut or a pause. So the node asks its
 //! neighbors and the hubs of every region, through which all changes pass. If any of them is ahead of the disk, it
 //! asks every member. A node with no stored state and an unknown name asks nobody, so a cold start costs nothing.
+//! Nor does one that continues from the table of a process which had all its rows.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -37,6 +38,8 @@ pub(super) struct Holders {
 pub(crate) struct HolderCheck {
     /// An earlier process has had this node's name.
     pub is_restart: bool,
+    /// It may have acknowledged writes that are in neither the log nor the table.
+    pub may_lack_own_rows: bool,
     /// A peer has held versions that the disk lacks.
     pub is_disk_behind: bool,
     /// A request for those is outstanding.
@@ -47,6 +50,9 @@ pub(crate) struct HolderCheck {
 impl Synchronizer {
     /// Returns the members whose answers the start waits for.
     fn list_possible_holders(&self, cx: &Context<'_>, check: HolderCheck) -> BTreeSet<NodeId> {
+        if !check.may_lack_own_rows && !check.is_disk_behind {
+            return BTreeSet::new();
+        }
         let is_established = |id: &NodeId| cx.get_owner(*id).is_some_and(|member| member.is_established);
         let regions = cx.topology.get_graph().ranked_members.iter();
         if check.is_disk_behind && !check.is_recovering {
@@ -77,6 +83,7 @@ impl Synchronizer {
         }
         if !destinations.is_empty() {
             self.holders.asked_at.get_or_insert(run_time);
+            cx.env.counters.holder_queries += destinations.len() as u64;
             self.send_routed(cx, &destinations, Payload::HolderQuery(cx.env.incarnation));
         }
         let holders = &self.holders;
@@ -115,6 +122,10 @@ impl Synchronizer {
     /// Repeats the open queries at once, since recovery may have covered their answers.
     pub(crate) fn repeat_holder_queries(&mut self, now: Time) {
         self.holders.query_times.values_mut().filter(|time| **time != NEVER).for_each(|time| *time = now);
+    }
+
+    pub(crate) fn has_all_holder_answers(&self) -> bool {
+        self.holders.query_times.values().all(|time| *time == NEVER)
     }
 
     pub(crate) fn discard_holder_queries(&mut self) {

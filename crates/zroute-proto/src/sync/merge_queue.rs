@@ -62,7 +62,7 @@ impl Synchronizer {
     /// Ends the fetch of an owner whose rows are being purged.
     pub(crate) fn discard_fetch(&mut self, cx: &mut Context<'_>, index: OwnerIndex) {
         self.fetches.remove(&index);
-
+        self.page_cache.remove_owner(index);
         let replies = &mut self.merges.replies;
         let position = replies.iter().position(|queued| queued.index == index);
         if let Some(queued) = position.and_then(|position| replies.remove(position))
@@ -97,7 +97,7 @@ impl Synchronizer {
             let outcome = self.advance_merge(cx, &mut queued);
             self.drain_replica_events(cx);
             match outcome {
-                Some(outcome) => self.complete_merge(cx, queued.connection, queued.index, outcome),
+                Some(outcome) => self.complete_merge(cx, queued.connection, queued.index, queued.reply, outcome),
                 None => self.merges.replies.push_front(queued),
             }
         }

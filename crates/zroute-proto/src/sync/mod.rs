@@ -16,8 +16,10 @@ use self::head_requests::HeadRequests;
 pub(crate) use self::holders::HolderCheck;
 use self::holders::Holders;
 use self::merge_queue::MergeQueue;
+use self::page_cache::PageCache;
 use self::quarantine::schedule_quarantine_reports;
 use self::repair::Repair;
+use self::routing::ReversePath;
 pub(crate) use self::serve::SnapshotQuery;
 use self::survey::PendingSurvey;
 use crate::data::label::NodeId;
@@ -30,7 +32,7 @@ use crate::network::ConnectionId;
 use crate::replicas::{OwnerState, ReplicaEvent, ReplicaStore};
 use crate::state::LifecycleState;
 use crate::timers::{Time, Timer, millis};
-use crate::topology::Topology;
+use crate::topology::{SegmentId, Topology};
 use crate::wire::{FetchRequest, MapEntry, Payload, Routed};
 
 mod confirmation;
@@ -39,6 +41,7 @@ mod head_requests;
 mod holders;
 
 mod merge_queue;
+mod page_cache;
 mod quarantine;
 mod repair;
 mod routing;
@@ -62,6 +65,16 @@ pub(crate) struct Context<'a> {
 impl Context<'_> {
     fn get_owner(&self, id: NodeId) -> Option<&OwnerState> {
         Some(&self.replicas[self.topology.get_index(id)?])
+    }
+
+    /// Returns a working link to a member of `segment`.
+    fn find_segment_link(&self, segment: SegmentId) -> Option<ConnectionId> {
+        let neighbors = self.links.get_adjacencies().keys();
+        neighbors.filter(|id| self.get_segment(**id) == Some(segment)).find_map(|id| self.links.find_working_link(*id))
+    }
+
+    fn get_segment(&self, id: NodeId) -> Option<SegmentId> {
+        self.topology.get_graph().get_segments().get_segment(self.topology.get_index(id)?.0.into())
     }
 
     fn create_map_entry(&self, index: OwnerIndex) -> MapEntry {
@@ -96,6 +109,7 @@ pub(crate) struct Synchronizer {
     snapshot_queries: VecDeque<SnapshotQuery>,
 
     merges: MergeQueue,
+    page_cache: PageCache,
     /// Owners merged since the tree's neighbors were last told.
     merged_owners: Vec<(NodeId, Coverage)>,
     /// This node's own versions at the last two rounds of anti-entropy, oldest first.
@@ -108,8 +122,7 @@ pub(crate) struct Synchronizer {
     next_head_query_at: Time,
     /// That query repeats every open one, of this node and of its children.
     repeats_head_queries: bool,
-    /// The link on which each node's last query arrived, and when. Answers return along it.
-    reverse_paths: HashMap<NodeId, (ConnectionId, Time)>,
+    reverse_paths: HashMap<NodeId, ReversePath>,
     /// The last nonce of a head query or survey. It starts at a random value, so no earlier process's answer matches.
     last_nonce: u64,
     /// The last repair of corruption.

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use smallvec::SmallVec;
+use zroute_table::OwnerIndex;
 
 use super::{Context, Synchronizer};
 use crate::data::label::NodeId;
@@ -11,12 +12,14 @@ use crate::data::version_set::Coverage;
 use crate::encoding::count_encoded_bytes;
 use crate::link::{BYTES_PER_WORK_UNIT, Direction};
 use crate::network::{Channel, ConnectionId};
-use crate::timers::{Timer, millis};
+use crate::timers::{Time, Timer, millis};
 use crate::wire::{Message, Payload, Routed};
 
 const MAX_HOP_COUNT: u8 = 24;
 /// How long an answer can return along the path of its query. That works before the querier is in the link map.
 const REVERSE_PATH_LIFETIME: Duration = millis(4000);
+/// For this long, a longer path does not replace a reverse path.
+const MAX_LOOP_TIME: Duration = millis(1000);
 /// Least time between two batches, which turns the answers of thousands of owners into few messages.
 const BATCH_INTERVAL: Duration = millis(4);
 /// Destinations in one message, which keeps it far below the control channel's limit.
@@ -53,20 +56,41 @@ impl Routed {
     }
 }
 
+/// The link on which a node's query has arrived. Answers return along it.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct ReversePath {
+    connection: ConnectionId,
+    hop_count: u8,
+    seen_at: Time,
+}
+
+/// Returns the link toward a member according to the link map.
+///
+/// While hubs change, each can take the other for the way out of the region. So a node uses its own link if it has one.
+fn find_forward_link(cx: &Context<'_>, destination: OwnerIndex) -> Option<ConnectionId> {
+    let graph = cx.topology.get_graph();
+    let next_hop = graph.find_next_hop(destination).and_then(|id| cx.links.find_working_link(id));
+    let is_local = cx.topology[destination].region == cx.topology[cx.env.own_index].region;
+    if is_local || next_hop.is_some_and(|connection| !cx.links[connection].is_in_region()) {
+        return next_hop;
+    }
+    let segment = graph.get_segments().get_segment(destination.0.into());
+    segment.and_then(|segment| cx.find_segment_link(segment)).or(next_hop)
+}
+
 impl Synchronizer {
     pub(crate) fn send_routed(&mut self, cx: &mut Context<'_>, destinations: &[NodeId], payload: Payload) {
         self.forward_routed(cx, Routed { source: cx.env.id, destinations: destinations.into(), hop_count: 0, payload });
     }
 
     pub(crate) fn find_route(&self, cx: &Context<'_>, destination: NodeId, is_response: bool) -> Option<ConnectionId> {
-        let reverse_path = self.reverse_paths.get(&destination).and_then(|&(connection, seen_at)| {
-            (is_response && cx.env.now < seen_at + REVERSE_PATH_LIFETIME).then_some(connection)
-        });
+        let reverse_path =
+            self.reverse_paths.get(&destination).and_then(|&ReversePath { connection, seen_at, .. }| {
+                (is_response && cx.env.now < seen_at + REVERSE_PATH_LIFETIME).then_some(connection)
+            });
         (reverse_path.filter(|connection| cx.links.is_link_working(*connection)))
             .or_else(|| cx.links.find_working_link(destination))
-            .or_else(|| {
-                cx.links.find_working_link(cx.topology.get_graph().find_next_hop(cx.topology.get_index(destination)?)?)
-            })
+            .or_else(|| find_forward_link(cx, cx.topology.get_index(destination)?))
             // A query can overtake the hello that makes its link work at this end.
             .or(reverse_path.filter(|connection| cx.links.contains(*connection)))
     }
@@ -127,7 +151,16 @@ impl Synchronizer {
             return false;
         }
         if !message.payload.is_answer() && cx.topology.count_members() > self.reverse_paths.len() / 2 {
-            self.reverse_paths.insert(message.source, (connection, cx.env.now));
+            // A query that has gone around a loop must not make the reverse path one.
+            let is_detour = self.reverse_paths.get(&message.source).is_some_and(|path| {
+                path.hop_count < message.hop_count
+                    && cx.env.now < path.seen_at + MAX_LOOP_TIME
+                    && cx.links.is_link_working(path.connection)
+            });
+            if !is_detour {
+                let path = ReversePath { connection, hop_count: message.hop_count, seen_at: cx.env.now };
+                self.reverse_paths.insert(message.source, path);
+            }
         }
         true
     }
@@ -142,7 +175,7 @@ impl Synchronizer {
     }
 
     pub(super) fn expire_reverse_paths(&mut self, cx: &mut Context<'_>) {
-        self.reverse_paths.retain(|_, (_, seen_at)| cx.env.now < *seen_at + REVERSE_PATH_LIFETIME);
+        self.reverse_paths.retain(|_, path| cx.env.now < path.seen_at + REVERSE_PATH_LIFETIME);
         self.reverse_paths.shrink_to_fit();
     }
 

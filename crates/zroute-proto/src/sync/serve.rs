@@ -116,6 +116,8 @@ impl Synchronizer {
             if let Some(snapshot) = reply.get_snapshot() {
                 let row_count =
                     cx.get_owner(request.owner).map_or(0, |member| cx.replicas.get_table().get_row_count(member.index));
+                let is_relayed = cx.get_owner(request.owner).is_some_and(|member| member.replica.is_loading);
+                cx.env.counters.relayed_pages += u64::from(is_relayed);
                 work_bytes += snapshot.entries.len() + SCANNED_ROW_BYTES * row_count;
                 self.charge_reply_window(cx, connection, snapshot);
             }
@@ -131,27 +133,51 @@ impl Synchronizer {
         cx.env.timers.schedule(Timer::Serve, cx.env.now);
     }
 
-    fn build_fetch_reply(&self, cx: &Context<'_>, connection: ConnectionId, request: &FetchRequest) -> FetchReply {
+    fn build_fetch_reply(&mut self, cx: &Context<'_>, connection: ConnectionId, request: &FetchRequest) -> FetchReply {
         let Some(member) = cx.get_owner(request.owner) else { return FetchReply::Unavailable };
         let (replica, seen) = (&member.replica, &request.seen);
         let is_later_epoch = replica.epoch.start > seen.epoch;
         let has_missing_versions = || request.missing.difference(&seen.versions).intersects(&replica.versions);
+        let mut skipped = seen.versions.clone();
+        skipped.insert_all(&request.page.skipped);
+        let max_bytes = cx.env.config.page_limits.max_page_bytes.min(request.page.max_bytes as usize);
+        let find_cached_page = || {
+            let page =
+                self.page_cache.find_page(member.index, seen.epoch.max(replica.epoch.start), &skipped, max_bytes);
+            page.map(|page| FetchReply::Page(Box::new(page)))
+        };
         if member.staged_bytes > 0 && request.page.skipped.is_empty() {
             FetchReply::InProgress
         } else if !member.can_serve()
             || !(is_later_epoch || (replica.epoch.start == seen.epoch && has_missing_versions()))
         {
-            self.describe_fetch(cx, member.index, connection)
+            (replica.is_loading && member.accepts_rows()).then(find_cached_page).flatten().unwrap_or_else(|| {
+                self.add_waiting_link(cx, member.index, connection);
+                self.describe_fetch(cx, member.index, connection)
+            })
         } else if is_later_epoch && !replica.versions.is_superset(&seen.versions) {
             FetchReply::RequesterIsAhead(replica.epoch.start)
         } else {
-            let mut skipped = seen.versions.clone();
-            skipped.insert_all(&request.page.skipped);
-            match self.build_page(cx, member, &skipped, request.page.max_bytes) {
-                PageReply::Page(page) => FetchReply::Page(page),
-                PageReply::Last(snapshot) => FetchReply::Snapshot(snapshot),
-            }
+            find_cached_page().unwrap_or_else(|| self.build_and_cache_page(cx, member, &skipped, max_bytes))
         }
+    }
+
+    /// Builds a page of the largest size, and returns its first `max_bytes`.
+    fn build_and_cache_page(
+        &mut self,
+        cx: &Context<'_>,
+        member: &OwnerState,
+        skipped: &VersionSet,
+        max_bytes: usize,
+    ) -> FetchReply {
+        let (page, is_final) = match self.build_page(cx, member, skipped, u32::MAX) {
+            PageReply::Last(last) if last.entries.len() <= max_bytes => return FetchReply::Snapshot(last),
+            PageReply::Last(last) => (member.replica.convert_to_page(cx.replicas.get_store(), *last, skipped), true),
+            PageReply::Page(page) => (*page, false),
+        };
+        let selected = page.select_entries(skipped, max_bytes);
+        self.page_cache.insert_page(cx.env.now, member.index, page, is_final);
+        selected.map_or(FetchReply::Unavailable, |page| FetchReply::Page(Box::new(page)))
     }
 
     pub(crate) fn queue_snapshot_query(&mut self, cx: &mut Context<'_>, query: SnapshotQuery) {

@@ -9,14 +9,26 @@ use super::segments::SegmentId;
 const COPY_COST_MS: u32 = 40;
 
 /// Returns the segments to which `sender` forwards the parts from `origin`, in ascending order.
-///
-/// `neighbors` has each segment's adjacent ones with their RTTs, and `names` break ties.
 pub(super) fn list_children(
     neighbors: &[Vec<(SegmentId, u16)>],
     names: &[u64],
     origin: SegmentId,
     sender: SegmentId,
 ) -> Vec<SegmentId> {
+    let edges = list_edges(neighbors, names, origin).into_iter();
+    let mut children: Vec<_> = edges.filter(|(parent, _)| *parent == sender).map(|(_, child)| child).collect();
+    children.sort_unstable();
+    children
+}
+
+/// Returns the parent and the child of each edge in the tree of `origin`.
+///
+/// `neighbors` has each segment's adjacent ones with their RTTs, and `names` break ties.
+pub(super) fn list_edges(
+    neighbors: &[Vec<(SegmentId, u16)>],
+    names: &[u64],
+    origin: SegmentId,
+) -> Vec<(SegmentId, SegmentId)> {
     let list_farthest_first = |segment: SegmentId| {
         let mut targets = neighbors[usize::from(segment)].clone();
         targets.sort_unstable_by_key(|&(target, rtt_ms)| std::cmp::Reverse((rtt_ms, names[usize::from(target)])));
@@ -25,7 +37,7 @@ pub(super) fn list_children(
     let mut is_reached = vec![false; names.len()];
     is_reached[usize::from(origin)] = true;
     // Each reached segment, the cost at which its next copy starts, and the neighbors that it could still serve.
-    let (mut reached, mut children) = (vec![(origin, 0, list_farthest_first(origin))], Vec::new());
+    let (mut reached, mut edges) = (vec![(origin, 0, list_farthest_first(origin))], Vec::new());
     loop {
         let offers = reached.iter_mut().enumerate().filter_map(|(position, (_, start_ms, targets))| {
             while targets.pop_if(|(target, _)| is_reached[usize::from(*target)]).is_some() {}
@@ -33,14 +45,11 @@ pub(super) fn list_children(
         });
         let Some((arrival_ms, position, target)) = offers.min() else { break };
         reached[position].1 += COPY_COST_MS;
-        if reached[position].0 == sender {
-            children.push(target);
-        }
+        edges.push((reached[position].0, target));
         is_reached[usize::from(target)] = true;
         reached.push((target, arrival_ms + COPY_COST_MS, list_farthest_first(target)));
     }
-    children.sort_unstable();
-    children
+    edges
 }
 
 #[cfg(test)]

@@ -6,7 +6,7 @@
 use std::sync::OnceLock;
 
 use super::graph::{Edge, Graph};
-use super::relay_tree::list_children;
+use super::relay_tree::{list_children, list_edges};
 use crate::encoding::{HashMap, hash_pair};
 use crate::limits::HUB_COUNT;
 
@@ -117,6 +117,12 @@ impl Segments {
     pub(crate) fn is_part_target(&self, origin: SegmentId, target: SegmentId) -> bool {
         let list_targets = || list_children(&self.neighbors, &self.names, origin, self.own_segment);
         self.part_targets[usize::from(origin)].get_or_init(list_targets).binary_search(&target).is_ok()
+    }
+
+    /// Returns the segment from which this one receives those parts.
+    pub(crate) fn find_part_source(&self, origin: SegmentId) -> Option<SegmentId> {
+        let mut edges = list_edges(&self.neighbors, &self.names, origin).into_iter();
+        edges.find(|(_, child)| *child == self.own_segment).map(|(parent, _)| parent)
     }
 
     pub(crate) fn is_bulk_link(&self, near: usize, far: usize) -> bool {

@@ -20,7 +20,7 @@ const MAX_DATA_BYTES: u64 = 512 << 20;
 /// Resident memory that an agent may use beside its table.
 const MAX_PRIVATE_MIB: u64 = 128;
 
-async fn start_fleet(regions: &[(&str, usize)]) -> Result<Fleet> {
+pub(crate) async fn start_fleet(regions: &[(&str, usize)]) -> Result<Fleet> {
     let fleet = Fleet::create_on_loopback(&FleetOptions::new(BINARY), regions)?;
     fleet.start_all()?;
     fleet.wait_until_ready(STEP_TIMEOUT).await?;
@@ -28,7 +28,7 @@ async fn start_fleet(regions: &[(&str, usize)]) -> Result<Fleet> {
 }
 
 /// Writes rows of the app `large` whose metadata has `metadata_bytes` random characters.
-async fn write_rows(owner: &Agent, indexes: Range<usize>, metadata_bytes: usize) -> Result<()> {
+pub(crate) async fn write_rows(owner: &Agent, indexes: Range<usize>, metadata_bytes: usize) -> Result<()> {
     let create_change = |index: usize| {
         let metadata = [("k".into(), Alphanumeric.sample_string(&mut rand::rng(), metadata_bytes - 1))].into();
         Change::Upsert(Row { app: "large".into(), metadata, ..create_row(&format!("i{index}"), State::Running) })
@@ -39,12 +39,12 @@ async fn write_rows(owner: &Agent, indexes: Range<usize>, metadata_bytes: usize)
     Ok(())
 }
 
-async fn get_counter(agent: &Agent, name: &str) -> Result<f64> {
+pub(crate) async fn get_counter(agent: &Agent, name: &str) -> Result<f64> {
     let (metrics, series) = (agent.client.get_metrics().await?, format!("zroute_{name}_total "));
     Ok(metrics.lines().find_map(|line| line.strip_prefix(&series)).context(series)?.parse()?)
 }
 
-async fn check_verdict(observer: &Agent, id: &str, is_expected: fn(Verdict) -> bool) -> Result<()> {
+pub(crate) async fn check_verdict(observer: &Agent, id: &str, is_expected: fn(Verdict) -> bool) -> Result<()> {
     let verdict = observer.client.explain_instance(id).await?.instances.first().map(|instance| instance.verdict);
     ensure!(verdict.is_some_and(is_expected), "{} explains {id} as {verdict:?}", observer.name);
     Ok(())

@@ -11,3 +11,4 @@ mod large_owners;
 mod load;
 mod restarts;
 mod runbook;
+mod starts;

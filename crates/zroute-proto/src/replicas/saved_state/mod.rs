@@ -41,6 +41,8 @@ struct NodeState {
     run_time: Duration,
     /// Starts that have ended while they restored this table.
     failed_restore_count: u8,
+    /// No member could hold rows of this node that the process lacked.
+    has_all_own_rows: bool,
 }
 
 /// One replica. The owner's watermark word extends `versions` without a write of this state.
@@ -86,6 +88,8 @@ pub(crate) struct SavedState {
     advanced_owners: Vec<OwnerIndex>,
     changed_owners: Vec<OwnerIndex>,
     next_save_time: Time,
+    /// The last saved value of [`NodeState::has_all_own_rows`].
+    has_all_own_rows: bool,
 }
 
 impl SavedState {
@@ -98,6 +102,7 @@ impl SavedState {
             advanced_owners: Vec::new(),
             changed_owners: Vec::new(),
             next_save_time: Time::ZERO,
+            has_all_own_rows: false,
         }
     }
 
@@ -141,6 +146,7 @@ impl ReplicaStore {
     pub(crate) fn save_state(
         &mut self,
         env: &mut Environment,
+        has_all_own_rows: bool,
         describe_member: impl Fn(OwnerIndex) -> (SocketAddr, Option<Death>),
     ) {
         let (saved, table) = (&mut self.saved_state, &mut self.store.table);
@@ -168,18 +174,23 @@ impl ReplicaStore {
         for member in saved.advanced_owners.drain(..).filter_map(|index| self.members.get(index)) {
             table.set_owner_watermark(member.index, member.replica.get_watermark());
         }
-        if env.now >= saved.next_save_time {
-            saved.next_save_time = env.now + RUN_TIME_INTERVAL;
+        if env.now >= saved.next_save_time || has_all_own_rows != saved.has_all_own_rows {
+            (saved.next_save_time, saved.has_all_own_rows) = (env.now + RUN_TIME_INTERVAL, has_all_own_rows);
             let state = NodeState {
                 format_version: FORMAT_VERSION,
                 boot_id: saved.boot_id,
                 incarnation: env.incarnation,
                 run_time: saved.to_host_time(env.now),
                 failed_restore_count: 0,
+                has_all_own_rows,
             };
             // On a full file system the previous state stays, and only dates the members' deaths earlier.
             let _ = table.set_table_state(&encode_state(&state));
         }
+    }
+
+    pub(crate) fn has_saved_all_own_rows(&self) -> bool {
+        self.saved_state.has_all_own_rows
     }
 
     /// Returns the process whose table this one has resumed.

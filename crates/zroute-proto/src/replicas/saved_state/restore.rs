@@ -4,7 +4,7 @@ use zroute_table::{OwnerIndex, OwnerInfo, RegionIndex, Writer};
 
 use super::{FORMAT_VERSION, NodeState, SavedOwner, clear_owner_state, decode_state, encode_state};
 use crate::config::{Config, StartError};
-use crate::data::change::{Change, validate_changes};
+use crate::data::change::Change;
 use crate::data::label::{NodeId, is_label};
 use crate::data::replica::Replica;
 use crate::encoding::HashSet;
@@ -45,19 +45,14 @@ fn restore_replica(table: &Writer, owner: NodeId, index: OwnerIndex, state: &Sav
     (replica.epoch, replica.versions) = (state.epoch, state.versions.clone());
     replica.versions.insert(state.epoch.start..watermark.min(VERSION_LIMIT));
     // The process may have been killed between one slice of rows and their versions.
-    let (mut unrecorded_versions, mut encoded) = (Vec::new(), Vec::new());
-    let mut rows = table.iter_rows(index).peekable();
-    while rows.peek().is_some() {
-        let mut change_count = 0;
-        for row in rows.by_ref().take(MAX_ATOMIC_CHANGES) {
-            let change = Change::from(row);
-            (change.compute_checksum(owner, row.version) == row.checksum).then_some(())?;
-            change.encode(&mut encoded);
-            change_count += 1;
-            replica.account_replacement(None, Some(&row));
-            unrecorded_versions.extend((!replica.versions.contains(row.version)).then_some(row.version));
-        }
-        validate_changes(&std::mem::take(&mut encoded), change_count).ok()?;
+    let mut unrecorded_versions = Vec::new();
+    // The table's index has one row for each id.
+    for row in table.iter_rows(index) {
+        let change = Change::from(row);
+        (change.compute_checksum(owner, row.version) == row.checksum).then_some(())?;
+        change.validate(0).ok()?;
+        replica.account_replacement(None, Some(&row));
+        unrecorded_versions.extend((!replica.versions.contains(row.version)).then_some(row.version));
     }
     let is_in_epoch =
         |version: &u64| state.epoch.start != 0 && (state.epoch.start..VERSION_LIMIT - 1).contains(version);
@@ -98,6 +93,7 @@ impl ReplicaStore {
         state.failed_restore_count += 1;
         let _ = self.store.table.set_table_state(&encode_state(&state));
         self.saved_state.previous_incarnation = Some(state.incarnation);
+        self.saved_state.has_all_own_rows = state.has_all_own_rows;
         self.is_frozen = true;
         let copy_owner =
             |owner: OwnerInfo<'_>| (owner.index, owner.node.into(), owner.region, owner.region_name.into());

@@ -6,11 +6,12 @@ use zroute_table::OwnerIndex;
 
 use crate::data::label::NodeId;
 use crate::data::page::PageReply;
-use crate::network::ConnectionId;
-use crate::replicas::MergeOutcome;
+use crate::link::Direction;
+use crate::network::{Channel, ConnectionId};
+use crate::replicas::{MERGED_SLICE_ENTRIES, MergeOutcome};
 use crate::sync::{Context, Synchronizer};
 use crate::timers::{NEVER, Timer, millis};
-use crate::wire::FetchReply;
+use crate::wire::{FetchReply, Message};
 
 /// `InProgress` replies that do not count as attempts. The bound ends waits in a cycle.
 const MAX_WAITS: u8 = 12;
@@ -71,8 +72,12 @@ impl Synchronizer {
         cx: &mut Context<'_>,
         connection: ConnectionId,
         index: OwnerIndex,
+        reply: PageReply,
         outcome: MergeOutcome,
     ) {
+        let is_loading = cx.replicas[index].replica.is_loading;
+        let has_loaded = reply.get_snapshot().held.count_versions() > MERGED_SLICE_ENTRIES as u64;
+        let relay_link = is_loading.then(|| self.find_relay_link(cx, index, connection)).flatten();
         let Some(fetch) = self.fetches.get_mut(&index) else { return };
         (fetch.in_flight, fetch.is_merging, fetch.due_at) = (None, false, cx.env.now);
         if let Some(transfer) = cx.replicas.get_transfer(index) {
@@ -80,13 +85,27 @@ impl Synchronizer {
             fetch.target.extend(&transfer.basis);
             fetch.trim_targets(&cx.replicas[index].replica.versions);
         }
+        if outcome != MergeOutcome::Refused && (is_loading || has_loaded) {
+            let message = Message::Merged(vec![(cx.replicas[index].id, reply.get_snapshot().get_coverage())]);
+            for link in std::mem::take(&mut fetch.waiting_links) {
+                cx.links.send_message(link, Channel::Control, &message);
+            }
+        }
         match outcome {
             // What is still missing lies toward the owner. Two hubs that keep losing different versions would otherwise
             // ask only each other.
             MergeOutcome::Merged => (fetch.attempt_count, fetch.wait_count, fetch.has_asked_region) = (1, 0, true),
             MergeOutcome::Refused => fetch.back_off(cx.env.now),
             MergeOutcome::Continued => {
-                (fetch.page_source, fetch.attempt_count, fetch.wait_count) = (Some(connection), 1, 0);
+                fetch.has_stalled |= fetch.wait_count >= MAX_WAITS;
+                let page_source = relay_link.filter(|_| !fetch.has_stalled).unwrap_or(connection);
+                (fetch.page_source, fetch.attempt_count, fetch.wait_count) = (Some(page_source), 1, 0);
+                let is_relay = cx.links.iter().any(|(other, link)| {
+                    other != connection && matches!(link.get_direction(), Some(Direction::Down | Direction::Across))
+                });
+                if let (PageReply::Page(page), true) = (reply, is_loading && is_relay) {
+                    self.page_cache.insert_page(cx.env.now, index, *page, false);
+                }
                 cx.env.timers.schedule(Timer::Fetch, cx.env.now);
             }
         }
@@ -111,7 +130,8 @@ impl Synchronizer {
         };
         fetch.in_flight = None;
         let is_pending = matches!(reply, FetchReply::InProgress | FetchReply::Incoming);
-        let is_recheck = fetch.has_asked_region && fetch.attempt_count > 0;
+        let is_loading = cx.replicas[index].replica.is_loading;
+        let is_recheck = fetch.has_asked_region && fetch.attempt_count > 0 && !(is_loading && is_pending);
         let should_wait =
             if is_recheck { *reply == FetchReply::Incoming } else { is_pending && fetch.attempt_count <= 1 };
         if should_wait && fetch.wait_count < MAX_WAITS {
@@ -120,6 +140,7 @@ impl Synchronizer {
                 // The next hop may be this node's own link to the other region, which would carry a second copy.
                 fetch.hint = Some(connection);
             }
+            fetch.page_source = is_loading.then_some(connection);
             (fetch.due_at, fetch.attempt_count, fetch.wait_count) = (cx.env.now + WAIT_TIME, 1, fetch.wait_count + 1);
         } else if is_recheck {
             fetch.due_at = cx.env.now;

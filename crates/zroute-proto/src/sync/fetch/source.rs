@@ -42,6 +42,21 @@ impl Synchronizer {
         cx.links.find_working_link(cx.topology.get_graph().find_next_hop(holder)?)
     }
 
+    /// Returns the link for the further pages of an owner, if the last page has come from another region on `source`.
+    ///
+    /// After a cold start all regions load a large owner at once, so they follow its relay tree, as the parts of a
+    /// large transaction do.
+    pub(super) fn find_relay_link(
+        &self,
+        cx: &Context<'_>,
+        index: OwnerIndex,
+        source: ConnectionId,
+    ) -> Option<ConnectionId> {
+        let peer = cx.links.get(source).filter(|link| !link.is_in_region())?.peer?;
+        let relay = cx.topology.get_graph().get_segments().find_part_source(cx.get_segment(cx.replicas[index].id)?)?;
+        if cx.get_segment(peer.id) == Some(relay) { Some(source) } else { cx.find_segment_link(relay) }
+    }
+
     /// Returns the link to the parent, or else to the lowest rank in the region, which for a hub is the other hub.
     fn find_local_source(&self, cx: &Context<'_>) -> Option<ConnectionId> {
         let mut neighbors = cx.links.get_adjacencies().keys().filter_map(|id| cx.links.find_working_link(*id));

@@ -1,0 +1,75 @@
+//! Recent pages of large snapshots, from which requests are answered without a scan of the owner's rows.
+//!
+//! A page stays true of every later state in its epoch, so any requester can use the entries that it lacks. A node thus
+//! builds each page once for all its neighbors, and passes on the pages of a snapshot that it is still loading.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use zroute_table::OwnerIndex;
+
+use crate::data::page::Page;
+use crate::data::version_set::VersionSet;
+use crate::limits::MAX_PAGE_BYTES;
+use crate::timers::{Time, millis};
+
+/// Above this size the oldest pages are dropped.
+const MAX_CACHED_BYTES: usize = 8 * MAX_PAGE_BYTES;
+const LIFETIME: Duration = millis(5000);
+
+#[derive(Debug)]
+struct CachedPage {
+    index: OwnerIndex,
+    page: Page,
+    /// It has all entries that remained, so a last reply can replace the request that exhausts it.
+    is_final: bool,
+    expires_at: Time,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct PageCache {
+    pages: VecDeque<CachedPage>,
+    byte_count: usize,
+}
+
+impl PageCache {
+    pub(super) fn insert_page(&mut self, now: Time, index: OwnerIndex, page: Page, is_final: bool) {
+        self.byte_count += page.snapshot.count_bytes();
+        self.pages.push_back(CachedPage { index, page, is_final, expires_at: now + LIFETIME });
+        while self.byte_count > MAX_CACHED_BYTES
+            && let Some(oldest) = self.pages.pop_front()
+        {
+            self.byte_count -= oldest.page.snapshot.count_bytes();
+        }
+    }
+
+    /// Returns up to `max_bytes` of an owner's entries that are not `skipped`, from a page of `min_epoch` or later.
+    pub(super) fn find_page(
+        &self,
+        index: OwnerIndex,
+        min_epoch: u64,
+        skipped: &VersionSet,
+        max_bytes: usize,
+    ) -> Option<Page> {
+        let is_usable = |cached: &&CachedPage| cached.index == index && cached.page.snapshot.epoch.start >= min_epoch;
+        self.pages.iter().filter(is_usable).find_map(|CachedPage { page, is_final, .. }| {
+            let selected = page.select_entries(skipped, max_bytes)?;
+            let is_exhausted = selected.snapshot.sent == page.snapshot.sent.difference(skipped);
+            (!(*is_final && is_exhausted)).then_some(selected)
+        })
+    }
+
+    pub(super) fn remove_owner(&mut self, index: OwnerIndex) {
+        self.retain_pages(|cached| cached.index != index);
+    }
+
+    pub(super) fn remove_expired_pages(&mut self, now: Time) {
+        self.retain_pages(|cached| now < cached.expires_at);
+    }
+
+    fn retain_pages(&mut self, is_kept: impl Fn(&CachedPage) -> bool) {
+        self.pages.retain(is_kept);
+        self.pages.shrink_to_fit();
+        self.byte_count = self.pages.iter().map(|cached| cached.page.snapshot.count_bytes()).sum();
+    }
+}
