@@ -1,5 +1,6 @@
 //! Rows, versions and the merge rule. Nothing here knows about peers or time.
 
+pub(crate) mod archive;
 pub(crate) mod change;
 pub(crate) mod change_set;
 pub(crate) mod compression;

@@ -2,7 +2,7 @@
 //!
 //! Only the owner can merge such versions into its later epoch, so no other node takes them, and tables would differ
 //! for as long as the owner is dead. Dropping them could lose an acknowledged write or undo a stop. The replica therefore
-//! saves them outside the table, follows the later epoch like all others, and restores them when the owner returns.
+//! moves them to an archive in the table, follows the later epoch like all others, and restores them when the owner returns.
 //! The owner is masked throughout.
 
 use std::time::Duration;
@@ -10,7 +10,7 @@ use std::time::Duration;
 use zroute_table::OwnerIndex;
 
 use super::ReplicaStore;
-use crate::data::version_set::VersionSet;
+use crate::data::archive::{Archive, delete_archive};
 use crate::environment::Environment;
 use crate::state::Liveness;
 use crate::timers::{NEVER, Time, millis};
@@ -19,18 +19,22 @@ use crate::timers::{NEVER, Time, millis};
 const RESTORE_RETRY_INTERVAL: Duration = millis(5000);
 
 impl ReplicaStore {
-    /// Moves the state of a replica that is ahead of its dead owner out of the table.
+    /// Moves the state of a replica that is ahead of its dead owner to its archive. Without space for that it stays as it is.
     pub(super) fn save_lost_state(&mut self, env: &mut Environment, index: OwnerIndex) {
         let member = &mut self.members[index];
         // While the table is frozen, the owner can be ahead and not yet masked.
         if member.visibility.is_readable || member.liveness == Liveness::Unverified || member.is_partly_applied() {
             return;
         }
-        let Some(later_epoch) = member.ahead_of_epoch.take() else { return };
+        let Some(later_epoch) = member.ahead_of_epoch else { return };
         // After a second disk loss the first state is kept, since only that one has been shown here.
-        let build_state =
-            || Box::new((later_epoch, member.replica.build_snapshot(&self.store, &VersionSet::default(), 0)));
-        member.lost_state.get_or_insert_with(build_state);
+        if member.lost_state.is_none() {
+            let Ok(archive) = Archive::create(&member.replica, &mut self.store) else {
+                return self.report_excess(env, index, "table space");
+            };
+            member.lost_state = Some(Box::new((later_epoch, archive)));
+        }
+        member.ahead_of_epoch = None;
         self.update_visibility(env, index);
         self.clear_replica(env, index);
     }
@@ -40,15 +44,15 @@ impl ReplicaStore {
     /// Returns when to try again.
     pub(crate) fn restore_lost_state(&mut self, env: &mut Environment, index: OwnerIndex) -> Time {
         let Some(state) = self.members[index].lost_state.take() else { return NEVER };
-        let (later_epoch, snapshot) = &*state;
+        let (later_epoch, archive) = &*state;
         self.clear_replica(env, index);
-        if self.reserve_for_merge(index, snapshot).is_err() {
+        if archive.restore(&mut self.members[index].replica, &mut self.store).is_err() {
             self.members[index].lost_state = Some(state);
             self.report_excess(env, index, "table space");
             return env.now + RESTORE_RETRY_INTERVAL;
         }
-        self.members[index].replica.merge(&mut self.store, snapshot, |_| true);
         self.store.table.commit();
+        delete_archive(&mut self.store.table, index);
         self.members[index].ahead_of_epoch = Some(*later_epoch);
         self.report_applied(env, index, []);
         self.mark_unconfirmed(index, env.now);

@@ -5,6 +5,7 @@ use zroute_table::{CapacityError, OwnerIndex, RegionIndex};
 use super::owner_state::{Confirmation, OwnerState};
 use super::saved_state::clear_owner_state;
 use super::{ReplicaEvent, ReplicaStore};
+use crate::data::archive::delete_archive;
 use crate::data::label::NodeId;
 use crate::data::replica::Replica;
 use crate::environment::Environment;
@@ -147,6 +148,7 @@ impl ReplicaStore {
             member.liveness = Liveness::Dead;
         }
         (member.ahead_of_epoch, member.lost_state) = (None, None);
+        delete_archive(&mut self.store.table, index);
         self.update_visibility(env, index);
         self.clear_replica(env, index);
     }

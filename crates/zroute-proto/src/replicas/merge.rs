@@ -36,12 +36,7 @@ impl ReplicaStore {
         true
     }
 
-    /// Reserves capacity in the table for everything that merging `snapshot` can write.
-    pub(super) fn reserve_for_merge(&mut self, index: OwnerIndex, snapshot: &Snapshot) -> Result<(), CapacityError> {
-        self.reserve_for_pages(index, snapshot, &Transfer::default())
-    }
-
-    /// The same for a snapshot that follows the staged pages of `transfer`.
+    /// Reserves capacity in the table for everything that `snapshot` and the staged pages of `transfer` can write.
     fn reserve_for_pages(
         &mut self,
         index: OwnerIndex,

@@ -4,9 +4,9 @@ use zroute_table::{OwnerIndex, RegionIndex};
 
 use super::deferral::Deferral;
 use super::visibility::Visibility;
+use crate::data::archive::Archive;
 use crate::data::label::NodeId;
 use crate::data::replica::Replica;
-use crate::data::snapshot::Snapshot;
 use crate::data::version_set::Coverage;
 use crate::rate_limiter::RateLimiter;
 use crate::state::Liveness;
@@ -52,7 +52,7 @@ pub(crate) struct OwnerState {
     /// A later epoch of the owner that lacks versions which the replica holds.
     pub ahead_of_epoch: Option<u64>,
     /// That epoch and the replica's state, while they are kept outside the table because the owner is dead.
-    pub lost_state: Option<Box<(u64, Snapshot)>>,
+    pub lost_state: Option<Box<(u64, Archive)>>,
     pub is_muted: bool,
     /// The rows were forgotten. The record remains for a while, so that the member can return and sync cannot.
     pub is_purged: bool,

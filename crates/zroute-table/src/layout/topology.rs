@@ -30,9 +30,13 @@ pub(crate) enum OwnerField {
     SavedState,
     /// Nonzero once the owner's removal has begun.
     IsRemoved,
+    /// The [`Span`] of the bytes of [`Writer::allocate_owner_archive`](crate::Writer::allocate_owner_archive).
+    Archive,
 }
 
-pub(crate) const OWNER_FIELD_COUNT: usize = 4;
+pub(crate) const OWNER_FIELD_COUNT: usize = 5;
+/// The fields that point to bytes.
+pub(crate) const OWNER_BYTE_FIELDS: [OwnerField; 2] = [OwnerField::SavedState, OwnerField::Archive];
 
 /// Returns the offset of an owner's first [`OwnerField`].
 #[inline]

@@ -52,6 +52,37 @@ impl Writer {
         load_bytes(&self.heap, self.get_field_offset(owner, OwnerField::SavedState))
     }
 
+    /// Replaces the owner's archive, which is empty at first, with `byte_count` unspecified bytes. It is for data that is
+    /// too large to pass in one piece. It may use up an earlier [`Self::reserve`], and is empty after an error.
+    pub fn allocate_owner_archive(&mut self, owner: OwnerIndex, byte_count: u32) -> Result<(), CapacityError> {
+        let (pointer, count) = (self.get_field_offset(owner, OwnerField::Archive), byte_count as usize);
+        store_bytes(&mut self.heap, pointer, &[])?;
+        if count > 0 {
+            let offset = self.heap.try_allocate(count.div_ceil(WORD_BYTES))?;
+            self.heap.memory.publish(pointer, Span { offset, count }.encode());
+        }
+        Ok(())
+    }
+
+    /// Overwrites the owner's archive from the byte `start` on.
+    ///
+    /// # Panics
+    /// If `start` is not a multiple of 8, or `bytes` do not fit. The bytes up to the next such multiple become zero.
+    pub fn write_owner_archive(&mut self, owner: OwnerIndex, start: usize, bytes: &[u8]) {
+        let span = Span::decode(self.heap.memory.load(self.get_field_offset(owner, OwnerField::Archive)));
+        let (length, capacity) = (bytes.len(), span.count);
+        assert!(
+            start.is_multiple_of(WORD_BYTES) && start + length <= capacity,
+            "cannot write {length} bytes at {start} of an archive of {capacity}"
+        );
+        self.heap.memory.store_all(span.offset + start / WORD_BYTES, pack_words(bytes));
+    }
+
+    /// Returns the bytes of [`Self::allocate_owner_archive`].
+    pub fn get_owner_archive(&self, owner: OwnerIndex) -> &[u8] {
+        load_bytes(&self.heap, self.get_field_offset(owner, OwnerField::Archive))
+    }
+
     /// Saves one word for the owner, which is zero at first. A successor that finds it also finds all earlier changes.
     #[inline]
     pub fn set_owner_watermark(&mut self, owner: OwnerIndex, watermark: u64) {

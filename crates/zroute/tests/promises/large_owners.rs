@@ -136,6 +136,40 @@ async fn largest_owner_is_served_merged_and_recovered_within_the_memory_bound() 
     Ok(())
 }
 
+/// The holder has rows that their owner has lost. While the owner is dead, it follows the later epoch without them.
+#[tokio::test(flavor = "multi_thread")]
+async fn lost_rows_of_a_dead_owner_are_archived_and_restored_within_the_memory_bound() -> Result<()> {
+    let fleet = start_fleet(&[("nrt", 3)]).await?;
+    let [owner, holder, neighbor] = fleet.get_agents() else { unreachable!() };
+    let wait_for_row_count = async |agent: &Agent, expected: u64| {
+        wait_until(CONVERGENCE_LIMIT, async || {
+            let row_count = agent.client.get_status().await?.row_count;
+            ensure!(row_count == expected, "{} has {row_count} rows; expected {expected}", agent.name);
+            Ok(())
+        })
+        .await
+    };
+    neighbor.kill()?;
+    write_rows(owner, 0..150_000, 1024).await?;
+    wait_for_row_count(holder, 150_000).await?;
+
+    let cut = fleet.cut_off_nodes(&[holder.index])?;
+    owner.restart_with_table(Disk::Empty, TableState::Deleted)?;
+    neighbor.start()?;
+    fleet.wait_until_ready(STEP_TIMEOUT).await?;
+    owner.client.put_instance(&create_row("later", State::Running)).await?;
+    wait_for_row_count(neighbor, 1).await?;
+    owner.kill()?;
+    fleet.heal_cut(cut);
+    let peak_mib = measure_peak_mib(std::slice::from_ref(holder), wait_for_row_count(holder, 1)).await?;
+    ensure!(peak_mib <= MAX_PRIVATE_MIB, "the holder used {peak_mib} MiB beside its table for the archive");
+
+    holder.restart_with_table(Disk::Current, TableState::Kept)?;
+    wait_for_row_count(holder, 1).await?;
+    owner.start()?;
+    wait_for_equal_tables(&fleet, std::slice::from_ref(holder), 150_001).await
+}
+
 /// Returns a transaction just below the limit on a request body, with metadata that hardly compresses.
 fn create_largest_transaction() -> Vec<Change> {
     let create_change = |index: usize| {

@@ -15,7 +15,8 @@ pub use self::restore::can_resume_table;
 pub(crate) use self::restore::{RESTORED_SEQUENCE, RestoredMember};
 use super::ReplicaStore;
 use super::owner_state::OwnerState;
-use crate::data::snapshot::{Epoch, Snapshot};
+use crate::data::archive::Archive;
+use crate::data::snapshot::Epoch;
 use crate::data::version_set::VersionSet;
 use crate::encoding::{append_checksum, decode, encode_into, verify_checksum};
 use crate::environment::Environment;
@@ -59,7 +60,7 @@ struct SavedOwner {
     /// The deletes above the watermark.
     tombstones: Vec<(Box<str>, u64)>,
     ahead_of_epoch: Option<u64>,
-    lost_state: Option<Box<(u64, Snapshot)>>,
+    lost_state: Option<Box<(u64, Archive)>>,
 }
 
 fn encode_state(state: &impl Serialize) -> Vec<u8> {

@@ -4,6 +4,7 @@ use zroute_table::{OwnerIndex, OwnerInfo, RegionIndex, Writer};
 
 use super::{FORMAT_VERSION, NodeState, SavedOwner, clear_owner_state, decode_state, encode_state};
 use crate::config::{Config, StartError};
+use crate::data::archive::delete_archive;
 use crate::data::change::Change;
 use crate::data::label::{NodeId, is_label};
 use crate::data::replica::Replica;
@@ -59,7 +60,7 @@ fn restore_replica(table: &Writer, owner: NodeId, index: OwnerIndex, state: &Sav
     let is_valid = unrecorded_versions.len() <= MAX_ATOMIC_CHANGES
         && unrecorded_versions.iter().all(is_in_epoch)
         && state.tombstones.iter().all(|(id, version)| is_label(id) && replica.versions.contains(*version))
-        && state.lost_state.as_ref().is_none_or(|lost_state| lost_state.1.validate().is_ok());
+        && state.lost_state.as_ref().is_none_or(|lost_state| lost_state.1.is_intact(table, index));
     is_valid.then_some(())?;
     unrecorded_versions.into_iter().for_each(|version| replica.versions.insert(version..version + 1));
     let tombstones = state.tombstones.iter().filter(|(id, _)| table.get_row(index, id).is_none());
@@ -155,6 +156,9 @@ impl ReplicaStore {
             return None;
         };
         ids.insert(id);
+        if state.lost_state.is_none() {
+            delete_archive(table, index);
+        }
         let record = LinkRecord {
             node,
             region: region_name,

@@ -6,7 +6,7 @@ use crate::{
     label::MAX_LABEL_BYTES,
     layout::{
         Span, header,
-        topology::{NAME_SLOT_WORDS, OwnerField, OwnerFilter, OwnerState, RegionEntry, get_name_slot},
+        topology::{NAME_SLOT_WORDS, OWNER_BYTE_FIELDS, OwnerFilter, OwnerState, RegionEntry, get_name_slot},
     },
     writer::{
         heap::{Heap, MAX_COUNTER},
@@ -90,9 +90,9 @@ impl Topology {
                 blocks.claim_bytes(heap.memory.load(slot))?;
             }
             load_name(heap, name)?;
-            blocks.claim_bytes(
-                heap.memory.load(self.get_field_offset(OwnerIndex(owner as u16), OwnerField::SavedState)),
-            )?;
+            for field in OWNER_BYTE_FIELDS {
+                blocks.claim_bytes(heap.memory.load(self.get_field_offset(OwnerIndex(owner as u16), field)))?;
+            }
             self.released_owners.extend((self.assigned_owner_count..owner).map(|index| OwnerIndex(index as u16)));
             self.assigned_owner_count = owner + 1;
         }

@@ -12,7 +12,8 @@ use crate::{
     layout::{
         Span, header,
         topology::{
-            NAME_SLOT_WORDS, OWNER_FIELD_COUNT, OwnerField, OwnerState, RegionEntry, get_name_slot, get_owner_fields,
+            NAME_SLOT_WORDS, OWNER_BYTE_FIELDS, OWNER_FIELD_COUNT, OwnerField, OwnerState, RegionEntry, get_name_slot,
+            get_owner_fields,
         },
     },
     shared_memory::WORD_BYTES,
@@ -165,7 +166,7 @@ impl Topology {
         self.iter_owners(heap).flat_map(|owner| {
             let slot = get_name_slot(self.owner_table, usize::from(owner.index.0));
             let name = (!fits_name_slot(owner.node.len())).then_some(slot);
-            name.into_iter().chain([self.get_field_offset(owner.index, OwnerField::SavedState)])
+            name.into_iter().chain(OWNER_BYTE_FIELDS.map(|field| self.get_field_offset(owner.index, field)))
         })
     }
 
@@ -228,7 +229,9 @@ impl Topology {
     pub(super) fn release_owner(&mut self, heap: &mut Heap, owner: OwnerIndex) {
         let region = self.load_state(heap, owner).get_region();
         self.regions[usize::from(region)].owner_counts[OwnerVisibility::Hidden as usize] -= 1;
-        store_bytes(heap, self.get_field_offset(owner, OwnerField::SavedState), &[]).expect("no bytes need no space");
+        for field in OWNER_BYTE_FIELDS {
+            store_bytes(heap, self.get_field_offset(owner, field), &[]).expect("no bytes need no space");
+        }
         heap.memory.publish(self.owner_table.offset + usize::from(owner.0), OwnerState::UNUSED.0);
         let name = Span::decode(heap.memory.load(get_name_slot(self.owner_table, usize::from(owner.0))));
         if !fits_name_slot(name.count) {

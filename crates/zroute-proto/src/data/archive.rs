@@ -1,0 +1,90 @@
+//! A replica's entries in an opaque block of the table, which is written and read in pieces.
+//!
+//! Each entry is its version in 8 bytes and its encoded change.
+
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+use zroute_table::{CapacityError, OwnerIndex, Writer};
+
+use super::change::{Change, ChangeIter};
+use super::replica::Replica;
+use super::snapshot::Epoch;
+use super::store::Store;
+use super::version_set::VersionSet;
+
+/// The most bytes that are outside the table at a time. It holds many entries.
+const PIECE_BYTES: usize = 64 << 10;
+const VERSION_BYTES: usize = size_of::<u64>();
+
+/// What describes an owner's archive, and completes its entries to a replica.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Archive {
+    epoch: Epoch,
+    versions: VersionSet,
+    entry_count: usize,
+    byte_count: usize,
+    checksum: u64,
+}
+
+/// Removes the first entry from `encoded`, unless it is incomplete.
+fn take_entry<'a>(encoded: &mut &'a [u8]) -> Option<(u64, Change<'a>)> {
+    let (version, rest) = encoded.split_first_chunk::<VERSION_BYTES>()?;
+    let mut changes = ChangeIter(rest);
+    let change = changes.next()?;
+    *encoded = changes.0;
+    Some((u64::from_le_bytes(*version), change))
+}
+
+pub(crate) fn delete_archive(table: &mut Writer, index: OwnerIndex) {
+    table.allocate_owner_archive(index, 0).expect("an empty archive needs no space");
+}
+
+impl Archive {
+    /// Copies the rows and tombstones of `replica` into its owner's archive.
+    pub(crate) fn create(replica: &Replica, store: &mut Store) -> Result<Self, CapacityError> {
+        let max_bytes: usize = replica.iter_entry_keys(store, 0).map(|key| VERSION_BYTES + key.byte_count).sum();
+        store.table.allocate_owner_archive(replica.index, max_bytes.try_into().map_err(|_| CapacityError::Rows)?)?;
+        let keys = Vec::from_iter(replica.iter_entry_keys(store, 0).map(|key| (key.version, Box::<str>::from(key.id))));
+        let (table, mut piece, mut written_bytes) = (&mut store.table, Vec::new(), 0);
+        for (version, id) in &keys {
+            let row = table.get_row(replica.index, id).filter(|row| row.version == *version);
+            piece.extend(version.to_le_bytes());
+            row.map_or(Change { id, content: None }, Change::from).encode(&mut piece);
+            if piece.len() >= PIECE_BYTES {
+                table.write_owner_archive(replica.index, written_bytes, piece.drain(..PIECE_BYTES).as_slice());
+                written_bytes += PIECE_BYTES;
+            }
+        }
+        table.write_owner_archive(replica.index, written_bytes, &piece);
+        let byte_count = written_bytes + piece.len();
+        let checksum = xxh3_64(&table.get_owner_archive(replica.index)[..byte_count]);
+        Ok(Self {
+            epoch: replica.epoch,
+            versions: replica.versions.clone(),
+            entry_count: keys.len(),
+            byte_count,
+            checksum,
+        })
+    }
+
+    /// Returns whether the owner's archive in a reopened `table` has the entries.
+    pub(crate) fn is_intact(&self, table: &Writer, index: OwnerIndex) -> bool {
+        table.get_owner_archive(index).get(..self.byte_count).is_some_and(|bytes| xxh3_64(bytes) == self.checksum)
+    }
+
+    /// Makes the empty `replica` equal to the archived one, without a commit. After an error it is unchanged.
+    pub(crate) fn restore(&self, replica: &mut Replica, store: &mut Store) -> Result<(), CapacityError> {
+        store.table.reserve(self.entry_count, self.byte_count)?;
+        let mut piece = Vec::new();
+        for start in (0..self.byte_count).step_by(PIECE_BYTES) {
+            piece
+                .extend(&store.table.get_owner_archive(replica.index)[start..self.byte_count.min(start + PIECE_BYTES)]);
+            let mut rest = &piece[..];
+            replica.apply_entries(store, std::iter::from_fn(|| take_entry(&mut rest)), |_| true);
+            piece.drain(..piece.len() - rest.len());
+        }
+        replica.versions.insert_all(&self.versions);
+        replica.enter_epoch(store, self.epoch);
+        Ok(())
+    }
+}
