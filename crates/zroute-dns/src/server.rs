@@ -18,6 +18,8 @@ use crate::zone::Zone;
 
 /// For port 0: how many ephemeral TCP ports are tried before giving up on one that is also free for UDP.
 const MAX_BIND_ATTEMPTS: usize = 16;
+/// While one thread waits for a core, the other takes the queries. See `journal/lookup-stalls.md`.
+const UDP_THREAD_COUNT: usize = 2;
 
 /// The two sockets of one address.
 #[derive(Debug)]
@@ -42,7 +44,7 @@ impl DnsSockets {
     }
 }
 
-/// A running DNS server with one thread for UDP and one for TCP. Dropping it stops both.
+/// A running DNS server with two threads for UDP and one for TCP. Dropping it stops them.
 pub struct DnsServer {
     address: SocketAddr,
     counters: Arc<Counters>,
@@ -65,19 +67,21 @@ impl DnsServer {
 
         let counters = Arc::<Counters>::default();
         let create_responder = || Responder::new(Zone::new(table.clone()), counters.clone());
-        let (udp_responder, tcp_responder) = (create_responder(), create_responder());
-        let (shutdown, udp_shutdown) = watch::channel(false);
-        let mut tcp_shutdown = udp_shutdown.clone();
+        let (shutdown, mut tcp_shutdown) = watch::channel(false);
         let mut server = Self { address: socket.local_addr()?, counters: counters.clone(), shutdown, threads: vec![] };
 
         let deadline = Instant::now() + startup_timeout;
-        let (udp_table, tcp_table) = (table.clone(), table);
-        server.spawn_thread("dns-udp", move || {
-            udp_table.wait_until_fresh(deadline);
-            serve_udp(&socket, udp_responder, &udp_shutdown);
-        })?;
+        for _ in 0..UDP_THREAD_COUNT {
+            let (socket, responder) = (socket.try_clone()?, create_responder());
+            let (table, shutdown) = (table.clone(), server.shutdown.subscribe());
+            server.spawn_thread("dns-udp", move || {
+                table.wait_until_fresh(deadline);
+                serve_udp(&socket, responder, &shutdown);
+            })?;
+        }
+        let tcp_responder = create_responder();
         server.spawn_thread("dns-tcp", move || {
-            tcp_table.wait_until_fresh(deadline);
+            table.wait_until_fresh(deadline);
             LocalSet::new().block_on(&runtime, async {
                 tokio::select! {
                     () = serve_tcp(listener, tcp_responder, counters) => {}
@@ -100,7 +104,7 @@ impl DnsServer {
 
     fn spawn_thread(&mut self, name: &str, run: impl FnOnce() + Send + 'static) -> io::Result<()> {
         self.threads.push(thread::Builder::new().name(name.to_owned()).spawn(|| {
-            zroute_sys::shorten_time_slice();
+            zroute_sys::prioritize_thread();
             run();
         })?);
         Ok(())

@@ -15,7 +15,7 @@ use std::sync::atomic::AtomicU64;
 use memmap2::MmapRaw;
 use rustix::fs::{FallocateFlags, fallocate};
 
-pub use self::scheduler::shorten_time_slice;
+pub use self::scheduler::prioritize_thread;
 
 const WORD_BYTES: usize = size_of::<u64>();
 

@@ -4,13 +4,17 @@ use std::io;
 
 /// The least that the kernel accepts, and longer than a lookup.
 const SHORT_SLICE_NS: u64 = 100_000;
+/// Gives a thread three quarters of a core that it shares with one other. More would let a flood of lookups starve the
+/// protocol on a machine with one core.
+const NICE_DECREMENT: i32 = 5;
 
-/// Lets the calling thread preempt others when it wakes up, instead of waiting for the end of their time slice of
-/// milliseconds. Its share of a core stays the same, and it needs no privilege. Linux before 6.12 ignores it, and so does
-/// a thread that may not make the call. See `journal/lookup-stalls.md`.
-pub fn shorten_time_slice() {
-    if let Ok(attributes) = get_attributes() {
-        let attributes = libc::sched_attr { sched_runtime: SHORT_SLICE_NS, ..attributes };
+/// Lets the calling thread preempt others when it wakes up, instead of waiting milliseconds for the end of their time
+/// slice, and lowers its nice value. Linux before 6.12 ignores the first, and refuses the second without `RLIMIT_NICE` or
+/// `CAP_SYS_NICE`. See `journal/lookup-stalls.md`.
+pub fn prioritize_thread() {
+    let Ok(attributes) = get_attributes() else { return };
+    for sched_nice in [attributes.sched_nice, attributes.sched_nice - NICE_DECREMENT] {
+        let attributes = libc::sched_attr { sched_runtime: SHORT_SLICE_NS, sched_nice, ..attributes };
         // SAFETY: the kernel only reads `attributes`, whose `size` field it has set to at most the structure's size.
         unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) };
     }
@@ -32,12 +36,15 @@ mod tests {
     use super::*;
 
     #[test]
-    fn short_time_slice_keeps_the_nice_value() {
-        rustix::process::setpriority_process(None, 19).unwrap();
+    fn thread_gets_a_short_slice_and_the_nice_value_that_it_may_set() {
+        let set_nice = |nice| rustix::process::setpriority_process(None, nice);
+        set_nice(19).unwrap();
+        let expected_nice = if set_nice(19 - NICE_DECREMENT).is_ok() { 19 - NICE_DECREMENT } else { 19 };
+        set_nice(19).unwrap();
         // A kernel without custom slices reports none.
         let expected_slice = get_attributes().unwrap().sched_runtime.min(SHORT_SLICE_NS);
-        shorten_time_slice();
+        prioritize_thread();
         let attributes = get_attributes().unwrap();
-        assert_eq!((attributes.sched_nice, attributes.sched_runtime), (19, expected_slice));
+        assert_eq!((attributes.sched_nice, attributes.sched_runtime), (expected_nice, expected_slice));
     }
 }

@@ -32,7 +32,7 @@ impl Runtimes {
             .max_blocking_threads(MAX_FILE_POOL_THREADS)
             .enable_all()
             .build()?;
-        let lookups = build_api_runtime("api-lookups", zroute_sys::shorten_time_slice)?;
+        let lookups = build_api_runtime("api-lookups", zroute_sys::prioritize_thread)?;
         Ok(Self { main, lookups, requests: build_api_runtime("api", || {})? })
     }
 
