@@ -8,12 +8,14 @@ mod path;
 mod rate;
 #[cfg(test)]
 mod tests;
+mod window;
 
 use std::time::{Duration, Instant};
 
 pub(crate) use feedback::{Feedback, FeedbackFactory, FeedbackHandle};
 use path::PathEstimator;
 use rate::{BULK, LOCAL, Profile, RateController, SYNC};
+use window::LocalWindow;
 
 use crate::socket::MAX_PACKET_BYTES;
 
@@ -31,11 +33,10 @@ const IDLE_CREDIT: Duration = Duration::from_millis(2);
 const STATE_LIFETIME: Duration = Duration::from_secs(2);
 /// More than this, lost at once, is not random loss.
 const MAX_RANDOM_LOSS_BYTES: u64 = 32 * PACKET_PAYLOAD_BYTES as u64;
-/// The window is the bytes that the rate sends in the base RTT plus this time. It stops a sender that gets no feedback.
+/// Between regions the window is the bytes that the rate sends in the base RTT plus this time. It stops a sender that
+/// gets no feedback.
 const WINDOW_MARGIN_SECONDS: f64 = 0.1;
 const MIN_WINDOW_BYTES: usize = 32 * PACKET_PAYLOAD_BYTES;
-/// Several local senders together must fit the receiver's socket buffer.
-const MAX_LOCAL_WINDOW_BYTES: usize = 768 << 10;
 
 /// Bytes per second at which a node starts to send Bulk to all regions together. A hub sends each transaction to half of
 /// them at once, and an overflow of its own uplink would slow the far ones for many round trips.
@@ -108,6 +109,7 @@ fn is_recent(now: Instant, time: Option<Instant>) -> bool {
 pub(crate) struct CongestionController {
     path: PathEstimator,
     pacers: [Pacer; 2],
+    local_window: LocalWindow,
     in_flight_bytes: usize,
     last_congestion: Option<Instant>,
     sender_counts: SenderCounts,
@@ -119,6 +121,7 @@ impl CongestionController {
         Self {
             path: PathEstimator::new(now, handshake_rtt),
             pacers: [Pacer::new(now, &BULK), Pacer::new(now, &SYNC)],
+            local_window: LocalWindow::new(now),
             in_flight_bytes: 0,
             last_congestion: None,
             sender_counts: SenderCounts { bulk: 1, sync: 1, local_bulk: 1 },
@@ -145,6 +148,9 @@ impl CongestionController {
         self.in_flight_bytes = feedback.in_flight_bytes.map_or(remaining_bytes, |bytes| bytes as usize);
         let send_interval = 2.0 * PACKET_PAYLOAD_BYTES as f64 / self.get_rate(self.get_dominant_class(now));
         let measurement = self.path.handle_feedback(now, feedback, Duration::from_secs_f64(send_interval));
+        if let Some((rtt, sent_at)) = feedback.best_sample {
+            self.local_window.handle_sample(now, rtt, sent_at, self.path.get_base_rtt());
+        }
         if feedback.lost_bytes > MAX_RANDOM_LOSS_BYTES || measurement.is_some_and(|value| BULK.is_congested(&value)) {
             self.last_congestion = Some(now);
         }
@@ -164,12 +170,14 @@ impl CongestionController {
 
     /// Returns whether the bytes in flight are below `multiple` windows.
     pub(crate) fn has_window(&self, now: Instant, class: Class, multiple: usize) -> bool {
+        if self.is_local() {
+            return self.in_flight_bytes < multiple * self.local_window.get_bytes();
+        }
         let other = if class == Class::Bulk { Class::Sync } else { Class::Bulk };
         let other_rate = if self.pacers[other as usize].is_active(now) { self.get_rate(other) } else { 0.0 };
         let seconds = self.path.get_base_rtt().as_secs_f64() + WINDOW_MARGIN_SECONDS;
-        let max_bytes = if self.is_local() { MAX_LOCAL_WINDOW_BYTES } else { usize::MAX };
         let window_bytes = ((self.get_rate(class) + other_rate) * seconds) as usize;
-        self.in_flight_bytes < multiple * window_bytes.clamp(MIN_WINDOW_BYTES, max_bytes)
+        self.in_flight_bytes < multiple * window_bytes.max(MIN_WINDOW_BYTES)
     }
 
     /// Returns the number of packets that `class` may send now, or else the time at which it may send.
@@ -181,6 +189,7 @@ impl CongestionController {
         };
         if !self.pacers.iter().any(|pacer| pacer.is_active(now)) {
             self.path.restart();
+            self.local_window = LocalWindow::new(now);
         }
         let pacer = &mut self.pacers[class as usize];
         if !is_recent(now, Some(pacer.last_wait)) || pacer.controller.profile != profile {
@@ -201,7 +210,9 @@ impl CongestionController {
             return Err(pacer.next_send);
         }
         let seconds = BURST_SECONDS.max((now - pacer.get_credit_start(now)).as_secs_f64());
-        Ok(((self.get_rate(class) * seconds) as usize / PACKET_PAYLOAD_BYTES).clamp(1, MAX_BURST_PACKETS))
+        let window_bytes = if self.is_local() { self.local_window.get_bytes() } else { usize::MAX };
+        let byte_count = ((self.get_rate(class) * seconds) as usize).min(window_bytes / 2);
+        Ok((byte_count / PACKET_PAYLOAD_BYTES).clamp(1, MAX_BURST_PACKETS))
     }
 
     /// Records that `byte_count` new or retransmitted bytes of `class` are being sent.
@@ -213,6 +224,7 @@ impl CongestionController {
         pacer.last_send = Some(now);
         pacer.recent_bytes += byte_count;
         self.in_flight_bytes += byte_count;
+        self.local_window.record_send(self.in_flight_bytes);
     }
 
     /// Records that `class` has sent all of its data.

@@ -143,6 +143,22 @@ fn bulk_to_many_regions_does_not_overflow_the_uplink() {
     assert!(outcome.dropped_bytes == 0 && outcome.seconds < 1.2, "{outcome:?}");
 }
 
+/// A region's 38 receivers behind one link of 400 Mbit/s, which needs 1.9 s for the transfer. Their initial windows
+/// alone are a queue of 29 ms, and the live class takes 50 ms for a standing queue.
+#[test]
+fn local_transfers_that_share_a_bottleneck_keep_its_queue_short() {
+    for class in [Class::Bulk, Class::Sync] {
+        let outcome = Scenario { bytes_per_second: 50e6, ..Scenario::new(class, [2; 38], 2_500_000) }.simulate();
+        assert!(outcome.seconds < 2.1 && outcome.max_queue_delay < Duration::from_millis(50), "{outcome:?}");
+    }
+}
+
+#[test]
+fn local_transfer_grows_its_window_on_an_idle_path() {
+    let outcome = Scenario::new(Class::Sync, [2], 30_000_000).simulate();
+    assert!(outcome.seconds < 0.2, "{outcome:?}");
+}
+
 #[test]
 fn bulk_keeps_its_rate_when_the_sender_is_scheduled_late() {
     for (stall_millis, max_seconds) in [(30, 1.3), (100, 2.6)] {
