@@ -238,7 +238,9 @@ impl Host {
         };
         if let Some(processor) = &mut self.processor {
             let duration = processor.finish_step(&process.node, self.outbox.count_packets(), process.inputs.iter());
-            process.runnable_time = process.runnable_time.max(now + duration);
+            let has_stalls = !processor.max_stall.is_zero();
+            let stall = if has_stalls { processor.max_stall.mul_f64(self.random.random()) } else { Duration::ZERO };
+            process.runnable_time = process.runnable_time.max(now + duration + stall);
         }
     }
 }

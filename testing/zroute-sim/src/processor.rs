@@ -21,6 +21,8 @@ const DATAGRAM_BUFFER_OVERHEAD_BYTES: usize = 800;
 pub(crate) struct Processor {
     /// The fraction of a core that the thread gets.
     core_share: f64,
+    /// After each step the thread waits for a core for a random time of up to this.
+    pub(crate) max_stall: Duration,
     socket_buffer_bytes: usize,
     buffered_bytes: usize,
     /// The packets that the current step has read.
@@ -41,6 +43,7 @@ impl Processor {
     pub(crate) fn new(core_share: f64, socket_buffer_bytes: usize) -> Self {
         Self {
             core_share,
+            max_stall: Duration::ZERO,
             socket_buffer_bytes,
             buffered_bytes: 0,
             read_packet_count: 0,

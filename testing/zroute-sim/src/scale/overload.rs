@@ -71,6 +71,9 @@ pub struct OverloadOptions {
     /// The fraction of a core that each node's protocol thread gets.
     #[arg(long, default_value_t = 1.0, value_parser = parse_core_share)]
     pub core_share: f64,
+    /// After each step, a protocol thread waits for a core for a random time of up to this many milliseconds.
+    #[arg(long, default_value_t = 0)]
+    pub max_stall_ms: u16,
     /// Size of each node's socket buffer in KiB. Linux allows 416 by default.
     #[arg(long, default_value_t = 8192, value_parser = clap::value_parser!(u32).range(4..))]
     pub socket_buffer_kib: u32,
@@ -179,7 +182,8 @@ fn start_fleet(options: &OverloadOptions) -> anyhow::Result<Driver> {
     driver.run_for(SETTLING_TIME)?;
 
     let fleet = &mut driver.fleet;
-    let processor = Processor::new(options.core_share, (options.socket_buffer_kib as usize) << 10);
+    let mut processor = Processor::new(options.core_share, (options.socket_buffer_kib as usize) << 10);
+    processor.max_stall = Duration::from_millis(options.max_stall_ms.into());
     fleet.hosts.iter_mut().for_each(|host| host.processor = Some(processor.clone()));
     let bits_per_second = u64::from(options.link_megabits) * 1_000_000;
     fleet.network.access_links =

@@ -59,3 +59,11 @@ fn change_that_all_owners_share_is_not_left_to_fetches() {
     assert!(report.tails.iter().all(|tail| *tail < Duration::from_secs(2)), "{report:?}");
     assert_eq!(report.socket_drop_count, 0);
 }
+
+/// A stall looks like a standing queue, which a lower rate cannot drain. Shedding for it gave a p99 of over 3 s.
+#[test]
+fn scheduling_delays_at_the_normal_load_shed_nothing() {
+    let report = run_overload(2000, "--max-stall-ms 200");
+    assert!(report.tails[1] > Duration::from_millis(300), "the nodes do not stall: {report:?}");
+    assert!(report.tails.iter().all(|tail| *tail < Duration::from_millis(800)), "{report:?}");
+}
