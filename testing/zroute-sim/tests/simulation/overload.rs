@@ -18,7 +18,8 @@ fn run_overload(rate: u64, limits: &str) -> OverloadReport {
 }
 
 fn assert_only_ordinary_changes_wait(report: &OverloadReport) {
-    assert!(report.tails[OVERLOAD.start + 1] > Duration::from_secs(2), "the fleet is not overloaded: {report:?}");
+    let late_second_count = report.tails[OVERLOAD].iter().filter(|tail| **tail > Duration::from_secs(2)).count();
+    assert!(late_second_count >= OVERLOAD.len() / 2, "the fleet is not overloaded: {report:?}");
     assert_eq!((report.flap_count, report.stale_count), (0, 0));
     assert!(report.max_stop_delay < Duration::from_secs(2), "{report:?}");
     assert!(report.throughputs[OVERLOAD].iter().all(|change_count| *change_count > RATE / 2), "{report:?}");
