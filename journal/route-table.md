@@ -97,6 +97,22 @@ If the agent is ready before the reader's thread has run, the pick maps the file
 Each collapse took 1 to 12 ms on the writer's thread, and it locks pages that a lookup may need, so it was dropped. A tmpfs
 mounted with `huge=always` gained as much in two runs (5.0 and 5.5 µs against 7.8), with no code, and the manual describes that.
 
+It was built later in another form. The writer collapses 2 MiB just before it puts the first block there, so no lookup can need
+those pages. A collapse took 1.7 to 3.7 ms at a load average of 130, and replaces 512 page faults. Readers must align their mapping
+too, or they map the huge page as small ones. It costs 1 MiB of resident memory on average. Alone, on a busy host, it took a flat
+pick's median from 1,061 and 1,332 ns to 781 and 891. With the templates below, on an idle 32-core machine, median (range) of three
+alternating runs:
+
+| `--example benchmark`, 400,000 rows | `c4e0936` | Huge pages and templates |
+| --- | --- | --- |
+| Flat pick at 50,000/s, median, ns | 761 (621 to 792) | 501 (451 to 541) |
+| The same in a bulk write | 782 (691 to 832) | 551 (421 to 611) |
+| Skewed pick | 701 (481 to 722) | 471 (452 to 521) |
+| Loading all rows, ms | 262 (259 to 281) | 304 (297 to 312) |
+| Rewriting 100,000 rows of the large app, ms | 36.0 (33.6 to 36.4) | 35.8 (31.0 to 35.9) |
+| The same for small apps | 45.7 (43.7 to 50.0) | 48.1 (42.5 to 51.5) |
+| One change of 20 in a commit, µs | 1.57 (1.48 to 1.77) | 2.06 (1.60 to 2.06) |
+
 ## Memory
 
 With the lab's rows the mapped table is 37.0 to 37.5 MiB. By calculation, records are 30.5 MiB of it, tries 3.2, the
@@ -107,6 +123,48 @@ directory 1.6 and retained blocks 1.9. At 3,000 owners the private indexes add 4
 | Pack the record's fixed fields | They need 36 bytes instead of 40, and the lab's row still pads to 80 |
 | Store an app's name once | Up to 3 MiB, for a fourth miss in most picks |
 | An index of arbitrary capacity; 133 rows now take 256 slots | About 1.5 MiB, for a hash table of our own in place of hashbrown |
+
+## Templates
+
+The lab's rows grew to look like real ones, and the table became two thirds of an agent's memory. These are the bytes for each row
+of a copy of a lab agent's table, with 396,668 rows in 97,072 apps, after 15 s of 2,000 changes/s:
+
+| Part | Without templates | With |
+| --- | --- | --- |
+| Fixed fields: 16 of them are the IPv6 address, 8 the version and 4 the checksum | 40 | 40 |
+| ID | 14 | 14 |
+| App name, metadata and padding | 50.9 | 20.5 |
+| Templates (11,317, for 60% of the rows) and their table | | 1.8 |
+| Tries | 9.0 | 9.0 |
+| Directory | 4.4 | 4.4 |
+| Retained and free blocks, and the owner table | 4.9 | 4.9 |
+| Record map | 2.1 | 1.7 |
+| Private, calculated: ID index, 6.4 to 8; unrouted rows, 2.1; free block boundaries, 1.5; template index and counts | 11 | 12.5 |
+| Sum | 136 | 109 |
+
+The first column is the same table with each template expanded. With 8 agents of each build side by side, the resident part of the file
+fell from 48.7 to 39.5 MiB and the agent from 73.7 to 64.5 MiB, huge pages included. Their CPU was 10.2% and 10.4% of a core, on a
+saturated host. The file is 5 MiB longer than its last block, and that reserved space is memory too, though not resident in the agent.
+
+A record that repeats another's app and metadata refers to a template with both, by an index that fits in its header's length fields.
+
+| Design | Verdict |
+| --- | --- |
+| Every app's name once | Saves 4 MiB by calculation: two thirds of the apps have one row, which pays for a reference and a fourth miss |
+| A template for every row | The same fault |
+| A template once the app's trie has a list | Misses a new app's first commit, and costs 24 bytes a row if each has its own metadata |
+| A template once three different rows have had the text | Built. A lossy table of 0.5 MiB finds both templates and candidates with one miss |
+| An offset in the record instead of an index | Saves a miss, but a compaction could not move the template |
+| Names in 6 bits a character, hexadecimal IDs in 4 | 3.5 and 2.7 MiB before templates, but a `Row` could no longer borrow its text. Not built |
+
+The first version made bulk writes 11 to 48% slower, and the profile had most of that on the load of the index's bucket. The wrong guess
+was that 0.5 MiB stays cached during a bulk write. Batches now prefetch the bucket, slot, count and template. A small commit still
+pays about 0.4 µs for each change.
+
+Budgets count the unshared size. They admit a rewrite that adds no bytes, so an owner could otherwise store many rows with equal
+metadata and then make it distinct.
+
+The target of 48 MiB for an agent leaves the table 23 MiB, or 60 bytes a row with every index. The fixed fields and the ID take 54.
 
 ## Review against the memory model and mmap
 
@@ -220,3 +278,14 @@ Not built. The record must then be found from the app's hash alone. A commit nee
 is delayed, so buckets that hold records of varying size would be about half empty, against a memory target that is already
 missed. Two record offsets in one directory slot would save the list's miss for apps of two instances, a fifth of the misses
 of a flat pick, but leave too few bits for the hash.
+
+A second look found no better design, so a pick still makes two misses for an app of one and three for a list. Huge pages shortened each.
+
+| Design | Why not |
+| --- | --- |
+| Cells of 128 bytes in the directory for apps of one | 3.4 MiB more at 75% load, before the second cell that a commit needs |
+| Allocating a record near an address that its app's hash gives, and prefetching there | The heap is 95% full, so no free block is near |
+| A reader's private map from hash to record, as a prefetch hint | That map is as cold as the directory |
+| Record offsets of two-instance apps as hints in a bucket's empty slots | 15% of the lab's apps save one of three misses: 6% of a flat pick |
+
+A record with a template costs a pick two more loads for the app's name. Only apps of three or more have one, a tenth of all.
