@@ -17,7 +17,7 @@ pub(super) struct ConvergenceChecker;
 fn are_rows_equal(left: Option<ObservedRow>, right: Option<ObservedRow>) -> bool {
     match (left, right) {
         (Some(left), Some(right)) if left.has_lost_stop || right.has_lost_stop => {
-            (left.revision, left.version) == (right.revision, right.version)
+            (left.revision, left.version, left.is_healthy) == (right.revision, right.version, right.is_healthy)
         }
         _ => left == right,
     }
