@@ -216,6 +216,16 @@ guess was wrong: no masked owner among them had a stalled disk.
 | 41047533 | Healthy routes | A node withdrew a row for a stop that did not fit, and the owner then lost that stop with its disk. The row stays unrouted on that node until it is written again, as P6 requires | The checkers. Routing it again would agree with the other nodes, and send requests to an instance that its client has stopped |
 | 41089610 | Answers | With 1.8 s of delay each way, a node still received echoes 5 s after a one-way cut, and verified a true death | The checker adds the injected round trip, as that of P7 does |
 
+At 3ce3a2b, 4 of the 160,000 seeds from 50,000,000 failed, and 1 of 30,000 from 42,000,000 at ec85c2b.
+
+| Seed | Checker | Cause | Fix |
+| --- | --- | --- | --- |
+| 50012702 | P1 | An old disk met only two neighbors that had just resumed from a pause in their own start. In their map the other regions were alive behind silent links, so those counted as met contacts, but were not asked for lack of a working path | A contact is met only with a working path. Three scripts passed without the fix, so a unit test has the rule |
+| 50151249 | P3 | Two regions restarted during a cut, and all 75 nodes were still searching at the heal. Their pending dials became 270 links, which a starting node keeps, and the records on those filled the 10 Mbit/s uplinks for 12 s | Four nodes of a part search in each interval. In a script of that fleet, 358 links grow to at most 445, where they grew to 615 |
+| 50068536 | Answers | As 41089610, with 3.9 s of delay | The same change of the checker |
+| 42021228 | Healthy routes | Two nodes with empty disks were cut off from all that had their addresses. Neither could know of the other | The checker, which counted a contact behind a cut |
+| 50072736 | Healthy routes | As 4020216 below. After a restart of the whole fleet, a node asked through its parent, over a path with 20% loss and 705 ms of delay, whose channel was 70 queries behind | None. Parents are chosen by rank, whatever the quality of the path |
+
 The seeds below failed at 95b4ed3. At 69a212c and d560711 they pass, which proves little, since their histories have changed.
 
 | Seed | Checker | What the trace shows |

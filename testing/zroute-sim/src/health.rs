@@ -255,7 +255,7 @@ impl Health {
         }
     }
 
-    fn is_path_cut(&self, source: HostIndex, destination: HostIndex) -> bool {
+    pub(crate) fn is_path_cut(&self, source: HostIndex, destination: HostIndex) -> bool {
         self.open_path_ends[source][destination] != ONGOING
     }
 

@@ -25,6 +25,9 @@ const MAX_BACKOFF: Duration = millis(900);
 const MAX_PENDING_DIALS: usize = 160;
 /// Interval at which a node without a fleet dials a seed and some stored addresses.
 const SEARCH_INTERVAL: Duration = millis(300);
+/// Of the restarted nodes that have found each other, about this many search in each such interval, since at a heal each
+/// pending dial becomes a link.
+const SEARCHER_COUNT: u32 = 4;
 /// Interval at which a hub dials a seed or a purged member that is unreachable, so that even a long cut heals.
 const FALLBACK_INTERVAL: Duration = millis(5000);
 /// About this many nodes of the fleet dial unmet addresses in each such interval. Together they dial as many as one stores,
@@ -174,7 +177,9 @@ impl Topology {
             addresses.extend(contacts.neighbors.sample(rng, 3).chain(contacts.others.sample(rng, 2)));
             if !contacts.neighbors.is_empty() && has_link {
                 // A restarted node keeps every link while it waits for the fleet, and needs no more to reachable members.
-                addresses.retain(|address| !is_reachable(*address));
+                let reachable_count = self.graph.count_reachable().max(1) as u32;
+                let is_searcher = rng.random_ratio(SEARCHER_COUNT.min(reachable_count), reachable_count);
+                addresses.retain(|address| is_searcher && !is_reachable(*address));
             }
         } else if self.peering.is_hub {
             addresses.extend(fallbacks.choose(rng).filter(|address| !is_reachable(*address)));
@@ -194,13 +199,17 @@ impl Topology {
         }
     }
 
-    /// Returns whether live members have at least half of the stored addresses and seeds.
+    /// Returns whether live members with a working path have at least half of the stored addresses and seeds.
     pub(crate) fn has_met_most_contacts(&self, config: &Config, is_alive: impl Fn(OwnerIndex) -> bool) -> bool {
         let contacts = &self.peering.contacts;
         let mut addresses: HashSet<_> =
             contacts.neighbors.iter().chain(&contacts.others).chain(&config.seeds).collect();
         addresses.remove(&config.advertise_address);
-        let is_met = |member: &&Member| is_alive(member.index) && addresses.contains(&member.record.address);
+        let is_met = |member: &&Member| {
+            is_alive(member.index)
+                && self.graph.has_working_path(member.index)
+                && addresses.contains(&member.record.address)
+        };
         2 * self.members.iter().filter(is_met).count() >= addresses.len()
     }
 

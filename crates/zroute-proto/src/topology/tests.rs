@@ -122,3 +122,17 @@ fn joining_node_dials_a_seed_once() {
     }
     assert_eq!(network.dialed_addresses, [create_address(7)]);
 }
+
+#[test]
+fn live_contact_behind_a_silent_link_is_not_met() {
+    let mut fixture = Fixture::new();
+    let index = fixture.add_peer();
+    fixture.env.config.seeds = vec![create_address(2)];
+    fixture.connect_neighbor("peer", ConnectionId(1));
+    for (elapsed_ms, expected) in [(0, true), (3000, false)] {
+        fixture.run_link_timers(millis(elapsed_ms));
+        fixture.publish_links();
+        assert!(fixture.topology.get_graph().is_reachable(index));
+        assert_eq!(fixture.topology.has_met_most_contacts(&fixture.env.config, |_| true), expected);
+    }
+}

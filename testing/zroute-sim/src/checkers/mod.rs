@@ -110,7 +110,7 @@ impl Evidence {
     }
 
     /// Whether `host` has lost its disk and has not found the fleet, has the address of no running host, and no
-    /// running host has its address. It has to wait for a seed.
+    /// running host has its address. Hosts behind a cut do not count. It has to wait for a seed.
     pub(crate) fn is_undiscoverable(&self, host: HostIndex) -> bool {
         let has_address = |holder: HostIndex, other: HostIndex| {
             self.health.hosts[holder].known_hosts.contains(&other) || self.get_view(holder, other).is_known
@@ -118,6 +118,8 @@ impl Evidence {
         let is_contact = |other: HostIndex| {
             other != host
                 && self.health.hosts[other].state != ProcessState::Stopped
+                && !self.health.is_path_cut(host, other)
+                && !self.health.is_path_cut(other, host)
                 && (has_address(host, other) || has_address(other, host))
         };
         self.owners[host].has_lost_disk() && !self.is_fresh(host) && !(0..self.views.len()).any(is_contact)

@@ -144,10 +144,10 @@ fn hosts_that_lose_only_their_own_region_stay_routed_through_few_links() -> Test
     check_region_outage(LinkEffect::Cut, seconds(8.0), false)
 }
 
-#[test]
-fn parts_that_restarted_during_a_cut_meet_through_few_links() -> TestResult {
+/// Restarts two `regions` during a cut that ends `cut_seconds` later. The links may then grow to `max_percent`.
+fn assert_parts_meet_through_few_links(regions: &[(&str, usize)], cut_seconds: f64, max_percent: usize) -> TestResult {
     run_configured_scenario(
-        &[("qro", 30), ("eze", 30)],
+        regions,
         1,
         |_| {},
         |simulation| {
@@ -157,12 +157,12 @@ fn parts_that_restarted_during_a_cut_meet_through_few_links() -> TestResult {
             simulation.isolate_hosts(0, &region)?;
             simulation.apply_to_hosts(&hosts, Action::Kill)?;
             simulation.apply_to_hosts(&hosts, |host| Action::Start(host, DiskState::Current))?;
-            simulation.run_for(seconds(25.0))?;
+            simulation.run_for(seconds(cut_seconds))?;
             simulation.apply_action(Action::RemoveLinkFault(0))?;
             for _ in 0..80 {
                 simulation.run_for(seconds(0.1))?;
                 assert!(
-                    count_links(simulation) <= 2 * link_count,
+                    100 * count_links(simulation) <= max_percent * link_count,
                     "{} links replaced {link_count}",
                     count_links(simulation)
                 );
@@ -170,4 +170,14 @@ fn parts_that_restarted_during_a_cut_meet_through_few_links() -> TestResult {
             simulation.run_until_converged().map(drop)
         },
     )
+}
+
+#[test]
+fn parts_that_restarted_during_a_cut_meet_through_few_links() -> TestResult {
+    assert_parts_meet_through_few_links(&[("qro", 30), ("eze", 30)], 25.0, 200)
+}
+
+#[test]
+fn parts_that_still_wait_for_their_fleet_meet_through_few_links() -> TestResult {
+    assert_parts_meet_through_few_links(&[("gru", 54), ("bom", 21)], 6.0, 145)
 }
