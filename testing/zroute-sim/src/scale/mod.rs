@@ -77,6 +77,10 @@ pub struct ScaleOptions {
     /// saves most of the time and memory of a cold start, and is no measure of one.
     #[arg(long)]
     pub rank_order: bool,
+    /// In a start in random order, one node in this many is a seed, and each node joins through three of those.
+    /// By default the whole fleet has three seeds.
+    #[arg(long, conflicts_with = "rank_order", value_parser = clap::value_parser!(u16).range(1..))]
+    pub nodes_per_seed: Option<u16>,
     /// Time step in milliseconds, except while propagation is measured. A longer one runs faster, and delays each hop.
     #[arg(long, default_value_t = TIME_STEP.as_millis() as u64, value_parser = clap::value_parser!(u64).range(1..=10))]
     pub step_ms: u64,
@@ -199,6 +203,16 @@ fn configure_rank_order(fleet: &mut Fleet) -> Vec<HostIndex> {
     ranked_hosts.into_iter().map(|(_, host)| host).collect()
 }
 
+/// Gives each host the nearest three of the evenly spaced seeds, and each seed the bootstrap host, as the lab does.
+fn configure_seeds(fleet: &mut Fleet, hosts_per_seed: usize) {
+    let seeds: Vec<HostIndex> = (0..fleet.hosts.len()).step_by(hosts_per_seed).collect();
+    for (index, host) in fleet.hosts.iter_mut().enumerate() {
+        let first = if index % hosts_per_seed == 0 { 0 } else { index / hosts_per_seed };
+        let nearby = seeds.iter().cycle().skip(first).take(seeds.len().min(3));
+        host.config.seeds = nearby.map(|&seed| Topology::get_address(seed)).collect();
+    }
+}
+
 /// Starts every agent within `period` in random order, and returns the time until each routes to all.
 fn measure_start(driver: &mut Driver, period: Duration) -> anyhow::Result<Duration> {
     let host_count = driver.fleet.hosts.len();
@@ -259,6 +273,7 @@ pub fn measure_fleet(options: &ScaleOptions, mut report: impl FnMut(&str)) -> an
         let hosts = configure_rank_order(&mut driver.fleet);
         measure_ordered_start(&mut driver, start_period, hosts)?
     } else {
+        options.nodes_per_seed.inspect(|count| configure_seeds(&mut driver.fleet, (*count).into()));
         measure_start(&mut driver, start_period)?
     };
     report(format!("cold start: {cold_start_time:.1?}"));
