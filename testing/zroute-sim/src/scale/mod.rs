@@ -28,6 +28,7 @@ pub use self::overload::{OverloadOptions, OverloadReport, measure_overload};
 pub use self::propagation::Propagation;
 use self::propagation::PropagationRecorder;
 pub use self::restart::{RestartOptions, RestartReport, measure_restart};
+use self::traffic::TrafficMeter;
 use crate::fleet::Fleet;
 use crate::workload::format_node_name;
 use crate::{FleetOptions, HostIndex, LinkEffect, LinkFault, REFERENCE_REGION_COUNT, Random, Topology, Traffic};
@@ -87,7 +88,7 @@ pub struct ScaleOptions {
     /// Also measures a restart of every agent at once.
     #[arg(long)]
     pub restart: bool,
-    /// Prints the fleet's state to standard error twice per virtual second.
+    /// Prints the fleet's state to standard error twice per virtual second, and the traffic of the cold start by kind.
     #[arg(long)]
     pub progress: bool,
     /// Flooding parameters as KEY=VALUE,..., as for the agent.
@@ -269,6 +270,7 @@ pub fn measure_fleet(options: &ScaleOptions, mut report: impl FnMut(&str)) -> an
     report(format!("{options:?}; all figures are simulated"));
 
     let start_period = Duration::from_secs(options.start_seconds);
+    driver.fleet.meter = options.progress.then(TrafficMeter::default);
     let cold_start_time = if options.rank_order {
         let hosts = configure_rank_order(&mut driver.fleet);
         measure_ordered_start(&mut driver, start_period, hosts)?
@@ -276,6 +278,7 @@ pub fn measure_fleet(options: &ScaleOptions, mut report: impl FnMut(&str)) -> an
         options.nodes_per_seed.inspect(|count| configure_seeds(&mut driver.fleet, (*count).into()));
         measure_start(&mut driver, start_period)?
     };
+    driver.fleet.meter.take().inspect(|meter| eprintln!("{:10}{meter}", "delivered"));
     report(format!("cold start: {cold_start_time:.1?}"));
     driver.fleet.network.profile.region_bits_per_second = Some(REGION_BITS_PER_SECOND);
     driver.run_for(SETTLING_TIME)?;
