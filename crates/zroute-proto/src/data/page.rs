@@ -116,6 +116,12 @@ pub(crate) struct EntryKey<'a> {
     pub byte_count: usize,
 }
 
+impl<'a> EntryKey<'a> {
+    fn new(version: u64, change: Change<'a>) -> Self {
+        Self { version, id: change.id, byte_count: change.count_bytes() + ENTRY_OVERHEAD_BYTES }
+    }
+}
+
 impl Replica {
     /// Builds the reply for a peer. Tombstones below the watermark are implied by the version set.
     pub(crate) fn build_page(&self, store: &Store, skipped: &VersionSet, max_bytes: usize) -> PageReply {
@@ -174,15 +180,26 @@ impl Replica {
         store: &'a Store,
         min_tombstone_version: u64,
     ) -> impl Iterator<Item = EntryKey<'a>> {
-        let create_key = |version, change: Change<'a>| EntryKey {
-            version,
-            id: change.id,
-            byte_count: change.count_bytes() + ENTRY_OVERHEAD_BYTES,
-        };
-        let rows =
-            store.get_table(self.index).iter_rows(self.index).map(move |row| create_key(row.version, row.into()));
-        let tombstones = self.tombstones.iter().filter(move |(_, version)| **version >= min_tombstone_version);
-        rows.chain(tombstones.map(move |(id, version)| create_key(*version, Change { id, content: None })))
+        let rows = store.get_table(self.index).iter_rows(self.index).map(|row| EntryKey::new(row.version, row.into()));
+        rows.chain(self.iter_tombstone_keys(min_tombstone_version))
+    }
+
+    /// Returns those of [`Self::iter_entry_keys`] whose version satisfies `is_selected`. It decodes no other row.
+    pub(super) fn list_entry_keys<'a>(
+        &'a self,
+        store: &'a Store,
+        min_tombstone_version: u64,
+        mut is_selected: impl FnMut(u64) -> bool,
+    ) -> Vec<EntryKey<'a>> {
+        let rows = store.get_table(self.index).iter_rows_by_version(self.index, &mut is_selected);
+        let mut keys = Vec::from_iter(rows.map(|row| EntryKey::new(row.version, row.into())));
+        keys.extend(self.iter_tombstone_keys(min_tombstone_version).filter(|key| is_selected(key.version)));
+        keys
+    }
+
+    fn iter_tombstone_keys(&self, min_version: u64) -> impl Iterator<Item = EntryKey<'_>> {
+        let tombstones = self.tombstones.iter().filter(move |(_, version)| **version >= min_version);
+        tombstones.map(|(id, version)| EntryKey::new(*version, Change { id, content: None }))
     }
 
     /// Returns the entries that fit in `max_bytes` and the version of the next one, or `None` if all fit.
@@ -196,8 +213,7 @@ impl Replica {
         if self.tombstones.is_empty() && self.row_bytes + row_count * ENTRY_OVERHEAD_BYTES <= max_bytes {
             return None;
         }
-        let keys = self.iter_entry_keys(store, self.get_watermark());
-        let mut keys: Vec<_> = keys.filter(|key| !skipped.contains(key.version)).collect();
+        let mut keys = self.list_entry_keys(store, self.get_watermark(), |version| !skipped.contains(version));
         let max_count = max_bytes / ENTRY_OVERHEAD_BYTES + 2;
         if keys.len() > max_count {
             keys.select_nth_unstable_by_key(max_count, |key| key.version);
@@ -293,6 +309,30 @@ mod tests {
             assert!(transfer.record_page(now, &(version..version + 1).into()));
         }
         transfer.request_page(now).max_bytes
+    }
+
+    #[test]
+    fn selected_entries_are_valid_pages_that_add_up_to_the_original() {
+        let (owner, ids) = (crate::NodeId(1), ["a", "b", "c", "d", "e"]);
+        let (sent, mut entries, mut checksum) = (VersionSet::from_iter([1, 3, 4, 6, 8]), Vec::new(), 0u32);
+        for (version, change) in sent.iter().zip(ids.map(|id| Change { id, content: None })) {
+            change.encode(&mut entries);
+            checksum = checksum.wrapping_add(change.compute_checksum(owner, version));
+        }
+        let (max_bytes, epoch, versions) = (2 * entries.len() / ids.len(), Default::default(), (1..20).into());
+        let snapshot = Snapshot { owner, epoch, versions, held: sent.clone(), sent, entries: entries.into(), checksum };
+        let mut page = Page { snapshot, covered: (1..10).into(), owner_usage: Usage::default() };
+        let (mut skipped, mut selected_ids) = (VersionSet::from(3..4), Vec::new());
+        while let Some(selected) = page.select_entries(&skipped, max_bytes) {
+            assert!(selected.validate_sets().is_ok() && selected.snapshot.validate().is_ok());
+            selected_ids.push(String::from_iter(selected.snapshot.iter_entries().map(|(_, change)| change.id)));
+            skipped.insert_all(&selected.covered);
+        }
+        assert_eq!((selected_ids, skipped), (vec!["ac".to_owned(), "de".to_owned()], (1..10).into()));
+
+        page.snapshot.checksum ^= 1;
+        let selected = page.select_entries(&VersionSet::default(), 0).expect("a page has at least one entry");
+        assert!(selected.snapshot.validate().is_err());
     }
 
     #[test]

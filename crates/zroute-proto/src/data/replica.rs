@@ -143,8 +143,18 @@ impl Replica {
     }
 
     pub(crate) fn delete_rows_where(&mut self, store: &mut Store, predicate: impl Fn(&Row<'_>) -> bool) {
-        let ids: Vec<String> =
-            store.get_table(self.index).iter_rows(self.index).filter(predicate).map(|row| row.id.into()).collect();
+        self.delete_selected_rows(store, |_| true, predicate);
+    }
+
+    /// Deletes the rows that satisfy `predicate`, and decodes only those whose version satisfies `is_selected`.
+    fn delete_selected_rows(
+        &mut self,
+        store: &mut Store,
+        is_selected: impl Fn(u64) -> bool,
+        predicate: impl Fn(&Row<'_>) -> bool,
+    ) {
+        let rows = store.get_table(self.index).iter_rows_by_version(self.index, is_selected);
+        let ids: Vec<String> = rows.filter(predicate).map(|row| row.id.into()).collect();
         ids.iter().for_each(|id| self.write_row(store, id, None));
     }
 
@@ -158,11 +168,14 @@ impl Replica {
 
     /// Builds a snapshot for a receiver that has seen `seen`, with the tombstones from `min_tombstone_version` on.
     pub(crate) fn build_snapshot(&self, store: &Store, seen: &VersionSet, min_tombstone_version: u64) -> Snapshot {
-        let mut keys = Vec::from_iter(self.iter_entry_keys(store, min_tombstone_version));
+        let mut held_versions = Vec::new();
+        let mut keys = self.list_entry_keys(store, min_tombstone_version, |version| {
+            held_versions.push(version);
+            !seen.contains(version)
+        });
         keys.sort_unstable_by_key(|key| key.version);
-        let held = keys.iter().map(|key| key.version).collect();
-        keys.retain(|key| !seen.contains(key.version));
-        Snapshot { held, ..self.copy_page(store, &keys) }
+        held_versions.sort_unstable();
+        Snapshot { held: held_versions.into_iter().collect(), ..self.copy_page(store, &keys) }
     }
 
     /// Returns whether every entry that `snapshot` omits has been seen here, or `received` in earlier pages.
@@ -212,9 +225,11 @@ impl Replica {
 
     /// The part of [`Self::merge`] that follows the entries.
     pub(super) fn finish_merge(&mut self, store: &mut Store, snapshot: &Snapshot) {
-        self.delete_rows_where(store, |row| {
-            snapshot.versions.contains(row.version) && !snapshot.held.contains(row.version)
-        });
+        self.delete_selected_rows(
+            store,
+            |version| !snapshot.held.contains(version) && snapshot.versions.contains(version),
+            |_| true,
+        );
         self.versions.insert_all(&snapshot.versions);
         if snapshot.epoch.start > self.epoch.start {
             self.enter_epoch(store, snapshot.epoch);

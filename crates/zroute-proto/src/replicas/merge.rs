@@ -49,8 +49,8 @@ impl ReplicaStore {
 
     /// Returns the most that merging `snapshot` and the staged pages of `transfer` can write.
     pub(super) fn measure_merge(&self, index: OwnerIndex, snapshot: &Snapshot, transfer: &Transfer) -> Usage {
-        let rows = self.store.get_table(index).iter_rows(index);
-        let row_count = rows.filter(|row| !snapshot.held.contains(row.version)).count();
+        let row_count =
+            self.store.get_table(index).iter_rows_by_version(index, |version| !snapshot.held.contains(version)).count();
         measure_entries(snapshot, transfer) + Usage { row_count, byte_count: 0 }
     }
 

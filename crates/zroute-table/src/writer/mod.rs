@@ -208,7 +208,16 @@ impl Writer {
 
     /// Returns the owner's rows in an unspecified order, including uncommitted changes.
     pub fn iter_rows(&self, owner: OwnerIndex) -> impl Iterator<Item = Row<'_>> {
-        self.rows.iter_rows(&self.heap, owner)
+        self.iter_rows_by_version(owner, |_| true)
+    }
+
+    /// Like [`Self::iter_rows`], but decodes only the rows whose version satisfies `is_selected`.
+    pub fn iter_rows_by_version(
+        &self,
+        owner: OwnerIndex,
+        is_selected: impl FnMut(u64) -> bool,
+    ) -> impl Iterator<Item = Row<'_>> {
+        self.rows.iter_rows(&self.heap, owner, is_selected)
     }
 
     /// Returns the number of the owner's rows in any state.

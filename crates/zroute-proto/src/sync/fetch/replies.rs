@@ -76,7 +76,8 @@ impl Synchronizer {
         outcome: MergeOutcome,
     ) {
         let is_loading = cx.replicas[index].replica.is_loading;
-        let has_loaded = reply.get_snapshot().held.count_versions() > MERGED_SLICE_ENTRIES as u64;
+        // The report of merges is enough for small owners, of which a start fetches thousands.
+        let is_large = is_loading || reply.get_snapshot().held.count_versions() > MERGED_SLICE_ENTRIES as u64;
         let relay_link = is_loading.then(|| self.find_relay_link(cx, index, connection)).flatten();
         let Some(fetch) = self.fetches.get_mut(&index) else { return };
         (fetch.in_flight, fetch.is_merging, fetch.due_at) = (None, false, cx.env.now);
@@ -85,7 +86,7 @@ impl Synchronizer {
             fetch.target.extend(&transfer.basis);
             fetch.trim_targets(&cx.replicas[index].replica.versions);
         }
-        if outcome != MergeOutcome::Refused && (is_loading || has_loaded) {
+        if outcome != MergeOutcome::Refused && is_large {
             let message = Message::Merged(vec![(cx.replicas[index].id, reply.get_snapshot().get_coverage())]);
             for link in std::mem::take(&mut fetch.waiting_links) {
                 cx.links.send_message(link, Channel::Control, &message);

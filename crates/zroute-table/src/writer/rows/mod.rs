@@ -18,7 +18,7 @@ use crate::{
     label::pack_words,
     layout::{
         hash_id, hash_label,
-        record::{RecordHeader, encode_record, prefetch_record},
+        record::{RecordHeader, VERSION_WORD, encode_record, prefetch_record},
         trie::{Entry, Key},
     },
     shared_memory::WORD_BYTES,
@@ -185,8 +185,16 @@ impl RowStore {
         }
     }
 
-    pub(super) fn iter_rows<'a>(&'a self, heap: &'a Heap, owner: OwnerIndex) -> impl Iterator<Item = Row<'a>> {
-        prefetch_ahead(heap, &self.get_owner(owner).records).map(|offset| decode_row(heap, offset as usize))
+    pub(super) fn iter_rows<'a>(
+        &'a self,
+        heap: &'a Heap,
+        owner: OwnerIndex,
+        mut is_selected: impl FnMut(u64) -> bool,
+    ) -> impl Iterator<Item = Row<'a>> {
+        let offsets = prefetch_ahead(heap, &self.get_owner(owner).records).map(|offset| offset as usize);
+        offsets
+            .filter(move |offset| is_selected(heap.memory.load(offset + VERSION_WORD)))
+            .map(|offset| decode_row(heap, offset))
     }
 
     pub(super) fn upsert_row(&mut self, heap: &mut Heap, owner: OwnerIndex, row: &Row<'_>) {
