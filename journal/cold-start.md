@@ -33,3 +33,33 @@ links open was also measured at 1,800 nodes, together with the fixes of [overloa
   which the hypervisor traps. One context per thread removed it from the profile.
 
 The lab gives 3,000 nodes 30 seeds. With three, the simulator needs 34 s, because a seed keeps at most 512 links.
+
+## Toward 10,000 nodes
+
+`zroute-sim scale --nodes-per-seed 100 --step-ms 5 --progress` starts the nodes in random order with the lab's seeds. One run each, with no CPU limit:
+
+| Nodes | Cold start | Sent, for each node | The simulator's memory | Its CPU time |
+| --- | --- | --- | --- | --- |
+| 1,200 | 5.4 s | 2.8 MB | 4.6 GB | 3 min |
+| 3,000 | 5.7 s | 7.2 MB | 33 GB | 13 min |
+
+So the time hardly grows, but each node's traffic grows with the fleet. At 1,200 nodes, link records and other notices are 75% of it, and
+heartbeats, which carry ids while member lists differ, 18%. The simulator needs 3.2 to 3.6 kB for each pair of nodes, or about 360 GB for 10,000, so
+**that start has still not been simulated.** A testbed host would receive about 1 GB, which takes 27 s at 300 Mbit/s.
+
+## A large owner
+
+After a cold start of 300 agents, an owner of 250,000 rows was unrouted on some nodes for over 20 s. The nearest region had it after 3 s,
+the farthest after 13 s, and a region of 30 nodes needed 8 s more. Three things added up:
+
+| Cause | Change |
+| --- | --- |
+| The owner's hubs sent 34 copies at their initial 4.5 MB/s. Pages are sized for 1 s, so they were small, and each took a scan of all 250,000 rows | A node builds pages of the largest size, keeps them for 5 s, and answers any request with a part of one |
+| A node served nothing until it had the last page | It passes each page on, and tells those that wait |
+| Every region fetched from the owner's | After the first page, a hub follows the relay tree of large transactions |
+
+A page may now be older than the ones before it. Only the last reply must include the states of all.
+
+`zroute-audit run --seed 407 --nodes 70 --rows 10000 --rate 300 --scenarios largest-owner,cold-start --fault-seconds 0`, with the changes together, on a
+machine that other work kept at a load average of up to 100: before, the tables never converged in two runs, and the first node routed the owner after 52 s or not at all.
+After, the last node did so 7.9 s after the owner's start in one run, and 29 s in a run on the saturated machine.

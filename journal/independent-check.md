@@ -247,6 +247,6 @@ The same plan with seed 407, at 69a212c, failed too. No lookup slept, no table b
 | Check | Violations | Finding |
 | --- | --- | --- |
 | P2, P6 | 185, 62 | As before: within 1 s, for 11 owners with an old disk after every table was deleted. With the 200 ms of clock error that its other checks allow, the audit counts all of both runs as that limit |
-| P3 | 214 | As before: 10 s after that cold start, nodes had no fresh route to the owner of 250,000 rows, and one small write took 9.7 s. Open |
+| P3 | 214 | As before: 10 s after that cold start, nodes had no fresh route to the owner of 250,000 rows, and one small write took 9.7 s. See [cold-start.md](cold-start.md#a-large-owner) |
 | P4 | 18 | Lookups were charged 5 to 11 ms of CPU time without sleeping. So were 13 idle controls, so the hypervisor is the likely cause |
 | Availability | 2 | Two nodes refused a write with 507 up to 1.8 s after their file system had space again, citing its earlier size. Fixed: a refusal measures it again |

@@ -43,3 +43,4 @@ Tried in run 2 and removed: a node took its link map as whole once a majority of
 did not wait for owners that were themselves starting. It showed no gain, and two fixed seeds published a table without a healthy owner.
 Not tried: the check of the disk asks two hubs of every region for each node, about 13,000 routed queries for this restart, and repeats
 the open ones every 600 ms. A region could share one query, as it does for heads.
+[mass-restart.md](mass-restart.md) has what was done instead.
