@@ -20,7 +20,7 @@ use crate::environment::Environment;
 use crate::limits::VERSION_LIMIT;
 use crate::network::{ConnectionId, Network};
 use crate::state::Priority;
-use crate::timers::{Timer, millis};
+use crate::timers::{Time, Timer, millis};
 use crate::wire::Congestion;
 
 /// Silence after which a tail follows data within a region. It is below the receiver's overdue timeout.
@@ -49,6 +49,20 @@ struct Stream<'a> {
     receiver: &'a mut LiveReceiver,
     reassembly: &'a mut Reassembly,
     timer: Timer,
+}
+
+impl Link {
+    /// Returns when to try again if this link to another region should keep its batch.
+    ///
+    /// A packet's headers are as large as a change. So the batches toward a near region wait for up to half the time by
+    /// which they would precede those on the longest link, whose RTT is `max_rtt`. The receiving hub uses the other half.
+    fn defer_flush(&self, env: &Environment, max_rtt: Duration) -> Option<Time> {
+        let tuning = &env.config.tuning;
+        let lead_time = max_rtt.saturating_sub(self.rtt.get()) / 2;
+        let due_at = self.sender.get_small_batch_time()? + (lead_time / 2).min(tuning.get_max_tree_interval());
+        // The links share one timer, so each waits for a whole number of its intervals.
+        (env.now < due_at).then(|| env.now + Duration::from_micros(tuning.cross_flush_us.into()).max(millis(1)))
+    }
 }
 
 impl LinkSet {
@@ -202,8 +216,16 @@ impl LinkSet {
                 continue;
             }
             let tail_delay = if direction == Direction::Across { CROSS_TAIL_DELAY } else { REGION_TAIL_DELAY };
+            let links = self.links.values().filter(|link| link.is_working && link.get_direction() == Some(direction));
+            let max_rtt = links.map(|link| link.rtt.get()).max().unwrap_or_default();
             for (&connection, link) in &mut self.links {
                 if let Some(peer) = link.peer.filter(|peer| peer.direction == direction) {
+                    if direction == Direction::Across
+                        && let Some(due_at) = link.defer_flush(env, max_rtt)
+                    {
+                        env.timers.schedule(Timer::FlushAcross, due_at);
+                        continue;
+                    }
                     let send = |datagram: &[u8]| network.send_datagram(connection, datagram);
                     link.sender.flush(env.now, tail_delay, peer.needs_redundancy, send);
                     env.timers.schedule(Timer::Links, link.sender.get_deadline());

@@ -81,6 +81,10 @@ impl SendQueue {
         self.ordinary.pop()
     }
 
+    pub(super) fn has_notice(&self) -> bool {
+        !self.notices.is_empty()
+    }
+
     pub(super) fn count_bytes(&self) -> usize {
         self.notice_bytes + self.stops.byte_count + self.ordinary.byte_count
     }

@@ -126,6 +126,12 @@ impl LiveSender {
         if self.has_backlog() { 0 } else { (self.queue.count_bytes() / MAX_WHOLE_ITEM_BYTES) as u64 }
     }
 
+    /// Returns the time of the last new datagram, if only transactions wait, and too few for a pack.
+    pub(super) fn get_small_batch_time(&self) -> Option<Time> {
+        let (sent_at, _) = self.retained.back()?;
+        ((1..MIN_PACKED_BYTES).contains(&self.queue.count_bytes()) && !self.queue.has_notice()).then_some(*sent_at)
+    }
+
     fn has_backlog(&self) -> bool {
         self.resume_at != NEVER
     }

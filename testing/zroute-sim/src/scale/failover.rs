@@ -65,6 +65,8 @@ pub struct FailoverReport {
     pub propagation: Propagation,
     /// From the end of the failure until every node is fresh and routes to all that failed.
     pub recovery_time: Duration,
+    /// Bytes between regions during the failure, for each change.
+    pub bytes_per_change: f64,
 }
 
 pub(super) fn select_hosts(driver: &mut Driver, failure: Failure) -> Vec<HostIndex> {
@@ -83,6 +85,10 @@ pub(super) fn select_hosts(driver: &mut Driver, failure: Failure) -> Vec<HostInd
     }
 }
 
+fn count_cross_region_bytes(driver: &Driver) -> u64 {
+    driver.collect_traffic().iter().map(|traffic| traffic.cross_region_byte_count).sum()
+}
+
 fn measure_failure(driver: &mut Driver, failure: Failure, rate: u32) -> anyhow::Result<FailoverReport> {
     let failed_hosts = select_hosts(driver, failure);
     let topology = driver.fleet.network.topology.clone();
@@ -94,7 +100,11 @@ fn measure_failure(driver: &mut Driver, failure: Failure, rate: u32) -> anyhow::
     for &host in &failed_hosts {
         if is_kill { driver.fleet.end_process(host, false) } else { driver.fleet.set_paused(host, true) }
     }
-    driver.run_load(&owners, rate, if is_kill { DOWNTIME } else { PAUSE_TIME })?;
+    let duration = if is_kill { DOWNTIME } else { PAUSE_TIME };
+    let initial_bytes = count_cross_region_bytes(driver);
+    driver.run_load(&owners, rate, duration)?;
+    let change_count = f64::from(rate) * duration.as_secs_f64();
+    let bytes_per_change = (count_cross_region_bytes(driver) - initial_bytes) as f64 / change_count;
     let end = driver.fleet.now;
     for &host in &failed_hosts {
         if is_kill { driver.start_process(host)? } else { driver.fleet.set_paused(host, false) }
@@ -105,7 +115,11 @@ fn measure_failure(driver: &mut Driver, failure: Failure, rate: u32) -> anyhow::
         driver.wait_for_all_nodes(end, CONVERGENCE_LIMIT, "the failed nodes are routed", has_recovered)?;
     driver.run_for(SETTLING_TIME)?;
     wait_for_convergence(driver, end, topology.get_host_count())?;
-    Ok(FailoverReport { propagation: driver.recorder.take().unwrap_or_default().summarize(&topology), recovery_time })
+    Ok(FailoverReport {
+        propagation: driver.recorder.take().unwrap_or_default().summarize(&topology),
+        recovery_time,
+        bytes_per_change,
+    })
 }
 
 /// Runs each failure on one fleet, and passes a line of text to `report` after each.
@@ -125,7 +139,9 @@ pub fn measure_failover(
         let result = measure_failure(&mut driver, failure, options.rate)?;
         let (Propagation { p99, floor, maximum, .. }, recovery_time) = (result.propagation, result.recovery_time);
         report(&format!(
-            "{failure:?}: p99 {p99:.0?}, floor {floor:.0?}, maximum {maximum:.0?}; all routed after {recovery_time:.1?}"
+            "{failure:?}: p99 {p99:.0?}, floor {floor:.0?}, maximum {maximum:.0?}; all routed after {recovery_time:.1?}; \
+             {:.1} kB between regions per change",
+            result.bytes_per_change / 1e3
         ));
         Ok(result)
     };
