@@ -16,7 +16,7 @@ pub(super) const MEASUREMENT_INTERVAL: Duration = millis(100);
 const TARGET_DELAY_MS: i32 = 50;
 /// A standing queue is congestion of the live class if it holds more of the node's live bytes than this, as in TCP Vegas.
 const MAX_QUEUED_BYTES: f32 = (128 << 10) as f32;
-/// A longer one is severe: it slows stops too, since hellos would soon be late.
+/// A longer one counts as an overflow, like loss, since hellos would soon be late.
 const SEVERE_DELAY_MS: i32 = 400;
 /// A report lowers the rate by the share that drains the queue in this time, and by half at most.
 const DRAIN_TIME_MS: u64 = 400;
@@ -25,9 +25,9 @@ const DELAY_TOLERANCE_MS: u32 = 1;
 const CONSTANT_DELAY_INTERVALS: u8 = 4;
 /// Loss of more than half the datagrams is congestion too, in an interval in which this many have arrived.
 const MIN_LOSS_SAMPLES: usize = 16;
-/// Congestion is severe once this many of its intervals have had loss, since slowing the ordinary transactions has then
-/// not helped. A buffer shorter than [`SEVERE_DELAY_MS`] drops packets, hellos included, instead of delaying them more.
-const SEVERE_LOSS_INTERVALS: u8 = 8;
+/// Congestion is severe, and slows stops too, once this many of its intervals have overflowed, since slowing the ordinary
+/// transactions has then not helped.
+const SEVERE_OVERFLOW_INTERVALS: u8 = 8;
 
 /// Bytes per second. A hub has about 80 links, so the least rate must be far below what one node can process.
 const MIN_RATE: f64 = (4 << 10) as f64;
@@ -91,8 +91,8 @@ pub(super) struct CongestionDetector {
     previous_delay_ms: u32,
     queue_delay_ms: i32,
     constant_interval_count: u8,
-    /// Intervals with loss since the last one with neither a standing queue nor heavy loss.
-    lossy_interval_count: u8,
+    /// Intervals with loss or a severe delay since the last one with neither a standing queue nor heavy loss.
+    overflow_interval_count: u8,
 }
 
 impl CongestionDetector {
@@ -135,21 +135,23 @@ impl CongestionDetector {
         let interval = std::mem::replace(interval, next);
         let duration = now - interval.started_at;
         let queue_ms = self.estimate_queue_delay(now, &interval);
-        self.queue_delay_ms = queue_ms;
+        // One interval of a sparse link can be a single stall of either host, so a queue must outlast two.
+        let lasting_queue_ms = queue_ms.min(std::mem::replace(&mut self.queue_delay_ms, queue_ms));
         // A long interval contains an outage, whose losses say nothing about the rate.
         let is_lossy = interval.lost_count > interval.received_count
             && interval.received_count >= MIN_LOSS_SAMPLES
             && duration < 2 * MEASUREMENT_INTERVAL;
         if queue_ms <= TARGET_DELAY_MS && !is_lossy {
-            self.lossy_interval_count = 0;
+            self.overflow_interval_count = 0;
             return None;
         }
         // Little's law gives the live bytes in the queue. A queue that drops packets is full, whatever it holds.
-        if interval.lost_count == 0 && input_rate * queue_ms as f32 / 1000.0 <= MAX_QUEUED_BYTES {
+        if interval.lost_count == 0 && input_rate * lasting_queue_ms as f32 / 1000.0 <= MAX_QUEUED_BYTES {
             return None;
         }
-        self.lossy_interval_count = self.lossy_interval_count.saturating_add(u8::from(interval.lost_count > 0));
-        let is_severe = queue_ms > SEVERE_DELAY_MS || self.lossy_interval_count >= SEVERE_LOSS_INTERVALS;
+        let is_overflowing = interval.lost_count > 0 || queue_ms > SEVERE_DELAY_MS;
+        self.overflow_interval_count = self.overflow_interval_count.saturating_add(is_overflowing.into());
+        let is_severe = self.overflow_interval_count >= SEVERE_OVERFLOW_INTERVALS;
         let kept_ms = DRAIN_TIME_MS - (queue_ms.max(TARGET_DELAY_MS) as u64).min(DRAIN_TIME_MS / 2);
         let received_rate = interval.byte_count as u64 * 1000 / duration.as_millis() as u64;
         let bytes_per_second = (received_rate * kept_ms / DRAIN_TIME_MS).try_into().unwrap_or(u32::MAX);
@@ -307,6 +309,22 @@ mod tests {
         };
         assert_eq!(count_reports(200, false), 0);
         assert!(count_reports(200, true) > 20 && count_reports(600, false) > 20);
+    }
+
+    #[test]
+    fn one_late_interval_is_not_reported_and_only_a_lasting_delay_is_severe() {
+        let list_severities = |late_count: u64| -> Vec<bool> {
+            let mut detector = CongestionDetector::default();
+            let observe = |step: u64| {
+                let delay_ms = if (5..5 + late_count).contains(&step) { 500 + 10 * step } else { 0 };
+                let time_ms = 1000 + 100 * step;
+                detector.observe_datagram(millis(time_ms), (time_ms - delay_ms) as u32, 100, HIGH_INPUT_RATE)
+            };
+            (0..30).filter_map(observe).map(|report| report.is_severe).collect()
+        };
+        // An interval spans two datagrams here.
+        assert_eq!(list_severities(2), [false; 0]);
+        assert_eq!(list_severities(10), [false, false, false, false, false, false, false, true]);
     }
 
     #[test]
