@@ -120,3 +120,72 @@ standby links and heartbeats.
 | 20,000/s: p99, mean CPU, bytes across regions | 439 ms, 8.3%, 323 | 331 ms, 10.3%, 494 |
 
 The cross-region bytes at 20,000/s probably rose because larger transactions no longer move to the bulk class, which sends one copy instead of two.
+
+## Queues that the live class does not cause
+
+On the testbed, other changes took 2.1 to 2.4 s during a 100,000-row change, against 0.4 to 0.9 s in the release. Hosts of one core
+collapsed at 2,000 changes/s. The reproduction is 40 agents in a network namespace whose loopback has `tc qdisc add dev lo root tbf rate
+400mbit burst 256k latency 1s`:
+
+```sh
+zroute-lab run --seed 303 --short-rows --nodes 40 --regions iad,syd --rows 100000 --lookup-rate 2000 --phase steady:duration=1 \
+    --phase bulk-owner:rows=100000,duration=4,recovery=0 --phase bulk-spread:rows=100000,duration=4,recovery=1
+```
+
+There were two causes. Every standing queue lowered the live rate below a load that had not built it, and the bulk class built a queue of 300 ms
+on each hop. Three runs each on 6 cores of an idle machine, with a floor of 119 ms:
+
+| | Reports; shed owners | Others' p99: one owner, all owners, ms | The bulk change, s |
+| --- | --- | --- | --- |
+| Before | 2,500 to 2,800; 385 to 1,001 | 1,382 to 1,655; 1,298 to 1,615 | 2.4 to 2.6 |
+| A report needs 128 KiB of live bytes in the queue, or loss | 0; 0 | 1,055 to 1,064; 1,001 to 1,123 | 2.3 to 2.7 |
+| Rejected: also a local window of the rate times 10 ms, with a threshold of 10 ms | 0; 0 | 496 to 833; 640 to 787 | 2.3 to 3.0 |
+| Rejected: the same with 4 and 5 ms | 0; 0 | 435 to 455; 486 to 702 | 3.0 to 3.7 |
+
+Both rejected variants still had queues of 160 to 250 ms. The likely reason is that a sender which waits for its window has gaps between its acknowledgements,
+which the estimator takes for scheduling delays. So a path inside a region now has a window of its own, after FAST TCP. One run each, at a load average of 70 to 120:
+
+| Packets that a connection keeps in the queue | Others' p99, ms | The bulk change, s | The same without the cap |
+| --- | --- | --- | --- |
+| 640, which is the former bound | 1,050; 1,216 | 2.5; 2.7 | 1.4; 3.3 |
+| 32 | 383; 742 | 3.4; 3.1 | 2.2; 3.0 |
+| 12 (chosen) | 266; 239 | 2.4; 2.9 | 1.0; 2.0 |
+
+A window makes a transfer depend on scheduling delays. With 15 agents and their lookup threads on 3 contended cores, one run took 3.0 s for the bulk change with 12 packets, and 0.6 s with 640.
+
+`zroute-sim overload --regions iad,fra --region-nodes 12 --rate 2000 --max-stall-ms N` reproduces the busy hosts. Simulated, the worst p99 of a second:
+
+| Stalls of up to | Before | With the 128 KiB |
+| --- | --- | --- |
+| 40 ms | 183 ms | 183 ms |
+| 100 ms | 1.1 s | 335 ms |
+| 200 ms | 5.5 s | 610 ms |
+
+The slowest stop in the three overload tests, simulated, over four seeds:
+
+| Variant | Small socket buffers | CPU | Links |
+| --- | --- | --- | --- |
+| With the 128 KiB | 1.3 s | 2.0 s | 1.2 s |
+| Also, a queue must outlast two intervals | 1.7 s | 4.0 s | 1.2 s |
+| Also, a delay above 400 ms slows stops only after 8 intervals, as loss does (chosen) | 1.7 s | 1.0 s | 1.2 s |
+| Rejected, one seed: loss counts only after four intervals | 4.5 s | 1.2 s | 2.3 s |
+| Rejected, one seed: the sender ignores the first report after 4 s without one | 6.0 s | 2.5 s | 2.0 s |
+
+So loss must act at once, and delay need not. Random loss on a link that has a standing queue of other traffic therefore still lowers the rate.
+Stops that alone exceed the capacity still wait for sync: 15 s at 30,000 changes/s in the CPU test, without a flap.
+
+## Longer batches toward near regions
+
+A packet between regions carried little more than one change. A hub now holds a link's batch for up to half of the time by which it would precede the batch
+on its longest link, and for 24 ms at most. `zroute-sim scale --nodes 140 --owners 140 --rank-order --seconds 3`, simulated:
+
+| | kB across regions for each change | Busiest node's packets/s | p99; at 1% loss |
+| --- | --- | --- | --- |
+| Before | 10.0 | 9,617 | 153.8 ms; 154.8 ms |
+| After | 7.9 | 4,596 | 154.8 ms; 155.2 ms |
+
+These figures precede the exemption of notices. While link records waited too, 1.6 copies of the missed rows crossed into a region after a cut, above the test's 1.5.
+
+5 kB needs a single copy for each region, since two copies of a 90-byte change to 34 regions are 6.1 kB. At 1% loss, 29% of the changes would then miss some region
+for a round trip, so the second copy would have to follow the measured loss. That was not built. During failures `zroute-sim failover --nodes 1000` gives 12.9 kB with both hubs
+paused and 21.4 kB with a tenth killed. The cause of the excess is not traced.

@@ -240,3 +240,4 @@ A model that wrote none of the three sections above read their diffs, and every 
 | dfbd63c | The metrics test has a stopped peer | As strict: every documented name must appear |
 | | The pause during an overdue death starts 5.9 s after the stop, where it waited for a lag of 6.3 s. The tables above omit this | As strict: the same 3.7 s still span the verdict at 6.9 s, and the reported lag must now be at least the true one |
 | | The sender's tests use incompressible items, and its backlog has 8,000 items, not 4,000 | As strict in rates and deadline. The backlog's order and content are now checked too |
+| 7e75d9e | The overload tests require five of the ten seconds to have a p99 above 2 s, where they read only the second one | Not yet reviewed. It is the precondition that the fleet is overloaded; the assertions on stops, flaps, throughput and recovery are the same |
