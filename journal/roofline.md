@@ -89,6 +89,7 @@ Why one owner's rows still miss the aim: each slice of 1,000 rows copies about 9
 the profile), the kernel supplies about 20 MB of new pages (12%, and 22% on the fleet's hosts), and the owner's index is
 rehashed as it grows (5%). Two designs were not tried. A receiver could apply a large transaction in the order of the id
 hashes and record its versions at the end, as a sliced merge does. It could also decompress twice instead of keeping 7 MB.
+[bulk-streams.md](bulk-streams.md) has what became of both.
 
 ## Memory per member
 

@@ -73,9 +73,7 @@ is stored. Neither was measured alone.
 
 ## Open
 
-Two rows remain above the target of 128 MiB.
+[bulk-streams.md](bulk-streams.md) has since bounded the replicas of large transactions, and the lost state. The owner's row remains.
 
-- A flooded transaction is held compressed and decompressed until all of it is valid.
-- A dead owner's lost state is still a whole copy of its rows.
 - A first merge gains on its owner by one page per round trip, so across 200 ms it ends only if the owner writes less than
   10 MB/s.

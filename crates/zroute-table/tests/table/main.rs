@@ -6,6 +6,7 @@ mod files;
 mod fixture;
 mod full;
 mod health;
+mod id_ranks;
 mod incomplete;
 mod model;
 #[path = "../../../../tests/support/process.rs"]
