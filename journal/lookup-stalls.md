@@ -62,6 +62,34 @@ a woken thread is queued behind a busy one although other cores are idle.
 - **A short time slice** of 0.2 ms for the lookup threads, set from outside with `sched_setattr`, lets them preempt (Linux 6.12). During
   watches, listings and small writes, 15 of 18 cells then had no late lookup and a maximum of 2 to 4.4 ms; 2 of the control's 18 had none.
   It did not help during the first bulk writes. It is not in the agent, because neither rustix nor nix wraps the call and only
-  `zroute-table` may have unsafe code. It is the next thing to try.
+  `zroute-table` may have unsafe code. It was built later; see below.
 - **The first bulk writes** of a run reach 30 ms in some runs, and later ones 9 ms. The generator, alone on its core, then stalls for up
   to 18 ms too. A virtual machine's first access to new memory would explain both; that was not tested.
+
+## One agent on cores of its own
+
+`zroute-proxy-lab isolation` now confines the measured agent to 4 cores, and sends it 50,000 lookups/s through each of shared memory,
+HTTP and DNS at once. Every generator and control server has a core. The figures are from an idle 32-core virtual machine with Linux 6.18.
+
+The first suspect, the time slice, was half of the cause. One DNS thread answers 62,000 queries/s, so at 50,000 it needs most of a
+core. A short slice lets it start at once beside a busy thread, but it still gets half of that core, and its queue grows until the
+kernel moves one of them. Lookups over 5 ms, of 200,000 in each of three alternating runs:
+
+| Load | HTTP, before | Short slice | DNS, before | Short slice |
+| --- | --- | --- | --- | --- |
+| Bulk writes from a peer | 367, 255, 127 | 0, 0, 0 | 2,224, 321, 620 | 1,124, 0, 0 |
+| The same and malformed writes | 3,499, 6,873, 1,392 | 1, 1,838, 0 | 8,508, 24,648, 15,942 | 3,794, 24,881, 349 |
+| Local bulk writes and 16 watches | 14,151, 11,271, 7,088 | 2,812, 5,520, 4,391 | 93,421, 32,653, 61,124 | 45,485, 51,582, 19,660 |
+
+Then four variants, all with the short slice. Each cell is the sum over peer, malformed and local bulk writes, of 450,000 lookups:
+
+| Nice value, UDP threads | HTTP | DNS |
+| --- | --- | --- |
+| -10, 1 | 416, 61, 20,711 | 2,713, 8,021, 8,784 |
+| -20, 1 | 0, 144, 1,596 | 1,764, 2,224, 4,571 |
+| 0, 2 | 4,709, 2,846, 1,029 | 1, 135, 17 |
+| -10, 2 | 8,571, 0, 246 | 0, 0, 3,639 |
+
+The guess that priority alone would cure DNS was wrong; a second thread on the same socket nearly did, because it takes the queries
+while the first waits. The agent has two, with a nice value of -5. A lower one would leave the protocol under 3% of a single core during
+a flood of lookups. Raising the other threads' nice value needs no privilege, but would delay writes on a host that other programs load.
