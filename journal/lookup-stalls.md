@@ -93,3 +93,27 @@ Then four variants, all with the short slice. Each cell is the sum over peer, ma
 The guess that priority alone would cure DNS was wrong; a second thread on the same socket nearly did, because it takes the queries
 while the first waits. The agent has two, with a nice value of -5. A lower one would leave the protocol under 3% of a single core during
 a flood of lookups. Raising the other threads' nice value needs no privilege, but would delay writes on a host that other programs load.
+
+### Result
+
+`zroute-proxy-lab isolation --seconds 4 --agent-cores N`. Each cell is the lookups over 5 ms and the maximum in ms.
+
+| Cores | Loads | Lookups in a cell | Shared memory | Control | HTTP | Control | DNS | Control |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 8 | All seven, three runs | 4.2 million | 0; 0.5 | 0; 0.6 | 126; 8.6 | 830; 9.5 | 0; 4.6 | 3,117; 13 |
+| 4 | None, six runs | 1.2 million | 0; 0.6 | 0; 0.3 | 14,243; 24 | 5,783; 16 | 160; 6.6 | 0; 1.3 |
+| 4 | A peer's bulk writes, without and with malformed ones | 2.4 million | 0; 0.4 | 0; 0.4 | 10,032; 13 | 1,098; 14 | 8; 5.7 | 1,716; 11 |
+| 4 | Local bulk writes and 16 watches | 1.2 million | 0; 0.3 | 0; 0.4 | 119,407; 127 | 0; 1.7 | 31,739; 71 | 408; 8.9 |
+
+Shared memory meets the 5 ms. Its p99.99 from the scheduled time was 44 to 251 µs with 8 cores, and that of a loop without a lookup 42 to
+369 µs, so this machine cannot show the 50 µs. DNS meets the 5 ms with 8 cores. HTTP does not, and neither does a server of constant bytes
+on a core of its own, though a spinning thread never stalled that long. The likely cause is that the host wakes an idle virtual core late.
+With 4 cores the two interfaces, the apply and the watches need more CPU than there is, and those misses are the agent's.
+
+### Failed: every HTTP thread waits in one epoll instance
+
+In a tokio runtime one worker polls, which looked like the single DNS thread. So the lookup threads were rewritten to wait in one epoll
+instance with one-shot events, and to take one connection each. With 4 cores, 40,243, 27,658 and 91,186 of 1.4 million HTTP lookups were
+late, against 30,771, 53,387 and 24,317 with tokio in alternating runs. With 8 cores it was 11,000 to 21,000. One run fell 93 ms behind
+without any load, which suggests that an `epoll_wait` and an `epoll_ctl` for each request cost the capacity to catch up. It was dropped.
+Next, measure how busy the HTTP generator's one thread is at 50,000/s, since it may be part of the tail.
