@@ -36,6 +36,35 @@ A one-row transaction has about 90 bytes. Two links to each of 34 regions make 6
 anti-entropy bring that to 10 kB. A row in a compressed bulk transaction has 19 bytes, so 100,000 rows are 1.9 MB into
 each node and 65 MB out of the owner's region: 0.5 s at 1 Gbit/s.
 
+## The testbed at 2,000 changes/s
+
+A host has 38 agents, of which 0.9 are hubs on average. *Counted* figures are from leaves of local fleets with 12 ms batches
+([steady-cost.md](steady-cost.md)); nearer regions get batches up to 24 ms apart. The others are calculated.
+
+| | Least per change and node | As built | Per node and second | Per host and second |
+| --- | --- | --- | --- | --- |
+| Bytes received | 19, a compressed row | About 95, with packet headers | 190 kB, and 13 kB of heartbeats | 7.7 MB, or 62 Mbit/s |
+| Bytes across regions, per change in the fleet | 650: one copy to 34 regions | 10.9 kB, measured | | 270 kB |
+| Packets received | 0.042: one for each batch | 0.12 | 200 for batches and 35 others | 9,000, and as many sent |
+| Wake-ups of the protocol thread | 0.042 | 0.048, counted | 96 | 3,600, and 500 for a hub |
+| System calls | 0.083: `ppoll` and `recvmmsg` | 0.15, counted | 300 | 11,000 |
+| Cache misses for the row | 4: ID index, record, directory, trie node | About 10, overlapped in batches | 20,000 | 760,000 |
+| Cold cache lines of code and state | | Up to 120: 2,400 for each wake-up, counted | 230,000 | 8.7 million |
+| Page faults | 0 | 0.002, counted | 3 to 11 | 100 to 400 |
+
+| Percent of a core | Least | As built, on the development machine |
+| --- | --- | --- |
+| A leaf's wake-ups | 83 at 27 µs: 0.22 | 96 at 120 µs: 1.15 |
+| Its changes | 2,000 at 1.4 µs: 0.28 | 2,000 at 3.3 µs: 0.66 |
+| Its other threads | 0 | 0.05 |
+| Sends to one child, on average | 83 at 20 µs: 0.17 | 0.3, estimated |
+| 70 hubs, over 3,000 nodes | 0.1 | 0.2 to 0.3 |
+| 2,000 writes, over 3,000 nodes | 0.01 | 0.02, and about 0.1 on the way up |
+| Mean | 0.8 | 2.5 with 12 ms batches, 1.9 with 24 ms |
+
+The bytes are a fifth of a host's tunnel of about 300 Mbit/s, so bandwidth limits the rate before the CPU does. Page faults and system calls do not
+matter. The distance to the least CPU time is mostly the cold start of each wake-up, and a mean of 1.5% needs that to cost about 40 µs.
+
 ## Batching by lead time
 
 Wake-ups are the largest term, and the time allows no longer batches in the regions that a change reaches last. Most regions

@@ -37,7 +37,7 @@ alone exceeds the target of 48 MiB, so that needs smaller records. Each one repe
 | Merge of the fleet's heartbeats | 4 | 93, 87 | 55, 65 | One byte of state for each member is read, not 40 |
 | Search for overdue heartbeats | 2 to 3 | 96, 91 | 56, 71 | The same |
 
-The fingerprints of 2,000 simulator seeds are unchanged. A link record that changes only a round-trip time also rebuilds the
+The fingerprints of 2,000 simulator seeds are unchanged. A link record that changed only a round-trip time also rebuilt the
 graph on every node: 48 of them made that 28% of a 1,000-node simulation's profile. Their rate on the testbed is unknown.
 
 ## Gaps within a batch
@@ -49,27 +49,73 @@ pairs of simultaneous runs, the protocol thread's `perf` samples fell from 63,10
 That is a fifth of the 12 to 20% by which this thread exceeded the release's in the table above. Of the remainder, the B-tree of
 unrouted rows has about 3 points, and 10 more wake-ups a second and the senders' queues an estimated 1 to 2 each.
 
-## Roofline of a leaf on the testbed
+## Where a leaf's time goes
 
-Calculated from the unit costs in [roofline.md](roofline.md).
+**Method.** Fleets of 24 to 120 agents with 400,000 short rows, or 100,000 in 35 regions. A temporary patch gave every agent 2,900
+synthetic members with link records, heartbeats and versions, and let only a fifth of the real nodes write, so that the others only
+receive, as on the testbed. The fleets that are compared ran at the same time with the same seed, at a load average of 60 to 120.
+Two fleets of one build then differ by up to 1% in the mean and 3% in their leaves. Each figure is one such run unless it says otherwise.
 
-| Work | Per change | Per second | Unit cost | Share of a core |
-| --- | --- | --- | --- | --- |
-| Wake-ups for batches | 0.03 | 42 to 83 | 85 µs | 0.4 to 0.7% |
-| Wake-ups for hellos, heartbeats and timers, and of other threads | | 12 and 8 | 85 µs | 0.2% |
-| Packets read and decrypted | 0.1 | 230 | 3 µs | 0.1% |
-| Cache misses, partly overlapped: 4 in the table, 3 in the protocol, and 3 in the B-tree for a stopped row | 8 | 16,000 | 0.35 µs | 0.6% |
-| Passes over all members: 0.9 ms here | | | | 0.2 to 0.3% |
-| Sum | | | | 1.5 to 1.9% |
+| A leaf's protocol thread | Wake-ups per second | Percent of a core |
+| --- | --- | --- |
+| 500 changes/s | 93 | 1.29 |
+| 2,000 changes/s | 98 | 1.82 |
+| A C loop of `poll` and `recv` | 83 | 0.22 |
 
-Hubs and the sends of inner nodes add about 0.55 to the mean. A mean of 1.5% therefore needs fewer wake-ups, which means longer
-batches and a higher p99. A hub wakes 450 to 750 times a second. Its profile is flat: after the kernel's context switch, with 14%,
-come the allocator with 7% and the table's commit with 3%.
+So a change costs about 3.3 µs, and a wake-up about 120 µs, of which the kernel needs 27. The other 90 µs are the largest item: half of the
+thread. They are spread over 2,400 cache lines of code in 355 pages, and even a function that decodes a varint takes 1 µs in each
+wake-up. The passes over 3,000 members take only about 0.03 points.
+
+| Change | Gain |
+| --- | --- |
+| Updates of the B-tree of unrouted rows are buffered, and applied in order, 1,024 at a time | Its functions, with the new sort, fell from 6.9% to 2.1% of a leaf's profile |
+| A hub sends its heartbeats with a batch, and other nodes send theirs while awake | A leaf wakes 96 times a second instead of 99. Before, the hub sent them at any wake-up within 24 ms of their time |
+| The watchdog does not wake a parked API worker | 3 to 4 context switches a second, about 0.01 points |
+| One clock read for a batch of trace records | About 1% of a leaf by the profile. It lowers only the cost of measuring |
+| The four together | A leaf 2.02% to 1.87%; the mean of 40 nodes 4.67% to 4.49% |
+| A record that changes only RTTs of another region updates the edges in place, except on a node that has computed segments | With 35 regions, rebuilds and liveness fell from 3.9% to 0.2% of a leaf's profile, in separate runs |
+| Fat LTO with one codegen unit, and twelve cold crates at `opt-level = "z"` | The mean of 30 nodes 4.79% to 4.67%, and 5.76% to 5.54%. Resident program text 15.1 to 13.0 MiB. A build takes 5 to 8 minutes on this loaded machine instead of 2 to 4 |
+
+Other changes of the same time took some of that back. With the table's templates and huge pages, and without the new release profile, a
+leaf took 1.81% against the 1.93% of `c4e0936`. The templates' prefetching has about 3% of its profile.
+
+BENCH
+
+**Failed attempts**, all aimed at the 90 µs. None of them warms the branch predictors, which is the remaining guess. The virtual machine has no
+performance counters to confirm it.
+
+| Attempt | Protocol thread of a leaf, before and after | Why not |
+| --- | --- | --- |
+| Program text on huge pages | 1.98, 1.97 | No gain |
+| The heap on huge pages | 1.98, 1.88 | It needs `malloc_trim` off, and resident memory rose by 6 MiB |
+| A linker script that puts the sampled functions together, in 1 MiB | 1.86, 1.81; the mean is unchanged | Within the noise, and the list of symbols would go stale |
+| Prefetching the 2,400 sampled lines of code after each wake-up | 1.57, 1.59 | It costs what it saves |
+| Prefetching the driver's state and 14 kB of stack | 1.57, 1.61 | The same |
+| glibc's thread cache at 128 blocks, without fast bins | 1.67, 1.73 | No gain, and 1 to 3 MiB more |
+| `opt-level = "s"` for all but seven hot crates, with fat LTO | 1.67, 1.63; the mean 3.89% to 3.98% | 1.3 MiB less text, but the API thread is 7% slower |
+
+## The busiest node
+
+**A wrong guess:** that it is a hub. In run 3 it is `gru-48`, which is not among the four lowest ranks of its region. Its load fits the first owner of the
+lab's Zipf distribution, with about 330 writes a second, and in every local fleet the top writer is the busiest node. A write wakes the API
+thread twice, the protocol thread twice, and the log thread twice, once for the disk. That costs about 350 µs here, in equal parts, beside the
+node's work as a receiver. No change above affects it. The target of 9% needs fewer threads on that path, or writes that share an `fdatasync`.
+
+A hub wakes 400 to 600 times a second. After the context switch come the allocator with 6% of its profile, heartbeats with 4%, and the choice
+of links for each item with 3%.
+
+## Memory beside the table
+
+A heap profile of a leaf with 2,920 members and 400,000 rows has 9.9 MB: ID indexes 2.6, members with their records, graph and log about 3,
+the table's free-space marks 1.0, unrouted rows 1.0, zstd's contexts 0.6, receive buffers 0.5, and items kept for replay 0.4. QUIC
+connections take 0.2. No row is held twice. Program text and libraries are resident almost whole, because the kernel maps the page cache's large folios.
 
 ## Not built
 
 | Idea | Why not |
 | --- | --- |
-| Shards or deferred updates for the B-tree of unrouted rows, which has about 3% of the protocol thread | Either still misses the cache at the leaf and its parent |
+| A second socket, not polled, for hellos and heartbeats | It would save a leaf about 13 of 96 wake-ups, the cheap ones. It needs a flag in the packet header and kernel timestamps for RTTs |
+| Profile-guided optimization | A build would need a training fleet, or a stored profile that goes stale |
+| Longer batches | They cost propagation time |
 | Reusing the buffers of datagrams | Not tried. It could save up to 7% of a hub |
 | Releasing the program's text after the start | The pages are shared and reclaimable, so only the figure would fall |
