@@ -7,7 +7,7 @@ use zroute_table::OwnerIndex;
 
 use super::adoption::{add_adoption_prefix, is_for_standby};
 use super::path::Path;
-use super::{Context, Flooder, RecentItem};
+use super::{Context, Flooder};
 use crate::config::{FloodingTopology, FlushPolicy};
 use crate::data::label::NodeId;
 use crate::data::transaction::Transaction;
@@ -15,15 +15,13 @@ use crate::limits::MAX_LIVE_ITEM_BYTES;
 use crate::link::{Direction, Link, get_flush_timer};
 use crate::network::{Channel, ConnectionId};
 use crate::state::{Class, Priority};
-use crate::timers::{Time, millis};
+use crate::timers::millis;
 use crate::wire::{Message, Notice};
 
 /// Batch interval toward the hubs for the region's own items, which the whole fleet waits for.
 const UP_FLUSH_INTERVAL: Duration = millis(1);
 /// A link with this many full datagrams is flushed at once, which keeps bursts within a socket buffer.
 const MAX_WAITING_DATAGRAMS: u64 = 24;
-const REPLAY_WINDOW: Duration = millis(1000);
-const MAX_REPLAY_ITEMS: usize = 4096;
 const REPLAY_WORK_PER_ITEM: usize = 8;
 
 impl Flooder {
@@ -113,11 +111,7 @@ impl Flooder {
                 cx.links.queue_for_providers(cx.env, priority, || add_adoption_prefix(item));
             }
         }
-        let is_expired = |recent: &RecentItem| recent.received_at + REPLAY_WINDOW < now;
-        while self.recent.len() >= MAX_REPLAY_ITEMS || self.recent.front().is_some_and(is_expired) {
-            self.recent.pop_front();
-        }
-        self.recent.push_back(RecentItem { received_at: now, item: item.clone(), priority, is_outbound });
+        self.recent.push_item(now, item, priority, is_outbound);
     }
 
     /// Returns the interval between batches toward the children that an item allows.
@@ -141,10 +135,9 @@ impl Flooder {
     pub(super) fn replay_recent_items(&mut self, cx: &mut Context<'_>, connection: ConnectionId, window: Duration) {
         // The rate of a standby link bounds its replays.
         let is_standby = cx.links.get_standby().contains(connection);
-        if is_standby || cx.links.admit_work(cx.env, connection, REPLAY_WORK_PER_ITEM * self.recent.len()) {
-            let items = self
-                .iter_recent_items(cx.env.now, window, is_standby)
-                .map(|recent| (recent.item.clone(), recent.priority));
+        if is_standby || cx.links.admit_work(cx.env, connection, REPLAY_WORK_PER_ITEM * self.recent.count_items()) {
+            let items = self.recent.copy_items(cx.env.now.saturating_sub(window), false);
+            let items = items.filter(|(item, _)| !is_standby || is_for_standby(item));
             cx.links.replay_items(cx.env, connection, items);
         }
     }
@@ -152,16 +145,10 @@ impl Flooder {
     /// Sends a new parent the items of the last `window` that the previous one may have held when it failed.
     pub(super) fn replay_outbound_items(&mut self, cx: &mut Context<'_>, connection: ConnectionId, window: Duration) {
         let is_standby = cx.links.get_standby().contains(connection);
-        let outbound = self.iter_recent_items(cx.env.now, window, is_standby).filter(|recent| recent.is_outbound);
-        let items = outbound.map(|RecentItem { item, priority, .. }| {
-            (if is_standby { add_adoption_prefix(item) } else { item.clone() }, *priority)
-        });
+        let outbound = self.recent.copy_items(cx.env.now.saturating_sub(window), true);
+        let items = outbound.filter(|(item, _)| !is_standby || is_for_standby(item));
+        let items =
+            items.map(|(item, priority)| (if is_standby { add_adoption_prefix(&item) } else { item }, priority));
         cx.links.replay_items(cx.env, connection, items);
-    }
-
-    fn iter_recent_items(&self, now: Time, window: Duration, is_standby: bool) -> impl Iterator<Item = &RecentItem> {
-        self.recent
-            .iter()
-            .filter(move |recent| recent.received_at + window >= now && (!is_standby || is_for_standby(&recent.item)))
     }
 }

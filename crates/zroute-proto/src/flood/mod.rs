@@ -11,25 +11,25 @@ mod parts;
 mod path;
 mod prefetch;
 mod receive;
+mod recent;
+mod seen;
 #[cfg(test)]
 mod tests;
 mod validation;
 
-use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
-
-use bytes::Bytes;
+use std::collections::BTreeMap;
 
 use self::bulk::BulkQueue;
 use self::offers::Offers;
 use self::parts::PartialTransactions;
-use crate::encoding::{HashSet, get_checksum};
+use self::recent::RecentItems;
+use self::seen::SeenItems;
 use crate::environment::Environment;
 use crate::link::{LinkEvent, LinkSet};
 use crate::network::ConnectionId;
 use crate::replicas::ReplicaStore;
-use crate::state::{Class, Priority};
-use crate::timers::{Time, millis};
+use crate::state::Class;
+use crate::timers::Time;
 use crate::topology::Topology;
 use crate::wire::Notice;
 
@@ -48,20 +48,10 @@ pub(crate) struct ReceivedNotice {
     pub class: Class,
 }
 
-#[derive(Debug)]
-struct RecentItem {
-    received_at: Time,
-    item: Bytes,
-    priority: Priority,
-    /// It was on its way from this region to the others.
-    is_outbound: bool,
-}
-
 #[derive(Debug, Default)]
 pub(crate) struct Flooder {
     seen: SeenItems,
-    /// Recent live items, for a neighbor that subscribes because its parent has stalled.
-    recent: VecDeque<RecentItem>,
+    recent: RecentItems,
     /// One for each link.
     bulk_queues: BTreeMap<ConnectionId, BulkQueue>,
     offers: Offers,
@@ -87,34 +77,5 @@ impl Flooder {
             }
             _ => {}
         }
-    }
-}
-
-/// Checksums of recent items, in two generations.
-///
-/// A transaction or link record that returns after both have expired is recognized by its version.
-#[derive(Debug, Default)]
-struct SeenItems {
-    current: HashSet<u64>,
-    previous: HashSet<u64>,
-    rotated_at: Time,
-}
-
-impl SeenItems {
-    const GENERATION_TIME: Duration = millis(2500);
-    const GENERATION_SIZE: usize = 200_000;
-
-    fn contains(&self, checksum: u64) -> bool {
-        self.current.contains(&checksum) || self.previous.contains(&checksum)
-    }
-
-    fn insert(&mut self, now: Time, item: &[u8]) {
-        if now >= self.rotated_at + Self::GENERATION_TIME || self.current.len() >= Self::GENERATION_SIZE {
-            std::mem::swap(&mut self.current, &mut self.previous);
-            self.current.clear();
-            self.current.shrink_to(self.previous.len());
-            self.rotated_at = now;
-        }
-        self.current.insert(get_checksum(item));
     }
 }
