@@ -74,12 +74,24 @@ wake-up. The passes over 3,000 members take only about 0.03 points.
 | One clock read for a batch of trace records | About 1% of a leaf by the profile. It lowers only the cost of measuring |
 | The four together | A leaf 2.02% to 1.87%; the mean of 40 nodes 4.67% to 4.49% |
 | A record that changes only RTTs of another region updates the edges in place, except on a node that has computed segments | With 35 regions, rebuilds and liveness fell from 3.9% to 0.2% of a leaf's profile, in separate runs |
+| One table for both generations of seen items, and a ring of bytes for the items kept for replay | A leaf's protocol thread in three runs: 1.74% to 1.69%, 1.85% to 1.83%, and 1.83% to 1.73%. About 6 more page faults a second |
 | Fat LTO with one codegen unit, and twelve cold crates at `opt-level = "z"` | The mean of 30 nodes 4.79% to 4.67%, and 5.76% to 5.54%. Resident program text 15.1 to 13.0 MiB. A build takes 5 to 8 minutes on this loaded machine instead of 2 to 4 |
 
 Other changes of the same time took some of that back. With the table's templates and huge pages, and without the new release profile, a
 leaf took 1.81% against the 1.93% of `c4e0936`. The templates' prefetching has about 3% of its profile.
 
-BENCH
+**Against the release.** 50 agents in three regions, all writing, without synthetic members; means over all agents.
+
+| | `8c60425` | `c4e0936` | `8c60425` | `3ce3a2b` with fat LTO |
+| --- | --- | --- | --- | --- |
+| All threads, percent of a core | 4.55, 4.23, 4.44 | 4.98, 4.76, 4.88 | 4.21 | 4.42 |
+| Protocol thread | 2.82, 2.62, 2.78 | 3.29, 3.15, 3.25 | 2.61 | 2.93 |
+| Heap, text and table, MiB | 9.2, 12.3, 37.9 | 9.0, 15.2, 42.0 | 9.2, 12.3, 38.0 | 10.0, 13.0, 36.8 |
+| p99, ms; the floor is 117.9 | 136.0, 139.0, 135.3 | 136.3, 139.2, 135.8 | 136.2 | 137.0 |
+
+So the excess over the release fell from 9 to 13% to 5%, before the change to seen and recent items, and memory is level with it. By source
+file, the remaining excess is in the table's templates, the unrouted rows, the decoder, version sets, the senders' queues and the standby links' timers.
+None has over 2% of the thread. On 900 agents at the testbed's density, `0e7039a` with thin LTO took 2.94% and 62 MiB; hubs are 8% of that fleet, and 2% of the testbed.
 
 **Failed attempts**, all aimed at the 90 µs. None of them warms the branch predictors, which is the remaining guess. The virtual machine has no
 performance counters to confirm it.
