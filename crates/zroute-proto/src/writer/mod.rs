@@ -124,6 +124,8 @@ pub(crate) struct LocalWriter {
     planned_size: Growth,
     /// Deletes from this version on have a tombstone.
     tombstone_floor: u64,
+    /// The floor without the replacement that has raised it, and the number of log writes that makes that durable.
+    floor_before_replacement: Option<(u64, u64)>,
     change_limiter: RateLimiter,
     live_limiter: RateLimiter,
     log: LogState,

@@ -248,8 +248,9 @@ impl LocalWriter {
     fn accept_plan(&mut self, cx: &mut Context<'_>, queued: QueuedWrite, plan: Plan) {
         if plan.listed_ids.is_some() && self.may_recover_earlier_rows() {
             // The replacement also deletes any row that the disk has lost and a peer still holds.
-            self.tombstone_floor = self.epochs.first_epoch;
+            let floor = std::mem::replace(&mut self.tombstone_floor, self.epochs.first_epoch);
             self.log.require_checkpoint_for_write();
+            self.floor_before_replacement = Some((floor, self.log.get_checkpoint_write_count()));
         }
         let mut waiter = self.create_waiter(cx, queued);
         let (start, epoch) = (self.next_version, cx.replicas[cx.env.own_index].replica.epoch.start);
@@ -360,5 +361,8 @@ impl LocalWriter {
         let floor = *versions.select_nth_unstable(evicted_count).1;
         cx.replicas.drop_own_tombstones(cx.env, floor);
         self.tombstone_floor = self.tombstone_floor.max(floor);
+        if let Some((earlier_floor, _)) = &mut self.floor_before_replacement {
+            *earlier_floor = floor.max(*earlier_floor);
+        }
     }
 }

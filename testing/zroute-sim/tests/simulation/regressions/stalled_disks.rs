@@ -89,3 +89,25 @@ fn owner_recovers_lost_rows_while_a_write_waits_for_a_stalled_disk() -> TestResu
         Ok(())
     })
 }
+
+#[test]
+fn replacement_that_is_not_durable_keeps_no_lost_row_from_being_recovered() -> TestResult {
+    [DiskMode::Stalled, DiskMode::Failing].into_iter().try_for_each(|mode| {
+        run_scenario(&[("iad", 2)], |simulation| {
+            simulation.apply_to_hosts(&[0, 1], Action::Kill)?;
+            simulation.apply_action(Action::Start(0, DiskState::Empty))?;
+            simulation.wait_until(seconds(10.0), |simulation| simulation.is_fresh(0))?;
+            simulation.apply_action(Action::SetDiskMode(0, mode))?;
+            simulation.submit_write(0, &ClientWrite::Replace(vec![(0, State::Running)]));
+            simulation.apply_action(Action::KeepTable(1))?;
+            simulation.apply_action(Action::Start(1, DiskState::Current))?;
+            simulation.run_for(seconds(10.0))?;
+            assert!(simulation.is_routed_everywhere(0, &[0, 1]));
+            simulation.apply_action(Action::SetDiskMode(0, DiskMode::Healthy))?;
+            simulation.run_until_converged()?;
+            let expected_keys: &[usize] = if mode == DiskMode::Stalled { &[0] } else { &[0, 1] };
+            assert!(simulation.is_routed_everywhere(0, expected_keys));
+            Ok(())
+        })
+    })
+}
