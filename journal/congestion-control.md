@@ -174,6 +174,24 @@ The slowest stop in the three overload tests, simulated, over four seeds:
 So loss must act at once, and delay need not. Random loss on a link that has a standing queue of other traffic therefore still lowers the rate.
 Stops that alone exceed the capacity still wait for sync: 15 s at 30,000 changes/s in the CPU test, without a flap.
 
+### Real agents, before and after
+
+c4e0936 against a987d71, which also has other work on the table and the bulk path. The fleet is the one above, not pinned to cores, with both builds running
+at once at a load average of 30 to 110.
+
+| | Before | After |
+| --- | --- | --- |
+| Others' p99, one owner, ms | 1,180, 2,076, 1,354 | 238, 256, 174 |
+| Others' p99, all owners, ms | 1,486, 1,493, 1,973 | 271, 248, 259 |
+| The bulk change, one owner, s | 2.1, 2.8, 1.8 | 2.4, 2.7, 2.2 |
+| The bulk change, all owners, s | 2.8, 2.8, 2.7 | 3.1, 2.9, 3.2 |
+| A fourth run, in which threads waited up to 1 s for a core: others' p99; the bulk change, s | 2.6, 6.3; 6.7, 7.4 | 0.3, 5.7; 10.0, 7.4 |
+| 20,000/s through 300 Mbit/s, one run: p99; slowest stop, ms | 5,011; 946 | 1,775; 627 |
+| The same through 100 Mbit/s, on a quieter machine | 699; 715 | 676; 693 |
+
+The 300 Mbit/s run was probably limited by the machine, and no overload run had a flap. **This fleet does not reproduce the testbed's collapse at 20,000/s,** where stops
+took 25 s with 900 agents. Its 40 owners put many changes into each transaction, and its hubs have links to one other region instead of 34.
+
 ## Longer batches toward near regions
 
 A packet between regions carried little more than one change. A hub now holds a link's batch for up to half of the time by which it would precede the batch

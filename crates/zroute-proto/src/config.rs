@@ -99,7 +99,7 @@ pub struct Tuning {
     /// The same for items that are still on their way to regions much farther from their origin. Above 30,000,
     /// tails between the batches undo the gain.
     pub max_tree_flush_us: u32,
-    /// Interval between the batches that a hub sends to other regions. Each batch is one packet per region.
+    /// Interval between the batches that a hub sends to the farthest regions. Nearer ones get fewer, larger batches.
     pub cross_flush_us: u32,
 }
 
