@@ -226,12 +226,13 @@ At 3ce3a2b, 4 of the 160,000 seeds from 50,000,000 failed, and 1 of 30,000 from 
 | 42021228 | Healthy routes | Two nodes with empty disks were cut off from all that had their addresses. Neither could know of the other | The checker, which counted a contact behind a cut |
 | 50072736 | Healthy routes | As 4020216 below. After a restart of the whole fleet, a node asked through its parent, over a path with 20% loss and 705 ms of delay, whose channel was 70 queries behind | None. Parents are chosen by rank, whatever the quality of the path |
 
-Just before e759081, 2 of the 30,000 seeds from 43,000,000 failed.
+Just before e759081, 3 of the 40,000 seeds from 43,000,000 failed.
 
 | Seed | Checker | Cause | Fix |
 | --- | --- | --- | --- |
 | 43025137 | P2 | A replacement raised the tombstone floor when it was planned. Its log write stalled and was abandoned, and the recovery that followed dropped the lost rows. A failed write had the same effect | The floor falls back unless the replacement becomes durable |
 | 43011677 | P3 | A faulty owner sent an invalid transaction, and 1,797 rows 90 ms later. The merge into the epoch that voids the first had to fetch those rows too: four or five pages over a round trip of 270 ms, and one retransmission | None. The second page is as small as the first, which costs one round trip. A merge that enters the epoch before it has the epoch's own rows would remove the cause |
+| 43030577 | P1 | In a fleet of two, a node without a table had loaded the first page of an owner's rows when that owner's host rebooted. The owner returned with a corrupt log. The page was masked and had no recorded versions, so its holder answered that it held nothing, and those rows were lost | None. The holder could offer a loaded page to the owner alone, as if each entry had arrived in a transaction of its own |
 
 The seeds below failed at 95b4ed3. At 69a212c and d560711 they pass, which proves little, since their histories have changed.
 
