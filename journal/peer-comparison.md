@@ -58,3 +58,25 @@ The floor is 59 ms (p50) and 138 to 139 ms (p99). Every pair was seen. Three val
 - At 200/s zroute sends more bytes per change than etcd, because few changes share a packet and hellos count too.
 - The maximum at 1% loss is a change that was lost on every link into a region and then repaired.
 - Both had free fsync. A real disk adds one fsync before zroute's flood, and at least one to etcd's commit.
+
+## After 0.1.0
+
+The same harness ran both commits alternately, three times each, on an idle virtual machine with 32 AMD EPYC cores. Both were built
+with thin LTO, and each load lasted 10 s. Cells are the median and the range. Every pair was seen, and the emulator was never 10 ms late.
+
+| | 8c60425, in the runs beside Corrosion and etcd | 8c60425 | 3e87041 |
+| --- | --- | --- | --- |
+| p99 at 200 changes/s, ms | 140 | 140.7 | 140.8 (140.7 to 140.9) |
+| At 2,000/s | 142 | 142.8 (142.7 to 143.0) | 143.3 (143.2 to 143.4) |
+| At 2,000/s with 1% loss | 142 | 142.9 (142.7 to 143.2) | 143.4 (143.3 to 143.5) |
+| 100,000 rows from all owners on every node, s | 1.12 | 1.30 (1.17 to 1.31) | **1.73** (1.72 to 1.74) |
+| Slowest HTTP lookup meanwhile, ms | 21 | 21 (14 to 27) | 15 (14 to 16) |
+| Loading 400,000 rows, s | | 3.9 (3.9 to 4.3) | **4.9** (4.7 to 5.4) |
+| A death known everywhere, s | 6.8 | 6.5 (6.4 to 6.6) | 6.9 (6.7 to 6.9) |
+| Cores in all at 200/s | 3.2 | 3.3 (3.2 to 3.3) | 3.6 (3.4 to 3.7) |
+| At 2,000/s | 11.1 | 11.8 (11.3 to 12.0) | 11.5 (11.2 to 11.9) |
+| MiB per node at 200/s | 54 | 53 | 56 |
+| Cross-region kB per change at 200/s; at 2,000/s | 14.9; 10.0 | 14.9; 10.0 | **17.1**; 8.7 |
+
+The release repeats its earlier figures but for the bulk change, so the new column can stand beside the peers'. The bulk change is a third
+slower than in the release, and took more CPU: 18 cores for 1.7 s against 15 for 1.3 s. The cause was not traced.

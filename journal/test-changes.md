@@ -241,3 +241,25 @@ A model that wrote none of the three sections above read their diffs, and every 
 | | The pause during an overdue death starts 5.9 s after the stop, where it waited for a lag of 6.3 s. The tables above omit this | As strict: the same 3.7 s still span the verdict at 6.9 s, and the reported lag must now be at least the true one |
 | | The sender's tests use incompressible items, and its backlog has 8,000 items, not 4,000 | As strict in rates and deadline. The backlog's order and content are now checked too |
 | 7e75d9e | The overload tests require five of the ten seconds to have a p99 above 2 s, where they read only the second one | Not yet reviewed. It is the precondition that the fleet is overloaded; the assertions on stops, flaps, throughput and recovery are the same |
+
+## Changes from c4e0936 to 7ab9c65
+
+A model that wrote none of these read every changed line of an existing test or checker. It planted no faults.
+
+| Commit | Change | Verdict |
+| --- | --- | --- |
+| 8bc7117 | A row that a node withdrew for a stop which the owner then lost may stay unrouted there, and differ from other nodes' routes | **Weaker, kept and narrowed.** The original contradicted P6. The history must hold such a lost stop, and guarantees.md has the limit. But the withdrawal is read from the product, and the checker does not require that the table was full. It had also stopped comparing the row's health verdict, which is restored |
+| 8bc7117 | An isolated node may verify a death for one added round trip longer | **Weaker under injected delay, kept.** The original was wrong: echoes still arrive for that long. Like P7's allowance, it takes the longest delay on any path |
+| e759081 | A host behind a cut is no contact for a node with an empty disk | **Weaker, kept.** The original was wrong: no protocol can reach that host. The exemption ends with the cut |
+| 2a6490c | P5 takes a delete for a repeat if only refused writes follow the previous delete | As strict, except where that previous delete had an unknown outcome. A repeat takes no version, so it is no part of the transaction |
+| 7e75d9e | The overload tests require five late seconds, not that the second one is late | As strict. It is only the proof of overload; the load and every limit on stops, flaps and recovery are the same |
+| cd519e7 | The congestion detector's tests pass a high input rate | The behavior changed on purpose. Their limits are the same, and new tests cover the low rate |
+| e759081 | The test of parts that meet became a helper with two callers | As strict: the original has the same regions, 25 s and twice the links |
+| a895925 | The table's model and stress tests give half of the rows equal metadata, and the test of a full file system gives each row its own | As strict: both encodings are reached, and the last keeps its table's size |
+| 469a1d2 | The DNS tests cover both forms of target, and the upgrade test checks every DNS answer | Stricter |
+| 5a8f94d | The tests of validation follow the new API, the encoder is compared with postcard, and memory is sampled every millisecond | Stricter, with the same bound of 128 MiB |
+| e0c9a51 | The isolation benchmark gives the agent its own cores, and sends 50,000 lookups/s, not 20,000 | It has no limit on time. Figures across this commit are not comparable |
+
+The reader's own changes still need a second reader: the two narrowed excuses of the audit, the restored kept table and health verdict,
+and the proxy lab's use of the lab's histogram and address layout. That histogram has two significant digits in place of three, and an exact
+maximum, which is what the limit of `traffic` reads.

@@ -9,6 +9,7 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
+use zroute_statistics::select_quantile;
 use zroute_sys::SharedWords;
 use zroute_table::{InstanceBuffer, Query, Reader, State};
 
@@ -108,8 +109,6 @@ impl Workload {
             (*latency, *service_time) = (end - scheduled, end - start);
             ensure!(is_correct, "wrong answer");
         }
-        latencies.sort_unstable();
-        service_times.sort_unstable();
         Ok([latencies, service_times])
     }
 }
@@ -151,19 +150,19 @@ impl Benchmark<'_> {
             return Ok(());
         }
         for (writer, rows) in [("idle", &[][..]), ("bulk", bulk_rows)] {
-            let (throughput, [latencies, service_times]) = run_with_writer(self.table, rows, || {
+            let (throughput, [mut latencies, mut service_times]) = run_with_writer(self.table, rows, || {
                 let throughput = workload.measure_throughput(self.reader, call, 1)?;
                 Ok((throughput, workload.measure_latencies(self.reader, call, self.arguments)?))
             })?;
             let get_quantile =
-                |samples: &[Duration], quantile: f64| samples[((samples.len() - 1) as f64 * quantile) as usize];
+                |samples: &mut [Duration], quantile| select_quantile(samples, quantile).unwrap_or_default();
             println!(
                 "| {name} | {writer} | {:.2} | {} | {:.1} | {:.1} | {:.0} | {} |",
                 throughput / 1e6,
-                get_quantile(&service_times, 0.5).as_nanos(),
-                get_quantile(&service_times, 0.9999).as_secs_f64() * 1e6,
-                get_quantile(&latencies, 0.9999).as_secs_f64() * 1e6,
-                get_quantile(&latencies, 1.0).as_secs_f64() * 1e6,
+                get_quantile(&mut service_times, 0.5).as_nanos(),
+                get_quantile(&mut service_times, 0.9999).as_secs_f64() * 1e6,
+                get_quantile(&mut latencies, 0.9999).as_secs_f64() * 1e6,
+                get_quantile(&mut latencies, 1.0).as_secs_f64() * 1e6,
                 latencies.iter().filter(|&&latency| latency > LATE_THRESHOLD).count(),
             );
         }
