@@ -5,7 +5,7 @@ use std::time::Duration;
 use crate::config::Contacts;
 use crate::data::change_set::ChangeSet;
 use crate::data::label::NodeId;
-use crate::data::store::RowChange;
+use crate::data::store::CapturedChanges;
 use crate::limits::{MAX_TRANSACTION_BYTES, MAX_TRANSACTION_CHANGES};
 use crate::log::LogContent;
 use crate::rejection::RejectionReason;
@@ -114,8 +114,8 @@ pub enum Event {
     RowsChanged {
         /// The owner.
         owner: NodeId,
-        /// The changes, in the order applied.
-        changes: Vec<RowChange>,
+        /// The changes.
+        changes: CapturedChanges,
     },
     /// A member's liveness, readability, routability or minimum routable version has changed, or it was added or
     /// purged. Emitted only during change capture.

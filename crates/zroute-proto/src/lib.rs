@@ -44,7 +44,7 @@ pub use data::health::{Check, CheckFailure, Health, MAX_CHECK_INTERVAL_SECONDS, 
 pub use data::label::{InvalidLabel, NodeId, parse_label, parse_region};
 pub use data::page::{Page, PageRequest};
 pub use data::snapshot::{Epoch, Snapshot};
-pub use data::store::{CapturedRow, RowChange};
+pub use data::store::{CapturedChanges, CapturedRow, MAX_CAPTURED_BYTES, OmittedApps, RowChange};
 pub use data::transaction::{SealedTransaction, Transaction, TransactionHeader};
 pub use data::version_set::{Coverage, VersionSet};
 pub use detector::OVERDUE_LAG;

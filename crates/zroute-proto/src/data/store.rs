@@ -3,9 +3,14 @@
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
+use xxhash_rust::xxh3::xxh3_64;
 use zroute_table::{OwnerIndex, Row, State, Writer};
 
 use super::change::Change;
+use crate::encoding::HashSet;
+
+/// The most memory for the rows of one event. A merge or a purge can change all rows of an owner at once.
+pub const MAX_CAPTURED_BYTES: usize = 16 << 20;
 
 /// A row that owns its fields.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -37,6 +42,80 @@ pub struct RowChange {
     pub row: Option<CapturedRow>,
 }
 
+impl RowChange {
+    /// Returns the memory of the change, with its strings.
+    fn count_bytes(&self) -> usize {
+        let row_bytes = self.row.as_ref().map_or(0, |row| row.app.len() + row.metadata.len() + row.health.len());
+        size_of::<Self>() + self.id.len() + self.previous_app.as_ref().map_or(0, String::len) + row_bytes
+    }
+}
+
+/// The apps of rows that exceeded [`MAX_CAPTURED_BYTES`]. Their watchers must read the table again.
+#[derive(Debug, Default)]
+pub struct OmittedApps {
+    /// A collision only makes one more app's watchers do so.
+    hashes: HashSet<u64>,
+}
+
+impl OmittedApps {
+    /// Adds `app`.
+    pub fn insert(&mut self, app: &str) {
+        self.hashes.insert(xxh3_64(app.as_bytes()));
+    }
+
+    /// Returns whether `app` may have been added.
+    pub fn contains(&self, app: &str) -> bool {
+        self.hashes.contains(&xxh3_64(app.as_bytes()))
+    }
+
+    /// Returns whether no row was omitted.
+    pub fn is_empty(&self) -> bool {
+        self.hashes.is_empty()
+    }
+
+    /// Returns the memory of the set.
+    pub fn count_bytes(&self) -> usize {
+        self.hashes.capacity() * size_of::<u64>()
+    }
+}
+
+/// Changes to one owner's rows.
+#[derive(Debug, Default)]
+pub struct CapturedChanges {
+    /// The first changes, in the order applied.
+    pub changes: Vec<RowChange>,
+    /// The memory of `changes`.
+    pub byte_count: usize,
+    /// The number of later changes.
+    pub omitted_count: usize,
+    /// The previous and new apps of those.
+    pub omitted_apps: OmittedApps,
+}
+
+impl CapturedChanges {
+    fn push_change(&mut self, id: &str, previous_app: Option<&str>, row: Option<&Row<'_>>) {
+        if self.byte_count >= MAX_CAPTURED_BYTES {
+            self.omitted_count += 1;
+            return previous_app
+                .into_iter()
+                .chain(row.map(|row| row.app))
+                .for_each(|app| self.omitted_apps.insert(app));
+        }
+        let row = row.map(|row| CapturedRow {
+            app: row.app.to_owned(),
+            address: row.address,
+            state: row.state,
+            weight: row.weight,
+            metadata: row.metadata.to_vec(),
+            health: row.health.to_vec(),
+            version: row.version,
+        });
+        let change = RowChange { id: id.to_owned(), previous_app: previous_app.map(str::to_owned), row };
+        self.byte_count += change.count_bytes();
+        self.changes.push(change);
+    }
+}
+
 /// This node's own rows, in private memory, while the table has no space for their changes.
 pub(crate) struct Overflow {
     pub owner: OwnerIndex,
@@ -51,7 +130,7 @@ pub(crate) struct Store {
     pub capacity_bytes: usize,
     pub overflow: Option<Box<Overflow>>,
     /// Changes since they were last taken, or `None` while nobody watches.
-    pub captured: Option<Vec<RowChange>>,
+    pub captured: Option<CapturedChanges>,
 }
 
 impl Store {
@@ -92,19 +171,7 @@ impl Store {
     #[inline]
     pub(crate) fn write_table_row(&mut self, owner: OwnerIndex, id: &str, row: Option<&Row<'_>>) {
         if let Some(captured) = &mut self.captured {
-            captured.push(RowChange {
-                id: id.to_owned(),
-                previous_app: self.table.get_row(owner, id).map(|row| row.app.to_owned()),
-                row: row.map(|row| CapturedRow {
-                    app: row.app.to_owned(),
-                    address: row.address,
-                    state: row.state,
-                    weight: row.weight,
-                    metadata: row.metadata.to_vec(),
-                    health: row.health.to_vec(),
-                    version: row.version,
-                }),
-            });
+            captured.push_change(id, self.table.get_row(owner, id).map(|row| row.app), row);
         }
         store_row(&mut self.table, owner, id, row);
     }

@@ -351,7 +351,7 @@ impl ReplicaStore {
         ranges: impl IntoIterator<Item = Range<u64>>,
     ) {
         let owner = self.members[index].id;
-        if let Some(captured) = self.store.captured.as_mut().filter(|captured| !captured.is_empty()) {
+        if let Some(captured) = self.store.captured.as_mut().filter(|captured| !captured.changes.is_empty()) {
             env.events.push_back(Event::RowsChanged { owner, changes: std::mem::take(captured) });
         }
         if env.config.trace_transactions {

@@ -169,7 +169,7 @@ impl ReplicaStore {
     }
 
     pub(crate) fn set_change_capture(&mut self, is_enabled: bool) {
-        self.store.captured = is_enabled.then(Vec::new);
+        self.store.captured = is_enabled.then(Default::default);
     }
 
     /// Returns a digest of every held row's owner, version and content.

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, mpsc};
 
-use zroute_proto::{NodeId, RowChange, Time};
+use zroute_proto::{CapturedChanges, NodeId, OmittedApps, Time};
 
 use super::page::{OwnerView, RowPage};
 
@@ -24,9 +24,9 @@ pub(crate) struct Freshness {
 pub(crate) enum FeedItem {
     /// The position from which a new subscriber receives items.
     Subscribe,
-    Rows(OwnerView, Vec<RowChange>),
-    /// All rows of an owner, because their `routable` field changed or they became readable.
-    Page(RowPage),
+    Rows(OwnerView, CapturedChanges),
+    /// The rows of an owner, because their `routable` field changed or they became readable, and the apps of the rest.
+    Page(RowPage, OmittedApps),
     Member(OwnerView),
     Regions(Vec<String>),
     Freshness(Freshness),
@@ -39,20 +39,19 @@ pub(crate) enum FeedItem {
 impl FeedItem {
     fn get_row_count(&self) -> usize {
         match self {
-            Self::Rows(_, changes) => changes.len(),
-            Self::Page(page) => page.get_row_count(),
+            Self::Rows(_, captured) => captured.changes.len(),
+            Self::Page(page, _) => page.get_row_count(),
             _ => 1,
         }
     }
 
-    /// Returns the memory of the item's changes. A page counts toward the budget of copies instead.
+    /// Returns the memory of the item's rows.
     fn count_change_bytes(&self) -> usize {
-        let Self::Rows(_, changes) = self else { return 0 };
-        let count_bytes = |RowChange { id, previous_app, row }: &RowChange| {
-            let row_bytes = row.as_ref().map_or(0, |row| row.app.len() + row.metadata.len() + row.health.len());
-            size_of::<RowChange>() + id.len() + previous_app.as_ref().map_or(0, String::len) + row_bytes
-        };
-        changes.iter().map(count_bytes).sum()
+        match self {
+            Self::Rows(_, captured) => captured.byte_count + captured.omitted_apps.count_bytes(),
+            Self::Page(page, omitted_apps) => page.get_byte_count() + omitted_apps.count_bytes(),
+            _ => 0,
+        }
     }
 }
 
@@ -169,8 +168,8 @@ mod tests {
             verdict: Verdict::Routable,
             min_routable_version: 0,
         };
-        let change = RowChange { id: "x".repeat(1 << 20), previous_app: None, row: None };
-        (0..100).for_each(|_| feed.publish_item(FeedItem::Rows(owner.clone(), vec![change.clone()])));
+        let create_changes = || CapturedChanges { byte_count: 1 << 20, ..CapturedChanges::default() };
+        (0..100).for_each(|_| feed.publish_item(FeedItem::Rows(owner.clone(), create_changes())));
         drop(feed);
         let items = Vec::from_iter(std::iter::from_fn(|| receiver.receive_item()));
         assert!(matches!(items[MAX_QUEUED_CHANGE_BYTES >> 20..], [(_, FeedItem::Overflow)]));

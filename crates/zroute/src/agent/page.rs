@@ -55,6 +55,8 @@ pub(crate) struct RowFilter {
     pub(crate) region: Option<String>,
     pub(crate) requires_routable: bool,
     pub(crate) includes_unreadable: bool,
+    /// A large copy may have pages without metadata. The reader then gets only those of their rows that are unchanged.
+    pub(crate) defers_metadata: bool,
 }
 
 impl RowFilter {
@@ -90,6 +92,8 @@ struct Entry {
 /// Rows of one owner at one instant, in three allocations.
 pub(crate) struct RowPage {
     pub(crate) owner: OwnerView,
+    /// The metadata of the rows is only in the table.
+    pub(crate) lacks_metadata: bool,
     entries: Box<[Entry]>,
     names: Box<str>,
     metadata: Box<[u8]>,
@@ -116,7 +120,22 @@ impl RowPage {
                 state: row.state,
             }
         });
-        Self { owner, entries: entries.collect(), names: names.into(), metadata: metadata.into() }
+        Self {
+            owner,
+            lacks_metadata: false,
+            entries: entries.collect(),
+            names: names.into(),
+            metadata: metadata.into(),
+        }
+    }
+
+    pub(super) fn without_metadata<'a>(owner: OwnerView, rows: impl Iterator<Item = Row<'a>>) -> Self {
+        Self { lacks_metadata: true, ..Self::new(owner, rows.map(|row| Row { metadata: &[], ..row })) }
+    }
+
+    /// Returns the memory that `row` takes in a page.
+    pub(super) fn count_row_bytes(row: &Row<'_>) -> usize {
+        size_of::<Entry>() + row.id.len() + row.app.len() + row.metadata.len() + row.health.len()
     }
 
     pub(super) fn get_byte_count(&self) -> usize {

@@ -17,6 +17,8 @@ use super::page::{OwnerView, RowFilter, RowPage};
 const MAX_SMALL_COPY_BYTES: usize = 8 << 10;
 /// No large copy starts while this many bytes are held.
 const MAX_LARGE_COPY_BYTES: usize = 64 << 20;
+/// With [`RowFilter::defers_metadata`], a copy takes no further metadata once it has this many bytes of it.
+const MAX_COPIED_METADATA_BYTES: usize = 8 << 20;
 /// A copy is split, so that no allocation grows with the owner.
 const ROWS_PER_PAGE: usize = 128;
 /// How long a large copy may wait for its client while another reader waits for memory.
@@ -106,9 +108,14 @@ impl PageCache {
             return Some(copy);
         }
         let mut rows = rows.filter(|row| filter.matches_row(&owner, row)).peekable();
-        let (mut pages, mut byte_count) = (Vec::new(), 0);
+        let (mut pages, mut byte_count, mut metadata_bytes) = (Vec::new(), 0, 0);
         while rows.peek().is_some() {
-            let page = RowPage::new(owner.clone(), rows.by_ref().take(ROWS_PER_PAGE));
+            let page_rows = rows.by_ref().take(ROWS_PER_PAGE);
+            let page = if filter.defers_metadata && metadata_bytes >= MAX_COPIED_METADATA_BYTES {
+                RowPage::without_metadata(owner.clone(), page_rows)
+            } else {
+                RowPage::new(owner.clone(), page_rows.inspect(|row| metadata_bytes += row.metadata.len()))
+            };
             byte_count += page.get_byte_count();
             pages.push(page);
             if byte_count > MAX_SMALL_COPY_BYTES && *budget.used_bytes.borrow() >= MAX_LARGE_COPY_BYTES {

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use zroute_client::WatchEvent;
-use zroute_proto::{Node, NodeId, RowChange};
+use zroute_proto::{CapturedChanges, MAX_CAPTURED_BYTES, Node, NodeId, OmittedApps};
 use zroute_table::Reader;
 
 use super::Driver;
@@ -68,7 +68,7 @@ impl Driver {
     }
 
     /// Publishes `changes`. The rows of an owner that subscribers do not know as readable follow later, as a page.
-    pub(super) fn publish_changes(&mut self, id: NodeId, changes: Vec<RowChange>) {
+    pub(super) fn publish_changes(&mut self, id: NodeId, changes: CapturedChanges) {
         let Some(published) = &self.outputs.feed.published else { return };
         let known = published.owners.get(&id);
         let current = self.node.get_member(id).map(|member| create_owner_view(&member));
@@ -102,7 +102,16 @@ impl Driver {
                 || previous.min_routable_version != owner.min_routable_version
         });
         if needs_rows && owner.is_readable {
-            feed.publish_item(FeedItem::Page(RowPage::new(owner, self.node.table().iter_rows(member.index))));
+            let (mut byte_count, mut omitted_apps) = (0, OmittedApps::default());
+            let rows = self.node.table().iter_rows(member.index).filter(|row| {
+                byte_count += RowPage::count_row_bytes(row);
+                if byte_count > MAX_CAPTURED_BYTES {
+                    omitted_apps.insert(row.app);
+                }
+                byte_count <= MAX_CAPTURED_BYTES
+            });
+            let page = RowPage::new(owner, rows);
+            feed.publish_item(FeedItem::Page(page, omitted_apps));
         }
     }
 

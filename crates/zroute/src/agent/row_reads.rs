@@ -1,5 +1,6 @@
 //! Copies rows for readers on the protocol thread, a few owners at a time.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use zroute_proto::{MemberView, Node, NodeId};
@@ -77,6 +78,16 @@ fn find_next_owner<'a>(node: &'a Node, filter: &'a RowFilter, cursor: ScanCursor
 }
 
 impl Driver {
+    /// Returns, with their metadata, the rows in `indexes` of `page` that the table still has in the same version.
+    pub(crate) fn read_unchanged_rows(&self, page: &RowPage, indexes: Range<usize>) -> RowPage {
+        let (table, member) = (self.node.table(), self.node.get_member(page.owner.id));
+        let rows = page.iter_rows(indexes.start).take(indexes.len()).filter_map(|copied| {
+            let row = table.get_row(member.as_ref()?.index, copied.id).filter(|row| row.version == copied.version)?;
+            Some(Row { metadata: row.metadata, ..copied })
+        });
+        RowPage::new(page.owner.clone(), rows)
+    }
+
     /// Returns the batch at `cursor`, or `None` if its first owner needs memory that the page budget does not have.
     pub(crate) fn read_batch(&mut self, filter: &Arc<RowFilter>, mut cursor: ScanCursor) -> Option<PageBatch> {
         let mut batch = PageBatch { copies: Vec::new(), feed_sequence: self.outputs.feed.sequence, next_cursor: None };

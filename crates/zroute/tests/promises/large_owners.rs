@@ -18,7 +18,7 @@ const LARGEST_TRANSACTION_ROWS: usize = 58_000;
 /// The kernel refuses an agent more heap and stack than this.
 const MAX_DATA_BYTES: u64 = 512 << 20;
 /// Resident memory that an agent may use beside its table.
-const MAX_PRIVATE_MIB: u64 = 128;
+pub(crate) const MAX_PRIVATE_MIB: u64 = 128;
 
 pub(crate) async fn start_fleet(regions: &[(&str, usize)]) -> Result<Fleet> {
     let fleet = Fleet::create_on_loopback(&FleetOptions::new(BINARY), regions)?;
@@ -64,7 +64,7 @@ fn read_private_mib(agent: &Agent) -> Result<u64> {
 }
 
 /// Runs `task`, and returns the most memory that one of `agents` has used beside its table meanwhile.
-async fn measure_peak_mib(agents: &[Agent], task: impl Future<Output = Result<()>>) -> Result<u64> {
+pub(crate) async fn measure_peak_mib(agents: &[Agent], task: impl Future<Output = Result<()>>) -> Result<u64> {
     let (mut task, mut peak_mib) = (std::pin::pin!(task), 0);
     loop {
         for agent in agents {

@@ -8,6 +8,7 @@ mod faults;
 mod harness;
 mod history;
 mod large_owners;
+mod large_watches;
 mod load;
 mod restarts;
 mod runbook;

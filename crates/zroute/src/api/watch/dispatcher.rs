@@ -4,8 +4,9 @@ use std::collections::HashMap;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, PoisonError, Weak, mpsc};
 
+use tokio::sync::oneshot;
 use zroute_client::WatchEvent;
-use zroute_proto::{CapturedRow, NodeId, RowChange};
+use zroute_proto::{CapturedChanges, CapturedRow, NodeId, OmittedApps, RowChange};
 use zroute_table::Row;
 
 use super::queue::{Chunk, WatchQueue};
@@ -22,8 +23,13 @@ const ALL_APPS: &str = "";
 
 /// A consumer of the feed. Dropping the consumer ends the subscription.
 pub(super) enum Subscriber {
-    Watcher { app: Option<String>, queue: Weak<WatchQueue> },
+    Watcher {
+        app: Option<String>,
+        queue: Weak<WatchQueue>,
+    },
     Counter(Weak<Mutex<ChangeCounts>>),
+    /// Gets its position in the feed, once all earlier items are in the queues.
+    Barrier(oneshot::Sender<u64>),
 }
 
 /// How requests reach the watch thread.
@@ -95,7 +101,7 @@ impl Dispatcher {
                 self.add_subscriber(self.new_subscribers.try_recv().expect("it was sent before its item"))
             }
             FeedItem::Rows(owner, changes) => self.dispatch_changes(&owner, &changes),
-            FeedItem::Page(page) => self.dispatch_page(&page),
+            FeedItem::Page(page, omitted_apps) => self.dispatch_page(&page, &omitted_apps),
             FeedItem::Member(owner) => self.broadcast_line(Some(owner.id), &encode_member_line(&owner)),
             FeedItem::Regions(order) => self.broadcast_line(None, &encode_event_line(&WatchEvent::Regions { order })),
             FeedItem::Freshness(Freshness { stale, incomplete }) => {
@@ -117,14 +123,16 @@ impl Dispatcher {
                 self.watchers_by_app.entry(app.unwrap_or(ALL_APPS.to_owned())).or_default().push(queue);
             }
             Subscriber::Counter(counter) => self.counters.push(counter),
+            Subscriber::Barrier(sender) => _ = sender.send(self.feed_sequence),
         }
     }
 
-    fn dispatch_changes(&mut self, owner: &OwnerView, changes: &[RowChange]) {
+    fn dispatch_changes(&mut self, owner: &OwnerView, captured: &CapturedChanges) {
+        self.reset_watchers(&captured.omitted_apps);
         for counter in self.counters.iter().filter_map(Weak::upgrade) {
-            counter.lock().unwrap_or_else(PoisonError::into_inner).add_changes(&owner.node, changes);
+            counter.lock().unwrap_or_else(PoisonError::into_inner).add_changes(&owner.node, captured);
         }
-        for RowChange { id, previous_app, row } in changes {
+        for RowChange { id, previous_app, row } in &captured.changes {
             let write_delete = |text: &mut Vec<u8>| write_delete_line(text, &owner.node, id);
             if let Some(previous_app) = previous_app {
                 if row.is_none() {
@@ -148,9 +156,21 @@ impl Dispatcher {
         self.queue_pending_text(owner.id);
     }
 
-    fn dispatch_page(&mut self, page: &RowPage) {
+    fn dispatch_page(&mut self, page: &RowPage, omitted_apps: &OmittedApps) {
+        self.reset_watchers(omitted_apps);
         page.iter_rows(0).for_each(|row| self.append_upsert(&page.owner, &row));
         self.queue_pending_text(page.owner.id);
+    }
+
+    /// Resets the watchers that would have received a row of `omitted_apps`. They subscribe again with new queues.
+    fn reset_watchers(&mut self, omitted_apps: &OmittedApps) {
+        if !omitted_apps.is_empty() {
+            let watchers = self.watchers_by_app.extract_if(|app, _| app == ALL_APPS || omitted_apps.contains(app));
+            watchers
+                .flat_map(|(_, queues)| queues)
+                .filter_map(|queue| queue.upgrade())
+                .for_each(|queue| queue.mark_lagged());
+        }
     }
 
     fn append_upsert(&mut self, owner: &OwnerView, row: &Row<'_>) {

@@ -9,7 +9,7 @@ use serde::Deserialize;
 use tokio::time::Instant;
 use utoipa::IntoParams;
 use zroute_client::{ChangeCount, Top};
-use zroute_proto::RowChange;
+use zroute_proto::CapturedChanges;
 
 use super::dispatcher::Subscriber;
 use crate::api::ApiState;
@@ -27,9 +27,9 @@ pub(super) struct ChangeCounts {
 }
 
 impl ChangeCounts {
-    pub(super) fn add_changes(&mut self, node: &str, changes: &[RowChange]) {
-        *self.owners.entry(node.to_owned()).or_default() += changes.len() as u64;
-        for change in changes {
+    pub(super) fn add_changes(&mut self, node: &str, captured: &CapturedChanges) {
+        *self.owners.entry(node.to_owned()).or_default() += (captured.changes.len() + captured.omitted_count) as u64;
+        for change in &captured.changes {
             let Some(app) = change.row.as_ref().map(|row| &row.app).or(change.previous_app.as_ref()) else { continue };
             if let Some(count) = self.apps.get_mut(app) {
                 *count += 1;
