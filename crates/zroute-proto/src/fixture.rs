@@ -96,7 +96,7 @@ pub(crate) fn create_changes(id: &str) -> ChangeSet {
 /// Returns the transaction of the member `peer` with the version `offset` of [`EPOCH`].
 pub(crate) fn create_transaction(offset: u64) -> Transaction {
     let header = TransactionHeader { owner: NodeId::from_name("peer"), epoch: EPOCH.start, offset, change_count: 1 };
-    Transaction { header, changes: create_changes(&format!("row-{offset}")).encoded.into() }
+    Transaction { header, changes: create_changes(&format!("row-{offset}")).share_encoding() }
 }
 
 impl Fixture {

@@ -3,7 +3,9 @@
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::sync::Arc;
 
+use bytes::Bytes;
 use serde::Serialize;
 use zroute_table::State;
 
@@ -13,10 +15,10 @@ use super::label::{is_label, parse_label};
 use crate::encoding::encode_into;
 use crate::limits::{MAX_TRANSACTION_BYTES, MAX_TRANSACTION_CHANGES};
 
-/// Valid changes with distinct ids.
+/// Valid changes with distinct ids. Clones share their encoding.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ChangeSet {
-    pub(crate) encoded: Vec<u8>,
+    pub(crate) encoded: Arc<Vec<u8>>,
     pub(crate) change_count: usize,
 }
 
@@ -28,13 +30,25 @@ impl ChangeSet {
 
     /// Adds a change that is known to be valid and to have a new id.
     pub(crate) fn push(&mut self, change: &Change<'_>) {
-        change.encode(&mut self.encoded);
+        change.encode(Arc::make_mut(&mut self.encoded));
         self.change_count += 1;
     }
 
-    pub(crate) fn is_within_limits(&self) -> bool {
-        self.change_count <= MAX_TRANSACTION_CHANGES && self.encoded.len() <= MAX_TRANSACTION_BYTES
+    /// Returns the encoding without a copy.
+    pub(crate) fn share_encoding(&self) -> Bytes {
+        struct SharedEncoding(Arc<Vec<u8>>);
+        impl AsRef<[u8]> for SharedEncoding {
+            fn as_ref(&self) -> &[u8] {
+                &self.0
+            }
+        }
+        Bytes::from_owner(SharedEncoding(self.encoded.clone()))
     }
+}
+
+/// Returns whether one transaction can have `change_count` changes whose encoding has `byte_count` bytes.
+pub(crate) fn is_within_limits(change_count: usize, byte_count: usize) -> bool {
+    change_count <= MAX_TRANSACTION_CHANGES && byte_count <= MAX_TRANSACTION_BYTES
 }
 
 /// A row as a client writes it.
@@ -73,7 +87,8 @@ pub(crate) fn check_address_is_specified(index: usize, address: SocketAddr) -> R
 /// Collects changes. Ids and app names are folded to lower case.
 #[derive(Debug, Default)]
 pub struct ChangeSetBuilder {
-    changes: ChangeSet,
+    encoded: Vec<u8>,
+    change_count: usize,
     /// Reused for the encoded metadata of each upsert.
     metadata_buffer: Vec<u8>,
 }
@@ -98,10 +113,10 @@ impl ChangeSetBuilder {
         let (id, app) = (self.parse_field("id", id)?, self.parse_field("app", app)?);
         if matches!(address, SocketAddr::V6(address) if address.scope_id() != 0) {
             let problem = "a scope id has no meaning on other servers";
-            return Err(InvalidChange::new(self.changes.change_count, "address", address, problem));
+            return Err(InvalidChange::new(self.change_count, "address", address, problem));
         }
         if state < State::Draining {
-            check_address_is_specified(self.changes.change_count, address)?;
+            check_address_is_specified(self.change_count, address)?;
         }
         let mut buffer = std::mem::take(&mut self.metadata_buffer);
         buffer.clear();
@@ -124,29 +139,25 @@ impl ChangeSetBuilder {
 
     /// Validates the changes as a whole.
     pub fn finish(self) -> Result<ChangeSet, InvalidChange> {
-        validate_changes(&self.changes.encoded, self.changes.change_count)?;
-        Ok(self.changes)
+        validate_changes(&self.encoded, self.change_count)?;
+        Ok(ChangeSet { encoded: self.encoded.into(), change_count: self.change_count })
     }
 
     fn parse_field<'a>(&self, field: &'static str, text: &'a str) -> Result<Cow<'a, str>, InvalidChange> {
         if is_label(text) {
             return Ok(text.into());
         }
-        parse_label(text)
-            .map(Cow::Owned)
-            .map_err(|error| InvalidChange::new(self.changes.change_count, field, text, error))
+        parse_label(text).map(Cow::Owned).map_err(|error| InvalidChange::new(self.change_count, field, text, error))
     }
 
     fn push(&mut self, change: &Change<'_>) -> Result<(), InvalidChange> {
-        self.changes.push(change);
-        if self.changes.is_within_limits() {
+        change.encode(&mut self.encoded);
+        self.change_count += 1;
+        if is_within_limits(self.change_count, self.encoded.len()) {
             return Ok(());
         }
         let problem =
             format!("a transaction has at most {MAX_TRANSACTION_CHANGES} changes and {MAX_TRANSACTION_BYTES} bytes");
-        Err(InvalidChange {
-            is_too_large: true,
-            ..InvalidChange::new(self.changes.change_count - 1, "id", change.id, problem)
-        })
+        Err(InvalidChange { is_too_large: true, ..InvalidChange::new(self.change_count - 1, "id", change.id, problem) })
     }
 }

@@ -63,8 +63,9 @@ impl BlockWriter {
         while !self.compress_frame(raw) {}
         let start = output.len();
         if !self.frames.is_empty() {
-            output = encode_into(output, &raw.len());
-            output.extend_from_slice(&self.frames);
+            // The frames may be most of a largest transaction, so their buffer becomes the output.
+            self.frames.splice(..0, encode_into(output, &raw.len()));
+            output = self.frames;
             if output.len() - start < raw.len() {
                 output.resize(output.len().max(start + raw.len().div_ceil(MAX_RATIO)), 0);
                 return output;

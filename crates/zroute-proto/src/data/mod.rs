@@ -11,6 +11,7 @@ mod id_set;
 pub(crate) mod label;
 mod order;
 pub(crate) mod page;
+pub(crate) mod planned_changes;
 pub(crate) mod recovery;
 pub(crate) mod replica;
 pub(crate) mod rope;

@@ -4,12 +4,16 @@
 //! [`compute_id_rank`], the slices of one app change disjoint nodes. One sort at the owner saves each node the copies.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use zroute_table::{ID_RANK_COUNT, compute_id_rank};
 
 use super::change::{Change, ChangeIter};
 use super::change_set::{ChangeSet, check_address_is_specified};
 use crate::limits::MAX_ATOMIC_CHANGES;
+
+/// The sort copies its run, so a further run starts after this many bytes.
+const MAX_RUN_BYTES: usize = 32 << 20;
 
 /// Yields each change with the range of its encoding.
 fn locate_changes(encoded: &[u8]) -> impl Iterator<Item = (Change<'_>, Range<usize>)> {
@@ -27,7 +31,7 @@ fn find_long_runs(encoded: &[u8]) -> Vec<Range<usize>> {
         // The planner may refuse an unspecified address, and then names the change by its index.
         let content = change.content.filter(|content| check_address_is_specified(0, content.address).is_ok());
         let app = content.map(|content| content.app);
-        if app.is_none() || app != run_app {
+        if app.is_none() || app != run_app || range.end - run_start > MAX_RUN_BYTES {
             (run_app, run_start, run_length) = (app, range.start, 0);
         }
         run_length += 1;
@@ -65,7 +69,7 @@ impl ChangeSet {
         if self.change_count > MAX_ATOMIC_CHANGES {
             for run in find_long_runs(&self.encoded) {
                 let sorted = sort_run(&self.encoded[run.clone()]);
-                self.encoded[run].copy_from_slice(&sorted);
+                Arc::make_mut(&mut self.encoded)[run].copy_from_slice(&sorted);
             }
         }
     }

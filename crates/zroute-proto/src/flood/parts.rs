@@ -140,7 +140,7 @@ impl Flooder {
         &mut self,
         cx: &mut Context<'_>,
         transaction: &Transaction,
-        item: &Bytes,
+        item: Bytes,
         class: Class,
         origin: OwnerIndex,
         source: Option<ConnectionId>,
@@ -148,21 +148,22 @@ impl Flooder {
         if class == Class::Bulk {
             return self.forward_bulk_transaction(cx, &transaction.header, item, origin, source);
         }
-        self.forward_item(cx, item, class, Priority::from_transaction(transaction), Some(origin), source);
+        self.forward_item(cx, &item, class, Priority::from_transaction(transaction), Some(origin), source);
     }
 
     pub(super) fn forward_bulk_transaction(
         &mut self,
         cx: &mut Context<'_>,
         header: &TransactionHeader,
-        item: &Bytes,
+        item: Bytes,
         origin: OwnerIndex,
         source: Option<ConnectionId>,
     ) {
         if item.len() <= PART_BYTES {
-            return self.forward_bulk_item(cx, item, Some(origin), source, 0);
+            return self.forward_bulk_item(cx, &item, Some(origin), source, 0);
         }
-        self.forward_parts(cx, Part::split(header, item).map(|part| part.encode()), origin, source, item.len());
+        let transaction_bytes = item.len();
+        self.forward_parts(cx, Part::encode_all(header, item), origin, source, transaction_bytes);
     }
 
     /// Forwards encoded parts of a valid transaction of `transaction_bytes`.

@@ -119,7 +119,7 @@ impl Flooder {
         match sealed.validate() {
             Ok(_) if detect_earlier_epoch(cx, index, &header) => {}
             Ok(transaction) => {
-                self.forward_transaction(cx, &transaction, item, class, index, Some(connection));
+                self.forward_transaction(cx, &transaction, item.clone(), class, index, Some(connection));
                 cx.replicas.queue_transaction(cx.env, index, transaction, class);
             }
             Err(error) => cx.replicas.quarantine_transaction(cx.env, index, &header, error, item),

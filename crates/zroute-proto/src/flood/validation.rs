@@ -30,7 +30,7 @@ impl Flooder {
                     Some(parts) => self.forward_parts(cx, parts, index, source, encoded.len()),
                     None => {
                         let item = Bytes::from(encoded.read_range(0..encoded.len()).into_owned());
-                        self.forward_bulk_transaction(cx, &header, &item, index, source);
+                        self.forward_bulk_transaction(cx, &header, item, index, source);
                     }
                 }
                 cx.replicas.stage_transaction(cx.env, index, header, changes);

@@ -13,6 +13,7 @@ use std::io::{self, Read, Seek};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::Xxh3Default;
 
 pub(crate) use self::checkpoint::CheckpointWriter;
 pub use self::replay::{Replay, replay, replay_source};
@@ -32,6 +33,8 @@ const MAX_CHECKPOINT_BYTES: usize = 400 << 20;
 const _: () = assert!(MAX_OWNER_BYTES + 64 * MAX_SNAPSHOT_ENTRIES < MAX_CHECKPOINT_BYTES);
 const FILE_HEADER_BYTES: usize = MAGIC.len() + 4 + CHECKSUM_BYTES;
 const FRAME_HEADER_BYTES: usize = 8 + CHECKSUM_BYTES;
+/// A larger transaction is written from its own buffer. Smaller ones are concatenated, which saves system calls.
+const MAX_COPIED_TRANSACTION_BYTES: usize = 64 << 10;
 
 /// The first frame. Further pages follow until they and this one have sent every version that `snapshot` holds.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -79,9 +82,13 @@ impl From<io::Error> for LogError {
     }
 }
 
-fn append_frame(output: &mut Vec<u8>, payload: Vec<u8>) {
-    output.extend(append_checksum((payload.len() as u64).to_le_bytes().to_vec()));
-    output.extend(append_checksum(payload));
+/// Appends a frame whose payload is the concatenation of `payload`.
+fn append_frame(output: &mut Vec<Bytes>, payload: Vec<Bytes>) {
+    let mut hasher = Xxh3Default::new();
+    payload.iter().for_each(|piece| hasher.update(piece));
+    output.push(append_checksum((payload.iter().map(Bytes::len).sum::<usize>() as u64).to_le_bytes().to_vec()).into());
+    output.extend(payload);
+    output.push(hasher.digest().to_le_bytes().to_vec().into());
 }
 
 #[derive(Debug)]
@@ -114,22 +121,32 @@ impl LogContent {
         self.is_complete
     }
 
-    /// Returns the bytes to write. This compresses a checkpoint, so call it on the thread that writes them.
+    /// Returns the concatenation of [`Self::encode_pieces`].
     pub fn encode(self) -> Vec<u8> {
+        self.encode_pieces().concat()
+    }
+
+    /// Returns the bytes to write, in order. This compresses a checkpoint, so call it on the thread that writes them.
+    pub fn encode_pieces(self) -> Vec<Bytes> {
         let mut output = Vec::new();
         let page = self.checkpoint.map(|part| match part {
             CheckpointPart::First(checkpoint) => {
-                output = append_checksum([MAGIC.as_slice(), &FORMAT_VERSION.to_le_bytes()].concat());
+                output.push(append_checksum([MAGIC.as_slice(), &FORMAT_VERSION.to_le_bytes()].concat()).into());
                 encode_into(Vec::new(), &checkpoint)
             }
             CheckpointPart::Later(page) => encode_into(Vec::new(), &page),
         });
         if let Some(page) = page {
-            append_frame(&mut output, append_block(Vec::new(), &page));
+            append_frame(&mut output, vec![append_block(Vec::new(), &page).into()]);
         }
         if !self.transactions.is_empty() {
-            append_frame(&mut output, encode_into(Vec::new(), &self.transactions));
+            // The payload is the encoding of `self.transactions`: their number, and each one after its length.
+            let encode_length = |length: usize| Bytes::from(encode_into(Vec::new(), &length));
+            let mut payload = vec![encode_length(self.transactions.len())];
+            payload.extend(self.transactions.into_iter().flat_map(|encoded| [encode_length(encoded.len()), encoded]));
+            append_frame(&mut output, payload);
         }
-        output
+        let groups = output.chunk_by(|left, right| left.len().max(right.len()) <= MAX_COPIED_TRANSACTION_BYTES);
+        groups.map(|group| if let [piece] = group { piece.clone() } else { group.concat().into() }).collect()
     }
 }

@@ -48,7 +48,7 @@ impl Node {
         let (id, own_index) = (self.env.id, self.env.own_index);
         match event {
             WriterEvent::Committed { transaction, encoded, class } => self.with_flooder(|flooder, cx| {
-                flooder.forward_transaction(cx, &transaction, &encoded, class, own_index, None)
+                flooder.forward_transaction(cx, &transaction, encoded, class, own_index, None)
             }),
             WriterEvent::Announced(notice) => self.flood_notice(&notice, id, None),
             WriterEvent::RecoveryNeeded { peer, request } => {

@@ -14,6 +14,8 @@ pub(crate) const PART_KIND: u8 = 3;
 const MAX_PART_COUNT: usize = Channel::Bulk.get_max_message_bytes() / PART_BYTES;
 /// The kind, the fields before the content, and the checksum take less than this.
 const MAX_OVERHEAD_BYTES: usize = 64;
+/// [`Part::encode_all`] shrinks its input after this many parts.
+const PARTS_PER_SHRINK: u32 = 64;
 
 /// A slice of an encoded transaction. Every node splits a transaction into the same parts.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,10 +48,33 @@ impl Part {
         })
     }
 
+    /// Returns the encodings of [`Self::split`]. It frees `transaction` meanwhile, if that has no other reference.
+    pub(crate) fn encode_all(header: &TransactionHeader, transaction: Bytes) -> Vec<Bytes> {
+        let Some(first) = Self::split(header, &transaction).next().map(|part| Self { content: Bytes::new(), ..part })
+        else {
+            return Vec::new();
+        };
+        let (mut remaining, mut parts) = (Vec::from(transaction), Vec::new());
+        for position in (0..first.part_count).rev() {
+            let start = position as usize * PART_BYTES;
+            parts.push(Self { position, ..first.clone() }.encode_with_content(&remaining[start..]));
+            remaining.truncate(start);
+            if position % PARTS_PER_SHRINK == 0 {
+                remaining.shrink_to_fit();
+            }
+        }
+        parts.reverse();
+        parts
+    }
+
     /// Returns the encoding with its checksum.
     pub fn encode(&self) -> Bytes {
-        let mut encoded = encode_into(Vec::with_capacity(self.content.len() + MAX_OVERHEAD_BYTES), &(PART_KIND, self));
-        encoded.extend_from_slice(&self.content);
+        self.encode_with_content(&self.content)
+    }
+
+    fn encode_with_content(&self, content: &[u8]) -> Bytes {
+        let mut encoded = encode_into(Vec::with_capacity(content.len() + MAX_OVERHEAD_BYTES), &(PART_KIND, self));
+        encoded.extend_from_slice(content);
         append_checksum(encoded).into()
     }
 

@@ -7,8 +7,9 @@ use zroute_table::State;
 use super::pending::{PendingRow, PlannedTransaction};
 use super::{Context, LocalWriter, QueuedWrite, Waiter};
 use crate::data::change::{Change, ChangeIter, Content, InvalidChange};
-use crate::data::change_set::{ChangeSet, check_address_is_specified};
+use crate::data::change_set::{ChangeSet, check_address_is_specified, is_within_limits};
 use crate::data::compression::BlockWriter;
+use crate::data::planned_changes::PlannedChanges;
 use crate::data::transaction::{Transaction, TransactionHeader};
 use crate::encoding::{HashMap, HashSet};
 use crate::event::{Event, Write, WriteError};
@@ -50,7 +51,7 @@ pub(super) struct Plan {
     /// For a replacement: the hashes of its ids, and then the encoded deletes of other rows that remain to be planned.
     listed_ids: Option<HashSet<u128>>,
     deletes: Option<Bytes>,
-    changes: ChangeSet,
+    changes: PlannedChanges,
     /// The entries of `changes` for `pending_rows`.
     rows: HashMap<u64, PendingRow>,
     block: BlockWriter,
@@ -63,7 +64,8 @@ pub(super) struct Plan {
 
 impl Plan {
     fn push_change(&mut self, change: &Change<'_>, row: PendingRow) {
-        let (version, offset) = (self.base.1 + self.changes.change_count as u64, self.changes.encoded.len() as u32);
+        let (version, offset) =
+            (self.base.1 + self.changes.change_count as u64, self.changes.get_encoding().len() as u32);
         self.rows.insert(xxh3_64(change.id.as_bytes()), PendingRow { version, offset, ..row });
         self.has_health |= change.content.is_some_and(|content| !content.health.is_empty());
         self.changes.push(change);
@@ -216,6 +218,7 @@ impl LocalWriter {
         let base = self.get_plan_base(cx);
         let mut plan = self.plan.take().filter(|plan| plan.base == base).unwrap_or_else(|| Plan {
             base,
+            changes: PlannedChanges::new(changes),
             listed_ids: is_replacement
                 .then(|| HashSet::with_capacity_and_hasher(changes.change_count, Default::default())),
             rows: HashMap::with_capacity_and_hasher(changes.change_count, Default::default()),
@@ -233,7 +236,7 @@ impl LocalWriter {
             let length = self.plan_slice(cx, &mut plan, &deletes);
             (plan.deletes, is_complete) = (Some(deletes.slice(length..)), length == deletes.len());
         }
-        if is_complete && plan.block.compress_frame(&plan.changes.encoded) {
+        if is_complete && plan.block.compress_frame(plan.changes.get_encoding()) {
             return Some(plan);
         }
         self.plan = Some(plan);
@@ -286,7 +289,7 @@ impl LocalWriter {
         if let Some(error) = &plan.invalid_change {
             return Err(WriteError::Invalid(error.clone()));
         }
-        if !plan.changes.is_within_limits() {
+        if !is_within_limits(plan.changes.change_count, plan.changes.get_encoding().len()) {
             return Err(WriteError::TooLarge);
         }
         if is_admitted || !plan.is_limited {
@@ -345,7 +348,7 @@ impl LocalWriter {
             self.pending_rows.extend(rows);
         }
         self.next_version = header.get_versions().end;
-        let (encoded, changes) = (header.finish_encoding(&changes.encoded, block), Bytes::from(changes.encoded));
+        let (encoded, changes) = (header.finish_encoding(changes.get_encoding(), block), changes.into_encoding());
         self.verdicts.push_changes(&changes, has_health);
         self.unapplied.push(PlannedTransaction { versions: header.get_versions(), changes: changes.clone() });
         self.log.push(encoded, Transaction { header, changes }, !is_limited);

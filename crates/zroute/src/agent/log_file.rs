@@ -6,6 +6,7 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
+use bytes::Bytes;
 use xxhash_rust::xxh3::Xxh3Default;
 use zroute_proto::log::{self, Damage, Replay};
 
@@ -88,7 +89,7 @@ impl LogFile {
     }
 
     /// Writes a part of a new file, which replaces the log with the last part.
-    pub(super) fn replace_content(&mut self, bytes: &[u8], is_first: bool, is_last: bool) -> io::Result<()> {
+    pub(super) fn replace_content(&mut self, pieces: &[Bytes], is_first: bool, is_last: bool) -> io::Result<()> {
         self.current = None;
         let previous = self.staged.take().filter(|_| !is_first);
         let mut staged = match previous {
@@ -96,7 +97,7 @@ impl LogFile {
             None if is_first => StagedFile::create(&self.path)?,
             None => return Err(io::Error::other("the log must be rewritten from its start")),
         };
-        staged.file.write_all(bytes)?;
+        pieces.iter().try_for_each(|piece| staged.file.write_all(piece))?;
         if is_last {
             let length = staged.file.stream_position()?;
             self.current = Some((staged.commit()?, length));
@@ -106,10 +107,12 @@ impl LogFile {
         Ok(())
     }
 
-    pub(super) fn append_content(&mut self, bytes: &[u8]) -> io::Result<()> {
+    pub(super) fn append_content(&mut self, pieces: &[Bytes]) -> io::Result<()> {
         // After a failed fsync the kernel may have dropped dirty pages, so a later fsync of the file proves nothing.
         let (file, length) = self.current.take().ok_or_else(|| io::Error::other("the log must be rewritten first"))?;
-        if let Err(error) = file.write_all_at(bytes, length).and_then(|()| file.sync_data()) {
+        let mut end = length;
+        let write_piece = |piece: &Bytes| file.write_all_at(piece, end).map(|()| end += piece.len() as u64);
+        if let Err(error) = pieces.iter().try_for_each(write_piece).and_then(|()| file.sync_data()) {
             // If this also fails, a restart may replay the unacknowledged write, which a client must expect anyway.
             let _ = file.set_len(length).and_then(|()| file.sync_data());
             return Err(error);
@@ -119,7 +122,7 @@ impl LogFile {
         if (open_file.dev(), open_file.ino()) != (named_file.dev(), named_file.ino()) {
             return Err(io::Error::other(format!("another process has replaced {:?}", self.path)));
         }
-        self.current = Some((file, length + bytes.len() as u64));
+        self.current = Some((file, end));
         Ok(())
     }
 }

@@ -28,14 +28,19 @@ pub(super) fn run_log_thread(
 ) -> anyhow::Result<()> {
     let mut log_file = LogFile::new(agent.directory.get_file_path(LOG_FILE));
     for LogWrite { replace, content } in writes {
-        let (is_first, is_last, bytes) = (content.starts_file(), content.is_complete(), content.encode());
+        let (is_first, is_last, pieces) = (content.starts_file(), content.is_complete(), content.encode_pieces());
         let timer = agent.metrics.log_write_duration.start_timer();
         while stall_path.as_ref().is_some_and(|path| path.exists()) {
             std::thread::sleep(STALL_POLL_INTERVAL);
         }
-        let result =
-            if replace { log_file.replace_content(&bytes, is_first, is_last) } else { log_file.append_content(&bytes) };
+        let result = if replace {
+            log_file.replace_content(&pieces, is_first, is_last)
+        } else {
+            log_file.append_content(&pieces)
+        };
         timer.observe_duration();
+        // The protocol thread reuses the memory of a large transaction only if it holds the last reference.
+        drop(pieces);
         let result = result.map_err(convert_error).inspect_err(|_| agent.metrics.log_errors.increment());
         if is_last || result.is_err() {
             agent.set_warning(

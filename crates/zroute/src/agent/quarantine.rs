@@ -9,7 +9,7 @@ use zroute_client::QuarantineEntry;
 
 const MAX_ENTRIES: usize = 256;
 const MAX_DETAIL_BYTES: usize = 512;
-const MAX_SAMPLE_BYTES: usize = 256;
+pub(crate) const MAX_SAMPLE_BYTES: usize = 256;
 const LOG_WINDOW: Duration = Duration::from_secs(10);
 const MAX_LOG_LINES_PER_WINDOW: u32 = 10;
 /// A repeated entry is logged only among a window's first lines, which leaves the rest to new entries.

@@ -15,7 +15,7 @@ use super::body::BudgetedBody;
 use super::error::{ApiError, ApiResult};
 use super::parameters::Segment;
 use super::parse::{Form, parse_body};
-use crate::agent::{Agent, ProtocolStopped};
+use crate::agent::{Agent, MAX_SAMPLE_BYTES, ProtocolStopped};
 
 /// Writes that the protocol holds, including those whose client has disconnected.
 pub(super) const MAX_PENDING_WRITES: u32 = 8192;
@@ -72,7 +72,7 @@ async fn write_body(
     api: Arc<ApiState>,
     body: Body,
     create_write: fn(ChangeSet) -> Write,
-    parse: impl FnOnce(&[u8]) -> ApiResult<ChangeSet> + Send + 'static,
+    parse: impl FnOnce(Vec<u8>) -> ApiResult<ChangeSet> + Send + 'static,
 ) -> WriteResponse {
     let agent = &api.agent;
     agent.check_ready()?;
@@ -82,8 +82,8 @@ async fn write_body(
     let parsing_agent = agent.clone();
     // The permit moves with the work, which goes on if the client disconnects.
     let parse = move || {
-        let mut changes = parse(&bytes).map_err(|error| quarantine_write(&parsing_agent, error, &bytes));
-        drop(bytes);
+        let sample = bytes[..bytes.len().min(MAX_SAMPLE_BYTES)].to_vec();
+        let mut changes = parse(bytes).map_err(|error| quarantine_write(&parsing_agent, error, &sample));
         changes.iter_mut().for_each(ChangeSet::sort_long_runs);
         (changes, permit)
     };

@@ -200,6 +200,23 @@ async fn largest_transactions_of_two_owners_are_received_within_the_memory_bound
     Ok(())
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn largest_transaction_is_committed_within_the_memory_bound() -> Result<()> {
+    let fleet = start_fleet(&[("nrt", 3)]).await?;
+    let (owner, changes) = (&fleet.get_agents()[0], create_largest_transaction());
+    let commit = async { anyhow::Ok(owner.client.commit_transaction(&changes).await?) };
+    tokio::try_join!(commit, wait_for_equal_tables(&fleet, fleet.get_agents(), LARGEST_TRANSACTION_ROWS as u64))?;
+
+    // The transaction was written to the log in pieces.
+    let digest = owner.client.get_status().await?.digest;
+    fleet.get_agents().iter().try_for_each(Agent::kill)?;
+    fleet.get_agents().iter().try_for_each(|agent| fs::remove_file(&agent.table_path))?;
+    fleet.start_all()?;
+    wait_for_equal_tables(&fleet, &[], LARGEST_TRANSACTION_ROWS as u64).await?;
+    ensure!(owner.client.get_status().await?.digest == digest, "the owner has replayed other rows");
+    Ok(())
+}
+
 /// The 100,000 rows take over a minute at this rate, so the order of arrival does not depend on the machine's load.
 #[tokio::test(flavor = "multi_thread")]
 async fn single_row_and_stop_overtake_a_large_merge_on_a_slow_link() -> Result<()> {

@@ -44,7 +44,7 @@ impl ChangeSeed<'_, '_> {
                 None => Ok(self.0.builder.push_delete(id).map_err(Into::into)),
             };
         }
-        let check = if let Some(Value::Raw(json)) = check.value { Some(parse_check(json)?) } else { None };
+        let check = if let Some(Value::Raw(json)) = &check.value { Some(parse_check(json)?) } else { None };
         let row = Upsert {
             id,
             app: app.get_label()?,

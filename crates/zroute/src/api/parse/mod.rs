@@ -7,6 +7,7 @@ mod field;
 mod value;
 
 use std::fmt;
+use std::io::{self, BufReader, Read};
 
 use serde::de::{DeserializeSeed, Deserializer, Error, MapAccess, SeqAccess, Visitor};
 use zroute_proto::{ChangeSet, ChangeSetBuilder};
@@ -19,6 +20,10 @@ use super::error::{ApiError, ApiResult};
 
 /// serde_json quotes a misplaced string in full.
 const MAX_SYNTAX_MESSAGE_BYTES: usize = 200;
+/// A larger body is freed while it is parsed, so that it and its change set are never both whole. That parser is slower.
+const MAX_BORROWED_BODY_BYTES: usize = 48 << 20;
+/// Such a body shrinks whenever this much of it has been read.
+const SHRINK_INTERVAL_BYTES: usize = 8 << 20;
 
 /// The shape of a request body.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -51,9 +56,36 @@ impl Parser<'_> {
     }
 }
 
-pub(super) fn parse_body(body: &[u8], form: Form<'_>) -> ApiResult<ChangeSet> {
-    let text = str::from_utf8(body).map_err(|error| ApiError::invalid(format!("the body is not UTF-8: {error}")))?;
-    let mut deserializer = serde_json::Deserializer::from_str(text.trim_start_matches('\u{feff}'));
+/// Reads `bytes` from `offset`, and frees what it has read.
+struct ShrinkingReader {
+    bytes: Vec<u8>,
+    offset: usize,
+}
+
+impl Read for ShrinkingReader {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        if self.offset >= SHRINK_INTERVAL_BYTES {
+            self.bytes.drain(..std::mem::take(&mut self.offset));
+            self.bytes.shrink_to_fit();
+        }
+        (&self.bytes[self.offset..]).read(buffer).inspect(|length| self.offset += length)
+    }
+}
+
+pub(super) fn parse_body(body: Vec<u8>, form: Form<'_>) -> ApiResult<ChangeSet> {
+    let text = str::from_utf8(&body).map_err(|error| ApiError::invalid(format!("the body is not UTF-8: {error}")))?;
+    let text = text.trim_start_matches('\u{feff}');
+    if body.len() <= MAX_BORROWED_BODY_BYTES {
+        return parse_json(serde_json::Deserializer::from_str(text), form);
+    }
+    let reader = ShrinkingReader { offset: body.len() - text.len(), bytes: body };
+    parse_json(serde_json::Deserializer::from_reader(BufReader::new(reader)), form)
+}
+
+fn parse_json<'de>(
+    mut deserializer: serde_json::Deserializer<impl serde_json::de::Read<'de>>,
+    form: Form<'_>,
+) -> ApiResult<ChangeSet> {
     let mut parser = Parser { form, builder: ChangeSetBuilder::default(), change_index: None, error: None };
     let result = match form {
         Form::Row { .. } => ChangeSeed(&mut parser).deserialize(&mut deserializer),

@@ -1,4 +1,4 @@
-//! A JSON value of any type, read without allocation, so that a type error can name the field and the value.
+//! A JSON value of any type that borrows its strings where it can, so that a type error can name the field and the value.
 
 use std::borrow::Cow;
 use std::fmt;
@@ -22,7 +22,7 @@ pub(super) enum Value<'a> {
     /// An object that is valid metadata, or the problem with it.
     Object(Result<Metadata<'a>, String>),
     /// A value that is parsed later.
-    Raw(&'a RawValue),
+    Raw(Box<RawValue>),
     /// The description of any other value.
     Other(Cow<'static, str>),
 }
