@@ -242,7 +242,7 @@ A model that wrote none of the three sections above read their diffs, and every 
 | | The sender's tests use incompressible items, and its backlog has 8,000 items, not 4,000 | As strict in rates and deadline. The backlog's order and content are now checked too |
 | 7e75d9e | The overload tests require five of the ten seconds to have a p99 above 2 s, where they read only the second one | Not yet reviewed. It is the precondition that the fleet is overloaded; the assertions on stops, flaps, throughput and recovery are the same |
 
-## Changes from c4e0936 to 7ab9c65
+## Changes from c4e0936 to 1ab6fcf
 
 A model that wrote none of these read every changed line of an existing test or checker. It planted no faults.
 
@@ -258,6 +258,7 @@ A model that wrote none of these read every changed line of an existing test or 
 | a895925 | The table's model and stress tests give half of the rows equal metadata, and the test of a full file system gives each row its own | As strict: both encodings are reached, and the last keeps its table's size |
 | 469a1d2 | The DNS tests cover both forms of target, and the upgrade test checks every DNS answer | Stricter |
 | 5a8f94d | The tests of validation follow the new API, the encoder is compared with postcard, and memory is sampled every millisecond | Stricter, with the same bound of 128 MiB |
+| def9c19 | The test of the feed's bound states each item's bytes, where it built a row of 1 MiB | **Slightly weaker, kept.** The bound is the same, but the count moved to `zroute-proto`, and this test no longer covers it. A new test bounds a watched agent's memory |
 | e0c9a51 | The isolation benchmark gives the agent its own cores, and sends 50,000 lookups/s, not 20,000 | It has no limit on time. Figures across this commit are not comparable |
 
 The reader's own changes still need a second reader: the two narrowed excuses of the audit, the restored kept table and health verdict,
