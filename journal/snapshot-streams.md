@@ -36,6 +36,35 @@ sizes each page to arrive in 1 s, and grows it at most eightfold.
 Routed queries were first charged to the neighbor's work budget, as before. Each page scans the owner, so a recovery of 130
 pages ran out of budget, and each ignored query cost a timeout of 3 s. They now wait in a queue like fetch requests.
 
+## Starved agents
+
+At a load average of 150, an owner of 250,000 rows with an empty disk was once not ready after 120 s, where 12 s is normal and other
+steps were 2.4 times slower. No logs were kept. The first guess was a timeout that restarts the transfer. The same symptom appears
+with no timeout at all, when the four agents share one core with 20 busy loops.
+
+Each page of a recovery cost its holder a scan of the owner, an estimated 50 ms of CPU time whatever the page's size. Once that took over 1 s,
+each page was smaller than the last, and 32 KiB need 8,000 scans. That would take hours. With only the holders starved, by 40 loops, pages took 2 to 5 s
+from the first, and so never left 32 KiB.
+
+| Defect | Change | Evidence before it |
+| --- | --- | --- |
+| A fixed delay above 1 s shrinks pages to the minimum, in fetches too | A page may take 1 s longer than the least delay since the last page of 32 KiB | Simulated, with a round trip of 1.04 s: 4 MB took over 120 s. Now under 10 pages |
+| A recovery scans for each page, however small | It uses the page cache, but only pages of the holder's current state | The run above |
+| The wait of 10 s for a page included the owner's own pauses | It counts run time | Simulated: after a pause of 12 s the owner published part of a transaction |
+| The wait of 10 s for holders counted from the first query, so after a longer recovery no other holder was awaited | It counts from the last recovered rows | Simulated: the first table lacked a row that a connected node held |
+| A page that takes over 3 s was requested again, and each copy delayed the next page, toward the limit of 10 s | Both timeouts grow by twice the previous page's delay, at most 20 s | A unit test. A slow simulated link does not show it, since the holder's statements, which trigger a repetition, wait behind the page |
+
+With the changes together, on a shared machine, one run each: the starved owner had 94,000 rows after 91 s, in pages of 1.2 MB on
+average. Before, it had 95 pages after 98 s, which together were below the staging limit of 48 MiB. At that rate it needs 240 s,
+20 times the normal time on a 21st of a core.
+
+Two suspicions were wrong or unconfirmed. Two holders in different states did not restart each other's pages in the simulator: the late
+page repeats a range, and is dropped. A change to a holder that has seen less does restart the transfer once, as it must. And
+`writer/stall.rs` takes no part in a start, which writes no log before its first epoch.
+
+An owner still gives up on a holder that sends no page for 10 to 30 s of run time. It then publishes the pages that it has loaded, and
+recovers the rest when a holder answers.
+
 ## Fair shares
 
 Reserving limit / members for every member leaves nothing for an owner that needs more. So the limit stays open to all, and

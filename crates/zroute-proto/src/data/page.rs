@@ -21,7 +21,7 @@ use crate::timers::{Time, millis};
 
 /// Size of a transfer's first page, and the least size of later ones.
 const MIN_PAGE_BYTES: usize = 32 << 10;
-/// Pages are sized to arrive within this time, which is how long another owner's reply waits behind one.
+/// Pages are sized to take this much longer than the smallest, which is how long another owner's reply waits behind one.
 const PAGE_TIME: Duration = millis(1000);
 /// A short burst says little about a link's rate, so a page is at most this many times the previous one.
 const MAX_PAGE_GROWTH: usize = 8;
@@ -243,6 +243,9 @@ pub(crate) struct Transfer {
     staged_bytes: usize,
     page_bytes: usize,
     requested_at: Time,
+    /// The part of a reply's delay that no smaller page avoids: the round trip, scheduling delays and the sender's scan.
+    /// It is the least delay since the last request for [`MIN_PAGE_BYTES`].
+    base_delay: Duration,
 }
 
 impl Transfer {
@@ -253,8 +256,13 @@ impl Transfer {
 
     /// Returns the request for the next page.
     pub(crate) fn request_page(&mut self, now: Time) -> PageRequest {
-        (self.requested_at, self.page_bytes) = (now, self.page_bytes.max(MIN_PAGE_BYTES));
-        PageRequest { skipped: self.received.clone(), max_bytes: self.page_bytes as u32 }
+        self.requested_at = now;
+        self.repeat_request()
+    }
+
+    /// Returns the last request again. The page's delay still counts from the first, which it may be answering.
+    pub(crate) fn repeat_request(&self) -> PageRequest {
+        PageRequest { skipped: self.received.clone(), max_bytes: self.page_bytes.max(MIN_PAGE_BYTES) as u32 }
     }
 
     /// Records that the entries of `covered` are staged or loaded, and sizes the next page by the time that they took.
@@ -266,7 +274,9 @@ impl Transfer {
         if received == self.received || received.get_ranges().len() > MAX_VERSION_RANGES {
             return false;
         }
-        let factor = PAGE_TIME.div_duration_f64(now - self.requested_at).min(MAX_PAGE_GROWTH as f64);
+        let delay = now - self.requested_at;
+        self.base_delay = if self.page_bytes <= MIN_PAGE_BYTES { delay } else { delay.min(self.base_delay) };
+        let factor = (self.base_delay + PAGE_TIME).div_duration_f64(delay).min(MAX_PAGE_GROWTH as f64);
         let page_bytes = self.page_bytes.max(MIN_PAGE_BYTES) as f64 * factor;
         (self.received, self.page_bytes) = (received, (page_bytes as usize).min(MAX_PAGE_BYTES));
         true
@@ -301,11 +311,12 @@ impl Transfer {
 mod tests {
     use super::*;
 
-    /// Returns the size of the tenth page on a link with this rate.
-    fn get_settled_page_bytes(bytes_per_second: f64) -> u32 {
+    /// Returns the page size after one page for each of `fixed_delays_ms`, on a link with this rate.
+    fn get_settled_page_bytes(bytes_per_second: f64, fixed_delays_ms: &[u64]) -> u32 {
         let (mut transfer, mut now) = (Transfer::default(), Time::ZERO);
-        for version in 0..10 {
-            now += Duration::from_secs_f64(f64::from(transfer.request_page(now).max_bytes) / bytes_per_second);
+        for (version, delay_ms) in (0..).zip(fixed_delays_ms) {
+            let page_bytes = f64::from(transfer.request_page(now).max_bytes);
+            now += millis(*delay_ms) + Duration::from_secs_f64(page_bytes / bytes_per_second);
             assert!(transfer.record_page(now, &(version..version + 1).into()));
         }
         transfer.request_page(now).max_bytes
@@ -337,8 +348,18 @@ mod tests {
 
     #[test]
     fn page_size_follows_the_rate_of_the_link() {
-        assert_eq!(get_settled_page_bytes(1e3), MIN_PAGE_BYTES as u32);
-        assert!((124_000..126_000).contains(&get_settled_page_bytes(125e3)));
-        assert_eq!(get_settled_page_bytes(1e9), MAX_PAGE_BYTES as u32);
+        let get_added_bytes = |rate| get_settled_page_bytes(rate, &[0; 10]) - MIN_PAGE_BYTES as u32;
+        assert!((990..1010).contains(&get_added_bytes(1e3)));
+        assert!((124_000..126_000).contains(&get_added_bytes(125e3)));
+        assert_eq!(get_settled_page_bytes(1e9, &[0; 10]), MAX_PAGE_BYTES as u32);
+    }
+
+    #[test]
+    fn page_size_does_not_depend_on_a_fixed_delay() {
+        for delays_ms in [[2000; 40].to_vec(), [&[0; 10][..], &[2000; 40]].concat(), [&[9000][..], &[0; 10]].concat()] {
+            assert_eq!(get_settled_page_bytes(1e9, &delays_ms), MAX_PAGE_BYTES as u32, "{delays_ms:?}");
+            let page_bytes = get_settled_page_bytes(125e3, &delays_ms);
+            assert!((150_000..165_000).contains(&page_bytes), "{page_bytes} bytes after {delays_ms:?}");
+        }
     }
 }

@@ -180,8 +180,9 @@ impl Node {
 
     fn with_writer<T>(&mut self, call: impl FnOnce(&mut LocalWriter, &mut writer::Context<'_>) -> T) -> T {
         let state = self.get_state();
-        let Self { writer, env, replicas, .. } = self;
-        call(writer, &mut writer::Context { env, state, replicas })
+        let Self { writer, env, detector, replicas, .. } = self;
+        let run_time = detector.get_clock().get_run_time(env.now);
+        call(writer, &mut writer::Context { env, state, run_time, replicas })
     }
 
     fn with_lifecycle<T>(&mut self, call: impl FnOnce(&mut Lifecycle, &mut lifecycle::Context<'_>) -> T) -> T {

@@ -39,7 +39,12 @@ impl Node {
         let has_log = replay.is_some();
         let mut writer = LocalWriter::new(boot_id, unix_time_us);
         let restored_members = replicas.restore_state(&mut env, |env, replicas, shown| {
-            let cx = &mut writer::Context { env, state: LifecycleState::CheckingName, replicas };
+            let cx = &mut writer::Context {
+                env,
+                state: LifecycleState::CheckingName,
+                run_time: Default::default(),
+                replicas,
+            };
             writer.restore_rows(cx, replay.unwrap_or_default(), shown)
         })?;
         let contacts = contacts.or_else(|| derive_contacts(&restored_members));
@@ -109,12 +114,14 @@ impl Node {
 
     /// Asks the peers that may hold rows which the disk lacks. Returns whether the start need not wait for any.
     fn check_disk(&mut self) -> bool {
+        let run_time = self.detector.get_clock().get_run_time(self.env.now);
         let check = HolderCheck {
             is_restart: self.lifecycle.is_restart(&self.replicas),
             may_lack_own_rows: !self.lifecycle.has_all_own_rows(),
             is_disk_behind: self.writer.is_disk_behind(),
-            is_recovering: self.writer.is_recovering(self.env.now),
-            run_time: self.detector.get_clock().get_run_time(self.env.now),
+            is_recovering: self.writer.is_recovering(run_time),
+            recovered_at: self.writer.get_recovery_time(),
+            run_time,
         };
         self.with_sync(|sync, cx| sync.check_holders(cx, check)) && !check.is_recovering
     }

@@ -16,7 +16,7 @@ use crate::timers::{NEVER, Time, Timer, millis};
 use crate::wire::{Payload, Phase};
 
 const RETRY_INTERVAL: Duration = millis(600);
-/// Longest wait for answers, and for the rows that they announce. The node can still recover those afterwards.
+/// Longest wait for answers since the first query or the last recovered rows. The node can still recover afterwards.
 const ANSWER_TIMEOUT: Duration = millis(10_000);
 /// A node whose disk is behind gives dead members this long after its start to return, as after a recent heal.
 const DEAD_MEMBER_WAIT: Duration = millis(5000);
@@ -44,6 +44,8 @@ pub(crate) struct HolderCheck {
     pub is_disk_behind: bool,
     /// A request for those is outstanding.
     pub is_recovering: bool,
+    /// The run time at which own rows last arrived from a peer.
+    pub recovered_at: Duration,
     pub run_time: Duration,
 }
 
@@ -96,7 +98,8 @@ impl Synchronizer {
         {
             return false;
         }
-        !is_waiting || holders.asked_at.is_some_and(|asked_at| run_time >= asked_at + ANSWER_TIMEOUT)
+        let has_timed_out = |asked_at: Duration| run_time >= asked_at.max(check.recovered_at) + ANSWER_TIMEOUT;
+        !is_waiting || holders.asked_at.is_some_and(has_timed_out)
     }
 
     pub(crate) fn handle_holder_query(&mut self, cx: &mut Context<'_>, owner: NodeId, incarnation: u64) {

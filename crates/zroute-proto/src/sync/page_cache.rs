@@ -9,6 +9,7 @@ use std::time::Duration;
 use zroute_table::OwnerIndex;
 
 use crate::data::page::Page;
+use crate::data::snapshot::Snapshot;
 use crate::data::version_set::VersionSet;
 use crate::limits::MAX_PAGE_BYTES;
 use crate::timers::{Time, millis};
@@ -43,15 +44,15 @@ impl PageCache {
         }
     }
 
-    /// Returns up to `max_bytes` of an owner's entries that are not `skipped`, from a page of `min_epoch` or later.
+    /// Returns up to `max_bytes` of an owner's entries that are not `skipped`, from a page that `accepts_page` accepts.
     pub(super) fn find_page(
         &self,
         index: OwnerIndex,
-        min_epoch: u64,
+        accepts_page: impl Fn(&Snapshot) -> bool,
         skipped: &VersionSet,
         max_bytes: usize,
     ) -> Option<Page> {
-        let is_usable = |cached: &&CachedPage| cached.index == index && cached.page.snapshot.epoch.start >= min_epoch;
+        let is_usable = |cached: &&CachedPage| cached.index == index && accepts_page(&cached.page.snapshot);
         self.pages.iter().filter(is_usable).find_map(|CachedPage { page, is_final, .. }| {
             let selected = page.select_entries(skipped, max_bytes)?;
             let is_exhausted = selected.snapshot.sent == page.snapshot.sent.difference(skipped);

@@ -142,8 +142,8 @@ impl Synchronizer {
         skipped.insert_all(&request.page.skipped);
         let max_bytes = cx.env.config.page_limits.max_page_bytes.min(request.page.max_bytes as usize);
         let find_cached_page = || {
-            let page =
-                self.page_cache.find_page(member.index, seen.epoch.max(replica.epoch.start), &skipped, max_bytes);
+            let is_in_epoch = |page: &Snapshot| page.epoch.start >= seen.epoch.max(replica.epoch.start);
+            let page = self.page_cache.find_page(member.index, is_in_epoch, &skipped, max_bytes);
             page.map(|page| FetchReply::Page(Box::new(page)))
         };
         if member.staged_bytes > 0 && request.page.skipped.is_empty() {
@@ -158,7 +158,11 @@ impl Synchronizer {
         } else if is_later_epoch && !replica.versions.is_superset(&seen.versions) {
             FetchReply::RequesterIsAhead(replica.epoch.start)
         } else {
-            find_cached_page().unwrap_or_else(|| self.build_and_cache_page(cx, member, &skipped, max_bytes))
+            find_cached_page().unwrap_or_else(|| match self.build_and_cache_page(cx, member, &skipped, max_bytes) {
+                Some(PageReply::Page(page)) => FetchReply::Page(page),
+                Some(PageReply::Last(snapshot)) => FetchReply::Snapshot(snapshot),
+                None => FetchReply::Unavailable,
+            })
         }
     }
 
@@ -169,15 +173,15 @@ impl Synchronizer {
         member: &OwnerState,
         skipped: &VersionSet,
         max_bytes: usize,
-    ) -> FetchReply {
+    ) -> Option<PageReply> {
         let (page, is_final) = match self.build_page(cx, member, skipped, u32::MAX) {
-            PageReply::Last(last) if last.entries.len() <= max_bytes => return FetchReply::Snapshot(last),
+            PageReply::Last(last) if last.entries.len() <= max_bytes => return Some(PageReply::Last(last)),
             PageReply::Last(last) => (member.replica.convert_to_page(cx.replicas.get_store(), *last, skipped), true),
             PageReply::Page(page) => (*page, false),
         };
         let selected = page.select_entries(skipped, max_bytes);
         self.page_cache.insert_page(cx.env.now, member.index, page, is_final);
-        selected.map_or(FetchReply::Unavailable, |page| FetchReply::Page(Box::new(page)))
+        selected.map(|page| PageReply::Page(Box::new(page)))
     }
 
     pub(crate) fn queue_snapshot_query(&mut self, cx: &mut Context<'_>, query: SnapshotQuery) {
@@ -194,12 +198,22 @@ impl Synchronizer {
         let can_answer = |member: &&OwnerState| {
             !member.is_partly_applied() && (member.can_serve() || (source == owner && member.accepts_rows()))
         };
-        if let Some(member) = cx.get_owner(owner).filter(can_answer) {
-            let payload = match self.build_page(cx, member, &request.skipped, request.max_bytes) {
-                PageReply::Page(page) => Payload::SnapshotPage(page),
-                PageReply::Last(snapshot) => Payload::SnapshotAnswer(snapshot),
-            };
-            self.send_routed(cx, &[source], payload);
+        let Some(member) = cx.get_owner(owner).filter(can_answer) else { return };
+        let reply = if source == owner {
+            // A recovery starts again at a page of an earlier state than the previous one.
+            let coverage = member.replica.get_coverage();
+            let is_current = |page: &Snapshot| page.get_coverage() == coverage;
+            let max_bytes = cx.env.config.page_limits.max_page_bytes.min(request.max_bytes as usize);
+            let cached = self.page_cache.find_page(member.index, is_current, &request.skipped, max_bytes);
+            (cached.map(|page| PageReply::Page(Box::new(page))))
+                .or_else(|| self.build_and_cache_page(cx, member, &request.skipped, max_bytes))
+        } else {
+            Some(self.build_page(cx, member, &request.skipped, request.max_bytes))
+        };
+        match reply {
+            Some(PageReply::Page(page)) => self.send_routed(cx, &[source], Payload::SnapshotPage(page)),
+            Some(PageReply::Last(snapshot)) => self.send_routed(cx, &[source], Payload::SnapshotAnswer(snapshot)),
+            None => {}
         }
     }
 

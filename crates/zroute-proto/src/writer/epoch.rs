@@ -18,9 +18,9 @@ use crate::network::ConnectionId;
 use crate::timers::{Time, Timer, millis};
 use crate::wire::{DrainState, Notice, Phase};
 
-/// Time after which a request for recovery goes to another peer.
+/// Time after which an overdue request for recovery is repeated, possibly to another peer.
 const RECOVERY_TIMEOUT: Duration = millis(3000);
-/// A starting node waits this long for versions that a peer is known to hold. It can still recover them afterwards.
+/// A starting node waits this long for an overdue reply of a known holder. It can still recover the rows afterwards.
 const RECOVERY_WAIT: Duration = millis(10_000);
 /// Least time between two epochs, since every node handles each one.
 const MIN_EPOCH_INTERVAL: Duration = millis(300);
@@ -37,11 +37,21 @@ const MAX_RESTATED_RANGES: usize = 256;
 /// An unanswered request for this node's own rows.
 #[derive(Clone, Copy, Debug)]
 struct RecoveryRequest {
-    /// When it was first sent, or last answered with a page.
-    first_sent_at: Time,
+    /// The run time at which it was first sent. A process that does not run cannot conclude that nobody answers.
+    first_sent_at: Duration,
+    /// The time after which a reply is overdue: twice the delay of the previous page, counted up to
+    /// [`RECOVERY_WAIT`]. A repeated request for a page that is merely slow would delay the next one further.
+    expected_delay: Duration,
     retry_at: Time,
     /// The link on which it was last sent.
     connection: Option<ConnectionId>,
+}
+
+impl RecoveryRequest {
+    fn new(cx: &Context<'_>, expected_delay: Duration) -> Self {
+        let retry_at = cx.env.now + expected_delay + RECOVERY_TIMEOUT;
+        Self { first_sent_at: cx.run_time, expected_delay, retry_at, connection: None }
+    }
 }
 
 #[derive(Debug, Default)]
@@ -59,6 +69,8 @@ pub(super) struct EpochState {
     /// A snapshot to recover before the next epoch.
     recovery_snapshot: Option<Snapshot>,
     recovery_request: Option<RecoveryRequest>,
+    /// The run time of the last page, or last reply with new versions.
+    recovered_at: Duration,
     pub is_epoch_requested: bool,
     /// No write is planned until all planned ones are applied.
     pub must_drain_writes: bool,
@@ -123,8 +135,15 @@ impl LocalWriter {
     }
 
     /// Returns whether a request for this node's own rows is outstanding.
-    pub(crate) fn is_recovering(&self, now: Time) -> bool {
-        self.epochs.recovery_request.is_some_and(|request| now < request.first_sent_at + RECOVERY_WAIT)
+    pub(crate) fn is_recovering(&self, run_time: Duration) -> bool {
+        let is_awaited =
+            |request: RecoveryRequest| run_time < request.first_sent_at + request.expected_delay + RECOVERY_WAIT;
+        self.epochs.recovery_request.is_some_and(is_awaited)
+    }
+
+    /// Returns the run time at which own rows last arrived from a peer.
+    pub(crate) fn get_recovery_time(&self) -> Duration {
+        self.epochs.recovered_at
     }
 
     /// Allows another request at once if the outstanding one went over a link that has failed.
@@ -155,23 +174,27 @@ impl LocalWriter {
         } else if epochs.recovery_snapshot.is_none()
             && epochs.recovery_request.is_none_or(|request| cx.env.now >= request.retry_at)
         {
-            let first_sent_at = epochs.recovery_request.map_or(cx.env.now, |request| request.first_sent_at);
-            let retry_at = cx.env.now + RECOVERY_TIMEOUT;
-            self.epochs.recovery_request = Some(RecoveryRequest { first_sent_at, retry_at, connection: None });
+            let is_repetition = epochs.recovery_request.is_some();
+            let request = epochs.recovery_request.get_or_insert(RecoveryRequest::new(cx, Duration::ZERO));
+            request.retry_at = cx.env.now + request.expected_delay + RECOVERY_TIMEOUT;
             // Rows that the peer has not seen are in doubt, as is any that a verdict rewrites. Only the peer's
             // complete state tells which keys it holds.
             let has_rows_in_doubt = own.versions.difference(&held.versions).intersects(&(0..held.epoch).into());
             let has_health =
                 cx.replicas.get_own_table(cx.env).iter_rows(cx.env.own_index).any(|row| !row.health.is_empty());
             let seen = if has_rows_in_doubt || has_health { VersionSet::default() } else { own.versions };
-            self.send_recovery_query(cx, peer, seen);
+            let transfer = &mut self.recovery.transfer;
+            let request = if is_repetition { transfer.repeat_request() } else { transfer.request_page(cx.env.now) };
+            self.send_recovery_query(peer, request, seen);
         }
     }
 
     /// Restarts the timeouts of the request, after a peer has answered it with a page.
     pub(super) fn renew_recovery_request(&mut self, cx: &mut Context<'_>) {
-        let retry_at = cx.env.now + RECOVERY_TIMEOUT;
-        self.epochs.recovery_request = Some(RecoveryRequest { first_sent_at: cx.env.now, retry_at, connection: None });
+        let epochs = &mut self.epochs;
+        let delay = epochs.recovery_request.map_or(Duration::ZERO, |request| cx.run_time - request.first_sent_at);
+        epochs.recovery_request = Some(RecoveryRequest::new(cx, 2 * delay.min(RECOVERY_WAIT)));
+        epochs.recovered_at = cx.run_time;
         if cx.state.get_phase() != Phase::Joining {
             cx.env.timers.schedule(Timer::Owner, cx.env.now);
         }
@@ -214,6 +237,9 @@ impl LocalWriter {
             || !cx.replicas[cx.env.own_index].replica.has_seen_omitted_entries(snapshot, &transfer.received)
         {
             return;
+        }
+        if !cx.replicas[cx.env.own_index].replica.versions.is_superset(&snapshot.versions) {
+            self.epochs.recovered_at = cx.run_time;
         }
         cx.replicas.reserve_for_recovery(cx.env, snapshot, &transfer);
         self.recovery.transfer = transfer;
@@ -269,7 +295,7 @@ impl LocalWriter {
     pub(super) fn advance_epoch(&mut self, cx: &mut Context<'_>) -> bool {
         if cx.replicas[cx.env.own_index].replica.is_loading && cx.state.get_phase() != Phase::Joining {
             // Only an epoch ends a load whose peer has stopped answering.
-            self.epochs.is_epoch_requested |= !self.is_recovering(cx.env.now);
+            self.epochs.is_epoch_requested |= !self.is_recovering(cx.run_time);
             cx.env.timers.schedule(Timer::Owner, cx.env.now + RECOVERY_TIMEOUT);
         }
         let epochs = &mut self.epochs;

@@ -16,6 +16,7 @@ mod verdicts;
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::Bytes;
 
@@ -80,6 +81,8 @@ impl Waiter {
 pub(crate) struct Context<'a> {
     pub env: &'a mut Environment,
     pub state: LifecycleState,
+    /// The time for which this process has run, without its stalls.
+    pub run_time: Duration,
     pub replicas: &'a mut ReplicaStore,
 }
 

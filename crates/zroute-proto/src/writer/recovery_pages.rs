@@ -8,7 +8,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::{Context, LocalWriter, WriterEvent};
 use crate::data::change::Change;
 use crate::data::label::NodeId;
-use crate::data::page::{Page, Transfer};
+use crate::data::page::{Page, PageRequest, Transfer};
 use crate::data::recovery::Winners;
 use crate::data::snapshot::Snapshot;
 use crate::data::version_set::VersionSet;
@@ -29,11 +29,9 @@ pub(super) struct RecoveryTransfer {
 
 impl LocalWriter {
     /// Asks `peer` for this node's entries, without those of `seen` and of the pages so far.
-    pub(super) fn send_recovery_query(&mut self, cx: &mut Context<'_>, peer: NodeId, seen: VersionSet) {
-        let recovery = &mut self.recovery;
-        let mut request = recovery.transfer.request_page(cx.env.now);
+    pub(super) fn send_recovery_query(&mut self, peer: NodeId, mut request: PageRequest, seen: VersionSet) {
         request.skipped.insert_all(&seen);
-        recovery.seen = seen;
+        self.recovery.seen = seen;
         self.writer_events.push_back(WriterEvent::RecoveryNeeded { peer, request });
     }
 
@@ -59,7 +57,8 @@ impl LocalWriter {
         }
         self.renew_recovery_request(cx);
         let seen = std::mem::take(&mut self.recovery.seen);
-        self.send_recovery_query(cx, peer, seen);
+        let request = self.recovery.transfer.request_page(cx.env.now);
+        self.send_recovery_query(peer, request, seen);
     }
 
     /// Moves the staged pages into the table. Returns false if the rows exceed what an owner can have.

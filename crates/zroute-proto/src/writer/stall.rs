@@ -50,7 +50,7 @@ impl LocalWriter {
 
     /// Returns whether an epoch, a recovery or a possible verdict waits for the outstanding log write.
     fn is_blocked_by_log_write(&self, cx: &Context<'_>) -> bool {
-        let is_recovering = self.is_recovering(cx.env.now);
+        let is_recovering = self.is_recovering(cx.run_time);
         let blocks_verdicts = self.committed_end < self.stall.monitored_end
             || !(self.queue.is_empty() || self.verdicts.monitor.is_empty());
         (self.committed_end < self.next_version && (blocks_verdicts || self.epochs.is_epoch_requested))

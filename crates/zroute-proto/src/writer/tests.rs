@@ -2,6 +2,10 @@ use super::{Context, LocalWriter, WriterEvent};
 use crate::data::change::{Change, Content};
 use crate::data::change_set::ChangeSet;
 use crate::data::health::{Check, Health};
+use crate::data::label::NodeId;
+use crate::data::page::Page;
+use crate::data::snapshot::{Epoch, Snapshot};
+use crate::data::version_set::VersionSet;
 use crate::event::{DiskError, Event, Write, WriteError, WriteId};
 use crate::fixture::{Fixture, create_changes};
 use crate::log::replay;
@@ -11,7 +15,7 @@ use crate::timers::millis;
 /// Submits one write in `state`, and ends its log write with `log_result`. Returns its result and whether it is flooded.
 fn run_write(state: LifecycleState, log_result: Result<(), DiskError>) -> (Result<u64, WriteError>, bool) {
     let (Fixture { env, replicas, .. }, mut writer) = (&mut Fixture::new(), LocalWriter::new(1, 5000));
-    let cx = &mut Context { env, state, replicas };
+    let cx = &mut Context { env, state, run_time: Default::default(), replicas };
     let is_committed = |writer: &mut LocalWriter| {
         std::iter::from_fn(|| writer.poll_event()).any(|event| matches!(event, WriterEvent::Committed { .. }))
     };
@@ -60,7 +64,7 @@ fn create_checked_changes(ids: &[&str]) -> ChangeSet {
 fn checkpoint_has_the_rows_that_verdicts_replace_while_it_waits_for_the_disk() {
     let (Fixture { env, replicas, .. }, mut writer) = (&mut Fixture::new(), LocalWriter::new(1, 5000));
     env.config.page_limits.max_page_bytes = 1;
-    let cx = &mut Context { env, state: LifecycleState::Fresh, replicas };
+    let cx = &mut Context { env, state: LifecycleState::Fresh, run_time: Default::default(), replicas };
     let complete_log_writes = |writer: &mut LocalWriter, cx: &mut Context<'_>| {
         let mut file = Vec::new();
         while let Some(event) = cx.env.events.pop_front() {
@@ -91,7 +95,7 @@ fn checkpoint_has_the_rows_that_verdicts_replace_while_it_waits_for_the_disk() {
     let file = complete_log_writes(&mut writer, cx);
 
     let Fixture { env, replicas, .. } = &mut Fixture::new();
-    let cx = &mut Context { env, state: LifecycleState::Fresh, replicas };
+    let cx = &mut Context { env, state: LifecycleState::Fresh, run_time: Default::default(), replicas };
     LocalWriter::new(1, 9000).restore_rows(cx, replay(&file).unwrap(), None).unwrap();
     assert_eq!(cx.replicas[cx.env.own_index].replica.digest, digest);
 }
@@ -99,7 +103,7 @@ fn checkpoint_has_the_rows_that_verdicts_replace_while_it_waits_for_the_disk() {
 #[test]
 fn write_that_keeps_verdicts_waiting_completes_on_a_disk_that_is_always_slow() {
     let (Fixture { env, replicas, .. }, mut writer) = (&mut Fixture::new(), LocalWriter::new(1, 5000));
-    let cx = &mut Context { env, state: LifecycleState::Fresh, replicas };
+    let cx = &mut Context { env, state: LifecycleState::Fresh, run_time: Default::default(), replicas };
     writer.open_epoch(cx);
     let mut log_write_counts = Vec::new();
     for write in [Write::Changes(create_checked_changes(&["a"])), Write::Changes(create_changes("a"))] {
@@ -117,4 +121,36 @@ fn write_that_keeps_verdicts_waiting_completes_on_a_disk_that_is_always_slow() {
         log_write_counts.push(log_write_count);
     }
     assert_eq!(log_write_counts, [Some(1), Some(2)], "only the write of a row with a check is abandoned, and once");
+}
+
+#[test]
+fn recovery_neither_repeats_nor_ends_a_request_that_is_as_slow_as_the_previous_one() {
+    let (Fixture { env, replicas, .. }, mut writer) = (&mut Fixture::new(), LocalWriter::new(1, 5000));
+    let cx = &mut Context { env, state: LifecycleState::Recovering, run_time: Default::default(), replicas };
+    let (peer, epoch) = (NodeId(2), Epoch { start: 1, ..Epoch::default() });
+    let (held, sent, entries, checksum) = Default::default();
+    let snapshot = Snapshot { owner: cx.env.id, epoch, versions: (1..100).into(), held, sent, entries, checksum };
+    // Returns the number of queries during `seconds` in each of which the peer states what it holds.
+    let count_queries = |writer: &mut LocalWriter, cx: &mut Context<'_>, seconds: u64| {
+        for _ in 0..seconds {
+            writer.handle_ahead_peer(cx, peer, &snapshot.get_coverage());
+            cx.env.now += millis(1000);
+            cx.run_time += millis(1000);
+        }
+        let events = std::iter::from_fn(|| writer.poll_event());
+        events.filter(|event| matches!(event, WriterEvent::RecoveryNeeded { .. })).count()
+    };
+    assert_eq!(count_queries(&mut writer, cx, 8), 3);
+    for version in 1..4 {
+        let covered = VersionSet::from(version..version + 1);
+        writer.handle_recovery_page(
+            cx,
+            peer,
+            Page { snapshot: snapshot.clone(), covered, owner_usage: Default::default() },
+        );
+        assert_eq!(count_queries(&mut writer, cx, 12), 1);
+        assert!(writer.is_recovering(cx.run_time));
+    }
+    assert_eq!(count_queries(&mut writer, cx, 18), 1);
+    assert!(!writer.is_recovering(cx.run_time), "a holder that sends no page must not block the start");
 }

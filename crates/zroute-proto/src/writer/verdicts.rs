@@ -120,7 +120,7 @@ impl LocalWriter {
     /// Wherever it waits for the disk or for queued writes, their progress runs it again.
     pub(super) fn plan_verdicts(&mut self, cx: &mut Context<'_>) {
         // A recovery may be about to replace the row.
-        let is_recovering = self.is_recovering(cx.env.now) || cx.replicas[cx.env.own_index].replica.is_loading;
+        let is_recovering = self.is_recovering(cx.run_time) || cx.replicas[cx.env.own_index].replica.is_loading;
         if self.verdicts.monitor.is_empty() {
             return;
         }

@@ -9,5 +9,6 @@ mod flooding;
 mod full_tables;
 mod peering;
 mod recovery;
+mod slow_recoveries;
 mod stalled_disks;
 mod starts;
