@@ -3,6 +3,7 @@
 //! A block is its decompressed length, then one zstd frame for each [`FRAME_BYTES`] of it, each with a length prefix.
 //! A length of 0 means that the content follows uncompressed. Separate frames let a reader work in slices.
 
+use std::borrow::Cow;
 use std::cell::RefCell;
 use std::ops::Range;
 
@@ -36,6 +37,34 @@ pub(crate) fn append_block(output: Vec<u8>, raw: &[u8]) -> Vec<u8> {
     BlockWriter::default().append_block(output, raw)
 }
 
+/// The content of a block that is being written.
+pub(crate) trait RawContent {
+    fn count_bytes(&self) -> usize;
+
+    /// Returns up to [`FRAME_BYTES`] from `offset`.
+    fn read_chunk(&self, offset: usize) -> Cow<'_, [u8]>;
+}
+
+impl RawContent for [u8] {
+    fn count_bytes(&self) -> usize {
+        self.len()
+    }
+
+    fn read_chunk(&self, offset: usize) -> Cow<'_, [u8]> {
+        self[offset..self.len().min(offset + FRAME_BYTES)].into()
+    }
+}
+
+impl RawContent for Rope {
+    fn count_bytes(&self) -> usize {
+        self.len()
+    }
+
+    fn read_chunk(&self, offset: usize) -> Cow<'_, [u8]> {
+        self.read_range(offset..offset + FRAME_BYTES)
+    }
+}
+
 /// Compresses a block one frame at a time. Every call must pass the same `raw`.
 #[derive(Debug, Default)]
 pub(crate) struct BlockWriter {
@@ -45,35 +74,38 @@ pub(crate) struct BlockWriter {
 
 impl BlockWriter {
     /// Compresses the next frame, if any. Returns whether none remains.
-    pub(crate) fn compress_frame(&mut self, raw: &[u8]) -> bool {
-        if raw.len() < MIN_COMPRESSED_BYTES {
+    pub(crate) fn compress_frame(&mut self, raw: &(impl RawContent + ?Sized)) -> bool {
+        if raw.count_bytes() < MIN_COMPRESSED_BYTES {
             return true;
         }
-        if let Some(chunk) = raw[self.raw_offset..].chunks(FRAME_BYTES).next() {
-            let frame = COMPRESSOR.with_borrow_mut(|compressor| compressor.compress(chunk));
+        if self.raw_offset < raw.count_bytes() {
+            let chunk = raw.read_chunk(self.raw_offset);
+            let frame = COMPRESSOR.with_borrow_mut(|compressor| compressor.compress(&chunk));
             let frame = frame.expect("the output buffer has the worst-case size");
             self.frames = encode_into(std::mem::take(&mut self.frames), &to_bytes(&frame));
             self.raw_offset += chunk.len();
         }
-        self.raw_offset == raw.len()
+        self.raw_offset == raw.count_bytes()
     }
 
     /// Compresses the remaining frames and appends the block.
-    pub(crate) fn append_block(mut self, mut output: Vec<u8>, raw: &[u8]) -> Vec<u8> {
+    pub(crate) fn append_block(mut self, mut output: Vec<u8>, raw: &(impl RawContent + ?Sized)) -> Vec<u8> {
         while !self.compress_frame(raw) {}
         let start = output.len();
         if !self.frames.is_empty() {
             // The frames may be most of a largest transaction, so their buffer becomes the output.
-            self.frames.splice(..0, encode_into(output, &raw.len()));
+            self.frames.splice(..0, encode_into(output, &raw.count_bytes()));
             output = self.frames;
-            if output.len() - start < raw.len() {
-                output.resize(output.len().max(start + raw.len().div_ceil(MAX_RATIO)), 0);
+            if output.len() - start < raw.count_bytes() {
+                output.resize(output.len().max(start + raw.count_bytes().div_ceil(MAX_RATIO)), 0);
                 return output;
             }
             output.truncate(start);
         }
         output.push(0);
-        output.extend_from_slice(raw);
+        (0..raw.count_bytes())
+            .step_by(FRAME_BYTES)
+            .for_each(|offset| output.extend_from_slice(&raw.read_chunk(offset)));
         output
     }
 }
@@ -101,7 +133,9 @@ fn read_length(input: &Rope, range: Range<usize>) -> Result<(usize, usize), Inpu
 }
 
 /// A position in a block, which it decompresses one frame at a time. Every call must pass the same input, which may grow.
-#[derive(Clone, Copy, Debug)]
+///
+/// The default reads all of its input as uncompressed content.
+#[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct BlockReader {
     block_start: usize,
     /// The offsets of the first frame and of the next one.

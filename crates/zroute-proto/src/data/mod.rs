@@ -9,7 +9,7 @@ mod encoder;
 pub(crate) mod health;
 mod id_set;
 pub(crate) mod label;
-mod order;
+pub(crate) mod order;
 pub(crate) mod page;
 pub(crate) mod planned_changes;
 pub(crate) mod recovery;

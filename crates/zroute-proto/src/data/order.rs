@@ -16,7 +16,7 @@ use crate::limits::MAX_ATOMIC_CHANGES;
 const MAX_RUN_BYTES: usize = 32 << 20;
 
 /// Yields each change with the range of its encoding.
-fn locate_changes(encoded: &[u8]) -> impl Iterator<Item = (Change<'_>, Range<usize>)> {
+pub(crate) fn locate_changes(encoded: &[u8]) -> impl Iterator<Item = (Change<'_>, Range<usize>)> {
     let mut changes = ChangeIter(encoded);
     std::iter::from_fn(move || {
         let start = encoded.len() - changes.0.len();

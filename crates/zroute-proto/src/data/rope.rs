@@ -27,6 +27,10 @@ impl Rope {
         self.pieces.push((self.len() + piece.len(), piece));
     }
 
+    pub(crate) fn iter_pieces(&self) -> impl Iterator<Item = &Bytes> {
+        self.pieces.iter().map(|(_, piece)| piece)
+    }
+
     /// Yields the bytes of `range` that exist, one piece at a time.
     pub(crate) fn iter_slices(&self, range: Range<usize>) -> impl Iterator<Item = &[u8]> {
         let pieces = &self.pieces[self.pieces.partition_point(|(end, _)| *end <= range.start)..];

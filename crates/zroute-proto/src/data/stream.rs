@@ -168,6 +168,19 @@ pub(crate) enum ChangeStream {
 }
 
 impl ChangeStream {
+    /// Reads valid changes in place. `slice_lengths` has the length of each [`MAX_ATOMIC_CHANGES`] of them.
+    pub(super) fn from_pieces(encoded: Rope, slice_lengths: VecDeque<usize>) -> Self {
+        Self::Compressed(Box::new(CompressedChanges {
+            block_end: encoded.len(),
+            remaining_length: encoded.len(),
+            encoded,
+            reader: BlockReader::default(),
+            window: Vec::new(),
+            window_offset: 0,
+            slice_lengths,
+        }))
+    }
+
     /// Returns the decompressed length.
     pub(crate) fn count_bytes(&self) -> usize {
         match self {

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::change::validate_changes;
-use super::compression::{BlockWriter, FRAME_BYTES, get_raw_length, read_block};
+use super::compression::{BlockWriter, FRAME_BYTES, RawContent, get_raw_length, read_block};
 use super::label::NodeId;
 use crate::encoding::{CHECKSUM_BYTES, append_checksum, encode_into, verify_checksum};
 use crate::limits::{MAX_TRANSACTION_BYTES, MAX_TRANSACTION_CHANGES, VERSION_LIMIT};
@@ -67,8 +67,8 @@ impl TransactionHeader {
     }
 
     /// Like [`Self::encode`], for changes of which `block` has compressed some or all.
-    pub(crate) fn finish_encoding(&self, changes: &[u8], block: BlockWriter) -> Bytes {
-        let header = encode_into(Vec::with_capacity(changes.len().min(4096) + 40), &(TRANSACTION_KIND, self));
+    pub(crate) fn finish_encoding(&self, changes: &(impl RawContent + ?Sized), block: BlockWriter) -> Bytes {
+        let header = encode_into(Vec::with_capacity(changes.count_bytes().min(4096) + 40), &(TRANSACTION_KIND, self));
         append_checksum(block.append_block(header, changes)).into()
     }
 }

@@ -7,7 +7,8 @@ use bytes::Bytes;
 use super::pending::PlannedTransaction;
 use super::{Context, LocalWriter, Waiter, WriterEvent};
 use crate::data::change::ChangeIter;
-use crate::data::transaction::Transaction;
+use crate::data::stream::ChangeStream;
+use crate::data::transaction::{Transaction, TransactionHeader};
 use crate::data::version_set::{Coverage, VersionSet};
 use crate::event::{DiskError, Event, WriteError};
 use crate::limits::{MAX_LIVE_ITEM_BYTES, OWNER_LIVE_RATE};
@@ -34,7 +35,8 @@ const VERDICT_SYNC_TIMEOUT: Duration = millis(250);
 #[derive(Debug)]
 struct LoggedTransaction {
     encoded: Bytes,
-    transaction: Transaction,
+    header: TransactionHeader,
+    changes: ChangeStream,
     /// It only stops or deletes rows, so it is in the live class whatever else the owner writes.
     is_urgent: bool,
     publication: Publication,
@@ -82,9 +84,15 @@ pub(super) struct LogState {
 }
 
 impl LogState {
-    pub(super) fn push(&mut self, encoded: Bytes, transaction: Transaction, is_urgent: bool) {
-        self.pending_bytes += transaction.changes.len();
-        self.queued.push(LoggedTransaction { encoded, transaction, is_urgent, publication: Publication::AfterSync });
+    pub(super) fn push(&mut self, encoded: Bytes, header: TransactionHeader, changes: ChangeStream, is_urgent: bool) {
+        self.pending_bytes += changes.count_bytes();
+        self.queued.push(LoggedTransaction {
+            encoded,
+            header,
+            changes,
+            is_urgent,
+            publication: Publication::AfterSync,
+        });
     }
 
     /// Lets the transaction that was pushed last be published before it is durable, if the disk is late.
@@ -125,7 +133,7 @@ fn preserve_replaced_rows(
     unsynced_versions: &VersionSet,
 ) {
     let verdicts = unapplied.iter().filter(|planned| unsynced_versions.contains(planned.versions.start));
-    let changes = verdicts.flat_map(|planned| ChangeIter(&planned.changes));
+    let changes = verdicts.flat_map(|planned| planned.changes.iter_pieces()).flat_map(|piece| ChangeIter(piece));
     let rows = changes.filter_map(|change| cx.replicas.get_own_table(cx.env).get_row(cx.env.own_index, change.id));
     rows.for_each(|row| pages.preserve_row(row));
 }
@@ -155,7 +163,7 @@ impl LocalWriter {
             (log.needs_checkpoint, log.appended_bytes) = (false, 0);
         }
         let transactions = std::mem::take(&mut log.queued);
-        log.appended_bytes += transactions.iter().map(|logged| logged.transaction.changes.len()).sum::<usize>();
+        log.appended_bytes += transactions.iter().map(|logged| logged.changes.count_bytes()).sum::<usize>();
         self.continue_log_write(cx, LogWrite { transactions, drain, pages: None });
     }
 
@@ -208,8 +216,8 @@ impl LocalWriter {
             self.writer_events.push_back(WriterEvent::DrainChanged);
         }
         for mut logged in write.transactions {
-            self.committed_end = self.committed_end.max(logged.transaction.header.get_versions().end);
-            self.log.pending_bytes -= logged.transaction.changes.len();
+            self.committed_end = self.committed_end.max(logged.header.get_versions().end);
+            self.log.pending_bytes -= logged.changes.count_bytes();
             self.publish_transaction(cx, &mut logged);
         }
     }
@@ -227,7 +235,7 @@ impl LocalWriter {
         let (mut in_flight, mut queued) = (self.log.in_flight.take(), std::mem::take(&mut self.log.queued));
         let transactions = in_flight.iter_mut().flat_map(|write| &mut write.transactions).chain(&mut queued);
         for logged in transactions.filter(|logged| logged.publication == Publication::ByDeadline) {
-            let versions = logged.transaction.header.get_versions();
+            let versions = logged.header.get_versions();
             if self.committed_end == versions.start {
                 self.committed_end = versions.end;
             }
@@ -247,7 +255,11 @@ impl LocalWriter {
             Publication::ByDeadline => self.log.verdict_deadline = None,
             Publication::Done => return,
         }
-        let (encoded, transaction, is_urgent) = (logged.encoded.clone(), logged.transaction.clone(), logged.is_urgent);
+        // Only the live class reads the changes to forward them, and those in pieces are too large for it.
+        let changes =
+            if let ChangeStream::Decompressed(changes) = &logged.changes { changes.clone() } else { Bytes::new() };
+        let (encoded, is_urgent) = (logged.encoded.clone(), logged.is_urgent);
+        let transaction = Transaction { header: logged.header, changes };
         let versions = transaction.header.get_versions();
         cx.env.counters.committed_changes += versions.end - versions.start;
         let is_live = encoded.len() <= MAX_LIVE_ITEM_BYTES
@@ -261,7 +273,12 @@ impl LocalWriter {
         let class = if is_live { Class::Live } else { Class::Bulk };
         self.writer_events.push_back(WriterEvent::Committed { transaction: transaction.clone(), encoded, class });
         // The client waits for this, so it does not queue behind other owners' bulk transactions.
-        cx.replicas.queue_transaction(cx.env, cx.env.own_index, transaction, Class::Live);
+        match &logged.changes {
+            ChangeStream::Decompressed(_) => {
+                cx.replicas.queue_transaction(cx.env, cx.env.own_index, transaction, Class::Live)
+            }
+            pieces => cx.replicas.stage_transaction(cx.env, cx.env.own_index, logged.header, pieces.clone()),
+        }
     }
 
     /// Tells all replicas over the redundant live paths which versions went by the single bulk path.

@@ -2,11 +2,11 @@
 
 use std::ops::Range;
 
-use bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Context, LocalWriter};
 use crate::data::change::{Change, ChangeIter, Content};
+use crate::data::rope::Rope;
 
 /// The latest state of a key, planned or applied.
 #[derive(Clone, Copy, Debug)]
@@ -30,7 +30,8 @@ impl PendingRow {
 #[derive(Debug)]
 pub(super) struct PlannedTransaction {
     pub versions: Range<u64>,
-    pub changes: Bytes,
+    /// Each piece has whole changes.
+    pub changes: Rope,
 }
 
 impl LocalWriter {
@@ -53,7 +54,8 @@ impl LocalWriter {
             && let Some(planned) = unapplied.get(unapplied.partition_point(|planned| planned.versions.end <= version))
             && planned.versions.contains(&version)
         {
-            return Some((version, ChangeIter(&planned.changes[offset as usize..]).next()?.content?));
+            let encoded = planned.changes.iter_slices(offset as usize..usize::MAX).next()?;
+            return Some((version, ChangeIter(encoded).next()?.content?));
         }
         let row = cx.replicas.get_own_table(cx.env).get_row(cx.env.own_index, id)?;
         Some((row.version, Change::from(row).content?))

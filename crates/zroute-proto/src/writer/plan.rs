@@ -6,11 +6,12 @@ use zroute_table::State;
 
 use super::pending::{PendingRow, PlannedTransaction};
 use super::{Context, LocalWriter, QueuedWrite, Waiter};
-use crate::data::change::{Change, ChangeIter, Content, InvalidChange};
+use crate::data::change::{Change, Content, InvalidChange};
 use crate::data::change_set::{ChangeSet, check_address_is_specified, is_within_limits};
 use crate::data::compression::BlockWriter;
+use crate::data::order::locate_changes;
 use crate::data::planned_changes::PlannedChanges;
-use crate::data::transaction::{Transaction, TransactionHeader};
+use crate::data::transaction::TransactionHeader;
 use crate::encoding::{HashMap, HashSet};
 use crate::event::{Event, Write, WriteError};
 use crate::limits::{MAX_ATOMIC_CHANGES, MAX_TRANSACTION_CHANGES};
@@ -64,8 +65,7 @@ pub(super) struct Plan {
 
 impl Plan {
     fn push_change(&mut self, change: &Change<'_>, row: PendingRow) {
-        let (version, offset) =
-            (self.base.1 + self.changes.change_count as u64, self.changes.get_encoding().len() as u32);
+        let (version, offset) = (self.base.1 + self.changes.change_count as u64, self.changes.count_bytes() as u32);
         self.rows.insert(xxh3_64(change.id.as_bytes()), PendingRow { version, offset, ..row });
         self.has_health |= change.content.is_some_and(|content| !content.health.is_empty());
         self.changes.push(change);
@@ -191,17 +191,17 @@ impl LocalWriter {
 
     /// Plans the first slice of `encoded`, and returns its length.
     fn plan_slice(&mut self, cx: &mut Context<'_>, plan: &mut Plan, encoded: &[u8]) -> usize {
-        let mut changes = ChangeIter(encoded);
-        let slice: Vec<_> = changes.by_ref().take(MAX_ATOMIC_CHANGES).collect();
-        cx.replicas.get_own_table(cx.env).prefetch_rows(slice.iter().map(|change| (cx.env.own_index, change.id)));
-        for change in &slice {
+        let slice: Vec<_> = locate_changes(encoded).take(MAX_ATOMIC_CHANGES).collect();
+        cx.replicas.get_own_table(cx.env).prefetch_rows(slice.iter().map(|(change, _)| (cx.env.own_index, change.id)));
+        for (change, range) in &slice {
+            plan.changes.source_offset = plan.planned_bytes + range.start;
             self.plan_change(cx, plan, change);
             plan.planned_count += 1;
         }
         if let (Some(listed_ids), None) = (&mut plan.listed_ids, &plan.deletes) {
-            listed_ids.extend(slice.iter().map(|change| xxh3_128(change.id.as_bytes())));
+            listed_ids.extend(slice.iter().map(|(change, _)| xxh3_128(change.id.as_bytes())));
         }
-        encoded.len() - changes.0.len()
+        slice.last().map_or(0, |(_, range)| range.end)
     }
 
     fn encode_unlisted_deletes(&self, cx: &Context<'_>, listed_ids: &HashSet<u128>) -> Bytes {
@@ -236,7 +236,7 @@ impl LocalWriter {
             let length = self.plan_slice(cx, &mut plan, &deletes);
             (plan.deletes, is_complete) = (Some(deletes.slice(length..)), length == deletes.len());
         }
-        if is_complete && plan.block.compress_frame(plan.changes.get_encoding()) {
+        if is_complete && plan.block.compress_frame(plan.changes.flush_pieces()) {
             return Some(plan);
         }
         self.plan = Some(plan);
@@ -289,7 +289,7 @@ impl LocalWriter {
         if let Some(error) = &plan.invalid_change {
             return Err(WriteError::Invalid(error.clone()));
         }
-        if !is_within_limits(plan.changes.change_count, plan.changes.get_encoding().len()) {
+        if !is_within_limits(plan.changes.change_count, plan.changes.count_bytes()) {
             return Err(WriteError::TooLarge);
         }
         if is_admitted || !plan.is_limited {
@@ -329,7 +329,7 @@ impl LocalWriter {
     fn queue_plan(
         &mut self,
         cx: &mut Context<'_>,
-        Plan { changes, rows, block, growth, is_limited, has_health, .. }: Plan,
+        Plan { mut changes, rows, block, growth, is_limited, has_health, .. }: Plan,
     ) {
         if changes.change_count == 0 {
             return;
@@ -348,10 +348,11 @@ impl LocalWriter {
             self.pending_rows.extend(rows);
         }
         self.next_version = header.get_versions().end;
-        let (encoded, changes) = (header.finish_encoding(changes.get_encoding(), block), changes.into_encoding());
-        self.verdicts.push_changes(&changes, has_health);
-        self.unapplied.push(PlannedTransaction { versions: header.get_versions(), changes: changes.clone() });
-        self.log.push(encoded, Transaction { header, changes }, !is_limited);
+        let pieces = changes.flush_pieces();
+        let encoded = header.finish_encoding(pieces, block);
+        pieces.iter_pieces().for_each(|piece| self.verdicts.push_changes(piece, has_health));
+        self.unapplied.push(PlannedTransaction { versions: header.get_versions(), changes: pieces.clone() });
+        self.log.push(encoded, header, changes.into_stream(), !is_limited);
     }
 
     pub(super) fn evict_tombstones(&mut self, cx: &mut Context<'_>) {

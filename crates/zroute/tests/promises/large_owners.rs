@@ -217,6 +217,20 @@ async fn largest_transaction_is_committed_within_the_memory_bound() -> Result<()
     Ok(())
 }
 
+/// The plan differs from the request: it drops the repeated rows, and ends with deletes.
+#[tokio::test(flavor = "multi_thread")]
+async fn largest_replacement_is_committed_within_the_memory_bound() -> Result<()> {
+    let fleet = start_fleet(&[("nrt", 3)]).await?;
+    let (owner, mut changes) = (&fleet.get_agents()[0], create_largest_transaction());
+    owner.client.commit_transaction(&Vec::from_iter(changes.iter().step_by(100).cloned())).await?;
+    changes.drain(..50);
+    let get_row = |change| if let Change::Upsert(row) = change { row } else { unreachable!() };
+    let rows = Vec::from_iter(changes.into_iter().map(get_row));
+    let replace = async { anyhow::Ok(owner.client.replace_instances(&rows).await?) };
+    tokio::try_join!(replace, wait_for_equal_tables(&fleet, fleet.get_agents(), rows.len() as u64))?;
+    Ok(())
+}
+
 /// The 100,000 rows take over a minute at this rate, so the order of arrival does not depend on the machine's load.
 #[tokio::test(flavor = "multi_thread")]
 async fn single_row_and_stop_overtake_a_large_merge_on_a_slow_link() -> Result<()> {
