@@ -23,8 +23,38 @@ and read in pieces of 64 KiB. If the table has no space for it, the replica stay
 | Writing records into the table during validation, and linking them afterwards | One decompression, but a rewrite needs twice its space for good, before admission |
 | A hidden second owner for the lost state | Every listing, count and restart would have to skip it |
 
-Still unbounded by the 128 MiB: the owner of a largest transaction (235 MiB before; the request, the plan and the log write are each a
-copy), and an agent with a watcher, whose feed copies an owner that becomes readable.
+### The owner, and watches
+
+| Peak `RssAnon`, MiB; test profile, loaded machine | `f625205`, one run | Now, six runs |
+| --- | --- | --- |
+| The owner of that transaction | 265 | 116 |
+| The same as a replacement that repeats 1% of the rows and deletes one | Not measured; 174 with the first design below | 117 |
+| A watch's snapshot of 250,000 such rows | 334 | 78 to 93, mostly freed heap of the writes before |
+| Their owner returns | Not reached | 39 to 50 |
+| 50,000 of them are merged | Not reached | 110 to 114 |
+| Their owner is purged | Not reached | 56 to 64 |
+
+The owner now holds two forms at most: the write, which a stalled log needs for replanning, and the compressed transaction. The effect
+of each step was not measured by itself.
+
+| Copy | Now |
+| --- | --- |
+| The body beside the parsed changes | A body of over 48 MiB is parsed through a reader that shrinks it. Smaller ones keep the faster parser, which borrows |
+| The sort | Runs end at 32 MiB |
+| The plan | A rope of the write's own buffer and of the changes that differ. The first design shared only a plan that equalled its write, but a replacement usually adds a delete |
+| The frames, the encoded transaction and the log record | One buffer, which the log thread writes in place |
+| The parts | Cut from the end of that buffer, which shrinks |
+
+The feed copies at most 16 MiB of rows for one event, and only hashes the apps of the rest. Watchers of those apps, and of all apps, get
+`reset`. That alone would have moved the copy into their snapshots. So a snapshot copies 8 MiB of an owner's metadata, and reads the rest
+from the table as the client proceeds, for rows whose version is unchanged. Reading changed rows too would let a queued change follow its
+successor. Omitting them would make `synced` incomplete, so the watcher first sends the queued changes.
+
+Still able to exceed 128 MiB, by reading the code:
+
+- Listings, Prometheus targets, `explain` and `/v1/apps` copy the matching rows of a whole owner. A listing promises one instant.
+- A largest transaction whose rows have checks: the owner rewrites their health bytes, so the plan is a copy.
+- Sums of separate budgets, such as an owner that commits a largest transaction while it receives another, or while a watcher lags.
 
 ## Roofline
 
