@@ -63,3 +63,8 @@ A page may now be older than the ones before it. Only the last reply must includ
 `zroute-audit run --seed 407 --nodes 70 --rows 10000 --rate 300 --scenarios largest-owner,cold-start --fault-seconds 0`, with the changes together, on a
 machine that other work kept at a load average of up to 100: before, the tables never converged in two runs, and the first node routed the owner after 52 s or not at all.
 After, the last node did so 7.9 s after the owner's start in one run, and 24 and 29 s in two runs on the saturated machine, which violate P3. It has not been measured on an idle one.
+
+The same command under `taskset` on 6 cores, with the test profile on a shared machine, violates P3 both before and after the change to
+page sizes in [snapshot-streams.md](snapshot-streams.md#starved-agents): the last digest changed 11 s after the last write before, and 15 s in two
+runs after. In a run that sampled the cores, they were under 3% idle from the restart until then, and the agents took about 80% of them.
+So that run is bound by CPU time, and waits for no timeout. Where the time goes has not been profiled.

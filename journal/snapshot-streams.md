@@ -56,7 +56,8 @@ from the first, and so never left 32 KiB.
 
 With the changes together, on a shared machine, one run each: the starved owner had 94,000 rows after 91 s, in pages of 1.2 MB on
 average. Before, it had 95 pages after 98 s, which together were below the staging limit of 48 MiB. At that rate it needs 240 s,
-20 times the normal time on a 21st of a core.
+20 times the normal time on a 21st of a core. With the holders behind 40 loops it had 122,000 rows after 199 s,
+and before, 29 pages of 32 KiB after 97 s.
 
 Two suspicions were wrong or unconfirmed. Two holders in different states did not restart each other's pages in the simulator: the late
 page repeats a range, and is dropped. A change to a holder that has seen less does restart the transfer once, as it must. And
