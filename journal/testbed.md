@@ -1,7 +1,7 @@
 # Runs on the testbed
 
 3,000 agents on 80 hosts of 8 cores, with `--short-rows`. [docs/performance.md](../docs/performance.md) has the method and all
-of run 3. Each column is one run on other virtual machines, so a difference between columns can be the hosts'.
+of run 4, which is described last. Each column is one run on other virtual machines, so a difference between columns can be the hosts'.
 
 | | 8c60425 | 1: 815ca39 | 2: f101851 with the restart change below | 3: 78627a4 |
 | --- | --- | --- | --- | --- |
@@ -21,7 +21,7 @@ of run 3. Each column is one run on other virtual machines, so a difference betw
 | 20,000/s for 10 s, p99 and stops' p99, s | 21.8 | | 26.0 and 23.2 | |
 | Flaps and stale tables | Under overload | 0 | 2,011 lookups passed over a running instance; 18 stale | 0 |
 
-## Open
+## Open after run 3
 
 - **Other changes during a bulk change are slower than in the release**, since run 1. The likely cause is the congestion control: a
   node that is busy with a bulk change reports a queue, its parent sheds ordinary changes, and their fetch waits behind the bulk. Each
@@ -44,3 +44,58 @@ did not wait for owners that were themselves starting. It showed no gain, and tw
 Not tried: the check of the disk asks two hubs of every region for each node, about 13,000 routed queries for this restart, and repeats
 the open ones every 600 ms. A region could share one query, as it does for heads.
 [mass-restart.md](mass-restart.md) has what was done instead.
+
+## Run 4: cc12afe, beside the release on the same hosts
+
+The release ran first, idle and steady only. Steal on the worst host was 3 to 17%, the lowest of all runs, so only the first three
+columns compare fairly.
+
+| | 8c60425 | cc12afe | Difference | Run 3 |
+| --- | --- | --- | --- | --- |
+| Steady p99, ms | 155.7 | 157.1 | +1% | 167 |
+| Mean CPU, %; idle | 2.10; 0.36 | 2.49; 0.47 | **+19%** | 2.86; 0.72 |
+| Mean memory, MiB | 62.6 | 62.9 | 0 | 70.5 |
+| Cross-region kB per change | 10.2 | 9.4 | -8% | 10.9 |
+| Cold start, s | 17.8 | 9.6 | | 10.3 |
+| 100,000 rows from one owner, s; others' p99, ms | | 2.2; 479 | | 3.1; 2,071 |
+| 100,000 rows from all, s; others' p99, ms | | 2.8; 472 | | 4.6; 2,410 |
+| 192 restart, median, s | | 7.6 | | 10.2 |
+| 20,000/s for 10 s: p99, and the slowest stop to 99% of nodes, s | | 2.06 and 2.01 | | |
+
+**A wrong guess:** that 2.49% equals the release's recorded 2.45%. The same release took 2.10% on these hosts. On 900 agents, again on
+the same hosts, the two took 2.32% and 2.67%. Their protocol threads were scheduled about equally often, so the excess is work in each
+wake-up. A profile of all 900 has no large item: `decode_record` and `send_heartbeats` lead with 2.4% of the samples each, after the kernel's
+47% and the inlined event loop. The release's profile overlapped the final listings, so the two could not be subtracted.
+
+900 agents at the earlier `0e7039a` still collapsed at 20,000/s, with a p99 of 27 s and stops at 25 s. The window inside
+a region, the rule of two intervals and longer batches toward near regions came in between. Which of them ended the collapse, or whether the
+hosts did, is not known.
+
+## What limits a bulk change
+
+450 agents in four regions on 12 hosts, at `96ad3df`, with every agent's counters read between the phases:
+
+| For each agent | One owner | All owners |
+| --- | --- | --- |
+| Time to 99% of nodes, s | 2.9 | 3.0 |
+| Message bytes received, MB | 2.00 | 2.14 |
+| Rows fetched by sync; items requested after an offer | 0; 0 | 13; 0.2 |
+
+**A wrong guess:** that fetches deliver the rows twice. Each row arrives once, in 20 bytes. One host took in 40 to 55 MB/s with 30% of its CPU idle,
+so its 76 MB need 1.4 to 1.9 s. The lab's rows hold about 13 random bytes, which puts the floor at 0.9 to 1.2 s. The next step is therefore
+the encoding, by columns, and not the apply.
+
+## Hosts with one core
+
+The mission's setup has three agents on a machine, each with 50,000 lookups/s. On machines of one core the lookups took a quarter to a third of
+it, and the slowest host was 96 to 100% busy with up to 19% steal.
+
+| 45 agents on 15 such hosts; each row on the same hosts | First | Second |
+| --- | --- | --- |
+| Steady p99, ms: 8c60425, and `c4e0936` | 283 | **13,605** |
+| Steady p99, ms: `c4e0936`, and the same without congestion reports | 2,419 | 202 |
+| 100,000 rows from one owner and from all, s: 8c60425, and `cc12afe` | 6.1 and 6.2 | 7.6 and 8.2 |
+
+The second row had only 18 reports, each from one stall of 52 to 78 ms. [congestion-control.md](congestion-control.md) has the fix. After it, 90 agents on 30
+hosts had a steady p99 of 290 ms. But a bulk change took 52 s to reach one region, which was still 23 s behind during the following cut,
+and one table turned stale. That was not traced. A run on 1,000 machines needs two cores each to measure anything but its hosts.
