@@ -261,6 +261,10 @@ A model that wrote none of these read every changed line of an existing test or 
 | def9c19 | The test of the feed's bound states each item's bytes, where it built a row of 1 MiB | **Slightly weaker, kept.** The bound is the same, but the count moved to `zroute-proto`, and this test no longer covers it. A new test bounds a watched agent's memory |
 | e0c9a51 | The isolation benchmark gives the agent its own cores, and sends 50,000 lookups/s, not 20,000 | It has no limit on time. Figures across this commit are not comparable |
 
-The reader's own changes still need a second reader: the two narrowed excuses of the audit, the restored kept table and health verdict,
-and the proxy lab's use of the lab's histogram and address layout. That histogram has two significant digits in place of three, and an exact
-maximum, which is what the limit of `traffic` reads.
+A second model read that reader's own changes, and the one after 1ab6fcf:
+
+| Commit | Change | Verdict |
+| --- | --- | --- |
+| c513bb9 | The audit's allowance for clock error and its excuse for large owners are narrower, and `lost_writes.rs` also keeps the table | Stricter. Each narrowing has a planted test on both sides of its boundary |
+| 896d37a | The proxy lab uses the lab's histogram, with two significant digits in place of three | As strict: the limit of `traffic` reads the maximum, which is exact. Judged from the description |
+| f79fdf4 | A page's expected size is 32 KiB plus one second of the link's rate | The rule changed on purpose. The tolerance is the same, and a new test covers fixed delays |
