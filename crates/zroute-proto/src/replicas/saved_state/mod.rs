@@ -29,7 +29,8 @@ use crate::wire::DrainState;
 const FORMAT_VERSION: u8 = 1;
 /// Interval at which the node records that it still runs.
 const RUN_TIME_INTERVAL: Duration = millis(1000);
-/// A replica with a gap is saved at each commit, so one with more ranges and tombstones is not saved at all.
+/// A replica with a gap is saved at each commit, so a peer's with more ranges and tombstones is not saved at all.
+/// This node's own replica has no limit, since it may be the only copy after a disk loss.
 const MAX_SAVED_ENTRIES: usize = MAX_ATOMIC_CHANGES;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -120,20 +121,27 @@ impl SavedState {
         self.host_start_time + (time - self.start_time)
     }
 
-    fn describe_owner(&self, member: &OwnerState, (address, death): (SocketAddr, Option<Death>)) -> Option<SavedOwner> {
+    fn describe_owner(
+        &self,
+        member: &OwnerState,
+        (address, death): (SocketAddr, Option<Death>),
+        is_own: bool,
+    ) -> Option<SavedOwner> {
         let (replica, watermark) = (&member.replica, member.replica.get_watermark());
         let tombstones = replica.has_gap().then(|| replica.tombstones.iter());
         let entry_count = replica.versions.get_ranges().len() + tombstones.as_ref().map_or(0, ExactSizeIterator::len);
         let verified_death = death.filter(|_| member.liveness == Liveness::Dead);
         let death = verified_death.map(|death| Death { as_of: self.to_host_time(death.as_of), ..death });
-        (!member.is_purged && !replica.is_loading && entry_count <= MAX_SAVED_ENTRIES).then(|| SavedOwner {
+        // Only the own replica keeps tombstones below its watermark, which `versions` implies.
+        let tombstones = tombstones.into_iter().flatten().filter(|(_, version)| **version >= watermark);
+        (!member.is_purged && !replica.is_loading && (is_own || entry_count <= MAX_SAVED_ENTRIES)).then(|| SavedOwner {
             address,
             drain: member.drain,
             death,
             is_monotonic: member.is_monotonic,
             epoch: replica.epoch,
             versions: replica.versions.difference(&(replica.epoch.start..watermark).into()),
-            tombstones: tombstones.into_iter().flatten().map(|(id, version)| (id.clone(), *version)).collect(),
+            tombstones: tombstones.map(|(id, version)| (id.clone(), *version)).collect(),
             ahead_of_epoch: member.ahead_of_epoch,
             lost_state: member.lost_state.clone(),
         })
@@ -161,7 +169,7 @@ impl ReplicaStore {
         changed_owners.dedup();
         for member in changed_owners.into_iter().filter_map(|index| self.members.get(index)) {
             let encoded = saved
-                .describe_owner(member, describe_member(member.index))
+                .describe_owner(member, describe_member(member.index), member.index == env.own_index)
                 .map(|state| encode_state(&state))
                 .unwrap_or_default();
             let is_saved =
