@@ -232,7 +232,12 @@ Just before e759081, 3 of the 40,000 seeds from 43,000,000 failed.
 | --- | --- | --- | --- |
 | 43025137 | P2 | A replacement raised the tombstone floor when it was planned. Its log write stalled and was abandoned, and the recovery that followed dropped the lost rows. A failed write had the same effect | The floor falls back unless the replacement becomes durable |
 | 43011677 | P3 | A faulty owner sent an invalid transaction, and 1,797 rows 90 ms later. The merge into the epoch that voids the first had to fetch those rows too: four or five pages over a round trip of 270 ms, and one retransmission | None. The second page is as small as the first, which costs one round trip. A merge that enters the epoch before it has the epoch's own rows would remove the cause |
-| 43030577 | P1 | In a fleet of two, a node without a table had loaded the first page of an owner's rows when that owner's host rebooted. The owner returned with a corrupt log. The page was masked and had no recorded versions, so its holder answered that it held nothing, and those rows were lost | None. The holder could offer a loaded page to the owner alone, as if each entry had arrived in a transaction of its own |
+| 43030577 | P1 | In a fleet of two, a node without a table had loaded the first page of an owner's rows when that owner's host rebooted. The owner returned with a corrupt log. The page was masked and had no recorded versions, so its holder answered that it held nothing, and those rows were lost | None. An offer of the page to the owner [violates P5](unfinished-loads.md) |
+
+At 96ad3df, seed 60407357 violated P2. A lone node was killed between the slices of a replacement, after later writes had left a
+version gap, and started with an empty disk. A replica with a gap and over 1,000 tombstones was not saved, so the start discarded
+the table's own rows. The limit no longer applies to the own replica, which saves only the tombstones above its watermark.
+While it has a gap, each commit therefore scans its tombstones. That cost is not measured.
 
 The seeds below failed at 95b4ed3. At 69a212c and d560711 they pass, which proves little, since their histories have changed.
 
