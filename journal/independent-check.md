@@ -250,3 +250,16 @@ The same plan with seed 407, at 69a212c, failed too. No lookup slept, no table b
 | P3 | 214 | As before: 10 s after that cold start, nodes had no fresh route to the owner of 250,000 rows, and one small write took 9.7 s. See [cold-start.md](cold-start.md#a-large-owner) |
 | P4 | 18 | Lookups were charged 5 to 11 ms of CPU time without sleeping. So were 13 idle controls, so the hypervisor is the likely cause |
 | Availability | 2 | Two nodes refused a write with 507 up to 1.8 s after their file system had space again, citing its earlier size. Fixed: a refusal measures it again |
+
+## 300 agents on 24 hosts, at faec65a
+
+Seed 411, with the same scenarios; 567 million rows read. It failed P3 alone. Reboots had no case.
+
+| Check | Result | Finding |
+| --- | --- | --- |
+| P3 | 33 violations | A write of 100,000 rows took 2 to 3.5 s to up to 7% of the nodes. 11 agents were down and 5 paused, one of them in the owner's region. Not traced |
+| P3 | 128 inconclusive | The write of 250,000 rows took up to 5 s, on saturated hosts |
+| P4 | 3 inconclusive | Lookups were charged 6 to 9 ms of CPU time without sleeping, as was one idle control |
+| P1, P2, P6 | 165,000 counted as a limit | Those inspected follow the `cold-start` scenario, which leaves no copy of the writes |
+
+The large owner's routes after the cold start, and the refusals after a full file system, did not recur.
