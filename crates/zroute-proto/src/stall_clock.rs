@@ -59,6 +59,10 @@ impl StallClock {
         self.resumed_at
     }
 
+    pub(crate) fn get_stalled_time(&self) -> Duration {
+        self.stalled_time
+    }
+
     /// Returns the clock of all timeouts of a start. A process that does not run cannot conclude that nobody answers.
     pub(crate) fn get_run_time(&self, now: Time) -> Duration {
         now - self.started_at - self.stalled_time

@@ -43,6 +43,7 @@ impl Lifecycle {
     pub(crate) fn handle_long_pause(&mut self, cx: &mut Context<'_>) {
         if self.state.is_fresh() {
             self.state = LifecycleState::Stale;
+            self.initial_stalled_time = cx.detector.get_clock().get_stalled_time();
         }
         if self.state.get_phase() == Phase::Ready {
             cx.replicas.freeze_visibility();
@@ -57,22 +58,27 @@ impl Lifecycle {
     }
 
     /// Adds the owners that the node has found since `started_at`. Returns whether it should wait for more.
-    pub(super) fn extend_catch_up(&self, cx: &mut Context<'_>, started_at: Duration) -> bool {
+    pub(super) fn extend_catch_up(&mut self, cx: &mut Context<'_>, started_at: Duration) -> bool {
         if cx.get_run_time() >= started_at + MAP_SETTLING_TIME {
             return false;
         }
         cx.replicas.set_awaited(|member| member.is_awaited || (member.is_established && member.is_alive()));
         // A new member counts as dead, with its neighbor's time since death, until it has a path and a heartbeat.
+        // Neither can arrive during a stall, so that time is run time.
+        let stalled_time = cx.detector.get_clock().get_stalled_time() - self.initial_stalled_time;
         let may_be_new = |member: &OwnerState| {
             let has_path = cx.topology.get_graph().has_working_path(member.index);
             let dead_time = cx.detector.get_dead_time(cx.env.now, member.index);
             member.is_established
                 && !member.is_awaited
-                && dead_time.is_some_and(|time| has_path || time < MAP_SETTLING_TIME)
+                && dead_time.is_some_and(|time| has_path || time.saturating_sub(stalled_time) < MAP_SETTLING_TIME)
         };
         // In a cold start every map is unsettled, and no proxy has routes to lose.
         let is_cold_start = cx.topology.get_peak_joiner_count() >= COLD_START_JOINER_COUNT;
-        (self.awaits_entries || cx.replicas.iter().any(may_be_new)) && (self.is_restart(cx.replicas) || !is_cold_start)
+        self.unknown_neighbors
+            .retain(|address| cx.topology.iter_members().all(|member| member.record.address != *address));
+        let lacks_entries = self.awaits_entries || !self.unknown_neighbors.is_empty();
+        (lacks_entries || cx.replicas.iter().any(may_be_new)) && (self.is_restart(cx.replicas) || !is_cold_start)
     }
 
     /// Takes the steps from [`LifecycleState::CatchingUp`] or [`LifecycleState::Stale`] that are due.
@@ -119,6 +125,7 @@ impl Lifecycle {
             return Vec::new();
         }
         self.state = LifecycleState::Fresh;
+        self.unknown_neighbors.clear();
         cx.replicas.unfreeze_visibility(cx.env);
         [LifecycleEvent::CaughtUp].into_iter().chain(publication).collect()
     }

@@ -81,9 +81,13 @@ pub(crate) struct Lifecycle {
     has_all_own_rows: bool,
     /// Live members at the last run, or `None` for an empty disk.
     stored_alive_count: Option<usize>,
+    /// Addresses of the last run's neighbors that belong to no known member. Empty once the table has been fresh.
+    unknown_neighbors: Vec<SocketAddr>,
     /// The most advanced phase among the neighbors whose link map and heads this node has received.
     best_neighbor_phase: Option<Phase>,
     catch_up: Option<CatchUp>,
+    /// The process's stalled time when its table last turned stale, or zero during the start.
+    initial_stalled_time: Duration,
     /// The run time at which the node began to wait for its first checkpoint.
     checkpoint_awaited_at: Option<Duration>,
     /// This node has asked for the entry of an unknown member, and no entries have arrived since.
@@ -102,8 +106,10 @@ impl Lifecycle {
             has_predecessor: false,
             has_all_own_rows: false,
             stored_alive_count,
+            unknown_neighbors: contacts.map(|contacts| contacts.neighbors.clone()).unwrap_or_default(),
             best_neighbor_phase: None,
             catch_up: None,
+            initial_stalled_time: Duration::ZERO,
             checkpoint_awaited_at: None,
             awaits_entries: false,
         }

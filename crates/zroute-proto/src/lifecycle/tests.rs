@@ -1,5 +1,6 @@
 use super::{Context, FLEET_TIMEOUT, Lifecycle, LifecycleEvent, NAME_CONFLICT_TIMEOUT};
-use crate::fixture::{EPOCH, Fixture, create_entry};
+use crate::config::Contacts;
+use crate::fixture::{EPOCH, Fixture, create_address, create_entry};
 use crate::network::ConnectionId;
 use crate::state::{Death, LifecycleState};
 use crate::timers::millis;
@@ -62,6 +63,41 @@ fn restart_waits_for_the_heartbeat_of_a_long_dead_member_that_has_a_working_path
     fixture.publish_links();
     let Fixture { env, topology, detector, replicas, .. } = &mut fixture;
     let cx = &mut Context { env, topology, detector, replicas };
-    let lifecycle = Lifecycle::new(&cx.env.config, true, None);
+    let mut lifecycle = Lifecycle::new(&cx.env.config, true, None);
     assert!(lifecycle.extend_catch_up(cx, cx.get_run_time()));
+}
+
+#[test]
+fn restart_waits_for_a_new_member_for_the_same_run_time_with_or_without_a_stall() {
+    for (is_stalled, expected) in [(true, true), (false, false)] {
+        let mut fixture = Fixture::new();
+        fixture.add_peer();
+        fixture.publish_links();
+        fixture.env.now += millis(3500);
+        if is_stalled {
+            fixture.detector.observe_gap(fixture.env.now, millis(3500));
+        }
+        let Fixture { env, topology, detector, replicas, .. } = &mut fixture;
+        let cx = &mut Context { env, topology, detector, replicas };
+        let mut lifecycle = Lifecycle::new(&cx.env.config, true, None);
+        assert_eq!(lifecycle.extend_catch_up(cx, cx.get_run_time()), expected);
+    }
+}
+
+#[test]
+fn restart_waits_for_a_stored_neighbor_that_is_missing_from_the_link_map() {
+    for (port, expected) in [(2, false), (3, true)] {
+        let mut fixture = Fixture::new();
+        let index = fixture.add_peer();
+        fixture.detector.add_member(index, Death { as_of: fixture.env.now, dead_for: millis(60_000) }, false);
+        fixture.publish_links();
+        let Fixture { env, topology, detector, replicas, .. } = &mut fixture;
+        let cx = &mut Context { env, topology, detector, replicas };
+        let contacts = Contacts { neighbors: vec![create_address(port)], others: Vec::new(), alive_count: 2 };
+        let mut lifecycle = Lifecycle::new(&cx.env.config, true, Some(&contacts));
+        let started_at = cx.get_run_time();
+        assert_eq!(lifecycle.extend_catch_up(cx, started_at), expected);
+        cx.env.now += millis(3000);
+        assert!(!lifecycle.extend_catch_up(cx, started_at));
+    }
 }
