@@ -201,10 +201,13 @@ impl Synchronizer {
     pub(super) fn describe_fetch(&self, cx: &Context<'_>, index: OwnerIndex, requester: ConnectionId) -> FetchReply {
         let Some(fetch) = self.fetches.get(&index) else { return FetchReply::Unavailable };
         let source = fetch.in_flight.and_then(|connection| cx.links.get(connection));
-        // A transfer that waits for this very neighbor is not incoming, or each would wait for the other.
+        // A fetch that depends on `requester` cannot supply it, and each would wait for the other.
+        if !fetch.is_merging && fetch.in_flight.or(fetch.page_source) == Some(requester) {
+            return FetchReply::Unavailable;
+        }
         let is_receiving = fetch.is_merging
             || (fetch.attempt_count <= 1 && fetch.wait_count == 0 && cx.replicas.get_transfer(index).is_some());
-        let is_crossing = fetch.in_flight != Some(requester) && source.is_some_and(|link| !link.is_in_region());
+        let is_crossing = source.is_some_and(|link| !link.is_in_region());
         if is_receiving || (fetch.attempt_count <= 2 && is_crossing) {
             FetchReply::Incoming
         } else if fetch.attempt_count == 1 && (source.is_some() || fetch.wait_count > 0) {

@@ -9,7 +9,7 @@ use crate::link::LinkEvent;
 use crate::network::ConnectionId;
 use crate::replicas::{Confirmation, ReplicaEvent};
 use crate::state::LifecycleState;
-use crate::wire::{DrainState, Message, OwnerHead};
+use crate::wire::{DrainState, FetchReply, Message, OwnerHead};
 
 const CONNECTION: ConnectionId = ConnectionId(1);
 
@@ -56,5 +56,20 @@ fn only_the_answer_to_its_query_confirms_an_owner() {
             sync.handle_head_answer(cx, NodeId::from_name("peer"), nonce, head.clone());
             assert_eq!(cx.replicas[index].confirmation, expected);
         }
+    });
+}
+
+#[test]
+fn fetch_is_unavailable_to_the_neighbor_from_which_it_awaits_a_page() {
+    run_with_neighbor(|sync, cx, index| {
+        let target = Coverage { epoch: EPOCH.start, versions: (EPOCH.start..EPOCH.start + 1).into() };
+        sync.handle_replica_event(cx, ReplicaEvent::FetchNeeded { index, target, grace: FLOOD_GRACE });
+        cx.env.now += FLOOD_GRACE;
+        cx.replicas.start_loading(cx.env, index);
+        assert_eq!(count_fetch_requests(sync, cx), 1);
+        assert_eq!(sync.describe_fetch(cx, index, CONNECTION), FetchReply::Unavailable);
+        sync.handle_fetch_replies(cx, CONNECTION, vec![(NodeId::from_name("peer"), FetchReply::InProgress)]);
+        let replies = [CONNECTION, ConnectionId(2)].map(|requester| sync.describe_fetch(cx, index, requester));
+        assert_eq!(replies, [FetchReply::Unavailable, FetchReply::InProgress]);
     });
 }
