@@ -137,6 +137,10 @@ impl Fixture {
 
     pub(crate) fn connect_neighbor_in_region(&mut self, node: &str, region: &str, connection: ConnectionId) {
         self.links.open_link(&mut self.env, connection, None);
+        self.receive_hello(node, region, connection, false);
+    }
+
+    pub(crate) fn receive_hello(&mut self, node: &str, region: &str, connection: ConnectionId, lacks_members: bool) {
         let id = NodeId::from_name(node);
         let hello = Hello {
             id,
@@ -154,6 +158,7 @@ impl Fixture {
             needs_link: true,
             needs_reply: false,
             needs_redundancy: false,
+            lacks_members,
         };
         let (peer, confirmed_at) =
             self.links.handle_hello(&mut self.env, self.detector.get_clock(), connection, &hello).unwrap();
@@ -171,8 +176,13 @@ impl Fixture {
 
     /// Moves the time to `elapsed` after [`START`], and runs the links' timers.
     pub(crate) fn run_link_timers(&mut self, elapsed: Duration) -> RecordingNetwork {
-        let view =
-            LocalView { clock: self.detector.get_clock(), is_joined: true, is_hub: false, uplink_candidates: &[] };
+        let view = LocalView {
+            clock: self.detector.get_clock(),
+            is_joined: true,
+            is_hub: false,
+            lacks_members: false,
+            uplink_candidates: &[],
+        };
         let mut network = RecordingNetwork::default();
         self.env.now = START + elapsed;
         self.links.run_timers(&mut self.env, view, &mut network);

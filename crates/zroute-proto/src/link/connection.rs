@@ -50,6 +50,7 @@ pub(crate) struct Peer {
     pub is_joined: bool,
     pub needs_link: bool,
     pub needs_redundancy: bool,
+    pub lacks_members: bool,
 }
 
 /// This node's request for all of an uplink's items.

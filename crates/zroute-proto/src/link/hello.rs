@@ -47,6 +47,7 @@ impl LinkSet {
             needs_reply,
             needs_redundancy: link.get_direction() == Some(Direction::Across)
                 && self.needs_redundancy(env, link.role.is_sole),
+            lacks_members: self.lacks_members,
         })
         .encode()
     }
@@ -85,6 +86,7 @@ impl LinkSet {
             is_joined: hello.is_joined,
             needs_link: hello.needs_link,
             needs_redundancy: hello.needs_redundancy,
+            lacks_members: hello.lacks_members,
         };
         let previous = link.peer.replace(peer);
         let arrived_at = clock.estimate_arrival(now, hello.sent_at_us, link.last_hello);

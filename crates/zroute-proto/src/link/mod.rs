@@ -83,6 +83,8 @@ pub(crate) struct LocalView<'a> {
     pub clock: &'a StallClock,
     pub is_joined: bool,
     pub is_hub: bool,
+    /// The table has no space for some live members.
+    pub lacks_members: bool,
     /// Members of this region with a lower rank, in order of preference.
     pub uplink_candidates: &'a [NodeId],
 }
@@ -93,6 +95,8 @@ pub(crate) struct LinkSet {
     adjacencies: BTreeMap<NodeId, Adjacency>,
     /// The lowest rank that this node reaches through uplinks.
     root: NodeId,
+    /// The last [`LocalView::lacks_members`].
+    lacks_members: bool,
     /// Working uplinks, with those that deliver on time first, then in order of preference.
     uplinks: SmallVec<[ConnectionId; 4]>,
     /// When a subscribed uplink was last heard.
@@ -122,6 +126,7 @@ impl LinkSet {
             links: BTreeMap::new(),
             adjacencies: BTreeMap::new(),
             root: id,
+            lacks_members: false,
             uplinks: SmallVec::new(),
             parent_heard_at: Time::ZERO,
             standby: StandbyLinks::default(),

@@ -42,6 +42,7 @@ impl LinkSet {
         if env.timers.get_deadline(Timer::Links) > now {
             return false;
         }
+        self.lacks_members = view.lacks_members;
         let mut deadline = self.expire_neighbors(env, view.clock).min(self.select_parents(env, view.uplink_candidates));
         env.timers.take_due(Timer::Links, now);
         let (mut hello_links, mut lossy_link) = (SmallVec::<[ConnectionId; 8]>::new(), None);

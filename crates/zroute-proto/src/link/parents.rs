@@ -90,7 +90,12 @@ impl LinkSet {
             match link.peer {
                 Some(peer) if peer.direction == Direction::Up && peer.is_joined && link.is_working => {
                     let preference = uplink_candidates.iter().position(|id| *id == peer.id);
-                    uplinks.push((peer.root.min(peer.id), preference.unwrap_or(usize::MAX), connection));
+                    uplinks.push((
+                        peer.root.min(peer.id),
+                        peer.lacks_members,
+                        preference.unwrap_or(usize::MAX),
+                        connection,
+                    ));
                 }
                 _ => (link.subscription, link.is_bulk_parent) = (None, false),
             }

@@ -1,6 +1,7 @@
-use super::LinkEvent;
+use super::{LinkEvent, LocalView};
+use crate::data::label::NodeId;
 use crate::durations::{SILENCE_TIMEOUT, TOLERATED_PAUSE, WITHDRAWAL_TIMEOUT};
-use crate::fixture::{Fixture, START};
+use crate::fixture::{Fixture, RecordingNetwork, START};
 use crate::network::ConnectionId;
 use crate::timers::millis;
 use crate::wire::Datagram;
@@ -57,4 +58,34 @@ fn gap_in_the_sequence_is_requested_and_a_duplicate_is_dropped() {
     );
     let nack = Datagram::Nack((0..2).into()).encode();
     assert!(fixture.run_link_timers(millis(1)).datagrams.contains(&(CONNECTION, nack)));
+}
+
+#[test]
+fn uplink_that_lacks_members_is_the_parent_only_if_all_do() {
+    let mut fixture = Fixture::new();
+    let names = (0..).map(|number| format!("uplink-{number}")).filter(|name| NodeId::from_name(name) < fixture.env.id);
+    let uplinks: Vec<_> = [CONNECTION, ConnectionId(2)].into_iter().zip(names).collect();
+    for (connection, name) in &uplinks {
+        fixture.connect_neighbor_in_region(name, "home", *connection);
+    }
+    for (flags, expected) in [([false, false], 1), ([true, false], 2), ([true, true], 1)] {
+        for ((connection, name), lacks_members) in uplinks.iter().zip(flags) {
+            fixture.receive_hello(name, "home", *connection, lacks_members);
+            // Both uplinks belong to one tree.
+            fixture.links.links.get_mut(connection).unwrap().peer.as_mut().unwrap().root = NodeId(0);
+        }
+        fixture.links.select_parents(&mut fixture.env, &[]);
+        assert_eq!(fixture.links.find_parent_link(), Some(ConnectionId(expected)), "lacks_members: {flags:?}");
+    }
+}
+
+#[test]
+fn hello_reports_that_the_table_lacks_members() {
+    let (mut fixture, mut network) = (create_fixture(), RecordingNetwork::default());
+    let clock = fixture.detector.get_clock();
+    let view = LocalView { clock, is_joined: true, is_hub: false, lacks_members: true, uplink_candidates: &[] };
+    fixture.env.now += millis(500);
+    fixture.links.run_timers(&mut fixture.env, view, &mut network);
+    let mut datagrams = network.datagrams.iter().map(|(_, bytes)| Datagram::decode(bytes).unwrap());
+    assert!(datagrams.any(|datagram| matches!(datagram, Datagram::Hello(hello) if hello.lacks_members)));
 }

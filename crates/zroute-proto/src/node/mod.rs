@@ -124,6 +124,7 @@ impl Node {
             clock: self.detector.get_clock(),
             is_joined: self.get_state().is_joined(),
             is_hub: self.topology.is_hub(),
+            lacks_members: self.replicas.has_refused_member(),
             uplink_candidates: &graph.uplink_candidates,
         };
         if self.links.run_timers(&mut self.env, view, network) {

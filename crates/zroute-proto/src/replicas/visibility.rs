@@ -177,6 +177,10 @@ impl ReplicaStore {
         self.update_rows_missing();
     }
 
+    pub(crate) fn has_refused_member(&self) -> bool {
+        !self.refused_members.is_empty()
+    }
+
     pub(crate) fn count_incomplete_owners(&self) -> usize {
         self.incomplete_owner_count + self.refused_members.len()
     }

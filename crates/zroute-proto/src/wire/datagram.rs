@@ -91,6 +91,8 @@ pub struct Hello<'a> {
     pub needs_reply: bool,
     /// The sender sees enough loss that it asks for two copies of each `Data`.
     pub needs_redundancy: bool,
+    /// The sender's table has no space for some live members, so it forwards none of their transactions and queries.
+    pub lacks_members: bool,
 }
 
 impl<'a> Datagram<'a> {

@@ -226,6 +226,7 @@ impl Fixture {
             needs_link: true,
             needs_reply: false,
             needs_redundancy: false,
+            lacks_members: false,
         };
         self.send_datagram(peer, &Datagram::Hello(hello).encode());
     }

@@ -205,6 +205,7 @@ impl<'a> Generator<'a> {
                 needs_link: self.draw(),
                 needs_reply: self.draw(),
                 needs_redundancy: self.draw(),
+                lacks_members: self.draw(),
             }),
             1 => Datagram::Data { sequence: self.draw_number(), sent_at_ms: self.draw_number() as u32, items },
             2 => Datagram::Tail { next_sequence: self.draw_number() },
