@@ -239,6 +239,16 @@ version gap, and started with an empty disk. A replica with a gap and over 1,000
 the table's own rows. The limit no longer applies to the own replica, which saves only the tombstones above its watermark.
 While it has a gap, each commit therefore scans its tombstones. That cost is not measured.
 
+At 96ad3df, 6 of 419,000 new seeds failed. These five concern liveness. Each fix has a unit test, and its seed passes with it.
+
+| Seed | Checker | Cause | Fix |
+| --- | --- | --- | --- |
+| 62506137 | P7 | A server died at 11.453 s. The observer was paused for 3 s, which extends a heartbeat's life to 9.9 s, and hung at 21.265 s, when the heartbeat was 9.81 s old. Its table was stale by 26.265 s, 14.81 s after the death, so P7 held. The checker samples every 250 ms and so fails from 14.75 s, while the detector's bound is 14.9 s | None, and the seed still fails. Either the checker takes the exact end of each fresh route, from `fresh_until` and the changes of views, or the detector gives up 150 ms of its tolerance |
+| 64005804 | P3 | A node restarted on a full table, which had no space for the names of some members. It dropped their transactions and its child's head requests for them. It was on time, so the child kept it as its parent | Hellos report that a table lacks members, and such an uplink is the last choice in its tree. The first attempt forwarded those transactions down, and the seed failed 3.5 s later, on an owner that the child could not confirm. A node whose uplinks all lack members still depends on anti-entropy, and cannot confirm those owners |
+| 61407781 | Healthy routes | Two restarted nodes of a region were loading one owner's pages, and each asked the other for the last. Each answered `InProgress`, and a loading node asks the same neighbor again, 12 times in 8.4 s. The start ended after 8 s | A fetch is `Unavailable` to the neighbor that it waits for. That replaces the rule that it is not `Incoming` |
+| 63200003 | Healthy routes | Of three nodes, one had long been dead, and a second restarted with it, without a table. It met the first, so it had the two live members that it had stored. It published 360 ms into its start, before the third's record had crossed a 235 ms round trip | The link map counts as unsettled while it lacks a stored neighbor, within the existing 3 s |
+| 64602372 | Healthy routes | A node was paused for 3.5 s, 370 ms into its catch-up. It waits for a new member without a path until that has been dead for 3 s, and the pause counted | That time excludes stalls, like the other timeouts of a start |
+
 The seeds below failed at 95b4ed3. At 69a212c and d560711 they pass, which proves little, since their histories have changed.
 
 | Seed | Checker | What the trace shows |
