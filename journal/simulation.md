@@ -249,6 +249,10 @@ At 96ad3df, 6 of 419,000 new seeds failed. These five concern liveness. Each fix
 | 63200003 | Healthy routes | Of three nodes, one had long been dead, and a second restarted with it, without a table. It met the first, so it had the two live members that it had stored. It published 360 ms into its start, before the third's record had crossed a 235 ms round trip | The link map counts as unsettled while it lacks a stored neighbor, within the existing 3 s |
 | 64602372 | Healthy routes | A node was paused for 3.5 s, 370 ms into its catch-up. It waits for a new member without a path until that has been dead for 3 s, and the pause counted | That time excludes stalls, like the other timeouts of a start |
 
+Those fixes changed the history of seed 3747, which then had a healthy owner masked for 20 s. A hub's staged transaction waited for
+table space, and the hub answered every fetch of that owner with `InProgress`. Its neighbor waited 8.4 s for each of two fetches.
+Such a node now answers `Unavailable`. Two scripts passed without the fix, so a unit test has the rule.
+
 The seeds below failed at 95b4ed3. At 69a212c and d560711 they pass, which proves little, since their histories have changed.
 
 | Seed | Checker | What the trace shows |

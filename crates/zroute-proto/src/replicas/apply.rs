@@ -84,6 +84,12 @@ impl ReplicaStore {
         env.timers.schedule(Timer::Staged, env.now);
     }
 
+    /// Returns whether a staged transaction of an owner has found no space, so that it may never be applied.
+    pub(crate) fn is_awaiting_table_space(&self, index: OwnerIndex) -> bool {
+        self.members[index].is_deferred()
+            && self.staged.iter().any(|staged| staged.index == index && staged.is_deferred)
+    }
+
     /// Drops the unapplied transactions of an owner whose rows are being purged.
     pub(super) fn discard_transactions(&mut self, index: OwnerIndex) {
         self.live.retain(|(owner, _)| *owner != index);

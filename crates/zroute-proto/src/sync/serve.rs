@@ -133,7 +133,12 @@ impl Synchronizer {
         cx.env.timers.schedule(Timer::Serve, cx.env.now);
     }
 
-    fn build_fetch_reply(&mut self, cx: &Context<'_>, connection: ConnectionId, request: &FetchRequest) -> FetchReply {
+    pub(super) fn build_fetch_reply(
+        &mut self,
+        cx: &Context<'_>,
+        connection: ConnectionId,
+        request: &FetchRequest,
+    ) -> FetchReply {
         let Some(member) = cx.get_owner(request.owner) else { return FetchReply::Unavailable };
         let (replica, seen) = (&member.replica, &request.seen);
         let is_later_epoch = replica.epoch.start > seen.epoch;
@@ -147,7 +152,11 @@ impl Synchronizer {
             page.map(|page| FetchReply::Page(Box::new(page)))
         };
         if member.staged_bytes > 0 && request.page.skipped.is_empty() {
-            FetchReply::InProgress
+            if cx.replicas.is_awaiting_table_space(member.index) {
+                FetchReply::Unavailable
+            } else {
+                FetchReply::InProgress
+            }
         } else if !member.can_serve()
             || !(is_later_epoch || (replica.epoch.start == seen.epoch && has_missing_versions()))
         {

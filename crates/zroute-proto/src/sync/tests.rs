@@ -2,14 +2,17 @@ use zroute_table::OwnerIndex;
 
 use super::{Context, Synchronizer};
 use crate::data::label::NodeId;
+use crate::data::page::PageRequest;
+use crate::data::stream::ChangeStream;
+use crate::data::transaction::TransactionHeader;
 use crate::data::version_set::Coverage;
 use crate::durations::FLOOD_GRACE;
-use crate::fixture::{EPOCH, Fixture, RecordingNetwork, START};
+use crate::fixture::{EPOCH, Fixture, RecordingNetwork, START, create_changes, create_transaction};
 use crate::link::LinkEvent;
 use crate::network::ConnectionId;
-use crate::replicas::{Confirmation, ReplicaEvent};
+use crate::replicas::{Confirmation, ReplicaEvent, StagedSlice};
 use crate::state::LifecycleState;
-use crate::wire::{DrainState, FetchReply, Message, OwnerHead};
+use crate::wire::{DrainState, FetchReply, FetchRequest, Message, OwnerHead};
 
 const CONNECTION: ConnectionId = ConnectionId(1);
 
@@ -71,5 +74,23 @@ fn fetch_is_unavailable_to_the_neighbor_from_which_it_awaits_a_page() {
         sync.handle_fetch_replies(cx, CONNECTION, vec![(NodeId::from_name("peer"), FetchReply::InProgress)]);
         let replies = [CONNECTION, ConnectionId(2)].map(|requester| sync.describe_fetch(cx, index, requester));
         assert_eq!(replies, [FetchReply::Unavailable, FetchReply::InProgress]);
+    });
+}
+
+#[test]
+fn owner_whose_staged_transaction_has_no_table_space_is_unavailable() {
+    run_with_neighbor(|sync, cx, index| {
+        let header = TransactionHeader { change_count: 1000, ..create_transaction(0).header };
+        let encoded: Vec<u8> =
+            (0..1000).flat_map(|row| create_changes(&format!("row-{row}")).encoded.to_vec()).collect();
+        cx.replicas.stage_transaction(cx.env, index, header, ChangeStream::Decompressed(encoded.into()));
+        let (seen, missing) = (Coverage::default(), header.get_versions().into());
+        let request = FetchRequest { owner: header.owner, seen, missing, page: PageRequest::default() };
+        assert_eq!(sync.build_fetch_reply(cx, CONNECTION, &request), FetchReply::InProgress);
+        cx.replicas.lend_table().set_capacity_limit(Some(0));
+        let mut slice = StagedSlice::default();
+        while cx.replicas.apply_next_staged(cx.env, &mut slice) {}
+        assert!(cx.replicas[index].staged_bytes > 0);
+        assert_eq!(sync.build_fetch_reply(cx, CONNECTION, &request), FetchReply::Unavailable);
     });
 }
