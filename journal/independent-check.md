@@ -263,3 +263,8 @@ Seed 411, with the same scenarios; 567 million rows read. It failed P3 alone. Re
 | P1, P2, P6 | 165,000 counted as a limit | Those inspected follow the `cold-start` scenario, which leaves no copy of the writes |
 
 The large owner's routes after the cold start, and the refusals after a full file system, did not recur.
+
+Seed 412, at e25ac19, read 526 million rows and failed P2 once. P4 held, and P3 had no violation but 133 inconclusive cases in the write of 250,000 rows.
+In the `cold-start` scenario, an owner with an old disk listed a row's older version 83 ms after shared memory had given the newer one. Every
+table had been deleted, so the reader probably still mapped the deleted file. That would be the documented limit, but it is not verified, and
+the checker is unchanged.

@@ -301,3 +301,16 @@ first two predate the sharing of one head answer within a region and the current
 
 The 10,000 nodes start over 48 s from the hubs down, and all are ready 5 s after the last. That is no cold start, which
 exceeds 80 GB at this size. No healthy member was declared dead. Deaths, the cut and the heal ran in steps of 10 ms.
+
+## The sweep at e25ac19
+
+721,000 new seeds, in runs from 82,400,000 to 85,399,999, failed 9. Only the schedules of the two long P7 cases have been read.
+
+| Check | Seeds | Finding |
+| --- | --- | --- |
+| P1 | 83206445, 85108171 | An owner is fresh without one of its rows |
+| P3 | 84202993, 84919007 | One node lacks a write after 10 s; 23 nodes after 2 s |
+| P5 | 82913206 | An owner shows part of its own write |
+| P7 | 84609916, 84615266 | A route 21 and 23 s after a death or cut. Both have links with over 2 s of added delay |
+| P7 | 82407408 | A route after 14.82 s, like seed 62506137 |
+| Healthy routes | 84528010 | A healthy, connected node counts as dead |
