@@ -161,6 +161,9 @@ impl ReplicaStore {
                         let changes = (staged.next_version, &staged.changes);
                         self.defer_valid_transaction(env, staged.index, &staged.header, "table space", changes);
                     }
+                    if let Some(deferral) = &mut self.members[staged.index].deferral {
+                        deferral.has_blocked_merges = true;
+                    }
                     slice.delay = FULL_TABLE_RETRY_INTERVAL;
                 }
             }

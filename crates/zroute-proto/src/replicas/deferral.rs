@@ -22,12 +22,18 @@ pub(crate) struct Deferral {
     pub budget: &'static str,
     /// The table's rows are neither read nor last known.
     pub hides_rows: bool,
+    /// A staged transaction has waited for space. No snapshot is merged meanwhile, so the replica may lack more than `target`.
+    pub(super) has_blocked_merges: bool,
 }
 
 impl Deferral {
+    fn new(target: Coverage, budget: &'static str) -> Self {
+        Self { target, budget, hides_rows: false, has_blocked_merges: false }
+    }
+
     /// Returns the deferral of this node's own rows, which no version ends.
     pub(super) fn for_overflow() -> Self {
-        Self { target: Coverage { epoch: u64::MAX, ..Coverage::default() }, budget: "table space", hides_rows: false }
+        Self::new(Coverage { epoch: u64::MAX, ..Coverage::default() }, "table space")
     }
 }
 
@@ -47,9 +53,7 @@ impl ReplicaStore {
         if member.replica.covers(target) || !member.accepts_rows() {
             return;
         }
-        let deferral = member
-            .deferral
-            .get_or_insert_with(|| Box::new(Deferral { target: target.clone(), budget, hides_rows: false }));
+        let deferral = member.deferral.get_or_insert_with(|| Box::new(Deferral::new(target.clone(), budget)));
         deferral.target.extend(target);
         deferral.target.versions.keep_highest_ranges(MAX_TARGET_RANGES);
         deferral.budget = budget;
@@ -106,7 +110,10 @@ impl ReplicaStore {
     /// Unmasks an owner whose deferred changes have all been applied.
     pub(super) fn check_deferral(&mut self, env: &mut Environment, index: OwnerIndex) {
         let member = &mut self.members[index];
-        if member.deferral.take_if(|deferral| member.replica.covers(&deferral.target)).is_some() {
+        if let Some(deferral) = member.deferral.take_if(|deferral| member.replica.covers(&deferral.target)) {
+            if deferral.has_blocked_merges && member.is_alive() && index != env.own_index {
+                self.mark_unconfirmed(index, env.now);
+            }
             // Lookups must not see a newly routable owner before its rows.
             self.store.table.commit();
             self.update_visibility(env, index);

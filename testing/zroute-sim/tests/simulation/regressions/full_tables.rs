@@ -96,3 +96,21 @@ fn stop_that_did_not_fit_and_that_its_owner_has_lost_holds_until_the_row_is_writ
             .map(drop)
     })
 }
+
+#[test]
+fn transaction_that_waited_for_table_space_does_not_unmask_an_owner_that_has_restarted_since() -> TestResult {
+    run_scenario(&[("nrt", 1), ("ams", 1)], |simulation| {
+        simulation.apply_action(Action::SetTableFull(PEER, true))?;
+        simulation.commit_write(OWNER, ClientWrite::set_state(2..200, State::Running))?;
+        simulation.run_for(seconds(2.0))?;
+        simulation.restart_agent(OWNER, DiskState::Current)?;
+        simulation.run_for(seconds(5.0))?;
+        simulation.stop_instance(OWNER, 0)?;
+        simulation.run_for(seconds(12.0))?;
+        assert_eq!(simulation.get_routed_keys(PEER, OWNER), []);
+        simulation.apply_action(Action::SetTableFull(PEER, false))?;
+        simulation.wait_until(seconds(5.0), |simulation| !simulation.get_routed_keys(PEER, OWNER).is_empty())?;
+        assert!(!simulation.get_routed_keys(PEER, OWNER).contains(&0), "n{PEER} routes to the stopped key 0");
+        Ok(())
+    })
+}
