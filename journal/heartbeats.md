@@ -72,3 +72,35 @@ owner whose record was not yet established. That is fixed, and did not depend on
 
 Heartbeats stay, for their bounds, at the cost of idle traffic. Not measured: 3,000 nodes, and the CPU time of real agents. A hub's
 batch of heartbeats is not aligned with its batches of changes, which costs each node up to four wake-ups a second.
+
+## A fixed maximum age
+
+Reports of slow links extended a heartbeat's life without a bound. In seeds 84609916 and 84615266, with over 2 s of delay, a dead or
+cut-off server was routed for 21 and 23 s. In 82407408 and 62506137 it was 14.82 s, against a bound of 14.9 s.
+
+Three goals conflict once heartbeats arrive more than 10 s old: P7 on an agent that then hangs, a table that stays fresh through
+a pause of 4 s, and fresh routes to a healthy server. The last gives way. A member is dead at 9 s whatever the delay, and its
+routes are last known while the link map has a working path to it.
+
+Route flaps in `zroute-sim overload --region-nodes 38`, simulated, one run each. At a share of 0.02, changes take 25 s.
+
+| Option | `--core-share 0.02` | `0.01` | `--link-megabits 10` | Verdict |
+| --- | --- | --- | --- | --- |
+| No bound, as before | 0 | 3,542 | 0 | Violates P7 |
+| 9 s, and no reports of delay | 1,503 | 21,054 | 0 | Passed 12,000 seeds, but a restarted server behind 3.5 s of delay stayed dead in a script |
+| The same, and a path of silent links counts | 1,503 | | | Only measured |
+| 13 s under slow links | 0 | | | Violates P7 if the observer then hangs |
+| 9 s. Reports only prolong a lost path and raise the age of a return | 1,510 | | | Chosen |
+
+Two servers that are paused for 4 s in turn keep each other's routes, at every overlap in a script. A third server behind the second
+hears nothing of the first for 8 s and has no working path to it, so it declares a death at 6.9 s. Tolerating that would cost the target of 7 s.
+
+Traced at e25ac19 along with these:
+
+| Seed | Checker | Cause | Fix |
+| --- | --- | --- | --- |
+| 84202993 | P3 | A staged transaction waited 39 s for table space, which blocks merges, and its owner opened an epoch meanwhile. Once applied, it ended the deferral, and rows of the old epoch were routed as fresh until the next merge | Such a deferral ends with a confirmation |
+| 84919007 | P3 | 74 nodes restarted under about 1 s of round trip and opened some 1,100 connections in 3 s. Records filled the 10 Mbit/s uplinks. The simulated uplink drops no datagram, and packets arrived about 25 s late after the faults had ended | None. Dials widen after 400 ms, whatever the round trip |
+| 84528010 | Healthy routes | A region of five split, and 23 of the 24 other nodes died. One part did not reach the survivor, its only path to the other part, before the heartbeats expired. Inferred from the code: a hub tries only 8 ranks of a region whose members still look reachable | None |
+
+Seed 50072736 still fails there, as [simulation.md](simulation.md) describes. Seed 43011677 passes, but its cause remains.

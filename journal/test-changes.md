@@ -268,3 +268,10 @@ A second model read that reader's own changes, and the one after 1ab6fcf:
 | c513bb9 | The audit's allowance for clock error and its excuse for large owners are narrower, and `lost_writes.rs` also keeps the table | Stricter. Each narrowing has a planted test on both sides of its boundary |
 | 896d37a | The proxy lab uses the lab's histogram, with two significant digits in place of three | As strict: the limit of `traffic` reads the maximum, which is exact. Judged from the description |
 | f79fdf4 | A page's expected size is 32 KiB plus one second of the link's rate | The rule changed on purpose. The tolerance is the same, and a new test covers fixed delays |
+
+## P7 under added delay
+
+The simulator's checker allowed 15 s plus three times the longest added delay. It now allows a stopped or paused server no extra
+time, and a cut-off one a single delay, in which it still receives earlier packets. That is stricter in every case.
+The unit test `slow_links_postpone_deaths_only_while_they_last` required a member to stay alive at a lag of over 13.9 s, which violates P7.
+Its replacement requires the exact lags at which a member expires.

@@ -61,7 +61,7 @@ impl LifecycleState {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Liveness {
     Alive,
-    /// The member counts as dead, but this node has not heard its peers for long enough to know.
+    /// The member counts as dead, but it still has a working path, or this node has not heard its peers for long enough to know.
     Unverified,
     Dead,
 }

@@ -226,10 +226,12 @@ impl FailureDetector {
         let mut deadline = if can_verify_deaths { NEVER } else { self.deaths_verified_at };
         for entry in topology.iter_members().filter(|entry| entry.index != env.own_index) {
             let (index, is_reachable) = (entry.index, graph.is_reachable(entry.index));
-            self.heartbeats.observe_path(now, index, graph.has_working_path(index));
+            let has_working_path = graph.has_working_path(index);
+            self.heartbeats.observe_path(now, index, has_working_path);
             deadline = deadline.min(self.update_member(now, index, is_reachable, &mut events));
             let member = &mut self.members[index];
-            member.is_death_unverified &= !can_verify_deaths && !entry.is_removed;
+            // Delays add up along a path, so the heartbeats of a member with a working path may only be late.
+            member.is_death_unverified &= (!can_verify_deaths || has_working_path) && !entry.is_removed;
             let region_name = topology.get_regions().get_name(entry.region);
             let info = MemberInfo { index, id: entry.id, region: entry.region, region_name };
             if !is_reachable && is_purged(index) {

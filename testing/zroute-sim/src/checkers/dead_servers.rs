@@ -4,15 +4,19 @@
 use std::time::Duration;
 
 use super::{CHECK_INTERVAL, CheckResult, Checker, Evidence, Promise};
-use crate::HostIndex;
+use crate::health::ProcessState;
 use crate::view::OwnerView;
+use crate::{HostIndex, Time};
 
 const LIMIT: Duration = Duration::from_secs(15);
-/// Under added delays of seconds, the limit grows by this many of them: one for the owner's last hello, and two for
-/// the withdrawal on its way to the observer.
-const DELAYED_HOP_COUNT: u32 = 3;
 
 pub(super) struct DeadServerChecker;
+
+/// Returns for how long after `death_time` a running `owner` still received packets that were sent before its cut.
+fn get_in_flight_time(evidence: &Evidence, owner: HostIndex, death_time: Time) -> Duration {
+    let (health, delay) = (&evidence.health.hosts[owner], evidence.health.find_longest_delay(death_time));
+    if health.state == ProcessState::Running { delay } else { delay.min(health.outage_start - death_time) }
+}
 
 fn check_pair(evidence: &Evidence, observer: HostIndex, owner: HostIndex) -> CheckResult {
     let death_time = evidence.health.get_death_time(observer, owner);
@@ -22,7 +26,7 @@ fn check_pair(evidence: &Evidence, observer: HostIndex, owner: HostIndex) -> Che
         && evidence.is_fresh(observer)
         && !evidence.owners[owner].is_duplicated
         && evidence.get_view(observer, owner).has_routes()
-        && dead_duration + CHECK_INTERVAL > LIMIT + DELAYED_HOP_COUNT * evidence.health.find_longest_delay(death_time)
+        && dead_duration + CHECK_INTERVAL > LIMIT + get_in_flight_time(evidence, owner, death_time)
     {
         return Err(format!(
             "n{observer} routes to n{owner}, which has been dead or unreachable for {dead_duration:?}"

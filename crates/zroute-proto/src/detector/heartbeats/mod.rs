@@ -35,10 +35,10 @@ const OVERDUE_AGE: Millis = to_millis(OVERDUE_LAG);
 const RETURN_AGE: Millis = 5500;
 /// A member is dead at this age, not counting this node's own stalls.
 const DEAD_AGE: Millis = 6900;
-/// Stalls extend that to this age at most, and so does a working path in the link map. The table of an agent that hangs
-/// just before is stale within 15 s of the death.
-const MAX_AGE: Millis = 9900;
-/// While the fleet has a slow link, a path may have this many, and the limits of a member with a working path grow so.
+/// Stalls extend that to this age at most, and so does a working path in the link map. No older heartbeat keeps a member
+/// alive, so even the table of an agent that hangs just before is stale within 14 s of the death.
+const MAX_AGE: Millis = 9000;
+/// While the fleet has a slow link, a path may have this many.
 const SLOW_LINK_COUNT: Millis = 3;
 /// Overload also makes links fall silent. A lost path then counts for up to this long, in which records can restore it.
 const MAX_PATH_GRACE: Millis = MAX_AGE - OVERDUE_AGE;
@@ -200,14 +200,15 @@ impl Heartbeats {
         }
         let path_ends_at =
             self.get_state(index.0.into()).path_lost_at.saturating_add(self.path_delay.min(MAX_PATH_GRACE));
-        let expires_at = path_ends_at.min(alive_at + MAX_AGE + self.path_delay);
+        let expires_at = path_ends_at.min(alive_at + MAX_AGE);
         (now < expires_at).then(|| to_time(expires_at.min(now + RECHECK_INTERVAL)))
     }
 
     /// Returns whether a dead member's heartbeat is recent enough for it to count as alive again.
     pub(crate) fn has_returned(&self, now: Time, index: OwnerIndex) -> bool {
         let has_working_path = self.get_state(index.0.into()).path_lost_at == Millis::MAX;
-        to_millis(now) < self.get_evidence_time(index) + RETURN_AGE + if has_working_path { self.path_delay } else { 0 }
+        let extension = if has_working_path { self.path_delay.min(MAX_AGE - DEAD_AGE) } else { 0 };
+        to_millis(now) < self.get_evidence_time(index) + RETURN_AGE + extension
     }
 
     /// Returns an upper bound on the time since another member last ran, if this node has had a heartbeat of it.

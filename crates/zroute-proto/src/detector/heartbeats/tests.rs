@@ -126,7 +126,7 @@ fn packet_that_waited_in_the_socket_buffer_is_dated_by_its_sender() {
     line.paused_nodes = vec![1];
     line.run_for(STEP);
     assert!((millis(3000)..millis(3100)).contains(&line.get_lag(0, 1)), "{:?}", line.get_lag(0, 1));
-    assert_eq!(line.find_expiry_lag(0, 1, true), millis(9900));
+    assert_eq!(line.find_expiry_lag(0, 1, true), millis(9000));
 }
 
 #[test]
@@ -171,26 +171,29 @@ fn stalls_and_a_working_path_extend_the_timeout_only_up_to_the_maximum_age() {
     line.run_for(millis(3000));
     let now = line.read_clock(0);
     assert_eq!(line.find_expiry_lag(0, 1, false), millis(6900));
-    assert_eq!(line.find_expiry_lag(0, 1, true), millis(9900));
+    assert_eq!(line.find_expiry_lag(0, 1, true), millis(9000));
     line.nodes[0].record_stall(now..now + millis(1000));
     assert_eq!(line.find_expiry_lag(0, 1, false), millis(7900));
     line.nodes[0].record_stall(now + millis(1500)..now + millis(5500));
-    assert_eq!(line.find_expiry_lag(0, 1, false), millis(9900));
+    assert_eq!(line.find_expiry_lag(0, 1, false), millis(9000));
 }
 
 #[test]
-fn slow_links_postpone_deaths_only_while_they_last() {
-    let mut line = Line::new(4, 4, REGULAR);
+fn slow_links_extend_the_timeout_only_up_to_the_maximum_age_and_while_they_last() {
+    let mut line = Line::new(3, 3, REGULAR);
     line.run_for(millis(3000));
     line.delay = millis(3500);
     line.run_for(millis(30_000));
-    assert!(line.get_lag(0, 3) > millis(9900));
-    assert!(line.find_expiry_lag(0, 3, true) > line.get_lag(0, 3) + millis(4000));
-    assert!(line.nodes[0].has_returned(line.read_clock(0), get_index(0, 3)));
-    assert!(line.find_expiry_lag(0, 3, false) <= line.get_lag(0, 3) + millis(7900));
+    assert!(line.get_lag(0, 2) > millis(7000));
+    assert_eq!(line.find_expiry_lag(0, 2, true), millis(9000));
+    let last_return_at = line.read_clock(0) - line.get_lag(0, 2) + millis(7599);
+    assert!(line.nodes[0].has_returned(last_return_at, get_index(0, 2)));
+    assert!(!line.nodes[0].has_returned(last_return_at + millis(1), get_index(0, 2)));
+    assert_eq!(line.find_expiry_lag(0, 2, false), millis(9000));
     line.delay = STEP;
     line.run_for(millis(12_000));
-    assert_eq!(line.find_expiry_lag(0, 3, true), millis(9900));
+    assert_eq!(line.find_expiry_lag(0, 2, true), millis(9000));
+    assert_eq!(line.find_expiry_lag(0, 2, false), millis(6900));
 }
 
 #[test]

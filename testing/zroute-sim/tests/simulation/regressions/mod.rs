@@ -7,6 +7,7 @@ mod deaths;
 mod first_tables;
 mod flooding;
 mod full_tables;
+mod heartbeat_ages;
 mod interrupted_writes;
 mod peering;
 mod recovery;
