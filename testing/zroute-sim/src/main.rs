@@ -66,6 +66,8 @@ enum Command {
     Heal(HealOptions),
     /// Measures propagation while nodes are paused or killed under load.
     Failover(FailoverOptions),
+    /// Measures a large transaction while random nodes fail and return. Exits with 1 if P3 is broken.
+    Bulk(scale::BulkOptions),
     /// Measures the restart of many agents at once under load.
     Restart(scale::RestartOptions),
     /// Measures an overload with limited CPU and bandwidth. Exits with 1 if a healthy server is unrouted or a table is stale.
@@ -120,6 +122,17 @@ fn run_seeds(
     Ok(())
 }
 
+fn measure_bulk_writes(options: &scale::BulkOptions) -> anyhow::Result<()> {
+    let measure = |offset| {
+        let seed = u64::from(options.first_seed) + u64::from(offset);
+        scale::measure_bulk_write(options, seed).inspect(|report| println!("seed {seed}: {report:.2?}"))
+    };
+    let reports = (0..options.seeds).map(measure).collect::<anyhow::Result<Vec<_>>>()?;
+    let failure_count = reports.iter().filter(|report| !report.is_within_limits()).count();
+    anyhow::ensure!(failure_count == 0, "{failure_count} of {} seeds broke P3", options.seeds);
+    Ok(())
+}
+
 fn replay_seed(seed: u64, is_tracing: bool) -> anyhow::Result<()> {
     let RandomScenario { options, schedule, .. } = RandomScenario::generate(seed);
     for region in 0..options.topology.get_region_count() {
@@ -143,6 +156,7 @@ fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         }
         Command::Replay { seed, trace } => replay_seed(seed, trace),
         Command::Failover(options) => measure_failover(&options, |line| println!("{line}")).map(drop),
+        Command::Bulk(options) => measure_bulk_writes(&options),
         Command::Restart(options) => scale::measure_restart(&options, |line| println!("{line}")).map(drop),
         Command::Heal(options) => scale::measure_heal(&options, |line| println!("{line}")).map(drop),
         Command::Overload(options) => {

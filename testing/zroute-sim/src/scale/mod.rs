@@ -3,6 +3,7 @@
 //! All times are virtual. They include network delay, batching and timeouts, and CPU time only in
 //! [`measure_overload`].
 
+mod bulk;
 mod driver;
 mod failover;
 mod heal;
@@ -21,6 +22,7 @@ use rand::seq::SliceRandom;
 use rand::seq::index::sample;
 use zroute_proto::{Node, NodeId, Tuning};
 
+pub use self::bulk::{BulkOptions, BulkReport, measure_bulk_write};
 use self::driver::Driver;
 pub use self::failover::{FailoverOptions, FailoverReport, Failure, measure_failover};
 pub use self::heal::{HealOptions, HealReport, measure_heal};
