@@ -8,7 +8,7 @@ use super::report::{Promise, Report, Severity};
 use super::writes::{RECOVERY_TIME, REPLICATION_TIME};
 use crate::history::{Observation, Presence, Source};
 use crate::plan::format_time;
-use crate::rows::is_malformed;
+use crate::rows::{Stamp, is_malformed};
 
 pub(super) fn check_observations(run: &Run, report: &mut Report) {
     for (&(node, _), observations) in &run.observations {
@@ -68,6 +68,13 @@ fn check_own_write(run: &Run, report: &mut Report, observation: &Observation) {
     report.add_finding(Severity::select(run.may_be_lost(write, end)), Promise::OwnWrites, end, description);
 }
 
+/// Returns the stamp of the write that `observation` shows. An observed delete has the stamp of the row that it removed.
+fn find_shown_stamp(run: &Run, observation: &Observation) -> Option<Stamp> {
+    let Observation { key, stamp, presence, .. } = *observation;
+    let mut stamps = run.writes.list_row_writes(key, stamp).map(|write| write.stamp);
+    stamps.find(|&stamp| presence != Presence::Deleted || run.model.get_state(key, stamp).is_none())
+}
+
 /// Returns whether the node has lost its table, and could get the newer writes from no other. That holds for the owner
 /// itself, behind a cut, if the node went down before the writes can have spread, and if all tables were lost.
 fn is_documented(run: &Run, node: u16, earlier: &Observation, later: &Observation) -> bool {
@@ -79,9 +86,9 @@ fn is_documented(run: &Run, node: u16, earlier: &Observation, later: &Observatio
     let is_down_with_owner = down.overlaps(earlier.end, earlier.end + REPLICATION_TIME);
     let newer = run.writes.list_row_writes(later.key, later.stamp + 1);
     // The node's clock can put its answer before the write that it shows. No other write gets that allowance.
-    let shows_newer_write = earlier.stamp > later.stamp || earlier.presence == Presence::Deleted;
-    let last_send_time = earlier.end + if shows_newer_write { super::CLOCK_ERROR } else { 0 };
-    let mut missing = newer.take_while(|write| write.sent <= last_send_time).peekable();
+    let shown_stamp = find_shown_stamp(run, earlier);
+    let get_allowance = |stamp| if Some(stamp) <= shown_stamp { super::CLOCK_ERROR } else { 0 };
+    let mut missing = newer.take_while(|write| write.sent <= earlier.end + get_allowance(write.stamp)).peekable();
     has_lost_table
         && (node == later.key.owner || is_cut || is_down_with_owner || is_cold_start)
         && missing.peek().is_some()

@@ -56,6 +56,22 @@ fn lost_write_may_be_shown_before_it_was_sent_only_within_the_clock_error() {
 }
 
 #[test]
+fn write_after_a_cold_start_counts_against_an_older_answer_only_if_it_was_shown() {
+    for is_shown in [false, true] {
+        let mut scenario = Scenario::new(false);
+        let (restored, lost) = (scenario.write(30.0, RUNNING), scenario.write(35.0, RUNNING));
+        restart_fleet_without_copies(&mut scenario);
+        // The nodes are ready at 51.5 s, so this is within the clock error of the answer from the deleted table.
+        let new = scenario.write(51.6, RUNNING);
+        scenario.observe(OBSERVER, 51.45, if is_shown { new } else { lost }, Presence::Routable, Source::SharedMemory);
+        scenario.observe(OBSERVER, 51.53, restored, Presence::Routable, Source::Listing);
+        let (monotonicity, none) = (&[Promise::Monotonicity][..], &[][..]);
+        let (violations, limits) = if is_shown { (monotonicity, none) } else { (none, monotonicity) };
+        scenario.assert_findings(violations, limits);
+    }
+}
+
+#[test]
 fn lost_write_that_a_node_never_showed_excuses_no_lower_version() {
     let mut scenario = Scenario::new(false);
     let stamp = scenario.write(30.0, RUNNING);
