@@ -268,3 +268,21 @@ Seed 412, at e25ac19, read 526 million rows and failed P2 once. P4 held, and P3 
 In the `cold-start` scenario, an owner with an old disk listed a row's older version 83 ms after shared memory had given the newer one. Every
 table had been deleted, so the reader probably still mapped the deleted file. That would be the documented limit, but it is not verified, and
 the checker is unchanged.
+
+## The last P2 violation
+
+Eight cold starts in a row reproduced it five times at d9cbe52: seed 501, 20 agents, 1,000 rows and 5,000 lookups/s. The guess was half of the cause.
+The newer answer did come from the deleted table, which the audit already allowed for. But in all five the owner wrote the row again
+113 to 196 ms after that answer. The allowance for clock error counted this new write among those that the node had shown and lost.
+It now ends at the write that the answer shows. On the same recording those five become limits, and no other count of P1, P2 or P6 changes.
+Seed 412's recording is gone, so its case is only known to have the same shape.
+
+**A wrong guess** was that the recorder dated the answer after the agent became ready. All five preceded that by 41 ms or more.
+
+The versions do go backward, 13,583 times in that run. The scenario destroys the owner's log and every table, so no agent can open a copy.
+
+| Option for keeping P2 and P6 there | Why it was not built |
+| --- | --- |
+| Keep the table's descriptor in systemd's store | Deleting the file is the documented way to start empty, and a reboot, the usual loss of a table, closes the descriptor too |
+| A reader compares its old table with the new one | It would have to mask rows for good, and HTTP, DNS and new readers would disagree with it |
+| Replicas sync each change to disk before they show it | The only complete remedy. It puts an fsync on every node's path, and a stalled disk would stop routing |

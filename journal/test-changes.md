@@ -275,3 +275,10 @@ The simulator's checker allowed 15 s plus three times the longest added delay. I
 time, and a cut-off one a single delay, in which it still receives earlier packets. That is stricter in every case.
 The unit test `slow_links_postpone_deaths_only_while_they_last` required a member to stay alive at a lag of over 13.9 s, which violates P7.
 Its replacement requires the exact lags at which a member expires.
+
+## The audit's allowance for clock error
+
+A regression is a limit only if every write that the node can have shown may be lost. That list took in any write up to 200 ms after the
+newer answer, so an owner's first write after a cold start made a violation of the documented limit. The allowance now ends at the write
+that the answer shows. `write_after_a_cold_start_counts_against_an_older_answer_only_if_it_was_shown` plants both sides, and
+[independent-check.md](independent-check.md#the-last-p2-violation) has the trace. Not yet reviewed.
