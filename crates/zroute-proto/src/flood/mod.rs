@@ -69,6 +69,7 @@ impl Flooder {
         match event {
             LinkEvent::Opened(connection) => _ = self.bulk_queues.insert(connection, BulkQueue::default()),
             LinkEvent::Closed(connection) => _ = self.bulk_queues.remove(&connection),
+            LinkEvent::StartedWorking(connection) => self.offer_retained_items(cx, connection),
             LinkEvent::Subscribed { connection, replay_window } => {
                 self.replay_recent_items(cx, connection, replay_window)
             }

@@ -118,6 +118,14 @@ impl Offers {
 }
 
 impl Flooder {
+    /// Offers the retained items on a link that did not work when they were forwarded, and may replace their path.
+    pub(super) fn offer_retained_items(&mut self, cx: &mut Context<'_>, connection: ConnectionId) {
+        if let Some(bulk_queue) = self.bulk_queues.get_mut(&connection).filter(|_| !self.offers.expiries.is_empty()) {
+            bulk_queue.offers = self.offers.expiries.iter().map(|&(_, checksum)| ItemId(checksum)).collect();
+            cx.env.timers.schedule(Timer::BulkOffers, cx.env.now);
+        }
+    }
+
     pub(crate) fn send_offers(&mut self, cx: &mut Context<'_>) {
         let offering = self.bulk_queues.iter_mut().filter(|(_, bulk_queue)| !bulk_queue.offers.is_empty());
         let offers: Vec<_> = offering.map(|(id, bulk_queue)| (*id, std::mem::take(&mut bulk_queue.offers))).collect();
@@ -159,7 +167,7 @@ impl Flooder {
             if seen.contains(checksum) || now >= received_at + RETENTION_TIME {
                 return false;
             }
-            let is_backup_uplink = has_parent && link.get_direction() == Some(Direction::Up);
+            let is_backup_uplink = has_parent && !link.is_bulk_parent && link.get_direction() == Some(Direction::Up);
             let stalled_at = received_at.max(offers.progress_at) + STALL_TIMEOUT + link.rtt.get();
             deadline = deadline.min(stalled_at);
             let due_at =

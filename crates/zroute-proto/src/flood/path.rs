@@ -92,9 +92,11 @@ impl Path {
             (Direction::Across, _) if self.relay_links.as_ref().is_some_and(|links| links.contains(&connection)) => {
                 true
             }
+            // The tree has one link into each region, and the same failure can take the links from the origin.
+            (Direction::Across, _) if self.relay_links.is_some() => false,
             (Direction::Across, _) if link.role.is_spare => return None,
             (Direction::Across, _) if !self.is_regional && !self.origin_segment.is_some_and(is_relayed) => return None,
-            (Direction::Across, _) => !is_bulk || (link.role.carries_bulk && self.relay_links.is_none()),
+            (Direction::Across, _) => !is_bulk || link.role.carries_bulk,
             (_, FloodingTopology::Regional) if !is_bulk => true,
             // A link between two trees of one region carries everything in both directions.
             _ if peer.root != self.root && link.is_working => true,

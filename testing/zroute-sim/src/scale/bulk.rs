@@ -87,7 +87,7 @@ fn has_row(driver: &Driver, host: HostIndex, owner: HostIndex, id: &str) -> bool
     })
 }
 
-/// Forms a fleet, and times one transaction of 2 MB under the faults of `seed` and about 200 small changes a second.
+/// Forms a fleet, and times one transaction of 2 MB under the faults of `seed` and a light load.
 pub fn measure_bulk_write(options: &BulkOptions, seed: u64) -> anyhow::Result<BulkReport> {
     let topology = Topology::create_reference(options.nodes.into());
     let mut fleet_options = FleetOptions::new(seed, topology.clone());
@@ -109,7 +109,10 @@ pub fn measure_bulk_write(options: &BulkOptions, seed: u64) -> anyhow::Result<Bu
                 let region = topology.get_region(host);
                 let peers = topology.get_region_hosts(region).into_iter();
                 let rank = peers.filter(|&peer| get_node_id(peer) < get_node_id(host)).count();
-                tracer.print_line(now, format!("{action:?} n{host}, rank {rank} of {}", topology.get_region_name(region)));
+                tracer.print_line(
+                    now,
+                    format!("{action:?} n{host}, rank {rank} of {}", topology.get_region_name(region)),
+                );
             }
             match action {
                 ProcessAction::Kill => driver.fleet.end_process(host, false),
