@@ -152,3 +152,28 @@ loaded machine without instruction counters.
 | Decompressing twice | Not built. The buffer's page faults and unmapping have 5%, and a second decompression would take 2% |
 
 The 1.3 s from the schedule to the commit at 3,000 agents was 0.6 s of the lab building the request, and 0.68 s from the request to its response.
+
+## Several failures during a transfer
+
+The audit's seed 411 took 3.5 s with 16 agents down, and its recording is gone. `zroute-sim bulk` kills and pauses random nodes around one
+transaction of 2 MB. In its two late runs at 300 nodes, a receiving region had just lost one or both hubs. Three gaps in the offers were closed:
+
+- Only the origin's region offered parts to other regions. Now every hub does.
+- A link that began to work after an item had passed got no offer.
+- An offer from the node's new parent waited 1.2 s, although that parent would never send the item.
+
+Simulated times to 99% of the nodes without a fault. They include almost no CPU time. The three changes were measured only together,
+and on the seeds that suggested them.
+
+| Fleet | | Median | p90 | Maximum | Runs over 2 s |
+| --- | --- | --- | --- | --- | --- |
+| 300 nodes, 5% fail, 100 seeds | Before | 0.93 s | 1.54 s | 6.66 s | 2 |
+| | After | 0.74 s | 1.14 s | 1.85 s | 0 |
+| 90 nodes, 15% fail, 36 seeds | Before | 1.07 s | 1.88 s | 2.21 s | 2 |
+| | After | 0.88 s | 1.30 s | 1.88 s | 0 |
+
+With one hub paused in the owner's region and one in another, the worst of eight scripted cases fell from 2.48 to 1.63 s. A first limit of 1.4 s
+for that test was not met, so it has P3's 2 s. Scripts for the other two gaps were no faster with the changes, and were not kept.
+
+**Open.** If both hubs of a receiving region pause 0.7, 0.5 or 0.3 s before the write, it arrives there after up to 1.6, 1.8 and 2.0 s, as before.
+A later pause would thus break P3. The region waits for new hubs, because standby links carry no offers.

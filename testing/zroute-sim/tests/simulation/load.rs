@@ -8,7 +8,8 @@ use zroute_sim::{Action, ClientWrite, DiskState, FleetOptions, HostIndex, LinkEf
 use zroute_table::State;
 
 use crate::support::{
-    INITIAL_KEYS, Scenario, THREE_REGIONS, TestResult, assert_no_flaps, run_configured_scenario, run_scenario, seconds,
+    INITIAL_KEYS, Scenario, THREE_REGIONS, TestResult, assert_no_flaps, get_node_id, run_configured_scenario,
+    run_scenario, seconds,
 };
 
 const BULK_ROW_COUNT: usize = 100_000;
@@ -84,6 +85,39 @@ fn large_transaction_arrives_in_two_seconds_whichever_node_is_paused() -> TestRe
         }
         Ok(())
     })
+}
+
+/// Pauses the nodes at `positions`, each a region and a rank. `lead_seconds` later the last rank of region 0 writes a
+/// transaction that travels in parts, which every running node must have within 2 s.
+fn check_large_transaction_after_pauses(positions: &[(usize, usize)], lead_seconds: f64) -> TestResult {
+    run_configured_scenario(
+        &[("ams", 5), ("iad", 5), ("lhr", 3)],
+        2,
+        |_| {},
+        |simulation| {
+            let mut regions = [0, 1, 2].map(|region| simulation.get_topology().get_region_hosts(region));
+            regions.iter_mut().for_each(|hosts| hosts.sort_by_key(get_node_id));
+            let (owner, paused) =
+                (regions[0][4], Vec::from_iter(positions.iter().map(|&(region, rank)| regions[region][rank])));
+            simulation.run_for(seconds(10.0))?;
+            simulation.apply_to_hosts(&paused, Action::Pause)?;
+            simulation.run_for(seconds(lead_seconds))?;
+            simulation.commit_write(
+                owner,
+                ClientWrite::Padded { keys: 0..1000, state: State::Running, padding_bytes: 1000 },
+            )?;
+            let running = simulation.get_topology().get_other_hosts(&paused);
+            let has_arrived =
+                |simulation: &Simulation| running.iter().all(|&host| simulation.find_row(host, owner, 999).is_some());
+            simulation.wait_until(seconds(2.0), has_arrived).map(drop)
+        },
+    )
+}
+
+#[test]
+fn large_transaction_arrives_through_a_third_region_if_both_links_from_its_origin_fail() -> TestResult {
+    let mut hub_ranks = [(0, 0), (0, 1), (1, 0), (1, 1)].into_iter();
+    hub_ranks.try_for_each(|(near, far)| check_large_transaction_after_pauses(&[(0, near), (1, far)], 0.0))
 }
 
 #[test]
