@@ -43,6 +43,7 @@ pub use data::change_set::{ChangeSet, ChangeSetBuilder, Upsert};
 pub use data::health::{Check, CheckFailure, Health, MAX_CHECK_INTERVAL_SECONDS, MAX_TTL_SECONDS};
 pub use data::label::{InvalidLabel, NodeId, parse_label, parse_region};
 pub use data::page::{Page, PageRequest};
+pub use data::pinned_rows::{PinExpired, PinnedRows};
 pub use data::snapshot::{Epoch, Snapshot};
 pub use data::store::{CapturedChanges, CapturedRow, MAX_CAPTURED_BYTES, OmittedApps, RowChange};
 pub use data::transaction::{SealedTransaction, Transaction, TransactionHeader};

@@ -11,6 +11,7 @@ mod id_set;
 pub(crate) mod label;
 pub(crate) mod order;
 pub(crate) mod page;
+pub(crate) mod pinned_rows;
 pub(crate) mod planned_changes;
 pub(crate) mod recovery;
 pub(crate) mod replica;

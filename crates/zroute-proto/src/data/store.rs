@@ -7,6 +7,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use zroute_table::{OwnerIndex, Row, State, Writer};
 
 use super::change::Change;
+use super::pinned_rows::PinRegistry;
 use crate::encoding::HashSet;
 
 /// The most memory for the rows of one event. A merge or a purge can change all rows of an owner at once.
@@ -131,11 +132,18 @@ pub(crate) struct Store {
     pub overflow: Option<Box<Overflow>>,
     /// Changes since they were last taken, or `None` while nobody watches.
     pub captured: Option<CapturedChanges>,
+    pub pins: PinRegistry,
 }
 
 impl Store {
     pub(crate) fn new(table: Writer) -> Self {
-        Self { capacity_bytes: table.measure_capacity(), table, overflow: None, captured: None }
+        Self {
+            capacity_bytes: table.measure_capacity(),
+            table,
+            overflow: None,
+            captured: None,
+            pins: PinRegistry::default(),
+        }
     }
 
     /// Returns the table that has the current rows of `owner`.
@@ -172,6 +180,11 @@ impl Store {
     pub(crate) fn write_table_row(&mut self, owner: OwnerIndex, id: &str, row: Option<&Row<'_>>) {
         if let Some(captured) = &mut self.captured {
             captured.push_change(id, self.table.get_row(owner, id).map(|row| row.app), row);
+        }
+        if self.pins.contains_owner(owner)
+            && let Some(previous) = self.table.get_row(owner, id)
+        {
+            self.pins.preserve_row(owner, previous);
         }
         store_row(&mut self.table, owner, id, row);
     }

@@ -1,13 +1,15 @@
 //! What an operator can read from a node.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
-use zroute_table::{OwnerIndex, Writer};
+use zroute_table::{OwnerIndex, Row, Writer};
 
 use super::Node;
 use crate::counters::Counter;
 use crate::data::label::NodeId;
+use crate::data::pinned_rows::{PinExpired, PinnedRows};
 use crate::data::version_set::VersionSet;
 use crate::replicas::{OwnerState, UnroutableReason};
 use crate::wire::{Phase, RecordLink};
@@ -119,6 +121,23 @@ impl Node {
     /// Starts or stops the events that report changes to rows, members and the region order.
     pub fn set_change_capture(&mut self, is_enabled: bool) {
         self.replicas.set_change_capture(is_enabled);
+    }
+
+    /// Keeps `rows` readable through [`Self::visit_pinned_rows`] while they change, until they are dropped.
+    pub fn pin_rows(&mut self, rows: &Arc<PinnedRows>) {
+        if let Some(index) = self.get_member(rows.owner).map(|member| member.index) {
+            self.replicas.pin_rows(index, rows);
+        }
+    }
+
+    /// Passes `rows` from `start_index` to `visit`, until it returns false.
+    pub fn visit_pinned_rows(
+        &self,
+        rows: &PinnedRows,
+        start_index: usize,
+        visit: impl FnMut(Row<'_>) -> bool,
+    ) -> Result<(), PinExpired> {
+        rows.visit_rows((self.table(), self.get_member(rows.owner).ok_or(PinExpired)?.index), start_index, visit)
     }
 
     /// Returns a summary, in time proportional to the number of members.

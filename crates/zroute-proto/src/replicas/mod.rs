@@ -37,6 +37,7 @@ use self::transfers::Transfers;
 pub use self::visibility::UnroutableReason;
 use crate::config::Config;
 use crate::data::label::NodeId;
+use crate::data::pinned_rows::PinnedRows;
 use crate::data::store::Store;
 use crate::data::transaction::Transaction;
 use crate::data::version_set::Coverage;
@@ -170,6 +171,10 @@ impl ReplicaStore {
 
     pub(crate) fn set_change_capture(&mut self, is_enabled: bool) {
         self.store.captured = is_enabled.then(Default::default);
+    }
+
+    pub(crate) fn pin_rows(&mut self, owner: OwnerIndex, rows: &std::sync::Arc<PinnedRows>) {
+        self.store.pins.add_view(owner, rows);
     }
 
     /// Returns a digest of every held row's owner, version and content.

@@ -55,8 +55,6 @@ pub(crate) struct RowFilter {
     pub(crate) region: Option<String>,
     pub(crate) requires_routable: bool,
     pub(crate) includes_unreadable: bool,
-    /// A large copy may have pages without metadata. The reader then gets only those of their rows that are unchanged.
-    pub(crate) defers_metadata: bool,
 }
 
 impl RowFilter {
@@ -92,45 +90,37 @@ struct Entry {
 /// Rows of one owner at one instant, in three allocations.
 pub(crate) struct RowPage {
     pub(crate) owner: OwnerView,
-    /// The metadata of the rows is only in the table.
-    pub(crate) lacks_metadata: bool,
-    entries: Box<[Entry]>,
-    names: Box<str>,
-    metadata: Box<[u8]>,
+    entries: Vec<Entry>,
+    names: String,
+    metadata: Vec<u8>,
 }
 
 impl RowPage {
-    pub(super) fn new<'a>(owner: OwnerView, rows: impl Iterator<Item = Row<'a>>) -> Self {
-        let (mut names, mut metadata) = (String::new(), Vec::new());
-        let entries = rows.map(|row| {
-            let (name_offset, metadata_offset) = (names.len() as u32, metadata.len() as u32);
-            names.extend([row.id, row.app]);
-            metadata.extend_from_slice(row.metadata);
-            metadata.extend_from_slice(row.health);
-            Entry {
-                address: row.address,
-                version: row.version,
-                name_offset,
-                metadata_offset,
-                metadata_length: row.metadata.len() as u16,
-                health_length: row.health.len() as u16,
-                weight: row.weight,
-                id_length: row.id.len() as u8,
-                app_length: row.app.len() as u8,
-                state: row.state,
-            }
-        });
-        Self {
-            owner,
-            lacks_metadata: false,
-            entries: entries.collect(),
-            names: names.into(),
-            metadata: metadata.into(),
-        }
+    pub(super) fn new<'a>(owner: OwnerView, rows: impl IntoIterator<Item = Row<'a>>) -> Self {
+        let mut page = Self { owner, entries: Vec::new(), names: String::new(), metadata: Vec::new() };
+        rows.into_iter().for_each(|row| page.push_row(row));
+        page.entries.shrink_to_fit();
+        page.names.shrink_to_fit();
+        page.metadata.shrink_to_fit();
+        page
     }
 
-    pub(super) fn without_metadata<'a>(owner: OwnerView, rows: impl Iterator<Item = Row<'a>>) -> Self {
-        Self { lacks_metadata: true, ..Self::new(owner, rows.map(|row| Row { metadata: &[], ..row })) }
+    pub(super) fn push_row(&mut self, row: Row<'_>) {
+        self.entries.push(Entry {
+            address: row.address,
+            version: row.version,
+            name_offset: self.names.len() as u32,
+            metadata_offset: self.metadata.len() as u32,
+            metadata_length: row.metadata.len() as u16,
+            health_length: row.health.len() as u16,
+            weight: row.weight,
+            id_length: row.id.len() as u8,
+            app_length: row.app.len() as u8,
+            state: row.state,
+        });
+        self.names.extend([row.id, row.app]);
+        self.metadata.extend_from_slice(row.metadata);
+        self.metadata.extend_from_slice(row.health);
     }
 
     /// Returns the memory that `row` takes in a page.

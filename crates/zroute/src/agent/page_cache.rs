@@ -1,14 +1,15 @@
 //! Bounds the memory of the pages that readers hold, and shares large ones between readers.
 //!
 //! A response has each owner's rows from one instant, so it holds a copy of them while its client reads. Small copies are
-//! bounded for each reader. Large ones count toward one limit, and readers of the same rows share one.
+//! bounded for each reader. Large ones count toward one limit, and readers of the same rows share one. Beyond its
+//! first rows, a copy holds only ids and versions, and the rows that have since been replaced in the table.
 
 use std::collections::HashMap;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use tokio::sync::watch;
-use zroute_proto::NodeId;
+use zroute_proto::{NodeId, PinnedRows};
 use zroute_table::Row;
 
 use super::page::{OwnerView, RowFilter, RowPage};
@@ -16,9 +17,9 @@ use super::page::{OwnerView, RowFilter, RowPage};
 /// A copy of at most this size does not count toward the limit, and never waits.
 const MAX_SMALL_COPY_BYTES: usize = 8 << 10;
 /// No large copy starts while this many bytes are held.
-const MAX_LARGE_COPY_BYTES: usize = 64 << 20;
-/// With [`RowFilter::defers_metadata`], a copy takes no further metadata once it has this many bytes of it.
-const MAX_COPIED_METADATA_BYTES: usize = 8 << 20;
+const MAX_LARGE_COPY_BYTES: usize = 32 << 20;
+/// A copy of this size pins its remaining rows instead of copying them.
+const MAX_COPIED_BYTES: usize = 2 << 20;
 /// A copy is split, so that no allocation grows with the owner.
 const ROWS_PER_PAGE: usize = 128;
 /// How long a large copy may wait for its client while another reader waits for memory.
@@ -65,6 +66,8 @@ impl PageBudget {
 pub(crate) struct OwnerCopy {
     /// None of them is empty.
     pub(crate) pages: Vec<RowPage>,
+    /// The rows that follow those of `pages`.
+    pub(crate) pinned_rows: Option<Arc<PinnedRows>>,
     pub(super) byte_count: usize,
     charge: Option<CounterGuard>,
 }
@@ -87,6 +90,8 @@ struct CacheEntry {
 #[derive(Default)]
 pub(super) struct PageCache {
     entries: HashMap<(NodeId, Arc<RowFilter>), CacheEntry>,
+    /// The views that the node has yet to be given.
+    pub(super) new_pins: Vec<Arc<PinnedRows>>,
 }
 
 impl PageCache {
@@ -108,24 +113,21 @@ impl PageCache {
             return Some(copy);
         }
         let mut rows = rows.filter(|row| filter.matches_row(&owner, row)).peekable();
-        let (mut pages, mut byte_count, mut metadata_bytes) = (Vec::new(), 0, 0);
-        while rows.peek().is_some() {
-            let page_rows = rows.by_ref().take(ROWS_PER_PAGE);
-            let page = if filter.defers_metadata && metadata_bytes >= MAX_COPIED_METADATA_BYTES {
-                RowPage::without_metadata(owner.clone(), page_rows)
-            } else {
-                RowPage::new(owner.clone(), page_rows.inspect(|row| metadata_bytes += row.metadata.len()))
-            };
+        let (mut pages, mut byte_count) = (Vec::new(), 0);
+        while byte_count < MAX_COPIED_BYTES && rows.peek().is_some() {
+            let page = RowPage::new(owner.clone(), rows.by_ref().take(ROWS_PER_PAGE));
             byte_count += page.get_byte_count();
             pages.push(page);
             if byte_count > MAX_SMALL_COPY_BYTES && *budget.used_bytes.borrow() >= MAX_LARGE_COPY_BYTES {
                 return None;
             }
         }
-        drop(rows);
+        let pinned_rows = rows.peek().is_some().then(|| Arc::new(PinnedRows::new(owner.id, rows)));
+        byte_count += pinned_rows.as_ref().map_or(0, |rows| rows.get_byte_count());
+        self.new_pins.extend(pinned_rows.clone());
         pages.shrink_to_fit();
         let charge = (byte_count > MAX_SMALL_COPY_BYTES).then(|| CounterGuard::new(&budget.used_bytes, byte_count));
-        let copy = Arc::new(OwnerCopy { pages, byte_count, charge });
+        let copy = Arc::new(OwnerCopy { pages, pinned_rows, byte_count, charge });
         if copy.is_large() {
             self.entries.retain(|_, entry| entry.copy.strong_count() > 0);
             self.entries

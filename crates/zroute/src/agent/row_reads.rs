@@ -1,13 +1,12 @@
-//! Copies rows for readers on the protocol thread, a few owners at a time.
+//! Copies or folds rows for readers on the protocol thread, a few owners at a time.
 
-use std::ops::Range;
 use std::sync::Arc;
 
-use zroute_proto::{MemberView, Node, NodeId};
+use zroute_proto::{MemberView, Node, NodeId, PinExpired};
 use zroute_table::{Row, RowCursor};
 
 use super::Driver;
-use super::page::{RowFilter, RowPage};
+use super::page::{OwnerView, RowFilter, RowPage};
 use super::page_cache::OwnerCopy;
 use super::views::create_owner_view;
 
@@ -34,12 +33,6 @@ pub(crate) struct PageBatch {
     pub(crate) feed_sequence: u64,
     /// `None` after the last owner.
     pub(crate) next_cursor: Option<ScanCursor>,
-}
-
-impl PageBatch {
-    pub(crate) fn iter_pages(&self) -> impl Iterator<Item = &RowPage> {
-        self.copies.iter().flat_map(|copy| &copy.pages)
-    }
 }
 
 /// An owner that may have matching rows.
@@ -77,37 +70,76 @@ fn find_next_owner<'a>(node: &'a Node, filter: &'a RowFilter, cursor: ScanCursor
     Some(OwnerVisit { member: Some(member), rows, next_cursor })
 }
 
+/// Passes the owners of one batch to `visit`, each with a superset of its matching rows. Returns the next cursor.
+///
+/// If `visit` returns false, the next batch starts with the same owner.
+fn visit_owners<'a>(
+    node: &'a Node,
+    filter: &'a RowFilter,
+    mut cursor: ScanCursor,
+    mut visit: impl FnMut(&MemberView<'a>, &mut dyn Iterator<Item = Row<'a>>) -> bool,
+) -> Option<ScanCursor> {
+    let mut visited_row_count = 0;
+    loop {
+        let OwnerVisit { member, rows, next_cursor } = find_next_owner(node, filter, cursor)?;
+        if visited_row_count >= BATCH_VISITED_ROWS {
+            return Some(cursor);
+        }
+        if let Some(member) = member.filter(|member| filter.matches_owner(member))
+            && !visit(&member, &mut rows.inspect(|_| visited_row_count += 1))
+        {
+            return Some(cursor);
+        }
+        visited_row_count += ROWS_PER_OWNER_VISIT;
+        cursor = next_cursor;
+    }
+}
+
 impl Driver {
-    /// Returns, with their metadata, the rows in `indexes` of `page` that the table still has in the same version.
-    pub(crate) fn read_unchanged_rows(&self, page: &RowPage, indexes: Range<usize>) -> RowPage {
-        let (table, member) = (self.node.table(), self.node.get_member(page.owner.id));
-        let rows = page.iter_rows(indexes.start).take(indexes.len()).filter_map(|copied| {
-            let row = table.get_row(member.as_ref()?.index, copied.id).filter(|row| row.version == copied.version)?;
-            Some(Row { metadata: row.metadata, ..copied })
-        });
-        RowPage::new(page.owner.clone(), rows)
+    /// Returns a page of the pinned rows of `copy`, from `start_index`.
+    pub(crate) fn read_pinned_rows(&self, copy: &OwnerCopy, start_index: usize) -> Result<RowPage, PinExpired> {
+        let mut page = RowPage::new(copy.pages[0].owner.clone(), []);
+        if let Some(rows) = &copy.pinned_rows {
+            self.node.visit_pinned_rows(rows, start_index, |row| {
+                page.push_row(row);
+                page.get_byte_count() < BATCH_BYTES
+            })?;
+        }
+        Ok(page)
     }
 
     /// Returns the batch at `cursor`, or `None` if its first owner needs memory that the page budget does not have.
-    pub(crate) fn read_batch(&mut self, filter: &Arc<RowFilter>, mut cursor: ScanCursor) -> Option<PageBatch> {
-        let mut batch = PageBatch { copies: Vec::new(), feed_sequence: self.outputs.feed.sequence, next_cursor: None };
-        let (mut visited_row_count, mut byte_count) = (0, 0);
-        while let Some(OwnerVisit { member, rows, next_cursor }) = find_next_owner(&self.node, filter, cursor) {
-            if visited_row_count >= BATCH_VISITED_ROWS || byte_count >= BATCH_BYTES {
-                return Some(PageBatch { next_cursor: Some(cursor), ..batch });
+    pub(crate) fn read_batch(&mut self, filter: &Arc<RowFilter>, cursor: ScanCursor) -> Option<PageBatch> {
+        let (mut copies, mut byte_count, mut lacks_memory) = (Vec::new(), 0, false);
+        let next_cursor = visit_owners(&self.node, filter, cursor, |member, rows| {
+            if byte_count >= BATCH_BYTES {
+                return false;
             }
-            if let Some(member) = member.filter(|member| filter.matches_owner(member)) {
-                let rows = rows.inspect(|_| visited_row_count += 1);
-                let owner = (create_owner_view(&member), member.digest);
-                let Some(copy) = self.page_cache.copy_rows(&self.agent.page_budget, owner, filter, rows) else {
-                    return (!batch.copies.is_empty()).then_some(PageBatch { next_cursor: Some(cursor), ..batch });
-                };
+            let owner = (create_owner_view(member), member.digest);
+            let copy = self.page_cache.copy_rows(&self.agent.page_budget, owner, filter, rows);
+            lacks_memory = copy.is_none();
+            if let Some(copy) = copy.filter(|copy| !copy.pages.is_empty()) {
                 byte_count += copy.byte_count;
-                batch.copies.extend((!copy.pages.is_empty()).then_some(copy));
+                copies.push(copy);
             }
-            visited_row_count += ROWS_PER_OWNER_VISIT;
-            cursor = next_cursor;
-        }
-        Some(batch)
+            !lacks_memory
+        });
+        self.page_cache.new_pins.drain(..).for_each(|rows| self.node.pin_rows(&rows));
+        let feed_sequence = self.outputs.feed.sequence;
+        (!lacks_memory || !copies.is_empty()).then_some(PageBatch { copies, feed_sequence, next_cursor })
+    }
+
+    /// Passes the matching rows of the batch at `cursor` to `visit`, without a copy. Returns the next cursor.
+    pub(crate) fn visit_batch(
+        &self,
+        filter: &RowFilter,
+        cursor: ScanCursor,
+        mut visit: impl FnMut(&OwnerView, &Row<'_>),
+    ) -> Option<ScanCursor> {
+        visit_owners(&self.node, filter, cursor, |member, rows| {
+            let owner = create_owner_view(member);
+            rows.filter(|row| filter.matches_row(&owner, row)).for_each(|row| visit(&owner, &row));
+            true
+        })
     }
 }

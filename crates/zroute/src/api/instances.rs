@@ -132,26 +132,40 @@ pub(super) async fn search_apps(
     let search = parameters.search.unwrap_or_default().trim().to_ascii_lowercase();
     let filter = RowFilter { app_substring: Some(search.clone()), includes_unreadable: true, ..RowFilter::default() };
     let scan = Scan::start(agent.clone(), filter)?;
-    // The key is whether the name differs from `search`, then the name. The map keeps the `limit + 1` lowest keys, and
-    // one that was dropped can never be among them again.
-    let counts = BTreeMap::<(bool, String), (u64, u64)>::new();
-    let counts = scan.fold_rows((counts, limit, search), |(counts, limit, search), owner, row| {
-        let differs = row.app != search;
-        let is_past_last =
-            |((last_differs, last), _): (&(bool, String), _)| (*last_differs, &**last) < (differs, row.app);
-        if counts.len() > *limit && counts.last_key_value().is_some_and(is_past_last) {
-            return;
-        }
-        let (instance_count, routable_count) = counts.entry((differs, row.app.to_owned())).or_default();
-        *instance_count += 1;
-        *routable_count += u64::from(owner.get_row_verdict(row) == Verdict::Routable);
-        if counts.len() > *limit + 1 {
-            counts.pop_last();
-        }
-    });
-    let (counts, ..) = counts.await?;
-    let truncated = counts.len() > limit;
-    let to_summary = |((_, app), (instance_count, routable_count))| AppSummary { app, instance_count, routable_count };
+    let counter = AppCounter { search, limit, exact_match: None, other_apps: BTreeMap::new() };
+    let AppCounter { exact_match, other_apps, .. } = scan.fold_rows(counter, AppCounter::add_row).await?;
+    let mut apps = Vec::from_iter(exact_match.into_iter().chain(other_apps.into_values()));
+    let truncated = apps.len() > limit;
+    apps.truncate(limit);
     let missing_owners = agent.protocol.run_query(|driver| driver.list_missing_owners()).await?;
-    Ok(Json(Apps { apps: counts.into_iter().take(limit).map(to_summary).collect(), truncated, missing_owners }))
+    Ok(Json(Apps { apps, truncated, missing_owners }))
+}
+
+struct AppCounter {
+    search: String,
+    limit: usize,
+    exact_match: Option<AppSummary>,
+    /// The `limit + 1` lowest names. One that was dropped can never be among them again.
+    other_apps: BTreeMap<String, AppSummary>,
+}
+
+impl AppCounter {
+    fn add_row(&mut self, owner: &OwnerView, row: &Row<'_>) {
+        let create_summary = || AppSummary { app: row.app.to_owned(), instance_count: 0, routable_count: 0 };
+        let is_full = self.other_apps.len() > self.limit;
+        let summary = if row.app == self.search {
+            self.exact_match.get_or_insert_with(create_summary)
+        } else if is_full && self.other_apps.last_key_value().is_some_and(|(last, _)| last.as_str() < row.app) {
+            return;
+        } else if let Some(summary) = self.other_apps.get_mut(row.app) {
+            summary
+        } else {
+            if is_full {
+                self.other_apps.pop_last();
+            }
+            self.other_apps.entry(row.app.to_owned()).or_insert_with(create_summary)
+        };
+        summary.instance_count += 1;
+        summary.routable_count += u64::from(owner.get_row_verdict(row) == Verdict::Routable);
+    }
 }

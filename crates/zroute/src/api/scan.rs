@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use tokio::task::spawn_blocking;
 use zroute_table::Row;
 
 use super::error::ApiResult;
@@ -38,21 +37,18 @@ impl Scan {
         Ok(None)
     }
 
-    /// Folds every row into `state`. Large owners are folded off the serving thread.
+    /// Folds every row into `state`. `add_row` runs on the protocol thread, so it must cost about as little as a copy.
     pub(super) async fn fold_rows<T: Send + 'static>(
         mut self,
         mut state: T,
         add_row: fn(&mut T, &OwnerView, &Row<'_>),
     ) -> ApiResult<T> {
-        while let Some(batch) = self.read_batch().await? {
-            let is_large = batch.copies.iter().any(|copy| copy.is_large());
-            let fold = move || {
-                for page in batch.iter_pages() {
-                    page.iter_rows(0).for_each(|row| add_row(&mut state, &page.owner, &row));
-                }
-                state
-            };
-            state = if is_large { spawn_blocking(fold).await? } else { fold() };
+        while let Some(cursor) = self.cursor {
+            let filter = self.filter.clone();
+            let query = self.agent.protocol.run_query(move |driver| {
+                (driver.visit_batch(&filter, cursor, |owner, row| add_row(&mut state, owner, row)), state)
+            });
+            (self.cursor, state) = query.await?;
         }
         Ok(state)
     }

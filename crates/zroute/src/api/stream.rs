@@ -9,6 +9,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::{Instant, sleep, timeout};
+use zroute_proto::PinExpired;
 use zroute_table::Row;
 
 use super::ApiState;
@@ -18,8 +19,6 @@ use crate::agent::{Agent, CONTENDED_HOLD_TIMEOUT, OwnerView, PageBatch};
 pub(super) const MAX_CONCURRENT_STREAMS: usize = 2048;
 /// A chunk ends with the line at which it reaches this size.
 pub(super) const CHUNK_BYTES: usize = 8 << 10;
-/// Rows whose metadata is read from the table in one query. Their text is a few chunks at most.
-const DEFERRED_ROWS_PER_QUERY: usize = 16;
 /// A client that accepts no data for this long loses the memory that its stream holds.
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -29,7 +28,7 @@ pub(super) type RowEncoder = fn(&mut Vec<u8>, &OwnerView, &Row<'_>);
 /// Why a stream cannot continue.
 #[derive(Debug, PartialEq, Eq)]
 pub(super) enum StreamError {
-    /// The client reads too slowly.
+    /// The client reads too slowly, or its rows are replaced too quickly.
     Lagged,
     /// The client has disconnected, or the agent is shutting down.
     Closed,
@@ -58,30 +57,20 @@ impl AsRef<[u8]> for PendingChunk {
 struct BatchPosition {
     copy_index: usize,
     page_index: usize,
+    /// In the page, or in the pinned rows after the last page.
     row_index: usize,
-    /// Earlier rows that had changed before their metadata was read.
-    omitted_row_count: usize,
 }
 
 impl BatchPosition {
-    async fn encode_chunk(&mut self, agent: &Agent, batch: &PageBatch, encode_row: RowEncoder) -> ApiResult<Vec<u8>> {
+    async fn encode_chunk(
+        &mut self,
+        agent: &Agent,
+        batch: &PageBatch,
+        encode_row: RowEncoder,
+    ) -> Result<Vec<u8>, StreamError> {
         let mut text = Vec::new();
         while let Some(copy) = batch.copies.get(self.copy_index) {
             while let Some(page) = copy.pages.get(self.page_index) {
-                while page.lacks_metadata && self.row_index < page.get_row_count() {
-                    if text.len() >= CHUNK_BYTES {
-                        return Ok(text);
-                    }
-                    let end = page.get_row_count().min(self.row_index + DEFERRED_ROWS_PER_QUERY);
-                    let (copy, page_index, start) = (copy.clone(), self.page_index, self.row_index);
-                    let query = agent
-                        .protocol
-                        .run_query(move |driver| driver.read_unchanged_rows(&copy.pages[page_index], start..end));
-                    let unchanged = query.await?;
-                    unchanged.iter_rows(0).for_each(|row| encode_row(&mut text, &page.owner, &row));
-                    self.omitted_row_count += end - start - unchanged.get_row_count();
-                    self.row_index = end;
-                }
                 for row in page.iter_rows(self.row_index) {
                     if text.len() >= CHUNK_BYTES {
                         return Ok(text);
@@ -91,7 +80,15 @@ impl BatchPosition {
                 }
                 (self.page_index, self.row_index) = (self.page_index + 1, 0);
             }
-            (self.copy_index, self.page_index) = (self.copy_index + 1, 0);
+            if copy.pinned_rows.as_ref().is_some_and(|rows| self.row_index < rows.get_row_count()) {
+                let (copy, start_index) = (copy.clone(), self.row_index);
+                let query = agent.protocol.run_query(move |driver| driver.read_pinned_rows(&copy, start_index));
+                let page = query.await.map_err(ApiError::from)?.map_err(|PinExpired| StreamError::Lagged)?;
+                page.iter_rows(0).for_each(|row| encode_row(&mut text, &page.owner, &row));
+                self.row_index += page.get_row_count();
+                return Ok(text);
+            }
+            *self = Self { copy_index: self.copy_index + 1, ..Self::default() };
         }
         Ok(text)
     }
@@ -139,20 +136,20 @@ impl StreamSender {
     }
 
     /// Encodes and sends `batch` without its first `skipped_byte_count` bytes. A slow client loses a large batch to a
-    /// reader that waits for its memory. Returns the number of rows that had changed before their metadata was read.
+    /// reader that waits for its memory.
     pub(super) async fn send_batch(
         &self,
         batch: PageBatch,
         encode_row: RowEncoder,
         mut skipped_byte_count: usize,
-    ) -> Result<usize, StreamError> {
+    ) -> Result<(), StreamError> {
         let is_large = batch.copies.iter().any(|copy| copy.is_large());
         let mut position = BatchPosition::default();
         let mut remaining_hold_time = CONTENDED_HOLD_TIMEOUT;
         loop {
             let mut text = position.encode_chunk(&self.agent, &batch, encode_row).await?;
             if text.is_empty() {
-                return Ok(position.omitted_row_count);
+                return Ok(());
             }
             text.drain(..std::mem::take(&mut skipped_byte_count));
             let start_time = Instant::now();

@@ -2,23 +2,18 @@
 
 use std::fs;
 use std::ops::Range;
-use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use rand::distr::{Alphanumeric, SampleString};
-use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use zroute_client::{Change, Row, State, Verdict};
 use zroute_fleet::{Agent, Disk, Fleet, FleetOptions, TableState};
 
 use crate::command::BINARY;
 use crate::harness::{CONVERGENCE_LIMIT, STEP_TIMEOUT, create_row, wait_until};
+use crate::memory::{check_memory_during, limit_memory};
 
 const TRANSACTION_ROWS: usize = 5000;
 const LARGEST_TRANSACTION_ROWS: usize = 58_000;
-/// The kernel refuses an agent more heap and stack than this.
-const MAX_DATA_BYTES: u64 = 512 << 20;
-/// Resident memory that an agent may use beside its table.
-pub(crate) const MAX_PRIVATE_MIB: u64 = 128;
 
 pub(crate) async fn start_fleet(regions: &[(&str, usize)]) -> Result<Fleet> {
     let fleet = Fleet::create_on_loopback(&FleetOptions::new(BINARY), regions)?;
@@ -50,32 +45,6 @@ pub(crate) async fn check_verdict(observer: &Agent, id: &str, is_expected: fn(Ve
     Ok(())
 }
 
-fn limit_memory(agent: &Agent) -> Result<()> {
-    let process_id = Pid::from_raw(agent.get_process_id().context("the agent has exited")? as i32);
-    prlimit(process_id, Resource::Data, Rlimit { current: Some(MAX_DATA_BYTES), maximum: Some(MAX_DATA_BYTES) })?;
-    Ok(())
-}
-
-fn read_private_mib(agent: &Agent) -> Result<u64> {
-    let status =
-        fs::read_to_string(format!("/proc/{}/status", agent.get_process_id().context("the agent has exited")?))?;
-    let kibibytes = status.split_whitespace().skip_while(|word| *word != "RssAnon:").nth(1).context("no RssAnon")?;
-    Ok(kibibytes.parse::<u64>()? >> 10)
-}
-
-/// Runs `task`, and returns the most memory that one of `agents` has used beside its table meanwhile.
-pub(crate) async fn measure_peak_mib(agents: &[Agent], task: impl Future<Output = Result<()>>) -> Result<u64> {
-    let (mut task, mut peak_mib) = (std::pin::pin!(task), 0);
-    loop {
-        for agent in agents {
-            peak_mib = peak_mib.max(read_private_mib(agent)?);
-        }
-        if let Ok(result) = tokio::time::timeout(Duration::from_millis(1), &mut task).await {
-            return result.map(|()| peak_mib);
-        }
-    }
-}
-
 /// Waits until all agents hold the same `row_count` rows, and checks the memory of `replicas` meanwhile.
 async fn wait_for_equal_tables(fleet: &Fleet, replicas: &[Agent], row_count: u64) -> Result<()> {
     let convergence = wait_until(CONVERGENCE_LIMIT, async || {
@@ -88,10 +57,7 @@ async fn wait_for_equal_tables(fleet: &Fleet, replicas: &[Agent], row_count: u64
         ensure!(tables.iter().all(|table| table.0 == row_count && *table == tables[0]), "the tables are {tables:?}");
         Ok(())
     });
-    let peak_mib = measure_peak_mib(replicas, convergence).await?;
-    println!("an agent used up to {peak_mib} MiB beside its table");
-    ensure!(peak_mib <= MAX_PRIVATE_MIB, "an agent used {peak_mib} MiB beside its table");
-    Ok(())
+    check_memory_during("convergence", replicas, convergence).await
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -129,9 +95,7 @@ async fn largest_owner_is_served_merged_and_recovered_within_the_memory_bound() 
         wait_for_equal_tables(&fleet, fleet.get_agents(), 250_000).await?;
         ensure!(owner.client.get_status().await?.digest == digest, "the owner has restored other rows");
         // A write waits for the checkpoint.
-        let write = async { Ok(owner.client.delete_instance("absent").await.map(drop)?) };
-        let peak_mib = measure_peak_mib(std::slice::from_ref(owner), write).await?;
-        ensure!(peak_mib <= MAX_PRIVATE_MIB, "the owner used {peak_mib} MiB beside its table for a checkpoint");
+        check_memory_during("checkpoint", [owner], owner.client.delete_instance("absent")).await?;
     }
     Ok(())
 }
@@ -161,8 +125,7 @@ async fn lost_rows_of_a_dead_owner_are_archived_and_restored_within_the_memory_b
     wait_for_row_count(neighbor, 1).await?;
     owner.kill()?;
     fleet.heal_cut(cut);
-    let peak_mib = measure_peak_mib(std::slice::from_ref(holder), wait_for_row_count(holder, 1)).await?;
-    ensure!(peak_mib <= MAX_PRIVATE_MIB, "the holder used {peak_mib} MiB beside its table for the archive");
+    check_memory_during("archive", [holder], wait_for_row_count(holder, 1)).await?;
 
     holder.restart_with_table(Disk::Current, TableState::Kept)?;
     wait_for_row_count(holder, 1).await?;

@@ -7,7 +7,8 @@ use zroute_client::{Change, JsonLines, Row, State, WatchEvent};
 use zroute_fleet::Agent;
 
 use crate::harness::{CONVERGENCE_LIMIT, create_row};
-use crate::large_owners::{MAX_PRIVATE_MIB, measure_peak_mib, start_fleet, write_rows};
+use crate::large_owners::{start_fleet, write_rows};
+use crate::memory::check_memory_during;
 
 const ROW_COUNT: usize = 250_000;
 
@@ -71,13 +72,11 @@ impl Mirror {
             while !(self.is_synced && condition(self)) {
                 self.read_event().await?;
             }
-            Ok(())
+            anyhow::Ok(())
         };
-        let measure = measure_peak_mib(std::slice::from_ref(agent), read);
-        let peak_mib = tokio::time::timeout(CONVERGENCE_LIMIT, measure).await.context(step.to_owned())??;
-        println!("{step}: the agent used up to {peak_mib} MiB beside its table");
-        ensure!(peak_mib <= MAX_PRIVATE_MIB, "{step}: the agent used {peak_mib} MiB beside its table");
-        Ok(())
+        tokio::time::timeout(CONVERGENCE_LIMIT, check_memory_during(step, [agent], read))
+            .await
+            .context(step.to_owned())?
     }
 }
 

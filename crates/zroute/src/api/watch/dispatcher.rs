@@ -4,7 +4,6 @@ use std::collections::HashMap;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, PoisonError, Weak, mpsc};
 
-use tokio::sync::oneshot;
 use zroute_client::WatchEvent;
 use zroute_proto::{CapturedChanges, CapturedRow, NodeId, OmittedApps, RowChange};
 use zroute_table::Row;
@@ -23,13 +22,8 @@ const ALL_APPS: &str = "";
 
 /// A consumer of the feed. Dropping the consumer ends the subscription.
 pub(super) enum Subscriber {
-    Watcher {
-        app: Option<String>,
-        queue: Weak<WatchQueue>,
-    },
+    Watcher { app: Option<String>, queue: Weak<WatchQueue> },
     Counter(Weak<Mutex<ChangeCounts>>),
-    /// Gets its position in the feed, once all earlier items are in the queues.
-    Barrier(oneshot::Sender<u64>),
 }
 
 /// How requests reach the watch thread.
@@ -123,7 +117,6 @@ impl Dispatcher {
                 self.watchers_by_app.entry(app.unwrap_or(ALL_APPS.to_owned())).or_default().push(queue);
             }
             Subscriber::Counter(counter) => self.counters.push(counter),
-            Subscriber::Barrier(sender) => _ = sender.send(self.feed_sequence),
         }
     }
 

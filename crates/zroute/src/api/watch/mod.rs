@@ -3,9 +3,6 @@
 //! A watcher subscribes to the change feed and then reads its snapshot, owner by owner. Each page carries its position
 //! in the feed, and the watcher skips the owner's changes up to that position. So it misses nothing and no version goes
 //! backward, although the snapshot is not of one instant.
-//!
-//! A large owner's metadata is read from the table as the client proceeds. A row that has changed by then is omitted:
-//! its change is in the feed, and is sent before `synced`.
 
 mod dispatcher;
 mod queue;
@@ -16,7 +13,6 @@ use std::sync::Arc;
 use axum::extract::State;
 use axum::response::Response;
 use serde::Deserialize;
-use tokio::sync::oneshot;
 use utoipa::IntoParams;
 use zroute_client::WatchEvent;
 
@@ -85,9 +81,9 @@ impl Watcher {
         let queue = Arc::new(self.api.dispatcher.create_queue());
         let subscriber = Subscriber::Watcher { app: self.app.clone(), queue: Arc::downgrade(&queue) };
         let subscribe = self.api.dispatcher.add_subscriber(&self.api.agent.protocol, subscriber);
-        let (_subscription, mut synced) = subscribe.await.map_err(ApiError::from)?;
-        if needs_snapshot && self.send_snapshot(&queue).await? > 0 {
-            synced = self.send_earlier_changes(&queue).await?;
+        let (_subscription, synced) = subscribe.await.map_err(ApiError::from)?;
+        if needs_snapshot {
+            self.send_snapshot(&queue).await?;
         }
         self.sender.send_chunk(encode_event_line(&synced)).await?;
         loop {
@@ -95,25 +91,9 @@ impl Watcher {
         }
     }
 
-    /// Sends every change up to now. Returns the `synced` line for that position in the feed.
-    async fn send_earlier_changes(&self, queue: &WatchQueue) -> Result<WatchEvent, StreamError> {
-        let (sender, receiver) = oneshot::channel();
-        let subscribe = self.api.dispatcher.add_subscriber(&self.api.agent.protocol, Subscriber::Barrier(sender));
-        let (_, synced) = subscribe.await.map_err(ApiError::from)?;
-        let last_sequence = receiver.await.map_err(|_| StreamError::Closed)?;
-        loop {
-            let text = queue.take_text_until(last_sequence)?;
-            if text.is_empty() {
-                return Ok(synced);
-            }
-            self.sender.send_chunk(text).await?;
-        }
-    }
-
-    /// Returns the number of rows that it has omitted because they had changed.
-    async fn send_snapshot(&self, queue: &WatchQueue) -> Result<usize, StreamError> {
-        let filter = RowFilter { app: self.app.clone(), defers_metadata: true, ..RowFilter::default() };
-        let (mut scan, mut omitted_row_count) = (Scan::start(self.api.agent.clone(), filter)?, 0);
+    async fn send_snapshot(&self, queue: &WatchQueue) -> Result<(), StreamError> {
+        let filter = RowFilter { app: self.app.clone(), ..RowFilter::default() };
+        let mut scan = Scan::start(self.api.agent.clone(), filter)?;
         while let Some(batch) = scan.read_batch().await? {
             let owners = || batch.copies.iter().map(|copy| &copy.pages[0].owner);
             queue.record_snapshot(owners().map(|owner| owner.id), batch.feed_sequence)?;
@@ -122,8 +102,8 @@ impl Watcher {
             if !member_lines.is_empty() {
                 self.sender.send_chunk(member_lines).await?;
             }
-            omitted_row_count += self.sender.send_batch(batch, write_upsert_line, 0).await?;
+            self.sender.send_batch(batch, write_upsert_line, 0).await?;
         }
-        Ok(omitted_row_count)
+        Ok(())
     }
 }

@@ -80,12 +80,12 @@ impl Backlog {
         }
     }
 
-    /// Removes chunks up to `last_sequence`, until the next one would make the text longer than [`CHUNK_BYTES`].
-    fn take_text(&mut self, last_sequence: u64) -> Vec<u8> {
+    /// Removes chunks until the next one would make the text longer than [`CHUNK_BYTES`].
+    fn take_text(&mut self) -> Vec<u8> {
         let mut text = Vec::new();
-        while let Some(chunk) = self.chunks.pop_front_if(|chunk| {
-            chunk.feed_sequence <= last_sequence && (text.is_empty() || text.len() + chunk.text.len() <= CHUNK_BYTES)
-        }) {
+        while let Some(chunk) =
+            self.chunks.pop_front_if(|chunk| text.is_empty() || text.len() + chunk.text.len() <= CHUNK_BYTES)
+        {
             self.chunk_bytes -= chunk.charge.byte_count;
             if chunk.feed_sequence > self.last_snapshot_sequence {
                 self.snapshot_sequences = HashMap::new();
@@ -151,15 +151,10 @@ impl WatchQueue {
         self.lock_backlog().as_ref()?.start_time
     }
 
-    /// Returns some lines that are newer than the snapshot, up to `last_sequence`, or none if none is queued.
-    pub(super) fn take_text_until(&self, last_sequence: u64) -> Result<Vec<u8>, StreamError> {
-        self.update_backlog(|backlog| backlog.take_text(last_sequence))
-    }
-
     /// Waits for lines that are newer than the snapshot, and returns some.
     pub(super) async fn take_text(&self) -> Result<Vec<u8>, StreamError> {
         loop {
-            let text = self.take_text_until(u64::MAX)?;
+            let text = self.update_backlog(Backlog::take_text)?;
             if !text.is_empty() {
                 return Ok(text);
             }

@@ -1,0 +1,139 @@
+//! Copy-on-write views of an owner's rows, for readers that need one instant and cannot copy all of them.
+
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
+
+use zroute_table::{OwnerIndex, Row, Writer};
+
+use super::change::{Change, ChangeIter};
+use super::label::NodeId;
+
+/// The most memory for the replaced rows of all views. Beyond it, the oldest view that holds any expires.
+const MAX_PRESERVED_BYTES: usize = 32 << 20;
+
+/// Too many of a view's rows were replaced, or their owner was purged.
+#[derive(Debug, PartialEq, Eq)]
+pub struct PinExpired;
+
+#[derive(Debug, Default)]
+struct PinState {
+    /// The version of each row, ascending, and the offset of its change in `encoded`.
+    entries: Vec<(u64, u32)>,
+    /// A change without content for each row, followed by the rows that the table no longer has.
+    encoded: Vec<u8>,
+    preserved_bytes: usize,
+}
+
+impl PinState {
+    fn decode_change(&self, offset: u32) -> Option<Change<'_>> {
+        ChangeIter(&self.encoded[offset as usize..]).next()
+    }
+
+    fn preserve_row(&mut self, row: Row<'_>) {
+        let start = self.entries.partition_point(|&(version, _)| version < row.version);
+        let reference = Some(Change { id: row.id, content: None });
+        let mut candidates = self.entries[start..].iter().take_while(|&&(version, _)| version == row.version);
+        if let Some(index) = candidates.position(|&(_, offset)| self.decode_change(offset) == reference) {
+            let offset = self.encoded.len();
+            Change::from(row).encode(&mut self.encoded);
+            self.entries[start + index].1 = offset as u32;
+            self.preserved_bytes += self.encoded.len() - offset;
+        }
+    }
+}
+
+/// Rows of one owner at one instant. It holds their ids and versions, and the content of those that have since changed.
+///
+/// Pass it to [`crate::Node::pin_rows`] before the table changes again.
+#[derive(Debug)]
+pub struct PinnedRows {
+    pub(crate) owner: NodeId,
+    row_count: usize,
+    byte_count: usize,
+    /// `None` once the view has expired. Only the node's thread locks it.
+    state: Mutex<Option<PinState>>,
+}
+
+impl PinnedRows {
+    /// Creates a view of `rows`, which are current rows of `owner`.
+    pub fn new<'a>(owner: NodeId, rows: impl Iterator<Item = Row<'a>>) -> Self {
+        let mut state = PinState::default();
+        for row in rows {
+            state.entries.push((row.version, state.encoded.len() as u32));
+            Change { id: row.id, content: None }.encode(&mut state.encoded);
+        }
+        state.entries.sort_unstable_by_key(|&(version, _)| version);
+        let byte_count = size_of_val(&*state.entries) + state.encoded.len();
+        Self { owner, row_count: state.entries.len(), byte_count, state: Mutex::new(Some(state)) }
+    }
+
+    /// Returns the number of rows.
+    pub fn get_row_count(&self) -> usize {
+        self.row_count
+    }
+
+    /// Returns the memory of the ids and versions.
+    pub fn get_byte_count(&self) -> usize {
+        self.byte_count
+    }
+
+    /// Passes the rows from `start_index` to `visit`, until it returns false.
+    pub(crate) fn visit_rows(
+        &self,
+        (table, owner_index): (&Writer, OwnerIndex),
+        start_index: usize,
+        mut visit: impl FnMut(Row<'_>) -> bool,
+    ) -> Result<(), PinExpired> {
+        let guard = self.lock_state();
+        let state = guard.as_ref().ok_or(PinExpired)?;
+        for &(version, offset) in &state.entries[start_index..] {
+            let row = state.decode_change(offset).and_then(|change| {
+                change.to_row(self.owner, version).or_else(|| table.get_row(owner_index, change.id))
+            });
+            if !visit(row.filter(|row| row.version == version).ok_or(PinExpired)?) {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    fn lock_state(&self) -> MutexGuard<'_, Option<PinState>> {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+/// The views that readers hold, oldest first.
+#[derive(Default)]
+pub(crate) struct PinRegistry {
+    views: Vec<(OwnerIndex, Weak<PinnedRows>)>,
+}
+
+impl PinRegistry {
+    pub(crate) fn add_view(&mut self, owner: OwnerIndex, view: &Arc<PinnedRows>) {
+        self.views.retain(|(_, view)| view.strong_count() > 0);
+        self.views.push((owner, Arc::downgrade(view)));
+    }
+
+    #[inline]
+    pub(super) fn contains_owner(&self, owner: OwnerIndex) -> bool {
+        self.views.iter().any(|(view_owner, _)| *view_owner == owner)
+    }
+
+    /// Copies `row` into the views that have it, before it is replaced or deleted.
+    #[cold]
+    pub(super) fn preserve_row(&mut self, owner: OwnerIndex, row: Row<'_>) {
+        self.views.retain(|(_, view)| view.strong_count() > 0);
+        let mut remaining_bytes = MAX_PRESERVED_BYTES;
+        for (view_owner, view) in self.views.iter().rev() {
+            let Some(view) = view.upgrade() else { continue };
+            let mut guard = view.lock_state();
+            let Some(state) = guard.as_mut() else { continue };
+            if *view_owner == owner {
+                state.preserve_row(row);
+            }
+            match remaining_bytes.checked_sub(state.preserved_bytes) {
+                Some(byte_count) => remaining_bytes = byte_count,
+                None => *guard = None,
+            }
+        }
+    }
+}
