@@ -46,15 +46,41 @@ of each step was not measured by itself.
 | The parts | Cut from the end of that buffer, which shrinks |
 
 The feed copies at most 16 MiB of rows for one event, and only hashes the apps of the rest. Watchers of those apps, and of all apps, get
-`reset`. That alone would have moved the copy into their snapshots. So a snapshot copies 8 MiB of an owner's metadata, and reads the rest
-from the table as the client proceeds, for rows whose version is unchanged. Reading changed rows too would let a queued change follow its
-successor. Omitting them would make `synced` incomplete, so the watcher first sends the queued changes.
+`reset`. That alone would have moved the copy into their snapshots. Snapshots first omitted the rows that had changed before their turn, and
+sent the queued changes before `synced`. A listing has no such queue, so both now use [copy-on-write views](#listings).
 
-Still able to exceed 128 MiB, by reading the code:
+### Listings
 
-- Listings, Prometheus targets, `explain` and `/v1/apps` copy the matching rows of a whole owner. A listing promises one instant.
-- A largest transaction whose rows have checks: the owner rewrites their health bytes, so the plan is a copy.
-- Sums of separate budgets, such as an owner that commits a largest transaction while it receives another, or while a watcher lags.
+Listings, Prometheus targets, `explain` and `/v1/apps` copied the matching rows of a whole owner, up to 280 MB.
+
+| Option for streams | Verdict |
+| --- | --- |
+| Send a changed row in its new version | It gives up the promise that an owner's rows are from one instant |
+| Break the listing at the first changed row | A busy owner could never be listed |
+| Defer only the metadata, as snapshots did | With the longest ids, apps and check paths, the rest is 109 MB |
+| **Copy 2 MiB, and pin the other rows by id and version. The store copies a pinned row before it replaces it** | Chosen. Beyond 32 MiB of such rows, the oldest view expires |
+
+`explain` and `/v1/apps` only count and select, so they now do that on the protocol thread in place of the copy.
+
+| Peak `RssAnon` with 250,000 rows of 1 KiB, MiB; test profile, loaded machine, one run | |
+| --- | --- |
+| Two different listings at once; Prometheus targets | 26; 19 |
+| An explanation of 2,000 instances; `/v1/apps` | 16; 13 |
+| A listing of 150,000 such rows, which are rewritten until it breaks | 49 |
+
+### Rows with checks
+
+| Cost | Now |
+| --- | --- |
+| The owner adds a result to each check, so the plan shared nothing with the write | The results are inserted into the write's buffer when it is submitted. A wrong prediction costs a copy of that row |
+| A task of the runtime for each row, and two hash tables that can be half empty | Two B-trees, and a task only during an attempt |
+| That state was created while the write and its compressed form were held | A large transaction's new rows are monitored once it is applied |
+
+Together: 110 MiB for 55,000 rows of 1 KiB with HTTP checks, and 107 MiB for 250,000 short ones. The steps were not measured alone.
+Sharing each change up to its health bytes was not built: every reader of a plan expects whole changes in each piece.
+
+Sums of separate budgets can still exceed 128 MiB: an owner that commits a largest transaction while it receives another, while a watcher
+lags, or while it runs tens of thousands of checks, each of which takes about 350 bytes plus its id and path.
 
 ## Roofline
 

@@ -3,6 +3,7 @@
 pub(crate) mod archive;
 pub(crate) mod change;
 pub(crate) mod change_set;
+mod check_results;
 pub(crate) mod compression;
 mod decoder;
 mod encoder;

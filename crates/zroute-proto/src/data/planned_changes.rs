@@ -12,7 +12,7 @@ use super::stream::ChangeStream;
 use crate::limits::MAX_ATOMIC_CHANGES;
 
 /// Changes of up to this size are copied into one buffer.
-const MAX_COPIED_BYTES: usize = 8 << 20;
+pub(crate) const MAX_COPIED_BYTES: usize = 8 << 20;
 
 #[derive(Debug, Default)]
 pub(crate) struct PlannedChanges {

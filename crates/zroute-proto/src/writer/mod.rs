@@ -156,13 +156,14 @@ impl LocalWriter {
         self.writer_events.pop_front()
     }
 
-    pub(crate) fn submit_write(&mut self, cx: &mut Context<'_>, id: WriteId, write: Write) {
+    pub(crate) fn submit_write(&mut self, cx: &mut Context<'_>, id: WriteId, mut write: Write) {
         let pending_bytes = self.unanswered_bytes.max(self.log.count_pending_bytes());
         let error = if !cx.state.accepts_writes() {
             WriteError::NotReady
         } else if self.queue.len() + self.waiters.len() >= MAX_PENDING_WRITES || pending_bytes >= MAX_PENDING_BYTES {
             WriteError::RateLimited { retry_after: millis(1000) }
         } else {
+            self.predict_check_results(cx, &mut write);
             self.unanswered_bytes += write.count_bytes();
             self.queue.push_back(QueuedWrite { id, write, is_admitted: false });
             return cx.env.timers.schedule(Timer::Owner, cx.env.now);

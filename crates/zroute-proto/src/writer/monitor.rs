@@ -1,12 +1,12 @@
 //! The leases and checks of the owner's running rows, and which of those rows need a new verdict.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
+use std::ops::Bound::Included;
 use std::sync::Arc;
 use std::time::Duration;
 
 use crate::data::health::{CheckFailure, Health};
-use crate::encoding::HashMap;
 use crate::timers::{Time, millis};
 
 /// A lease expires at most this late.
@@ -14,7 +14,7 @@ pub(super) const TICK_INTERVAL: Duration = millis(100);
 /// The most that leases age between two ticks, however long a pause or a stalled disk has delayed the second.
 const MAX_TICK_DURATION: Duration = TICK_INTERVAL.saturating_mul(2);
 
-/// A check that the driver is to run until a later [`CheckUpdate`] names the same row.
+/// A check that the driver is to run until a later [`CheckUpdate`] names the same row. The node holds it until then.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct CheckTask {
     /// Identifies this task in [`crate::Node::handle_check_result`].
@@ -48,7 +48,6 @@ impl LeaseClock {
 
 #[derive(Debug)]
 struct MonitoredRow {
-    id: Arc<str>,
     /// A reading of the lease clock, as is `deadline`.
     renewed_at: Duration,
     /// The row's key in `deadlines`. A renewal leaves it, so it may be earlier than the end of the lease.
@@ -60,7 +59,8 @@ struct MonitoredRow {
 
 #[derive(Debug, Default)]
 pub(super) struct HealthMonitor {
-    rows: HashMap<Arc<str>, MonitoredRow>,
+    /// A hash table would be up to half empty, and would hold both sizes while it grows.
+    rows: BTreeMap<Arc<str>, MonitoredRow>,
     clock: LeaseClock,
     deadlines: BTreeSet<(Duration, Arc<str>)>,
     /// The rows whose stored verdict may be outdated.
@@ -90,13 +90,13 @@ impl HealthMonitor {
 
     /// Adopts the current settings of a running row. The lease of a row that is new here starts now.
     pub(super) fn track_row(&mut self, now: Time, id: &str, address: SocketAddr, stored: &Health<'_>) {
-        let mut row = self.take_row(id).unwrap_or_else(|| {
+        let (key, mut row) = self.take_row(id).unwrap_or_else(|| {
             let renewed_at = self.clock.read(now);
-            MonitoredRow { id: id.into(), renewed_at, deadline: None, task: None, failure: None }
+            (id.into(), MonitoredRow { renewed_at, deadline: None, task: None, failure: None })
         });
         let ttl_seconds = stored.ttl_seconds.filter(|_| !stored.is_expired);
         row.deadline = ttl_seconds.map(|seconds| row.renewed_at + Duration::from_secs(seconds.into()));
-        self.deadlines.extend(row.deadline.map(|deadline| (deadline, row.id.clone())));
+        self.deadlines.extend(row.deadline.map(|deadline| (deadline, key.clone())));
 
         let settings =
             stored.check.map(|check| (address, check.http_path, Duration::from_secs(check.interval_seconds.into())));
@@ -112,33 +112,33 @@ impl HealthMonitor {
                 CheckTask { generation, address, http_path: http_path.map(Into::into), interval, initial_failure }
                     .into()
             });
-            self.check_updates.push((row.id.clone(), row.task.clone()));
+            self.check_updates.push((key.clone(), row.task.clone()));
         } else if is_outdated {
-            self.due_ids.insert(row.id.clone());
+            self.due_ids.insert(key.clone());
         }
-        self.rows.insert(row.id.clone(), row);
+        self.rows.insert(key, row);
     }
 
     pub(super) fn forget_row(&mut self, id: &str) {
         self.due_ids.remove(id);
-        if let Some(row) = self.take_row(id).filter(|row| row.task.is_some()) {
-            self.check_updates.push((row.id, None));
+        if let Some((key, _)) = self.take_row(id).filter(|(_, row)| row.task.is_some()) {
+            self.check_updates.push((key, None));
         }
     }
 
-    fn take_row(&mut self, id: &str) -> Option<MonitoredRow> {
-        let row = self.rows.remove(id)?;
-        row.deadline.inspect(|&deadline| _ = self.deadlines.remove(&(deadline, row.id.clone())));
-        Some(row)
+    fn take_row(&mut self, id: &str) -> Option<(Arc<str>, MonitoredRow)> {
+        let (key, row) = self.rows.remove_entry(id)?;
+        row.deadline.inspect(|&deadline| _ = self.deadlines.remove(&(deadline, key.clone())));
+        Some((key, row))
     }
 
     /// Records a result, unless its task has been replaced.
     pub(super) fn record_result(&mut self, id: &str, generation: u64, failure: Option<CheckFailure>) {
-        if let Some(row) = self.rows.get_mut(id)
+        if let Some((key, row)) = self.rows.range_mut::<str, _>((Included(id), Included(id))).next()
             && row.task.as_ref().is_some_and(|task| task.generation == generation)
         {
             row.failure = failure;
-            self.due_ids.insert(row.id.clone());
+            self.due_ids.insert(key.clone());
         }
     }
 

@@ -350,7 +350,7 @@ impl LocalWriter {
         self.next_version = header.get_versions().end;
         let pieces = changes.flush_pieces();
         let encoded = header.finish_encoding(pieces, block);
-        pieces.iter_pieces().for_each(|piece| self.verdicts.push_changes(piece, has_health));
+        self.verdicts.push_changes(pieces, self.next_version, has_health);
         self.unapplied.push(PlannedTransaction { versions: header.get_versions(), changes: pieces.clone() });
         self.log.push(encoded, header, changes.into_stream(), !is_limited);
     }

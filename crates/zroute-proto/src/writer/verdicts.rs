@@ -2,10 +2,10 @@
 //!
 //! A verdict is planned between two writes, from the row's latest planned content, so it never undoes a client's write.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
-use zroute_table::{Row, State};
+use zroute_table::State;
 
 use super::monitor::{CheckUpdate, HealthMonitor, TICK_INTERVAL};
 use super::plan::Growth;
@@ -13,17 +13,32 @@ use super::{Context, LocalWriter, MAX_PENDING_BYTES};
 use crate::data::change::{Change, ChangeIter, Content};
 use crate::data::change_set::ChangeSet;
 use crate::data::health::{CheckFailure, Health};
+use crate::data::planned_changes::MAX_COPIED_BYTES;
+use crate::data::rope::Rope;
+use crate::event::Write;
 use crate::limits::MAX_ATOMIC_CHANGES;
 use crate::timers::Timer;
 
 /// Changes that the monitor reads in one step. A step plans fewer, so the monitor keeps up.
 const TRACKED_SLICE_CHANGES: usize = 3 * MAX_ATOMIC_CHANGES;
 
+/// Which of the rows that some encoded changes name are shown to the monitor, beside those that it already follows.
+#[derive(Clone, Copy, Debug)]
+enum Tracking {
+    All,
+    /// Those with a lease or a check.
+    WithHealth,
+    /// The same, once the large transaction whose versions end here has been applied and has freed its memory.
+    AfterApply(u64),
+}
+
 #[derive(Debug, Default)]
 pub(super) struct VerdictState {
     pub monitor: HealthMonitor,
     /// Encoded changes that name the rows which the monitor has yet to read.
-    untracked: VecDeque<Bytes>,
+    untracked: VecDeque<(Bytes, Tracking)>,
+    /// The encoded ids that wait for each [`Tracking::AfterApply`].
+    deferred_ids: BTreeMap<u64, Vec<u8>>,
     tracked_epoch: u64,
     /// The versions below this one were planned before the last tick of the lease clock.
     tick_version: u64,
@@ -31,9 +46,11 @@ pub(super) struct VerdictState {
 
 impl VerdictState {
     /// Notes planned changes. `has_health` tells whether any of them has a lease or a check.
-    pub(super) fn push_changes(&mut self, changes: &Bytes, has_health: bool) {
+    pub(super) fn push_changes(&mut self, changes: &Rope, end_version: u64, has_health: bool) {
         if has_health || !self.monitor.is_empty() {
-            self.untracked.push_back(changes.clone());
+            let tracking =
+                if changes.len() > MAX_COPIED_BYTES { Tracking::AfterApply(end_version) } else { Tracking::WithHealth };
+            self.untracked.extend(changes.iter_pieces().map(|piece| (piece.clone(), tracking)));
         }
     }
 }
@@ -60,6 +77,15 @@ impl LocalWriter {
         self.find_running_content(cx, id)
             .filter(is_repeated)
             .map_or_else(|| health.encode(), |latest| latest.health.to_vec())
+    }
+
+    /// Gives a large write the check results that its plan will probably store, which would otherwise make that a copy.
+    pub(super) fn predict_check_results(&self, cx: &Context<'_>, write: &mut Write) {
+        if let Write::Changes(changes) | Write::Replace(changes) = write
+            && changes.encoded.len() > MAX_COPIED_BYTES
+        {
+            changes.insert_check_failures(|id, content| self.inherit_check_result(cx, id, content));
+        }
     }
 
     /// An instance that keeps running keeps its check's result. Any other is unroutable until its first check passes.
@@ -94,24 +120,35 @@ impl LocalWriter {
             let mut encoded = Vec::new();
             let rows =
                 cx.replicas.get_own_table(cx.env).iter_rows(cx.env.own_index).filter(|row| !row.health.is_empty());
-            rows.for_each(|row| Change::from(Row { metadata: &[], ..row }).encode(&mut encoded));
-            verdicts.monitor.iter_ids().for_each(|id| Change { id, content: None }.encode(&mut encoded));
-            verdicts.untracked.push_back(encoded.into());
+            let ids = rows.map(|row| row.id).chain(verdicts.monitor.iter_ids());
+            ids.for_each(|id| Change { id, content: None }.encode(&mut encoded));
+            verdicts.untracked.push_back((encoded.into(), Tracking::All));
         }
+        let is_applied = |end: &u64| self.unapplied.iter().all(|planned| planned.versions.end != *end);
+        let due_ids = verdicts.deferred_ids.extract_if(.., |end, _| is_applied(end));
+        verdicts.untracked.extend(due_ids.map(|(_, ids)| (ids.into(), Tracking::All)));
         let mut remaining_count = TRACKED_SLICE_CHANGES;
-        while let Some(encoded) = self.verdicts.untracked.pop_front() {
+        while let Some((encoded, tracking)) = self.verdicts.untracked.pop_front() {
             let mut changes = ChangeIter(&encoded);
             for Change { id, content } in changes.by_ref().take(remaining_count) {
                 remaining_count -= 1;
                 let has_health = content.is_some_and(|content| !content.health.is_empty());
-                if has_health || self.verdicts.monitor.contains_row(id) {
-                    self.track_row(cx, id);
+                match tracking {
+                    _ if self.verdicts.monitor.contains_row(id) => _ = self.track_row(cx, id),
+                    Tracking::WithHealth | Tracking::AfterApply(_) if !has_health => {}
+                    Tracking::All | Tracking::WithHealth => _ = self.track_row(cx, id),
+                    Tracking::AfterApply(end) => {
+                        Change { id, content: None }.encode(self.verdicts.deferred_ids.entry(end).or_default());
+                    }
                 }
             }
             if !changes.0.is_empty() {
-                self.verdicts.untracked.push_front(encoded.slice_ref(changes.0));
+                self.verdicts.untracked.push_front((encoded.slice_ref(changes.0), tracking));
                 return cx.env.timers.schedule(Timer::Owner, cx.env.now);
             }
+        }
+        if !self.verdicts.deferred_ids.is_empty() {
+            cx.env.timers.schedule(Timer::Owner, cx.env.now + TICK_INTERVAL);
         }
     }
 

@@ -5,8 +5,8 @@ use std::ops::Range;
 
 use anyhow::{Context, Result, ensure};
 use rand::distr::{Alphanumeric, SampleString};
-use zroute_client::{Change, Row, State, Verdict};
-use zroute_fleet::{Agent, Disk, Fleet, FleetOptions, TableState};
+use zroute_client::{Change, Check, Row, State, Verdict};
+use zroute_fleet::{Agent, Disk, Fleet, FleetOptions, PortReservation, TableState};
 
 use crate::command::BINARY;
 use crate::harness::{CONVERGENCE_LIMIT, STEP_TIMEOUT, create_row, wait_until};
@@ -178,6 +178,41 @@ async fn largest_transaction_is_committed_within_the_memory_bound() -> Result<()
     wait_for_equal_tables(&fleet, &[], LARGEST_TRANSACTION_ROWS as u64).await?;
     ensure!(owner.client.get_status().await?.digest == digest, "the owner has replayed other rows");
     Ok(())
+}
+
+/// Commits `changes` with a check on each row, and waits for 20,000 results.
+async fn commit_with_checks(mut changes: Vec<Change>) -> Result<()> {
+    let (fleet, closed_port) = (start_fleet(&[("nrt", 3)]).await?, PortReservation::reserve()?);
+    for change in &mut changes {
+        let Change::Upsert(row) = change else { unreachable!() };
+        row.address = closed_port.get_address();
+        row.check = Some(Check::Http { path: "/health".into(), interval_seconds: 600 });
+    }
+    let owner = &fleet.get_agents()[0];
+    check_memory_during("commit", [owner], owner.client.commit_transaction(&changes)).await?;
+    let verdicts = wait_until(CONVERGENCE_LIMIT, async || {
+        let verdict_count = get_counter(owner, "health_verdicts").await?;
+        ensure!(verdict_count >= 20_000.0, "only {verdict_count} checks have a result");
+        Ok(())
+    });
+    check_memory_during("checks", [owner], verdicts).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn largest_transaction_with_checks_is_committed_within_the_memory_bound() -> Result<()> {
+    let mut changes = create_largest_transaction();
+    // The checks fill the rest of the request body.
+    changes.truncate(55_000);
+    commit_with_checks(changes).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn most_rows_with_checks_are_committed_within_the_memory_bound() -> Result<()> {
+    let create_change = |index| {
+        let metadata = [("k".into(), Alphanumeric.sample_string(&mut rand::rng(), 64))].into();
+        Change::Upsert(Row { metadata, ..create_row(&format!("i{index}"), State::Running) })
+    };
+    commit_with_checks((0..250_000).map(create_change).collect()).await
 }
 
 /// The plan differs from the request: it drops the repeated rows, and ends with deletes.
