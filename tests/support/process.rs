@@ -1,19 +1,13 @@
 //! A test that runs again in a child process, for example on a small tmpfs.
 
+#[path = "polling.rs"]
+mod polling;
+
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
-use std::time::{Duration, Instant};
 use std::{env, thread};
 
-const TIMEOUT: Duration = Duration::from_secs(120);
-
-pub(crate) fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
-    let start = Instant::now();
-    while !condition() {
-        assert!(start.elapsed() < TIMEOUT, "timeout waiting until {description}");
-        thread::sleep(Duration::from_micros(200));
-    }
-}
+pub(crate) use self::polling::wait_until;
 
 /// Runs `test` in a process with its own mount namespace, on the directory of a new tmpfs of `size`.
 pub(crate) fn run_on_tmpfs(size: &str, test: impl FnOnce(&Path)) {

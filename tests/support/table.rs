@@ -2,10 +2,13 @@
 
 #![allow(dead_code, reason = "each crate's tests use a part")]
 
+#[path = "polling.rs"]
+mod polling;
+
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use zroute_table::{OwnerIndex, OwnerVisibility, Reader, Row, State, Writer};
 
@@ -58,7 +61,7 @@ impl TestTable {
     /// Starts or stops the renewals, and waits until readers see the result.
     pub(crate) fn set_fresh(&self, is_fresh: bool) {
         self.state.lock().unwrap().is_renewing = is_fresh;
-        wait_until(|| self.reader.is_fresh() == is_fresh);
+        polling::wait_until("the freshness changes", || self.reader.is_fresh() == is_fresh);
     }
 
     /// Commits a running instance with weight 100.
@@ -116,14 +119,5 @@ impl TableState {
             self.writer.set_owner_visibility(owner, OwnerVisibility::Routable);
             owner
         })
-    }
-}
-
-#[track_caller]
-pub(crate) fn wait_until(mut condition: impl FnMut() -> bool) {
-    let deadline = Instant::now() + TEST_TIMEOUT;
-    while !condition() {
-        assert!(Instant::now() < deadline, "the condition is still false after {TEST_TIMEOUT:?}");
-        thread::sleep(Duration::from_millis(5));
     }
 }

@@ -157,14 +157,8 @@ impl Agent {
 
     /// Waits for the process to exit by itself.
     pub async fn wait_for_exit(&self, timeout: Duration) -> Result<ExitStatus> {
-        let deadline = Instant::now() + timeout;
-        loop {
-            if let Some(status) = self.get_exit_status() {
-                return Ok(status);
-            }
-            ensure!(Instant::now() < deadline, "{} did not exit within {timeout:?}", self.name);
-            tokio::time::sleep(READY_POLL_INTERVAL).await;
-        }
+        let get_status = async || self.get_exit_status().with_context(|| format!("{} has not exited", self.name));
+        crate::poll_until_ok(timeout, READY_POLL_INTERVAL, get_status).await
     }
 
     /// Copies the data directory for a later restart with [`Disk::Old`]. A running process is paused meanwhile.

@@ -18,12 +18,14 @@
 mod agent;
 mod fleet;
 mod layout;
+mod polling;
 mod ports;
 mod reaper;
 
 pub use agent::{Agent, Disk, TableState};
 pub use fleet::{Cut, Fleet, FleetOptions};
 pub use layout::{Layout, NodeSpec};
+pub use polling::poll_until_ok;
 pub use ports::{PortReservation, get_bind_address};
 pub use rustix::process::Signal;
 pub use zroute_topology::{Region, Topology};

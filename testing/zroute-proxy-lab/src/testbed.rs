@@ -2,9 +2,9 @@
 
 use std::net::SocketAddr;
 use std::process::Command;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use zroute_fleet::{Agent, Fleet, FleetOptions, PortReservation};
 use zroute_table::Reader;
 
@@ -61,10 +61,6 @@ impl Testbed {
 
 /// Polls `condition` every millisecond for at most [`SETUP_TIMEOUT`].
 pub(crate) async fn wait_until(description: &str, mut condition: impl AsyncFnMut() -> bool) -> Result<()> {
-    let deadline = Instant::now() + SETUP_TIMEOUT;
-    while !condition().await {
-        ensure!(Instant::now() < deadline, "timeout after {SETUP_TIMEOUT:?} while waiting until {description}");
-        tokio::time::sleep(Duration::from_millis(1)).await;
-    }
-    Ok(())
+    let probe = async || condition().await.then_some(()).with_context(|| format!("still waiting until {description}"));
+    zroute_fleet::poll_until_ok(SETUP_TIMEOUT, Duration::from_millis(1), probe).await
 }

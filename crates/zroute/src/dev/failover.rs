@@ -2,9 +2,9 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, anyhow, bail};
 use zroute_client::{Row, State};
-use zroute_fleet::{Agent, Fleet};
+use zroute_fleet::{Agent, Fleet, poll_until_ok};
 use zroute_table::Reader;
 
 use super::examples::{DEMO_APP, ExampleInstance};
@@ -34,15 +34,11 @@ impl Server<'_> {
 }
 
 async fn wait_until(server: &Server<'_>, description: &str, condition: impl Fn() -> bool) -> Result<()> {
-    let deadline = Instant::now() + STEP_TIMEOUT;
-    while !condition() {
-        if Instant::now() > deadline {
-            let (name, log) = (&server.agent.name, server.agent.read_log_tail());
-            bail!("{name} did not {description} within {STEP_TIMEOUT:?}; its log ends with:\n{log}");
-        }
-        tokio::time::sleep(POLL_INTERVAL).await;
-    }
-    Ok(())
+    let result = poll_until_ok(STEP_TIMEOUT, POLL_INTERVAL, async || condition().then_some(()).context("timeout"));
+    result.await.map_err(|_| {
+        let (name, log) = (&server.agent.name, server.agent.read_log_tail());
+        anyhow!("{name} did not {description} within {STEP_TIMEOUT:?}; its log ends with:\n{log}")
+    })
 }
 
 /// Waits until each of `servers` routes to exactly the instances in `expected`.

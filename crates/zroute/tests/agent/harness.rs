@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus};
 use std::time::{Duration, Instant};
 
+use anyhow::Context;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
@@ -20,14 +21,8 @@ pub(crate) const TOKEN: &str = "token-9f8e7d6c5b4a39281706";
 
 /// Polls `probe` until it returns a value.
 pub(crate) async fn wait_for<T>(description: &str, mut probe: impl AsyncFnMut() -> Option<T>) -> T {
-    let deadline = Instant::now() + TIMEOUT;
-    loop {
-        if let Some(value) = probe().await {
-            return value;
-        }
-        assert!(Instant::now() < deadline, "timed out waiting until {description}");
-        tokio::time::sleep(Duration::from_millis(20)).await;
-    }
+    let probe = async || probe().await.with_context(|| format!("still waiting until {description}"));
+    zroute_fleet::poll_until_ok(TIMEOUT, Duration::from_millis(20), probe).await.unwrap()
 }
 
 pub(crate) async fn wait_until(description: &str, mut condition: impl AsyncFnMut() -> bool) {

@@ -3,9 +3,9 @@
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Result, ensure};
 use zroute_client::{Change, InstanceFilter, Row, State};
-use zroute_fleet::{Agent, Fleet, FleetOptions};
+use zroute_fleet::{Agent, Fleet, FleetOptions, poll_until_ok};
 use zroute_table::{Instance, LookupError, Reader};
 
 pub(crate) const STEP_TIMEOUT: Duration = Duration::from_secs(60);
@@ -78,14 +78,8 @@ impl Proxy {
 }
 
 /// Repeats `check` until it succeeds, and returns its last error after [`STEP_TIMEOUT`].
-pub(crate) async fn wait_until(mut check: impl AsyncFnMut() -> Result<()>) -> Result<()> {
-    let deadline = Instant::now() + STEP_TIMEOUT;
-    loop {
-        match check().await {
-            Err(_) if Instant::now() < deadline => tokio::time::sleep(POLL_INTERVAL).await,
-            result => return result.map_err(|error| anyhow!("after {STEP_TIMEOUT:?}: {error:#}")),
-        }
-    }
+pub(crate) async fn wait_until(check: impl AsyncFnMut() -> Result<()>) -> Result<()> {
+    poll_until_ok(STEP_TIMEOUT, POLL_INTERVAL, check).await
 }
 
 pub(crate) fn create_fleet(regions: &[(&str, usize)]) -> Result<Fleet> {

@@ -60,10 +60,11 @@ async fn agent_that_starts_alone_keeps_the_routes_of_its_fleet() -> Result<()> {
     wait_for_routes(&proxies, &ids).await
 }
 
-async fn assert_fleet_restart_loses_nothing(disk: Disk) -> Result<()> {
+async fn assert_fleet_restart_loses_nothing(disk: Disk, idle_time: Duration) -> Result<()> {
     let fleet = start_fleet(REGIONS).await?;
     let (proxies, [owner, peers @ ..]) = (open_proxies(&fleet)?, fleet.get_agents()) else { unreachable!() };
     write_after_backup(&fleet, &proxies).await?;
+    tokio::time::sleep(idle_time).await;
 
     fleet.get_agents().iter().try_for_each(|agent| agent.kill())?;
     // Only the peers' tables hold the lost writes.
@@ -77,12 +78,19 @@ async fn assert_fleet_restart_loses_nothing(disk: Disk) -> Result<()> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn restart_of_the_fleet_with_an_old_disk_undoes_no_stop() -> Result<()> {
-    assert_fleet_restart_loses_nothing(Disk::Old).await
+    assert_fleet_restart_loses_nothing(Disk::Old, Duration::ZERO).await
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn restart_of_the_fleet_with_an_empty_disk_loses_no_row() -> Result<()> {
-    assert_fleet_restart_loses_nothing(Disk::Empty).await
+    assert_fleet_restart_loses_nothing(Disk::Empty, Duration::ZERO).await
+}
+
+/// By then no link would repeat the lost writes.
+#[tokio::test(flavor = "multi_thread")]
+async fn restart_of_an_idle_fleet_with_an_old_or_empty_disk_loses_nothing() -> Result<()> {
+    let restart = |disk| assert_fleet_restart_loses_nothing(disk, Duration::from_secs(7));
+    tokio::try_join!(restart(Disk::Old), restart(Disk::Empty)).map(drop)
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -118,6 +126,8 @@ async fn restarted_node_lists_the_rows_of_a_dead_owner() -> Result<()> {
             Ok(())
         })
         .await?;
+        let apps = agent.client.search_apps("", 100).await?.apps;
+        assert_eq!(Vec::from_iter(apps.iter().map(|app| (app.instance_count, app.routable_count))), [(1, 0); 10]);
     }
     proxy.assert_routes_stay("app-9", &[], Duration::from_secs(1)).await;
 
@@ -129,6 +139,8 @@ async fn restarted_node_lists_the_rows_of_a_dead_owner() -> Result<()> {
     wait_until(async || {
         let status = restarted.client.get_status().await?;
         ensure!((status.row_count, &status.digest) == (10, &expected), "the status is {status:?}");
+        let missing_owners = restarted.client.search_apps("", 100).await?.missing_owners;
+        ensure!(missing_owners.contains_key(&owner.name), "the missing owners are {missing_owners:?}");
         Ok(())
     })
     .await?;

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use tokio::sync::OwnedMutexGuard;
 use tokio::task::JoinSet;
 use zroute_client::{Row, State, Verdict};
-use zroute_fleet::{Agent, Disk, Fleet, FleetOptions, TableState};
+use zroute_fleet::{Agent, Disk, Fleet, FleetOptions, TableState, poll_until_ok};
 use zroute_table::Reader;
 
 use crate::command::{BINARY, CommandResult, run_cli};
@@ -30,14 +30,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_REPORTED_VIOLATIONS: usize = 10;
 
 /// Repeats `check` until it succeeds, and returns its last error after `timeout`.
-pub(crate) async fn wait_until(timeout: Duration, mut check: impl AsyncFnMut() -> Result<()>) -> Result<()> {
-    let deadline = Instant::now() + timeout;
-    loop {
-        match check().await {
-            Err(_) if Instant::now() < deadline => tokio::time::sleep(POLL_INTERVAL).await,
-            result => return result.map_err(|error| anyhow!("after {timeout:?}: {error:#}")),
-        }
-    }
+pub(crate) async fn wait_until(timeout: Duration, check: impl AsyncFnMut() -> Result<()>) -> Result<()> {
+    poll_until_ok(timeout, POLL_INTERVAL, check).await
 }
 
 /// Returns all nodes but those in `excluded`.
