@@ -136,6 +136,9 @@ async fn readers_of_the_table_cannot_open_a_lock_file() {
     for name in ["table.lock", "data/lock"] {
         assert_eq!(fs::metadata(agent.get_path(name)).unwrap().permissions().mode() & 0o777, 0o600, "{name}");
     }
+    let readable_files = ["table", "."].map(|name| fs::File::open(agent.get_path(name)).unwrap());
+    readable_files.iter().for_each(|file| file.try_lock_shared().unwrap());
+    agent.restart(Signal::KILL).await;
 }
 
 #[tokio::test]

@@ -189,3 +189,15 @@ async fn quarantine_counts_repeats_is_bounded_and_survives_a_restart() {
         "before-the-kill"
     );
 }
+
+#[tokio::test]
+async fn new_row_with_an_unspecified_address_is_refused_in_every_state() {
+    let agent = TestAgent::start_single().await;
+    for address in ["0.0.0.0:80", "[::]:80", "[::ffff:0.0.0.0]:80"] {
+        for state in ["starting", "running", "draining", "stopped"] {
+            let body = format!(r#"{{"app": "web", "address": "{address}", "state": "{state}"}}"#);
+            let (status, error) = agent.send_request("PUT", "/v1/instances/a", body).await;
+            assert!(status == 400 && error.to_string().contains("unspecified"), "{address}, {state}: {error}");
+        }
+    }
+}

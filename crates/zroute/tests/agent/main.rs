@@ -10,6 +10,7 @@ mod harness;
 mod health;
 mod invalid_writes;
 mod lifecycle;
+mod region_slots;
 mod rows;
 mod selection;
 mod slow_readers;
