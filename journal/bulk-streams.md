@@ -68,6 +68,9 @@ Listings, Prometheus targets, `explain` and `/v1/apps` copied the matching rows 
 | An explanation of 2,000 instances; `/v1/apps` | 16; 13 |
 | A listing of 150,000 such rows, which are rewritten until it breaks | 49 |
 
+Pinned rows cost one query for each 16 KiB. A listing of 249,000 short rows took 635 ms in the test profile, against 171 ms in the release
+build of 0.1.0, medians of three on a loaded machine. The two were not compared in one profile.
+
 ### Rows with checks
 
 | Cost | Now |

@@ -282,3 +282,12 @@ A regression is a limit only if every write that the node can have shown may be 
 newer answer, so an owner's first write after a cold start made a violation of the documented limit. The allowance now ends at the write
 that the answer shows. `write_after_a_cold_start_counts_against_an_older_answer_only_if_it_was_shown` plants both sides, and
 [independent-check.md](independent-check.md#the-last-p2-violation) has the trace. Not yet reviewed.
+
+## Shared polling and memory checks
+
+| Change | Why | Strictness |
+| --- | --- | --- |
+| The memory assertions of `large_owners` and `large_watches` are one function, `check_memory_during` | Four copies | The same 128 MiB, sampled each millisecond |
+| Polling loops call `poll_until_ok` or `tests/support/polling.rs` | Eight copies | The same timeouts and intervals, except that the fixture `TestTable` waits 120 s instead of 60 s for its own freshness, and polls more often |
+| A fleet also restarts 7 s after the writes that its owner loses | The existing tests restart at once | An added test |
+| The tests of a dead owner's rows and of lock files also check `/v1/apps`, and a restart under shared locks | Neither was asserted | Added assertions |
