@@ -15,7 +15,7 @@ mod sequences;
 
 use bytes::Bytes;
 use zroute_proto::log::{FORMAT_VERSION, replay};
-use zroute_proto::wire::{Datagram, Message, Notice, Part};
+use zroute_proto::wire::{Datagram, Message, Notice, Part, unpack_items};
 use zroute_proto::{Channel, SealedTransaction};
 
 use self::fixture::{FAULTY, Fixture};
@@ -40,6 +40,9 @@ pub fn check_wire(content: &[u8]) {
     }
     if let Ok(part) = Part::decode(&bytes) {
         assert_eq!(Part::decode(&part.encode()), Ok(part));
+        deliver_input(|fixture| fixture.send_bytes(FAULTY, Channel::Bulk, bytes.clone()));
+    }
+    if unpack_items(&bytes).is_ok() {
         deliver_input(|fixture| fixture.send_bytes(FAULTY, Channel::Bulk, bytes.clone()));
     }
     let decode_transaction = |bytes| SealedTransaction::decode(bytes)?.validate();

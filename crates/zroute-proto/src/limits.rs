@@ -37,6 +37,8 @@ pub(crate) const MAX_LINKS: usize = 512;
 pub(crate) const MAX_WHOLE_ITEM_BYTES: usize = MAX_DATAGRAM_BYTES - 28;
 /// Largest flooded item that travels in datagrams, as fragments.
 pub(crate) const MAX_LIVE_ITEM_BYTES: usize = 8 << 10;
+/// A transaction with fewer bytes of changes is compressed only in packs, where it shares dictionaries with others.
+pub(crate) const MIN_COMPRESSED_CHANGE_BYTES: usize = 4 << 10;
 
 /// Sequences of link records and drain states stay below this value, so that no record can prevent a later one.
 pub(crate) const SEQUENCE_LIMIT: u64 = 1 << 62;

@@ -5,6 +5,7 @@
 mod datagram;
 mod fetch;
 mod heartbeat;
+mod pack;
 mod part;
 mod validation;
 
@@ -17,6 +18,8 @@ use smallvec::SmallVec;
 pub use self::datagram::{Congestion, Datagram, Hello, StandbyHello, split_items};
 pub use self::fetch::{FetchReply, FetchRequest};
 pub use self::heartbeat::{DelayReport, HeartbeatPacket, HeartbeatSection, RosterId};
+pub(crate) use self::pack::{LENGTH_PREFIX_BYTES, MAX_PACK_BYTES, fits_pack};
+pub use self::pack::{pack_items, unpack_items};
 pub(crate) use self::part::PART_KIND;
 pub use self::part::Part;
 use crate::data::compression::{append_block, read_block};
@@ -34,7 +37,7 @@ pub const PROTOCOL_VERSION: u16 = 2;
 pub const NOTICE_KIND: u8 = 1;
 /// The byte before a live item that the receiver's region should flood as its own.
 pub const ADOPTED_KIND: u8 = 4;
-/// First byte of a live item that is a compressed block of other items, with a checksum.
+/// First byte of a live or bulk item that is a compressed block of other items, with a checksum.
 pub const PACK_KIND: u8 = 5;
 
 /// Whether an operator has made an owner's instances unroutable. The highest sequence wins.
@@ -227,7 +230,7 @@ pub struct Routed {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ItemId(#[serde(with = "postcard::fixint::le")] pub u64);
 
-/// A message on the control or sync channel. The bulk channel carries bare transactions and [`Part`]s.
+/// A message on the control or sync channel. The bulk channel carries bare transactions, [`Part`]s and packs.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message {
     /// Starts a round of anti-entropy. Members are assigned to buckets by id.

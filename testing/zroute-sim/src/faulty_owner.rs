@@ -1,7 +1,7 @@
 //! Turns a correct node into a faulty owner, by rewriting its datagrams on their way out.
 
 use bytes::Bytes;
-use zroute_proto::wire::{Datagram, split_items};
+use zroute_proto::wire::{Datagram, PACK_KIND, pack_items, split_items, unpack_items};
 use zroute_proto::{Change, Content, NodeId, SealedTransaction, TransactionHeader};
 
 use crate::workload::{APP_NAMES, get_address};
@@ -33,10 +33,16 @@ impl FaultyOwner {
 
     pub(crate) fn rewrite_datagram(&mut self, datagram: &mut Bytes) {
         let Ok(Datagram::Data { sequence, sent_at_ms, items }) = Datagram::decode(datagram) else { return };
+        *datagram = Datagram::Data { sequence, sent_at_ms, items: &self.rewrite_items(items) }.encode().into();
+    }
+
+    fn rewrite_items(&mut self, items: &[u8]) -> Vec<u8> {
         let mut rewritten_items = Vec::new();
         for item in split_items(items).flatten() {
             let mut item = Bytes::copy_from_slice(item);
-            if let Ok(SealedTransaction { header, .. }) = SealedTransaction::decode(item.clone())
+            if item.first() == Some(&PACK_KIND) {
+                item = pack_items(&self.rewrite_items(&unpack_items(&item).expect("a node's own pack is valid")));
+            } else if let Ok(SealedTransaction { header, .. }) = SealedTransaction::decode(item.clone())
                 && header.owner == self.owner
                 && *self.target.get_or_insert(header) == header
             {
@@ -44,6 +50,6 @@ impl FaultyOwner {
             }
             rewritten_items.extend(postcard::to_stdvec(item.as_ref()).expect("a slice has an encoding"));
         }
-        *datagram = Datagram::Data { sequence, sent_at_ms, items: &rewritten_items }.encode().into();
+        rewritten_items
     }
 }

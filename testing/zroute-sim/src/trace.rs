@@ -3,7 +3,7 @@
 use std::fmt::Display;
 
 use bytes::Bytes;
-use zroute_proto::wire::{Datagram, Message, Notice, Part, split_items};
+use zroute_proto::wire::{Datagram, Message, Notice, PACK_KIND, Part, split_items, unpack_items};
 use zroute_proto::{Channel, NodeId, SealedTransaction};
 
 use crate::fleet::START_TIME;
@@ -19,6 +19,11 @@ pub(crate) struct Tracer {
 }
 
 fn describe_item(item: &[u8]) -> String {
+    if item.first() == Some(&PACK_KIND)
+        && let Ok(items) = unpack_items(&Bytes::copy_from_slice(item))
+    {
+        return format!("Pack [{}]", Vec::from_iter(split_items(&items).flatten().map(describe_item)).join(" | "));
+    }
     match (SealedTransaction::decode(Bytes::copy_from_slice(item)), Notice::decode(item)) {
         (Ok(transaction), _) => format!("{:?}", transaction.header),
         (_, notice) => format!("{notice:?}"),

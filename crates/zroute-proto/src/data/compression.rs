@@ -1,18 +1,22 @@
 //! Compressed blocks whose decompressed size is bounded before allocation.
 //!
-//! A block is its decompressed length, then one zstd frame for each [`FRAME_BYTES`] of it, each with a length prefix.
+//! A block is its decompressed length, then one frame for each [`FRAME_BYTES`] of it, each with a length prefix.
 //! A length of 0 means that the content follows uncompressed. Separate frames let a reader work in slices.
+//!
+//! A frame is a zstd frame of the content, or a tag and the [columns](super::columns) of changes or of flooded items.
 
 use std::borrow::Cow;
-use std::cell::RefCell;
 use std::ops::Range;
 
 use bytes::Bytes;
-use zstd::bulk::{Compressor, Decompressor};
-use zstd::zstd_safe::{MAGICNUMBER, find_frame_compressed_size};
 
+use super::change::MAX_CHANGE_BYTES;
+use super::change_columns::{compress_changes, decompress_changes, skip_changes};
+use super::item_columns::{compress_items, decompress_items};
 use super::rope::Rope;
+use super::zstd_frame::{compress_bytes, decompress_into, report_failure};
 use crate::encoding::{encode_into, to_bytes};
+use crate::limits::MIN_COMPRESSED_CHANGE_BYTES;
 use crate::rejection::{InputError, RejectionReason};
 
 /// Smaller blocks are stored as they are, because they fit in one packet anyway.
@@ -23,26 +27,35 @@ pub(super) const FRAME_BYTES: usize = 128 << 10;
 /// More than any frame of [`FRAME_BYTES`] takes.
 const MAX_COMPRESSED_FRAME_BYTES: usize = 2 * FRAME_BYTES;
 const MAX_VARINT_BYTES: usize = 10;
-const ZSTD_LEVEL: i32 = 1;
+/// First bytes of the frames in columns. No zstd frame starts with either.
+const CHANGES_TAG: u8 = 0;
+const ITEMS_TAG: u8 = 1;
 
-thread_local! {
-    // Creating a context runs CPUID, which a hypervisor traps at the cost of compressing several packets.
-    static COMPRESSOR: RefCell<Compressor<'static>> =
-        RefCell::new(Compressor::new(ZSTD_LEVEL).expect("the level is valid"));
-    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
+/// Appends `raw`, which has no form in columns, as a block.
+pub(crate) fn append_block(output: Vec<u8>, raw: &[u8]) -> Vec<u8> {
+    BlockWriter::new(Layout::Bytes).append_block(output, raw)
 }
 
-/// Appends `raw` as a block.
-pub(crate) fn append_block(output: Vec<u8>, raw: &[u8]) -> Vec<u8> {
-    BlockWriter::default().append_block(output, raw)
+/// Appends flooded `items`, each with a length prefix, as a block.
+pub(crate) fn append_item_block(output: Vec<u8>, items: &[u8]) -> Vec<u8> {
+    BlockWriter::new(Layout::Items).append_block(output, items)
+}
+
+/// What the rest of a block is expected to hold. It affects only the compressed size.
+#[derive(Clone, Copy, Debug)]
+enum Layout {
+    Bytes,
+    Items,
+    /// Changes, of which the next whole one starts at this offset in the block.
+    Changes(usize),
 }
 
 /// The content of a block that is being written.
 pub(crate) trait RawContent {
     fn count_bytes(&self) -> usize;
 
-    /// Returns up to [`FRAME_BYTES`] from `offset`.
-    fn read_chunk(&self, offset: usize) -> Cow<'_, [u8]>;
+    /// Returns up to `max_length` bytes from `offset`.
+    fn read_chunk(&self, offset: usize, max_length: usize) -> Cow<'_, [u8]>;
 }
 
 impl RawContent for [u8] {
@@ -50,8 +63,8 @@ impl RawContent for [u8] {
         self.len()
     }
 
-    fn read_chunk(&self, offset: usize) -> Cow<'_, [u8]> {
-        self[offset..self.len().min(offset + FRAME_BYTES)].into()
+    fn read_chunk(&self, offset: usize, max_length: usize) -> Cow<'_, [u8]> {
+        self[offset..self.len().min(offset + max_length)].into()
     }
 }
 
@@ -60,28 +73,55 @@ impl RawContent for Rope {
         self.len()
     }
 
-    fn read_chunk(&self, offset: usize) -> Cow<'_, [u8]> {
-        self.read_range(offset..offset + FRAME_BYTES)
+    fn read_chunk(&self, offset: usize, max_length: usize) -> Cow<'_, [u8]> {
+        self.read_range(offset..offset + max_length)
     }
 }
 
-/// Compresses a block one frame at a time. Every call must pass the same `raw`.
-#[derive(Debug, Default)]
+/// Compresses a block, by default of changes, one frame at a time. Every call must pass the same `raw`.
+#[derive(Debug)]
 pub(crate) struct BlockWriter {
     frames: Vec<u8>,
     raw_offset: usize,
+    layout: Layout,
+}
+
+impl Default for BlockWriter {
+    fn default() -> Self {
+        Self::new(Layout::Changes(0))
+    }
 }
 
 impl BlockWriter {
+    fn new(layout: Layout) -> Self {
+        Self { frames: Vec::new(), raw_offset: 0, layout }
+    }
+
+    /// Returns the frame of `chunk`, which is the part of `raw` at `raw_offset`.
+    fn compress_chunk(&mut self, raw: &(impl RawContent + ?Sized), chunk: &[u8]) -> Vec<u8> {
+        let change_offset = match self.layout {
+            Layout::Bytes => return compress_bytes(chunk),
+            Layout::Items => return compress_items(vec![ITEMS_TAG], chunk),
+            Layout::Changes(change_offset) => change_offset,
+        };
+        let mut frame = vec![CHANGES_TAG];
+        let tail_length = compress_changes(&mut frame, chunk, change_offset - self.raw_offset);
+        let tail_offset = self.raw_offset + chunk.len() - tail_length;
+        let following = raw.read_chunk(tail_offset, MAX_CHANGE_BYTES);
+        let rest = skip_changes(&following, usize::from(tail_length > 0));
+        self.layout = rest.map_or(Layout::Bytes, |rest| Layout::Changes(tail_offset + following.len() - rest.len()));
+        frame
+    }
+
     /// Compresses the next frame, if any. Returns whether none remains.
     pub(crate) fn compress_frame(&mut self, raw: &(impl RawContent + ?Sized)) -> bool {
-        if raw.count_bytes() < MIN_COMPRESSED_BYTES {
+        let is_changes = matches!(self.layout, Layout::Changes(_));
+        if raw.count_bytes() < if is_changes { MIN_COMPRESSED_CHANGE_BYTES } else { MIN_COMPRESSED_BYTES } {
             return true;
         }
         if self.raw_offset < raw.count_bytes() {
-            let chunk = raw.read_chunk(self.raw_offset);
-            let frame = COMPRESSOR.with_borrow_mut(|compressor| compressor.compress(&chunk));
-            let frame = frame.expect("the output buffer has the worst-case size");
+            let chunk = raw.read_chunk(self.raw_offset, FRAME_BYTES);
+            let frame = self.compress_chunk(raw, &chunk);
             self.frames = encode_into(std::mem::take(&mut self.frames), &to_bytes(&frame));
             self.raw_offset += chunk.len();
         }
@@ -105,7 +145,7 @@ impl BlockWriter {
         output.push(0);
         (0..raw.count_bytes())
             .step_by(FRAME_BYTES)
-            .for_each(|offset| output.extend_from_slice(&raw.read_chunk(offset)));
+            .for_each(|offset| output.extend_from_slice(&raw.read_chunk(offset, FRAME_BYTES)));
         output
     }
 }
@@ -211,25 +251,18 @@ impl BlockReader {
     }
 }
 
-fn report_failure(problem: impl std::fmt::Display) -> InputError {
-    RejectionReason::Malformed.with_detail(format!("decompression failed: {problem}"))
-}
-
 /// Appends the content of `frame`, which must have `length` bytes. An error leaves `raw` unchanged.
 fn append_frame(raw: &mut Vec<u8>, frame: &[u8], length: usize) -> Result<(), InputError> {
-    // The decoder would also take further frames, skippable ones, and in some builds the legacy formats.
-    if !frame.starts_with(&MAGICNUMBER.to_le_bytes()) || find_frame_compressed_size(frame) != Ok(frame.len()) {
-        return Err(report_failure(format!("{} bytes are not exactly one zstd frame", frame.len())));
-    }
     let start = raw.len();
-    raw.resize(start + length, 0);
-    let problem = match DECOMPRESSOR.with_borrow_mut(|decoder| decoder.decompress_to_buffer(frame, &mut raw[start..])) {
-        Ok(actual_length) if actual_length == length => return Ok(()),
-        Ok(actual_length) => format!("a frame has {actual_length} bytes; expected {length}"),
-        Err(error) => error.to_string(),
+    let result = match frame {
+        [CHANGES_TAG, columns @ ..] => decompress_changes(raw, columns, length),
+        [ITEMS_TAG, columns @ ..] => decompress_items(raw, columns, length),
+        _ => {
+            raw.resize(start + length, 0);
+            decompress_into(&mut raw[start..], frame)
+        }
     };
-    raw.truncate(start);
-    Err(report_failure(problem))
+    result.inspect_err(|_| raw.truncate(start))
 }
 
 /// Returns the content of `block`, if it is at most `max_bytes` long.

@@ -50,13 +50,13 @@ impl<'a> Decoder<'a> {
     }
 
     #[inline(always)]
-    fn take_bytes(&mut self) -> Option<&'a [u8]> {
+    pub(super) fn take_bytes(&mut self) -> Option<&'a [u8]> {
         let length = self.take_length()?;
         self.0.split_off(..length)
     }
 
     #[inline(always)]
-    fn take_byte(&mut self) -> Option<u8> {
+    pub(super) fn take_byte(&mut self) -> Option<u8> {
         self.0.split_off_first().copied()
     }
 

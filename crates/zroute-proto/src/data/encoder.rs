@@ -24,13 +24,13 @@ pub(super) fn append_change(output: &mut Vec<u8>, change: &Change<'_>) {
 }
 
 #[inline(always)]
-fn append_bytes(output: &mut Vec<u8>, bytes: &[u8]) {
+pub(super) fn append_bytes(output: &mut Vec<u8>, bytes: &[u8]) {
     append_varint(output, bytes.len());
     output.extend_from_slice(bytes);
 }
 
 #[inline(always)]
-fn append_varint(output: &mut Vec<u8>, mut value: usize) {
+pub(super) fn append_varint(output: &mut Vec<u8>, mut value: usize) {
     while value >= 0x80 {
         output.push(value as u8 | 0x80);
         value >>= 7;

@@ -2,13 +2,16 @@
 
 pub(crate) mod archive;
 pub(crate) mod change;
+mod change_columns;
 pub(crate) mod change_set;
 mod check_results;
+mod columns;
 pub(crate) mod compression;
 mod decoder;
 mod encoder;
 pub(crate) mod health;
 mod id_set;
+mod item_columns;
 pub(crate) mod label;
 pub(crate) mod order;
 pub(crate) mod page;
@@ -22,3 +25,4 @@ pub(crate) mod store;
 pub(crate) mod stream;
 pub(crate) mod transaction;
 pub(crate) mod version_set;
+mod zstd_frame;

@@ -9,11 +9,11 @@ use zroute_table::OwnerIndex;
 use super::offers::OFFER_DELAY;
 use super::path::{Path, Role};
 use super::{Context, Flooder};
-use crate::encoding::{HashMap, get_checksum};
+use crate::encoding::{HashMap, encode_into, get_checksum, to_bytes};
 use crate::network::{Channel, ConnectionId, Network};
 use crate::state::Class;
 use crate::timers::{Timer, millis};
-use crate::wire::ItemId;
+use crate::wire::{ItemId, fits_pack, pack_items};
 
 /// Bytes of one owner, and of all, beyond which a link's queue takes no further transaction.
 const MAX_OWNER_QUEUE_BYTES: usize = 8 << 20;
@@ -67,6 +67,19 @@ impl BulkQueue {
         }
         Some(item)
     }
+
+    fn peek(&self) -> Option<&Bytes> {
+        self.queues.get(self.turns.front()?)?.0.front()
+    }
+
+    /// Takes the next item, or a pack of the next ones if they are small.
+    fn pop_message(&mut self) -> Option<Bytes> {
+        let mut items = Vec::new();
+        while self.peek().is_some_and(|item| fits_pack(item, items.len())) {
+            items = encode_into(items, &to_bytes(&self.pop()?));
+        }
+        if items.is_empty() { self.pop() } else { Some(pack_items(&items)) }
+    }
 }
 
 impl Flooder {
@@ -117,9 +130,9 @@ impl Flooder {
             self.bulk_queues.iter_mut().filter(|(_, bulk_queue)| !bulk_queue.turns.is_empty())
         {
             while network.get_queued_bytes(connection, Channel::Bulk) < TRANSPORT_QUEUE_BYTES
-                && let Some(item) = bulk_queue.pop()
+                && let Some(message) = bulk_queue.pop_message()
             {
-                network.send_message(connection, Channel::Bulk, item);
+                network.send_message(connection, Channel::Bulk, message);
             }
             if !bulk_queue.turns.is_empty() {
                 cx.env.timers.schedule(Timer::Bulk, cx.env.now + millis(2));

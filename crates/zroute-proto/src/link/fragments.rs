@@ -8,13 +8,14 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::{decode, encode_into, get_checksum, serialize_bytes};
-use crate::limits::{MAX_LIVE_ITEM_BYTES, MAX_WHOLE_ITEM_BYTES};
+use crate::limits::MAX_WHOLE_ITEM_BYTES;
 use crate::rejection::{InputError, RejectionReason};
+use crate::wire::MAX_PACK_BYTES;
 
 /// First byte of an item that is a fragment of another.
 pub(crate) const FRAGMENT_KIND: u8 = 2;
 const FRAGMENT_BYTES: usize = MAX_WHOLE_ITEM_BYTES - 16;
-const MAX_FRAGMENTS: usize = MAX_LIVE_ITEM_BYTES.div_ceil(FRAGMENT_BYTES);
+const MAX_FRAGMENTS: usize = MAX_PACK_BYTES.div_ceil(FRAGMENT_BYTES);
 /// Items that wait for a lost fragment. A further one replaces the oldest, which is left to the other link or to sync.
 const MAX_PARTIAL_ITEMS: usize = 32;
 
@@ -35,7 +36,7 @@ fn get_item_id(item: &[u8]) -> u64 {
     get_checksum(item) ^ item.len() as u64
 }
 
-/// Returns the encoded fragments of an item of at most [`MAX_LIVE_ITEM_BYTES`].
+/// Returns the encoded fragments of an item of at most [`MAX_PACK_BYTES`].
 pub(super) fn split_item(item: &[u8]) -> impl Iterator<Item = Vec<u8>> {
     let (item_id, count) = (get_item_id(item), item.len().div_ceil(FRAGMENT_BYTES) as u8);
     (0..).zip(item.chunks(FRAGMENT_BYTES)).map(move |(index, bytes)| {
@@ -91,7 +92,7 @@ mod tests {
 
     #[test]
     fn fragments_fit_a_datagram_and_reassemble_in_any_order() {
-        let (item, mut fragments) = create_item(0, MAX_LIVE_ITEM_BYTES);
+        let (item, mut fragments) = create_item(0, MAX_PACK_BYTES);
         assert!(fragments.iter().all(|fragment| fragment.len() <= MAX_WHOLE_ITEM_BYTES));
         let (mut reassembly, first) = (Reassembly::default(), fragments.remove(0));
         for fragment in fragments.iter().rev().chain(&fragments) {

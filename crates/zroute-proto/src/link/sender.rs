@@ -8,7 +8,6 @@ use bytes::Bytes;
 
 use super::congestion::{MEASUREMENT_INTERVAL, Pacer, get_timestamp};
 use super::fragments::split_item;
-use super::packing::{MAX_PACKED_BYTES, pack_items};
 use super::repair::{MAX_NACK_ATTEMPTS, MAX_RETAINED_DATAGRAMS};
 use super::send_queue::SendQueue;
 use crate::data::label::NodeId;
@@ -18,11 +17,10 @@ use crate::encoding::{encode_into, to_bytes};
 use crate::limits::MAX_WHOLE_ITEM_BYTES;
 use crate::state::Priority;
 use crate::timers::{NEVER, Time, millis};
-use crate::wire::{Congestion, Datagram};
+use crate::wire::{Congestion, Datagram, LENGTH_PREFIX_BYTES, fits_pack, pack_items};
 
-const LENGTH_PREFIX_BYTES: usize = 2;
-/// Fewer queued bytes are sent as they are. Packing them would save few packets, and a lost one would delay all.
-const MIN_PACKED_BYTES: usize = 6 << 10;
+/// A batch of this size does not wait for more items. That would save few bytes, and a lost packet would delay all.
+const FULL_BATCH_BYTES: usize = 6 << 10;
 /// Delay of a redundant copy, so that one burst of loss is less likely to take both.
 const REDUNDANCY_DELAY: Duration = millis(6);
 /// Interval at which a link with a backlog sends.
@@ -129,7 +127,7 @@ impl LiveSender {
     /// Returns the time of the last new datagram, if only transactions wait, and too few for a pack.
     pub(super) fn get_small_batch_time(&self) -> Option<Time> {
         let (sent_at, _) = self.retained.back()?;
-        ((1..MIN_PACKED_BYTES).contains(&self.queue.count_bytes()) && !self.queue.has_notice()).then_some(*sent_at)
+        ((1..FULL_BATCH_BYTES).contains(&self.queue.count_bytes()) && !self.queue.has_notice()).then_some(*sent_at)
     }
 
     fn has_backlog(&self) -> bool {
@@ -164,7 +162,7 @@ impl LiveSender {
 
     fn build_datagrams(&mut self, now: Time, send: &mut impl FnMut(&[u8])) {
         let (mut batch, mut pack) = (Batch::default(), Batch::default());
-        let is_packing = self.queue.count_bytes() >= MIN_PACKED_BYTES;
+        let is_packing = self.queue.count_bytes() > MAX_WHOLE_ITEM_BYTES;
         loop {
             let Some((item, is_urgent)) = self.pop_item() else {
                 if pack.items.is_empty() {
@@ -175,12 +173,11 @@ impl LiveSender {
                 continue;
             };
             self.pacers.charge(item.len());
-            // A larger transaction is compressed already.
-            if !is_packing || item.len() > MAX_WHOLE_ITEM_BYTES {
+            if !is_packing || !fits_pack(&item, 0) {
                 self.append_item(now, &mut batch, &item, is_urgent, send);
                 continue;
             }
-            if pack.items.len() + item.len() + LENGTH_PREFIX_BYTES > MAX_PACKED_BYTES {
+            if !fits_pack(&item, pack.items.len()) {
                 self.append_pack(now, &mut batch, std::mem::take(&mut pack), send);
             }
             pack.push(&item, is_urgent);

@@ -5,12 +5,11 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
 use super::fragments::{FRAGMENT_KIND, Reassembly};
-use super::packing::unpack_items;
 use super::sender::LiveSender;
 use crate::data::label::NodeId;
 use crate::state::Priority;
 use crate::timers::{NEVER, millis};
-use crate::wire::{Congestion, Datagram, PACK_KIND, split_items};
+use crate::wire::{Congestion, Datagram, PACK_KIND, split_items, unpack_items};
 
 const RATE: usize = 100_000;
 const ITEM_BYTES: usize = 100;

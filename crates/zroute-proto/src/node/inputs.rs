@@ -11,7 +11,6 @@ use crate::data::version_set::Coverage;
 use crate::durations::MERGE_GRACE;
 use crate::event::Event;
 use crate::flood::ReceivedNotice;
-use crate::link::unpack_items;
 use crate::network::{Channel, ConnectionId};
 use crate::rejection::{InputError, RejectionReason};
 use crate::state::Priority;
@@ -19,7 +18,7 @@ use crate::sync::{OwnHeadDiffers, SnapshotQuery};
 use crate::timers::{Time, millis};
 use crate::wire::{
     ADOPTED_KIND, Datagram, Differences, Head, Hello, Message, Notice, OwnerHead, PACK_KIND, Payload, Routed,
-    split_items,
+    split_items, unpack_items,
 };
 
 /// Longest time that an owner's notice can postpone a fetch.
@@ -68,7 +67,9 @@ impl Node {
             return;
         }
         self.env.counters.received_message_bytes += message.len() as u64;
-        if channel == Channel::Bulk {
+        if channel == Channel::Bulk && message.first() == Some(&PACK_KIND) {
+            self.handle_pack(connection, &message, Self::handle_packed_bulk_item);
+        } else if channel == Channel::Bulk {
             self.handle_item(connection, &message, Some(channel));
         } else if self.links.admit_message(&mut self.env, connection) {
             match self.decode_message(connection, channel, &message) {
@@ -102,7 +103,9 @@ impl Node {
         let buffer = Bytes::copy_from_slice(items);
         for item in split_items(&buffer) {
             match item.map(|item| self.links.reassemble_item(&mut self.env, connection, buffer.slice_ref(item))) {
-                Ok(Some(item)) if item.first() == Some(&PACK_KIND) => self.handle_pack(connection, &item),
+                Ok(Some(item)) if item.first() == Some(&PACK_KIND) => {
+                    self.handle_pack(connection, &item, Self::handle_live_item)
+                }
                 Ok(Some(item)) => self.handle_live_item(connection, &item),
                 Ok(None) => {}
                 Err(error) => self.links.reject_from_link(&mut self.env, connection, error.into(), items),
@@ -111,11 +114,16 @@ impl Node {
         }
     }
 
-    fn handle_pack(&mut self, connection: ConnectionId, pack: &Bytes) {
+    fn handle_pack(
+        &mut self,
+        connection: ConnectionId,
+        pack: &Bytes,
+        handle_item: fn(&mut Self, ConnectionId, &Bytes),
+    ) {
         let result = unpack_items(pack).and_then(|items| {
             self.with_flooder(|flooder, cx| flooder.prefetch_items(cx, &items));
             for item in split_items(&items) {
-                self.handle_live_item(connection, &items.slice_ref(item?));
+                handle_item(self, connection, &items.slice_ref(item?));
                 self.dispatch_events();
             }
             Ok(())
@@ -123,6 +131,11 @@ impl Node {
         if let Err(error) = result {
             self.links.reject_from_link(&mut self.env, connection, error, pack);
         }
+    }
+
+    fn handle_packed_bulk_item(&mut self, connection: ConnectionId, item: &Bytes) {
+        // The bulk queues count only the item's size, so it must not keep the whole pack in memory.
+        self.handle_item(connection, &Bytes::copy_from_slice(item), Some(Channel::Bulk));
     }
 
     fn handle_live_item(&mut self, connection: ConnectionId, item: &Bytes) {

@@ -7,7 +7,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use zroute_proto::log::Replay;
 use zroute_proto::wire::{
-    Datagram, Head, Hello, LinkRecord, MapEntry, Message, Notice, Part, Payload, RecordLink, Routed, split_items,
+    Datagram, Head, Hello, LinkRecord, MapEntry, Message, Notice, PACK_KIND, Part, Payload, RecordLink, Routed,
+    split_items, unpack_items,
 };
 use zroute_proto::{
     Change, ChangeSetBuilder, Channel, Config, ConnectionId, Coverage, Epoch, Event, Network, Node, NodeId, Rejection,
@@ -314,6 +315,15 @@ impl Fixture {
                 sent_items.push(item);
             }
         }
-        sent_items
+        sent_items.into_iter().flat_map(expand_pack).collect()
     }
+}
+
+/// Returns the items of `item` if it is a pack, and otherwise `item` itself.
+fn expand_pack(item: Bytes) -> Vec<Bytes> {
+    if item[0] != PACK_KIND {
+        return vec![item];
+    }
+    let items = unpack_items(&item).unwrap();
+    split_items(&items).map(|item| items.slice_ref(item.unwrap())).collect()
 }

@@ -8,7 +8,7 @@ use std::{env, fs};
 use bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_64;
 use zroute_proto::log::FORMAT_VERSION;
-use zroute_proto::wire::{Datagram, FetchReply, Message, Notice, Part, Payload};
+use zroute_proto::wire::{Datagram, FetchReply, Message, Notice, Part, Payload, pack_items, unpack_items};
 use zroute_proto::{Channel, PROTOCOL_VERSION, SealedTransaction};
 
 use crate::fixture::{FAULTY, create_transaction};
@@ -41,6 +41,7 @@ fn describe_record(type_name: &str, bytes: &Bytes) -> String {
         "datagram" => Datagram::decode(bytes).map(|datagram| (format!("{datagram:?}"), datagram.encode().into())),
         "notice" => Notice::decode(bytes).map(|notice| (format!("{notice:?}"), notice.encode())),
         "part" => Part::decode(bytes).map(|part| (format!("{part:?}"), part.encode())),
+        "pack" => unpack_items(bytes).map(|items| (format!("items with hash {:016x}", xxh3_64(&items)), bytes.clone())),
         "message" => Message::decode(bytes, Channel::Sync).map(|message| {
             if let Message::FetchReplies(replies) = &message
                 && let (_, FetchReply::Snapshot(snapshot)) = &replies[0]
@@ -97,11 +98,14 @@ fn wire_format_is_unchanged() {
             header.encode(&changes)
         });
         let part = select_longest(|generator| generator.draw_part().encode());
-        let compressed = create_transaction(FAULTY, 7, &create_upserts(&create_ids("i", 80)));
+        let compressed = create_transaction(FAULTY, 7, &create_upserts(&create_ids("i", 250)));
+        let items = (0..30).map(|offset| create_transaction(FAULTY, 2 * offset, &create_upserts(&create_ids("i", 2))));
+        let items = items.chain([part.clone()]).flat_map(|item| postcard::to_stdvec(&item).unwrap());
+        let pack = pack_items(&Vec::from_iter(items));
         datagrams
             .chain(notices)
             .chain(messages)
-            .chain([("transaction", transaction), ("compressed", compressed), ("part", part)])
+            .chain([("transaction", transaction), ("compressed", compressed), ("part", part), ("pack", pack)])
             .collect()
     });
 }

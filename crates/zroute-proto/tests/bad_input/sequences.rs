@@ -1,7 +1,7 @@
 //! Feeds a node arbitrary sequences of well-formed input. A fuzz target runs the same function.
 
 use zroute_proto::log::{Damage, replay};
-use zroute_proto::wire::{FetchReply, Message, Notice, Payload};
+use zroute_proto::wire::{FetchReply, Message, Notice, Payload, pack_items};
 use zroute_proto::{Channel, ConnectionId, MAX_DATAGRAM_BYTES, SealedTransaction};
 
 use crate::fixture::{Fixture, NAMES, NEIGHBORS};
@@ -10,7 +10,7 @@ use crate::generator::{DATAGRAM_KINDS, Generator, MESSAGE_KINDS};
 fn run_step(fixture: &mut Fixture, generator: &mut Generator<'_>) {
     let peer = generator.choose(&NEIGHBORS);
     let (now, connection) = (fixture.now, ConnectionId(peer as u64));
-    match generator.draw_below(26) {
+    match generator.draw_below(27) {
         0..6 => fixture.send_item(peer, &generator.draw_item()),
         6 => fixture.send_bytes(peer, Channel::Bulk, generator.draw_item()),
         7..15 => {
@@ -27,6 +27,10 @@ fn run_step(fixture: &mut Fixture, generator: &mut Generator<'_>) {
         }
         18 => fixture.write_rows(&[generator.choose(&["a", "b", "c"]).into()]),
         24 | 25 => fixture.send_bytes(peer, Channel::Bulk, generator.draw_part().encode()),
+        26 => {
+            let item = postcard::to_stdvec(&generator.draw_item()).unwrap();
+            fixture.send_bytes(peer, Channel::Bulk, pack_items(&item.repeat(1 + 2000 / item.len())));
+        }
         19 => fixture.node.set_muted(generator.choose(&NAMES), generator.draw()),
         20 => drop(fixture.node.remove_member(now, generator.choose(&NAMES))),
         _ => fixture.run_for(generator.choose(&[0, 20, 600, 3500])),

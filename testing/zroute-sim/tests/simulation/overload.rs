@@ -7,7 +7,7 @@ use zroute_sim::scale::{OverloadOptions, OverloadReport, measure_overload};
 
 /// The seconds of the report in which the load is raised.
 const OVERLOAD: std::ops::Range<usize> = 2..12;
-/// The fleets below are saturated at half of this rate or less.
+/// The fleets below cannot carry this rate.
 const RATE: u64 = 10_000;
 
 fn run_overload(rate: u64, limits: &str) -> OverloadReport {
@@ -20,6 +20,10 @@ fn run_overload(rate: u64, limits: &str) -> OverloadReport {
 fn assert_only_ordinary_changes_wait(report: &OverloadReport) {
     let late_second_count = report.tails[OVERLOAD].iter().filter(|tail| **tail > Duration::from_secs(2)).count();
     assert!(late_second_count >= OVERLOAD.len() / 2, "the fleet is not overloaded: {report:?}");
+    assert_stops_and_recovery_are_prompt(report);
+}
+
+fn assert_stops_and_recovery_are_prompt(report: &OverloadReport) {
     assert_eq!((report.flap_count, report.stale_count), (0, 0));
     assert!(report.max_stop_delay < Duration::from_secs(2), "{report:?}");
     assert!(report.throughputs[OVERLOAD].iter().all(|change_count| *change_count > RATE / 2), "{report:?}");
@@ -28,7 +32,12 @@ fn assert_only_ordinary_changes_wait(report: &OverloadReport) {
 
 #[test]
 fn overloaded_links_delay_only_ordinary_changes() {
-    assert_only_ordinary_changes_wait(&run_overload(RATE, "--nodes-per-link 4 --link-megabits 28"));
+    assert_only_ordinary_changes_wait(&run_overload(RATE, "--nodes-per-link 4 --link-megabits 24"));
+}
+
+#[test]
+fn links_at_their_capacity_delay_no_stop() {
+    assert_stops_and_recovery_are_prompt(&run_overload(RATE, "--nodes-per-link 4 --link-megabits 28"));
 }
 
 #[test]

@@ -1,0 +1,126 @@
+//! Flooded items, each with a length prefix, as [columns](super::columns). Any bytes are restored exactly.
+//!
+//! The uncompressed transactions among them share their dictionaries, and omit their checksums. The reader computes
+//! those again and compares their sum with that of the owners', so the check still spans the whole path.
+
+use super::change_columns::{ChangeReader, ChangeWriter, skip_changes};
+use super::columns::{Column, ColumnReader, ColumnWriter, read_columns};
+use super::decoder::Decoder;
+use super::encoder::{append_bytes, append_varint};
+use super::label::NodeId;
+use super::transaction::{TRANSACTION_KIND, TransactionHeader, decode_header};
+use crate::encoding::{
+    CHECKSUM_BYTES, HashMap, append_checksum, compare_checksum, count_encoded_bytes, encode_into, get_checksum,
+};
+use crate::rejection::InputError;
+
+/// The length that an uncompressed block declares.
+const UNCOMPRESSED_BLOCK: u8 = 0;
+
+/// Returns the header and the changes of `item`, if it is a transaction that the columns restore exactly.
+fn split_transaction(item: &[u8]) -> Option<(TransactionHeader, &[u8])> {
+    let (content, _) = item.split_last_chunk::<CHECKSUM_BYTES>().filter(|_| item[0] == TRANSACTION_KIND)?;
+    let (header, block) = decode_header(content).ok()?;
+    let changes = block.strip_prefix(&[UNCOMPRESSED_BLOCK])?;
+    let is_canonical = count_encoded_bytes(&(TRANSACTION_KIND, header)) + block.len() == content.len();
+    (is_canonical && skip_changes(changes, header.change_count as usize)?.is_empty()).then_some((header, changes))
+}
+
+/// Returns the first of `items` and the bytes after it, unless its length prefix is invalid or has redundant bytes.
+fn split_item(items: &[u8]) -> Option<(&[u8], &[u8])> {
+    let mut decoder = Decoder(items);
+    let item = decoder.take_bytes()?;
+    (count_encoded_bytes(&item.len()) + item.len() + decoder.0.len() == items.len()).then_some((item, decoder.0))
+}
+
+/// Appends the frame of `items`, and the sum of the omitted checksums.
+pub(super) fn compress_items(mut output: Vec<u8>, mut items: &[u8]) -> Vec<u8> {
+    let (mut writer, mut change_writer, mut checksum_sum) = (ColumnWriter::default(), ChangeWriter::default(), 0u64);
+    // The index of each owner and epoch, from 1, and the offset after its previous transaction.
+    let mut origins = HashMap::<(NodeId, u64), (usize, u64)>::default();
+    while let Some((item, rest)) = split_item(items) {
+        items = rest;
+        let Some((TransactionHeader { owner, epoch, offset, change_count }, changes)) = split_transaction(item) else {
+            writer.get_column(Column::ChangeCounts).push(0);
+            append_bytes(writer.get_column(Column::Verbatim), item);
+            continue;
+        };
+        append_varint(writer.get_column(Column::ChangeCounts), change_count as usize);
+        let new_index = origins.len() + 1;
+        let (index, next_offset) = origins.entry((owner, epoch)).or_insert_with(|| {
+            writer.get_column(Column::Origins).extend([owner.0, epoch].map(u64::to_le_bytes).as_flattened());
+            (new_index, 0)
+        });
+        append_varint(writer.get_column(Column::OriginIndexes), if *index == new_index { 0 } else { *index });
+        let offsets = writer.get_column(Column::Offsets);
+        *offsets = encode_into(std::mem::take(offsets), &offset.wrapping_sub(*next_offset).cast_signed());
+        *next_offset = offset + u64::from(change_count);
+        change_writer.write_changes(&mut writer, changes);
+        checksum_sum = checksum_sum.wrapping_add(get_checksum(item));
+    }
+    append_bytes(writer.get_column(Column::Verbatim), items);
+    writer.append_frame(&mut output);
+    output.extend(checksum_sum.to_le_bytes());
+    output
+}
+
+#[derive(Default)]
+struct ItemReader<'a> {
+    changes: ChangeReader<'a>,
+    /// The header of the previous transaction of each owner and epoch.
+    origins: Vec<TransactionHeader>,
+    transaction: Vec<u8>,
+    checksum_sum: u64,
+}
+
+impl<'a> ItemReader<'a> {
+    fn read_header(&mut self, reader: &mut ColumnReader<'a>, change_count: usize) -> Option<TransactionHeader> {
+        let mut index = reader.get_column(Column::OriginIndexes).take_length()?;
+        if index == 0 {
+            let (&[owner, epoch], _) = reader.get_column(Column::Origins).0.split_off(..16)?.as_chunks() else {
+                return None;
+            };
+            let (owner, epoch) = (NodeId(u64::from_le_bytes(owner)), u64::from_le_bytes(epoch));
+            self.origins.push(TransactionHeader { owner, epoch, offset: 0, change_count: 0 });
+            index = self.origins.len();
+        }
+        let (header, offsets) = (self.origins.get_mut(index - 1)?, reader.get_column(Column::Offsets));
+        let delta;
+        (delta, offsets.0) = postcard::take_from_bytes(offsets.0).ok()?;
+        header.offset = header.offset.wrapping_add(header.change_count.into()).wrapping_add_signed(delta);
+        header.change_count = change_count.try_into().ok()?;
+        Some(*header)
+    }
+
+    /// Returns the next item. It fails soon after the item exceeds `max_length`.
+    fn read_item(&mut self, reader: &mut ColumnReader<'a>, max_length: usize) -> Option<&[u8]> {
+        let change_count = reader.get_column(Column::ChangeCounts).take_length()?;
+        if change_count == 0 {
+            return reader.get_column(Column::Verbatim).take_bytes();
+        }
+        let prefix = (TRANSACTION_KIND, self.read_header(reader, change_count)?, UNCOMPRESSED_BLOCK);
+        self.transaction.clear();
+        let mut transaction = encode_into(std::mem::take(&mut self.transaction), &prefix);
+        self.changes.read_changes(reader, change_count, &mut transaction, max_length)?;
+        self.transaction = append_checksum(transaction);
+        self.checksum_sum = self.checksum_sum.wrapping_add(get_checksum(&self.transaction));
+        Some(&self.transaction)
+    }
+}
+
+/// Appends the items of a frame of [`compress_items`], which must have `length` bytes.
+pub(super) fn decompress_items(output: &mut Vec<u8>, frame: &[u8], length: usize) -> Result<(), InputError> {
+    let (frame, expected_sum) = frame.split_at(frame.len().saturating_sub(CHECKSUM_BYTES));
+    let (end, mut checksum_sum) = (output.len() + length, 0);
+    read_columns(frame, length, |reader| {
+        let mut item_reader = ItemReader::default();
+        while !reader.get_column(Column::ChangeCounts).0.is_empty() {
+            let item = item_reader.read_item(reader, end.checked_sub(output.len())?)?;
+            append_bytes(output, item);
+        }
+        output.extend_from_slice(reader.get_column(Column::Verbatim).take_bytes()?);
+        checksum_sum = item_reader.checksum_sum;
+        (output.len() == end).then_some(())
+    })?;
+    compare_checksum(checksum_sum, expected_sum)
+}
