@@ -83,12 +83,13 @@ impl Synchronizer {
             let member = &cx.replicas[*index];
             if member.is_established && !member.is_muted {
                 if *ask_at <= cx.env.now || is_repeat {
-                    requests.request_answer(cx.env.now, member.id, *valid_from);
+                    let expires_at = requests.request_answer(cx.env.now, member.id, *valid_from);
                     due_count += 1;
                     if due_count <= MAX_PROMPT_OWNERS {
                         *retry_delay = FIRST_RETRY_DELAY;
                     }
                     (*ask_at, *retry_delay) = (cx.env.now + *retry_delay, MAX_RETRY_DELAY.min(*retry_delay * 3 / 2));
+                    *ask_at = expires_at.min(*ask_at);
                 }
                 deadline = deadline.min(*ask_at);
             }

@@ -77,13 +77,16 @@ impl HeadRequests {
     }
 
     /// Adds `owner` to the next query, unless an answer that is valid from `valid_from` is on its way.
-    pub(super) fn request_answer(&mut self, now: Time, owner: NodeId, valid_from: Time) {
+    ///
+    /// Returns when the query for that answer expires, or `NEVER` if `owner` was added.
+    pub(super) fn request_answer(&mut self, now: Time, owner: NodeId, valid_from: Time) -> Time {
         self.valid_from = self.valid_from.max(valid_from);
-        if self
-            .find_outstanding_query(owner)
-            .is_none_or(|query| query.valid_from < valid_from || query.expires_at <= now)
-        {
-            self.unasked_owners.insert(owner);
+        match self.find_outstanding_query(owner) {
+            Some(query) if query.valid_from >= valid_from && query.expires_at > now => query.expires_at,
+            _ => {
+                self.unasked_owners.insert(owner);
+                NEVER
+            }
         }
     }
 
