@@ -291,3 +291,10 @@ that the answer shows. `write_after_a_cold_start_counts_against_an_older_answer_
 | Polling loops call `poll_until_ok` or `tests/support/polling.rs` | Eight copies | The same timeouts and intervals, except that the fixture `TestTable` waits 120 s instead of 60 s for its own freshness, and polls more often |
 | A fleet also restarts 7 s after the writes that its owner loses | The existing tests restart at once | An added test |
 | The tests of a dead owner's rows and of lock files also check `/v1/apps`, and a restart under shared locks | Neither was asserted | Added assertions |
+
+With [compression in columns](columns.md), not yet read by a second model:
+
+| Change | Reason |
+| --- | --- |
+| `overloaded_links_delay_only_ordinary_changes` has links of 24 Mbit/s, not 28 | At 28 it failed its own precondition: only 3 of 10 seconds were late. `links_at_their_capacity_delay_no_stop` keeps 28 with all other assertions. The stops take under 0.8 s at 22 too, and 4.4 s at 20 |
+| The simulator's faulty owner and the fixture of `bad_input` open packs. The random sequences, the fuzzer and the golden file have a pack | Batches below 6 KiB and bulk items are now packed. Neither opens a pack that spans datagrams |

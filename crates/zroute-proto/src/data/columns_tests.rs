@@ -1,6 +1,5 @@
 use std::net::{IpAddr, Ipv6Addr};
 
-use bytes::Bytes;
 use proptest::prelude::*;
 use proptest::sample::Index;
 
