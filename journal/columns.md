@@ -18,10 +18,25 @@ rows and then for columns, with the same batches:
 | 200 × 1 | 60.0, 38.7 | 69.1, 44.9 | 62.0, 41.9 | 43.5, 25.5 |
 | 48 × 1 | 66.9, 48.2 | 75.9, 54.4 | 68.6, 51.8 | 49.8, 36.0 |
 | 16 × 1 | 75.9, 62.2 | 85.3, 68.5 | 77.2, 67.7 | 60.0, 50.1 |
-| One change without a pack, as the last two rows were sent | 115 | 125 | 130 | 102 |
+| One change without a pack, as batches below 6 KiB are sent | 115 | 125 | 130 | 102 |
 
 The first kind has 15.2 random bytes. The price is CPU time. In one run on a loaded machine, a change in a pack of 200 took 0.9 µs to
 compress and 0.34 µs to restore, against 0.4 and 0.16. A bulk row took 113 ns to compress, against 92.
+
+## On 18 agents
+
+Two regions on one machine with a load average of 40 on 32 cores, the lab's default rows, and three alternating runs. The times varied
+fourfold on both sides and show nothing. Here and on 450 agents, the new code packed every live batch that exceeded a datagram.
+
+| | `d9cbe52` | Columns |
+| --- | --- | --- |
+| Bytes across regions for a row from one owner | 26, 23, 26 | 20, 21, 20 |
+| From all owners | 27, 26, 27 | 20, 21, 21 |
+| For a change at 20,000/s, in two copies | 169, 107, 150 | 75, 81, 76 |
+| At 2,000/s | 232, 226, 235 | 228, 225, 209 |
+| Mean CPU at 2,000/s, % | 9.7, 8.4, 10.2 | 10.9, 10.1, 11.8 |
+
+**A wrong guess:** that the saved packets would pay for packing small batches. The threshold is 6 KiB again; that was not timed.
 
 ## On 450 agents
 

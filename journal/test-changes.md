@@ -297,4 +297,4 @@ With [compression in columns](columns.md), not yet read by a second model:
 | Change | Reason |
 | --- | --- |
 | `overloaded_links_delay_only_ordinary_changes` has links of 24 Mbit/s, not 28 | At 28 it failed its own precondition: only 3 of 10 seconds were late. `links_at_their_capacity_delay_no_stop` keeps 28 with all other assertions. The stops take under 0.8 s at 22 too, and 4.4 s at 20 |
-| The simulator's faulty owner and the fixture of `bad_input` open packs. The random sequences, the fuzzer and the golden file have a pack | Batches below 6 KiB and bulk items are now packed. Neither opens a pack that spans datagrams |
+| The simulator's faulty owner and the fixture of `bad_input` open packs. The random sequences, the fuzzer and the golden file have a pack | Bulk items, and live ones of 1 to 4 KiB, are now packed. Neither opens a pack that spans datagrams |

@@ -19,8 +19,8 @@ use crate::state::Priority;
 use crate::timers::{NEVER, Time, millis};
 use crate::wire::{Congestion, Datagram, LENGTH_PREFIX_BYTES, fits_pack, pack_items};
 
-/// A batch of this size does not wait for more items. That would save few bytes, and a lost packet would delay all.
-const FULL_BATCH_BYTES: usize = 6 << 10;
+/// Fewer queued bytes are sent as they are. Packing them costs more CPU time than their packets: see `journal/columns.md`.
+const MIN_PACKED_BYTES: usize = 6 << 10;
 /// Delay of a redundant copy, so that one burst of loss is less likely to take both.
 const REDUNDANCY_DELAY: Duration = millis(6);
 /// Interval at which a link with a backlog sends.
@@ -127,7 +127,7 @@ impl LiveSender {
     /// Returns the time of the last new datagram, if only transactions wait, and too few for a pack.
     pub(super) fn get_small_batch_time(&self) -> Option<Time> {
         let (sent_at, _) = self.retained.back()?;
-        ((1..FULL_BATCH_BYTES).contains(&self.queue.count_bytes()) && !self.queue.has_notice()).then_some(*sent_at)
+        ((1..MIN_PACKED_BYTES).contains(&self.queue.count_bytes()) && !self.queue.has_notice()).then_some(*sent_at)
     }
 
     fn has_backlog(&self) -> bool {
@@ -162,7 +162,7 @@ impl LiveSender {
 
     fn build_datagrams(&mut self, now: Time, send: &mut impl FnMut(&[u8])) {
         let (mut batch, mut pack) = (Batch::default(), Batch::default());
-        let is_packing = self.queue.count_bytes() > MAX_WHOLE_ITEM_BYTES;
+        let is_packing = self.queue.count_bytes() >= MIN_PACKED_BYTES;
         loop {
             let Some((item, is_urgent)) = self.pop_item() else {
                 if pack.items.is_empty() {
@@ -173,7 +173,8 @@ impl LiveSender {
                 continue;
             };
             self.pacers.charge(item.len());
-            if !is_packing || !fits_pack(&item, 0) {
+            let is_packed = (is_packing || item.len() > MAX_WHOLE_ITEM_BYTES) && fits_pack(&item, 0);
+            if !is_packed {
                 self.append_item(now, &mut batch, &item, is_urgent, send);
                 continue;
             }
