@@ -308,9 +308,9 @@ exceeds 80 GB at this size. No healthy member was declared dead. Deaths, the cut
 
 | Check | Seeds | Finding |
 | --- | --- | --- |
-| P1 | 83206445, 85108171 | An owner is fresh without one of its rows |
+| P1 | 83206445, 85108171 | An owner is fresh without one of its rows. [Fixed](recovery-gaps.md) |
 | P3 | 84202993, 84919007 | One node lacks a write after 10 s; 23 nodes after 2 s |
-| P5 | 82913206 | An owner shows part of its own write |
+| P5 | 82913206 | An owner shows part of its own write. [Fixed](recovery-gaps.md) |
 | P7 | 84609916, 84615266 | A route 21 and 23 s after a death or cut. Both have links with over 2 s of added delay |
 | P7 | 82407408 | A route after 14.82 s, like seed 62506137 |
 | Healthy routes | 84528010 | A healthy, connected node counts as dead |

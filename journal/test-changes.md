@@ -298,3 +298,13 @@ With [compression in columns](columns.md), not yet read by a second model:
 | --- | --- |
 | `overloaded_links_delay_only_ordinary_changes` has links of 24 Mbit/s, not 28 | At 28 it failed its own precondition: only 3 of 10 seconds were late. `links_at_their_capacity_delay_no_stop` keeps 28 with all other assertions. The stops take under 0.8 s at 22 too, and 4.4 s at 20 |
 | The simulator's faulty owner and the fixture of `bad_input` open packs. The random sequences, the fuzzer and the golden file have a pack | Bulk items, and live ones of 1 to 4 KiB, are now packed. Neither opens a pack that spans datagrams |
+
+## Rollback of unfinished loads
+
+No second reader has checked these yet.
+
+| Change | Reason |
+| --- | --- |
+| For a holder that is loading, the P1 checker expects the rows that it held before the load, not the loaded pages. It reads `is_loading` from the product | Recovering a page [violates P5](unfinished-loads.md), so no protocol passed seed 43030577. Rows that the load has overwritten or deleted now count |
+| The test of a load that a later epoch ends expects the three earlier rows, not none | It asserted the loss |
+| `--force-loads` and the new scripts of unfinished loads omit the checkers of P3 and healthy routes | A load masks its owner. No existing scenario is affected |

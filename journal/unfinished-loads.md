@@ -2,7 +2,7 @@
 
 A node loads the pages of a first snapshot, and of one above `max_staged_bytes` (48 MiB), straight into its table. The owner is
 masked until the last reply. If the owner loses its disk and its table meanwhile, and no other node holds its rows, the
-load never ends and the node discards it. Both cases below are open.
+load never ends and the node discards it. The last section has the fix.
 
 ## A first load
 
@@ -32,4 +32,25 @@ a staging limit of 1,000 bytes:
 
 A loading replica answers no snapshot query, and `abandon_transfer` clears it. The load has overwritten rows, so the
 earlier state cannot be derived from the table. An `Archive` of the replica, created before the load and restored when it is
-abandoned, would keep that state at the cost of a second copy in the table. It has not been tried.
+abandoned, would keep that state at the cost of a second copy in the table. It was built later.
+
+## Rollback
+
+| Option | Verdict |
+| --- | --- |
+| Stage all pages in a block of the table, and merge them in one commit | Not built. It masks nobody, but needs space for three copies and one commit of 250,000 rows |
+| Record a transaction id in each row, and keep the whole transactions of a page | Not built. A later page may have replaced one of their rows |
+| Archive the replica before the load | Chosen. `Archive` existed, and a first load needs none |
+
+The archive exists only while the replica loads, and the saved state names it, so a restart rolls back too. A query from the owner ends the
+load at once, since the fetch's eight attempts can outlast the owner's wait. A load that runs out of budget starts again from an empty
+replica and keeps the archive; a rollback there would loop. Transactions that arrived during a load were never shown, and are fetched
+again. Without space for the archive the merge is deferred, which trades convergence on a nearly full table for the rows.
+
+An owner that loaded its own rows used to keep the pages when its holder fell silent, which showed part of a transaction. It now deletes
+the entries with unrecorded versions, and restores each archived entry whose key has no later one. That keeps its writes during the load.
+A replacement lists the table's rows, so it waits. The first test also found that such writes were acknowledged while their rows were masked.
+
+With `--force-loads --disk-loss --max-hosts 8`, 11,852 seeds from 100,000,000 on violated none of P1, P2, P5, P6 and P8. One failed P3 because
+an owner was masked for a load. Lowering the staging limit in ordinary seeds failed the checker of healthy routes for the same reason, so it is a flag.
+Random faults rarely interrupt a load: none was rolled back in the selected seeds below 1,000, so scripts cover that.

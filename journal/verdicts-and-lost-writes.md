@@ -66,4 +66,4 @@ With a fixed timeout, a disk that always takes 3 s would never complete such a w
 write took.
 
 Versions that restate acknowledged writes, after a quarantine or an epoch below a peer's, are not given up, since no client would write
-them again. A disk that stalls on those still delays the verdicts of the rows that wait, and the next epoch.
+them again. A disk that stalls on those still delays the verdicts of the rows that wait, and the next epoch. A [later change](recovery-gaps.md#restated-rows-on-a-stalled-disk) removed those writes.

@@ -34,7 +34,7 @@ define_counters! {
     merged_entries: "Rows and tombstones received in merged snapshots",
     merged_pages: "Pages that preceded the last reply of a fetched snapshot",
     sliced_merges: "Snapshots of a masked owner that were merged in slices",
-    abandoned_loads: "Partly stored snapshots that were dropped with all of their owner's rows",
+    abandoned_loads: "Partly stored snapshots that were rolled back",
     recovered_pages: "Pages that preceded the last reply of a recovery",
     served_snapshots: "Snapshots sent to peers",
     relayed_pages: "Pages passed on from a snapshot that this node was still loading",

@@ -207,8 +207,15 @@ pub enum Payload {
     Drain(DrainState),
     /// Asks what the receiver holds of the source, which is starting. The value is the source's incarnation.
     HolderQuery(u64),
-    /// The incarnation in the query, and the answer.
-    HolderAnswer(u64, Coverage),
+    /// The answer to `HolderQuery`.
+    HolderAnswer {
+        /// The incarnation in the query.
+        incarnation: u64,
+        /// What the source holds of the receiver.
+        held: Coverage,
+        /// A state of the receiver that the source has only heard of. Another member may hold it.
+        missing: Box<Coverage>,
+    },
     /// An answer to `SnapshotQuery` after which more remain.
     SnapshotPage(Box<Page>),
 }

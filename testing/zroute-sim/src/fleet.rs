@@ -33,6 +33,8 @@ pub struct FleetOptions {
     pub retention: Option<Duration>,
     /// Sizes for snapshots in pages.
     pub page_limits: PageLimits,
+    /// Whether to check healthy routes and P3. Both fail if a merge above the staging limit masks its owner.
+    pub forbids_masking: bool,
     /// Hosts run only at multiples of this interval, so that many run at once and can use several cores.
     /// It adds half its value to each hop's delay on average. With `None`, times are exact and one core is used.
     pub time_step: Option<Duration>,
@@ -49,6 +51,7 @@ impl FleetOptions {
             profile: NetworkProfile::default(),
             retention: None,
             page_limits: PageLimits::default(),
+            forbids_masking: true,
             time_step: None,
             is_tracing: false,
         }

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use clap::{Parser, Subcommand};
 use rayon::prelude::*;
 use zroute_sim::scale::{self, FailoverOptions, HealOptions, OverloadOptions, ScaleOptions, measure_failover};
-use zroute_sim::{RandomScenario, run_seed};
+use zroute_sim::{RandomScenario, run_random_scenario};
 use zroute_statistics::select_quantile;
 
 /// With glibc's allocator, blocks that one thread allocates and another frees took a fifth of a large fleet's time.
@@ -25,6 +25,10 @@ struct Arguments {
     /// Number of threads. The default is the number of cores. No result depends on it.
     #[arg(long, global = true, default_value_t = 0, hide_default_value = true)]
     threads: usize,
+    /// In `run` and `replay`, loads all pages into the table, as above the staging limit. That masks owners, so
+    /// healthy routes and P3 are not checked.
+    #[arg(long, global = true)]
+    force_loads: bool,
     #[command(subcommand)]
     command: Command,
 }
@@ -48,6 +52,9 @@ enum Command {
         /// Skips the seeds that write no transaction large enough to travel in parts.
         #[arg(long)]
         large_writes: bool,
+        /// Skips the seeds in which no disk loses writes.
+        #[arg(long)]
+        disk_loss: bool,
         /// Prints each seed's hash of all packets and their times. A change that keeps behavior keeps the sorted lines.
         #[arg(long)]
         fingerprints: bool,
@@ -78,6 +85,7 @@ fn run_seeds(
     first_seed: u64,
     seed_count: u64,
     prints_fingerprints: bool,
+    generate_scenario: impl Fn(u64) -> RandomScenario + Sync,
     is_selected: impl Fn(u64) -> bool,
 ) -> anyhow::Result<()> {
     let end_seed =
@@ -87,7 +95,8 @@ fn run_seeds(
     for batch_start in (first_seed..end_seed).step_by(PROGRESS_INTERVAL as usize) {
         let batch_end = end_seed.min(batch_start.saturating_add(PROGRESS_INTERVAL));
         let run_and_report = |seed| {
-            let result = run_seed(seed, false).inspect_err(|violation| println!("seed {seed}: {violation}"));
+            let result = run_random_scenario(generate_scenario(seed), false)
+                .inspect_err(|violation| println!("seed {seed}: {violation}"));
             result.ok().map(|report| (seed, report))
         };
         let seeds: Vec<u64> = (batch_start..batch_end).filter(|&seed| is_selected(seed)).collect();
@@ -133,28 +142,36 @@ fn measure_bulk_writes(options: &scale::BulkOptions) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn replay_seed(seed: u64, is_tracing: bool) -> anyhow::Result<()> {
-    let RandomScenario { options, schedule, .. } = RandomScenario::generate(seed);
+fn replay_scenario(scenario: RandomScenario, is_tracing: bool) -> anyhow::Result<()> {
+    let RandomScenario { options, schedule, .. } = &scenario;
     for region in 0..options.topology.get_region_count() {
         println!("{}: {:?}", options.topology.get_region_name(region), options.topology.get_region_hosts(region));
     }
     println!("{:?}, retention: {:?}", options.profile, options.retention);
     schedule.iter().for_each(|(delay, action)| println!("+{delay:.3?} {action:?}"));
-    println!("{:#?}", run_seed(seed, is_tracing)?);
+    println!("{:#?}", run_random_scenario(scenario, is_tracing)?);
     Ok(())
 }
 
 fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     rayon::ThreadPoolBuilder::new().num_threads(arguments.threads).build_global()?;
+    let generate_scenario = |seed| {
+        let mut scenario = RandomScenario::generate(seed);
+        if arguments.force_loads {
+            scenario.force_loads();
+        }
+        scenario
+    };
     match arguments.command {
-        Command::Run { first_seed, seeds, min_hosts, max_hosts, large_writes, fingerprints } => {
-            run_seeds(first_seed, seeds, fingerprints, |seed| {
-                (!large_writes || RandomScenario::has_large_writes(seed))
-                    && (min_hosts..=max_hosts)
-                        .contains(&RandomScenario::generate(seed).options.topology.get_host_count())
+        Command::Run { first_seed, seeds, min_hosts, max_hosts, large_writes, disk_loss, fingerprints } => {
+            run_seeds(first_seed, seeds, fingerprints, generate_scenario, |seed| {
+                let scenario = RandomScenario::generate(seed);
+                (!disk_loss || scenario.has_disk_loss())
+                    && (!large_writes || RandomScenario::has_large_writes(seed))
+                    && (min_hosts..=max_hosts).contains(&scenario.options.topology.get_host_count())
             })
         }
-        Command::Replay { seed, trace } => replay_seed(seed, trace),
+        Command::Replay { seed, trace } => replay_scenario(generate_scenario(seed), trace),
         Command::Failover(options) => measure_failover(&options, |line| println!("{line}")).map(drop),
         Command::Bulk(options) => measure_bulk_writes(&options),
         Command::Restart(options) => scale::measure_restart(&options, |line| println!("{line}")).map(drop),

@@ -34,6 +34,8 @@ pub(crate) struct OwnerView {
     pub(crate) is_drained: bool,
     /// The rows held, by key, whether or not they are readable.
     pub(crate) rows: Vec<Option<ObservedRow>>,
+    /// While the node loads a snapshot, the rows that it held before.
+    pub(crate) rows_before_load: Option<Vec<(Key, ObservedRow)>>,
     /// A row that matches no write, or a route that matches no row.
     pub(crate) unknown_row: Option<String>,
 }
@@ -49,6 +51,11 @@ impl OwnerView {
 
     pub(crate) fn iter_rows(&self) -> impl Iterator<Item = (Key, ObservedRow)> {
         self.rows.iter().enumerate().filter_map(|(key, row)| Some((key, (*row)?)))
+    }
+
+    /// Returns the rows without the pages of an unfinished load, which may hold a part of a transaction.
+    pub(crate) fn list_recoverable_rows(&self) -> Vec<(Key, ObservedRow)> {
+        self.rows_before_load.clone().unwrap_or_else(|| self.iter_rows().collect())
     }
 
     pub(crate) fn has_routes(&self) -> bool {
@@ -137,6 +144,7 @@ impl Scanner {
             (owner.is_known, owner.is_alive, owner.is_readable) = (true, member.is_alive, member.is_readable);
             owner.is_routable = process.node.table().get_owner_visibility(member.index) == OwnerVisibility::Routable;
             owner.is_drained = member.is_drained;
+            owner.rows_before_load = member.is_loading.then(|| self.previous[index].list_recoverable_rows());
             for row in process.node.table().iter_rows(member.index) {
                 let Some((key, revision)) = identify_row(history, &row) else {
                     owner.unknown_row = Some(format!("{row:?}"));

@@ -1,6 +1,6 @@
 //! A replica's entries in an opaque block of the table, which is written and read in pieces.
 //!
-//! Each entry is its version in 8 bytes and its encoded change.
+//! Each entry is its version and [`WITHDRAWN_FLAG`] in 8 bytes, and its encoded change.
 
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -10,11 +10,14 @@ use super::change::{Change, ChangeIter};
 use super::replica::Replica;
 use super::snapshot::Epoch;
 use super::store::Store;
-use super::version_set::VersionSet;
+use super::version_set::{Coverage, VersionSet};
+use crate::storage::Usage;
 
 /// The most bytes that are outside the table at a time. It holds many entries.
 const PIECE_BYTES: usize = 64 << 10;
 const VERSION_BYTES: usize = size_of::<u64>();
+/// Marks a row that is out of routing because of a stop which did not fit in the table.
+const WITHDRAWN_FLAG: u64 = 1 << 63;
 
 /// What describes an owner's archive, and completes its entries to a replica.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -45,19 +48,21 @@ impl Archive {
         let max_bytes: usize = replica.iter_entry_keys(store, 0).map(|key| VERSION_BYTES + key.byte_count).sum();
         store.table.allocate_owner_archive(replica.index, max_bytes.try_into().map_err(|_| CapacityError::Rows)?)?;
         let keys = Vec::from_iter(replica.iter_entry_keys(store, 0).map(|key| (key.version, Box::<str>::from(key.id))));
-        let (table, mut piece, mut written_bytes) = (&mut store.table, Vec::new(), 0);
+        let (mut piece, mut written_bytes) = (Vec::new(), 0);
         for (version, id) in &keys {
+            let table = store.get_table(replica.index);
             let row = table.get_row(replica.index, id).filter(|row| row.version == *version);
-            piece.extend(version.to_le_bytes());
+            let flag = if table.is_row_withdrawn(replica.index, id) { WITHDRAWN_FLAG } else { 0 };
+            piece.extend((version | flag).to_le_bytes());
             row.map_or(Change { id, content: None }, Change::from).encode(&mut piece);
             if piece.len() >= PIECE_BYTES {
-                table.write_owner_archive(replica.index, written_bytes, piece.drain(..PIECE_BYTES).as_slice());
+                store.table.write_owner_archive(replica.index, written_bytes, piece.drain(..PIECE_BYTES).as_slice());
                 written_bytes += PIECE_BYTES;
             }
         }
-        table.write_owner_archive(replica.index, written_bytes, &piece);
+        store.table.write_owner_archive(replica.index, written_bytes, &piece);
         let byte_count = written_bytes + piece.len();
-        let checksum = xxh3_64(&table.get_owner_archive(replica.index)[..byte_count]);
+        let checksum = xxh3_64(&store.table.get_owner_archive(replica.index)[..byte_count]);
         Ok(Self {
             epoch: replica.epoch,
             versions: replica.versions.clone(),
@@ -72,19 +77,40 @@ impl Archive {
         table.get_owner_archive(index).get(..self.byte_count).is_some_and(|bytes| xxh3_64(bytes) == self.checksum)
     }
 
+    pub(crate) fn get_coverage(&self) -> Coverage {
+        Coverage { epoch: self.epoch.start, versions: self.versions.clone() }
+    }
+
+    pub(crate) fn get_usage(&self) -> Usage {
+        Usage { row_count: self.entry_count, byte_count: self.byte_count }
+    }
+
     /// Makes the empty `replica` equal to the archived one, without a commit. After an error it is unchanged.
     pub(crate) fn restore(&self, replica: &mut Replica, store: &mut Store) -> Result<(), CapacityError> {
         store.table.reserve(self.entry_count, self.byte_count)?;
+        self.restore_entries(replica, store);
+        replica.enter_epoch(store, self.epoch);
+        Ok(())
+    }
+
+    /// Adds the archived versions to `replica`, and each entry whose key has no later one. The caller reserves capacity.
+    pub(crate) fn restore_entries(&self, replica: &mut Replica, store: &mut Store) {
+        // A replica ignores the entries whose versions it has seen.
+        let versions = std::mem::take(&mut replica.versions);
         let mut piece = Vec::new();
         for start in (0..self.byte_count).step_by(PIECE_BYTES) {
             piece
                 .extend(&store.table.get_owner_archive(replica.index)[start..self.byte_count.min(start + PIECE_BYTES)]);
             let mut rest = &piece[..];
-            replica.apply_entries(store, std::iter::from_fn(|| take_entry(&mut rest)), |_| true);
+            while let Some((word, change)) = take_entry(&mut rest) {
+                replica.apply_change(store, word & !WITHDRAWN_FLAG, change);
+                if word & WITHDRAWN_FLAG != 0 {
+                    store.table.withdraw_row(replica.index, change.id);
+                }
+            }
             piece.drain(..piece.len() - rest.len());
         }
+        replica.versions = versions;
         replica.versions.insert_all(&self.versions);
-        replica.enter_epoch(store, self.epoch);
-        Ok(())
     }
 }

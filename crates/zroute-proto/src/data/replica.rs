@@ -146,6 +146,20 @@ impl Replica {
         self.delete_selected_rows(store, |_| true, predicate);
     }
 
+    /// Deletes the rows and tombstones whose versions are not in the set.
+    pub(crate) fn delete_unrecorded_entries(&mut self, store: &mut Store) {
+        let versions = self.versions.clone();
+        self.delete_selected_rows(store, |version| !versions.contains(version), |_| true);
+        self.tombstones.retain(|_, version| versions.contains(*version));
+    }
+
+    /// Forgets the epoch, the versions and all entries, without a commit.
+    pub(crate) fn clear(&mut self, store: &mut Store) {
+        self.delete_rows_where(store, |_| true);
+        self.enter_epoch(store, Epoch::default());
+        *self = Self::new(self.owner, self.index);
+    }
+
     /// Deletes the rows that satisfy `predicate`, and decodes only those whose version satisfies `is_selected`.
     fn delete_selected_rows(
         &mut self,
@@ -164,6 +178,13 @@ impl Replica {
             tombstones.shrink_to(tombstones.len() * 2);
         }
         self.tombstones.0.take_if(|tombstones| tombstones.is_empty());
+    }
+
+    /// Returns the versions of all rows and tombstones.
+    pub(crate) fn collect_held_versions(&self, store: &Store) -> VersionSet {
+        let mut versions = Vec::from_iter(self.iter_entry_keys(store, 0).map(|key| key.version));
+        versions.sort_unstable();
+        versions.into_iter().collect()
     }
 
     /// Builds a snapshot for a receiver that has seen `seen`, with the tombstones from `min_tombstone_version` on.

@@ -67,6 +67,17 @@ struct FrameDecoder {
     checkpoint: Option<Checkpoint>,
     /// Versions whose entries the checkpoint's further pages must hold.
     awaited_versions: VersionSet,
+    last_write_versions: VersionSet,
+}
+
+/// The result of a pass over the log.
+#[derive(Default)]
+pub(super) struct LogSummary {
+    /// Without entries. Its `versions` include those of the later frames.
+    pub checkpoint: Option<Checkpoint>,
+    /// The versions in the last frame of transactions.
+    pub last_write_versions: VersionSet,
+    pub damage: Damage,
 }
 
 impl FrameDecoder {
@@ -98,6 +109,7 @@ impl FrameDecoder {
             page.iter_entries().for_each(|(version, change)| visit(version, change));
             return Ok(());
         };
+        let mut frame_versions = VersionSet::default();
         for encoded in contain_panic(|| decode::<Vec<&[u8]>>(payload))? {
             let transaction = contain_panic(|| SealedTransaction::decode(payload.slice_ref(encoded))?.validate())?;
             let (versions, seen) = (transaction.header.get_versions(), &mut checkpoint.snapshot.versions);
@@ -105,19 +117,19 @@ impl FrameDecoder {
             entries
                 .filter(|(version, _)| !seen.contains(*version))
                 .for_each(|(version, change)| visit(version, change));
-            seen.insert(versions);
+            seen.insert(versions.clone());
+            frame_versions.insert(versions);
         }
+        self.last_write_versions = frame_versions;
         Ok(())
     }
 }
 
 /// Passes each entry of the log's readable prefix to `visit`. The entries are void if no checkpoint is returned.
-///
-/// The checkpoint has no entries, and its `versions` include those of the later frames.
 pub(super) fn read_log(
     source: &mut dyn LogSource,
     visit: &mut dyn FnMut(u64, Change<'_>),
-) -> Result<(Option<Checkpoint>, Damage), LogError> {
+) -> Result<LogSummary, LogError> {
     let length = source.seek(SeekFrom::End(0))?;
     let mut reader = FrameReader { input: BufReader::new(source), offset: 0, length };
     reader.input.rewind()?;
@@ -126,7 +138,7 @@ pub(super) fn read_log(
     match version.map(u32::from_le_bytes) {
         Some(MIN_FORMAT_VERSION..=FORMAT_VERSION) => {}
         Some(version) => return Err(LogError::UnsupportedVersion(version)),
-        None => return Ok((None, Damage::Corrupt { offset: 0 })),
+        None => return Ok(LogSummary { damage: Damage::Corrupt { offset: 0 }, ..LogSummary::default() }),
     }
     let (mut decoder, mut damage) = (FrameDecoder::default(), Damage::None);
     while damage == Damage::None && (reader.offset < length || !decoder.has_whole_checkpoint()) {
@@ -137,5 +149,6 @@ pub(super) fn read_log(
             Err(_) => corruption,
         };
     }
-    Ok((decoder.checkpoint.filter(|_| decoder.awaited_versions.is_empty()), damage))
+    let checkpoint = decoder.checkpoint.filter(|_| decoder.awaited_versions.is_empty());
+    Ok(LogSummary { checkpoint, last_write_versions: decoder.last_write_versions, damage })
 }

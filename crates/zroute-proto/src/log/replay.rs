@@ -8,7 +8,7 @@ use std::io::Cursor;
 use xxhash_rust::xxh3::xxh3_128;
 use zroute_table::CapacityError;
 
-use super::reader::read_log;
+use super::reader::{LogSummary, read_log};
 use super::{Checkpoint, Damage, LogError, LogSource};
 use crate::config::StartError;
 use crate::data::change::{Change, ChangeIter};
@@ -20,6 +20,13 @@ use crate::data::version_set::VersionSet;
 use crate::encoding::HashMap;
 use crate::limits::MAX_ATOMIC_CHANGES;
 
+/// Distinguishes a row from a tombstone.
+const ROW_FLAG: u64 = 1;
+
+fn tag_version(version: u64, change: &Change<'_>) -> u64 {
+    version << 1 | if change.content.is_some() { ROW_FLAG } else { 0 }
+}
+
 /// The readable prefix of a log.
 #[derive(Debug, Default)]
 pub struct Replay {
@@ -27,7 +34,10 @@ pub struct Replay {
     pub damage: Damage,
     /// Without entries, and with the versions of the later frames.
     pub(crate) checkpoint: Option<Checkpoint>,
-    /// The version of each key's latest entry, by the hash of its id.
+    /// The versions of the last group commit, if it adds a row. Only that commit can have failed, since a failure makes
+    /// the owner replace the file.
+    pub(crate) last_write_versions: VersionSet,
+    /// The version of each key's latest entry with [`ROW_FLAG`], by the hash of its id.
     latest_versions: HashMap<[u8; 16], u64>,
     source: Option<Box<dyn LogSource>>,
 }
@@ -38,15 +48,20 @@ fn hash_id(id: &str) -> [u8; 16] {
 
 /// Reads a log up to its first damaged frame. [`crate::Node::new`] reads `source` again, so it must not change.
 pub fn replay_source(mut source: impl LogSource + 'static) -> Result<Replay, LogError> {
-    let mut latest_versions = HashMap::default();
-    let (checkpoint, damage) = read_log(&mut source, &mut |version, change| {
-        let latest = latest_versions.entry(hash_id(change.id)).or_insert(version);
-        *latest = version.max(*latest);
+    let (mut latest_versions, mut last_added_version) = (HashMap::default(), 0);
+    let LogSummary { checkpoint, last_write_versions, damage } = read_log(&mut source, &mut |version, change| {
+        let latest = latest_versions.entry(hash_id(change.id)).or_insert(0);
+        if change.content.is_some() && *latest & ROW_FLAG == 0 {
+            last_added_version = version;
+        }
+        *latest = tag_version(version, &change).max(*latest);
     })?;
+    let last_write_versions =
+        Some(last_write_versions).filter(|set| set.contains(last_added_version)).unwrap_or_default();
     if checkpoint.is_none() {
         return Ok(Replay { damage, ..Replay::default() });
     }
-    Ok(Replay { damage, checkpoint, latest_versions, source: Some(Box::new(source)) })
+    Ok(Replay { damage, checkpoint, last_write_versions, latest_versions, source: Some(Box::new(source)) })
 }
 
 /// Like [`replay_source`], for a file in memory.
@@ -131,9 +146,8 @@ impl Replay {
         let (_, versions) = self.get_versions();
         let log_floor = self.checkpoint.as_ref().map_or(0, |checkpoint| checkpoint.tombstone_floor);
         let shown_floor = (!replica.versions.is_empty()).then(|| {
-            let mut held = Vec::from_iter(replica.iter_entry_keys(store, 0).map(|key| key.version));
-            held.sort_unstable();
-            let possible_deletes = replica.versions.difference(&versions).difference(&held.into_iter().collect());
+            let possible_deletes =
+                replica.versions.difference(&versions).difference(&replica.collect_held_versions(store));
             possible_deletes.get_end().min(replica.epoch.start)
         });
         let row_count = store.table.get_row_count(replica.index);
@@ -152,7 +166,7 @@ impl Replay {
         if let Some(source) = &mut self.source {
             read_log(source, &mut |version, change| {
                 let id_hash = hash_id(change.id);
-                if result.is_ok() && self.latest_versions.get(&id_hash) == Some(&version) {
+                if result.is_ok() && self.latest_versions.get(&id_hash) == Some(&tag_version(version, &change)) {
                     self.latest_versions.remove(&id_hash);
                     result = restoration.push_entry(version, change);
                 }

@@ -313,7 +313,9 @@ impl Node {
             Payload::HolderQuery(incarnation) => {
                 self.with_sync(|sync, cx| sync.handle_holder_query(cx, source, incarnation))
             }
-            Payload::HolderAnswer(incarnation, held) => self.handle_holder_answer(source, incarnation, &held),
+            Payload::HolderAnswer { incarnation, held, missing } => {
+                self.handle_holder_answer(source, incarnation, &held, &missing)
+            }
             Payload::Drain(drain) => self.with_writer(|writer, cx| writer.recover_drain(cx, drain)),
             Payload::SnapshotQuery(owner, request) => {
                 self.with_sync(|sync, cx| sync.queue_snapshot_query(cx, SnapshotQuery { source, owner, request }))
@@ -347,10 +349,11 @@ impl Node {
         self.with_sync(|sync, cx| sync.handle_head_answer(cx, owner, nonce, head));
     }
 
-    fn handle_holder_answer(&mut self, source: NodeId, incarnation: u64, held: &Coverage) {
+    fn handle_holder_answer(&mut self, source: NodeId, incarnation: u64, held: &Coverage, missing: &Coverage) {
         if incarnation != self.env.incarnation {
             return;
         }
+        self.with_writer(|writer, cx| writer.observe_coverage(cx, missing));
         self.with_writer(|writer, cx| writer.handle_ahead_peer(cx, source, held));
         if self.with_writer(|writer, cx| writer.get_committed_coverage(cx).includes(held)) {
             self.with_sync(|sync, cx| sync.settle_holder(cx, source));

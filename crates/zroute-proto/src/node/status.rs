@@ -70,6 +70,8 @@ pub struct MemberView<'a> {
     pub lag: Option<Duration>,
     /// Whether interfaces may show its rows. Otherwise a version could appear to go backward.
     pub is_readable: bool,
+    /// The table holds pages of a snapshot whose last reply has not arrived.
+    pub is_loading: bool,
     /// Whether lookups return its running rows.
     pub is_routable: bool,
     /// Whether lookups return them as stale, for an app that has no other route.
@@ -223,6 +225,7 @@ impl Node {
             is_alive: member.is_alive(),
             lag: self.detector.get_lag(self.env.now, member.index),
             dead_for: self.detector.get_dead_time(self.env.now, member.index),
+            is_loading: member.replica.is_loading,
             is_readable: member.visibility.is_readable,
             is_routable: member.visibility.is_routable(),
             is_last_known: member.visibility.is_last_known(),

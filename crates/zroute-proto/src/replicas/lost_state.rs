@@ -10,7 +10,7 @@ use std::time::Duration;
 use zroute_table::OwnerIndex;
 
 use super::ReplicaStore;
-use crate::data::archive::{Archive, delete_archive};
+use crate::data::archive::Archive;
 use crate::environment::Environment;
 use crate::state::Liveness;
 use crate::timers::{NEVER, Time, millis};
@@ -52,7 +52,6 @@ impl ReplicaStore {
             return env.now + RESTORE_RETRY_INTERVAL;
         }
         self.store.table.commit();
-        delete_archive(&mut self.store.table, index);
         self.members[index].ahead_of_epoch = Some(*later_epoch);
         self.report_applied(env, index, []);
         self.mark_unconfirmed(index, env.now);

@@ -5,9 +5,7 @@ use zroute_table::{CapacityError, OwnerIndex, RegionIndex};
 use super::owner_state::{Confirmation, OwnerState};
 use super::saved_state::clear_owner_state;
 use super::{ReplicaEvent, ReplicaStore};
-use crate::data::archive::delete_archive;
 use crate::data::label::NodeId;
-use crate::data::replica::Replica;
 use crate::environment::Environment;
 use crate::event::Event;
 use crate::state::Liveness;
@@ -148,7 +146,6 @@ impl ReplicaStore {
             member.liveness = Liveness::Dead;
         }
         (member.ahead_of_epoch, member.lost_state) = (None, None);
-        delete_archive(&mut self.store.table, index);
         self.update_visibility(env, index);
         self.clear_replica(env, index);
     }
@@ -160,14 +157,19 @@ impl ReplicaStore {
 
     /// Forgets the rows and versions of an owner that is not routed.
     pub(super) fn clear_replica(&mut self, env: &mut Environment, index: OwnerIndex) {
+        clear_owner_state(&mut self.store.table, index);
+        self.members[index].state_before_load = None;
+        self.clear_rows(env, index);
+    }
+
+    /// Like [`Self::clear_replica`], but keeps [`OwnerState::state_before_load`], also for the next process.
+    pub(super) fn clear_rows(&mut self, env: &mut Environment, index: OwnerIndex) {
         self.discard_transactions(index);
         self.transfers.remove(index);
         self.replica_events.push_back(ReplicaEvent::Cleared(index));
-        clear_owner_state(&mut self.store.table, index);
         let member = &mut self.members[index];
-        member.replica.delete_rows_where(&mut self.store, |_| true);
-        member.replica.enter_epoch(&mut self.store, Default::default());
-        (member.replica, member.quarantined, member.deferral) = (Replica::new(member.id, index), None, None);
+        member.replica.clear(&mut self.store);
+        (member.quarantined, member.deferral) = (None, None);
         self.commit_rows(env, index);
     }
 }

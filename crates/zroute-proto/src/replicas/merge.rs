@@ -156,7 +156,7 @@ impl ReplicaStore {
         let new_versions = snapshot.versions.difference(&replica.versions);
         replica.apply_entries(&mut self.store, transfer.iter_held_entries(snapshot), |_| true);
         replica.merge(&mut self.store, snapshot, |_| true);
-        env.counters.sliced_merges += u64::from(std::mem::take(&mut replica.is_loading));
+        env.counters.sliced_merges += u64::from(self.members[index].complete_load());
         env.counters.merged_entries += measure_entries(snapshot, &transfer).row_count as u64;
         self.publish_merge(env, index, &new_versions);
         true

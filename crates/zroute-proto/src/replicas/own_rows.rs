@@ -4,6 +4,7 @@ use super::owner_state::Confirmation;
 use super::{ChangeSource, ReplicaStore};
 use crate::config::StartError;
 use crate::data::change::Change;
+use crate::data::change_set::ChangeSet;
 use crate::data::page::Transfer;
 use crate::data::recovery::Winners;
 use crate::data::replica::Replica;
@@ -78,7 +79,7 @@ impl ReplicaStore {
         winners: &mut Winners,
     ) {
         self.members[env.own_index].replica.recover(&mut self.store, snapshot, held_ids, tombstone_floor, winners);
-        self.finish_own_load(env);
+        self.members[env.own_index].complete_load();
         self.commit_rows(env, env.own_index);
     }
 
@@ -89,15 +90,36 @@ impl ReplicaStore {
         self.commit_rows(env, env.own_index);
     }
 
-    /// Keeps the loaded entries whose last reply has not come, as if each had arrived in a transaction of its own.
-    pub(crate) fn finish_own_load(&mut self, env: &mut Environment) {
+    /// Applies `changes` under the versions from `first_version` on, without a commit. Returns the end of those.
+    pub(crate) fn rewrite_own_rows(&mut self, env: &mut Environment, changes: &ChangeSet, first_version: u64) -> u64 {
+        let end = first_version + changes.change_count as u64;
+        self.apply_changes(env, env.own_index, first_version..end, &changes.encoded);
+        end
+    }
+
+    /// Forgets this node's entries and versions, without a commit. No lookup may have seen them.
+    pub(crate) fn discard_own_rows(&mut self, env: &mut Environment) {
         let replica = &mut self.members[env.own_index].replica;
-        if std::mem::take(&mut replica.is_loading) {
-            let rows = self.store.get_table(env.own_index).iter_rows(env.own_index).map(|row| row.version);
-            let mut versions: Vec<u64> = rows.chain(replica.tombstones.values().copied()).collect();
-            versions.sort_unstable();
-            replica.versions.insert_all(&versions.into_iter().collect());
+        replica.versions = Default::default();
+        replica.delete_unrecorded_entries(&mut self.store);
+    }
+
+    /// Undoes the loaded entries whose last reply has not come. Transactions since the start of the load remain.
+    pub(crate) fn roll_back_own_load(&mut self, env: &mut Environment) {
+        let (index, member) = (env.own_index, &mut self.members[env.own_index]);
+        if !member.replica.is_loading {
+            return;
         }
+        env.counters.abandoned_loads += 1;
+        member.replica.delete_unrecorded_entries(&mut self.store);
+        self.commit_rows(env, index);
+        if let Some(archive) = self.members[index].state_before_load.take() {
+            self.reserve_own_rows(env, archive.get_usage(), ChangeSource::Recovery);
+            archive.restore_entries(&mut self.members[index].replica, &mut self.store);
+            self.commit_rows(env, index);
+        }
+        self.members[index].complete_load();
+        self.update_visibility(env, index);
     }
 
     /// Enters a new epoch, from which on the rows are shared and routed.

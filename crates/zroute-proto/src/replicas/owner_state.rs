@@ -53,6 +53,8 @@ pub(crate) struct OwnerState {
     pub ahead_of_epoch: Option<u64>,
     /// That epoch and the replica's state, while they are kept outside the table because the owner is dead.
     pub lost_state: Option<Box<(u64, Archive)>>,
+    /// The replica as it was before the current load, which an unfinished load is rolled back to.
+    pub state_before_load: Option<Box<Archive>>,
     pub is_muted: bool,
     /// The rows were forgotten. The record remains for a while, so that the member can return and sync cannot.
     pub is_purged: bool,
@@ -84,6 +86,7 @@ impl OwnerState {
 
             ahead_of_epoch: None,
             lost_state: None,
+            state_before_load: None,
             is_muted: false,
             is_purged: false,
             is_established: false,
@@ -105,6 +108,17 @@ impl OwnerState {
 
     pub(crate) fn to_head(&self) -> Head {
         Head { owner: self.id, coverage: self.replica.get_coverage(), digest: self.replica.digest }
+    }
+
+    /// Returns what the owner can recover from this node.
+    pub(crate) fn get_recoverable_coverage(&self) -> Coverage {
+        self.state_before_load.as_ref().map_or_else(|| self.replica.get_coverage(), |archive| archive.get_coverage())
+    }
+
+    /// Ends a load whose entries are all recorded. Returns whether there was one.
+    pub(super) fn complete_load(&mut self) -> bool {
+        self.state_before_load = None;
+        std::mem::take(&mut self.replica.is_loading)
     }
 
     /// Returns whether a committed change exceeds a budget here.

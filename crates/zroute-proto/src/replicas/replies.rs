@@ -47,11 +47,10 @@ impl ReplicaStore {
                 if snapshot.sent.count_versions() <= MERGED_SLICE_ENTRIES as u64 || !self.loads_pages(index) {
                     return Some(self.merge_last_reply(env, index, snapshot));
                 }
-                if !self.prepare_merge(env, index, snapshot) {
+                if !self.prepare_merge(env, index, snapshot) || self.start_loading(env, index).is_err() {
                     return Some(MergeOutcome::Refused);
                 }
                 self.transfers.get_or_insert(index).basis = snapshot.get_coverage();
-                self.start_loading(env, index);
             }
         }
 

@@ -4,14 +4,16 @@
 //! are therefore staged, and merged in one commit with the last reply. Transactions keep applying meanwhile.
 //!
 //! The pages of an owner's first snapshot, and of one above the staging limit, are loaded into the table instead. The
-//! owner is masked and not served until the last reply records their versions.
+//! owner is masked and not served until the last reply records their versions. No part of a load is known to consist of
+//! whole transactions, so the replica is archived first, and a load that does not finish is rolled back.
 
 use std::collections::BTreeMap;
 
-use zroute_table::OwnerIndex;
+use zroute_table::{CapacityError, OwnerIndex};
 
 use super::ReplicaStore;
-use super::saved_state::clear_owner_state;
+use super::saved_state::save_state_before_load;
+use crate::data::archive::Archive;
 use crate::data::page::{Page, PageRequest, Transfer};
 use crate::data::snapshot::Snapshot;
 use crate::data::version_set::Coverage;
@@ -118,23 +120,51 @@ impl ReplicaStore {
         if !self.loads_pages(index) && self.transfers.get_staged_bytes(index) < max_staged_bytes {
             return if self.is_awaiting_staging_capacity(env, index) { PageAction::Wait } else { PageAction::Stage };
         }
-        self.start_loading(env, index);
+        if self.start_loading(env, index).is_err() {
+            self.defer_snapshot(env, index, snapshot, "table space");
+            return PageAction::Refuse;
+        }
         let staged_pages = self.transfers.take_pages(index);
         // Rows that the last reply would drop can take the capacity that the pages need. A first merge has none.
         if !staged_pages.into_iter().all(|staged| self.load_staged_page(env, index, &staged))
             || self.find_page_excess(env, index, snapshot).is_some()
         {
-            self.abandon_transfer(env, index);
+            self.restart_load(env, index);
             return PageAction::Refuse;
         }
         PageAction::Load
     }
 
-    /// Masks an owner whose pages are about to be loaded. A process that is killed meanwhile leaves no state of it.
-    pub(crate) fn start_loading(&mut self, env: &mut Environment, index: OwnerIndex) {
-        self.members[index].replica.is_loading = true;
-        clear_owner_state(&mut self.store.table, index);
+    /// Archives and masks an owner whose pages are about to be loaded. After an error nothing has changed.
+    pub(crate) fn start_loading(&mut self, env: &mut Environment, index: OwnerIndex) -> Result<(), CapacityError> {
+        let member = &mut self.members[index];
+        if member.replica.is_loading {
+            return Ok(());
+        }
+        // With a lost state, the archive already holds all that this node has shown.
+        if member.lost_state.is_none() && member.replica.get_coverage() != Coverage::default() {
+            member.state_before_load = Some(Box::new(Archive::create(&member.replica, &mut self.store)?));
+        }
+        member.replica.is_loading = true;
         self.update_visibility(env, index);
+        save_state_before_load(&mut self.store.table, &self.members[index]);
+        Ok(())
+    }
+
+    /// Deletes the rows of a loading owner, and fetches all of them. The last reply must cover what they have covered.
+    fn restart_load(&mut self, env: &mut Environment, index: OwnerIndex) {
+        let mut basis = self.transfers.remove(index).unwrap_or_default().basis;
+        basis.versions.insert_all(&self.members[index].get_recoverable_coverage().versions);
+        self.clear_rows(env, index);
+        let member = &mut self.members[index];
+        member.replica.is_loading = true;
+        member.ahead_of_epoch.take_if(|_| member.state_before_load.is_none());
+        self.transfers.get_or_insert(index).basis = basis.clone();
+        // The transactions that have arrived during the load are gone too.
+        if self.members[index].is_alive() {
+            self.mark_unconfirmed(index, env.now);
+        }
+        self.request_fetch(index, basis, MERGE_GRACE);
     }
 
     fn load_staged_page(&mut self, env: &mut Environment, index: OwnerIndex, page: &Snapshot) -> bool {
@@ -162,24 +192,24 @@ impl ReplicaStore {
 
     /// Ends a transfer without its last reply.
     ///
-    /// Loaded rows whose versions have not arrived otherwise can be neither served nor undone, so the owner is then
-    /// fetched as after a cold start.
+    /// A load is rolled back, unless its versions have arrived otherwise. Without table space for that, it starts again.
     pub(crate) fn abandon_transfer(&mut self, env: &mut Environment, index: OwnerIndex) {
-        let Some(Transfer { basis, .. }) = self.transfers.remove(index) else { return };
-        let member = &mut self.members[index];
-        if !std::mem::take(&mut member.replica.is_loading) || member.replica.get_coverage().includes(&basis) {
-            return self.update_visibility(env, index);
+        let Some(transfer) = self.transfers.get(index) else { return };
+        let replica = &self.members[index].replica;
+        if replica.is_loading && !replica.get_coverage().includes(&transfer.basis) {
+            env.counters.abandoned_loads += 1;
+            self.restart_load(env, index);
+            let member = &mut self.members[index];
+            if let Some(archive) = &member.state_before_load
+                && archive.restore(&mut member.replica, &mut self.store).is_err()
+            {
+                return self.report_excess(env, index, "table space");
+            }
+            self.commit_rows(env, index);
         }
-        env.counters.abandoned_loads += 1;
-        (member.is_monotonic, member.ahead_of_epoch) = (false, None);
-        if member.is_alive() {
-            self.mark_unconfirmed(index, env.now);
-        }
+        self.transfers.remove(index);
+        self.members[index].complete_load();
         self.update_visibility(env, index);
-        self.clear_replica(env, index);
-        // Without an epoch, the replica may lack rows even if it had no versions.
-        self.update_visibility(env, index);
-        self.request_fetch(index, basis, MERGE_GRACE);
     }
 
     pub(crate) fn get_transfer(&self, index: OwnerIndex) -> Option<&Transfer> {

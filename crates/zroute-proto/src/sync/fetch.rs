@@ -64,6 +64,10 @@ pub(super) struct Fetch {
 }
 
 impl Fetch {
+    pub(super) fn get_targets(&self) -> [&Coverage; 2] {
+        [&self.target, &self.next_target]
+    }
+
     fn is_in_flight(&self, connection: ConnectionId) -> bool {
         self.in_flight == Some(connection) && !self.is_merging
     }

@@ -1,15 +1,16 @@
 //! The check, before a start's first epoch, that no peer holds changes of this node which its disk lacks.
 //!
 //! One neighbor's word is not enough, since it may just have returned from a cut or a pause. So the node asks its
-//! neighbors and the hubs of every region, through which all changes pass. If any of them is ahead of the disk, it
-//! asks every member. A node with no stored state and an unknown name asks nobody, so a cold start costs nothing.
-//! Nor does one that continues from the table of a process which had all its rows.
+//! neighbors and the hubs of every region, through which all changes pass. If any of them knows of versions that the
+//! disk lacks, it asks every member. Only a node that continues from the table of a process which had all its rows asks
+//! nobody. One without stored state cannot tell that its name is new, since its first link record replaces any earlier one.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::{Context, Synchronizer};
 use crate::data::label::NodeId;
+use crate::data::version_set::Coverage;
 use crate::limits::HUB_COUNT;
 use crate::replicas::OwnerState;
 use crate::timers::{NEVER, Time, Timer, millis};
@@ -36,9 +37,7 @@ pub(super) struct Holders {
 /// What the check reads of the node's start.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct HolderCheck {
-    /// An earlier process has had this node's name.
-    pub is_restart: bool,
-    /// It may have acknowledged writes that are in neither the log nor the table.
+    /// An earlier process may have acknowledged writes that are in neither the log nor the table.
     pub may_lack_own_rows: bool,
     /// A peer has held versions that the disk lacks.
     pub is_disk_behind: bool,
@@ -70,9 +69,6 @@ impl Synchronizer {
 
     /// Sends the queries that are due. Returns whether the node may open its first epoch.
     pub(crate) fn check_holders(&mut self, cx: &mut Context<'_>, check: HolderCheck) -> bool {
-        if !check.is_restart && !check.is_disk_behind {
-            return true;
-        }
         let run_time = check.run_time;
         let (now, mut destinations, mut is_waiting) = (cx.env.now, Vec::new(), false);
         for id in self.list_possible_holders(cx, check) {
@@ -110,8 +106,18 @@ impl Synchronizer {
             return;
         }
         let member = cx.get_owner(owner).filter(|member| member.accepts_rows());
-        let held = member.map(|member| member.replica.get_coverage()).unwrap_or_default();
-        self.send_routed(cx, &[owner], Payload::HolderAnswer(incarnation, held));
+        let held = member.map(OwnerState::get_recoverable_coverage).unwrap_or_default();
+        let missing = member.map(|member| self.get_missing_coverage(member)).unwrap_or_default();
+        self.send_routed(cx, &[owner], Payload::HolderAnswer { incarnation, held, missing: Box::new(missing) });
+    }
+
+    /// Returns the latest state of an owner that this node has heard of and may lack.
+    fn get_missing_coverage(&self, member: &OwnerState) -> Coverage {
+        let mut missing = Coverage { epoch: member.ahead_of_epoch.unwrap_or(0), ..Coverage::default() };
+        if let Some(fetch) = self.fetches.get(&member.index) {
+            fetch.get_targets().into_iter().for_each(|target| missing.extend(target));
+        }
+        missing
     }
 
     /// Records that `source` holds nothing that this node lacks.

@@ -203,6 +203,11 @@ impl Synchronizer {
     }
 
     fn answer_snapshot_query(&mut self, cx: &mut Context<'_>, SnapshotQuery { source, owner, request }: SnapshotQuery) {
+        // The owner has lost rows, so possibly no node can finish the load.
+        if let Some(member) = cx.get_owner(owner).filter(|member| source == owner && member.replica.is_loading) {
+            cx.replicas.abandon_transfer(cx.env, member.index);
+            self.drain_replica_events(cx);
+        }
         // A replica that is ahead shares its state with the owner alone.
         let can_answer = |member: &&OwnerState| {
             !member.is_partly_applied() && (member.can_serve() || (source == owner && member.accepts_rows()))

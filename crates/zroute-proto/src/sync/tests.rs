@@ -68,7 +68,7 @@ fn fetch_is_unavailable_to_the_neighbor_from_which_it_awaits_a_page() {
         let target = Coverage { epoch: EPOCH.start, versions: (EPOCH.start..EPOCH.start + 1).into() };
         sync.handle_replica_event(cx, ReplicaEvent::FetchNeeded { index, target, grace: FLOOD_GRACE });
         cx.env.now += FLOOD_GRACE;
-        cx.replicas.start_loading(cx.env, index);
+        cx.replicas.start_loading(cx.env, index).unwrap();
         assert_eq!(count_fetch_requests(sync, cx), 1);
         assert_eq!(sync.describe_fetch(cx, index, CONNECTION), FetchReply::Unavailable);
         sync.handle_fetch_replies(cx, CONNECTION, vec![(NodeId::from_name("peer"), FetchReply::InProgress)]);

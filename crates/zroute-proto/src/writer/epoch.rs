@@ -4,13 +4,11 @@ use std::time::Duration;
 
 use rand::RngExt;
 
-use super::plan::Growth;
 use super::{Context, LocalWriter, WriterEvent};
 use crate::data::change::{Change, Content};
 use crate::data::change_set::ChangeSet;
 use crate::data::health::Health;
 use crate::data::label::NodeId;
-use crate::data::page::Transfer;
 use crate::data::snapshot::{Epoch, Snapshot};
 use crate::data::version_set::{Coverage, VersionSet};
 use crate::limits::{MAX_ATOMIC_CHANGES, SEQUENCE_LIMIT, VERSION_LIMIT};
@@ -31,8 +29,6 @@ const DUPLICATE_WAIT: Duration = millis(3000);
 const EPOCH_JUMP: u64 = 1 << 27;
 /// No clock leads to a higher version, and following a peer's claim of one would leave no versions for later epochs.
 const MAX_PEER_VERSION: u64 = VERSION_LIMIT / 4 * 3;
-/// Ranges of versions to restate, beyond which the rows between them are restated too.
-const MAX_RESTATED_RANGES: usize = 256;
 
 /// An unanswered request for this node's own rows.
 #[derive(Clone, Copy, Debug)]
@@ -64,8 +60,8 @@ pub(super) struct EpochState {
     /// Lower bounds for the next epoch's start and minimum routable version.
     min_start: u64,
     min_routable_version: u64,
-    /// Versions whose rows and tombstones the next epoch writes again.
-    restated_versions: VersionSet,
+    /// The writes of this process are below versions that the disk has lost, and move above them with the next epoch.
+    must_restate_rows: bool,
     /// A snapshot to recover before the next epoch.
     recovery_snapshot: Option<Snapshot>,
     recovery_request: Option<RecoveryRequest>,
@@ -103,11 +99,11 @@ impl EpochState {
     }
 }
 
-/// A row counts as written anew if `restated_versions` has the client's write, and not only a verdict on it.
-fn push_restated_change(changes: &mut ChangeSet, change: &Change<'_>, restated_versions: &VersionSet) {
+/// A row counts as written anew if the client's write, and not only a verdict on it, is of `first_epoch` or later.
+fn push_restated_change(changes: &mut ChangeSet, change: &Change<'_>, first_epoch: u64) {
     let Some(content) = change.content else { return changes.push(change) };
     let mut health = Health::decode(content.health);
-    health.write_version.take_if(|version| restated_versions.contains(*version));
+    health.write_version.take_if(|version| *version >= first_epoch);
     changes.push(&Change { id: change.id, content: Some(Content { health: &health.encode(), ..content }) });
 }
 
@@ -155,21 +151,28 @@ impl LocalWriter {
         }
     }
 
+    /// Records that an earlier process has reached `coverage`. Returns whether this node lacks a part of it.
+    pub(crate) fn observe_coverage(&mut self, cx: &Context<'_>, coverage: &Coverage) -> bool {
+        let min_start = coverage.versions.get_end().max(coverage.epoch.saturating_add(1));
+        let is_behind = !self.get_committed_coverage(cx).includes(coverage) && min_start <= MAX_PEER_VERSION;
+        if is_behind {
+            (self.epochs.is_disk_behind, self.epochs.min_start) = (true, self.epochs.min_start.max(min_start));
+        }
+        is_behind
+    }
+
     /// Handles a peer's statement of what it holds of this node's rows.
     pub(crate) fn handle_ahead_peer(&mut self, cx: &mut Context<'_>, peer: NodeId, held: &Coverage) {
+        if !self.observe_coverage(cx, held) {
+            return;
+        }
         let own = self.get_committed_coverage(cx);
         let unknown_versions = held.versions.difference(&own.versions);
         let is_established = cx.state.get_phase() != Phase::Joining;
-        let min_start = held.versions.get_end().max(held.epoch.saturating_add(1));
-        if own.includes(held) || min_start > MAX_PEER_VERSION {
-            return;
-        }
-        self.epochs.is_disk_behind = true;
         let epochs = &mut self.epochs;
-        epochs.min_start = epochs.min_start.max(min_start);
         if is_established && (held.epoch >= own.epoch || unknown_versions.get_end() > own.epoch) {
             // This epoch is below versions that the disk lost. Its writes are later in time, so they move above them.
-            epochs.restated_versions.insert(epochs.first_epoch..VERSION_LIMIT);
+            epochs.must_restate_rows = true;
             self.request_epoch(cx);
         } else if epochs.recovery_snapshot.is_none()
             && epochs.recovery_request.is_none_or(|request| cx.env.now >= request.retry_at)
@@ -229,21 +232,24 @@ impl LocalWriter {
     }
 
     fn recover_rows(&mut self, cx: &mut Context<'_>, snapshot: &Snapshot) {
-        let mut transfer = std::mem::take(&mut self.recovery.transfer);
-        if !transfer.is_continued_by(snapshot) {
-            transfer = Transfer::default();
+        if !self.recovery.transfer.is_continued_by(snapshot) {
+            self.discard_recovery_pages(cx);
         }
+        let transfer = &self.recovery.transfer;
         if !self.is_recoverable(cx, snapshot)
             || !cx.replicas[cx.env.own_index].replica.has_seen_omitted_entries(snapshot, &transfer.received)
         {
-            return;
+            return self.discard_recovery_pages(cx);
         }
         if !cx.replicas[cx.env.own_index].replica.versions.is_superset(&snapshot.versions) {
             self.epochs.recovered_at = cx.run_time;
         }
-        cx.replicas.reserve_for_recovery(cx.env, snapshot, &transfer);
-        self.recovery.transfer = transfer;
+        cx.replicas.reserve_for_recovery(cx.env, snapshot, transfer);
+        let is_whole_state = transfer.received.is_superset(&snapshot.held.difference(&snapshot.sent));
         self.raise_min_routable_version(cx, snapshot);
+        if is_whole_state && !cx.replicas[cx.env.own_index].replica.is_loading {
+            self.discard_superseded_log(cx, &snapshot.get_coverage(), &snapshot.held);
+        }
         let held_ids = self.apply_recovery_pages(cx, snapshot);
         cx.replicas.recover_own_rows(cx.env, snapshot, held_ids, &mut self.tombstone_floor, &mut self.recovery.winners);
         self.finish_recovery(cx);
@@ -252,7 +258,7 @@ impl LocalWriter {
     }
 
     /// Keeps rows of an earlier boot, which `snapshot` is about to restore, from being routable even for a moment.
-    pub(super) fn raise_min_routable_version(&mut self, cx: &mut Context<'_>, snapshot: &Snapshot) {
+    fn raise_min_routable_version(&mut self, cx: &mut Context<'_>, snapshot: &Snapshot) {
         let (replica, epochs) = (&cx.replicas[cx.env.own_index].replica, &mut self.epochs);
         epochs.exclude_earlier_boot(snapshot.epoch, &snapshot.versions);
         // The merge can replace the log's epoch, whose boot ID is the only sign that its rows predate a reboot.
@@ -274,14 +280,14 @@ impl LocalWriter {
         }
     }
 
-    /// Handles a peer's report that it has quarantined versions of this node, by restating them in a new epoch.
+    /// Handles a peer's report that it has quarantined versions of this node, by opening an epoch.
+    ///
+    /// The peer enters that by a merge, which has the valid rows of those versions.
     pub(crate) fn void_versions(&mut self, cx: &mut Context<'_>, quarantined: &Coverage) {
         if cx.state.get_phase() != Phase::Joining
             && quarantined.epoch == cx.replicas[cx.env.own_index].replica.epoch.start
         {
             cx.env.counters.voided_transactions += 1;
-            self.epochs.restated_versions.insert_all(&quarantined.versions);
-            self.epochs.restated_versions.fill_gaps_above(MAX_RESTATED_RANGES);
             self.request_epoch(cx);
         }
     }
@@ -294,8 +300,9 @@ impl LocalWriter {
     /// Opens a requested epoch once no write is pending. Returns whether further writes may be planned.
     pub(super) fn advance_epoch(&mut self, cx: &mut Context<'_>) -> bool {
         if cx.replicas[cx.env.own_index].replica.is_loading && cx.state.get_phase() != Phase::Joining {
-            // Only an epoch ends a load whose peer has stopped answering.
-            self.epochs.is_epoch_requested |= !self.is_recovering(cx.run_time);
+            if !self.is_recovering(cx.run_time) && self.epochs.recovery_snapshot.is_none() {
+                self.discard_recovery_pages(cx);
+            }
             cx.env.timers.schedule(Timer::Owner, cx.env.now + RECOVERY_TIMEOUT);
         }
         let epochs = &mut self.epochs;
@@ -332,8 +339,11 @@ impl LocalWriter {
     /// epoch is acknowledged before its checkpoint.
     pub(crate) fn open_epoch(&mut self, cx: &mut Context<'_>) {
         self.announce_bulk(cx);
-        self.finish_recovery(cx);
-        let start = self.choose_unused_version(cx);
+        self.discard_recovery_pages(cx);
+        let mut start = self.choose_unused_version(cx);
+        if std::mem::take(&mut self.epochs.must_restate_rows) {
+            start = self.restate_rows(cx, start);
+        }
         let (replica, epochs) = (&cx.replicas[cx.env.own_index].replica, &mut self.epochs);
         let has_rebooted = replica.epoch.start != 0 && replica.epoch.boot_id != epochs.boot_id;
         let inherited_minimum = replica.epoch.min_routable_version.max(epochs.min_routable_version);
@@ -349,33 +359,29 @@ impl LocalWriter {
         (self.next_version, self.committed_end, self.log.needs_checkpoint) = (start, start, true);
         let head = cx.replicas[cx.env.own_index].to_head();
         self.writer_events.push_back(WriterEvent::Announced(Notice::EpochOpened { head, epoch }));
-        self.restate_rows(cx);
         cx.env.timers.schedule(Timer::Owner, cx.env.now);
     }
 
-    /// Writes the rows and tombstones of `restated_versions` again under new versions.
-    fn restate_rows(&mut self, cx: &mut Context<'_>) {
-        let versions = std::mem::take(&mut self.epochs.restated_versions);
-        if versions.is_empty() {
-            return;
-        }
+    /// Gives the entries that this process has written the versions from `first_version` on, and returns the end of those.
+    ///
+    /// They are part of the state with which the next epoch opens. Their content is durable, so nothing waits for the disk.
+    fn restate_rows(&self, cx: &mut Context<'_>, first_version: u64) -> u64 {
+        let first_epoch = self.epochs.first_epoch;
         let replica = &cx.replicas[cx.env.own_index].replica;
         let rows =
             cx.replicas.get_own_table(cx.env).iter_rows(cx.env.own_index).map(|row| (row.version, Change::from(row)));
         let tombstones = replica.tombstones.iter().map(|(id, version)| (*version, Change { id, content: None }));
-        let changes: Vec<Change<'_>> = rows
-            .chain(tombstones)
-            .filter(|(version, _)| versions.contains(*version))
-            .map(|(_, change)| change)
-            .collect();
+        let changes: Vec<Change<'_>> =
+            rows.chain(tombstones).filter(|(version, _)| *version >= first_epoch).map(|(_, change)| change).collect();
         let change_sets: Vec<ChangeSet> = (changes.chunks(MAX_ATOMIC_CHANGES))
             .map(|chunk| {
                 let mut change_set = ChangeSet::default();
-                chunk.iter().for_each(|change| push_restated_change(&mut change_set, change, &versions));
+                chunk.iter().for_each(|change| push_restated_change(&mut change_set, change, first_epoch));
                 change_set
             })
             .collect();
-        change_sets.into_iter().for_each(|change_set| self.queue_changes(cx, change_set, Growth::default(), false));
-        self.stall.restated_end = self.next_version;
+        change_sets
+            .iter()
+            .fold(first_version, |version, changes| cx.replicas.rewrite_own_rows(cx.env, changes, version))
     }
 }

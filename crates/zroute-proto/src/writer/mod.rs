@@ -31,7 +31,7 @@ use self::verdicts::VerdictState;
 use crate::data::label::NodeId;
 use crate::data::page::PageRequest;
 use crate::data::transaction::Transaction;
-use crate::data::version_set::Coverage;
+use crate::data::version_set::{Coverage, VersionSet};
 use crate::encoding::HashMap;
 use crate::environment::Environment;
 use crate::event::{Event, Write, WriteError, WriteId};
@@ -129,6 +129,8 @@ pub(crate) struct LocalWriter {
     tombstone_floor: u64,
     /// The floor without the replacement that has raised it, and the number of log writes that makes that durable.
     floor_before_replacement: Option<(u64, u64)>,
+    /// The versions of the last write in the log that this process has started from.
+    last_logged_versions: VersionSet,
     change_limiter: RateLimiter,
     live_limiter: RateLimiter,
     log: LogState,
@@ -190,6 +192,7 @@ impl LocalWriter {
         self.waiters.retain(|waiter| {
             let is_done = waiter.log_write_count <= self.log.completed_count
                 && replica.versions.contains_range(&waiter.versions)
+                && !replica.is_loading
                 && waiter.is_shown(cx.replicas, is_readable);
             if is_done {
                 self.unanswered_bytes -= waiter.write.count_bytes();

@@ -101,8 +101,10 @@ impl LocalWriter {
     fn plan_client_writes(&mut self, cx: &mut Context<'_>) {
         let mut change_count = 0;
         while let Some(QueuedWrite { write, .. }) = self.queue.front() {
-            // A replacement deletes what the table holds, so it waits for earlier writes.
-            if matches!(write, Write::Replace(_)) && !self.unapplied.is_empty() {
+            // A replacement deletes what the table holds, so it waits for earlier writes and for the end of a load.
+            if matches!(write, Write::Replace(_))
+                && (!self.unapplied.is_empty() || cx.replicas[cx.env.own_index].replica.is_loading)
+            {
                 return;
             }
             if change_count >= MAX_ATOMIC_CHANGES {
@@ -357,7 +359,8 @@ impl LocalWriter {
 
     pub(super) fn evict_tombstones(&mut self, cx: &mut Context<'_>) {
         let replica = &cx.replicas[cx.env.own_index].replica;
-        if replica.tombstones.len() <= 2 * OWNER_TOMBSTONE_COUNT || replica.has_gap() {
+        // The rollback of a load restores each archived row that has no later entry.
+        if replica.tombstones.len() <= 2 * OWNER_TOMBSTONE_COUNT || replica.has_gap() || replica.is_loading {
             return;
         }
         let mut versions: Vec<u64> = replica.tombstones.values().copied().collect();

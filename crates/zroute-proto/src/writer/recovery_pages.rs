@@ -1,7 +1,8 @@
 //! Recovery of more of the owner's rows than one reply holds.
 //!
 //! Pages are staged, and recovered with the last reply. Above the staging limit they are loaded into the table, and
-//! until the next epoch records their versions the rows are masked, and neither served nor written to a checkpoint.
+//! until the last reply the rows are masked, and neither served nor written to a checkpoint. A transfer that ends
+//! without that reply has no effect, since its pages may hold a part of a transaction.
 
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -25,6 +26,8 @@ pub(super) struct RecoveryTransfer {
     /// The version and the hash of the id of each row in the loaded pages.
     loaded_rows: Vec<(u64, u64)>,
     pub winners: Winners,
+    /// The tombstone floor of a log that the transfer replaces. It applies again once the transfer has ended.
+    pub discarded_floor: u64,
 }
 
 impl LocalWriter {
@@ -40,10 +43,10 @@ impl LocalWriter {
         if !self.accepts_recovery_page(cx, &page.snapshot) || self.log.is_copying_rows() {
             return;
         }
-        let transfer = &mut self.recovery.transfer;
-        if !transfer.is_continued_by(&page.snapshot) {
-            *transfer = Transfer::default();
+        if !self.recovery.transfer.is_continued_by(&page.snapshot) {
+            self.discard_recovery_pages(cx);
         }
+        let transfer = &mut self.recovery.transfer;
         if !transfer.record_page(cx.env.now, &page.covered) {
             return;
         }
@@ -52,7 +55,7 @@ impl LocalWriter {
         cx.env.counters.recovered_pages += 1;
         let is_over_limit = self.recovery.transfer.get_staged_bytes() >= cx.env.config.page_limits.max_staged_bytes;
         if (is_over_limit || cx.replicas[cx.env.own_index].replica.is_loading) && !self.load_recovery_pages(cx) {
-            self.recovery.transfer = Transfer::default();
+            self.discard_recovery_pages(cx);
             return cx.replicas.report_excess(cx.env, cx.env.own_index, "owner rows");
         }
         self.renew_recovery_request(cx);
@@ -61,21 +64,28 @@ impl LocalWriter {
         self.send_recovery_query(peer, request, seen);
     }
 
-    /// Moves the staged pages into the table. Returns false if the rows exceed what an owner can have.
+    /// Moves the staged pages into the table, if that has space to undo it. Returns false if the entries exceed what an
+    /// owner can have.
     fn load_recovery_pages(&mut self, cx: &mut Context<'_>) -> bool {
+        let (index, was_loading) = (cx.env.own_index, cx.replicas[cx.env.own_index].replica.is_loading);
+        if cx.replicas.start_loading(cx.env, index).is_err() {
+            let pages = self.recovery.transfer.get_pages().iter();
+            return pages.map(|page| page.sent.count_versions() as usize).sum::<usize>() <= MAX_SNAPSHOT_ENTRIES;
+        }
+        if !was_loading && self.recovery.seen.is_empty() {
+            self.discard_superseded_log(cx, &self.recovery.transfer.basis.clone(), &VersionSet::default());
+        }
         // A replacement that is being planned has listed the rows to delete.
         self.plan = None;
         for page in self.recovery.transfer.take_pages() {
-            let row_count = cx.replicas.get_own_table(cx.env).get_row_count(cx.env.own_index);
-            if row_count > MAX_SNAPSHOT_ENTRIES {
+            let row_count = cx.replicas.get_own_table(cx.env).get_row_count(index);
+            if row_count.max(cx.replicas[index].replica.tombstones.len()) > MAX_SNAPSHOT_ENTRIES {
                 return false;
             }
             let usage = Usage { row_count: page.sent.count_versions() as usize, byte_count: page.entries.len() };
             cx.replicas.reserve_own_rows(cx.env, usage, ChangeSource::Recovery);
-            cx.replicas.start_loading(cx.env, cx.env.own_index);
-            self.raise_min_routable_version(cx, &page);
             self.apply_recovered_entries(cx, page.iter_entries().collect());
-            cx.replicas.commit_rows(cx.env, cx.env.own_index);
+            cx.replicas.commit_rows(cx.env, index);
         }
         true
     }
@@ -98,10 +108,20 @@ impl LocalWriter {
         loaded_rows.filter(|(version, _)| last.held.contains(*version)).map(|(_, id_hash)| id_hash).collect()
     }
 
-    /// Ends the transfer, complete or not. No write may be pending, and an epoch must open before the next one.
+    fn take_recovery(&mut self) -> RecoveryTransfer {
+        self.tombstone_floor = self.tombstone_floor.max(self.recovery.discarded_floor);
+        std::mem::take(&mut self.recovery)
+    }
+
+    /// Undoes the pages so far, so that the next request starts from the first.
+    pub(super) fn discard_recovery_pages(&mut self, cx: &mut Context<'_>) {
+        self.recovery.seen = self.take_recovery().seen;
+        cx.replicas.roll_back_own_load(cx.env);
+    }
+
+    /// Ends a complete recovery. No write may be pending, and an epoch must open before the next one.
     pub(super) fn finish_recovery(&mut self, cx: &mut Context<'_>) {
-        let winners = std::mem::take(&mut self.recovery).winners;
-        cx.replicas.finish_own_load(cx.env);
+        let winners = self.take_recovery().winners;
         if !winners.is_empty() {
             let first_version = self.choose_unused_version(cx);
             cx.replicas.rewrite_own_winners(cx.env, winners, first_version);

@@ -22,8 +22,6 @@ pub(super) struct StallState {
     /// How long the disk took for an abandoned write, until a later write succeeds. A slow disk gets twice as long for
     /// the repetition, which would otherwise never complete.
     pub abandoned_duration: Duration,
-    /// The end of the versions that repeat acknowledged writes. No client would write them again.
-    pub restated_end: u64,
     /// The end of the planned versions when a row with a lease or a check last changed, or was due for a verdict.
     pub monitored_end: u64,
 }
@@ -31,7 +29,7 @@ pub(super) struct StallState {
 impl LocalWriter {
     pub(super) fn abandon_stalled_write(&mut self, cx: &mut Context<'_>) {
         let stall = &self.stall;
-        if !self.log.is_writing() || stall.is_abandoned || self.committed_end < stall.restated_end {
+        if !self.log.is_writing() || stall.is_abandoned {
             return;
         }
         let stalled_at = stall.started_at + MIN_STALL_TIMEOUT.max(2 * stall.abandoned_duration);

@@ -316,7 +316,11 @@ impl<'a> Generator<'a> {
             }
             8 => Payload::Drain(self.draw_drain()),
             9 => Payload::HolderQuery(self.draw_number()),
-            10 => Payload::HolderAnswer(self.draw_number(), self.draw_coverage()),
+            10 => Payload::HolderAnswer {
+                incarnation: self.draw_number(),
+                held: self.draw_coverage(),
+                missing: Box::new(self.draw_coverage()),
+            },
             _ => {
                 let report = SurveyReport {
                     description: "0.1.0".into(),

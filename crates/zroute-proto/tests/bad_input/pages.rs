@@ -108,13 +108,14 @@ fn merge_above_the_staging_limit_masks_the_owner_until_the_last_reply() {
 }
 
 #[test]
-fn load_that_a_later_epoch_does_not_continue_leaves_no_unrecorded_row() {
+fn load_that_a_later_epoch_does_not_continue_is_rolled_back() {
     let mut fixture = start_fetch(1);
     send_both_pages(&mut fixture);
     send_reply(&mut fixture, FetchReply::RequesterIsAhead(2 * EPOCH));
     let member = fixture.node.get_member(get_id(OWNER)).unwrap();
-    assert!(member.versions.is_empty() && !member.is_readable);
-    assert_eq!(fixture.count_rows(OWNER), 0);
+    assert_eq!((member.versions.count_versions(), fixture.count_rows(OWNER)), (3, 3));
+    assert!(["kept", "deleted", "stopped"].iter().all(|id| fixture.node.table().get_row(member.index, id).is_some()));
+    assert!(list_routed_ids(&fixture).is_empty());
 }
 
 #[test]

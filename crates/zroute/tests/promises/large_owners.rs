@@ -46,7 +46,7 @@ pub(crate) async fn check_verdict(observer: &Agent, id: &str, is_expected: fn(Ve
 }
 
 /// Waits until all agents hold the same `row_count` rows, and checks the memory of `replicas` meanwhile.
-async fn wait_for_equal_tables(fleet: &Fleet, replicas: &[Agent], row_count: u64) -> Result<()> {
+pub(crate) async fn wait_for_equal_tables(fleet: &Fleet, replicas: &[Agent], row_count: u64) -> Result<()> {
     let convergence = wait_until(CONVERGENCE_LIMIT, async || {
         let mut tables = Vec::new();
         for agent in fleet.get_agents() {

@@ -15,3 +15,4 @@ mod memory;
 mod restarts;
 mod runbook;
 mod starts;
+mod unfinished_loads;

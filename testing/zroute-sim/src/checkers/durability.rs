@@ -39,7 +39,7 @@ fn check_recovery(evidence: &Evidence, owner: HostIndex) -> CheckResult {
         return Ok(());
     }
     for holder in (0..evidence.views.len()).filter(|&holder| evidence.has_run_since(holder, settled_time)) {
-        for (key, row) in evidence.get_view(holder, owner).iter_rows() {
+        for (key, row) in evidence.get_view(holder, owner).list_recoverable_rows() {
             if !evidence.is_revision_visible(owner, owner, key, row.revision) {
                 return Err(format!("n{owner} is fresh without {row:?} of its k{key}, which n{holder} holds"));
             }

@@ -190,8 +190,8 @@ pub(crate) trait Checker: Send {
 }
 
 /// Returns all checkers. P5 is first, because the others assume that each row is one that a client wrote.
-pub(crate) fn create_checkers() -> Vec<Box<dyn Checker>> {
-    vec![
+pub(crate) fn create_checkers(forbids_masking: bool) -> Vec<Box<dyn Checker>> {
+    let mut checkers: Vec<Box<dyn Checker>> = vec![
         Box::new(quarantine::QuarantineChecker),
         Box::<durability::DurabilityChecker>::default(),
         Box::<stops::StopChecker>::default(),
@@ -202,5 +202,9 @@ pub(crate) fn create_checkers() -> Vec<Box<dyn Checker>> {
         Box::new(healthy_routes::HealthyRouteChecker),
         Box::new(answers::AnswerChecker),
         Box::new(convergence::ConvergenceChecker),
-    ]
+    ];
+    checkers.retain(|checker| {
+        forbids_masking || !matches!(checker.get_promise(), Promise::HealthyRoutes | Promise::Propagation)
+    });
+    checkers
 }

@@ -72,7 +72,14 @@ impl RandomScenario {
         self.random = scenario_random;
     }
 
-    /// In every third seed, makes the largest owner's snapshot take several pages, so that those meet every fault.
+    /// Lowers the staging limit, so that the first or second page of any snapshot begins a load.
+    pub fn force_loads(&mut self) {
+        self.limit_page_size();
+        self.options.page_limits.max_staged_bytes = (self.options.seed % 2) as usize;
+        self.options.forbids_masking = false;
+    }
+
+    /// Makes the largest owner's snapshot take several pages, so that those meet every fault.
     pub(super) fn limit_page_size(&mut self) {
         let estimate_bytes = |(_, action): &(Duration, Action)| match action {
             Action::Write(_, ClientWrite::Padded { keys, padding_bytes, .. }) => {
@@ -81,10 +88,8 @@ impl RandomScenario {
             Action::Write(_, ClientWrite::Changes(changes)) => changes.len() * ROW_BYTES,
             _ => 0,
         };
-        if self.options.seed % 3 == 1 {
-            let largest_bytes = self.schedule.iter().map(estimate_bytes).fold(KEYS_PER_OWNER * ROW_BYTES, usize::max);
-            self.options.page_limits.max_page_bytes = largest_bytes / 3;
-        }
+        let largest_bytes = self.schedule.iter().map(estimate_bytes).fold(KEYS_PER_OWNER * ROW_BYTES, usize::max);
+        self.options.page_limits.max_page_bytes = largest_bytes / 3;
     }
 
     /// Adds small writes of `owner` from `start` on, which overtake its large transaction or snapshot.

@@ -54,7 +54,11 @@ pub struct SeedReport {
 
 /// Runs the scenario of `seed`. A panic in a node is reported as a violation.
 pub fn run_seed(seed: u64, is_tracing: bool) -> Result<SeedReport, Violation> {
-    let mut scenario = RandomScenario::generate(seed);
+    run_random_scenario(RandomScenario::generate(seed), is_tracing)
+}
+
+/// Like [`run_seed`], for a scenario that the caller has changed.
+pub fn run_random_scenario(mut scenario: RandomScenario, is_tracing: bool) -> Result<SeedReport, Violation> {
     scenario.options.is_tracing = is_tracing;
     let mut simulation = Simulation::new(&scenario.options);
     let convergence_time =
@@ -143,9 +147,17 @@ impl RandomScenario {
         if Self::has_large_writes(seed) {
             scenario.add_large_writes(&targets, &kinds, fault_period);
         }
-        scenario.limit_page_size();
+        if seed % 3 == 1 {
+            scenario.limit_page_size();
+        }
         scenario.schedule.sort_by_key(|(time, _)| *time);
         scenario
+    }
+
+    /// Returns whether a host starts with a disk that may have lost writes.
+    pub fn has_disk_loss(&self) -> bool {
+        let is_lossy = |disk: &DiskState| matches!(disk, DiskState::Old | DiskState::Empty | DiskState::Corrupt);
+        self.schedule.iter().any(|(_, action)| matches!(action, Action::Start(_, disk) if is_lossy(disk)))
     }
 
     /// Forms the fleet, runs the schedule, and then checks convergence and propagation on the healed network.

@@ -50,7 +50,7 @@ impl Simulation {
         Self {
             fleet: Fleet::new(options),
             evidence: Evidence::new(START_TIME, host_count),
-            checkers: create_checkers(),
+            checkers: create_checkers(options.forbids_masking),
             scanner: Scanner::default(),
             schedule: EventQueue::new(),
             next_check_time: START_TIME,

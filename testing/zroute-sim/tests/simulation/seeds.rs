@@ -3,7 +3,7 @@
 use clap::Parser;
 use rayon::prelude::*;
 use zroute_sim::scale::{ScaleOptions, measure_fleet};
-use zroute_sim::{RandomScenario, run_seed};
+use zroute_sim::{RandomScenario, run_random_scenario, run_seed};
 
 /// Seeds for each core, which keeps the time near a minute on any machine. A larger machine runs a superset.
 const SEEDS_PER_CORE: u64 = 150;
@@ -27,6 +27,21 @@ fn fixed_seeds_of_two_cores_reach_parts_offers_and_sliced_merges() {
         let seed_count = reports.iter().filter(|report| report.counter_totals[name] > 0).count();
         assert!(seed_count >= min_seed_count, "{name} is above zero in {seed_count} of {} seeds", reports.len());
     }
+}
+
+#[test]
+fn fixed_seeds_with_disk_loss_violate_no_promise_if_all_pages_are_loaded() {
+    let scenarios = (0..1000).into_par_iter().map(RandomScenario::generate);
+    let count_loaded_pages = |mut scenario: RandomScenario| {
+        let seed = scenario.options.seed;
+        scenario.force_loads();
+        let result = run_random_scenario(scenario, false);
+        result.unwrap_or_else(|violation| panic!("seed {seed} with --force-loads: {violation}")).counter_totals["recovered_pages"]
+    };
+    let is_selected =
+        |scenario: &RandomScenario| scenario.has_disk_loss() && scenario.options.topology.get_host_count() <= 8;
+    let page_count: u64 = scenarios.filter(is_selected).map(count_loaded_pages).sum();
+    assert!(page_count > 0);
 }
 
 #[test]

@@ -15,7 +15,7 @@ pub use self::restore::can_resume_table;
 pub(crate) use self::restore::{RESTORED_SEQUENCE, RestoredMember};
 use super::ReplicaStore;
 use super::owner_state::OwnerState;
-use crate::data::archive::Archive;
+use crate::data::archive::{Archive, delete_archive};
 use crate::data::snapshot::Epoch;
 use crate::data::version_set::VersionSet;
 use crate::encoding::{append_checksum, decode, encode_into, verify_checksum};
@@ -62,6 +62,8 @@ struct SavedOwner {
     tombstones: Vec<(Box<str>, u64)>,
     ahead_of_epoch: Option<u64>,
     lost_state: Option<Box<(u64, Archive)>>,
+    /// If present, it replaces the table's rows and the fields that describe them.
+    state_before_load: Option<Box<Archive>>,
 }
 
 fn encode_state(state: &impl Serialize) -> Vec<u8> {
@@ -76,6 +78,15 @@ fn decode_state<T: for<'a> Deserialize<'a>>(bytes: &[u8]) -> Option<T> {
 pub(crate) fn clear_owner_state(table: &mut Writer, index: OwnerIndex) {
     table.set_owner_state(index, &[]).expect("clearing a state needs no space");
     table.set_owner_watermark(index, 0);
+}
+
+/// Makes the next process roll back the load that is about to change the rows of `member`, or else discard them.
+pub(super) fn save_state_before_load(table: &mut Writer, member: &OwnerState) {
+    let state = decode_state(table.get_owner_state(member.index)).filter(|_| member.state_before_load.is_some());
+    let state = state.map(|state| SavedOwner { state_before_load: member.state_before_load.clone(), ..state });
+    if state.is_none_or(|state| table.set_owner_state(member.index, &encode_state(&state)).is_err()) {
+        clear_owner_state(table, member.index);
+    }
 }
 
 #[derive(Debug)]
@@ -134,7 +145,8 @@ impl SavedState {
         let death = verified_death.map(|death| Death { as_of: self.to_host_time(death.as_of), ..death });
         // Only the own replica keeps tombstones below its watermark, which `versions` implies.
         let tombstones = tombstones.into_iter().flatten().filter(|(_, version)| **version >= watermark);
-        (!member.is_purged && !replica.is_loading && (is_own || entry_count <= MAX_SAVED_ENTRIES)).then(|| SavedOwner {
+        let is_restorable = !replica.is_loading || member.state_before_load.is_some();
+        (!member.is_purged && is_restorable && (is_own || entry_count <= MAX_SAVED_ENTRIES)).then(|| SavedOwner {
             address,
             drain: member.drain,
             death,
@@ -144,6 +156,7 @@ impl SavedState {
             tombstones: tombstones.map(|(id, version)| (id.clone(), *version)).collect(),
             ahead_of_epoch: member.ahead_of_epoch,
             lost_state: member.lost_state.clone(),
+            state_before_load: member.state_before_load.clone(),
         })
     }
 }
@@ -178,6 +191,10 @@ impl ReplicaStore {
                 saved.advanced_owners.push(member.index);
             } else {
                 clear_owner_state(table, member.index);
+            }
+            let needs_archive = member.lost_state.is_some() || member.state_before_load.is_some();
+            if !needs_archive && !table.get_owner_archive(member.index).is_empty() {
+                delete_archive(table, member.index);
             }
         }
         for member in saved.advanced_owners.drain(..).filter_map(|index| self.members.get(index)) {

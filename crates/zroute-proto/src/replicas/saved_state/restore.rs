@@ -4,10 +4,11 @@ use zroute_table::{OwnerIndex, OwnerInfo, RegionIndex, Writer};
 
 use super::{FORMAT_VERSION, NodeState, SavedOwner, clear_owner_state, decode_state, encode_state};
 use crate::config::{Config, StartError};
-use crate::data::archive::delete_archive;
+use crate::data::archive::Archive;
 use crate::data::change::Change;
 use crate::data::label::{NodeId, is_label};
 use crate::data::replica::Replica;
+use crate::data::store::Store;
 use crate::encoding::HashSet;
 use crate::environment::Environment;
 use crate::limits::{MAX_ATOMIC_CHANGES, VERSION_LIMIT};
@@ -40,8 +41,22 @@ pub fn can_resume_table(table: &Writer, config: &Config, boot_id: u64) -> bool {
             .is_some_and(|state| state.boot_id == boot_id && state.failed_restore_count < MAX_FAILED_RESTORES)
 }
 
+/// Replaces the rows of an interrupted load with those of `archive`.
+fn roll_back_load(store: &mut Store, mut replica: Replica, archive: &Archive) -> Option<Replica> {
+    archive.is_intact(&store.table, replica.index).then_some(())?;
+    replica.clear(store);
+    store.table.commit();
+    archive.restore(&mut replica, store).ok()?;
+    store.table.commit();
+    Some(replica)
+}
+
 /// Returns the replica that `state` and the owner's rows describe, or `None` if they are invalid or contradict each other.
-fn restore_replica(table: &Writer, owner: NodeId, index: OwnerIndex, state: &SavedOwner) -> Option<Replica> {
+fn restore_replica(store: &mut Store, owner: NodeId, index: OwnerIndex, state: &SavedOwner) -> Option<Replica> {
+    if let Some(archive) = &state.state_before_load {
+        return roll_back_load(store, Replica::new(owner, index), archive);
+    }
+    let table = &store.table;
     let (mut replica, watermark) = (Replica::new(owner, index), table.get_owner_watermark(index));
     (replica.epoch, replica.versions) = (state.epoch, state.versions.clone());
     replica.versions.insert(state.epoch.start..watermark.min(VERSION_LIMIT));
@@ -115,7 +130,7 @@ impl ReplicaStore {
     ) -> Result<(), StartError> {
         let index = env.own_index;
         let state: Option<SavedOwner> = decode_state(self.store.table.get_owner_state(index));
-        let shown = state.as_ref().and_then(|state| restore_replica(&self.store.table, env.id, index, state));
+        let shown = state.as_ref().and_then(|state| restore_replica(&mut self.store, env.id, index, state));
         let state = state.filter(|_| shown.is_some());
         if state.is_none() {
             self.store.table.expire_freshness();
@@ -141,12 +156,13 @@ impl ReplicaStore {
         node_state: &NodeState,
         ids: &mut HashSet<NodeId>,
     ) -> Option<RestoredMember> {
-        let (table, (index, node, region, region_name)) = (&mut self.store.table, owner);
+        let (table, (index, node, region, region_name)) = (&self.store.table, owner);
         let (id, routes) = (NodeId::from_name(&node), table.get_owner_visibility(index));
         let state: Option<SavedOwner> = decode_state(table.get_owner_state(index));
         let restored = state
             .filter(|_| !ids.contains(&id))
-            .and_then(|state| Some((restore_replica(table, id, index, &state)?, state)));
+            .and_then(|state| Some((restore_replica(&mut self.store, id, index, &state)?, state)));
+        let table = &mut self.store.table;
         let Some((replica, state)) = restored else {
             if table.get_row_count(index) > 0 {
                 table.expire_freshness();
@@ -156,9 +172,6 @@ impl ReplicaStore {
             return None;
         };
         ids.insert(id);
-        if state.lost_state.is_none() {
-            delete_archive(table, index);
-        }
         let record = LinkRecord {
             node,
             region: region_name,

@@ -57,7 +57,7 @@ async fn invalid_transaction_stops_whole_at_the_first_agent_and_its_owner_recove
         fleet.peer.send_input((Some(Channel::Bulk), header.encode(&encode_invalid_changes("i", change_count)))).await;
         let entry = fleet.wait_for_entry("invalid_change", &format!("change {}: weight", change_count - 1)).await;
         assert_eq!((entry.source.as_str(), entry.count), (NAME, 1));
-        // The owner reuses the quarantined versions, so its row arrives only if it hears of them and restates it.
+        // The owner reuses the quarantined versions, so its row arrives only if it hears of them and opens an epoch.
         write_peer_rows(&fleet, vec![format!("after{round}")], State::Running).await;
         wait_for_peer_routes(&fleet, &["after0", "after1"][..=round]).await;
         fleet.check_propagation().await;

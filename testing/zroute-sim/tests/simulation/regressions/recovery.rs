@@ -1,5 +1,6 @@
 //! Failed log writes, and recovery after an old or empty disk.
 
+use zroute_proto::PageLimits;
 use zroute_sim::{Action, ClientWrite, DiskMode, DiskState, FleetOptions, Simulation, WriteOutcome};
 use zroute_table::State;
 
@@ -29,6 +30,30 @@ fn backup_that_holds_a_failed_write_reuses_no_version_and_loses_no_row() -> Test
         Ok(())
     };
     run_configured_scenario(&[("nrt", 3)], 24, |_| {}, scenario)
+}
+
+#[test]
+fn failed_write_in_a_backup_does_not_take_effect_in_part() -> TestResult {
+    for (keeps_table, max_page_bytes) in [(true, 1 << 20), (false, 1 << 20), (false, 1)] {
+        let scenario = |simulation: &mut Simulation| {
+            fail_write(simulation, ClientWrite::set_state(0..20, State::Stopped))?;
+            simulation.apply_action(Action::BackUpDisk(1))?;
+            simulation.apply_action(Action::SetDiskMode(1, DiskMode::Healthy))?;
+            // Peers do not know which key this deletes, so it may be any that the failed write has added.
+            simulation.commit_write(1, ClientWrite::delete(20))?;
+            simulation.run_until_converged()?;
+            if keeps_table {
+                simulation.apply_action(Action::KeepTable(1))?;
+            }
+            simulation.restart_agent(1, DiskState::Old)?;
+            simulation.run_until_converged()?;
+            assert!(simulation.is_routed_everywhere(1, &INITIAL_KEYS));
+            Ok(())
+        };
+        let limits = PageLimits { max_page_bytes, max_staged_bytes: max_page_bytes };
+        run_configured_scenario(&[("nrt", 3)], 24, |options| options.page_limits = limits, scenario)?;
+    }
+    Ok(())
 }
 
 #[test]

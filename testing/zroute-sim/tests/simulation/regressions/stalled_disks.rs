@@ -111,3 +111,46 @@ fn replacement_that_is_not_durable_keeps_no_lost_row_from_being_recovered() -> T
         })
     })
 }
+
+#[test]
+fn quarantined_row_arrives_and_gets_verdicts_although_the_disk_stalls_at_once() -> TestResult {
+    run_scenario(&[("syd", 1), ("ams", 1)], |simulation| {
+        let check = Some(Check { http_path: None, interval_seconds: 1 });
+        simulation.apply_action(Action::InvalidateNextTransaction(OWNER))?;
+        simulation.commit_write(OWNER, ClientWrite::Monitored(2..3, Health { check, ..Health::default() }))?;
+        simulation.apply_action(Action::SetDiskMode(OWNER, DiskMode::Stalled))?;
+        simulation.wait_until(seconds(5.0), |simulation| simulation.get_held_keys(0, OWNER).contains(&2))?;
+        let generation = &mut 0;
+        report_result(simulation, generation, None, &[0, 1, 2])?;
+        report_result(simulation, generation, Some(CheckFailure::Refused), &[0, 1])?;
+        assert!(simulation.sum_counters()["voided_transactions"] > 0);
+        Ok(())
+    })
+}
+
+#[test]
+fn owner_whose_clock_is_behind_recovers_lost_rows_on_a_stalled_disk() -> TestResult {
+    run_scenario(&[("nrt", 3)], |simulation| {
+        simulation.apply_action(Action::BackUpDisk(OWNER))?;
+        simulation.apply_action(Action::StepClock(OWNER, 86_400))?;
+        simulation.restart_agent(OWNER, DiskState::Current)?;
+        simulation.run_until_converged()?;
+        simulation.commit_write(OWNER, ClientWrite::set_state(0..3, State::Running))?;
+        simulation.run_until_converged()?;
+        simulation.isolate_hosts(0, &[OWNER])?;
+        simulation.apply_action(Action::StepClock(OWNER, -86_400))?;
+        simulation.restart_agent(OWNER, DiskState::Old)?;
+        simulation.run_for(seconds(20.0))?;
+        simulation.stop_instance(OWNER, 0)?;
+        simulation.apply_action(Action::SetDiskMode(OWNER, DiskMode::Stalled))?;
+        simulation.apply_action(Action::RemoveLinkFault(0))?;
+        simulation.wait_until(seconds(15.0), |simulation| simulation.is_routed_everywhere(OWNER, &[1, 2]))?;
+        // The disk never stores the new version of the stop.
+        simulation.apply_action(Action::Kill(OWNER))?;
+        simulation.apply_action(Action::SetDiskMode(OWNER, DiskMode::Healthy))?;
+        simulation.apply_action(Action::Start(OWNER, DiskState::Current))?;
+        simulation.run_until_converged()?;
+        assert!(simulation.is_routed_everywhere(OWNER, &[1, 2]));
+        Ok(())
+    })
+}
