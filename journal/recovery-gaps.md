@@ -10,12 +10,16 @@ before it saw that, so it took its name for new and asked no holder.
 | Rule for a node that seems new | Simulated cold start of 300 nodes, one run each |
 | --- | --- |
 | Ask nobody | 4.7 s |
-| The whole check of a restart (chosen) | 6.8 s |
+| The whole check of a restart | 6.8 s |
 | Ask the neighbors, and every member if one knows of earlier versions | 6.5 s |
 
 On three more seeds the first rule took 4.4 to 5.3 s, and the last 5.6 to 8.0 s. So the weaker check saves little, and the cause of the 2 s is
 not traced. With it, the test of a ten-minute cut also counted 1.54 copies of the missed rows, against a limit of 1.5. That is not traced
-either; the rule affects only how the fleet forms.
+either; the rule affects only how the fleet forms. With the whole check and the 9 s bound on heartbeats, the script of a start on paths with
+3.5 s of delay failed the checker of healthy routes, also untraced.
+
+So a node that seems new still asks nobody, until a neighbor's fetch request or report of a merge names versions of it. That adds no
+message, but a node that opens its epoch before any such message still recovers only afterwards.
 
 ## Hubs that lag
 

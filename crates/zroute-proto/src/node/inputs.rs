@@ -234,6 +234,12 @@ impl Node {
             }
             Message::Notice(item) => self.handle_item(connection, &item, Some(channel)),
             Message::FetchRequests(requests) => {
+                if let Some(request) = requests.iter().find(|request| request.owner == self.env.id) {
+                    self.observe_own_coverage(&Coverage {
+                        epoch: request.seen.epoch,
+                        versions: request.missing.clone(),
+                    });
+                }
                 self.with_sync(|sync, cx| sync.handle_fetch_requests(cx, connection, requests))
             }
             Message::FetchReplies(replies) => {
@@ -242,7 +248,12 @@ impl Node {
             Message::RepliesConsumed(byte_count) => {
                 self.with_sync(|sync, cx| sync.open_reply_window(cx, connection, byte_count))
             }
-            Message::Merged(owners) => self.with_sync(|sync, cx| sync.handle_merged(cx, connection, &owners)),
+            Message::Merged(owners) => {
+                if let Some((_, coverage)) = owners.iter().find(|(owner, _)| *owner == self.env.id) {
+                    self.observe_own_coverage(coverage);
+                }
+                self.with_sync(|sync, cx| sync.handle_merged(cx, connection, &owners))
+            }
             Message::HeadRequest { nonce, max_age_ms, owners } => {
                 let own_head = self.get_own_head();
                 self.with_sync(|sync, cx| {
@@ -347,6 +358,13 @@ impl Node {
 
     fn handle_head_answer(&mut self, owner: NodeId, nonce: u64, head: OwnerHead) {
         self.with_sync(|sync, cx| sync.handle_head_answer(cx, owner, nonce, head));
+    }
+
+    /// Lets a start learn of an earlier process whose link record it has replaced without seeing it.
+    fn observe_own_coverage(&mut self, coverage: &Coverage) {
+        if self.get_state().get_phase() == crate::wire::Phase::Joining {
+            self.with_writer(|writer, cx| writer.observe_coverage(cx, coverage));
+        }
     }
 
     fn handle_holder_answer(&mut self, source: NodeId, incarnation: u64, held: &Coverage, missing: &Coverage) {

@@ -116,6 +116,7 @@ impl Node {
     fn check_disk(&mut self) -> bool {
         let run_time = self.detector.get_clock().get_run_time(self.env.now);
         let check = HolderCheck {
+            is_restart: self.lifecycle.is_restart(&self.replicas),
             may_lack_own_rows: !self.lifecycle.has_all_own_rows(),
             is_disk_behind: self.writer.is_disk_behind(),
             is_recovering: self.writer.is_recovering(run_time),

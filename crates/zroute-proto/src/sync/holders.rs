@@ -2,8 +2,8 @@
 //!
 //! One neighbor's word is not enough, since it may just have returned from a cut or a pause. So the node asks its
 //! neighbors and the hubs of every region, through which all changes pass. If any of them knows of versions that the
-//! disk lacks, it asks every member. Only a node that continues from the table of a process which had all its rows asks
-//! nobody. One without stored state cannot tell that its name is new, since its first link record replaces any earlier one.
+//! disk lacks, it asks every member. A node that continues from the table of a process which had all its rows asks
+//! nobody. Nor does one with no stored state and an unknown name, unless a neighbor mentions versions of it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -37,6 +37,8 @@ pub(super) struct Holders {
 /// What the check reads of the node's start.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct HolderCheck {
+    /// An earlier process is known to have had this node's name.
+    pub is_restart: bool,
     /// An earlier process may have acknowledged writes that are in neither the log nor the table.
     pub may_lack_own_rows: bool,
     /// A peer has held versions that the disk lacks.
@@ -69,6 +71,9 @@ impl Synchronizer {
 
     /// Sends the queries that are due. Returns whether the node may open its first epoch.
     pub(crate) fn check_holders(&mut self, cx: &mut Context<'_>, check: HolderCheck) -> bool {
+        if !check.is_restart && !check.is_disk_behind {
+            return true;
+        }
         let run_time = check.run_time;
         let (now, mut destinations, mut is_waiting) = (cx.env.now, Vec::new(), false);
         for id in self.list_possible_holders(cx, check) {
