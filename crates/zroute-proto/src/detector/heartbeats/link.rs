@@ -1,5 +1,6 @@
 //! What one connection carries of heartbeats, and when.
 
+use std::cell::OnceCell;
 use std::collections::BTreeMap;
 
 use super::clock::{LinkClock, Millis, to_millis};
@@ -66,6 +67,8 @@ pub(super) struct Poll<'a> {
     /// The overdue positions of each region, and whether any is new.
     pub overdue: &'a [Vec<u8>],
     pub has_overdue_grown: bool,
+    /// The ages of each region at `now`, which the first link that sends them encodes for all.
+    pub ages: &'a [OnceCell<Vec<u8>>],
 }
 
 #[derive(Debug)]
@@ -225,7 +228,8 @@ impl HeartbeatLink {
                 |region: usize| role.scope != self.supplied.0 || table.rosters[region].revision > self.supplied.1;
             let is_due = |region: &usize| *region == poll.own_region || (role.scope == Scope::Fleet && is_new(*region));
             let regions = (0..table.rosters.len()).filter(is_due);
-            regular.extend(regions.map(|region| (region, table.encode_ages(region, now, None))));
+            let get_ages = |region: usize| poll.ages[region].get_or_init(|| table.encode_ages(region, now, None));
+            regular.extend(regions.map(|region| (region, get_ages(region))));
             (self.supplied_at, self.supplied.1) = (now, table.revision);
         }
         self.supplied.0 = role.scope;

@@ -11,6 +11,7 @@ mod table;
 #[cfg(test)]
 mod tests;
 
+use std::cell::OnceCell;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
@@ -298,7 +299,8 @@ impl Heartbeats {
         let has_overdue_grown = (is_round || now >= get_scan_time(self)) && self.update_overdue(now);
         let mut deadline = get_scan_time(self);
         let (own_region, overdue) = (self.own_region, self.overdue.as_slice());
-        let poll = Poll { now, slack, is_round, has_parent_batch, own_region, delay, overdue, has_overdue_grown };
+        let ages = &vec![OnceCell::new(); self.table.rosters.len()];
+        let poll = Poll { now, slack, is_round, has_parent_batch, own_region, delay, overdue, has_overdue_grown, ages };
         for (connection, role) in links {
             let link = self.links.entry(connection).or_insert_with(|| HeartbeatLink::new(now));
             deadline = deadline.min(link.send_packets(&poll, role, &self.table, |packet| send(connection, packet)));
