@@ -96,7 +96,7 @@ pub struct Tuning {
     pub redundancy: Redundancy,
     /// Interval between the batches that a hub sends into its region. Every node wakes once per batch.
     pub tree_flush_us: u32,
-    /// The same for items that are still on their way to regions much farther from their origin. Above 30,000,
+    /// The same for items that have come a much shorter way than the fleet's longest. Above 30,000,
     /// tails between the batches undo the gain.
     pub max_tree_flush_us: u32,
     /// Interval between the batches that a hub sends to the farthest regions. Nearer ones get fewer, larger batches.

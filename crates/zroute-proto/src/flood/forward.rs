@@ -125,7 +125,7 @@ impl Flooder {
             // The item normally leaves with the next batch from above.
             return tuning.get_max_tree_interval() + Duration::from_micros(tuning.cross_flush_us.into());
         }
-        // An item that has reached the hub early waits longer, and is still not the last to arrive.
+        // An item that has reached the hub early waits longer, and still takes less time than one that crosses the fleet.
         let lead_time = origin.map(|origin| cx.topology.get_regions().get_lead_time(cx.replicas[origin].region));
         let interval = Duration::from_micros(tuning.tree_flush_us.into()) + lead_time.unwrap_or_default() / 2;
         interval.min(tuning.get_max_tree_interval())

@@ -13,7 +13,7 @@ const RTT_HYSTERESIS_MS: u16 = 2;
 /// A region keeps its RTT this long after its last direct link, so that a restart of the hubs reorders nothing.
 const RTT_HOLD_TIME: Duration = millis(10_000);
 
-/// One in this many members, the farthest from a region, does not count toward the far end of the fleet.
+/// One in this many members, the farthest, counts at neither end of the fleet's diameter.
 const OUTLIER_DIVISOR: usize = 50;
 
 #[derive(Debug, Default)]
@@ -22,7 +22,7 @@ struct Region {
     rtt_ms: Option<u16>,
     /// When the last direct link was withdrawn.
     unlinked_at: Option<Time>,
-    /// How much sooner an item from this region arrives here than at the far end of the fleet.
+    /// How much sooner an item from this region arrives here than one that crosses the fleet's diameter.
     lead_time: Duration,
 }
 
@@ -32,6 +32,25 @@ pub(crate) struct Regions {
     regions: Vec<Region>,
     /// Nearest first. The first is this node's own region.
     order: Vec<RegionIndex>,
+}
+
+/// Returns the longest RTT between two regions in milliseconds, without the outliers at either end.
+///
+/// Both arguments are indexed by region index. `rtts` has the target region and the RTT of each link.
+fn compute_diameter(rtts: Vec<Vec<(usize, u16)>>, member_counts: &[usize]) -> u16 {
+    let outlier_count = member_counts.iter().sum::<usize>() / OUTLIER_DIVISOR;
+    let find_longest_rtt = |mut rtts: Vec<(usize, u16)>| {
+        rtts.sort_unstable();
+        rtts.dedup_by_key(|(region, _)| *region);
+        rtts.sort_unstable_by_key(|(_, rtt_ms)| Reverse(*rtt_ms));
+        let mut member_count = 0;
+        let longest = rtts.into_iter().find(|(region, _)| {
+            member_count += member_counts[*region];
+            member_count > outlier_count
+        });
+        longest.map_or(0, |(_, rtt_ms)| rtt_ms)
+    };
+    find_longest_rtt(rtts.into_iter().map(find_longest_rtt).enumerate().collect())
 }
 
 impl Regions {
@@ -109,18 +128,13 @@ impl Regions {
         for (_, vertex) in graph.iter_vertices() {
             let cross_edges = graph.get_edges(vertex).iter().filter(|edge| edge.rtt_ms > 0);
             let origin_rtts = &mut rtts[usize::from(vertex.region.0)];
-            origin_rtts.extend(cross_edges.map(|edge| (graph.get_vertex(edge.target).region, edge.rtt_ms)));
+            origin_rtts
+                .extend(cross_edges.map(|edge| (usize::from(graph.get_vertex(edge.target).region.0), edge.rtt_ms)));
         }
-        for (region, mut rtts) in self.regions.iter_mut().zip(rtts) {
-            rtts.sort_unstable();
-            rtts.dedup_by_key(|(target, _)| *target);
-            rtts.sort_unstable_by_key(|(_, rtt_ms)| Reverse(*rtt_ms));
-            let mut member_count = 0;
-            let far_end = rtts.iter().find(|(target, _)| {
-                member_count += graph.ranked_members[usize::from(target.0)].len();
-                member_count > graph.count_reachable() / OUTLIER_DIVISOR
-            });
-            let lead_ms = far_end.zip(region.rtt_ms).map_or(0, |((_, far_ms), own_ms)| far_ms.saturating_sub(own_ms));
+        let member_counts = Vec::from_iter(graph.ranked_members.iter().map(Vec::len));
+        let diameter_ms = compute_diameter(rtts, &member_counts);
+        for region in &mut self.regions {
+            let lead_ms = region.rtt_ms.map_or(0, |rtt_ms| diameter_ms.saturating_sub(rtt_ms));
             region.lead_time = millis(lead_ms.into()) / 2;
         }
     }
@@ -136,5 +150,18 @@ impl Regions {
         let has_changed = order != self.order;
         self.order = order;
         has_changed.then_some(&self.order)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn diameter_ignores_outliers_and_the_slower_link_of_a_pair() {
+        let rtts = vec![vec![(1, 100), (1, 180), (2, 300)], vec![(0, 100), (2, 250)], vec![(0, 300), (1, 250)]];
+        assert_eq!(compute_diameter(rtts.clone(), &[49, 49, 2]), 100);
+        assert_eq!(compute_diameter(rtts, &[49, 48, 3]), 300);
+        assert_eq!(compute_diameter(vec![Vec::new()], &[10]), 0);
     }
 }
