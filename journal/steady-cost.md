@@ -131,3 +131,44 @@ connections take 0.2. No row is held twice. Program text and libraries are resid
 | Longer batches | They cost propagation time |
 | Reusing the buffers of datagrams | Not tried. It could save up to 7% of a hub |
 | Releasing the program's text after the start | The pages are shared and reclaimable, so only the figure would fall |
+
+## Batching by the fleet's diameter
+
+A hub measured a change's lead against the far end of that change's origin. Nearly every region is the far end for some origin, so most
+batches stayed near 12 ms. Only changes that cross the whole fleet decide the p99, so the lead is now measured against the diameter.
+
+| Interval, in a model of the reference topology at 2,000 changes/s (simulated) | Batches per node and second | p50, ms | p99, ms |
+| --- | --- | --- | --- |
+| 12 ms and half of the lead over the origin's far end, up to 24 ms | 63.4 | 130.9 | 153.5 |
+| **Half of the lead over the diameter, up to 24 ms** | 50.9 | 134.3 | 153.5 |
+| The same up to 30 ms, and 50 ms | 48.9, 48.0 | 134.5 | 154.0, 153.7 |
+| All of the lead that the origin's hub leaves, up to 30 ms | 42.7 | 136.8 | 155.9 |
+
+Three pairs of simultaneous fleets of 80 agents in six regions, without LTO, on a shared machine. The new build also encodes heartbeat ages
+once for all links, omits an empty pass of the event loop after each reclamation of table blocks, and has the other changes up to `418f3d7`. None was timed alone.
+
+| | `d9cbe52` | New |
+| --- | --- | --- |
+| The quieter half, percent of a core | 2.85, 2.79, 2.73 | 2.57, 2.53, 2.51 |
+| Its protocol thread's context switches per second | 122, 121, 133 | 105, 103, 115 |
+| All agents, percent of a core | 5.43, 5.31, 4.68 | 5.11, 4.99, 4.48 |
+| p50, ms | 125.5, 125.2, 127.8 | 128.5, 128.2, 130.8 |
+| p99, ms | 156.5, 156.5, 160.0 | 156.5, 156.2, 159.2 |
+| Resident memory, MiB | 60.6, 60.8, 60.8 | 61.9, 61.7, 61.5 |
+
+With a limit of 30 ms, 300 agents in eight regions took 2.31, 2.12 and 2.21% against the release's 2.29, 2.19 and 2.10%, in alternating runs
+on an idle 32-core machine. Idle, they took 0.18 to 0.22% against 0.12 to 0.13%. The p99 was 156.0 ms against 155.2 to 155.5.
+
+**Not kept:** that limit. It is also the slack of hellos, and with it `pages_grow_although_each_reply_takes_over_a_second` needs 10 pages, one over
+its bound. One reply takes 4.8 s, the page falls to its least size, and on a path with an RTT of 1 s it then only doubles.
+
+**Not tried:** one worker for the API's requests. With two, each write also wakes the idle one up to twice.
+
+**Not kept, and an open defect:** omitting that empty pass, by returning `(reclaim_surplus() && has_surplus()) || compact_next_blocks()` from
+`Writer::run_maintenance`. On `418f3d7` two fault tests then fail, with or without the new batching. The change should alter only timing, so the
+failures probably show defects that other timing can expose too. Neither was traced.
+
+| Test | Failure |
+| --- | --- |
+| `start_ends_in_time_on_slow_paths_although_every_neighbor_is_starting_too` | A node does not route to a healthy, connected owner |
+| `stops_beyond_the_link_capacity_cause_no_congestion_collapse` | 207,399 link drops, against a bound of 200,000 |
