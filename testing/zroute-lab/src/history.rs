@@ -19,7 +19,7 @@ use crate::sections::SectionStatistics;
 use crate::time::Micros;
 
 /// Names the format and its version.
-const FILE_HEADER: &[u8] = b"zroute-lab result 4\n";
+const FILE_HEADER: &[u8] = b"zroute-lab result 5\n";
 const MAX_EXAMPLE_COUNT: usize = 5;
 
 /// A count of violations, with the first few described.
@@ -336,6 +336,9 @@ pub struct History {
     pub(crate) clock_samples: Vec<ClockSample>,
     /// Agents that exited by themselves, and steps of the run that failed.
     pub(crate) errors: Violations,
+    /// The host left no result file, so nothing is known of its nodes.
+    #[serde(skip)]
+    pub(crate) is_missing: bool,
 }
 
 impl History {
@@ -356,7 +359,22 @@ impl History {
             usage: UsageLog::default(),
             clock_samples: Vec::new(),
             errors: Violations::default(),
+            is_missing: false,
         }
+    }
+
+    /// Adds an empty history with an error for each host of the plan that has none in `histories`.
+    pub fn add_missing_hosts(histories: &mut Vec<Self>) -> Result<()> {
+        let first = histories.first().context("there is no result file")?;
+        let (experiment, start_unix_seconds) = (first.plan.clone().expand()?, first.start_unix_seconds);
+        for host in 0..experiment.plan.hosts.len() {
+            if histories.iter().all(|history| history.host != host) {
+                let mut history = Self { start_unix_seconds, is_missing: true, ..Self::create(&experiment, host) };
+                history.errors.record(|| format!("the result file of host {host} is missing"));
+                histories.push(history);
+            }
+        }
+        Ok(())
     }
 
     /// Writes a result file.

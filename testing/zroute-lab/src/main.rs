@@ -64,6 +64,9 @@ enum Command {
         /// One result file for each host
         #[arg(required = true)]
         result_files: Vec<PathBuf>,
+        /// Report on the other hosts if some result files are missing; the run then counts as not completed
+        #[arg(long)]
+        allow_missing: bool,
         /// The directory for the report
         #[arg(long, value_name = "DIRECTORY", default_value = "target/lab")]
         output_directory: PathBuf,
@@ -100,8 +103,11 @@ fn run_command(command: Command) -> Result<ExitCode> {
             run_share(plan.expand()?, host_index, Some(start_at), &key, &options)?;
             Ok(ExitCode::SUCCESS)
         }
-        Command::Merge { result_files, output_directory } => {
-            let histories = result_files.iter().map(|path| History::read_file(path)).collect::<Result<_>>()?;
+        Command::Merge { result_files, allow_missing, output_directory } => {
+            let mut histories = result_files.iter().map(|path| History::read_file(path)).collect::<Result<_>>()?;
+            if allow_missing {
+                History::add_missing_hosts(&mut histories)?;
+            }
             print_report(histories, &output_directory)
         }
     }

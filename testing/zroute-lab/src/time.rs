@@ -36,9 +36,11 @@ impl Clock {
         Duration::from_micros((time - self.get_time()).max(0) as u64)
     }
 
-    /// Converts a `time` in the future to the monotonic clock.
+    /// Converts `time` to the monotonic clock.
     pub(crate) fn convert_to_instant(self, time: Micros) -> Instant {
-        Instant::now() + self.get_remaining(time)
+        let (now, remaining) = (Instant::now(), time - self.get_time());
+        let distance = Duration::from_micros(remaining.unsigned_abs());
+        if remaining < 0 { now - distance } else { now + distance }
     }
 
     pub(crate) async fn sleep_until(self, time: Micros) {

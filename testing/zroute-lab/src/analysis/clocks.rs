@@ -30,7 +30,11 @@ impl Clocks {
         let mut samples = Vec::new();
         for history in histories {
             let own: Vec<_> = history.clock_samples.iter().filter(|sample| sample.peer == 0).copied().collect();
-            ensure!(history.host == 0 || !own.is_empty(), "host {} never measured the clock of host 0", history.host);
+            ensure!(
+                history.host == 0 || history.is_missing || !own.is_empty(),
+                "host {} never measured the clock of host 0",
+                history.host
+            );
             samples.push(own);
         }
         Ok(Self { samples })

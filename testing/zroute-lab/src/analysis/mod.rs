@@ -59,6 +59,10 @@ impl Run {
         Ok(Self { experiment, clocks: Clocks::build(&histories)?, histories, writes, lookups })
     }
 
+    fn iter_recorded_histories(&self) -> impl Iterator<Item = &History> + Clone {
+        self.histories.iter().filter(|history| !history.is_missing)
+    }
+
     /// Sums the violations of `phase` over all hosts.
     fn count_violations(&self, phase: usize, select: fn(&RoutabilityLog) -> &Vec<Violations>) -> u64 {
         let by_host = self.histories.iter().filter_map(|history| select(&history.routability).get(phase));
@@ -117,7 +121,7 @@ impl Report {
             scenario: experiment.plan.scenario.clone(),
             region_count: experiment.node_counts.len(),
             host_count: run.histories.len(),
-            hardware: run.histories.iter().map(describe_host).collect(),
+            hardware: run.iter_recorded_histories().map(describe_host).collect(),
             sampling_stride: schedule.stride,
             cold_start_seconds: get_max_seconds(|history| history.cold_start),
             loaded_seconds: get_max_seconds(|history| history.loaded),

@@ -90,6 +90,9 @@ impl<'a> PropagationAnalysis<'a> {
                 outages[record.node].push(correct_time(record.killed)..record.ready.map_or(NEVER, correct_time));
             }
             let nodes = experiment.list_host_nodes(history.host);
+            if history.is_missing {
+                nodes.iter().for_each(|&node| outages[node].push(-NEVER..NEVER));
+            }
             let arrivals = Arrivals::decode_segments(node_count, nodes.len(), &history.arrivals);
             hosts.push((nodes, arrivals));
         }

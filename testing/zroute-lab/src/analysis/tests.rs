@@ -102,6 +102,13 @@ fn merging_corrects_clock_offsets_and_needs_every_host() {
     assert_eq!(report.windows[0].propagation[0].p99_ms, 110.0);
     assert_eq!(report.clocks.unwrap().max_offset_ms, 40.0);
     assert!(Report::build(histories[..1].to_vec()).unwrap_err().to_string().contains("[1]"));
+
+    let mut partial_histories = histories[..1].to_vec();
+    History::add_missing_hosts(&mut partial_histories).unwrap();
+    let report = Report::build(partial_histories).unwrap();
+    assert_eq!(report.windows[0].propagation[0].p99_ms, 50.0, "only the nodes of host 0 count");
+    assert!(report.list_failed_checks().contains(&"run completed"));
+    assert!(report.format_text().contains("the result file of host 1 is missing"));
 }
 
 #[test]

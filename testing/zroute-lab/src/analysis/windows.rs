@@ -87,7 +87,7 @@ pub(super) fn summarize_window(run: &Run, index: usize, propagation: &[Propagati
     let window = &run.experiment.schedule.windows[index];
     let seconds = convert_to_seconds(window.time.end - window.time.start);
     let (writes, lookups) = (&run.writes.windows[index], &run.lookups.windows[index]);
-    let logs = run.histories.iter().map(|history| &history.usage);
+    let logs = run.iter_recorded_histories().map(|history| &history.usage);
     let hosts: Vec<_> = logs.filter_map(|log| Some((log.windows.get(index)?, log.core_count as f64))).collect();
     let get_host_max = |get_value: fn(&WindowUsage, f64) -> f64| {
         hosts.iter().map(|&(usage, core_count)| get_value(usage, core_count) / seconds).fold(0.0, f64::max)

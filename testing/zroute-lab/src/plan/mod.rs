@@ -5,6 +5,7 @@ pub(crate) mod phase;
 pub(crate) mod schedule;
 
 use std::net::{IpAddr, ToSocketAddrs};
+use std::ops::Range;
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, value_parser};
@@ -13,6 +14,8 @@ use zroute_fleet::{Layout, Topology};
 
 pub use hosts::Host;
 use schedule::Schedule;
+
+use crate::time::{Micros, SECOND};
 
 const FORMAT_VERSION: u32 = 1;
 /// Ports stay below this, clear of the ranges that hosts use for other purposes.
@@ -51,9 +54,27 @@ pub struct Scenario {
     /// The time allowed for starting the fleet and loading the rows; several hosts always wait this long
     #[arg(long, default_value_t = 90, value_parser = value_parser!(u32).range(5..=3600))]
     pub setup_seconds: u32,
+    /// On several hosts, the second of the setup in which the owners begin to load rows [default: half of the setup]
+    #[arg(long)]
+    #[serde(default)]
+    pub load_start_seconds: Option<u32>,
+    /// On several hosts, the time over which the owners load rows in turn [default: a quarter of the setup]
+    #[arg(long)]
+    #[serde(default)]
+    pub load_seconds: Option<u32>,
     /// The time allowed for the tables to converge after the last phase [default: 120, or a fixed 15 on several hosts]
     #[arg(long)]
     pub settle_seconds: Option<u32>,
+}
+
+impl Scenario {
+    /// Returns the period after the launch in which the owners on several hosts write their first rows.
+    pub(crate) fn get_load_period(&self) -> Range<Micros> {
+        let convert_seconds = |seconds: u32| Micros::from(seconds) * SECOND;
+        let setup_time = convert_seconds(self.setup_seconds);
+        let start = self.load_start_seconds.map_or(setup_time / 2, convert_seconds);
+        start..start + self.load_seconds.map_or(setup_time / 4, convert_seconds)
+    }
 }
 
 /// Where one node runs.
@@ -106,6 +127,11 @@ impl Plan {
         ensure!(scenario.node_count >= 2, "node_count {} is below 2", scenario.node_count);
         let min_row_count = scenario.node_count.saturating_mul(MIN_ROWS_PER_NODE);
         ensure!(scenario.row_count >= min_row_count, "{} rows are too few; use {min_row_count}", scenario.row_count);
+        ensure!(
+            scenario.get_load_period().end < Micros::from(scenario.setup_seconds) * SECOND,
+            "load_start_seconds plus load_seconds must be below setup_seconds {}",
+            scenario.setup_seconds
+        );
         ensure!(self.base_port.is_some() || self.hosts.len() == 1, "a plan for several hosts needs base_port");
         let port_end = usize::from(self.base_port.unwrap_or(0)) + scenario.node_count as usize + self.hosts.len();
         ensure!(
@@ -135,7 +161,7 @@ impl Experiment {
 
     /// Returns the total length of the phases in seconds.
     pub fn get_phase_seconds(&self) -> i64 {
-        self.schedule.end / crate::time::SECOND
+        self.schedule.end / SECOND
     }
 
     /// Returns the time allowed for convergence after the last phase, in seconds.
@@ -178,6 +204,8 @@ impl Experiment {
             phases: phases.iter().map(|&text| text.to_owned()).collect(),
             seed: 1,
             setup_seconds: 60,
+            load_start_seconds: None,
+            load_seconds: None,
             settle_seconds: None,
         };
         Plan::create_local(scenario).expand().unwrap()

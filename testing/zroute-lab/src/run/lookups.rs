@@ -5,6 +5,7 @@
 //! Checking an answer uses no code or memory of the route table, so each check is timed as the control for its lookup.
 
 use std::collections::VecDeque;
+use std::hint::black_box;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
@@ -96,14 +97,13 @@ impl LookupWorker {
             groups[offset % thread_count].push(table);
         }
         let app_sequence: Arc<[u32]> = share.dataset.sample_apps(APP_SEQUENCE_LENGTH).into();
-        let prepare_worker = |number: usize, tables: Vec<Table>| {
-            for table in &tables {
-                share
-                    .dataset
-                    .apps
-                    .iter()
-                    .for_each(|app| _ = std::hint::black_box(table.reader.pick(app.get_name(), 0)));
-            }
+        let prepare_worker = |number: usize, mut tables: Vec<Table>| {
+            thread::scope(|scope| {
+                for table in &mut tables {
+                    let apps = share.dataset.apps.iter();
+                    scope.spawn(move || apps.for_each(|app| _ = black_box(table.reader.pick(app.get_name(), 0))));
+                }
+            });
             let nodes = tables.iter().map(|table| share.fleet.get_agents()[table.offset].index).collect();
             Self {
                 tables,

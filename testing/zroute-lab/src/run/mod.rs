@@ -30,7 +30,7 @@ use self::traces::TraceReader;
 use self::writer::Writer;
 use crate::history::History;
 use crate::plan::Experiment;
-use crate::time::{Clock, Micros, SECOND, read_unix_micros};
+use crate::time::{Clock, Micros, SECOND, convert_to_seconds, read_unix_micros};
 use crate::workload::dataset::Dataset;
 
 const RUNTIME_THREAD_COUNT: usize = 4;
@@ -131,12 +131,15 @@ async fn record_history(share: &Arc<Share>, start_unix_seconds: Option<i64>, opt
         Some(_) => planned_clock,
         None => Clock { origin_unix_micros: read_unix_micros() + SECOND },
     };
-    ensure!(clock.get_time() < 0, "setup took {} s; raise setup_seconds", launch.get_time() / SECOND);
+    eprintln!("Prepared the lookups after {:.1} s", convert_to_seconds(launch.get_time()));
+    if clock.get_time() >= 0 {
+        history.errors.record(|| format!("setup took {} s; raise setup_seconds", launch.get_time() / SECOND));
+    }
 
     let start_worker = |worker: LookupWorker| worker.start(share, clock, options.lookup_nice);
     let lookup_threads = lookup_workers.into_iter().map(start_worker).collect::<Result<Vec<_>>>()?;
     let routability =
-        spawn_thread("routability", share, move |share| routability::poll_routes(share, clock, &readers))?;
+        spawn_thread("routability", share, move |share| routability::record_routability(share, clock, &readers))?;
     let usage = spawn_thread("usage", share, move |share| usage::sample_usage(share, clock))?;
     let is_finished = Arc::new(AtomicBool::new(false));
     let traces = spawn_thread("traces", share, {
@@ -157,7 +160,7 @@ async fn record_history(share: &Arc<Share>, start_unix_seconds: Option<i64>, opt
     history.digests.extend(tables::poll_digests(share, clock, None, share.get_deadline()).await);
     let (models, logs): (Vec<_>, Vec<_>) = writers.into_iter().unzip();
     logs.iter().for_each(|log| history.writes.merge(log));
-    tables::audit_final_tables(share, &models, &mut history).await;
+    tables::audit_final_tables(share, models.into(), &mut history).await;
     is_finished.store(true, Ordering::Relaxed);
 
     let arrivals = join_thread(traces)?;

@@ -1,5 +1,8 @@
 //! Which owners each table routes to: route flaps, stale tables, and the time until a dead server is unroutable.
 
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
 use zroute_table::{LookupError, Reader};
 
 use super::Share;
@@ -31,13 +34,36 @@ struct View {
     is_fresh: bool,
     stamp: u64,
     next_sweep: Micros,
+    /// The owners whose sentinels are read.
+    owners: Rc<[usize]>,
     /// By owner.
     routings: Vec<Routing>,
     /// Whether a remote owner is live. A node that hears no peer cannot tell who is dead, and answers as stale.
     has_live_peer: bool,
 }
 
-pub(super) fn poll_routes(share: &Share, clock: Clock, readers: &[Reader]) -> RoutabilityLog {
+/// Polls the tables until the last phase ends.
+///
+/// A pass over all owners of a large fleet takes many poll intervals. So a second thread, which reads only the owners
+/// that the faults affect, times the outages.
+pub(super) fn record_routability(share: &Share, clock: Clock, readers: &[Reader]) -> RoutabilityLog {
+    let outages = share.experiment.schedule.faults.iter().filter(|fault| is_outage(fault));
+    let list_owners =
+        |fault| share.fleet.get_agents().iter().flat_map(move |agent| list_unreachable(share, fault, agent.index));
+    let affected_owners = Vec::from_iter(outages.flat_map(list_owners).collect::<BTreeSet<_>>());
+    std::thread::scope(|scope| {
+        let outage_readers = readers.to_vec();
+        let outage_log = scope.spawn(move || poll_routes(share, clock, &outage_readers, affected_owners.into()));
+        let log = poll_routes(share, clock, readers, (0..share.dataset.node_names.len()).collect());
+        RoutabilityLog { faults: outage_log.join().expect("polling does not panic").faults, ..log }
+    })
+}
+
+fn is_outage(fault: &Fault) -> bool {
+    matches!(fault.kind, Kind::Kill | Kind::Cut)
+}
+
+fn poll_routes(share: &Share, clock: Clock, readers: &[Reader], owners: Rc<[usize]>) -> RoutabilityLog {
     let schedule = &share.experiment.schedule;
     let mut log = RoutabilityLog {
         faults: vec![FaultObservation::default(); schedule.faults.len()],
@@ -46,7 +72,7 @@ pub(super) fn poll_routes(share: &Share, clock: Clock, readers: &[Reader]) -> Ro
         canary_routes: Violations::default(),
     };
     let agents = share.fleet.get_agents();
-    let mut views: Vec<_> = agents.iter().map(|agent| View::new(agent.index, &share.dataset)).collect();
+    let mut views: Vec<_> = agents.iter().map(|agent| View::new(agent.index, &share.dataset, owners.clone())).collect();
     clock.block_until(0);
     while let start = clock.get_time()
         && start < schedule.end
@@ -65,11 +91,7 @@ pub(super) fn poll_routes(share: &Share, clock: Clock, readers: &[Reader]) -> Ro
                 schedule.faults.iter().filter(|fault| fault.kind == Kind::Kill && fault.contains(view.node));
             view.is_fresh && !faults.any(|fault| (fault.time.start..fault.time.end + CLOCK_MARGIN).contains(&end))
         };
-        let outages = schedule
-            .faults
-            .iter()
-            .zip(&mut log.faults)
-            .filter(|(fault, _)| matches!(fault.kind, Kind::Kill | Kind::Cut));
+        let outages = schedule.faults.iter().zip(&mut log.faults).filter(|(fault, _)| is_outage(fault));
         for (fault, observation) in outages {
             let mut running_views = views.iter().filter(is_running);
             // Another host may end the fault a little earlier.
@@ -112,9 +134,9 @@ fn update_clearance(clearance: &mut Clearance, holds: bool, time: Micros) {
 }
 
 impl View {
-    fn new(node: usize, dataset: &Dataset) -> Self {
+    fn new(node: usize, dataset: &Dataset, owners: Rc<[usize]>) -> Self {
         let routings = vec![Routing::Live; dataset.node_names.len()];
-        Self { node, is_fresh: true, stamp: 0, next_sweep: 0, routings, has_live_peer: true }
+        Self { node, is_fresh: true, stamp: 0, next_sweep: 0, owners, routings, has_live_peer: true }
     }
 
     /// Returns whether P7 counts `owner` as routed.
@@ -149,12 +171,13 @@ impl View {
         (self.stamp, self.next_sweep) = (stamp, time + SWEEP_INTERVAL);
         let causes: Vec<_> = faults.iter().filter(|fault| fault.may_unroute(time)).collect();
         let (is_down, mut stale_owner) = (faults.iter().any(is_down), None);
-        for (owner, previous) in self.routings.iter_mut().enumerate() {
-            let routing = match reader.pick(dataset.apps[owner].get_name(), 0) {
-                Ok(Some(_)) => Routing::Live,
-                Err(LookupError::Stale(Some(_))) => Routing::LastKnown,
-                _ => Routing::Absent,
-            };
+        let read_routing = |owner: usize| match reader.pick(dataset.apps[owner].get_name(), 0) {
+            Ok(Some(_)) => Routing::Live,
+            Err(LookupError::Stale(Some(_))) => Routing::LastKnown,
+            _ => Routing::Absent,
+        };
+        for &owner in self.owners.iter() {
+            let (previous, routing) = (&mut self.routings[owner], read_routing(owner));
             let explains = |fault: &&Fault| {
                 if fault.kind == Kind::Cut { fault.separates(node, owner) } else { fault.contains(owner) }
             };
@@ -170,8 +193,8 @@ impl View {
         if let Some(owner) = stale_owner {
             stale_tables.record(|| format!("the route of {name} to {owner} became stale at {seconds:.2} s"));
         }
-        let mut routings = self.routings.iter().enumerate();
-        self.has_live_peer = routings.any(|(owner, &routing)| owner != node && routing == Routing::Live);
+        self.has_live_peer =
+            (0..self.routings.len()).any(|owner| owner != node && read_routing(owner) == Routing::Live);
     }
 }
 
@@ -213,7 +236,7 @@ mod tests {
                 writer.upsert_row(owner, &row);
                 writer.set_owner_visibility(owner, OwnerVisibility::Routable);
             }
-            Self { view: View::new(0, &dataset), experiment, dataset, writer }
+            Self { view: View::new(0, &dataset, (0..12).collect()), experiment, dataset, writer }
         }
 
         /// Sets the visibility of `owners`, polls at 2 s, and returns the counts of flaps and stale tables.

@@ -64,6 +64,8 @@ pub(super) fn create_fleet(
 }
 
 /// Starts the agents, writes their first rows, and waits until every table holds the rows of all hosts.
+///
+/// Rows that are missing at `deadline` are an error in `history`, and the run continues.
 pub(super) async fn start_fleet(
     share: &Arc<Share>,
     launch: Clock,
@@ -78,9 +80,11 @@ pub(super) async fn start_fleet(
     eprintln!("Ready after {:.1} s; loading rows", convert_to_seconds(history.cold_start));
 
     // Other hosts may still be starting, and this host's rows would add to their measured time. Owners then load in turn.
+    let (period, host_count) = (share.experiment.plan.scenario.get_load_period(), share.experiment.plan.hosts.len());
     let load_rows = |offset: usize| {
-        let load_time = deadline / 2 + deadline / 4 * offset as Micros / agents.len() as Micros;
-        let (share, is_shared) = (share.clone(), share.experiment.plan.hosts.len() > 1);
+        let (turn, turn_count) = (offset * host_count + share.host, agents.len() * host_count);
+        let load_time = period.start + (period.end - period.start) * turn as Micros / turn_count as Micros;
+        let (share, is_shared) = (share.clone(), host_count > 1);
         async move {
             launch.sleep_until(if is_shared { load_time } else { 0 }).await;
             Writer::load_rows(share, offset, launch, deadline).await
@@ -88,16 +92,10 @@ pub(super) async fn start_fleet(
     };
     let writers = (0..agents.len()).map(load_rows).collect::<JoinSet<_>>().join_all().await;
     let writers = writers.into_iter().collect::<Result<_>>()?;
-    let expected_count = u64::from(share.experiment.plan.scenario.row_count);
     for agent in agents {
-        loop {
-            let status = agent.client.get_status().await;
-            let status = status.with_context(|| format!("{} failed:\n{}\n", agent.name, agent.read_log_tail()))?;
-            if status.row_count == expected_count && status.masked_count == 0 && status.dead_count == 0 {
-                break;
-            }
-            ensure!(launch.get_time() < deadline, "{} lacks some of the {expected_count} rows: {status:?}", agent.name);
-            tokio::time::sleep(LOAD_POLL_INTERVAL).await;
+        // A share that ended here would take its agents from the other hosts' runs.
+        if let Err(error) = wait_for_rows(share, agent, launch, deadline).await {
+            history.errors.record(|| format!("{error:#}"));
         }
     }
     history.loaded = launch.get_time();
@@ -107,6 +105,20 @@ pub(super) async fn start_fleet(
     let needs_old_disk = |agent: &&Agent| old_disk_faults().any(|fault| fault.contains(agent.index));
     agents.iter().filter(needs_old_disk).try_for_each(Agent::save_disk)?;
     Ok(writers)
+}
+
+/// Waits until `agent` holds and routes the first rows of all owners.
+async fn wait_for_rows(share: &Share, agent: &Agent, launch: Clock, deadline: Micros) -> Result<()> {
+    let expected_count = u64::from(share.experiment.plan.scenario.row_count);
+    loop {
+        let status = agent.client.get_status().await;
+        let status = status.with_context(|| format!("{} failed:\n{}\n", agent.name, agent.read_log_tail()))?;
+        if status.row_count == expected_count && status.masked_count == 0 && status.dead_count == 0 {
+            return Ok(());
+        }
+        ensure!(launch.get_time() < deadline, "{} lacks some of the {expected_count} rows: {status:?}", agent.name);
+        tokio::time::sleep(LOAD_POLL_INTERVAL).await;
+    }
 }
 
 /// Writes the end of each agent's log into one file.

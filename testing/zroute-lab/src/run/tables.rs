@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::mpsc::SyncSender;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use tokio::sync::mpsc::{Sender, channel};
 use tokio::task::JoinSet;
 use zroute_client::InstanceFilter;
@@ -42,12 +42,21 @@ pub(super) async fn audit_table<'a>(
 }
 
 /// Lists every row of the host's first and last node.
-pub(super) async fn audit_final_tables(share: &Share, models: &[OwnerModel], history: &mut History) {
-    let agents = share.fleet.get_agents();
-    for agent in agents.iter().step_by((agents.len() - 1).max(1)) {
-        match audit_table(&share.dataset, agent, &InstanceFilter::default(), models).await {
+pub(super) async fn audit_final_tables(share: &Arc<Share>, models: Arc<[OwnerModel]>, history: &mut History) {
+    let agent_count = share.fleet.get_agents().len();
+    let audit_agent = |offset: usize| {
+        let (share, models) = (share.clone(), models.clone());
+        async move {
+            let agent = &share.fleet.get_agents()[offset];
+            let result = audit_table(&share.dataset, agent, &InstanceFilter::default(), &*models).await;
+            result.with_context(|| format!("cannot list the rows of {}", agent.name))
+        }
+    };
+    let audits: JoinSet<_> = (0..agent_count).step_by((agent_count - 1).max(1)).map(audit_agent).collect();
+    for result in audits.join_all().await {
+        match result {
             Ok(audit) => history.audits.push(audit),
-            Err(error) => history.errors.record(|| format!("cannot list the rows of {}: {error:#}", agent.name)),
+            Err(error) => history.errors.record(|| format!("{error:#}")),
         }
     }
 }
