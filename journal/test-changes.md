@@ -308,3 +308,11 @@ No second reader has checked these yet.
 | For a holder that is loading, the P1 checker expects the rows that it held before the load, not the loaded pages. It reads `is_loading` from the product | Recovering a page [violates P5](unfinished-loads.md), so no protocol passed seed 43030577. Rows that the load has overwritten or deleted now count |
 | The test of a load that a later epoch ends expects the three earlier rows, not none | It asserted the loss |
 | `--force-loads` and the new scripts of unfinished loads omit the checkers of P3 and healthy routes | A load masks its owner. No existing scenario is affected |
+
+## The lab times outages on a second thread, and continues after a late setup
+
+After each change of a table's stamp, one thread read every owner's sentinel on every table. With 10,000 owners and 39 tables, that is
+390,000 lookups, and a death was timed at the end of the pass. A second thread now runs the same code on only the owners that a kill or
+cut affects, and supplies those times. The first still finds flaps and stale tables among all owners. No limit has changed.
+
+Rows that are late in the setup ended the share without a result. They now fail the check "run completed".

@@ -6,7 +6,8 @@ use std::str::FromStr;
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use zroute_fleet::Topology;
+use zroute_fleet::{Layout, Region, Topology};
+use zroute_proto::NodeId;
 
 /// A machine that runs a share of the fleet.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -72,6 +73,18 @@ pub(super) fn pack_regions(topology: &Topology, node_counts: &[usize], hosts: &[
     Ok(assignments)
 }
 
+/// Reorders `hosts`, the result of [`pack_regions`] for `region`, so that each host has its share of every tree level.
+pub(super) fn spread_relays(region: &Region, hosts: &mut [usize]) {
+    let mut turns = Vec::new();
+    for run in hosts.chunk_by(PartialEq::eq) {
+        turns.extend((0..run.len()).map(|turn| ((turn as f64 + 0.5) / run.len() as f64, run[0])));
+    }
+    turns.sort_by(|left, right| left.0.total_cmp(&right.0));
+    let mut nodes = Vec::from_iter(0..hosts.len());
+    nodes.sort_by_cached_key(|&node| NodeId::from_name(&Layout::format_node_name(region, node)));
+    nodes.into_iter().zip(turns).for_each(|(node, (_, host))| hosts[node] = host);
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -91,6 +104,19 @@ mod tests {
         for region in assignments {
             assert!(region.iter().collect::<BTreeSet<_>>().len() <= region.len().div_ceil(60) + 1);
         }
+    }
+
+    #[test]
+    fn spread_relays_gives_the_lowest_ranks_different_hosts_and_keeps_the_shares() {
+        let topology = Topology::load_reference();
+        let (region, packed_hosts) = (&topology.get_regions()[0], Vec::from_iter((0..100).map(|node| node / 10)));
+        let mut hosts = packed_hosts.clone();
+        spread_relays(region, &mut hosts);
+        let mut nodes = Vec::from_iter(0..100);
+        nodes.sort_by_key(|&node| NodeId::from_name(&Layout::format_node_name(region, node)));
+        assert_eq!(nodes[..10].iter().map(|&node| hosts[node]).collect::<BTreeSet<_>>().len(), 10);
+        hosts.sort_unstable();
+        assert_eq!(hosts, packed_hosts);
     }
 
     #[test]

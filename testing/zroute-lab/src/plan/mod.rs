@@ -32,6 +32,10 @@ pub struct Scenario {
     /// The regions to use, separated by commas [default: all 35]
     #[arg(long, value_delimiter = ',')]
     pub regions: Vec<String>,
+    /// Deal each region's nodes to its hosts in order of rank, so that the hosts forward about equally many streams
+    #[arg(long)]
+    #[serde(default)]
+    pub spread_relays: bool,
     /// The number of rows written before the first phase
     #[arg(long = "rows", default_value_t = 400_000, value_parser = value_parser!(u32).range(..=50_000_000))]
     pub row_count: u32,
@@ -144,8 +148,15 @@ impl Plan {
             topology = topology.select_regions(&scenario.regions)?;
         }
         let node_counts = topology.distribute_nodes(scenario.node_count as usize)?;
-        let assignments = hosts::pack_regions(&topology, &node_counts, &self.hosts)?.into_iter().enumerate();
-        let placements: Vec<_> = assignments
+        let mut assignments = hosts::pack_regions(&topology, &node_counts, &self.hosts)?;
+        if scenario.spread_relays {
+            topology
+                .get_regions()
+                .iter()
+                .zip(&mut assignments)
+                .for_each(|(region, hosts)| hosts::spread_relays(region, hosts));
+        }
+        let placements: Vec<_> = (assignments.into_iter().enumerate())
             .flat_map(|(region, hosts)| hosts.into_iter().map(move |host| Placement { region, host }))
             .collect();
         let schedule = Schedule::build(scenario, &topology, &placements)?;
@@ -197,6 +208,7 @@ impl Experiment {
         let scenario = Scenario {
             node_count: 12,
             regions: ["iad", "fra", "syd"].map(String::from).into(),
+            spread_relays: false,
             row_count: 4000,
             short_rows: false,
             change_rate: 200,
