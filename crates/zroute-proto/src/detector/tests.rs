@@ -37,6 +37,7 @@ fn receive_heartbeat(fixture: &mut Fixture) {
         sent_at_ms: 0,
         echo_ms: Some(START.as_millis() as u64 + 2),
         needs_echo: false,
+        is_continued: false,
         delay,
         sections,
     };

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 use rand::seq::IndexedRandom;
+use zroute_table::MAX_OWNERS;
 
 use super::{Context, Synchronizer};
 use crate::data::label::NodeId;
@@ -24,12 +25,18 @@ use crate::wire::{Differences, DrainState, Head, Message, Payload, Phase};
 const ROUND_INTERVAL: Duration = millis(2000);
 /// Interval while the node joins or its table is frozen, and the least interval when loss asks for an early round.
 const FAST_ROUND_INTERVAL: Duration = millis(400);
+/// A reply can list every member, so in a large fleet that interval is this long for each member.
+const FAST_ROUND_INTERVAL_PER_MEMBER: Duration = Duration::from_micros(125);
 /// A neighbor's digests are answered at most this often.
 const MIN_ANSWER_INTERVAL: Duration = millis(20);
 const MEMBERS_PER_BUCKET: usize = 8;
-const MAX_BUCKETS: usize = 256;
+const MAX_BUCKETS: usize = MAX_OWNERS / MEMBERS_PER_BUCKET;
 /// Entries per message, which keeps it far below the control channel's limit.
 const MAX_MESSAGE_LINKS: usize = 100_000;
+
+fn get_fast_round_interval(cx: &Context<'_>) -> Duration {
+    (FAST_ROUND_INTERVAL_PER_MEMBER * cx.topology.count_members() as u32).clamp(FAST_ROUND_INTERVAL, ROUND_INTERVAL)
+}
 
 fn get_bucket(id: NodeId, bucket_count: usize) -> usize {
     id.0 as usize % bucket_count
@@ -96,7 +103,7 @@ impl Synchronizer {
         } else if cx.links.list_working_links(|_| true).len() == 1 {
             self.send_digest(cx, connection, true);
             cx.env.timers.cancel(Timer::AntiEntropy);
-            cx.env.timers.schedule(Timer::AntiEntropy, cx.env.now + FAST_ROUND_INTERVAL);
+            cx.env.timers.schedule(Timer::AntiEntropy, cx.env.now + get_fast_round_interval(cx));
         }
     }
 
@@ -135,12 +142,12 @@ impl Synchronizer {
 
     pub(crate) fn request_anti_entropy(&mut self, cx: &mut Context<'_>, connection: ConnectionId) {
         self.preferred_link = Some(connection);
-        cx.env.timers.schedule_throttled(Timer::AntiEntropy, FAST_ROUND_INTERVAL);
+        cx.env.timers.schedule_throttled(Timer::AntiEntropy, get_fast_round_interval(cx));
     }
 
     pub(crate) fn start_anti_entropy(&mut self, cx: &mut Context<'_>) {
         let interval = cx.env.add_jitter(if cx.state.get_phase() == Phase::Joining || cx.replicas.is_frozen() {
-            FAST_ROUND_INTERVAL
+            get_fast_round_interval(cx)
         } else {
             ROUND_INTERVAL
         });

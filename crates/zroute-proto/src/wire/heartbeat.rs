@@ -63,6 +63,8 @@ pub struct HeartbeatPacket<'a> {
     pub echo_ms: Option<u64>,
     /// The sender has received no echo, so it cannot convert ages yet.
     pub needs_echo: bool,
+    /// Further packets of the same batch follow.
+    pub is_continued: bool,
     /// Tells the receiver how late heartbeats may be.
     pub delay: DelayReport,
     /// The content.

@@ -231,7 +231,7 @@ impl<'a> Generator<'a> {
         ];
         let (sent_at_ms, echo_ms) = (self.draw_number(), self.draw::<bool>().then(|| self.draw_number()));
         let delay = DelayReport { excess_ms: self.draw_number() as u16, hop_count: self.draw() };
-        HeartbeatPacket { sent_at_ms, echo_ms, needs_echo: self.draw(), delay, sections }
+        HeartbeatPacket { sent_at_ms, echo_ms, needs_echo: self.draw(), is_continued: self.draw(), delay, sections }
     }
 
     pub(crate) fn draw_notice(&mut self, kind: u8) -> Notice {

@@ -49,6 +49,7 @@ impl LinkClock {
             sent_at_ms: now as u64,
             echo_ms: self.last_packet.map(get_echo),
             needs_echo: self.needs_echo(),
+            is_continued: false,
             delay,
             sections: Vec::new(),
         }

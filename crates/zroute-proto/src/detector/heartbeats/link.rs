@@ -118,14 +118,15 @@ impl<'a, F: FnMut(&[u8])> Packer<'a, F> {
                 HeartbeatSection::NamedAges { ages, .. } => ages.len() * NAMED_AGE_BYTES,
             };
         if PACKET_OVERHEAD_BYTES + self.length + length > MAX_DATAGRAM_BYTES {
-            self.send_packet();
+            self.send_packet(true);
         }
         (self.length, self.total_length) = (self.length + length, self.total_length + length);
         self.packet.sections.push(section);
     }
 
-    fn send_packet(&mut self) {
-        let packet = HeartbeatPacket { sections: std::mem::take(&mut self.packet.sections), ..self.packet };
+    fn send_packet(&mut self, is_continued: bool) {
+        let packet =
+            HeartbeatPacket { is_continued, sections: std::mem::take(&mut self.packet.sections), ..self.packet };
         (self.send)(&Datagram::Heartbeats(packet).encode());
         self.length = 0;
     }
@@ -258,7 +259,7 @@ impl HeartbeatLink {
             (self.needs_request, self.mismatched_regions) = (false, Vec::new());
         }
         if packer.total_length > 0 || is_echo_due || now >= self.sent_at + ECHO_INTERVAL {
-            packer.send_packet();
+            packer.send_packet(false);
             self.sent_at = now;
         }
         self.check_cadence(poll, role).1.min(reply_deadline)

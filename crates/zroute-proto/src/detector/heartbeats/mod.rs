@@ -247,7 +247,8 @@ impl Heartbeats {
                 link.record_mismatch(region);
             }
             let Some(sent_at) = sent_at else { continue };
-            self.has_parent_batch |= is_from_parent;
+            // Every batch has the sender's whole region, so one for each received packet would multiply at each level.
+            self.has_parent_batch |= is_from_parent && !packet.is_continued;
             self.table.merge_section(region, sent_at, section, |index| {
                 has_return |= self.expectations.get(index) == Some(&Expectation::Return);
             });

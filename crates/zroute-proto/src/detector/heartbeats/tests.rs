@@ -206,6 +206,7 @@ fn timestamps_from_the_future_date_no_heartbeat() {
             sent_at_ms,
             echo_ms: Some(echo_ms),
             needs_echo: false,
+            is_continued: false,
             delay: Default::default(),
             sections,
         };
