@@ -55,6 +55,9 @@ pub struct RunOptions {
     /// A memory-backed directory in which tables and traces are made
     #[arg(long, value_name = "DIRECTORY", default_value = "/dev/shm")]
     pub memory_directory: PathBuf,
+    /// Start this host's agents over this time, in order of rank, instead of at once
+    #[arg(long, value_name = "SECONDS", default_value_t = 0)]
+    pub launch_seconds: u32,
     /// The number of lookup threads [default: one for each 200,000 lookups/s]
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..))]
     pub lookup_threads: Option<u16>,
@@ -123,7 +126,8 @@ async fn record_history(share: &Arc<Share>, start_unix_seconds: Option<i64>, opt
     let mut trace_reader = TraceReader::create(share)?;
 
     launch.sleep_until(0).await;
-    let writers = setup::start_fleet(share, launch, setup_time, &mut history).await?;
+    let launch_time = Micros::from(options.launch_seconds) * SECOND;
+    let writers = setup::start_fleet(share, launch, launch_time, setup_time, &mut history).await?;
     let open_table = |agent: &zroute_fleet::Agent| Reader::open(&agent.table_path);
     let readers = agents.iter().map(open_table).collect::<Result<Vec<_>, _>>()?;
     let (lookup_workers, row_senders) = LookupWorker::prepare_all(share, &readers, options);

@@ -1,5 +1,6 @@
 //! Creating, starting and loading a host's agents, and keeping their logs.
 
+use std::collections::BTreeSet;
 use std::fmt::Write;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -9,6 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use tokio::task::JoinSet;
 use zroute_fleet::{Agent, Disk, Fleet, FleetOptions, Layout, PortReservation};
+use zroute_proto::NodeId;
 
 use super::writer::Writer;
 use super::{RunOptions, Share};
@@ -69,12 +71,13 @@ pub(super) fn create_fleet(
 pub(super) async fn start_fleet(
     share: &Arc<Share>,
     launch: Clock,
+    launch_time: Micros,
     deadline: Micros,
     history: &mut History,
 ) -> Result<Vec<Writer>> {
     let agents = share.fleet.get_agents();
     eprintln!("Starting {} agents", agents.len());
-    share.fleet.start_all()?;
+    start_agents(share, launch, launch_time).await?;
     share.fleet.wait_until_ready(launch.get_remaining(deadline)).await?;
     history.cold_start = launch.get_time();
     eprintln!("Ready after {:.1} s; loading rows", convert_to_seconds(history.cold_start));
@@ -105,6 +108,27 @@ pub(super) async fn start_fleet(
     let needs_old_disk = |agent: &&Agent| old_disk_faults().any(|fault| fault.contains(agent.index));
     agents.iter().filter(needs_old_disk).try_for_each(Agent::save_disk)?;
     Ok(writers)
+}
+
+/// Starts the agents evenly over `launch_time`. Seeds come first, and then ascending ranks, so that few change uplinks.
+async fn start_agents(share: &Share, launch: Clock, launch_time: Micros) -> Result<()> {
+    if launch_time == 0 {
+        return share.fleet.start_all();
+    }
+    let layout = share.fleet.get_layout();
+    let seeds: BTreeSet<_> = (0..layout.nodes.len()).flat_map(|node| layout.list_seeds(node)).collect();
+    // Ids are uniform hashes, so all hosts derive one order without knowing each other's agents.
+    let get_start_time = |agent: &Agent| {
+        let rank_fraction = NodeId::from_name(&agent.name).0 as f64 / u64::MAX as f64;
+        if seeds.contains(&agent.index) { 0 } else { (launch_time as f64 * rank_fraction) as Micros }
+    };
+    let mut agents = Vec::from_iter(share.fleet.get_agents());
+    agents.sort_by_key(|agent| get_start_time(agent));
+    for agent in agents {
+        launch.sleep_until(get_start_time(agent)).await;
+        agent.start()?;
+    }
+    Ok(())
 }
 
 /// Waits until `agent` holds and routes the first rows of all owners.
