@@ -68,3 +68,21 @@ The same command under `taskset` on 6 cores, with the test profile on a shared m
 page sizes in [snapshot-streams.md](snapshot-streams.md#starved-agents): the last digest changed 11 s after the last write before, and 15 s in two
 runs after. In a run that sampled the cores, they were under 3% idle from the restart until then, and the agents took about 80% of them.
 So that run is bound by CPU time, and waits for no timeout. Where the time goes has not been profiled.
+
+## One host's load at 10,000 nodes
+
+One run each, on hosts of 8 cores.
+
+**Rows.** Six hosts with 39 agents each loaded 1.3 million rows over 50 s without falling behind. Each received 1.3 to 1.9 GB and used 7 GB of
+memory. They sent 1.1 to 2.7 GB, by their share of relays, which led to `--spread-relays`. At 6,700 changes/s the busiest was 72% busy.
+
+**Members.** Ten hosts with 200 agents each, in six regions, track as many members in total as a testbed host at 10,000. They have five times its
+fixed cost of agents, so the model is pessimistic. **No host became ready**, in 32 s before the next two changes and in 37 s with them. CPU time was the limit.
+
+| Change | Reason |
+| --- | --- |
+| A node forwards heartbeats only on the last packet of its parent's batch | It could send its whole region again for each packet |
+| Anti-entropy has up to 2,048 buckets, from 256, and fast rounds slow down above 3,200 members | By calculation, the changes in flight make most buckets differ. Neither applies at 2,000 members, so this is not measured |
+
+With them, one host sent 50 MB/s instead of 68. Nodes had issued 13 records each after 9 s, against 4 in the simulator's whole start.
+Withdrawals and records of a neighbor's only path are exempt from the common budget; which of them did this has not been traced.

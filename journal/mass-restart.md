@@ -47,3 +47,15 @@ Sharing holder queries within a region was not built, since the common case now 
   each with up to 90 links. At 8% of a core, one such node fell over 1 s behind, and held up its children and all queries through it, until 4.9
   to 6.1 s. That is also the likely cause of the other nodes' p99. Not tried: ranking a starting node last until it is ready. It changes
   the direction of live links, and doubles the link records of a restart.
+
+## Ready nodes keep their roles
+
+In this attempt, a hello said whether its sender was ready. Nodes preferred ready uplinks and cross links, and a ready hub stayed one until it had
+two ready uplinks. Ranks did not change. `zroute-sim restart --nodes 1000 --core-share 0.04 --failures kill-region --downtime-seconds 8 --seed 1`, one run each:
+
+| Simulated | Ready, median and maximum | All routed | Others' p99 | Records |
+| --- | --- | --- | --- | --- |
+| Before | 1.6 and 1.9 s | 2.3 s | 258 ms | 1,098 |
+| After | 1.4 and 2.3 s | 2.3 s | 160 ms | 1,348 |
+
+It protects the other nodes and does not shorten the restart. It was not kept, since it has had no sweep and no run on real hosts.
