@@ -86,3 +86,6 @@ fixed cost of agents, so the model is pessimistic. **No host became ready**, in 
 
 With them, one host sent 50 MB/s instead of 68. Nodes had issued 13 records each after 9 s, against 4 in the simulator's whole start.
 Withdrawals and records of a neighbor's only path are exempt from the common budget; which of them did this has not been traced.
+
+With `--launch-seconds 22` and a later build, nine of the ten hosts were ready after 34 to 39 s, and the tenth was not after 42 s. On six hosts the
+sampled nodes had declared one false death each, and on the tenth six.
