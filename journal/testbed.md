@@ -1,7 +1,7 @@
 # Runs on the testbed
 
 3,000 agents on 80 hosts of 8 cores, with `--short-rows`. [docs/performance.md](../docs/performance.md) has the method and all
-of run 4, which is described last. Each column is one run on other virtual machines, so a difference between columns can be the hosts'.
+of run 4, which is described below. Each column is one run on other virtual machines, so a difference between columns can be the hosts'.
 
 | | 8c60425 | 1: 815ca39 | 2: f101851 with the restart change below | 3: 78627a4 |
 | --- | --- | --- | --- | --- |
@@ -70,6 +70,27 @@ wake-up. A profile of all 900 has no large item: `decode_record` and `send_heart
 900 agents at the earlier `0e7039a` still collapsed at 20,000/s, with a p99 of 27 s and stops at 25 s. The window inside
 a region, the rule of two intervals and longer batches toward near regions came in between. Which of them ended the collapse, or whether the
 hosts did, is not known.
+
+## Run 5: e44835c, on overloaded hosts
+
+Seed 308, with run 4's plan. The hypervisor stole 52 to 70% of the worst host's time, and the real delay between hosts reached 84 ms. The
+release was to run beside it, but this commit's lab cannot read table layout 1: a comparison needs each commit's own lab.
+
+| | Run 4 | Run 5 |
+| --- | --- | --- |
+| Cold start, s | 9.6 | 17.3 |
+| Steady p99, ms | 157 | **438**, with a median of 217 |
+| Mean CPU, %; idle; the busiest node | 2.49; 0.47; 15.8 | 2.27; 0.61; 14.2 |
+| Mean memory, MiB; cross-region kB per change | 62.9; 9.4 | 62.1; 9.3 |
+| p99 during the three pauses, ms | 162 to 193 | 346 to 428 |
+| p99 with 10% of the fleet, and 80% of a region killed, ms | 191, 161 | **672**, 408 |
+| Those unroutable, s | 7.04, 7.00 | 7.07, **9.03** |
+| Those ready again, median, s | 3.1, 7.6 | 5.5, 7.5 |
+| 100,000 rows from one owner and from all, s | 2.2, 2.8 | **6.9, 9.1** |
+| p99 at 10,000/s and at 20,000/s, s | 0.165, 2.06 | **3.2, 26.9** |
+| Stops at 20,000/s, p99, s; flaps; stale routes | 1.26; 0; 0 | **27.7**; 0; **3** |
+
+P1, P2 and P6 to P8 held. P3, P4 and "no stale tables" failed. In both bulk changes the worst region was `sin`, which suggests one slow host.
 
 ## What limits a bulk change
 
