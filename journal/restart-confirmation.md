@@ -40,6 +40,20 @@ never sent starts no timeout.
 Two rarer causes, a [stalled disk](verdicts-and-lost-writes.md#writes-that-wait-for-a-stalled-disk) and a
 [full table](own-rows-overflow.md), kept the owner from opening the epoch in which it recovers.
 
+## Two timeouts for one slow owner
+
+In seed 121192227, 8 of 14 nodes sent with a delay of 3 s, and a node with an old disk was not ready 22.7 s into its start. It
+recovered its rows at 7.7 s. One member was behind a route that looped on outdated link maps, and answered the holder query at
+16.7 s. Only then did the catch-up's 8 s begin, although the head query to that member had been open for over 11 s.
+
+| Option | Result |
+| --- | --- |
+| Start the catch-up's timeout when the node joins | On paper: after a restart of the whole fleet no owner answers before it has opened its epoch, which can be 10 s later |
+| Start it for each owner when that can first make progress, until its rows are complete | On paper: a fetch that takes longer than 8 s and now ends during the catch-up would be missing from the first table |
+| Start it for each owner when that can first answer, until it does | Chosen. With one owner behind a round trip of 13.6 s, a simulated start with an empty disk takes 10.5 to 11.1 s instead of 14.0 to 14.6 s |
+
+The timeout starts again for an owner that dies and returns meanwhile.
+
 ## One thread
 
 The first plan gave hellos their own thread, so that apply work could not delay them. A second thread costs a second

@@ -12,6 +12,8 @@ use crate::wire::Phase;
 const PROGRESS_TIMEOUT: Duration = millis(3000);
 /// Time for which a catch-up waits for owners that have working links and whose rows fit. After it, only a table that is
 /// not frozen, and so not stale for all apps meanwhile, waits for fetches that make progress.
+///
+/// For an owner that has not answered, it includes the time for which the node has asked during its recovery.
 const ANSWER_TIMEOUT: Duration = millis(8000);
 /// A node also waits for the owners that its link map shows as alive within this time, since the first map can be
 /// incomplete, and a region's paths to the others may have led through this node's previous links.
@@ -38,7 +40,25 @@ impl CatchUp {
     }
 }
 
+fn can_progress(cx: &Context<'_>, member: &OwnerState) -> bool {
+    member.is_established && !member.is_deferred() && cx.topology.get_graph().has_working_path(member.index)
+}
+
 impl Lifecycle {
+    /// Starts [`ANSWER_TIMEOUT`] for the owners that the node asks during its recovery, and cancels it for those that
+    /// have answered, died or restarted.
+    pub(crate) fn update_query_times(&mut self, cx: &mut Context<'_>) {
+        let is_pending = |member: &OwnerState| {
+            member.is_established && member.may_be_alive() && member.confirmation == Confirmation::Asking
+        };
+        self.query_start_times.retain(|index, _| cx.replicas.get(*index).is_some_and(is_pending));
+        if self.state == LifecycleState::Recovering {
+            for member in cx.replicas.iter().filter(|member| is_pending(member) && can_progress(cx, member)) {
+                self.query_start_times.entry(member.index).or_insert(cx.get_run_time());
+            }
+        }
+    }
+
     /// Starts a catch-up, because the neighbors have withdrawn this node during a pause.
     pub(crate) fn handle_long_pause(&mut self, cx: &mut Context<'_>) {
         if self.state.is_fresh() {
@@ -53,6 +73,7 @@ impl Lifecycle {
                 cx.replicas.require_confirmation(cx.env, index, cx.env.now);
             }
         }
+        self.query_start_times.clear();
         self.catch_up = (self.state.get_phase() != Phase::Joining).then(|| CatchUp::begin(cx));
         cx.env.timers.schedule(Timer::Startup, cx.env.now);
     }
@@ -109,13 +130,15 @@ impl Lifecycle {
         if remaining_count < catch_up.remaining_count {
             (catch_up.remaining_count, catch_up.last_progress_at) = (remaining_count, run_time);
         }
-        let is_complete = remaining_count == 0 && !is_map_unsettled && cx.topology.get_regions().is_measured(graph);
-        let can_progress = |member: &OwnerState| {
-            member.is_established && !member.is_deferred() && graph.has_working_path(member.index)
-        };
+        let is_map_complete = !is_map_unsettled && cx.topology.get_regions().is_measured(graph);
+        let is_complete = remaining_count == 0 && is_map_complete;
+        let get_wait_start =
+            |member: &OwnerState| self.query_start_times.get(&member.index).copied().unwrap_or(catch_up.started_at);
+        let last_wait_start = cx.replicas.iter().filter(is_remaining).map(get_wait_start).max();
+        let deadline = last_wait_start.filter(|_| is_map_complete).unwrap_or(catch_up.started_at) + ANSWER_TIMEOUT;
         let is_progressing = run_time < catch_up.last_progress_at + PROGRESS_TIMEOUT;
-        let should_wait = if run_time < catch_up.started_at + ANSWER_TIMEOUT {
-            is_progressing || cx.replicas.iter().filter(is_remaining).any(can_progress)
+        let should_wait = if run_time < deadline {
+            is_progressing || cx.replicas.iter().filter(is_remaining).any(|member| can_progress(cx, member))
         } else {
             let is_fetched = |member: &OwnerState| matches!(member.confirmation, Confirmation::Answered { .. });
             is_progressing && !cx.replicas.is_frozen() && cx.replicas.iter().filter(is_remaining).all(is_fetched)
@@ -126,6 +149,7 @@ impl Lifecycle {
         }
         self.state = LifecycleState::Fresh;
         self.unknown_neighbors.clear();
+        self.query_start_times = Default::default();
         cx.replicas.unfreeze_visibility(cx.env);
         [LifecycleEvent::CaughtUp].into_iter().chain(publication).collect()
     }

@@ -10,10 +10,13 @@ mod tests;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use zroute_table::OwnerIndex;
+
 use self::catch_up::CatchUp;
 use crate::config::{Config, Contacts};
 use crate::detector::FailureDetector;
 use crate::durations::{WITHDRAWAL_TIMEOUT, assert_ascending};
+use crate::encoding::HashMap;
 use crate::environment::Environment;
 use crate::event::Event;
 use crate::replicas::{OwnerState, RESTORED_SEQUENCE, ReplicaStore};
@@ -86,6 +89,8 @@ pub(crate) struct Lifecycle {
     /// The most advanced phase among the neighbors whose link map and heads this node has received.
     best_neighbor_phase: Option<Phase>,
     catch_up: Option<CatchUp>,
+    /// For each owner that has not answered since the recovery, the run time from which it could have.
+    query_start_times: HashMap<OwnerIndex, Duration>,
     /// The process's stalled time when its table last turned stale, or zero during the start.
     initial_stalled_time: Duration,
     /// The run time at which the node began to wait for its first checkpoint.
@@ -109,6 +114,7 @@ impl Lifecycle {
             unknown_neighbors: contacts.map(|contacts| contacts.neighbors.clone()).unwrap_or_default(),
             best_neighbor_phase: None,
             catch_up: None,
+            query_start_times: HashMap::default(),
             initial_stalled_time: Duration::ZERO,
             checkpoint_awaited_at: None,
             awaits_entries: false,

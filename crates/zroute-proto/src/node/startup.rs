@@ -95,6 +95,7 @@ impl Node {
         {
             self.dispatch_lifecycle_event(event);
         }
+        self.with_lifecycle(Lifecycle::update_query_times);
         if self.get_state() == LifecycleState::Recovering
             && self.check_disk()
             && let Some(event) = self.with_lifecycle(Lifecycle::finish_recovery)
