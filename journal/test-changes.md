@@ -316,3 +316,17 @@ After each change of a table's stamp, one thread read every owner's sentinel on 
 cut affects, and supplies those times. The first still finds flaps and stale tables among all owners. No limit has changed.
 
 Rows that are late in the setup ended the share without a result. They now fail the check "run completed".
+
+## The wait for convergence among nodes that have all lost their disks
+
+No second reader has checked this yet.
+
+Seeds 121002812, 121162299 and 121385134 reported P8, "has no fresh table", 10 to 13 s after their last fault. P8 allows 120 s. In each,
+only two agents ran, and both had lost their disks. The checker allows such a group to stay stale, so `run_until_converged` counted that
+state as convergence after 3 s, and cleared the time of the last fault. After the 10 s timeout for the fleet, the node with an empty disk
+became fresh, while the other waited 3 s more for its stored neighbors. The checker then saw a stale node beside a fresh one, and no recent fault.
+
+The checkers are unchanged. `run_until_converged` now counts a group of connected stale nodes as converged only after 120 s, so the
+run continues until their starts end. That checks more than before, when most such runs ended first.
+`wait_for_convergence_detects_a_start_that_never_ends_among_nodes_that_have_lost_their_disks` plants a start that never ends, which
+the earlier wait passed.

@@ -10,6 +10,9 @@ use crate::view::ObservedRow;
 const LIMIT: Duration = Duration::from_secs(120);
 /// Tables are compared only when the last write has had this time to propagate.
 const PROPAGATION_LIMIT: Duration = Duration::from_secs(10);
+/// The fleet has converged when its tables have been identical for this long, without an action. A shorter time would
+/// miss the effects of a fault that has ended but whose timeouts have not.
+const HOLD_TIME: Duration = Duration::from_secs(3);
 
 pub(super) struct ConvergenceChecker;
 
@@ -23,9 +26,24 @@ fn are_rows_equal(left: Option<ObservedRow>, right: Option<ObservedRow>) -> bool
     }
 }
 
+fn find_compared_components(evidence: &Evidence) -> Vec<Option<usize>> {
+    evidence.health.find_current_components(|host| !evidence.is_undiscoverable(host))
+}
+
+/// Returns for how long [`find_divergence`] must find nothing before the fleet counts as converged, given that it finds
+/// nothing now.
+///
+/// Connected nodes that are all stale may stay so, or finish their starts one after the other within P8's limit.
+pub(crate) fn get_convergence_hold_time(evidence: &Evidence) -> Duration {
+    let components = find_compared_components(evidence);
+    let is_in_stale_group =
+        |host: HostIndex| components[host].is_some_and(|first_host| first_host != host) && !evidence.is_fresh(host);
+    if (0..components.len()).any(is_in_stale_group) { LIMIT } else { HOLD_TIME }
+}
+
 /// Describes a difference between connected nodes: in rows, digests, or whether an owner is alive, readable and routed.
 pub(crate) fn find_divergence(evidence: &Evidence) -> Option<String> {
-    let components = evidence.health.find_current_components(|host| !evidence.is_undiscoverable(host));
+    let components = find_compared_components(evidence);
     for (host, view) in evidence.views.iter().enumerate() {
         let Some(first_host) = components[host] else { continue };
         if !evidence.is_fresh(host) {

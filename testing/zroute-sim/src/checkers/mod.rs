@@ -14,7 +14,7 @@ mod stops;
 
 use std::time::Duration;
 
-pub(crate) use self::convergence::find_divergence;
+pub(crate) use self::convergence::{find_divergence, get_convergence_hold_time};
 use crate::health::{Health, ProcessState};
 use crate::history::{Key, OwnerHistory};
 use crate::view::{NodeView, OwnerView};

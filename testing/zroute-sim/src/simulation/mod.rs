@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use zroute_proto::{Counter, Event, Rejection, WriteError};
 
-use crate::checkers::{CHECK_INTERVAL, Checker, Evidence, create_checkers, find_divergence};
+use crate::checkers::{CHECK_INTERVAL, Checker, Evidence, create_checkers, find_divergence, get_convergence_hold_time};
 use crate::fleet::{Fleet, START_TIME};
 use crate::history::WriteOutcome;
 use crate::queue::EventQueue;
@@ -18,9 +18,6 @@ use crate::{Action, FleetOptions, HostIndex, Promise, Time, Violation};
 const FRESHNESS_DURATION: Duration = Duration::from_secs(5);
 /// Tables of up to this many rows are scanned after every change, and larger ones at every periodic check.
 const MAX_CONTINUOUSLY_SCANNED_ROWS: usize = 400;
-/// The fleet has converged when its tables have been identical for this long, without an action. A shorter time would
-/// miss the effects of a fault that has ended but whose timeouts have not.
-const CONVERGENCE_HOLD_TIME: Duration = Duration::from_secs(3);
 /// Beyond the limit of the P8 checker. It ends runs in which that checker does not apply.
 const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(135);
 
@@ -106,7 +103,7 @@ impl Simulation {
                     return Err(self.create_violation(Promise::Convergence, detail));
                 }
                 Some(_) => converged_since = None,
-                None if now >= *converged_since.get_or_insert(now) + CONVERGENCE_HOLD_TIME => break,
+                None if now >= *converged_since.get_or_insert(now) + get_convergence_hold_time(&self.evidence) => break,
                 None => {}
             }
         }

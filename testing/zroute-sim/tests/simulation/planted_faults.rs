@@ -168,6 +168,17 @@ fn availability_checker_detects_a_stale_table() {
 }
 
 #[test]
+fn wait_for_convergence_detects_a_start_that_never_ends_among_nodes_that_have_lost_their_disks() {
+    let scenario = |simulation: &mut Simulation| {
+        let [host, _] = simulation.restart_only_pair_with_lost_disks()?;
+        simulation.plant_stale_table(host);
+        simulation.run_until_converged().map(drop)
+    };
+    let violation = run_configured_scenario(THREE_REGIONS, 1, |_| {}, scenario).expect_err("no checker has failed");
+    assert!(violation.detail.contains("n1 has no fresh table"), "{violation}");
+}
+
+#[test]
 fn quarantine_checker_detects_a_row_that_no_client_wrote() {
     assert_violation(Promise::Quarantine, "that no client wrote", |simulation| {
         let mut saved = save_row(simulation, 0);

@@ -69,6 +69,8 @@ pub(crate) trait Scenario {
     fn form_fleet(&mut self, hosts: &[HostIndex]) -> TestResult;
     fn apply_to_hosts(&mut self, hosts: &[HostIndex], create_action: impl Fn(HostIndex) -> Action) -> TestResult;
     fn restart_agent(&mut self, host: HostIndex, disk: DiskState) -> TestResult;
+    /// Kills all agents, and starts host 1 with an old disk and one of its neighbors with an empty disk. Returns those two.
+    fn restart_only_pair_with_lost_disks(&mut self) -> Result<[HostIndex; 2], Violation>;
     fn cut_paths(&mut self, id: u32, left: &[HostIndex], right: &[HostIndex]) -> TestResult;
     /// Cuts `hosts` off from all others.
     fn isolate_hosts(&mut self, id: u32, hosts: &[HostIndex]) -> TestResult;
@@ -110,6 +112,17 @@ impl Scenario for Simulation {
     fn restart_agent(&mut self, host: HostIndex, disk: DiskState) -> TestResult {
         self.apply_action(Action::Kill(host))?;
         self.apply_action(Action::Start(host, disk))
+    }
+
+    fn restart_only_pair_with_lost_disks(&mut self) -> Result<[HostIndex; 2], Violation> {
+        // Host 0 would bootstrap a new fleet.
+        let neighbor = self.get_neighbors(1).into_iter().find(|&host| host != 0).expect("host 1 has two neighbors");
+        self.apply_action(Action::BackUpDisk(1))?;
+        self.start_instance(1, 2)?;
+        self.apply_to_hosts(&self.list_hosts(), Action::Kill)?;
+        self.apply_action(Action::Start(1, DiskState::Old))?;
+        self.apply_action(Action::Start(neighbor, DiskState::Empty))?;
+        Ok([1, neighbor])
     }
 
     fn cut_paths(&mut self, id: u32, left: &[HostIndex], right: &[HostIndex]) -> TestResult {

@@ -1,6 +1,6 @@
 //! Starts that ended without a healthy owner, or never ended. The checker of healthy routes judges each first table.
 
-use zroute_sim::{Action, ClientWrite, DiskState, FleetOptions};
+use zroute_sim::{Action, ClientWrite, DiskState, FleetOptions, LinkEffect, LinkFault};
 use zroute_table::State;
 
 use crate::support::{INITIAL_KEYS, Scenario, TestResult, run_configured_scenario, run_scenario, seconds};
@@ -60,4 +60,33 @@ fn member_that_is_alive_only_over_a_standby_link_gets_a_link() -> TestResult {
             Ok(())
         },
     )
+}
+
+#[test]
+fn start_waits_only_once_for_an_owner_that_answers_no_query_in_time() -> TestResult {
+    run_scenario(&[("waw", 5)], |simulation| {
+        // The only path to host 4 leads through hosts 2 and 3, and has a round trip of 13.6 s.
+        for host in [3, 4] {
+            simulation.cut_paths(host as u32, &[host], &Vec::from_iter(0..host - 1))?;
+            simulation.run_until_converged()?;
+        }
+        let delay = LinkFault::new(&[3], &[2, 4], LinkEffect::Delay(seconds(3.4)));
+        simulation.apply_action(Action::AddLinkFault(0, delay))?;
+        simulation.run_for(seconds(15.0))?;
+        simulation.restart_agent(1, DiskState::Empty)?;
+        let start_duration = simulation.wait_until(seconds(12.0), |simulation| simulation.is_fresh(1))?;
+        assert!(start_duration > seconds(10.0), "the holder query to host 4 must time out: {start_duration:?}");
+        assert_eq!(simulation.get_routed_keys(1, 2), INITIAL_KEYS);
+        Ok(())
+    })
+}
+
+#[test]
+fn only_two_running_nodes_converge_although_both_have_lost_their_disks() -> TestResult {
+    run_scenario(&[("nrt", 8)], |simulation| {
+        let hosts = simulation.restart_only_pair_with_lost_disks()?;
+        simulation.run_until_converged()?;
+        assert_eq!(hosts.map(|host| simulation.is_fresh(host)), [true, true]);
+        Ok(())
+    })
 }
