@@ -54,6 +54,16 @@ recovered its rows at 7.7 s. One member was behind a route that looped on outdat
 
 The timeout starts again for an owner that dies and returns meanwhile.
 
+## Requests that kept getting stricter
+
+In seed 120193134 at 4879760, a whole fleet restarted with 1.3 s of delay on half of its hosts, and a node still had not confirmed a healthy
+owner after 10 s. Its parent had received seven answers of that owner. A query has one validity time, the latest that the node has needed for
+any owner, and each return of another member raised it. The repeated request replaced the earlier one at the parent, so with a
+round trip above 2.5 s every answer was too old for the request that it met.
+
+The parent now keeps a child's first and last unanswered request for each owner, and replies to the last one that an answer serves. An age
+for each owner in the request was the alternative, on paper. It changes the wire format, and jitter would still make a repeat stricter.
+
 ## One thread
 
 The first plan gave hellos their own thread, so that apply work could not delay them. A second thread costs a second

@@ -3,6 +3,10 @@
 //! A node that is not a hub sends its queries to its parent, with the time from which an answer is valid for it. That time
 //! travels as an age, so a delay only makes it later. The parent replies with an answer that it holds or awaits, and
 //! asks again only if that is too old.
+//!
+//! A query has one such time for all its owners, the latest that the node has needed, so a repeated request can be
+//! stricter than its owner needs. The parent therefore also keeps the first unanswered request, and each round trip
+//! yields a reply however often that time rises.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -44,12 +48,40 @@ impl Query {
     }
 }
 
+#[derive(Clone, Copy, Debug)]
+struct Request {
+    nonce: u64,
+    /// An answer that is given after this time is valid for the request.
+    valid_from: Time,
+}
+
+/// A child's unanswered requests for one owner.
+#[derive(Clone, Copy, Debug)]
+struct PendingRequests {
+    first: Request,
+    last: Request,
+}
+
 #[derive(Debug, Default)]
 struct Child {
-    /// For each owner, the nonce that the child expects and the time from which an answer is valid for it.
-    requests: HashMap<NodeId, (u64, Time)>,
+    requests: HashMap<NodeId, PendingRequests>,
     requested_at: Time,
     replies: Vec<(NodeId, u64, OwnerHead)>,
+}
+
+impl Child {
+    fn add_request(&mut self, owner: NodeId, request: Request) {
+        self.requests.entry(owner).or_insert(PendingRequests { first: request, last: request }).last = request;
+    }
+
+    /// Removes the requests for `owner` that an answer after `given_after` serves. Returns the nonce of the last of them.
+    fn take_request(&mut self, owner: NodeId, given_after: Time) -> Option<u64> {
+        let pending = self.requests.get_mut(&owner)?;
+        if pending.last.valid_from <= given_after {
+            return self.requests.remove(&owner).map(|pending| pending.last.nonce);
+        }
+        (pending.first.valid_from <= given_after).then(|| std::mem::replace(&mut pending.first, pending.last).nonce)
+    }
 }
 
 #[derive(Debug, Default)]
@@ -154,7 +186,7 @@ impl Synchronizer {
                     child.replies.push((owner, nonce, head.clone()))
                 }
                 None if owner != cx.env.id => {
-                    child.requests.insert(owner, (nonce, valid_from));
+                    child.add_request(owner, Request { nonce, valid_from });
                     requests.request_answer(cx.env.now, owner, valid_from);
                 }
                 _ => {}
@@ -184,8 +216,7 @@ impl Synchronizer {
             requests.outstanding.remove(&owner);
         }
         for child in requests.children.values_mut() {
-            if let Some(&(child_nonce, _)) = child.requests.get(&owner).filter(|(_, time)| *time <= query.valid_from) {
-                child.requests.remove(&owner);
+            if let Some(child_nonce) = child.take_request(owner, query.valid_from) {
                 child.replies.push((owner, child_nonce, head.clone()));
                 cx.env.timers.schedule_throttled(Timer::Messages, REPLY_INTERVAL);
             }

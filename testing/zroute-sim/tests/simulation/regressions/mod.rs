@@ -3,6 +3,7 @@
 //! A seed's history changes with every change to the protocol, so a seed is no lasting regression test.
 
 mod answers;
+mod confirmations;
 mod deaths;
 mod first_tables;
 mod flooding;
