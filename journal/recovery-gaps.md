@@ -18,8 +18,36 @@ not traced. With it, the test of a ten-minute cut also counted 1.54 copies of th
 either; the rule affects only how the fleet forms. With the whole check and the 9 s bound on heartbeats, the script of a start on paths with
 3.5 s of delay failed the checker of healthy routes, also untraced.
 
-So a node that seems new still asks nobody, until a neighbor's fetch request or report of a merge names versions of it. That adds no
-message, but a node that opens its epoch before any such message still recovers only afterwards.
+So a node that seems new opens its epoch without asking, unless a neighbor's fetch request or report of a merge names versions of it.
+
+## A check that ended with the epoch
+
+The check ran once, before the first epoch, but what it protects is the first fresh table. Two seeds at 4879760 fell between the two.
+
+| Seed | Trace |
+| --- | --- |
+| 120375953 | Two empty disks formed a fleet while the holder was down. One was paused for 42 s between its epoch and its first table. It then heard of its lost rows, and turned fresh 12 ms later with the request for them outstanding |
+| 121023145 | The holder started 70 ms after the owner, and a settled node fetched the rows from it. The owner turned fresh 0.1 ms after that node's report |
+
+Asking before every epoch would fix neither, since no holder ran at that time. The check now stays open until the table is fresh, and
+an outstanding recovery delays that. A node that seems new asks during its catch-up, which takes a round trip to every region anyway.
+
+| Simulated cold start of 300 nodes | Seed 0 | Seed 1 | Seed 2 |
+| --- | --- | --- | --- |
+| A node that seems new asks nobody | 4.7 s | 4.4 s | 5.3 s |
+| It asks during its catch-up | 4.7 s | 4.4 s | 5.3 s |
+
+Three things failed on the way:
+
+- An established hub asked itself, and waited for the 10 s timeout: 14.2 s for the cold start.
+- The second seed still failed. The settled node answered that it held nothing and was fetching the rows, and that counted as final.
+  Such a member is now asked again after the epoch, which ends a fetch for versions that nobody holds.
+- A node with a stale, frozen table withheld its answer until it had caught up. Two that started alone would have waited for each other,
+  so only a node that has been fresh does that.
+
+A member can still answer that it knows of nothing, and then fetch the rows from a holder that has just started, before the owner's
+epoch reaches it. The owner then recovers them after its first table, as from any holder that was down. Counting only answers from
+members in the owner's epoch would close that window, but every start would wait for all hubs to merge its rows. That was not built.
 
 ## Hubs that lag
 

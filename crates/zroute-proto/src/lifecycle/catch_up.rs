@@ -23,6 +23,15 @@ const COLD_START_JOINER_COUNT: usize = 16;
 /// Time that a node gives its disk to store the rows that it has recovered. A node with a failed disk still serves.
 const CHECKPOINT_WAIT: Duration = millis(3000);
 
+/// What delays the end of a catch-up because of the node's own rows.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct OwnRows {
+    /// A peer that may hold rows which the disk lacks has not answered, or is still sending them.
+    pub is_awaited: bool,
+    /// Recovered rows are not yet on disk.
+    pub is_unsaved: bool,
+}
+
 /// Its times are run times.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct CatchUp {
@@ -103,13 +112,12 @@ impl Lifecycle {
     }
 
     /// Takes the steps from [`LifecycleState::CatchingUp`] or [`LifecycleState::Stale`] that are due.
-    ///
-    /// `has_unsaved_rows` tells whether the node has recovered rows that are not yet on disk.
-    pub(crate) fn advance_catch_up(&mut self, cx: &mut Context<'_>, has_unsaved_rows: bool) -> Vec<LifecycleEvent> {
+    pub(crate) fn advance_catch_up(&mut self, cx: &mut Context<'_>, own_rows: OwnRows) -> Vec<LifecycleEvent> {
         let (run_time, graph) = (cx.get_run_time(), cx.topology.get_graph());
         let publication = (self.state == LifecycleState::CatchingUp).then_some(LifecycleEvent::Published);
-        if publication.is_some()
-            && has_unsaved_rows
+        if !own_rows.is_unsaved {
+            self.checkpoint_awaited_at = None;
+        } else if publication.is_some()
             && run_time < *self.checkpoint_awaited_at.get_or_insert(run_time) + CHECKPOINT_WAIT
         {
             return Vec::new();
@@ -143,7 +151,7 @@ impl Lifecycle {
             let is_fetched = |member: &OwnerState| matches!(member.confirmation, Confirmation::Answered { .. });
             is_progressing && !cx.replicas.is_frozen() && cx.replicas.iter().filter(is_remaining).all(is_fetched)
         };
-        if !is_complete && should_wait {
+        if own_rows.is_awaited || (!is_complete && should_wait) {
             self.catch_up = Some(catch_up);
             return Vec::new();
         }

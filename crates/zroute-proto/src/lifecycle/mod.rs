@@ -13,6 +13,7 @@ use std::time::Duration;
 use zroute_table::OwnerIndex;
 
 use self::catch_up::CatchUp;
+pub(crate) use self::catch_up::OwnRows;
 use crate::config::{Config, Contacts};
 use crate::detector::FailureDetector;
 use crate::durations::{WITHDRAWAL_TIMEOUT, assert_ascending};
@@ -79,7 +80,7 @@ pub(crate) struct Lifecycle {
     name_conflict: Option<NameConflict>,
     /// A peer has held a link record of an earlier process with this node's name.
     has_predecessor: bool,
-    /// The name was new, or a check with all members connected found the disk current, in this process or in one whose
+    /// A check under a new name or with all members connected found the disk current, in this process or in one whose
     /// table it continues.
     has_all_own_rows: bool,
     /// Live members at the last run, or `None` for an empty disk.
@@ -93,7 +94,7 @@ pub(crate) struct Lifecycle {
     query_start_times: HashMap<OwnerIndex, Duration>,
     /// The process's stalled time when its table last turned stale, or zero during the start.
     initial_stalled_time: Duration,
-    /// The run time at which the node began to wait for its first checkpoint.
+    /// The run time at which the node began to wait for the checkpoint of its recovered rows.
     checkpoint_awaited_at: Option<Duration>,
     /// This node has asked for the entry of an unknown member, and no entries have arrived since.
     awaits_entries: bool,
@@ -144,12 +145,12 @@ impl Lifecycle {
         self.has_all_own_rows = true;
     }
 
-    /// Records that the start has opened its first epoch. `has_all_answers` tells whether every holder query was answered.
+    /// Records that the table is fresh for the first time. `has_all_answers` tells whether every holder query was answered.
     pub(crate) fn record_holder_check(&mut self, cx: &Context<'_>, has_all_answers: bool) {
         let graph = cx.topology.get_graph();
         let is_connected = |member: &OwnerState| member.is_alive() && graph.has_working_path(member.index);
-        let is_complete = || has_all_answers && cx.replicas.iter().all(is_connected);
-        self.has_all_own_rows |= graph.count_reachable() > 1 && (!self.is_restart(cx.replicas) || is_complete());
+        let is_complete = !self.is_restart(cx.replicas) || cx.replicas.iter().all(is_connected);
+        self.has_all_own_rows |= graph.count_reachable() > 1 && has_all_answers && is_complete;
     }
 
     /// Records that a neighbor in `phase` has sent its link map and heads.

@@ -1,4 +1,4 @@
-use super::{Context, FLEET_TIMEOUT, Lifecycle, LifecycleEvent, NAME_CONFLICT_TIMEOUT};
+use super::{Context, FLEET_TIMEOUT, Lifecycle, LifecycleEvent, NAME_CONFLICT_TIMEOUT, OwnRows};
 use crate::config::Contacts;
 use crate::fixture::{EPOCH, Fixture, create_address, create_entry};
 use crate::network::ConnectionId;
@@ -20,11 +20,15 @@ fn founder_becomes_fresh_and_publishes_its_table_once() {
         let mut lifecycle = Lifecycle::new(&cx.env.config, false, None);
         assert_eq!(lifecycle.check_name(cx), Some(LifecycleEvent::Joined));
         assert_eq!(lifecycle.finish_recovery(cx), Some(LifecycleEvent::Established));
-        assert_eq!(lifecycle.advance_catch_up(cx, true), []);
-        assert_eq!(lifecycle.advance_catch_up(cx, false), [LifecycleEvent::CaughtUp, LifecycleEvent::Published]);
+        assert_eq!(lifecycle.advance_catch_up(cx, OwnRows { is_unsaved: true, is_awaited: false }), []);
+        assert_eq!(lifecycle.advance_catch_up(cx, OwnRows { is_unsaved: false, is_awaited: true }), []);
+        assert_eq!(
+            lifecycle.advance_catch_up(cx, OwnRows::default()),
+            [LifecycleEvent::CaughtUp, LifecycleEvent::Published]
+        );
         lifecycle.handle_long_pause(cx);
         assert_eq!((lifecycle.get_state(), cx.replicas.is_frozen()), (LifecycleState::Stale, true));
-        assert_eq!(lifecycle.advance_catch_up(cx, false), [LifecycleEvent::CaughtUp]);
+        assert_eq!(lifecycle.advance_catch_up(cx, OwnRows::default()), [LifecycleEvent::CaughtUp]);
         assert_eq!((lifecycle.get_state(), cx.replicas.is_frozen()), (LifecycleState::Fresh, false));
     });
 }
@@ -36,7 +40,7 @@ fn restart_without_its_fleet_publishes_a_stale_table_after_the_timeout() {
         assert_eq!(lifecycle.check_name(cx), None);
         cx.env.now += FLEET_TIMEOUT;
         assert!(lifecycle.check_name(cx).is_some() && lifecycle.finish_recovery(cx).is_some());
-        assert_eq!(lifecycle.advance_catch_up(cx, false), [LifecycleEvent::Published]);
+        assert_eq!(lifecycle.advance_catch_up(cx, OwnRows::default()), [LifecycleEvent::Published]);
         assert_eq!(lifecycle.get_state(), LifecycleState::Stale);
     });
 }

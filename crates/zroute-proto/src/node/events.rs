@@ -75,7 +75,6 @@ impl Node {
             }
             LifecycleEvent::Established => {
                 self.with_topology(Topology::mark_established);
-                self.sync.discard_holder_queries();
                 self.with_writer(LocalWriter::open_epoch);
                 self.env.timers.schedule(Timer::Contacts, self.env.now);
             }

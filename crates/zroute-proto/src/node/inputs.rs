@@ -371,10 +371,10 @@ impl Node {
         if incarnation != self.env.incarnation {
             return;
         }
-        self.with_writer(|writer, cx| writer.observe_coverage(cx, missing));
+        let is_fetching = self.with_writer(|writer, cx| writer.observe_coverage(cx, missing));
         self.with_writer(|writer, cx| writer.handle_ahead_peer(cx, source, held));
         if self.with_writer(|writer, cx| writer.get_committed_coverage(cx).includes(held)) {
-            self.with_sync(|sync, cx| sync.settle_holder(cx, source));
+            self.with_sync(|sync, cx| sync.settle_holder(cx, source, is_fetching));
         }
     }
 }

@@ -10,7 +10,7 @@ use crate::data::label::{parse_label, parse_region};
 use crate::detector::FailureDetector;
 use crate::environment::Environment;
 use crate::flood::Flooder;
-use crate::lifecycle::Lifecycle;
+use crate::lifecycle::{Lifecycle, OwnRows};
 use crate::link::LinkSet;
 use crate::replicas::{ReplicaStore, RestoredMember, SavedState};
 use crate::state::{LifecycleState, Liveness};
@@ -84,6 +84,7 @@ impl Node {
             self.detector.handle_long_pause(self.env.now, &self.topology);
             // Neighbors of higher rank consider this node dead, and would find it only by a probe.
             self.topology.restart_search();
+            self.sync.restart_holder_check();
             self.with_lifecycle(Lifecycle::handle_long_pause);
             self.dispatch_events();
         }
@@ -96,28 +97,37 @@ impl Node {
             self.dispatch_lifecycle_event(event);
         }
         self.with_lifecycle(Lifecycle::update_query_times);
+        // Without evidence of an earlier process, the epoch does not wait for the holders. The fresh table still does.
+        let has_history = self.lifecycle.is_restart(&self.replicas) || self.writer.is_disk_behind();
         if self.get_state() == LifecycleState::Recovering
-            && self.check_disk()
+            && (!has_history || self.check_disk())
             && let Some(event) = self.with_lifecycle(Lifecycle::finish_recovery)
         {
-            let has_all_answers = self.sync.has_all_holder_answers();
-            self.with_lifecycle(|lifecycle, cx| lifecycle.record_holder_check(cx, has_all_answers));
             self.dispatch_lifecycle_event(event);
         }
         if matches!(self.get_state(), LifecycleState::CatchingUp | LifecycleState::Stale) {
-            let has_unsaved_rows = self.writer.is_disk_behind() && !self.writer.has_written_log();
-            for event in self.with_lifecycle(|lifecycle, cx| lifecycle.advance_catch_up(cx, has_unsaved_rows)) {
-                self.dispatch_lifecycle_event(event);
+            let own_rows = self.check_own_rows();
+            let events = self.with_lifecycle(|lifecycle, cx| lifecycle.advance_catch_up(cx, own_rows));
+            if self.get_state().is_fresh() && self.sync.is_holder_check_open() {
+                let has_all_answers = self.sync.finish_holder_check();
+                self.with_lifecycle(|lifecycle, cx| lifecycle.record_holder_check(cx, has_all_answers));
             }
+            events.into_iter().for_each(|event| self.dispatch_lifecycle_event(event));
         }
         self.lifecycle.schedule_check(&mut self.env);
+    }
+
+    fn check_own_rows(&mut self) -> OwnRows {
+        OwnRows {
+            is_awaited: self.sync.is_holder_check_open() && !self.check_disk(),
+            is_unsaved: self.writer.is_disk_behind() && self.writer.is_checkpoint_pending(),
+        }
     }
 
     /// Asks the peers that may hold rows which the disk lacks. Returns whether the start need not wait for any.
     fn check_disk(&mut self) -> bool {
         let run_time = self.detector.get_clock().get_run_time(self.env.now);
         let check = HolderCheck {
-            is_restart: self.lifecycle.is_restart(&self.replicas),
             may_lack_own_rows: !self.lifecycle.has_all_own_rows(),
             is_disk_behind: self.writer.is_disk_behind(),
             is_recovering: self.writer.is_recovering(run_time),

@@ -1,9 +1,12 @@
-//! The check, before a start's first epoch, that no peer holds changes of this node which its disk lacks.
+//! The check, before a start's first fresh table, that no peer holds changes of this node which its disk lacks.
 //!
 //! One neighbor's word is not enough, since it may just have returned from a cut or a pause. So the node asks its
 //! neighbors and the hubs of every region, through which all changes pass. If any of them knows of versions that the
 //! disk lacks, it asks every member. A node that continues from the table of a process which had all its rows asks
-//! nobody. Nor does one with no stored state and an unknown name, unless a neighbor mentions versions of it.
+//! nobody.
+//!
+//! The check stays open until the table is fresh, so it includes the neighbors and hubs that appear during the catch-up.
+//! A node that knows of an earlier process also passes it before it opens an epoch.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -28,17 +31,20 @@ const MAX_HUB_RANK: usize = 8;
 
 #[derive(Debug, Default)]
 pub(super) struct Holders {
-    /// The process's run time at the first query.
+    /// The table has been fresh, so the check has ended.
+    is_finished: bool,
+    /// The process's run time at the first query since it last had no member to ask.
     asked_at: Option<Duration>,
     /// When each member is asked next, which is never once it has answered with nothing that this node lacks.
     query_times: BTreeMap<NodeId, Time>,
+    /// Members that have answered that they are fetching versions which this node lacks. If nobody holds those, only
+    /// this node's epoch ends the fetch, so the epoch does not wait for these members.
+    fetching_members: BTreeSet<NodeId>,
 }
 
 /// What the check reads of the node's start.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct HolderCheck {
-    /// An earlier process is known to have had this node's name.
-    pub is_restart: bool,
     /// An earlier process may have acknowledged writes that are in neither the log nor the table.
     pub may_lack_own_rows: bool,
     /// A peer has held versions that the disk lacks.
@@ -69,27 +75,29 @@ impl Synchronizer {
         hubs.chain(cx.links.get_adjacencies().keys().copied().filter(is_established)).filter(is_responsive).collect()
     }
 
-    /// Sends the queries that are due. Returns whether the node may open its first epoch.
+    /// Sends the queries that are due. Returns whether no answer is awaited.
     pub(crate) fn check_holders(&mut self, cx: &mut Context<'_>, check: HolderCheck) -> bool {
-        if !check.is_restart && !check.is_disk_behind {
-            return true;
-        }
         let run_time = check.run_time;
         let (now, mut destinations, mut is_waiting) = (cx.env.now, Vec::new(), false);
-        for id in self.list_possible_holders(cx, check) {
+        let mut possible_holders = self.list_possible_holders(cx, check);
+        possible_holders.remove(&cx.env.id);
+        if possible_holders.is_empty() {
+            self.holders.asked_at = None;
+        }
+        for id in possible_holders {
             let query_time = self.holders.query_times.entry(id).or_insert(now);
-            is_waiting |= *query_time != NEVER;
+            let needs_epoch = cx.state.get_phase() == Phase::Joining && self.holders.fetching_members.contains(&id);
+            is_waiting |= *query_time != NEVER && !needs_epoch;
             if *query_time <= now {
                 *query_time = now + RETRY_INTERVAL;
                 destinations.push(id);
             }
         }
         if !destinations.is_empty() {
-            self.holders.asked_at.get_or_insert(run_time);
             cx.env.counters.holder_queries += destinations.len() as u64;
             self.send_routed(cx, &destinations, Payload::HolderQuery(cx.env.incarnation));
         }
-        let holders = &self.holders;
+        let asked_at = is_waiting.then(|| *self.holders.asked_at.get_or_insert(run_time));
         let may_return = |member: &OwnerState| !member.is_alive() && !member.is_purged;
         if check.is_disk_behind && run_time < DEAD_MEMBER_WAIT && cx.replicas.iter().any(may_return) {
             return false;
@@ -99,14 +107,13 @@ impl Synchronizer {
         {
             return false;
         }
-        let has_timed_out = |asked_at: Duration| run_time >= asked_at.max(check.recovered_at) + ANSWER_TIMEOUT;
-        !is_waiting || holders.asked_at.is_some_and(has_timed_out)
+        asked_at.is_none_or(|asked_at| run_time >= asked_at.max(check.recovered_at) + ANSWER_TIMEOUT)
     }
 
     pub(crate) fn handle_holder_query(&mut self, cx: &mut Context<'_>, owner: NodeId, incarnation: u64) {
         // After a long pause this node cannot speak for its region until it has caught up. The owner asks again.
         // State that it has saved outside the table is restored as soon as it sees the owner alive.
-        let has_resumed = cx.replicas.is_frozen() && cx.state.get_phase() == Phase::Ready;
+        let has_resumed = cx.replicas.is_frozen() && self.holders.is_finished;
         if has_resumed || cx.get_owner(owner).is_some_and(|member| member.lost_state.is_some()) {
             return;
         }
@@ -125,10 +132,14 @@ impl Synchronizer {
         missing
     }
 
-    /// Records that `source` holds nothing that this node lacks.
-    pub(crate) fn settle_holder(&mut self, cx: &mut Context<'_>, source: NodeId) {
+    /// Records that `source` holds nothing that this node lacks. It is asked again if it `is_fetching` such versions.
+    pub(crate) fn settle_holder(&mut self, cx: &mut Context<'_>, source: NodeId, is_fetching: bool) {
         if let Some(query_time) = self.holders.query_times.get_mut(&source) {
-            *query_time = NEVER;
+            if is_fetching {
+                self.holders.fetching_members.insert(source);
+            } else {
+                *query_time = NEVER;
+            }
             cx.env.timers.schedule_throttled(Timer::Startup, millis(5));
         }
     }
@@ -138,11 +149,18 @@ impl Synchronizer {
         self.holders.query_times.values_mut().filter(|time| **time != NEVER).for_each(|time| *time = now);
     }
 
-    pub(crate) fn has_all_holder_answers(&self) -> bool {
-        self.holders.query_times.values().all(|time| *time == NEVER)
+    pub(crate) fn is_holder_check_open(&self) -> bool {
+        !self.holders.is_finished
     }
 
-    pub(crate) fn discard_holder_queries(&mut self) {
-        self.holders.query_times.clear();
+    /// Discards the answers and the timeout, which a long pause has outdated.
+    pub(crate) fn restart_holder_check(&mut self) {
+        self.holders = Holders { is_finished: self.holders.is_finished, ..Holders::default() };
+    }
+
+    /// Ends the check. Returns whether every query was answered.
+    pub(crate) fn finish_holder_check(&mut self) -> bool {
+        let holders = std::mem::replace(&mut self.holders, Holders { is_finished: true, ..Holders::default() });
+        holders.query_times.values().all(|time| *time == NEVER)
     }
 }

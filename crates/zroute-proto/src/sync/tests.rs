@@ -1,6 +1,8 @@
+use std::time::Duration;
+
 use zroute_table::OwnerIndex;
 
-use super::{Context, Synchronizer};
+use super::{Context, HolderCheck, Synchronizer};
 use crate::data::label::NodeId;
 use crate::data::page::PageRequest;
 use crate::data::stream::ChangeStream;
@@ -60,6 +62,31 @@ fn only_the_answer_to_its_query_confirms_an_owner() {
             assert_eq!(cx.replicas[index].confirmation, expected);
         }
     });
+}
+
+#[test]
+fn member_that_is_fetching_lost_rows_delays_the_fresh_table_and_not_the_epoch() {
+    let (mut fixture, mut sync, peer) = (Fixture::new(), Synchronizer::new(0), NodeId::from_name("peer"));
+    let index = fixture.add_peer();
+    fixture.connect_neighbor("peer", CONNECTION);
+    fixture.publish_links();
+    let Fixture { env, links, topology, detector, replicas } = &mut fixture;
+    let cx = &mut Context { env, state: LifecycleState::Recovering, links, topology, detector, replicas };
+    cx.replicas.mark_alive(cx.env, index, START);
+    let check = HolderCheck {
+        may_lack_own_rows: true,
+        is_disk_behind: false,
+        is_recovering: false,
+        recovered_at: Duration::ZERO,
+        run_time: Duration::ZERO,
+    };
+    assert!(!sync.check_holders(cx, check));
+    sync.settle_holder(cx, peer, true);
+    assert!(sync.check_holders(cx, check));
+    cx.state = LifecycleState::CatchingUp;
+    assert!(!sync.check_holders(cx, check));
+    sync.settle_holder(cx, peer, false);
+    assert!(sync.check_holders(cx, check) && sync.finish_holder_check());
 }
 
 #[test]

@@ -188,9 +188,9 @@ impl LocalWriter {
         (self.log.in_flight, self.stall.started_at) = (Some(write), cx.env.now);
     }
 
-    /// Returns whether a log write has succeeded since the start. The first one is a checkpoint.
-    pub(crate) fn has_written_log(&self) -> bool {
-        self.log.completed_count > 0
+    /// Returns whether a checkpoint is needed or being written, as after each new epoch.
+    pub(crate) fn is_checkpoint_pending(&self) -> bool {
+        self.log.needs_checkpoint || self.log.in_flight.as_ref().is_some_and(|write| write.drain.is_some())
     }
 
     /// Reports the outcome of the outstanding [`Event::WriteLog`].

@@ -1,9 +1,13 @@
 //! Starts after a disk loss that did not ask the node which held the lost rows.
 
-use zroute_sim::{Action, ClientWrite, DiskState};
+use zroute_sim::{Action, ClientWrite, DiskState, HostIndex, Simulation};
 use zroute_table::State;
 
 use crate::support::{INITIAL_KEYS, Scenario, TestResult, get_node_id, run_configured_scenario, run_scenario, seconds};
+
+fn has_opened_epoch(simulation: &Simulation, host: HostIndex) -> bool {
+    simulation.find_member(host, host).is_some_and(|member| member.epoch != 0)
+}
 
 /// Hosts 1 and 2 find each other first, so the new link record of host 1 replaces its previous one before it sees that.
 #[test]
@@ -42,5 +46,54 @@ fn start_asks_every_member_if_its_neighbors_only_know_of_later_rows() -> TestRes
         simulation.wait_until(seconds(20.0), |simulation| simulation.is_fresh(owner))?;
         assert_eq!(simulation.get_routed_keys(owner, owner).len(), 100);
         Ok(())
+    })
+}
+
+/// Hosts 0 and 1 form a fleet of new names, and host 0 is paused between its first epoch and its first fresh table.
+#[test]
+fn first_table_waits_for_a_holder_that_appears_after_the_first_epoch() -> TestResult {
+    run_scenario(&[("nrt", 1), ("arn", 1), ("sin", 1)], |simulation| {
+        let (owner, holder) = (0, 2);
+        // The recovery takes several pages, and so more round trips than the catch-up.
+        simulation
+            .commit_write(owner, ClientWrite::Padded { keys: 0..500, state: State::Running, padding_bytes: 1000 })?;
+        simulation.run_until_converged()?;
+        simulation.apply_to_hosts(&[0, 1, 2], Action::Kill)?;
+        simulation.apply_to_hosts(&[0, 1], |host| Action::Start(host, DiskState::Empty))?;
+        simulation.wait_until(seconds(10.0), |simulation| has_opened_epoch(simulation, owner))?;
+        simulation.apply_action(Action::Pause(owner))?;
+        // The owner is dead by the holder's start, so no report of the lost rows waits in its socket.
+        simulation.run_for(seconds(10.0))?;
+        simulation.apply_action(Action::KeepTable(holder))?;
+        simulation.apply_action(Action::Start(holder, DiskState::Current))?;
+        simulation.run_for(seconds(30.0))?;
+        simulation.apply_action(Action::Resume(owner))?;
+        simulation.wait_until(seconds(8.0), |simulation| simulation.is_fresh(owner))?;
+        assert_eq!(simulation.get_routed_keys(owner, owner).len(), 500);
+        Ok(())
+    })
+}
+
+/// Neither has been fresh, so neither may withhold its answer until it has caught up.
+#[test]
+fn nodes_that_started_alone_answer_each_other_when_they_meet() -> TestResult {
+    run_scenario(&[("ams", 3)], |simulation| {
+        // A start beside a dead member leaves a table that is not known to have all own rows.
+        simulation.apply_action(Action::Kill(2))?;
+        for host in [0, 1] {
+            simulation.run_for(seconds(10.0))?;
+            simulation.apply_action(Action::Kill(host))?;
+            simulation.apply_action(Action::DeleteTable(host))?;
+            simulation.apply_action(Action::Start(host, DiskState::Current))?;
+            simulation.wait_until(seconds(20.0), |simulation| simulation.is_fresh(host))?;
+        }
+        simulation.run_for(seconds(5.0))?;
+        simulation.cut_paths(0, &[0], &[1])?;
+        simulation.apply_to_hosts(&[0, 1], Action::Kill)?;
+        simulation.apply_to_hosts(&[0, 1], |host| Action::Start(host, DiskState::Current))?;
+        simulation.run_for(seconds(15.0))?;
+        simulation.apply_action(Action::RemoveLinkFault(0))?;
+        simulation.wait_until(seconds(10.0), |simulation| !simulation.get_neighbors(0).is_empty())?;
+        simulation.wait_until(seconds(5.0), |simulation| simulation.is_fresh(0) && simulation.is_fresh(1)).map(drop)
     })
 }
