@@ -89,3 +89,5 @@ Withdrawals and records of a neighbor's only path are exempt from the common bud
 
 With `--launch-seconds 22` and a later build, nine of the ten hosts were ready after 34 to 39 s, and the tenth was not after 42 s. On six hosts the
 sampled nodes had declared one false death each, and on the tenth six.
+
+[ten-thousand-agents.md](ten-thousand-agents.md) has the run that followed.

@@ -92,6 +92,23 @@ release was to run beside it, but this commit's lab cannot read table layout 1: 
 
 P1, P2 and P6 to P8 held. P3, P4 and "no stale tables" failed. In both bulk changes the worst region was `sin`, which suggests one slow host.
 
+### The hosts or the code
+
+The two commits then ran alternately on the same 12 hosts: 450 agents in eight regions, seeds 311 to 313, each with its own lab.
+
+| p99, ms | cc12afe | e44835c |
+| --- | --- | --- |
+| Steal on the worst host in the steady phase, % | 22, 4, 3 | 52, 11, 2 |
+| Steady | 162, 158, 159 | 210, 159, 158 |
+| 100,000 rows from one owner | 2,010, 1,550, 1,596 | 2,005, 1,639, 1,429 |
+| From all owners | 1,952, 1,847, 2,005 | 1,479, 1,805, 1,579 |
+| 10,000/s for 5 s | 933, 163, 165 | 229, 304, 166 |
+| 20,000/s for 6 s | 3,488, 1,657, 625 | 912, 2,958, 509 |
+| Mean steady CPU, % | 2.81, 2.71, 3.05 | 2.58, 2.65, 2.81 |
+
+No regression shows at this size, and the runs of one commit differ more than the commits do. The change from all owners and steady CPU time
+were better in each pair, by 2 to 24% and 2 to 8%.
+
 ## What limits a bulk change
 
 450 agents in four regions on 12 hosts, at `96ad3df`, with every agent's counters read between the phases:
