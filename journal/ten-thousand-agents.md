@@ -46,8 +46,9 @@ that were still catching up. Another had the highest CPU time of the cut, 49% of
 | 31 | 0, and the fleet's digest |
 
 The rest of the fleet kept nearly all of `syd` masked for 12 to 20 s. The cap was not the limit: the region's egress peaked at 55 of 100 Mbit/s. So the
-confirmation of owners takes most of the time. Two of its timers grow with the fleet: queries are 1 s apart at 10,000 owners, and a lost one
-expires after 10 s. Which of them, or CPU time on the region's eight hosts, caused the delay is not known.
+confirmation of owners, with the fetch that follows it, takes most of the time. A lost query for 9,700 owners expires after 10 s, which fits the region's
+first two samples. It does not explain the other side, whose queries for 300 owners expire after 0.8 s. Both pass through the region's two hubs,
+so their CPU time or their control channel's rate is the first thing to measure.
 
 ## What the run does not show
 
