@@ -281,7 +281,7 @@ Its replacement requires the exact lags at which a member expires.
 A regression is a limit only if every write that the node can have shown may be lost. That list took in any write up to 200 ms after the
 newer answer, so an owner's first write after a cold start made a violation of the documented limit. The allowance now ends at the write
 that the answer shows. `write_after_a_cold_start_counts_against_an_older_answer_only_if_it_was_shown` plants both sides, and
-[independent-check.md](independent-check.md#the-last-p2-violation) has the trace. Not yet reviewed.
+[independent-check.md](independent-check.md#the-last-p2-violation) has the trace.
 
 ## Shared polling and memory checks
 
@@ -292,7 +292,7 @@ that the answer shows. `write_after_a_cold_start_counts_against_an_older_answer_
 | A fleet also restarts 7 s after the writes that its owner loses | The existing tests restart at once | An added test |
 | The tests of a dead owner's rows and of lock files also check `/v1/apps`, and a restart under shared locks | Neither was asserted | Added assertions |
 
-With [compression in columns](columns.md), not yet read by a second model:
+With [compression in columns](columns.md):
 
 | Change | Reason |
 | --- | --- |
@@ -300,8 +300,6 @@ With [compression in columns](columns.md), not yet read by a second model:
 | The simulator's faulty owner and the fixture of `bad_input` open packs. The random sequences, the fuzzer and the golden file have a pack | Bulk items, and live ones of 1 to 4 KiB, are now packed. Neither opens a pack that spans datagrams |
 
 ## Rollback of unfinished loads
-
-No second reader has checked these yet.
 
 | Change | Reason |
 | --- | --- |
@@ -330,3 +328,27 @@ The checkers are unchanged. `run_until_converged` now counts a group of connecte
 run continues until their starts end. That checks more than before, when most such runs ended first.
 `wait_for_convergence_detects_a_start_that_never_ends_among_nodes_that_have_lost_their_disks` plants a start that never ends, which
 the earlier wait passed.
+
+## Verdicts on the changes from 418f3d7 to e44835c, and on earlier ones
+
+A model that wrote none of these changes read the diffs from 418f3d7 to e44835c, and 380befd. It planted no fault.
+
+| Commit | Change | Verdict |
+| --- | --- | --- |
+| 9c2fc12 | P1 expects of a loading holder the rows that it held before | **Weaker for loaded pages, stricter for overwritten rows; kept.** The original contradicted P5. Transactions that arrive during a load are exempt too, and no lookup has seen either. `is_loading` comes from the product, but a holder that never leaves it is unreadable and fails P8. `planted_faults.rs` has no such case; `unfinished_loads.rs` asserts the rows directly |
+| 9c2fc12 | The test of an ended load expects three rows, not none | As strict for the new behavior: exact counts of rows and versions, and three ids, leave no space for a loaded row. It compares no row's version, so an overwritten `stopped` would pass, and it tests the routes instead of `is_readable` |
+| 9c2fc12 | `--force-loads` and the scripts of unfinished loads omit P3 and healthy routes | As strict: they replace nothing, and every other run keeps both checkers. The omission covers all owners and not only a loading one, so these runs are no evidence for either promise |
+| 63f7e99 | A second thread times the lab's outages | As strict. It runs the same code on every owner that the outage checks read, and flaps, stale tables and the canary still come from the full pass. Times are shorter by the former measuring delay, so they are not comparable across this commit |
+| 63f7e99 | Late rows, a late setup or a missing host no longer end the run | As strict: each records an error, which fails the run. The other figures of such a run leave out a missing host, and may include the load |
+| 380befd | The audit's clock allowance ends at the write that the answer shows | **Weaker, kept.** The list of writes that must all be lost is shorter, so more regressions count as limits. The original was wrong: a write that was sent after the answer and is not in it cannot have been shown. The planted test covers both sides for a row, but not for a delete |
+
+Other models that wrote none of the changes gave these verdicts earlier:
+
+| Change | Verdict |
+| --- | --- |
+| The P7 checker under added delay | Stricter |
+| The unit tests of heartbeats | Stricter on deaths |
+| The overload test's links of 24 Mbit/s in place of 28 | **Probably a milder overload than before** |
+| `TestTable` waits 120 s in place of 60 s | **A looser guard against a hang** |
+| The shared test helpers | As strict |
+| The fixtures open packs | **They miss packs that span datagrams** |
