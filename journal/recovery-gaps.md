@@ -69,3 +69,23 @@ replicas would have to retain tombstones.
 Restated rows were transactions that no client would repeat, so a stalled log write could not be abandoned. After a quarantine they
 were unnecessary: a receiver enters the next epoch by a merge, which has the valid rows. After an epoch below a peer's, they now take
 versions just below the next epoch, like the winners of a recovery. Their content is durable already.
+
+## Restarts before the recovery
+
+An owner that had lost its disk knew which writes were new only within one process. With its clock behind, a restart let the lost
+writes win over them. And each restart with a write adds a range of versions, so the 49th closed the gap that the lost rows were in.
+
+| Where to record the first new version | Verdict |
+| --- | --- |
+| In the log | Wrong. A log with writes that no peer has seen, below the peers' versions, is also what a backup looks like that is restored after a second disk loss. Its writes are then the older ones, and would undo later stops |
+| In the log, trusted while the clock is behind the peers' versions | Not built. It makes that error only under a wrong clock, and would also cover a reboot, after which no such row is routed anyway |
+| In the table | Chosen. No backup restores a table, so the versions assigned since its creation are the latest in time |
+
+A peer that has any of those **local** versions continues this history, and what else it holds is later; a kill or a full table can keep
+versions out of the table. So only other peers cause a restatement. Afterwards the restated versions are the only local ones, or a second
+holder would make the owner restate the rows that it recovered from the first. Gaps among local versions are bounded apart from the earlier ones.
+
+The scripts found another defect without any restart: a replacement under the wrong clock did not delete the lost rows, because the
+tombstone floor stayed below them. It now moves with the restated rows.
+
+One wrong order remains possible: a name moves to another host and back to a table none of whose writes any peer has seen.

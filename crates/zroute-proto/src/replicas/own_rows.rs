@@ -1,5 +1,7 @@
 //! The changes to this node's own replica that are no transactions: replay of the log, recovery and epochs.
 
+use std::ops::Range;
+
 use super::owner_state::Confirmation;
 use super::{ChangeSource, ReplicaStore};
 use crate::config::StartError;
@@ -13,9 +15,14 @@ use crate::encoding::HashSet;
 use crate::environment::Environment;
 use crate::log::Replay;
 
-/// When the version set has more ranges than the first number, the oldest gaps are closed to leave the second.
-/// Rows that were lost in such a gap can no longer be recovered.
+/// When the local or the earlier versions have more ranges than the first number, their oldest gaps are closed to leave
+/// the second. Rows that were lost in such a gap can no longer be recovered.
 const RANGE_COUNT_BOUNDS: (usize, usize) = (48, 24);
+
+/// Returns the span of the oldest `ranges`, if they exceed [`RANGE_COUNT_BOUNDS`].
+fn find_excess_span(ranges: &[Range<u64>]) -> Option<Range<u64>> {
+    (ranges.len() > RANGE_COUNT_BOUNDS.0).then(|| ranges[0].start..ranges[ranges.len() - RANGE_COUNT_BOUNDS.1].start)
+}
 
 impl ReplicaStore {
     /// Stores the log's rows in `epoch`. They replace the table's, or are united with them if those are `shown`.
@@ -50,10 +57,9 @@ impl ReplicaStore {
         self.reserve_own_rows(env, self.measure_merge(env.own_index, snapshot, transfer), ChangeSource::Recovery);
     }
 
-    /// Makes the rows below `min_routable_version` unroutable with the next commit.
-    pub(crate) fn set_own_min_routable_version(&mut self, env: &mut Environment, min_routable_version: u64) {
-        let replica = &mut self.members[env.own_index].replica;
-        replica.enter_epoch(&mut self.store, Epoch { min_routable_version, ..replica.epoch });
+    /// Replaces the epoch without opening it. Its minimum routable version applies with the next commit.
+    pub(crate) fn set_own_epoch(&mut self, env: &mut Environment, epoch: Epoch) {
+        self.members[env.own_index].replica.enter_epoch(&mut self.store, epoch);
     }
 
     /// Applies entries of a recovery, without a commit. New rows below `tombstone_floor` may have been deleted, and are dropped.
@@ -124,13 +130,14 @@ impl ReplicaStore {
 
     /// Enters a new epoch, from which on the rows are shared and routed.
     pub(crate) fn open_own_epoch(&mut self, env: &mut Environment, epoch: Epoch) {
+        let first_local_version = self.get_first_local_version().unwrap_or(epoch.start);
+        self.set_first_local_version(Some(first_local_version));
         let member = &mut self.members[env.own_index];
         let replica = &mut member.replica;
-        if let ranges @ [first, ..] = replica.versions.get_ranges()
-            && ranges.len() > RANGE_COUNT_BOUNDS.0
-        {
-            replica.versions.insert(first.start..ranges[ranges.len() - RANGE_COUNT_BOUNDS.1].start);
-        }
+        // A disk loss precedes the local versions, so no number of those closes its gap.
+        let ranges = replica.versions.get_ranges();
+        let (earlier, local) = ranges.split_at(ranges.partition_point(|range| range.start < first_local_version));
+        [earlier, local].map(find_excess_span).into_iter().flatten().for_each(|span| replica.versions.insert(span));
         replica.enter_epoch(&mut self.store, epoch);
         self.store.table.commit();
         (member.confirmation, member.is_monotonic, member.is_established) = (Confirmation::Confirmed, true, true);

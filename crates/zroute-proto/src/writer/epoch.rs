@@ -54,14 +54,14 @@ impl RecoveryRequest {
 pub(super) struct EpochState {
     boot_id: u64,
     unix_time_at_start_us: u64,
-    /// The first epoch of this process.
+    /// The versions from this one on are of this process. It is 0 until an epoch has opened.
     pub first_epoch: u64,
     opened_at: Time,
     /// Lower bounds for the next epoch's start and minimum routable version.
     min_start: u64,
     min_routable_version: u64,
-    /// The writes of this process are below versions that the disk has lost, and move above them with the next epoch.
-    must_restate_rows: bool,
+    /// The entries from this version on are below older ones that the disk has lost, and move above them with the next epoch.
+    first_outranked_version: Option<u64>,
     /// A snapshot to recover before the next epoch.
     recovery_snapshot: Option<Snapshot>,
     recovery_request: Option<RecoveryRequest>,
@@ -99,11 +99,11 @@ impl EpochState {
     }
 }
 
-/// A row counts as written anew if the client's write, and not only a verdict on it, is of `first_epoch` or later.
-fn push_restated_change(changes: &mut ChangeSet, change: &Change<'_>, first_epoch: u64) {
+/// A row counts as written anew if the client's write, and not only a verdict on it, has `min_version` or a later one.
+fn push_restated_change(changes: &mut ChangeSet, change: &Change<'_>, min_version: u64) {
     let Some(content) = change.content else { return changes.push(change) };
     let mut health = Health::decode(content.health);
-    health.write_version.take_if(|version| *version >= first_epoch);
+    health.write_version.take_if(|version| *version >= min_version);
     changes.push(&Change { id: change.id, content: Some(Content { health: &health.encode(), ..content }) });
 }
 
@@ -161,20 +161,44 @@ impl LocalWriter {
         is_behind
     }
 
+    /// Returns the version from which on the entries are later in time than what only `held` has, if `held` reaches it.
+    ///
+    /// That takes a clock that is behind. Otherwise the order of the versions is the order in time.
+    fn find_outranked_version(&self, cx: &Context<'_>, held: &Coverage) -> Option<u64> {
+        let own = self.get_committed_coverage(cx);
+        // A peer that continues the local versions may hold later ones, which a kill or a full table kept out of the table.
+        let is_later_than_held = |version: &u64| {
+            let local_versions = own.versions.difference(&(0..*version).into());
+            held.epoch != own.epoch
+                && !local_versions.contains(held.epoch)
+                && !local_versions.intersects(&held.versions)
+        };
+        let first_local_version = cx.replicas.get_first_local_version().filter(is_later_than_held);
+        let first_version = first_local_version.or((self.epochs.first_epoch != 0).then_some(self.epochs.first_epoch))?;
+        let is_reached = held.epoch >= own.epoch
+            || held.versions.difference(&own.versions).get_end() > first_version
+            || (first_local_version.is_some() && held.epoch > first_version);
+        is_reached.then_some(first_version)
+    }
+
     /// Handles a peer's statement of what it holds of this node's rows.
     pub(crate) fn handle_ahead_peer(&mut self, cx: &mut Context<'_>, peer: NodeId, held: &Coverage) {
         if !self.observe_coverage(cx, held) {
             return;
         }
-        let own = self.get_committed_coverage(cx);
-        let unknown_versions = held.versions.difference(&own.versions);
-        let is_established = cx.state.get_phase() != Phase::Joining;
-        let epochs = &mut self.epochs;
-        if is_established && (held.epoch >= own.epoch || unknown_versions.get_end() > own.epoch) {
-            // This epoch is below versions that the disk lost. Its writes are later in time, so they move above them.
-            epochs.must_restate_rows = true;
-            self.request_epoch(cx);
-        } else if epochs.recovery_snapshot.is_none()
+        if let Some(version) = self.find_outranked_version(cx, held) {
+            let outranked_version = self.epochs.first_outranked_version.get_or_insert(version);
+            *outranked_version = version.min(*outranked_version);
+            if cx.state.get_phase() != Phase::Joining {
+                return self.request_epoch(cx);
+            }
+            // A start recovers before it announces an epoch. This one keeps it out of the lost epoch and its boot.
+            let epoch = self.prepare_epoch(cx);
+            cx.replicas.set_own_epoch(cx.env, epoch);
+            cx.replicas.commit_rows(cx.env, cx.env.own_index);
+        }
+        let (own, epochs) = (self.get_committed_coverage(cx), &mut self.epochs);
+        if epochs.recovery_snapshot.is_none()
             && epochs.recovery_request.is_none_or(|request| cx.env.now >= request.retry_at)
         {
             let is_repetition = epochs.recovery_request.is_some();
@@ -215,7 +239,9 @@ impl LocalWriter {
             && (1..=own.epoch).contains(&snapshot.versions.difference(&own.versions).get_end());
         let highest_version =
             snapshot.versions.get_end().max(snapshot.epoch.start).max(snapshot.epoch.min_routable_version);
-        highest_version <= MAX_PEER_VERSION && (is_below_epoch || cx.state.get_phase() == Phase::Joining)
+        highest_version <= MAX_PEER_VERSION
+            && (is_below_epoch || cx.state.get_phase() == Phase::Joining)
+            && self.find_outranked_version(cx, &snapshot.get_coverage()).is_none()
     }
 
     /// Handles a validated snapshot of this node's own rows.
@@ -263,7 +289,8 @@ impl LocalWriter {
         epochs.exclude_earlier_boot(snapshot.epoch, &snapshot.versions);
         // The merge can replace the log's epoch, whose boot ID is the only sign that its rows predate a reboot.
         epochs.exclude_earlier_boot(replica.epoch, &replica.versions);
-        cx.replicas.set_own_min_routable_version(cx.env, epochs.min_routable_version);
+        let epoch = Epoch { min_routable_version: epochs.min_routable_version, ..replica.epoch };
+        cx.replicas.set_own_epoch(cx.env, epoch);
     }
 
     /// Adopts a drain state of this node that a peer holds, if it is later than its own.
@@ -333,24 +360,29 @@ impl LocalWriter {
         if clock > known { clock } else { known + cx.env.rng.random_range(EPOCH_JUMP..2 * EPOCH_JUMP) }
     }
 
+    /// Returns an epoch above every known version, and completes the state with which it opens, without a commit.
+    fn prepare_epoch(&mut self, cx: &mut Context<'_>) -> Epoch {
+        self.discard_recovery_pages(cx);
+        let mut start = self.choose_unused_version(cx);
+        if let Some(min_version) = self.epochs.first_outranked_version.take() {
+            start = self.restate_rows(cx, min_version, start);
+        }
+        let (replica, epochs) = (&cx.replicas[cx.env.own_index].replica, &self.epochs);
+        let has_rebooted = replica.epoch.start != 0 && replica.epoch.boot_id != epochs.boot_id;
+        let inherited_minimum = replica.epoch.min_routable_version.max(epochs.min_routable_version);
+        // Not `start`: versions below it that are recovered later may be of this boot.
+        let min_routable_version = inherited_minimum.max(if has_rebooted { replica.versions.get_end() } else { 0 });
+        Epoch { start, min_routable_version, boot_id: epochs.boot_id }
+    }
+
     /// Opens an epoch above every known version, and announces it. No write may be pending.
     ///
     /// The announcement does not wait for the disk, so that a node with a failed disk still serves. No write of the
     /// epoch is acknowledged before its checkpoint.
     pub(crate) fn open_epoch(&mut self, cx: &mut Context<'_>) {
         self.announce_bulk(cx);
-        self.discard_recovery_pages(cx);
-        let mut start = self.choose_unused_version(cx);
-        if std::mem::take(&mut self.epochs.must_restate_rows) {
-            start = self.restate_rows(cx, start);
-        }
-        let (replica, epochs) = (&cx.replicas[cx.env.own_index].replica, &mut self.epochs);
-        let has_rebooted = replica.epoch.start != 0 && replica.epoch.boot_id != epochs.boot_id;
-        let inherited_minimum = replica.epoch.min_routable_version.max(epochs.min_routable_version);
-        // Not `start`: versions below it that are recovered later may be of this boot.
-        let min_routable_version = inherited_minimum.max(if has_rebooted { replica.versions.get_end() } else { 0 });
-
-        let epoch = Epoch { start, min_routable_version, boot_id: epochs.boot_id };
+        let epoch = self.prepare_epoch(cx);
+        let (start, epochs) = (epoch.start, &mut self.epochs);
         cx.replicas.open_own_epoch(cx.env, epoch);
         if epochs.first_epoch == 0 {
             epochs.first_epoch = start;
@@ -362,21 +394,29 @@ impl LocalWriter {
         cx.env.timers.schedule(Timer::Owner, cx.env.now);
     }
 
-    /// Gives the entries that this process has written the versions from `first_version` on, and returns the end of those.
+    /// Gives the entries from `min_version` on the versions from `first_version` on, and returns the end of those.
     ///
     /// They are part of the state with which the next epoch opens. Their content is durable, so nothing waits for the disk.
-    fn restate_rows(&self, cx: &mut Context<'_>, first_version: u64) -> u64 {
-        let first_epoch = self.epochs.first_epoch;
+    fn restate_rows(&mut self, cx: &mut Context<'_>, min_version: u64, first_version: u64) -> u64 {
+        // The versions that are about to be recovered lie in between, and are neither local nor of this process.
+        cx.replicas.set_first_local_version(Some(first_version));
+        if self.epochs.first_epoch != 0 {
+            self.epochs.first_epoch = first_version;
+        }
+        // Deletes that have no tombstone move too.
+        if self.tombstone_floor >= min_version {
+            self.tombstone_floor = first_version;
+        }
         let replica = &cx.replicas[cx.env.own_index].replica;
         let rows =
             cx.replicas.get_own_table(cx.env).iter_rows(cx.env.own_index).map(|row| (row.version, Change::from(row)));
         let tombstones = replica.tombstones.iter().map(|(id, version)| (*version, Change { id, content: None }));
         let changes: Vec<Change<'_>> =
-            rows.chain(tombstones).filter(|(version, _)| *version >= first_epoch).map(|(_, change)| change).collect();
+            rows.chain(tombstones).filter(|(version, _)| *version >= min_version).map(|(_, change)| change).collect();
         let change_sets: Vec<ChangeSet> = (changes.chunks(MAX_ATOMIC_CHANGES))
             .map(|chunk| {
                 let mut change_set = ChangeSet::default();
-                chunk.iter().for_each(|change| push_restated_change(&mut change_set, change, first_epoch));
+                chunk.iter().for_each(|change| push_restated_change(&mut change_set, change, min_version));
                 change_set
             })
             .collect();

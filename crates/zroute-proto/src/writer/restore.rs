@@ -27,6 +27,10 @@ impl LocalWriter {
             replay = Replay::default();
         }
         let (mut epoch, versions) = replay.get_versions();
+        if shown.as_ref().is_none_or(|shown| shown.epoch.start < epoch.start) {
+            // The table does not tell who has assigned the log's versions.
+            cx.replicas.set_first_local_version(None);
+        }
         let mut min_routable_version = self.epochs.exclude_earlier_boot(epoch, &versions);
         if let Some(shown) = &shown {
             min_routable_version = self.epochs.exclude_earlier_boot(shown.epoch, &shown.versions);

@@ -45,6 +45,8 @@ struct NodeState {
     failed_restore_count: u8,
     /// No member could hold rows of this node that the process lacked.
     has_all_own_rows: bool,
+    /// See [`ReplicaStore::get_first_local_version`].
+    first_local_version: Option<u64>,
 }
 
 /// One replica. The owner's watermark word extends `versions` without a write of this state.
@@ -103,6 +105,7 @@ pub(crate) struct SavedState {
     next_save_time: Time,
     /// The last saved value of [`NodeState::has_all_own_rows`].
     has_all_own_rows: bool,
+    first_local_version: Option<u64>,
 }
 
 impl SavedState {
@@ -116,6 +119,7 @@ impl SavedState {
             changed_owners: Vec::new(),
             next_save_time: Time::ZERO,
             has_all_own_rows: false,
+            first_local_version: None,
         }
     }
 
@@ -209,6 +213,7 @@ impl ReplicaStore {
                 run_time: saved.to_host_time(env.now),
                 failed_restore_count: 0,
                 has_all_own_rows,
+                first_local_version: saved.first_local_version,
             };
             // On a full file system the previous state stays, and only dates the members' deaths earlier.
             let _ = table.set_table_state(&encode_state(&state));
@@ -217,6 +222,17 @@ impl ReplicaStore {
 
     pub(crate) fn has_saved_all_own_rows(&self) -> bool {
         self.saved_state.has_all_own_rows
+    }
+
+    /// Returns the version from which on all own versions are **local**: assigned by a process that wrote this table.
+    ///
+    /// A table is never restored from a backup, so those are later in time than any other version, whatever the clock was.
+    pub(crate) fn get_first_local_version(&self) -> Option<u64> {
+        self.saved_state.first_local_version
+    }
+
+    pub(crate) fn set_first_local_version(&mut self, version: Option<u64>) {
+        (self.saved_state.first_local_version, self.saved_state.next_save_time) = (version, Time::ZERO);
     }
 
     /// Returns the process whose table this one has resumed.

@@ -110,6 +110,7 @@ impl ReplicaStore {
         let _ = self.store.table.set_table_state(&encode_state(&state));
         self.saved_state.previous_incarnation = Some(state.incarnation);
         self.saved_state.has_all_own_rows = state.has_all_own_rows;
+        self.saved_state.first_local_version = state.first_local_version;
         self.is_frozen = true;
         let copy_owner =
             |owner: OwnerInfo<'_>| (owner.index, owner.node.into(), owner.region, owner.region_name.into());

@@ -11,6 +11,7 @@ mod full_tables;
 mod heartbeat_ages;
 mod holders;
 mod interrupted_writes;
+mod isolated_owners;
 mod peering;
 mod recovery;
 mod slow_recoveries;
