@@ -34,3 +34,18 @@ any deferred one, and stops withdraw their rows at once. Every 100 ms the node t
   a part of a transaction. No renewal is acknowledged then, so leases do not age.
 
 A start whose log does not fit in the table still fails with that error.
+
+## A withdrawal whose change is lost
+
+A full table withdraws the row of a stop that it cannot store. If the owner then lost its disk, that node alone kept the row unrouted,
+and all others routed to a stopped instance.
+
+| Option | Verdict |
+| --- | --- |
+| Reserve space for stops | No reserve is enough: a stop is part of a transaction of any size, which applies whole or not at all |
+| Give the row the stop's version in place | The rest of the stop's content is unknown, so one version would name two values |
+| Report the row to its owner, which rewrites it | Chosen. A withdrawal in a replica that is current can only be of a lost change |
+
+The new row keeps the version of the client's write, like a verdict, so the real stop or a later start wins if another holder returns.
+Failed checks withdraw rows too, and must not stop an instance for good, so a second flag in the record tells the two apart. It also lets
+a withdrawal outlast a verdict that the restarted owner issues before the report arrives.

@@ -352,3 +352,12 @@ Other models that wrote none of the changes gave these verdicts earlier:
 | `TestTable` waits 120 s in place of 60 s | **A looser guard against a hang** |
 | The shared test helpers | As strict |
 | The fixtures open packs | **They miss packs that span datagrams** |
+
+## Lost stops
+
+No second reader has checked these yet.
+
+| Change | Reason |
+| --- | --- |
+| P8 compares the routes of a row with a lost stop, which 8bc7117 had exempted. The script of that case expects the row unrouted everywhere | The owner now [rewrites the row](own-rows-overflow.md#a-withdrawal-whose-change-is-lost) |
+| P5 accepts a running revision as `stopped`, if the owner has rewritten it and the history has a later stop that the disk lost. The checker of healthy routes exempts that row, and no longer one that was withdrawn for a verdict | The same. `quarantine_checker_detects_a_row_that_its_owner_stops_without_a_lost_stop` plants the other case |

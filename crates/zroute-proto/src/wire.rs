@@ -27,6 +27,7 @@ use crate::data::label::NodeId;
 use crate::data::page::{Page, PageRequest};
 use crate::data::snapshot::{Epoch, Snapshot};
 use crate::data::version_set::Coverage;
+pub use crate::data::withdrawals::WithdrawnRows;
 use crate::encoding::{append_checksum, decode, encode_into, verify_checksum};
 use crate::network::Channel;
 use crate::rejection::{InputError, contain_panic};
@@ -218,6 +219,8 @@ pub enum Payload {
     },
     /// An answer to `SnapshotQuery` after which more remain.
     SnapshotPage(Box<Page>),
+    /// Tells an owner of rows that the source has withdrawn for changes which the owner has lost.
+    Withdrawn(Box<WithdrawnRows>),
 }
 
 /// A message that is forwarded along the link map, and split where the paths to its destinations diverge.

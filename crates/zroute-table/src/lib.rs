@@ -64,7 +64,7 @@ pub use reader::{
 };
 pub use row::{
     HealthVerdict, MAX_HEALTH_BYTES, MAX_METADATA_BYTES, MAX_OWNERS, MAX_REGIONS, MAX_ROWS, OwnerIndex, RegionIndex,
-    Row, RowSummary, State,
+    Row, RowSummary, State, Withdrawal,
 };
 pub use visibility::OwnerVisibility;
 pub use writer::{OwnerInfo, RowCursor, Writer};

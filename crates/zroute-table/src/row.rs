@@ -129,3 +129,12 @@ impl Row<'_> {
         RowSummary { version: self.version, checksum: self.checksum, byte_count }
     }
 }
+
+/// Why a stored row is out of every lookup, although the change that replaces it is not stored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Withdrawal {
+    /// The instance is running, and its lease has ended or its check does not pass.
+    Failure,
+    /// The instance is deleted or not running.
+    Stop,
+}

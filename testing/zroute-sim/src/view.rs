@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use zroute_table::{HealthVerdict, InstanceBuffer, LookupError, OwnerVisibility, Query};
+use zroute_table::{HealthVerdict, InstanceBuffer, LookupError, OwnerVisibility, Query, State, Withdrawal};
 
 use crate::history::{Key, OwnerHistory};
 use crate::host::Process;
@@ -17,8 +17,7 @@ pub(crate) struct ObservedRow {
     /// A lookup returns the row as stale, because its app has no other route.
     pub(crate) is_last_known: bool,
     pub(crate) is_healthy: bool,
-    /// The node has withdrawn the row for a stop that did not fit in its table, and that the owner's disk has lost.
-    /// P6 keeps the row unrouted there, although no table holds the stop.
+    /// The row is withdrawn or stopped, and the owner's disk has lost a later stop. P6 then keeps it unrouted.
     pub(crate) has_lost_stop: bool,
 }
 
@@ -158,7 +157,8 @@ impl Scanner {
                     is_last_known: false,
                     is_healthy: HealthVerdict::decode(row.health) == HealthVerdict::Healthy,
                     has_lost_stop: history.keys[key].has_lost_stop(revision)
-                        && process.node.table().is_row_withdrawn(member.index, row.id),
+                        && (row.state != State::Running
+                            || process.node.table().get_withdrawal(member.index, row.id) == Some(Withdrawal::Stop)),
                 });
             }
         }

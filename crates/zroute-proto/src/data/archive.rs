@@ -1,10 +1,10 @@
 //! A replica's entries in an opaque block of the table, which is written and read in pieces.
 //!
-//! Each entry is its version and [`WITHDRAWN_FLAG`] in 8 bytes, and its encoded change.
+//! Each entry is its version, [`WITHDRAWN_FLAG`] and [`STOP_FLAG`] in 8 bytes, and its encoded change.
 
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
-use zroute_table::{CapacityError, OwnerIndex, Writer};
+use zroute_table::{CapacityError, OwnerIndex, Withdrawal, Writer};
 
 use super::change::{Change, ChangeIter};
 use super::replica::Replica;
@@ -16,8 +16,10 @@ use crate::storage::Usage;
 /// The most bytes that are outside the table at a time. It holds many entries.
 const PIECE_BYTES: usize = 64 << 10;
 const VERSION_BYTES: usize = size_of::<u64>();
-/// Marks a row that is out of routing because of a stop which did not fit in the table.
+/// Marks a row that is out of routing because of a change which did not fit in the table.
 const WITHDRAWN_FLAG: u64 = 1 << 63;
+/// That change was a stop.
+const STOP_FLAG: u64 = 1 << 62;
 
 /// What describes an owner's archive, and completes its entries to a replica.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -52,8 +54,12 @@ impl Archive {
         for (version, id) in &keys {
             let table = store.get_table(replica.index);
             let row = table.get_row(replica.index, id).filter(|row| row.version == *version);
-            let flag = if table.is_row_withdrawn(replica.index, id) { WITHDRAWN_FLAG } else { 0 };
-            piece.extend((version | flag).to_le_bytes());
+            let flags = match table.get_withdrawal(replica.index, id) {
+                None => 0,
+                Some(Withdrawal::Failure) => WITHDRAWN_FLAG,
+                Some(Withdrawal::Stop) => WITHDRAWN_FLAG | STOP_FLAG,
+            };
+            piece.extend((version | flags).to_le_bytes());
             row.map_or(Change { id, content: None }, Change::from).encode(&mut piece);
             if piece.len() >= PIECE_BYTES {
                 store.table.write_owner_archive(replica.index, written_bytes, piece.drain(..PIECE_BYTES).as_slice());
@@ -103,9 +109,11 @@ impl Archive {
                 .extend(&store.table.get_owner_archive(replica.index)[start..self.byte_count.min(start + PIECE_BYTES)]);
             let mut rest = &piece[..];
             while let Some((word, change)) = take_entry(&mut rest) {
-                replica.apply_change(store, word & !WITHDRAWN_FLAG, change);
+                let version = word & !(WITHDRAWN_FLAG | STOP_FLAG);
+                replica.apply_change(store, version, change);
                 if word & WITHDRAWN_FLAG != 0 {
-                    store.table.withdraw_row(replica.index, change.id);
+                    let reason = if word & STOP_FLAG != 0 { Withdrawal::Stop } else { Withdrawal::Failure };
+                    replica.withdraw_row(store, change.id, version + 1, reason);
                 }
             }
             piece.drain(..piece.len() - rest.len());

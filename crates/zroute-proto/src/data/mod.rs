@@ -25,4 +25,5 @@ pub(crate) mod store;
 pub(crate) mod stream;
 pub(crate) mod transaction;
 pub(crate) mod version_set;
+pub(crate) mod withdrawals;
 mod zstd_frame;

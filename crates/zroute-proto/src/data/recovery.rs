@@ -20,11 +20,11 @@ pub(crate) fn get_write_version(version: u64, change: &Change<'_>) -> u64 {
     content.and_then(|content| Health::decode(content.health).write_version).unwrap_or(version)
 }
 
-fn get_row_write_version(row: &Row<'_>) -> u64 {
+pub(super) fn get_row_write_version(row: &Row<'_>) -> u64 {
     get_write_version(row.version, &Change::from(*row))
 }
 
-/// Encoded rows that have won over a higher version of their key, and wait for [`Replica::rewrite_winners`].
+/// Encoded rows that have won over a higher version of their key or end a withdrawal, and wait for [`Replica::rewrite_winners`].
 #[derive(Debug, Default)]
 pub(crate) struct Winners(Vec<u8>);
 
@@ -37,7 +37,7 @@ impl Winners {
         Usage::sum_upserts(ChangeIter(&self.0))
     }
 
-    fn push(&mut self, change: &Change<'_>, write_version: u64) {
+    pub(super) fn push(&mut self, change: &Change<'_>, write_version: u64) {
         let Some(content) = change.content else { return };
         let health = Health { write_version: Some(write_version), ..Health::decode(content.health) }.encode();
         Change { id: change.id, content: Some(Content { health: &health, ..content }) }.encode(&mut self.0);

@@ -10,7 +10,7 @@ use std::ops::{Deref, DerefMut};
 
 use foldhash::fast::FixedState;
 use smallvec::SmallVec;
-use zroute_table::{OwnerIndex, Row, RowSummary};
+use zroute_table::{OwnerIndex, Row, RowSummary, Withdrawal};
 
 use super::change::Change;
 use super::label::NodeId;
@@ -35,6 +35,8 @@ pub(crate) struct Replica {
     pub tombstones: Tombstones,
     /// The table holds pages of a snapshot, whose versions are recorded with its last reply.
     pub is_loading: bool,
+    /// It is false if no row is withdrawn.
+    pub may_have_withdrawals: bool,
 }
 
 /// The version of each delete, by id. Most replicas have none, and then spend one word on it.
@@ -74,7 +76,17 @@ fn hash_row(row: RowSummary) -> u64 {
 impl Replica {
     pub(crate) fn new(owner: NodeId, index: OwnerIndex) -> Self {
         let (epoch, versions, tombstones) = Default::default();
-        Self { owner, index, epoch, versions, digest: 0, row_bytes: 0, tombstones, is_loading: false }
+        Self {
+            owner,
+            index,
+            epoch,
+            versions,
+            digest: 0,
+            row_bytes: 0,
+            tombstones,
+            is_loading: false,
+            may_have_withdrawals: false,
+        }
     }
 
     pub(crate) fn get_coverage(&self) -> Coverage {
@@ -113,8 +125,12 @@ impl Replica {
             return;
         }
         let row = change.to_row(self.owner, version);
+        let keeps_stop = self.may_have_withdrawals && self.repeats_stopped_row(store, version, &change);
         if self.account_replacement(previous, row.as_ref()) {
             store.write_row(self.index, change.id, row.as_ref());
+        }
+        if keeps_stop {
+            store.withdraw_row(self.index, change.id, Withdrawal::Stop);
         }
         if row.is_none() {
             self.tombstones.insert(change.id.into(), version);

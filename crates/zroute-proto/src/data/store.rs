@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
 use xxhash_rust::xxh3::xxh3_64;
-use zroute_table::{OwnerIndex, Row, State, Writer};
+use zroute_table::{OwnerIndex, Row, State, Withdrawal, Writer};
 
 use super::change::Change;
 use super::pinned_rows::PinRegistry;
@@ -170,8 +170,16 @@ impl Store {
         };
         overflow.changed_ids.insert(id.into());
         store_row(&mut overflow.table, owner, id, row);
-        if row.is_none_or(|row| !row.is_serving()) {
-            self.table.withdraw_row(owner, id);
+        if let Some(reason) = find_withdrawal_reason(row) {
+            self.table.withdraw_row(owner, id, reason);
+        }
+    }
+
+    /// Withdraws the current row of `id`, and the table's outdated copy if there is one.
+    pub(crate) fn withdraw_row(&mut self, owner: OwnerIndex, id: &str, reason: Withdrawal) {
+        self.table.withdraw_row(owner, id, reason);
+        if let Some(overflow) = self.overflow.as_mut().filter(|overflow| overflow.owner == owner) {
+            overflow.table.withdraw_row(owner, id, reason);
         }
     }
 
@@ -187,6 +195,14 @@ impl Store {
             self.pins.preserve_row(owner, previous);
         }
         store_row(&mut self.table, owner, id, row);
+    }
+}
+
+/// Returns why the row that `replacement` replaces must leave the routes, if it must. `None` is a delete.
+pub(crate) fn find_withdrawal_reason(replacement: Option<&Row<'_>>) -> Option<Withdrawal> {
+    match replacement {
+        Some(row) if row.state == State::Running => (!row.is_serving()).then_some(Withdrawal::Failure),
+        _ => Some(Withdrawal::Stop),
     }
 }
 

@@ -327,6 +327,7 @@ impl Node {
             Payload::HolderAnswer { incarnation, held, missing } => {
                 self.handle_holder_answer(source, incarnation, &held, &missing)
             }
+            Payload::Withdrawn(rows) => self.with_writer(|writer, cx| writer.handle_withdrawn_rows(cx, *rows)),
             Payload::Drain(drain) => self.with_writer(|writer, cx| writer.recover_drain(cx, drain)),
             Payload::SnapshotQuery(owner, request) => {
                 self.with_sync(|sync, cx| sync.queue_snapshot_query(cx, SnapshotQuery { source, owner, request }))

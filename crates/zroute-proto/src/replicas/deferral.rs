@@ -4,9 +4,12 @@ use zroute_table::OwnerIndex;
 
 use super::{ReplicaEvent, ReplicaStore};
 use crate::data::change::{Change, ChangeIter};
+use crate::data::label::NodeId;
+use crate::data::store::find_withdrawal_reason;
 use crate::data::stream::ChangeStream;
 use crate::data::transaction::TransactionHeader;
 use crate::data::version_set::Coverage;
+use crate::data::withdrawals::WithdrawnRows;
 use crate::durations::FLOOD_GRACE;
 use crate::environment::Environment;
 use crate::rejection::{InputError, RejectionReason};
@@ -98,13 +101,25 @@ impl ReplicaStore {
     }
 
     fn withdraw_stopped_rows<'a>(&mut self, index: OwnerIndex, changes: impl IntoIterator<Item = (u64, Change<'a>)>) {
-        let (table, owner) = (&mut self.store.table, self.members[index].id);
+        let replica = &mut self.members[index].replica;
         for (version, change) in changes {
-            let is_stop = change.to_row(owner, version).is_none_or(|row| !row.is_serving());
-            if is_stop && table.get_row(index, change.id).is_some_and(|row| row.version < version) {
-                table.withdraw_row(index, change.id);
+            if let Some(reason) = find_withdrawal_reason(change.to_row(replica.owner, version).as_ref()) {
+                replica.withdraw_row(&mut self.store, change.id, version, reason);
             }
         }
+    }
+
+    /// Returns the rows that are still withdrawn although their replicas are current, so that the owners have lost the change.
+    pub(crate) fn find_lost_withdrawals(&mut self, env: &Environment) -> Vec<(NodeId, WithdrawnRows)> {
+        let mut reports = Vec::new();
+        for member in self.members.iter_mut().filter(|member| member.replica.may_have_withdrawals) {
+            if member.is_current() && member.is_alive() && member.index != env.own_index {
+                let report = member.replica.find_withdrawn_rows(&self.store);
+                member.replica.may_have_withdrawals = report.is_some();
+                reports.extend(report.map(|report| (member.id, report)));
+            }
+        }
+        reports
     }
 
     /// Unmasks an owner whose deferred changes have all been applied.

@@ -58,6 +58,10 @@ impl ReplicaStore {
             }
             let mut table = create_private_table(env).expect("an empty table fits in private memory");
             self.store.table.iter_rows(owner).for_each(|row| table.upsert_row(owner, &row));
+            self.store
+                .table
+                .iter_withdrawn_rows(owner)
+                .for_each(|(row, reason)| table.withdraw_row(owner, row.id, reason));
             self.store.overflow = Some(Box::new(Overflow { owner, table, changed_ids: BTreeSet::new() }));
             self.report_excess(env, owner, "table space");
             env.timers.schedule(Timer::Staged, env.now);

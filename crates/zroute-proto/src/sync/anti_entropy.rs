@@ -157,6 +157,9 @@ impl Synchronizer {
         self.expire_head_requests(cx);
         self.page_cache.remove_expired_pages(cx.env.now);
         self.report_lost_drains(cx);
+        for (owner, rows) in cx.replicas.find_lost_withdrawals(cx.env) {
+            self.send_routed(cx, &[owner], Payload::Withdrawn(Box::new(rows)));
+        }
         self.offer_own_versions(cx);
         // News comes from above, so most rounds go up, or across on a hub. The rest go to any neighbor.
         let is_upstream =

@@ -11,6 +11,7 @@ use crate::data::health::Health;
 use crate::data::label::NodeId;
 use crate::data::snapshot::{Epoch, Snapshot};
 use crate::data::version_set::{Coverage, VersionSet};
+use crate::data::withdrawals::WithdrawnRows;
 use crate::limits::{MAX_ATOMIC_CHANGES, SEQUENCE_LIMIT, VERSION_LIMIT};
 use crate::network::ConnectionId;
 use crate::timers::{Time, Timer, millis};
@@ -62,6 +63,8 @@ pub(super) struct EpochState {
     min_routable_version: u64,
     /// The entries from this version on are below older ones that the disk has lost, and move above them with the next epoch.
     first_outranked_version: Option<u64>,
+    /// Rows that a peer has withdrawn for lost changes. The next epoch opens with their replacements.
+    withdrawn_rows: WithdrawnRows,
     /// A snapshot to recover before the next epoch.
     recovery_snapshot: Option<Snapshot>,
     recovery_request: Option<RecoveryRequest>,
@@ -319,6 +322,18 @@ impl LocalWriter {
         }
     }
 
+    /// Handles a peer's report of `rows` that it has withdrawn for changes which the disk has lost. The peer repeats it.
+    pub(crate) fn handle_withdrawn_rows(&mut self, cx: &mut Context<'_>, rows: WithdrawnRows) {
+        let replica = &cx.replicas[cx.env.own_index].replica;
+        if cx.state.get_phase() != Phase::Joining
+            && !self.epochs.is_epoch_requested
+            && !replica.replace_withdrawn_rows(cx.replicas.get_store(), &rows).is_empty()
+        {
+            self.epochs.withdrawn_rows = rows;
+            self.request_epoch(cx);
+        }
+    }
+
     fn request_epoch(&mut self, cx: &mut Context<'_>) {
         self.epochs.is_epoch_requested = true;
         cx.env.timers.schedule(Timer::Owner, cx.env.now);
@@ -363,6 +378,8 @@ impl LocalWriter {
     /// Returns an epoch above every known version, and completes the state with which it opens, without a commit.
     fn prepare_epoch(&mut self, cx: &mut Context<'_>) -> Epoch {
         self.discard_recovery_pages(cx);
+        let (replica, rows) = (&cx.replicas[cx.env.own_index].replica, std::mem::take(&mut self.epochs.withdrawn_rows));
+        self.rewrite_winners(cx, replica.replace_withdrawn_rows(cx.replicas.get_store(), &rows));
         let mut start = self.choose_unused_version(cx);
         if let Some(min_version) = self.epochs.first_outranked_version.take() {
             start = self.restate_rows(cx, min_version, start);

@@ -122,6 +122,11 @@ impl LocalWriter {
     /// Ends a complete recovery. No write may be pending, and an epoch must open before the next one.
     pub(super) fn finish_recovery(&mut self, cx: &mut Context<'_>) {
         let winners = self.take_recovery().winners;
+        self.rewrite_winners(cx, winners);
+    }
+
+    /// Commits `winners` under unused versions. No write may be pending, and an epoch must open before the next one.
+    pub(super) fn rewrite_winners(&self, cx: &mut Context<'_>, winners: Winners) {
         if !winners.is_empty() {
             let first_version = self.choose_unused_version(cx);
             cx.replicas.rewrite_own_winners(cx.env, winners, first_version);

@@ -19,7 +19,7 @@ use crate::inputs::{create_snapshot, create_upsert, encode_changes};
 pub(crate) const DATAGRAM_KINDS: u8 = 7;
 pub(crate) const NOTICE_KINDS: u8 = 3;
 pub(crate) const MESSAGE_KINDS: u8 = 15;
-pub(crate) const PAYLOAD_KINDS: u8 = 12;
+pub(crate) const PAYLOAD_KINDS: u8 = 13;
 pub(crate) const REPLY_KINDS: u8 = 6;
 const ROW_IDS: [&str; 6] = ["a", "b", "c", "d", "e", "f"];
 
@@ -313,6 +313,10 @@ impl<'a> Generator<'a> {
             11 => {
                 let owner = self.draw_id();
                 Payload::SnapshotPage(self.draw_page(owner))
+            }
+            12 => {
+                let [stopped, failed] = [(); 2].map(|()| self.draw_coverage().versions);
+                Payload::Withdrawn(Box::new(WithdrawnRows { stopped, failed }))
             }
             8 => Payload::Drain(self.draw_drain()),
             9 => Payload::HolderQuery(self.draw_number()),

@@ -16,7 +16,10 @@ use crate::{
 };
 
 pub(crate) const VERSION_WORD: usize = 1;
-const PORT_WORD: usize = 2;
+/// From the low bit: port (16), health length (8), unused (7), [`STOP_FLAG`] (1) and checksum (32).
+pub(crate) const PORT_WORD: usize = 2;
+/// The row was withdrawn for a stop. Readers ignore it.
+pub(crate) const STOP_FLAG: u64 = 1 << 31;
 const IP_WORD: usize = 3;
 /// The most words before the text.
 pub(crate) const MAX_FIXED_WORDS: usize = IP_WORD + 2;
@@ -137,7 +140,7 @@ pub(crate) fn decode_serving_state(bytes: &[u8]) -> (bool, u64) {
 
 #[inline]
 fn get_health(bytes: &[u8], header: RecordHeader, port_word: u64) -> &[u8] {
-    bytes[header.get_text_offsets()[3]..].get(..usize::from((port_word >> 16) as u16)).unwrap_or_default()
+    bytes[header.get_text_offsets()[3]..].get(..usize::from((port_word >> 16) as u8)).unwrap_or_default()
 }
 
 /// Decodes the record at the start of `bytes`, which must hold all of it. If it has a template, `get_template` gets the

@@ -34,7 +34,7 @@ use self::{
     topology::Topology, trie::Tries,
 };
 use crate::{
-    CapacityError, MAX_OWNERS, MAX_ROWS, OwnerIndex, OwnerVisibility, Reader, RegionIndex, Row, RowSummary,
+    CapacityError, MAX_OWNERS, MAX_ROWS, OwnerIndex, OwnerVisibility, Reader, RegionIndex, Row, RowSummary, Withdrawal,
     layout::{header, record::MAX_FIXED_WORDS, topology::OwnerField},
     shared_memory::WORD_BYTES,
 };
@@ -295,14 +295,19 @@ impl Writer {
     }
 
     /// From the next commit, keeps a row stored but out of every lookup, until it is replaced or deleted.
-    /// Does nothing if the row does not exist.
-    pub fn withdraw_row(&mut self, owner: OwnerIndex, id: &str) {
-        self.rows.withdraw_row(&mut self.heap, owner, id);
+    /// Does nothing if the row does not exist. A `reason` of [`Withdrawal::Stop`] outlasts any later one.
+    pub fn withdraw_row(&mut self, owner: OwnerIndex, id: &str, reason: Withdrawal) {
+        self.rows.withdraw_row(&mut self.heap, owner, id, reason);
     }
 
-    /// Returns whether the row exists and has been withdrawn since it was written.
-    pub fn is_row_withdrawn(&self, owner: OwnerIndex, id: &str) -> bool {
-        self.rows.is_row_withdrawn(&self.heap, owner, id)
+    /// Returns why the row has been withdrawn since it was written, or `None` if it has not or does not exist.
+    pub fn get_withdrawal(&self, owner: OwnerIndex, id: &str) -> Option<Withdrawal> {
+        self.rows.get_withdrawal(&self.heap, owner, id)
+    }
+
+    /// Returns the owner's withdrawn rows in an unspecified order, each with its reason.
+    pub fn iter_withdrawn_rows(&self, owner: OwnerIndex) -> impl Iterator<Item = (Row<'_>, Withdrawal)> {
+        self.rows.iter_withdrawn_rows(&self.heap, owner)
     }
 
     /// Prepares one bounded batch of replaced blocks for reuse, which a later change would otherwise have to do.

@@ -6,7 +6,9 @@ use proptest::prelude::*;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Writer, heap::Heap, tests::STORE_HOOK};
-use crate::{LookupError, OwnerIndex, OwnerVisibility, Row, State, layout::header, shared_memory::MemoryWriter};
+use crate::{
+    LookupError, OwnerIndex, OwnerVisibility, Row, State, Withdrawal, layout::header, shared_memory::MemoryWriter,
+};
 
 /// Every fact that must survive, by name.
 type Facts = BTreeMap<String, String>;
@@ -28,7 +30,7 @@ fn list_facts(writer: &Writer) -> Facts {
         let words = (writer.get_owner_watermark(index), writer.get_min_routable_version(index));
         facts.insert(format!("{node} words"), format!("{words:?}"));
         let describe_row =
-            |row: Row<'_>| format!("{} {} {}", row.version, row.app, writer.is_row_withdrawn(index, row.id));
+            |row: Row<'_>| format!("{} {} {:?}", row.version, row.app, writer.get_withdrawal(index, row.id));
         facts.extend(writer.iter_rows(index).map(|row| (format!("{node} row {}", row.id), describe_row(row))));
     }
     facts
@@ -42,7 +44,7 @@ fn check_routes(writer: &mut Writer) {
         let is_routed = |row: &Row<'_>| {
             row.is_serving()
                 && row.version >= writer.get_min_routable_version(owner)
-                && !writer.is_row_withdrawn(owner, row.id)
+                && writer.get_withdrawal(owner, row.id).is_none()
         };
         // A damaged name may have upper-case letters, which no lookup matches.
         let rows = writer.iter_rows(owner).filter(is_routed).filter(|row| row.app == row.app.to_ascii_lowercase());
@@ -85,7 +87,8 @@ fn apply_step(writer: &mut Writer, step: u64) {
             let visibilities = [OwnerVisibility::Hidden, OwnerVisibility::LastKnown, OwnerVisibility::Routable];
             writer.set_owner_visibility(owner, visibilities[value % 3]);
         }
-        32..56 => writer.withdraw_row(owner, &id),
+        32..44 => writer.withdraw_row(owner, &id, Withdrawal::Failure),
+        44..56 => writer.withdraw_row(owner, &id, Withdrawal::Stop),
         56..80 => writer.delete_row(owner, &id),
         80..120 => writer.commit(),
         _ if writer.reserve(1, 64).is_ok() => {
@@ -146,7 +149,7 @@ fn kill_after_any_store_of_a_removal_in_place_loses_nothing() {
         while writer.heap.try_allocate(size).is_ok() {}
     }
     let ids = Vec::from_iter(writer.iter_rows(OwnerIndex(0)).map(|row| row.id.to_owned()));
-    ids.iter().for_each(|id| writer.withdraw_row(OwnerIndex(0), id));
+    ids.iter().for_each(|id| writer.withdraw_row(OwnerIndex(0), id, Withdrawal::Stop));
     let sequence = writer.tries.commit_sequence;
     check_kills(&mut writer, Writer::commit);
     assert!(writer.tries.commit_sequence > sequence + 10, "the rows were not removed one by one");

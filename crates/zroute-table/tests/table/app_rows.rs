@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use zroute_table::{Row, State};
+use zroute_table::{Row, State, Withdrawal};
 
 use crate::fixture::{create_anonymous_table, create_row};
 
@@ -32,7 +32,7 @@ fn scan_of_an_app_yields_each_row_once_while_states_change_between_pages() {
         let index = page_number * 7919 % ROW_COUNT;
         match page_number {
             100 | 200 => writer.set_min_routable_version(owners[1], page_number as u64 % 200),
-            _ if page_number % 5 == 0 => writer.withdraw_row(get_owner(index), &index.to_string()),
+            _ if page_number % 5 == 0 => writer.withdraw_row(get_owner(index), &index.to_string(), Withdrawal::Stop),
             _ => writer.upsert_row(
                 get_owner(index),
                 &Row { state: State::ALL[page_number % 4], ..create_row(&index.to_string(), "web") },

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, thread};
 
-use zroute_table::{CapacityError, LookupError, OwnerIndex, OwnerVisibility, Reader, Row, Writer};
+use zroute_table::{CapacityError, LookupError, OwnerIndex, OwnerVisibility, Reader, Row, Withdrawal, Writer};
 
 use crate::fixture::{add_owners, create_anonymous_table, create_row, run_on_tmpfs};
 
@@ -47,7 +47,7 @@ fn check_removals_from_full_table(mut writer: Writer) {
     // Withdrawals free no record. They come one to a commit, and then many.
     for (remainder, commit_size) in [(0, 1), (1, 7), (2, usize::MAX), (3, usize::MAX)] {
         for (count, index) in (remainder..row_count).step_by(7).enumerate() {
-            writer.withdraw_row(owners[index % owners.len()], &index.to_string());
+            writer.withdraw_row(owners[index % owners.len()], &index.to_string(), Withdrawal::Stop);
             expected.remove(&index);
             if count % commit_size == 0 {
                 writer.commit();
@@ -57,7 +57,10 @@ fn check_removals_from_full_table(mut writer: Writer) {
         assert_eq!(list_routed_rows(&reader), expected);
     }
     assert_eq!(writer.get_total_row_count(), row_count);
-    assert!(writer.is_row_withdrawn(owners[0], "0") && !writer.is_row_withdrawn(owners[4], "4"));
+    assert!(
+        writer.get_withdrawal(owners[0], "0") == Some(Withdrawal::Stop)
+            && writer.get_withdrawal(owners[4], "4").is_none()
+    );
     assert_eq!(writer.get_row(owners[0], "0"), Some(create_row("0", "web")));
 
     writer.set_min_routable_version(owners[5], 2);
@@ -69,7 +72,7 @@ fn check_removals_from_full_table(mut writer: Writer) {
     writer.reserve(1, 20).unwrap();
     writer.upsert_row(owners[1], &create_row("1", "web"));
     writer.commit();
-    assert!(!writer.is_row_withdrawn(owners[1], "1") && list_routed_rows(&reader).contains(&1));
+    assert!(writer.get_withdrawal(owners[1], "1").is_none() && list_routed_rows(&reader).contains(&1));
 }
 
 #[test]
@@ -133,7 +136,7 @@ fn space_of_scattered_deletions_serves_large_reservations_after_maintenance() {
         let mut expected = BTreeSet::from_iter((0..row_count).filter(|index| index % 3 != 0));
         let mut next_index = 1;
         while writer.run_maintenance() {
-            writer.withdraw_row(owners[next_index % owners.len()], &next_index.to_string());
+            writer.withdraw_row(owners[next_index % owners.len()], &next_index.to_string(), Withdrawal::Stop);
             writer.commit();
             expected.remove(&next_index);
             next_index += 37;

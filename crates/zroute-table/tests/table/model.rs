@@ -10,7 +10,7 @@ use std::{
 use proptest::prelude::*;
 use zroute_table::{
     InstanceBuffer, MAX_EXCLUDED_ROUTES, Order, OwnerIndex, OwnerVisibility, Query, Reader, RegionIndex, Row, Scope,
-    State, Writer,
+    State, Withdrawal, Writer,
 };
 
 const REGION_COUNT: usize = 4;
@@ -232,7 +232,7 @@ impl Harness {
             Operation::Withdraw { owners, ids } => {
                 for owner in &mut self.owners[owners] {
                     for id in ids.clone().map(|id| format!("{id:0>length$}", length = id % 64)) {
-                        self.writer.withdraw_row(owner.index, &id);
+                        self.writer.withdraw_row(owner.index, &id, Withdrawal::Stop);
                         owner.rows.entry(id).and_modify(|row| row.is_withdrawn = true);
                     }
                 }

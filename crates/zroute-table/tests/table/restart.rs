@@ -8,7 +8,7 @@ use std::{
 };
 
 use zroute_sys::SharedWords;
-use zroute_table::{LookupError, MAX_REGIONS, OwnerIndex, OwnerVisibility, Reader, Row, Writer};
+use zroute_table::{LookupError, MAX_REGIONS, OwnerIndex, OwnerVisibility, Reader, Row, Withdrawal, Writer};
 
 use crate::{
     fixture::{TestProcess, add_owners, create_anonymous_table, create_row, run_on_tmpfs, wait_until},
@@ -79,7 +79,7 @@ fn table_is_reopened_on_a_full_tmpfs_where_saved_states_can_still_shrink() {
         writer.set_owner_state(owners[0], &vec![1; 3 << 20]).unwrap();
         writer.set_table_state(b"table").unwrap();
         let row_count = fill_table(&mut writer, &owners);
-        writer.withdraw_row(owners[0], "0");
+        writer.withdraw_row(owners[0], "0", Withdrawal::Stop);
         drop(writer);
         let mut writer = Writer::reopen(directory.join("table")).unwrap();
         let reader = Reader::open(directory.join("table")).unwrap();

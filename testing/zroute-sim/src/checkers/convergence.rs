@@ -16,14 +16,10 @@ const HOLD_TIME: Duration = Duration::from_secs(3);
 
 pub(super) struct ConvergenceChecker;
 
-/// Compares two nodes' rows, and their routes unless only one node can know of a stop.
+/// Compares two nodes' rows and routes. Only one node may know that a row of a dead owner has a lost stop.
 fn are_rows_equal(left: Option<ObservedRow>, right: Option<ObservedRow>) -> bool {
-    match (left, right) {
-        (Some(left), Some(right)) if left.has_lost_stop || right.has_lost_stop => {
-            (left.revision, left.version, left.is_healthy) == (right.revision, right.version, right.is_healthy)
-        }
-        _ => left == right,
-    }
+    let [left, right] = [left, right].map(|row| row.map(|row| ObservedRow { has_lost_stop: false, ..row }));
+    left == right
 }
 
 fn find_compared_components(evidence: &Evidence) -> Vec<Option<usize>> {

@@ -1,5 +1,6 @@
 //! Proof that each checker can fail: each test plants the fault that one of them looks for.
 
+use zroute_proto::Health;
 use zroute_sim::{
     Action, ClientWrite, DiskMode, DiskState, HostIndex, Key, LinkEffect, LinkFault, Promise, Simulation,
 };
@@ -267,5 +268,15 @@ fn refused_start_is_a_violation() {
     assert_violation(Promise::NoCrash, "n1 does not start", |simulation| {
         *simulation.get_log_mut(OWNER).unwrap() = simulation.get_log_mut(OBSERVER).unwrap().clone();
         simulation.restart_agent(OWNER, DiskState::Current)
+    });
+}
+
+#[test]
+fn quarantine_checker_detects_a_row_that_its_owner_stops_without_a_lost_stop() {
+    assert_violation(Promise::Quarantine, "that no client wrote", |simulation| {
+        let mut saved = save_row(simulation, 0);
+        let health = Health { write_version: Some(saved.row.version), ..Health::default() }.encode().leak();
+        saved.row = Row { state: State::Stopped, health, ..saved.row };
+        plant_row(simulation, &saved)
     });
 }

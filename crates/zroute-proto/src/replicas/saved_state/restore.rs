@@ -77,6 +77,7 @@ fn restore_replica(store: &mut Store, owner: NodeId, index: OwnerIndex, state: &
         && state.tombstones.iter().all(|(id, version)| is_label(id) && replica.versions.contains(*version))
         && state.lost_state.as_ref().is_none_or(|lost_state| lost_state.1.is_intact(table, index));
     is_valid.then_some(())?;
+    replica.may_have_withdrawals = table.iter_withdrawn_rows(index).next().is_some();
     unrecorded_versions.into_iter().for_each(|version| replica.versions.insert(version..version + 1));
     let tombstones = state.tombstones.iter().filter(|(id, _)| table.get_row(index, id).is_none());
     for (id, version) in tombstones {

@@ -9,16 +9,16 @@ use arrayvec::ArrayVec;
 
 pub(super) use self::app_runs::AppRun;
 use self::app_runs::AppRuns;
-use self::records::{WITHDRAWN_FLAG, get_id, has_id, is_indexed, is_withdrawn, summarize_row};
+use self::records::{WITHDRAWN_FLAG, get_id, get_withdrawal, has_id, is_indexed, summarize_row};
 pub(super) use self::records::{decode_row, get_app, get_record, have_same_app};
 use self::unrouted::UnroutedRows;
 use super::{block_cache::PrefetchCounts, heap::Heap, id_index::IdIndex, templates::Templates, trie::Toggle};
 use crate::{
-    OwnerIndex, RegionIndex, Row, RowSummary,
+    OwnerIndex, RegionIndex, Row, RowSummary, Withdrawal,
     label::pack_words,
     layout::{
         hash_id, hash_label,
-        record::{RecordHeader, VERSION_WORD, encode_record, prefetch_record},
+        record::{PORT_WORD, RecordHeader, STOP_FLAG, VERSION_WORD, encode_record, prefetch_record},
         trie::{Entry, Key},
     },
     shared_memory::WORD_BYTES,
@@ -142,14 +142,26 @@ impl RowStore {
         Some(offset as usize)
     }
 
-    pub(super) fn is_row_withdrawn(&self, heap: &Heap, owner: OwnerIndex, id: &str) -> bool {
-        self.find_record(heap, owner, id).is_some_and(|offset| is_withdrawn(heap, offset))
+    pub(super) fn get_withdrawal(&self, heap: &Heap, owner: OwnerIndex, id: &str) -> Option<Withdrawal> {
+        get_withdrawal(heap, self.find_record(heap, owner, id)?)
     }
 
-    pub(super) fn withdraw_row(&mut self, heap: &mut Heap, owner: OwnerIndex, id: &str) {
+    pub(super) fn iter_withdrawn_rows<'a>(
+        &'a self,
+        heap: &'a Heap,
+        owner: OwnerIndex,
+    ) -> impl Iterator<Item = (Row<'a>, Withdrawal)> {
+        let offsets = prefetch_ahead(heap, &self.get_owner(owner).records).map(|offset| offset as usize);
+        offsets.filter_map(|offset| get_withdrawal(heap, offset).map(|reason| (decode_row(heap, offset), reason)))
+    }
+
+    pub(super) fn withdraw_row(&mut self, heap: &mut Heap, owner: OwnerIndex, id: &str, reason: Withdrawal) {
         let Some(offset) = self.find_record(heap, owner, id) else { return };
         if is_indexed(heap, offset, self.get_owner(owner).min_routable_version) {
             self.set_routed(heap, offset, false);
+        }
+        if reason == Withdrawal::Stop {
+            heap.memory.store(offset + PORT_WORD, heap.memory.load(offset + PORT_WORD) | STOP_FLAG);
         }
         heap.memory.store(offset, heap.memory.load(offset) | WITHDRAWN_FLAG);
     }

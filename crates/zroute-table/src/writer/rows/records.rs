@@ -1,16 +1,16 @@
 //! Reading the records that the writer has written or validated.
 
 use crate::{
-    Row, RowSummary,
+    Row, RowSummary, Withdrawal,
     label::are_labels_equal,
     layout::{
-        record::{RecordHeader, decode_record, decode_serving_state, summarize_record},
+        record::{PORT_WORD, RecordHeader, STOP_FLAG, decode_record, decode_serving_state, summarize_record},
         template::decode_template,
     },
     writer::{heap::Heap, templates::get_template},
 };
 
-/// The top bit of a [`RecordHeader`], which is the only part of a record that changes. Readers ignore it.
+/// The top bit of a [`RecordHeader`], which readers ignore. Only it and [`STOP_FLAG`] change in a record.
 pub(super) const WITHDRAWN_FLAG: u64 = 1 << 63;
 
 #[inline(always)]
@@ -55,8 +55,13 @@ pub(super) fn has_id(heap: &Heap, offset: u32, id: &[u8]) -> bool {
     are_labels_equal(get_id(heap, offset), id)
 }
 
-pub(super) fn is_withdrawn(heap: &Heap, offset: usize) -> bool {
+fn is_withdrawn(heap: &Heap, offset: usize) -> bool {
     heap.memory.load(offset) & WITHDRAWN_FLAG != 0
+}
+
+pub(super) fn get_withdrawal(heap: &Heap, offset: usize) -> Option<Withdrawal> {
+    let is_stop = heap.memory.load(offset + PORT_WORD) & STOP_FLAG != 0;
+    is_withdrawn(heap, offset).then_some(if is_stop { Withdrawal::Stop } else { Withdrawal::Failure })
 }
 
 pub(super) fn is_indexed(heap: &Heap, offset: usize, min_routable_version: u64) -> bool {

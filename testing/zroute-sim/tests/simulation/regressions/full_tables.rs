@@ -75,29 +75,6 @@ fn owner_whose_stops_do_not_fit_in_its_table_serves_them_to_peers_and_keeps_them
 }
 
 #[test]
-fn stop_that_did_not_fit_and_that_its_owner_has_lost_holds_until_the_row_is_written_again() -> TestResult {
-    run_scenario(&[("nrt", 2)], |simulation| {
-        simulation.apply_action(Action::SetTableFull(PEER, true))?;
-        let changes = (2..900).map(|key| (key, Some(State::Running))).chain([(0, Some(State::Stopped))]);
-        simulation.commit_write(OWNER, ClientWrite::Changes(changes.collect()))?;
-        simulation.run_for(seconds(1.0))?;
-        simulation.apply_action(Action::Kill(OWNER))?;
-        simulation.apply_action(Action::Kill(PEER))?;
-        simulation.apply_action(Action::SetTableFull(PEER, false))?;
-        simulation.apply_action(Action::KeepTable(PEER))?;
-        simulation.apply_action(Action::Start(PEER, DiskState::Current))?;
-        simulation.apply_action(Action::Start(OWNER, DiskState::Empty))?;
-        simulation.run_for(seconds(30.0))?;
-        simulation.run_until_converged()?;
-        assert_eq!(simulation.get_routed_keys(PEER, OWNER), [1]);
-        simulation.start_instance(OWNER, 0)?;
-        simulation
-            .wait_until(seconds(2.0), |simulation| simulation.is_routed_everywhere(OWNER, &INITIAL_KEYS))
-            .map(drop)
-    })
-}
-
-#[test]
 fn transaction_that_waited_for_table_space_does_not_unmask_an_owner_that_has_restarted_since() -> TestResult {
     run_scenario(&[("nrt", 1), ("ams", 1)], |simulation| {
         simulation.apply_action(Action::SetTableFull(PEER, true))?;

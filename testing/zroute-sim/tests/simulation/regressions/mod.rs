@@ -12,6 +12,7 @@ mod heartbeat_ages;
 mod holders;
 mod interrupted_writes;
 mod isolated_owners;
+mod lost_stops;
 mod peering;
 mod recovery;
 mod slow_recoveries;
