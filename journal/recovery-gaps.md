@@ -85,7 +85,7 @@ A peer that has any of those **local** versions continues this history, and what
 versions out of the table. So only other peers cause a restatement. Afterwards the restated versions are the only local ones, or a second
 holder would make the owner restate the rows that it recovered from the first. Gaps among local versions are bounded apart from the earlier ones.
 
-The scripts found another defect without any restart: a replacement under the wrong clock did not delete the lost rows, because the
-tombstone floor stayed below them. It now moves with the restated rows.
+Two more defects needed no restart. A replacement under the wrong clock did not delete the lost rows, because the tombstone floor
+stayed below them; it now moves with the restated rows. And a lost undrain won over a new drain; the table now records the local drain state too.
 
 One wrong order remains possible: a name moves to another host and back to a table none of whose writes any peer has seen.

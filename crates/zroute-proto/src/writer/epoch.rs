@@ -296,11 +296,19 @@ impl LocalWriter {
         cx.replicas.set_own_epoch(cx.env, epoch);
     }
 
-    /// Adopts a drain state of this node that a peer holds, if it is later than its own.
-    pub(crate) fn recover_drain(&mut self, cx: &mut Context<'_>, drain: DrainState) {
+    /// Adopts a drain state of this node that a peer holds, if its sequence is higher.
+    ///
+    /// A local state is later in time, whatever the clock was, so that moves above it instead.
+    pub(crate) fn recover_drain(&mut self, cx: &mut Context<'_>, mut drain: DrainState) {
         let member = &cx.replicas[cx.env.own_index];
         if drain <= member.drain || drain.sequence >= SEQUENCE_LIMIT / 2 {
             return;
+        }
+        let current = self.log.planned_drain.max(member.drain);
+        if drain > current && cx.replicas.get_local_drain() == Some(current) {
+            drain =
+                DrainState { sequence: drain.sequence + u64::from(drain.is_drained != current.is_drained), ..current };
+            cx.replicas.set_local_drain(drain);
         }
         cx.replicas.raise_drain(cx.env, cx.env.own_index, drain);
         self.writer_events.push_back(WriterEvent::DrainChanged);

@@ -147,6 +147,7 @@ impl LocalWriter {
             log.planned_drain =
                 DrainState { sequence: member.replica.epoch.start.max(current.sequence + 1), is_drained };
             log.require_checkpoint_for_write();
+            cx.replicas.set_local_drain(log.planned_drain);
         }
     }
 

@@ -47,6 +47,8 @@ struct NodeState {
     has_all_own_rows: bool,
     /// See [`ReplicaStore::get_first_local_version`].
     first_local_version: Option<u64>,
+    /// See [`ReplicaStore::get_local_drain`].
+    local_drain: Option<DrainState>,
 }
 
 /// One replica. The owner's watermark word extends `versions` without a write of this state.
@@ -106,6 +108,7 @@ pub(crate) struct SavedState {
     /// The last saved value of [`NodeState::has_all_own_rows`].
     has_all_own_rows: bool,
     first_local_version: Option<u64>,
+    local_drain: Option<DrainState>,
 }
 
 impl SavedState {
@@ -120,6 +123,7 @@ impl SavedState {
             next_save_time: Time::ZERO,
             has_all_own_rows: false,
             first_local_version: None,
+            local_drain: None,
         }
     }
 
@@ -214,6 +218,7 @@ impl ReplicaStore {
                 failed_restore_count: 0,
                 has_all_own_rows,
                 first_local_version: saved.first_local_version,
+                local_drain: saved.local_drain,
             };
             // On a full file system the previous state stays, and only dates the members' deaths earlier.
             let _ = table.set_table_state(&encode_state(&state));
@@ -233,6 +238,15 @@ impl ReplicaStore {
 
     pub(crate) fn set_first_local_version(&mut self, version: Option<u64>) {
         (self.saved_state.first_local_version, self.saved_state.next_save_time) = (version, Time::ZERO);
+    }
+
+    /// Returns the last drain state that a client has asked a process with this table for.
+    pub(crate) fn get_local_drain(&self) -> Option<DrainState> {
+        self.saved_state.local_drain
+    }
+
+    pub(crate) fn set_local_drain(&mut self, drain: DrainState) {
+        (self.saved_state.local_drain, self.saved_state.next_save_time) = (Some(drain), Time::ZERO);
     }
 
     /// Returns the process whose table this one has resumed.

@@ -112,6 +112,7 @@ impl ReplicaStore {
         self.saved_state.previous_incarnation = Some(state.incarnation);
         self.saved_state.has_all_own_rows = state.has_all_own_rows;
         self.saved_state.first_local_version = state.first_local_version;
+        self.saved_state.local_drain = state.local_drain;
         self.is_frozen = true;
         let copy_owner =
             |owner: OwnerInfo<'_>| (owner.index, owner.node.into(), owner.region, owner.region_name.into());

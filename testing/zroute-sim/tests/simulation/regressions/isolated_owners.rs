@@ -20,13 +20,14 @@ fn kill_and_keep_table(simulation: &mut Simulation) -> TestResult {
     simulation.apply_action(Action::Kill(OWNER))
 }
 
-/// Loses the running rows 2 to 4 of a run whose clock was a day ahead of the next one's. `end_process` ends that run.
+/// Loses the running rows 2 to 4 and an undrain of a run whose clock was a day ahead of the next one's. `end_process` ends that run.
 fn lose_writes_of_later_clock(simulation: &mut Simulation, end_process: fn(HostIndex) -> Action) -> TestResult {
     simulation.apply_action(Action::BackUpDisk(OWNER))?;
     simulation.apply_action(Action::StepClock(OWNER, DAY_SECONDS))?;
     simulation.restart_agent(OWNER, DiskState::Current)?;
     simulation.run_until_converged()?;
     simulation.commit_write(OWNER, ClientWrite::set_state(2..5, State::Running))?;
+    simulation.commit_write(OWNER, ClientWrite::Drain(false))?;
     simulation.run_until_converged()?;
     simulation.isolate_hosts(0, &[OWNER])?;
     simulation.apply_action(end_process(OWNER))?;
@@ -75,6 +76,23 @@ fn replacement_under_a_clock_that_is_behind_deletes_the_lost_rows() -> TestResul
         simulation.heal_paths(0)?;
         assert!(simulation.is_routed_everywhere(OWNER, &[5]));
         Ok(())
+    })
+}
+
+#[test]
+fn drain_under_a_clock_that_is_behind_wins_over_a_lost_undrain() -> TestResult {
+    [false, true].into_iter().try_for_each(|restarts_owner| {
+        run_scenario(REGIONS, |simulation| {
+            lose_writes_of_later_clock(simulation, Action::Kill)?;
+            simulation.commit_write(OWNER, ClientWrite::Drain(true))?;
+            if restarts_owner {
+                kill_and_keep_table(simulation)?;
+                start_alone(simulation, DiskState::Current)?;
+            }
+            simulation.heal_paths(0)?;
+            assert!(simulation.is_routed_everywhere(OWNER, &[]));
+            Ok(())
+        })
     })
 }
 
