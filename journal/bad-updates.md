@@ -103,3 +103,28 @@ them. Timing each iteration of the protocol thread showed up to 431 ms of CPU ti
 A turn of the control stream now ends after 5 ms. Checking the time between chunks of 2 KiB gave 399 ms, because the requests
 compress so well that one chunk holds dozens. Checking after each message gives 186 ms, the cost of one message of 20 snapshot
 queries. The work of one message is still not sliced.
+
+## A quarantine delayed the owner's other changes
+
+An owner answered each report of a quarantine with an epoch, and a receiver refused every snapshot that covered quarantined versions
+of the snapshot's own epoch. Until it had entered the epoch, it also dropped that epoch's transactions. Both rules broke P3:
+
+| Seed | Trace |
+| --- | --- |
+| 120372248 | An owner sent an invalid transaction in each of six epochs, 300 ms apart. At a round trip of 245 ms, each fetched snapshot was valid but covered a version that the receiver had quarantined meanwhile. It merged nothing for 2 s |
+| 43011677 | 1,797 rows followed an invalid transaction by 90 ms. Receivers dropped them as part of an unknown epoch, and fetched them in pages, one round trip each |
+
+The refusal protected nothing: a snapshot is validated by itself, and the next epoch's had the same rows. It is gone, with its exception
+for dead owners. A merge thus needs no new epoch, so the owner only announces the reported versions. It still opens one if it has not
+committed them, since the reporter would drop the transactions that take them.
+
+| Simulated ms to all of 11 nodes in 3 regions at 1% loss, 90 ms after an invalid transaction; 10 seeds | 1,797 rows of 80 B | 2,000 rows of 1,000 B |
+| --- | --- | --- |
+| Before | 869 to 1,680 | 2,248 to 3,591 |
+| Without the refusal, which fixes the first seed | The same | The same |
+| Also without the epoch | 133 to 413 | 484 to 522 |
+
+| Not built | Why |
+| --- | --- |
+| Staging a later epoch's transactions as pages of the merge | Two hubs with such pages would each report the rows as incoming, and wait for the other |
+| Entering an epoch without its own rows | A row that the epoch has rewritten would vanish until its transaction arrives |

@@ -361,3 +361,12 @@ No second reader has checked these yet.
 | --- | --- |
 | P8 compares the routes of a row with a lost stop, which 8bc7117 had exempted. The script of that case expects the row unrouted everywhere | The owner now [rewrites the row](own-rows-overflow.md#a-withdrawal-whose-change-is-lost) |
 | P5 accepts a running revision as `stopped`, if the owner has rewritten it and the history has a later stop that the disk lost. The checker of healthy routes exempts that row, and no longer one that was withdrawn for a verdict | The same. `quarantine_checker_detects_a_row_that_its_owner_stops_without_a_lost_stop` plants the other case |
+
+## A valid snapshot ends a quarantine
+
+No second reader has checked this yet.
+
+`merge_that_covers_a_quarantined_range_waits_for_the_next_epoch` asserted that a valid snapshot is refused. That refusal
+[blocked other updates](bad-updates.md#a-quarantine-delayed-the-owners-other-changes), which P5 forbids. Its replacement,
+`only_a_valid_snapshot_delivers_quarantined_versions_and_ends_their_reports`, plants the invalid change in a snapshot of the same and of a
+later epoch. It expects no row from those and further reports, and then all rows from a valid snapshot and no report.

@@ -112,7 +112,7 @@ pub enum Notice {
         /// The new epoch.
         epoch: Epoch,
     },
-    /// An owner has sent transactions in the bulk class, which has no second copy.
+    /// An owner has sent transactions that may not arrive: in the bulk class, which has no second copy, or into a quarantine.
     BulkSent {
         /// The owner.
         owner: NodeId,

@@ -320,7 +320,9 @@ impl Node {
             }
             Payload::HeadAnswer(nonce, head) => self.handle_head_answer(source, nonce, head),
             Payload::Ahead(coverage) => self.with_writer(|writer, cx| writer.handle_ahead_peer(cx, source, &coverage)),
-            Payload::Quarantined(coverage) => self.with_writer(|writer, cx| writer.void_versions(cx, &coverage)),
+            Payload::Quarantined(coverage) => {
+                self.with_writer(|writer, cx| writer.handle_quarantine_report(cx, coverage))
+            }
             Payload::HolderQuery(incarnation) => {
                 self.with_sync(|sync, cx| sync.handle_holder_query(cx, source, incarnation))
             }

@@ -6,10 +6,11 @@ use zroute_table::{CapacityError, OwnerIndex, Row};
 
 use super::{ReplicaEvent, ReplicaStore};
 use crate::data::change::Change;
+use crate::data::label::NodeId;
 use crate::data::page::Transfer;
 use crate::data::replica::Compatibility;
 use crate::data::snapshot::{Epoch, Snapshot};
-use crate::data::version_set::VersionSet;
+use crate::data::version_set::{Coverage, VersionSet};
 use crate::encoding::HashSet;
 use crate::environment::Environment;
 use crate::limits::{MAX_REPLICA_TOMBSTONES, MAX_VERSION_RANGES, VERSION_LIMIT};
@@ -178,11 +179,7 @@ impl ReplicaStore {
     /// Returns whether a valid snapshot or page is new, and compatible with the replica and with earlier pages.
     pub(super) fn is_mergeable(&mut self, env: &mut Environment, index: OwnerIndex, snapshot: &Snapshot) -> bool {
         let (member, transfer) = (&self.members[index], self.transfers.get(index));
-        // A dead owner cannot void its versions, and another node may hold a valid copy of them.
-        let covers_quarantine = member.quarantined.as_ref().filter(|_| member.is_alive()).is_some_and(|quarantined| {
-            snapshot.epoch.start <= quarantined.epoch && snapshot.versions.intersects(&quarantined.versions)
-        });
-        if !member.accepts_rows() || covers_quarantine {
+        if !member.accepts_rows() {
             return false;
         }
         if let Some(transfer) = transfer.filter(|transfer| !transfer.is_continued_by(snapshot)) {
@@ -218,10 +215,20 @@ impl ReplicaStore {
         let member = &mut self.members[index];
         let epoch = member.replica.epoch.start;
         member.replica.drop_tombstones_below(member.replica.get_watermark());
-        member.quarantined.take_if(|quarantined| quarantined.epoch < epoch);
         member.ahead_of_epoch.take_if(|later_epoch| *later_epoch <= epoch);
         self.check_confirmation(env, index);
         self.update_visibility(env, index);
+    }
+
+    /// Ends the quarantines whose versions a merge has delivered or a later epoch has voided, and returns the others.
+    pub(crate) fn update_quarantines(&mut self) -> Vec<(NodeId, Coverage)> {
+        let indexes = self.list_indexes();
+        let update_quarantine = |index| {
+            let member = &mut self.members[index];
+            member.quarantined.take_if(|quarantined| member.replica.covers(quarantined));
+            Some((member.id, member.quarantined.as_deref()?.clone()))
+        };
+        indexes.into_iter().filter_map(update_quarantine).collect()
     }
 
     /// Masks an owner whose `epoch` lacks versions that this node holds, until it has recovered them.

@@ -42,7 +42,7 @@ pub(crate) struct OwnerState {
     pub change_count: u64,
     /// Size of the transactions that are being applied in slices.
     pub staged_bytes: usize,
-    /// Versions that the owner sealed with invalid content. A later epoch voids them.
+    /// Versions that the owner sealed with invalid content. Only a merge delivers them.
     pub quarantined: Option<Box<Coverage>>,
     /// Committed changes that do not fit here.
     pub(super) deferral: Option<Box<Deferral>>,

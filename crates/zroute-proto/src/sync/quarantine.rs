@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use super::{Context, Synchronizer};
 use crate::environment::Environment;
-use crate::replicas::OwnerState;
 use crate::timers::{Timer, millis};
 use crate::wire::Payload;
 
@@ -18,10 +17,9 @@ pub(super) fn schedule_quarantine_reports(env: &mut Environment) {
 }
 
 impl Synchronizer {
-    /// Tells each owner which of its versions this node has quarantined, until it has voided them.
+    /// Tells each owner which of its versions this node has quarantined, until the replica covers them.
     pub(crate) fn report_quarantines(&mut self, cx: &mut Context<'_>) {
-        let get_report = |member: &OwnerState| Some((member.id, member.quarantined.as_deref()?.clone()));
-        for (owner, quarantined) in cx.replicas.iter().filter_map(get_report).collect::<Vec<_>>() {
+        for (owner, quarantined) in cx.replicas.update_quarantines() {
             self.send_routed(cx, &[owner], Payload::Quarantined(quarantined));
             cx.env.timers.schedule(Timer::Quarantines, cx.env.now + QUARANTINE_REPORT_INTERVAL);
         }

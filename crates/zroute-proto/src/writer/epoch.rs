@@ -318,14 +318,20 @@ impl LocalWriter {
         }
     }
 
-    /// Handles a peer's report that it has quarantined versions of this node, by opening an epoch.
+    /// Handles a peer's report that it has quarantined versions of this node.
     ///
-    /// The peer enters that by a merge, which has the valid rows of those versions.
-    pub(crate) fn void_versions(&mut self, cx: &mut Context<'_>, quarantined: &Coverage) {
-        if cx.state.get_phase() != Phase::Joining
-            && quarantined.epoch == cx.replicas[cx.env.own_index].replica.epoch.start
-        {
-            cx.env.counters.voided_transactions += 1;
+    /// Committed versions are announced, so that all replicas fetch their valid rows while later transactions keep
+    /// applying. Any others must never be assigned, since the peer would drop them, so an epoch voids them.
+    pub(crate) fn handle_quarantine_report(&mut self, cx: &mut Context<'_>, quarantined: Coverage) {
+        let committed = self.get_committed_coverage(cx);
+        if cx.state.get_phase() == Phase::Joining || quarantined.epoch != committed.epoch {
+            return;
+        }
+        cx.env.counters.voided_transactions += 1;
+        if committed.includes(&quarantined) {
+            let notice = Notice::BulkSent { owner: cx.env.id, coverage: quarantined, delay_ms: 0 };
+            self.writer_events.push_back(WriterEvent::Announced(notice));
+        } else {
             self.request_epoch(cx);
         }
     }

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use zroute_proto::limits::VERSION_LIMIT;
-use zroute_proto::wire::{FetchReply, Head, Message, Notice, Payload};
+use zroute_proto::wire::{FetchReply, Head, Message, Notice, Payload, Routed};
 use zroute_proto::{Channel, Coverage, Epoch, RejectionReason, TransactionHeader};
 use zroute_table::State;
 
@@ -148,14 +148,23 @@ fn peer_cannot_exhaust_the_record_sequence_of_a_node() {
 }
 
 #[test]
-fn merge_that_covers_a_quarantined_range_waits_for_the_next_epoch() {
-    let (mut fixture, ids) = (Fixture::start(), create_ids("i", 2));
-    fixture.send_item(FAULTY, &create_transaction(FAULTY, 0, &[create_upsert("a", State::Running, 0)]));
-    let mut snapshot = create_snapshot(get_id(FAULTY), EPOCH, &create_upserts(&ids));
-    for (epoch, expected_rows) in [(EPOCH, 0), (EPOCH + 10, 2)] {
-        snapshot.epoch.start = epoch;
-        let reply = FetchReply::Snapshot(Box::new(snapshot.clone()));
-        fixture.send_message(FAULTY, &Message::FetchReplies(vec![(snapshot.owner, reply)]));
-        assert_eq!(fixture.count_rows(FAULTY), expected_rows);
+fn only_a_valid_snapshot_delivers_quarantined_versions_and_ends_their_reports() {
+    for epoch in [EPOCH, EPOCH + 10] {
+        let mut fixture = Fixture::start();
+        let create_changes =
+            |weight| [create_upsert("a", State::Running, 1), create_upsert("b", State::Running, weight)];
+        fixture.send_item(FAULTY, &create_transaction(FAULTY, 0, &create_changes(0)));
+        for (weight, expected_rows, expects_report) in [(0, 0, true), (1, 2, false)] {
+            let mut snapshot = create_snapshot(get_id(FAULTY), EPOCH, &create_changes(weight));
+            snapshot.epoch.start = epoch;
+            let reply = FetchReply::Snapshot(Box::new(snapshot));
+            fixture.send_message(FAULTY, &Message::FetchReplies(vec![(get_id(FAULTY), reply)]));
+            assert_eq!(fixture.count_rows(FAULTY), expected_rows);
+            fixture.take_sent_messages();
+            fixture.run_for(600);
+            let is_report = |routed: &Routed| matches!(routed.payload, Payload::Quarantined(_));
+            let has_report = |message: &Message| matches!(message, Message::Routed(all) if all.iter().any(is_report));
+            assert_eq!(fixture.take_sent_messages().iter().any(|(_, message)| has_report(message)), expects_report);
+        }
     }
 }

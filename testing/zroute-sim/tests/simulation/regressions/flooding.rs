@@ -1,9 +1,11 @@
 //! Changes that arrived late or never.
 
-use zroute_sim::{Action, ClientWrite, DiskState, Simulation};
+use zroute_sim::{Action, ClientWrite, DiskState, FleetOptions, Simulation};
 use zroute_table::State;
 
-use crate::support::{Scenario, THREE_REGIONS, TestResult, get_node_id, run_scenario, seconds};
+use crate::support::{
+    Scenario, THREE_REGIONS, TestResult, get_node_id, run_configured_scenario, run_scenario, seconds,
+};
 
 #[test]
 fn invalid_transactions_of_several_owners_are_all_reported_and_voided() -> TestResult {
@@ -106,6 +108,43 @@ fn changes_cross_within_four_seconds_when_both_hubs_and_their_successors_hang() 
             };
             simulation.wait_until(seconds(4.0), |simulation| hosts.iter().all(|&host| has_rows(simulation, host)))?;
             Ok(())
+        })?;
+    }
+    Ok(())
+}
+
+#[test]
+fn changes_arrive_promptly_while_their_owner_keeps_sending_invalid_transactions() -> TestResult {
+    run_scenario(&[("yul", 1), ("syd", 1), ("phx", 1)], |simulation| {
+        for key in 2..40 {
+            simulation.apply_action(Action::InvalidateNextTransaction(0))?;
+            simulation.start_instance(0, key)?;
+            simulation.run_for(seconds(0.1))?;
+            // The keys of the last second may be in flight.
+            let routed_count = simulation.get_routed_keys(1, 0).len();
+            assert!(routed_count + 10 > key, "n1 routes to {routed_count} keys after the write of key {key}");
+        }
+        simulation.run_until_converged().map(drop)
+    })
+}
+
+#[test]
+fn large_transaction_does_not_wait_for_the_merge_of_an_invalid_one_before_it() -> TestResult {
+    let configure = |options: &mut FleetOptions| options.profile.cross_region_loss = 0.01;
+    for (row_count, padding_bytes) in [(1797, 80), (2000, 1000)] {
+        run_configured_scenario(&[("ams", 4), ("syd", 4), ("gru", 3)], 4, configure, |simulation| {
+            simulation.run_for(seconds(5.0))?;
+            simulation.apply_action(Action::InvalidateNextTransaction(0))?;
+            simulation.start_instance(0, 2)?;
+            simulation.run_for(seconds(0.09))?;
+            let keys = 3..3 + row_count;
+            simulation.commit_write(0, ClientWrite::Padded { keys, state: State::Running, padding_bytes })?;
+            let wait_for_row = |simulation: &mut Simulation, key| {
+                let has_row = |simulation: &Simulation, host| simulation.find_row(host, 0, key).is_some();
+                simulation.wait_until(seconds(1.0), |simulation| (0..11).all(|host| has_row(simulation, host)))
+            };
+            wait_for_row(simulation, 3)?;
+            wait_for_row(simulation, 2).map(drop)
         })?;
     }
     Ok(())
