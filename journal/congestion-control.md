@@ -192,6 +192,26 @@ at once at a load average of 30 to 110.
 The 300 Mbit/s run was probably limited by the machine, and no overload run had a flap. **This fleet does not reproduce the testbed's collapse at 20,000/s,** where stops
 took 25 s with 900 agents. Its 40 owners put many changes into each transaction, and its hubs have links to one other region instead of 34.
 
+## The backlog of stops
+
+`overloaded_links_delay_only_ordinary_changes` failed after an unrelated change had altered its history, and its command had a stop above
+2 s in 3 of 32 seeds before that change. Its stops nearly fill a hub's link. At the onset, severe reports lowered their rate for a moment, and
+the bound of 1 s at that rate shed the busiest owner's stops, in the failing run once and by an excess of 1%. They then waited for a fetch until
+the overload ended, while the link carried ordinary changes.
+
+The slowest stop, simulated, in the seven runs that exceeded 2 s under either history:
+
+| Bound | Seeds 0, 5, 14 and 31 of the new history | Seeds 10, 14 and 31 of the earlier one |
+| --- | --- | --- |
+| 1 s | 7.9, 6.5, 2.7 and 5.7 s | 2.1, 8.6 and 4.6 s |
+| 2 s, the time in which the rate recovers (chosen) | 0.9, 1.5, 1.6 and 2.0 s | 2.1, 6.0 and 3.3 s |
+| 10 s | The same | 2.1, 2.3 and 3.2 s |
+
+The other 29 seeds of the earlier history are unchanged. Where stops alone exceed the capacity, the slowest took 18.8 s with 1 s and 19.0 s with 2 s,
+and tables were equal 4.8 and 3.9 s after the last change; with 10 s that took 6.1 s. A quiet owner's stop can now wait 2 s on such a link.
+
+**The 2 s are still missed in some seeds,** also without shedding. A shed stop still has a lower priority than ordinary changes.
+
 ## Longer batches toward near regions
 
 A packet between regions carried little more than one change. A hub now holds a link's batch for up to half of the time by which it would precede the batch

@@ -33,7 +33,7 @@ const SEVERE_OVERFLOW_INTERVALS: u8 = 8;
 const MIN_RATE: f64 = (4 << 10) as f64;
 /// This long after a report, the rate has tripled and gained the second value, so that slow links regain an equal share.
 /// It is several times the half second in which the next report crosses the longest path.
-const RECOVERY_TIME: Duration = millis(2000);
+pub(super) const RECOVERY_TIME: Duration = millis(2000);
 const ADDITIVE_RATE: f64 = (64 << 10) as f64;
 /// A link may always rise to this rate, and beyond it to a multiple of what it has sent in the last interval.
 const INITIAL_RATE: f64 = (2 << 20) as f64;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::congestion::{MEASUREMENT_INTERVAL, Pacer, get_timestamp};
+use super::congestion::{MEASUREMENT_INTERVAL, Pacer, RECOVERY_TIME, get_timestamp};
 use super::fragments::split_item;
 use super::repair::{MAX_NACK_ATTEMPTS, MAX_RETAINED_DATAGRAMS};
 use super::send_queue::SendQueue;
@@ -27,7 +27,8 @@ const REDUNDANCY_DELAY: Duration = millis(6);
 const PACING_INTERVAL: Duration = millis(10);
 /// The backlog is bounded to what the link sends in these times. The first is below the grace period of a fetch.
 const MAX_ORDINARY_WAIT: Duration = millis(200);
-const MAX_STOP_WAIT: Duration = millis(1000);
+/// A shed stop is left to sync, whose priority is below all live items. So none is shed that is sent before the rate has recovered.
+const MAX_STOP_WAIT: Duration = RECOVERY_TIME;
 /// Shed owners are announced at this interval, so that each fetch covers many of their changes.
 const SHED_ANNOUNCEMENT_INTERVAL: Duration = FLOOD_GRACE;
 
