@@ -78,6 +78,25 @@ from one half second with 504 ms in one run.
 The unrouted server did not appear in any of these runs. The surplus links and their records are the likely trigger; the
 rule that let a late record cause a death has been replaced since.
 
+### Probes of dead members
+
+A server with an empty disk and no seed in reach waits for a probe. In seed 120411982, two cuts left it with 24 of the 85 other members of one region,
+and none of them dialed it for 20 s. Two hubs each probed one of 62 dead members a second and the others one in 10 s, each in an order of its
+own. An earlier seed of this kind had led to a faster rate for at most 8 survivors.
+
+| Option | Result |
+| --- | --- |
+| A higher rate in independent orders | On paper: only one node's whole rotation is a bound, and each probe in flight at a heal becomes a link |
+| Each prober has a fixed share of the dead members | On paper: under a partial cut, the only node that can reach a member may never dial it |
+| One order for all, with evenly spaced offsets and a position that follows the wall clock | Chosen. Each prober still dials every member |
+
+The hubs together dial 8 members a second. That was already the rate for four or more regions and for few survivors, so one rule replaces three.
+With d dead members, each is dialed within about d / 8 s, or d / 4 s by a lone node. Clock skew makes the offsets uneven, and at worst leaves one hub's rotation.
+So a server that depends on a probe still waits minutes in a part of a fleet that has lost thousands of members.
+
+`heal --nodes 200 --rows 3000 --rate 100 --seconds 5`, simulated, one run each: the cut region healed in 1.3 s before and after, the others in
+2.1 and 2.6 s, with 97 and 107 link records.
+
 ## Servers that restart together
 
 Simulated: 15 of 1,500 nodes took a median of 3.25 s and at most 3.3 s, and now take 0.9 and 1.6 s. They had waited for each

@@ -33,6 +33,7 @@ pub(crate) struct Environment {
     /// Identifies this process.
     pub incarnation: u64,
     pub started_at: Time,
+    unix_time_at_start_us: u64,
     /// The time of the current call.
     pub now: Time,
     pub rng: Xoshiro256PlusPlus,
@@ -52,6 +53,7 @@ impl Environment {
             own_index,
             incarnation: (unix_time_us / 1000) << 20 | rng.random_range(0..1 << 20),
             started_at: now,
+            unix_time_at_start_us: unix_time_us,
             now,
             rng,
             timers: Timers::new(),
@@ -59,6 +61,11 @@ impl Environment {
             events: VecDeque::new(),
             rejections: VecDeque::new(),
         }
+    }
+
+    /// Returns the Unix time at the start plus the uptime, in microseconds. Later steps of the wall clock have no effect.
+    pub(crate) fn get_unix_time_us(&self) -> u64 {
+        self.unix_time_at_start_us.saturating_add((self.now - self.started_at).as_micros() as u64)
     }
 
     /// Quarantines input that is the fault of `source`.

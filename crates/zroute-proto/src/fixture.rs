@@ -23,6 +23,7 @@ use crate::topology::Topology;
 use crate::wire::{DrainState, Hello, LinkRecord, MapEntry, Message, Notice};
 
 pub(crate) const START: Time = millis(100_000);
+pub(crate) const UNIX_TIME_US: u64 = 1 << 40;
 pub(crate) const EPOCH: Epoch = Epoch { start: 1000, min_routable_version: 0, boot_id: 1 };
 
 /// Records what a component sends.
@@ -106,7 +107,7 @@ impl Fixture {
         let saved_state = SavedState::new(START, Duration::ZERO, 1);
         let (replicas, own_index) =
             ReplicaStore::new(Writer::create_anonymous().unwrap(), &config, saved_state).unwrap();
-        let env = Environment::new(config, own_index, START, 1 << 40, 0);
+        let env = Environment::new(config, own_index, START, UNIX_TIME_US, 0);
         let topology = Topology::new(&env, 1, &[(replicas[own_index].region, "home".into())], Contacts::default());
         Self {
             links: LinkSet::new(env.id),

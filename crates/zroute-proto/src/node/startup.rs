@@ -37,7 +37,7 @@ impl Node {
         regions.insert(0, (replicas[own_index].region, config.region.clone()));
         let mut env = Environment::new(config, own_index, now, unix_time_us, seed);
         let has_log = replay.is_some();
-        let mut writer = LocalWriter::new(boot_id, unix_time_us);
+        let mut writer = LocalWriter::new(boot_id);
         let restored_members = replicas.restore_state(&mut env, |env, replicas, shown| {
             let cx = &mut writer::Context {
                 env,

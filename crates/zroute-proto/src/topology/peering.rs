@@ -3,6 +3,7 @@
 //! A node keeps three uplinks. One that cannot keep two is a hub, and links to each other region. In a healthy
 //! region those are the two lowest ranks; after deaths or a split, they are the two lowest ranks of each part.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -48,14 +49,11 @@ const MIN_LINK_AGE: Duration = millis(2000);
 const CLOSE_DELAY: Duration = millis(700);
 /// A link relays only from this age on. Younger ones belong to joining nodes, which fetch the table anyway.
 pub(super) const MIN_RELAY_LINK_AGE: Duration = millis(1500);
-/// Intervals at which a hub, and any other node, dials the next dead member.
-const HUB_PROBE_INTERVAL: Duration = millis(1000);
+/// Interval between two probes of dead members by all connected hubs together. Each probe in flight at a heal becomes a
+/// surplus link.
+const JOINT_PROBE_INTERVAL: Duration = millis(125);
+/// Interval between two probes of a node that is not a hub, and the longest one of a hub.
 const PROBE_INTERVAL: Duration = millis(10_000);
-/// With more live regions, hubs probe less often in proportion. Each probe in flight at a heal becomes a surplus link.
-const PROBING_REGION_COUNT: u32 = 4;
-/// A hub with at most this many live members, and more dead ones, probes at the shorter interval, since few nodes share the work.
-const MAX_MINORITY_MEMBERS: usize = 8;
-const MINORITY_PROBE_INTERVAL: Duration = millis(250);
 
 const _: () = assert_ascending(&[ORPHAN_HUB_DELAY, WITHDRAWAL_TIMEOUT]);
 
@@ -76,8 +74,8 @@ pub(crate) struct Peering {
     /// Since when no link has worked.
     pub(super) unlinked_since: Option<Time>,
     probed_at: Time,
-    /// The position of the last probed member in this node's order of probes.
-    probed_position: u64,
+    /// The end of the time slot of that probe.
+    probe_slot_end: Time,
     /// Since when the node has had fewer uplinks than there are hubs.
     short_since: Option<Time>,
     has_had_uplinks: bool,
@@ -100,7 +98,7 @@ impl Peering {
             searched_at: None,
             unlinked_since: None,
             probed_at: Time::ZERO,
-            probed_position: 0,
+            probe_slot_end: Time::ZERO,
             short_since: None,
             has_had_uplinks: false,
             has_had_peers: false,
@@ -263,27 +261,37 @@ impl Topology {
         selected
     }
 
-    /// Dials the dead members in rotation, which bounds the time until each is dialed. Each node has its own order.
+    /// Dials one dead member in each time slot: a hub any of them, and another node those of its region.
+    ///
+    /// All probers rotate through the same order from evenly spaced offsets. So each dials every member in one rotation, as
+    /// a partial cut requires, and n of them do so together in 1/n of that time. Clock skew only makes the offsets uneven.
     fn probe_dead_member(&mut self, cx: &mut Context<'_>, network: &mut dyn Network) {
-        let region_count = self.graph.ranked_members.iter().filter(|ids| !ids.is_empty()).count() as u32;
-        let hub_interval = match self.graph.count_reachable() {
-            ..=MAX_MINORITY_MEMBERS if self.peering.dead_members.len() > MAX_MINORITY_MEMBERS => {
-                MINORITY_PROBE_INTERVAL
-            }
-            _ => (HUB_PROBE_INTERVAL * region_count / PROBING_REGION_COUNT).max(HUB_PROBE_INTERVAL),
-        };
-        let interval = if self.peering.is_hub { hub_interval.min(PROBE_INTERVAL) } else { PROBE_INTERVAL };
-        if cx.env.now < self.peering.probed_at + interval {
+        if self.peering.dead_members.is_empty() {
             return;
         }
+        let (is_hub, own_region) = (self.peering.is_hub, self.members[cx.env.own_index].region);
+        let regions = &self.graph.ranked_members;
+        let (probers, interval) = if is_hub {
+            let hubs: Vec<NodeId> = regions.iter().flat_map(|ids| ids.iter().copied().take(HUB_COUNT)).collect();
+            let interval = PROBE_INTERVAL.min(JOINT_PROBE_INTERVAL * hubs.len().max(HUB_COUNT) as u32);
+            (Cow::Owned(hubs), interval)
+        } else {
+            (Cow::Borrowed(&regions[usize::from(own_region.0)]), PROBE_INTERVAL)
+        };
+        if cx.env.now < self.peering.probe_slot_end.min(self.peering.probed_at + interval) {
+            return;
+        }
+        // Each node's slots have their own phase, so that a heal does not meet the probes of all nodes at once.
+        let interval_us = interval.as_micros() as u64;
+        let time_us = cx.env.get_unix_time_us().wrapping_add(cx.env.id.0 % interval_us);
         self.peering.probed_at = cx.env.now;
-        let (dead, own_region) = (&self.peering.dead_members, self.members[cx.env.own_index].region);
-        let get_position = |id: &NodeId| hash_pair(cx.env.id.0, id.0);
-        let candidates = dead.iter().filter(|(region, _)| self.peering.is_hub || *region == own_region);
-        let first_position = self.peering.probed_position.wrapping_add(1);
-        let next = candidates.map(|(_, id)| *id).min_by_key(|id| get_position(id).wrapping_sub(first_position));
-        if let Some(member) = next.and_then(|id| self.members.get(id)) {
-            self.peering.probed_position = get_position(&member.id);
+        self.peering.probe_slot_end = cx.env.now + Duration::from_micros(interval_us - time_us % interval_us);
+
+        let dead = self.peering.dead_members.iter().filter(|(region, _)| is_hub || *region == own_region);
+        let mut targets: Vec<NodeId> = dead.map(|(_, id)| *id).collect();
+        let offset = probers.iter().filter(|id| **id < cx.env.id).count() * targets.len() / probers.len();
+        let Some(position) = (time_us / interval_us + offset as u64).checked_rem(targets.len() as u64) else { return };
+        if let Some(member) = self.members.get(*targets.select_nth_unstable(position as usize).1) {
             self.dial(cx, network, member.record.address, DialPurpose::Discovery);
         }
     }

@@ -54,7 +54,6 @@ impl RecoveryRequest {
 #[derive(Debug, Default)]
 pub(super) struct EpochState {
     boot_id: u64,
-    unix_time_at_start_us: u64,
     /// The versions from this one on are of this process. It is 0 until an epoch has opened.
     pub first_epoch: u64,
     opened_at: Time,
@@ -82,8 +81,8 @@ pub(super) struct EpochState {
 }
 
 impl EpochState {
-    pub(super) fn new(boot_id: u64, unix_time_at_start_us: u64) -> Self {
-        Self { boot_id, unix_time_at_start_us, ..Self::default() }
+    pub(super) fn new(boot_id: u64) -> Self {
+        Self { boot_id, ..Self::default() }
     }
 
     /// Keeps those `versions` of a history in `epoch` unroutable that were written before the host's last reboot.
@@ -383,8 +382,7 @@ impl LocalWriter {
     /// Returns a version above all known ones, from which on no earlier process is likely to have assigned any.
     pub(super) fn choose_unused_version(&self, cx: &mut Context<'_>) -> u64 {
         let (replica, epochs) = (&cx.replicas[cx.env.own_index].replica, &self.epochs);
-        let uptime_us = (cx.env.now - cx.env.started_at).as_micros() as u64;
-        let clock = epochs.unix_time_at_start_us.saturating_add(uptime_us).min(VERSION_LIMIT / 2);
+        let clock = cx.env.get_unix_time_us().min(VERSION_LIMIT / 2);
         let known = replica.versions.get_end().max(replica.epoch.start + 1).max(epochs.min_start);
         if clock > known { clock } else { known + cx.env.rng.random_range(EPOCH_JUMP..2 * EPOCH_JUMP) }
     }

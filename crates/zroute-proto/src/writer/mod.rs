@@ -150,8 +150,8 @@ impl Write {
 }
 
 impl LocalWriter {
-    pub(crate) fn new(boot_id: u64, unix_time_us: u64) -> Self {
-        Self { epochs: EpochState::new(boot_id, unix_time_us), ..Self::default() }
+    pub(crate) fn new(boot_id: u64) -> Self {
+        Self { epochs: EpochState::new(boot_id), ..Self::default() }
     }
 
     pub(crate) fn poll_event(&mut self) -> Option<WriterEvent> {

@@ -7,14 +7,14 @@ use crate::data::page::Page;
 use crate::data::snapshot::{Epoch, Snapshot};
 use crate::data::version_set::VersionSet;
 use crate::event::{DiskError, Event, Write, WriteError, WriteId};
-use crate::fixture::{Fixture, create_changes};
+use crate::fixture::{Fixture, UNIX_TIME_US, create_changes};
 use crate::log::replay;
 use crate::state::LifecycleState;
 use crate::timers::millis;
 
 /// Submits one write in `state`, and ends its log write with `log_result`. Returns its result and whether it is flooded.
 fn run_write(state: LifecycleState, log_result: Result<(), DiskError>) -> (Result<u64, WriteError>, bool) {
-    let (Fixture { env, replicas, .. }, mut writer) = (&mut Fixture::new(), LocalWriter::new(1, 5000));
+    let (Fixture { env, replicas, .. }, mut writer) = (&mut Fixture::new(), LocalWriter::new(1));
     let cx = &mut Context { env, state, run_time: Default::default(), replicas };
     let is_committed = |writer: &mut LocalWriter| {
         std::iter::from_fn(|| writer.poll_event()).any(|event| matches!(event, WriterEvent::Committed { .. }))
@@ -37,7 +37,7 @@ fn run_write(state: LifecycleState, log_result: Result<(), DiskError>) -> (Resul
 
 #[test]
 fn write_is_flooded_and_acknowledged_after_its_log_write() {
-    assert_eq!(run_write(LifecycleState::Fresh, Ok(())), (Ok(5000), true));
+    assert_eq!(run_write(LifecycleState::Fresh, Ok(())), (Ok(UNIX_TIME_US), true));
 }
 
 #[test]
@@ -62,7 +62,7 @@ fn create_checked_changes(ids: &[&str]) -> ChangeSet {
 
 #[test]
 fn checkpoint_has_the_rows_that_verdicts_replace_while_it_waits_for_the_disk() {
-    let (Fixture { env, replicas, .. }, mut writer) = (&mut Fixture::new(), LocalWriter::new(1, 5000));
+    let (Fixture { env, replicas, .. }, mut writer) = (&mut Fixture::new(), LocalWriter::new(1));
     env.config.page_limits.max_page_bytes = 1;
     let cx = &mut Context { env, state: LifecycleState::Fresh, run_time: Default::default(), replicas };
     let complete_log_writes = |writer: &mut LocalWriter, cx: &mut Context<'_>| {
@@ -96,13 +96,13 @@ fn checkpoint_has_the_rows_that_verdicts_replace_while_it_waits_for_the_disk() {
 
     let Fixture { env, replicas, .. } = &mut Fixture::new();
     let cx = &mut Context { env, state: LifecycleState::Fresh, run_time: Default::default(), replicas };
-    LocalWriter::new(1, 9000).restore_rows(cx, replay(&file).unwrap(), None).unwrap();
+    LocalWriter::new(1).restore_rows(cx, replay(&file).unwrap(), None).unwrap();
     assert_eq!(cx.replicas[cx.env.own_index].replica.digest, digest);
 }
 
 #[test]
 fn write_that_keeps_verdicts_waiting_completes_on_a_disk_that_is_always_slow() {
-    let (Fixture { env, replicas, .. }, mut writer) = (&mut Fixture::new(), LocalWriter::new(1, 5000));
+    let (Fixture { env, replicas, .. }, mut writer) = (&mut Fixture::new(), LocalWriter::new(1));
     let cx = &mut Context { env, state: LifecycleState::Fresh, run_time: Default::default(), replicas };
     writer.open_epoch(cx);
     let mut log_write_counts = Vec::new();
@@ -125,7 +125,7 @@ fn write_that_keeps_verdicts_waiting_completes_on_a_disk_that_is_always_slow() {
 
 #[test]
 fn recovery_neither_repeats_nor_ends_a_request_that_is_as_slow_as_the_previous_one() {
-    let (Fixture { env, replicas, .. }, mut writer) = (&mut Fixture::new(), LocalWriter::new(1, 5000));
+    let (Fixture { env, replicas, .. }, mut writer) = (&mut Fixture::new(), LocalWriter::new(1));
     let cx = &mut Context { env, state: LifecycleState::Recovering, run_time: Default::default(), replicas };
     let (peer, epoch) = (NodeId(2), Epoch { start: 1, ..Epoch::default() });
     let (held, sent, entries, checksum) = Default::default();

@@ -238,6 +238,14 @@ fn few_survivors_find_a_member_with_an_empty_disk_among_many_dead_ones() -> Test
 }
 
 #[test]
+fn hubs_of_many_survivors_share_the_probes_of_the_dead_members() -> TestResult {
+    // Of four regions, each hub dials only 15 of the 60 dead members within the timeout.
+    let scenario = |simulation: &mut Simulation| wait_for_probe_of_empty_disk(simulation, 60).map(drop);
+    run_configured_scenario(&[("bog", 72)], 6, |_| {}, scenario)?;
+    run_configured_scenario(&[("bog", 60), ("nrt", 3), ("syd", 3), ("ams", 3), ("iad", 3)], 6, |_| {}, scenario)
+}
+
+#[test]
 fn node_that_resumes_from_a_long_pause_finds_its_neighbors_of_higher_rank_at_once() -> TestResult {
     run_scenario(&[("nrt", 24)], |simulation| {
         let mut hosts = simulation.list_hosts();
