@@ -108,6 +108,13 @@ at 3,000 nodes, and the child's own retries backed off. Three changes were measu
 - The timeout counts only the owners that have not answered, from the last answer.
 - Up to 64 owners are retried without backoff, not 8.
 
+### Links that form during a start
+
+In seed 131018416 both hubs of a region restarted, and a change reached them before their links to the other regions worked. A hub lists its
+region's owners on a new link only while its table is fresh, and these links formed 0.3 s earlier. Random anti-entropy then found the change after
+9 s, which broke P3. A node now also sends that list on all its cross-region links when its table turns fresh. Listing during the start was
+not tried: the hub is then not known to be current, so the list could lack the change.
+
 ## Four million rows
 
 `zroute-lab run --nodes 16 --regions iad,fra,nrt,syd --rows 4000000 --lookup-rate 1000 --phase restart`: each owner has the

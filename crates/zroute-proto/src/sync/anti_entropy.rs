@@ -117,7 +117,7 @@ impl Synchronizer {
 
     /// Tells a neighbor in another region what this region's owners have committed, since a link that this one replaces
     /// may have lost their last changes. A neighbor that was dead or is starting asks the live owners themselves.
-    fn offer_regional_owners(&mut self, cx: &mut Context<'_>, connection: ConnectionId) {
+    pub(crate) fn offer_regional_owners(&mut self, cx: &mut Context<'_>, connection: ConnectionId) {
         let peer = cx.links.get(connection).and_then(|link| cx.get_owner(link.peer?.id));
         let is_peer_current = peer.is_some_and(|peer| peer.confirmation == Confirmation::Confirmed);
         // After a heal, old records of the other side can make a dead owner look alive. It is unconfirmed even then.

@@ -149,3 +149,21 @@ fn large_transaction_does_not_wait_for_the_merge_of_an_invalid_one_before_it() -
     }
     Ok(())
 }
+
+#[test]
+fn change_that_reaches_restarting_hubs_before_their_links_form_leaves_the_region_promptly() -> TestResult {
+    for write_delay_ms in (0..400).step_by(50) {
+        println!("write_delay_ms: {write_delay_ms}");
+        run_scenario(&[("mia", 8), ("hkg", 2), ("los", 3)], |simulation| {
+            let mut hosts = Vec::from_iter(0..8);
+            hosts.sort_by_key(get_node_id);
+            let (hubs, owner) = (&hosts[..2], hosts[7]);
+            simulation.apply_to_hosts(hubs, Action::Stop)?;
+            simulation.apply_to_hosts(hubs, |host| Action::Start(host, DiskState::Current))?;
+            simulation.run_for(seconds(0.001) * write_delay_ms)?;
+            simulation.stop_instance(owner, 0)?;
+            simulation.wait_until(seconds(2.5), |simulation| simulation.is_routed_everywhere(owner, &[1])).map(drop)
+        })?;
+    }
+    Ok(())
+}
