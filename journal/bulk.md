@@ -175,5 +175,21 @@ and on the seeds that suggested them.
 With one hub paused in the owner's region and one in another, the worst of eight scripted cases fell from 2.48 to 1.63 s. A first limit of 1.4 s
 for that test was not met, so it has P3's 2 s. Scripts for the other two gaps were no faster with the changes, and were not kept.
 
-**Open.** If both hubs of a receiving region pause 0.7, 0.5 or 0.3 s before the write, it arrives there after up to 1.6, 1.8 and 2.0 s, as before.
-A later pause would thus break P3. The region waits for new hubs, because standby links carry no offers.
+### Both hubs of a receiving region
+
+If both paused just before a write, it waited for their replacement and took over 2 s, because standby links carried no offers.
+
+| Simulated s to all 38 running nodes of an idle fleet in 5 regions; 2 paused regions, 4 seeds each | 100 short rows | 2 MB |
+| --- | --- | --- |
+| Before | 1.75 to 2.19 | 2.06 to 2.50 |
+| A provider offers the bulk class to its standby subscribers | 1.45 to 1.85 | 1.48 to 1.94 |
+
+That gained little. Only the third rank subscribes, since the others have it as an uplink, and each hop below it waited another 350 ms for its
+paused parent. The wait now counts from the last packet of a parent that has missed a hello. With both changes, a region of 14 in a fleet of 19
+has either transaction after 1.09 to 1.26 s. Up to 700 ms of that is the detection of the pause in an idle fleet.
+
+A subscription can begin after the item has passed, so a node with an inbound standby link retains the bulk class for 2.5 s, as its
+uplinks already did. Pushing the items instead was not built: an overload causes subscriptions too, and each would get a copy.
+
+**Open.** If both hubs of the *owner's* region pause, a bulk transaction still waits for new ones: 2.2 to 2.7 s before these changes.
+Other regions adopt only live items.

@@ -370,3 +370,11 @@ No second reader has checked this yet.
 [blocked other updates](bad-updates.md#a-quarantine-delayed-the-owners-other-changes), which P5 forbids. Its replacement,
 `only_a_valid_snapshot_delivers_quarantined_versions_and_ends_their_reports`, plants the invalid change in a snapshot of the same and of a
 later epoch. It expects no row from those and further reports, and then all rows from a valid snapshot and no report.
+
+## The slow fetch of a start uses live transactions
+
+No second reader has checked this yet.
+
+`start_waits_for_an_owner_that_has_answered_and_whose_fetch_takes_seconds` failed its precondition that the start takes over 4 s. Its 50 missed
+rows were one bulk transaction, which the owner now [retains and offers](bulk.md#both-hubs-of-a-receiving-region), so the start ended
+with all rows after 1.7 s. The same rows are now five live transactions, which only the fetch delivers. Both assertions are unchanged.

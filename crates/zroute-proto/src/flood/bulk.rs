@@ -97,15 +97,18 @@ impl Flooder {
         if transaction_bytes > 0 {
             path.use_relay_tree(cx);
         }
-        let (mut is_queued, mut is_offered) = (false, false);
+        let (mut is_queued, mut is_offered, standby) = (false, false, cx.links.get_standby());
         for (&connection, bulk_queue) in &mut self.bulk_queues {
-            let link = &cx.links[connection];
-            let Some(role) = path.find_role(connection, link) else { continue };
+            let role = match cx.links.get(connection) {
+                Some(link) => path.find_role(connection, link).filter(|role| *role == Role::Primary || link.is_working),
+                None => standby.is_subscriber(cx.env.now, connection).then_some(Role::Backup),
+            };
+            let Some(role) = role else { continue };
             if role == Role::Primary && bulk_queue.push(origin, item, transaction_bytes) {
                 is_queued = true;
             } else if role == Role::Primary {
                 cx.env.counters.dropped_bulk_transactions += 1;
-            } else if link.is_working {
+            } else {
                 bulk_queue.offers.push(ItemId(get_checksum(item)));
                 is_offered = true;
             }
@@ -115,9 +118,19 @@ impl Flooder {
             cx.env.timers.schedule_throttled(Timer::Bulk, if is_batched { HUB_BATCH_INTERVAL } else { Duration::ZERO });
         }
         if is_offered {
-            self.offers.retain_item(cx.env.now, item, origin);
             cx.env.timers.schedule(Timer::BulkOffers, cx.env.now + OFFER_DELAY);
         }
+        // A subscription can begin after the item has passed.
+        if is_offered || standby.has_inbound_link() {
+            cx.env.timers.schedule(Timer::BulkExpiry, self.offers.retain_item(cx.env.now, item, origin));
+        }
+    }
+
+    /// Offers the bulk class to a new subscriber on a standby link, and drops the queues of such links that have closed.
+    pub(super) fn open_standby_queue(&mut self, cx: &mut Context<'_>, connection: ConnectionId) {
+        self.bulk_queues.retain(|other, _| cx.links.contains(*other) || cx.links.get_standby().contains(*other));
+        self.bulk_queues.entry(connection).or_default();
+        self.offer_retained_items(cx, connection);
     }
 
     pub(crate) fn remove_expired_bulk_items(&mut self, cx: &mut Context<'_>) {

@@ -52,7 +52,7 @@ pub(crate) struct ReceivedNotice {
 pub(crate) struct Flooder {
     seen: SeenItems,
     recent: RecentItems,
-    /// One for each link.
+    /// One for each link, and for each standby link that has had a subscriber.
     bulk_queues: BTreeMap<ConnectionId, BulkQueue>,
     offers: Offers,
     partial: PartialTransactions,
@@ -71,7 +71,10 @@ impl Flooder {
             LinkEvent::Closed(connection) => _ = self.bulk_queues.remove(&connection),
             LinkEvent::StartedWorking(connection) => self.offer_retained_items(cx, connection),
             LinkEvent::Subscribed { connection, replay_window } => {
-                self.replay_recent_items(cx, connection, replay_window)
+                self.replay_recent_items(cx, connection, replay_window);
+                if cx.links.get_standby().contains(connection) {
+                    self.open_standby_queue(cx, connection);
+                }
             }
             LinkEvent::SubscriptionSent { connection, replay_window } => {
                 self.replay_outbound_items(cx, connection, replay_window)

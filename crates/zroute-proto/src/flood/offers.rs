@@ -11,9 +11,10 @@ use zroute_table::OwnerIndex;
 
 use super::{Context, Flooder};
 use crate::data::label::NodeId;
+use crate::durations::PROBE_TIMEOUT;
 use crate::encoding::{HashMap, get_checksum};
 use crate::limits::{MAX_OWNER_PENDING_BYTES, MAX_TRANSACTION_BYTES};
-use crate::link::{BYTES_PER_WORK_UNIT, Direction};
+use crate::link::{BYTES_PER_WORK_UNIT, Direction, Link, LinkSet};
 use crate::network::{Channel, ConnectionId};
 use crate::timers::{NEVER, Time, Timer, millis};
 use crate::wire::{ItemId, Message};
@@ -62,7 +63,7 @@ struct Request {
 
 #[derive(Debug, Default)]
 pub(super) struct Offers {
-    /// The items that this node has offered, by checksum, and the same in order of expiry.
+    /// The items that this node has offered or may offer, by checksum, and the same in order of expiry.
     retained: HashMap<u64, RetainedItem>,
     expiries: VecDeque<(Time, u64)>,
     retained_bytes: usize,
@@ -82,16 +83,21 @@ fn count_by_neighbor(neighbors: impl Iterator<Item = NodeId>) -> HashMap<NodeId,
     counts
 }
 
+/// Returns when the bulk parent was last heard, if it has since missed a hello. Its path has stalled from then on.
+fn find_parent_failure_time(now: Time, links: &LinkSet) -> Option<Time> {
+    let heard_at = links.iter_links().find(|link| link.is_bulk_parent)?.last_heard_at;
+    (now >= heard_at + PROBE_TIMEOUT).then_some(heard_at)
+}
+
 impl Offers {
-    pub(super) fn retain_item(&mut self, now: Time, item: &Bytes, origin: Option<OwnerIndex>) {
+    /// Keeps an item for requests, and returns when to call [`Self::remove_expired`].
+    pub(super) fn retain_item(&mut self, now: Time, item: &Bytes, origin: Option<OwnerIndex>) -> Time {
         let checksum = get_checksum(item);
-        if self.retained.contains_key(&checksum) {
-            return;
+        if self.retained.insert(checksum, RetainedItem { item: item.clone(), origin }).is_none() {
+            self.expiries.push_back((now + RETENTION_TIME, checksum));
+            self.retained_bytes += item.len() + RETAINED_OVERHEAD_BYTES;
         }
-        self.retained.insert(checksum, RetainedItem { item: item.clone(), origin });
-        self.expiries.push_back((now + RETENTION_TIME, checksum));
-        self.retained_bytes += item.len() + RETAINED_OVERHEAD_BYTES;
-        self.remove_expired(now);
+        self.remove_expired(now)
     }
 
     /// Drops the items that are too old or too many, and returns when to call again.
@@ -133,11 +139,10 @@ impl Flooder {
             items.truncate(MAX_MESSAGE_OFFERS);
             cx.links.send_message(connection, Channel::Control, &Message::BulkOffer(items));
         }
-        cx.env.timers.schedule(Timer::BulkExpiry, cx.env.now + RETENTION_TIME);
     }
 
     pub(crate) fn handle_offer(&mut self, cx: &mut Context<'_>, connection: ConnectionId, items: &[ItemId]) {
-        let Some(neighbor) = cx.links.get(connection).and_then(|link| Some(link.peer?.id)) else { return };
+        let Some(neighbor) = cx.links.get_neighbor_id(connection) else { return };
         let (offers, seen) = (&mut self.offers, &self.seen);
         let mut missing = items.iter().map(|item| item.0).filter(|checksum| !seen.contains(*checksum)).peekable();
         if missing.peek().is_none() {
@@ -151,7 +156,8 @@ impl Flooder {
         let create_offer = |checksum| ReceivedOffer { received_at: cx.env.now, connection, neighbor, checksum };
         offers.received.extend(missing.take(capacity).map(create_offer));
         *entry_count += offers.received.len() - previous_length;
-        cx.env.timers.schedule(Timer::BulkRequests, cx.env.now + STALL_TIMEOUT);
+        let stalled_since = find_parent_failure_time(cx.env.now, cx.links).unwrap_or(cx.env.now);
+        cx.env.timers.schedule(Timer::BulkRequests, (stalled_since + STALL_TIMEOUT).max(cx.env.now + PASS_INTERVAL));
     }
 
     /// Asks for the offered items that have not arrived, unless the node's own path still delivers.
@@ -159,21 +165,25 @@ impl Flooder {
         let (now, links) = (cx.env.now, &*cx.links);
         let (offers, seen) = (&mut self.offers, &self.seen);
         let has_parent = links.iter_links().any(|link| link.is_bulk_parent && now < link.last_heard_at + STALL_TIMEOUT);
+        let parent_failed_at = find_parent_failure_time(now, links).unwrap_or(NEVER);
         let (mut requests, mut deadline) = (BTreeMap::<ConnectionId, Vec<ItemId>>::new(), NEVER);
         offers.requested.retain(|_, request| now < request.sent_at + REQUEST_TIMEOUT);
         let mut request_counts = count_by_neighbor(offers.requested.values().map(|request| request.neighbor));
         offers.received.retain(|&ReceivedOffer { received_at, connection, neighbor, checksum }| {
-            let Some(link) = links.get(connection) else { return false };
+            let link = links.get(connection);
+            let get_standby_rtt = || Some(links.get_standby().get_provider(connection)?.1);
+            let Some(rtt) = link.map(|link| link.rtt.get()).or_else(get_standby_rtt) else { return false };
             if seen.contains(checksum) || now >= received_at + RETENTION_TIME {
                 return false;
             }
-            let is_backup_uplink = has_parent && !link.is_bulk_parent && link.get_direction() == Some(Direction::Up);
-            let stalled_at = received_at.max(offers.progress_at) + STALL_TIMEOUT + link.rtt.get();
+            let is_backup_uplink = has_parent
+                && link.is_some_and(|link| !link.is_bulk_parent && link.get_direction() == Some(Direction::Up));
+            let stalled_at = received_at.min(parent_failed_at).max(offers.progress_at) + STALL_TIMEOUT + rtt;
             deadline = deadline.min(stalled_at);
             let due_at =
                 if is_backup_uplink { stalled_at + (PARENT_STALL_TIMEOUT - STALL_TIMEOUT) } else { stalled_at };
             let request_count = request_counts.entry(neighbor).or_default();
-            let is_at_limit = link.is_in_region() && *request_count >= MAX_LOCAL_REQUESTS;
+            let is_at_limit = link.is_some_and(Link::is_in_region) && *request_count >= MAX_LOCAL_REQUESTS;
             if now < due_at || is_at_limit || offers.requested.contains_key(&checksum) {
                 return true;
             }

@@ -203,8 +203,7 @@ impl Flooder {
             cx.replicas.defer_transaction(cx.env, index, &header, "incomplete transactions");
             return Ok(());
         }
-        let sender = cx.links.get(connection).and_then(|link| link.peer);
-        let is_relayed = sender.is_some_and(|peer| peer.id != header.owner);
+        let is_relayed = cx.links.get_neighbor_id(connection).is_some_and(|sender| sender != header.owner);
         if is_relayed {
             self.forward_bulk_item(cx, item, Some(index), Some(connection), transaction_bytes);
         }

@@ -6,6 +6,7 @@ use bytes::Bytes;
 
 use super::LinkSet;
 use crate::data::compression::get_raw_length;
+use crate::data::label::NodeId;
 use crate::encoding::MAX_STRUCTURE_BYTES;
 use crate::environment::Environment;
 use crate::network::{Channel, ConnectionId, Network};
@@ -45,6 +46,18 @@ pub(super) struct OutgoingMessage {
 }
 
 impl LinkSet {
+    /// Returns the budgets of an ordinary or a standby link.
+    fn get_budgets(&mut self, connection: ConnectionId) -> Option<&mut LinkBudgets> {
+        let budgets = self.links.get_mut(&connection).map(|link| &mut link.budgets);
+        budgets.or_else(|| Some(&mut self.standby.get_link_mut(connection)?.budgets))
+    }
+
+    /// Returns the neighbor on `connection`, which is unknown before its first hello and on an inbound standby link.
+    pub(crate) fn get_neighbor_id(&self, connection: ConnectionId) -> Option<NodeId> {
+        let id = self.links.get(&connection).and_then(|link| Some(link.peer?.id));
+        id.or_else(|| Some(self.standby.get_provider(connection)?.0))
+    }
+
     /// Queues a message on `channel`, or on the sync channel if it is too large for `channel`.
     pub(crate) fn send_message(&mut self, connection: ConnectionId, channel: Channel, message: &Message) {
         let encoded = message.encode();
@@ -77,15 +90,14 @@ impl LinkSet {
         error: InputError,
         input: &[u8],
     ) {
-        let source = self.links.get(&connection).and_then(|link| link.peer.as_ref()).map(|peer| peer.id);
-        env.reject(source, error, input);
+        env.reject(self.get_neighbor_id(connection), error, input);
     }
 
     /// Returns whether to handle another control or sync message. If not, the link has been closed.
     pub(crate) fn admit_message(&mut self, env: &mut Environment, connection: ConnectionId) -> bool {
-        let Some(link) = self.links.get_mut(&connection) else { return false };
-        let is_admitted = link.budgets.messages.admit(env.now, MESSAGE_RATE, 1).is_ok()
-            && self.decoding_limiters.admit(env.now, DECODE_RATE, link.peer.map(|peer| peer.id), 0);
+        let Some(budgets) = self.get_budgets(connection) else { return false };
+        let is_admitted = budgets.messages.admit(env.now, MESSAGE_RATE, 1).is_ok()
+            && self.decoding_limiters.admit(env.now, DECODE_RATE, self.get_neighbor_id(connection), 0);
         if !is_admitted {
             let error = RejectionReason::OverBudget.with_detail("disconnected: over the budget for messages");
             self.reject_from_link(env, connection, error, &[]);
@@ -104,14 +116,13 @@ impl LinkSet {
     ) {
         let cost = raw_bytes.saturating_sub(entry_bytes).min(MAX_STRUCTURE_BYTES)
             + raw_bytes.saturating_sub(requested_bytes) / COPIED_BYTES_PER_DECODED_BYTE;
-        let peer = self.links.get(&connection).and_then(|link| link.peer);
-        self.decoding_limiters.charge(now, DECODE_RATE, peer.map(|peer| peer.id), cost);
+        self.decoding_limiters.charge(now, DECODE_RATE, self.get_neighbor_id(connection), cost);
     }
 
     /// Returns whether to do `work_units` of work for a neighbor's request. If not, the request is reported.
     pub(crate) fn admit_work(&mut self, env: &mut Environment, connection: ConnectionId, work_units: usize) -> bool {
-        let Some(link) = self.links.get_mut(&connection) else { return false };
-        let is_admitted = link.budgets.work.admit(env.now, WORK_RATE, work_units).is_ok();
+        let Some(budgets) = self.get_budgets(connection) else { return false };
+        let is_admitted = budgets.work.admit(env.now, WORK_RATE, work_units).is_ok();
         if !is_admitted {
             let error = RejectionReason::OverBudget.with_detail("ignored: over the budget for requests");
             self.reject_from_link(env, connection, error, &[]);

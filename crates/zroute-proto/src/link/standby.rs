@@ -2,7 +2,9 @@
 //!
 //! Replacing a failed uplink or hub takes seconds of silence, handshakes and link records. A node that has no supply
 //! meanwhile subscribes over a standby link. It then receives all items there, and sends those of its own region, which
-//! the other region adopts. Standby links are in no link record, so they affect neither roles nor routes.
+//! the other region adopts. It is also offered the bulk class.
+//!
+//! Standby links are in no link record, so they affect neither roles nor routes.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -13,6 +15,7 @@ use smallvec::SmallVec;
 
 use super::datagrams::REGION_TAIL_DELAY;
 use super::fragments::Reassembly;
+use super::messages::LinkBudgets;
 use super::parents::REPLAY_MARGIN;
 use super::repair::LiveReceiver;
 use super::sender::LiveSender;
@@ -69,6 +72,7 @@ pub(super) struct StandbyLink {
     pub sender: LiveSender,
     pub receiver: LiveReceiver,
     pub reassembly: Reassembly,
+    pub budgets: LinkBudgets,
     /// `None` if the other end has dialed.
     provider: Option<Provider>,
     /// Until when the other end has subscribed.
@@ -83,6 +87,7 @@ impl StandbyLink {
             sender: LiveSender::new(),
             receiver: LiveReceiver::default(),
             reassembly: Reassembly::default(),
+            budgets: LinkBudgets::default(),
             provider,
             subscribed_until: Time::ZERO,
             needs_reply: false,
@@ -135,6 +140,22 @@ impl StandbyLinks {
     /// Returns whether `connection` is a link that this node has dialed, so that its items come from above.
     pub(crate) fn is_provider(&self, connection: ConnectionId) -> bool {
         self.links.get(&connection).is_some_and(|link| link.provider.is_some())
+    }
+
+    /// Returns the id of the provider on `connection` and its round-trip time, once it has replied.
+    pub(crate) fn get_provider(&self, connection: ConnectionId) -> Option<(NodeId, Duration)> {
+        let provider = self.links.get(&connection)?.provider.as_ref()?;
+        Some((provider.id, provider.rtt?))
+    }
+
+    /// Returns whether the other end of `connection` has a subscription.
+    pub(crate) fn is_subscriber(&self, now: Time, connection: ConnectionId) -> bool {
+        self.links.get(&connection).is_some_and(|link| link.subscribed_until > now)
+    }
+
+    /// Returns whether any node can subscribe here.
+    pub(crate) fn has_inbound_link(&self) -> bool {
+        self.links.values().any(|link| link.provider.is_none())
     }
 
     pub(crate) fn iter_providers(&self) -> impl Iterator<Item = NodeId> {

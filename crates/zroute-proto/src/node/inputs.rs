@@ -63,7 +63,8 @@ impl Node {
     /// Handles a message from an authenticated peer.
     pub fn handle_message(&mut self, now: Time, connection: ConnectionId, channel: Channel, message: Bytes) {
         self.observe_time(now);
-        if !self.links.contains(connection) {
+        let is_standby = self.links.get_standby().contains(connection);
+        if !self.links.contains(connection) && !is_standby {
             return;
         }
         self.env.counters.received_message_bytes += message.len() as u64;
@@ -73,6 +74,7 @@ impl Node {
             self.handle_item(connection, &message, Some(channel));
         } else if self.links.admit_message(&mut self.env, connection) {
             match self.decode_message(connection, channel, &message) {
+                Ok(decoded) if is_standby && !matches!(decoded, Message::BulkOffer(_) | Message::BulkRequest(_)) => {}
                 Ok(decoded) => self.dispatch_message(connection, channel, decoded),
                 Err(error) => {
                     // The channel is reliable, so neither end would repeat a request or reply before a long timeout.

@@ -12,7 +12,10 @@ fn start_waits_for_an_owner_that_has_answered_and_whose_fetch_takes_seconds() ->
         simulation.commit_write(0, ClientWrite::set_state(0..50, State::Running))?;
         simulation.run_until_converged()?;
         simulation.apply_action(Action::Kill(1))?;
-        simulation.commit_write(0, ClientWrite::set_state(0..50, State::Running))?;
+        // These transactions are live. A bulk one would be offered on the new link, and overtake the fetch.
+        for first_key in (0..50).step_by(10) {
+            simulation.commit_write(0, ClientWrite::set_state(first_key..first_key + 10, State::Running))?;
+        }
         simulation.apply_action(Action::KeepTable(1))?;
         simulation.apply_action(Action::Start(1, DiskState::Current))?;
         let start_duration = simulation.wait_until(seconds(15.0), |simulation| simulation.is_fresh(1))?;

@@ -167,3 +167,23 @@ fn change_that_reaches_restarting_hubs_before_their_links_form_leaves_the_region
     }
     Ok(())
 }
+
+#[test]
+fn bulk_transaction_reaches_a_region_before_its_paused_hubs_are_replaced() -> TestResult {
+    for (row_count, padding_bytes) in [(100, 0), (2000, 1000)] {
+        run_scenario(&[("ams", 2), ("nrt", 14), ("sin", 3)], |simulation| {
+            let mut region = simulation.get_topology().get_region_hosts(1);
+            region.sort_by_key(get_node_id);
+            let (hubs, hosts) = region.split_at(2);
+            simulation.run_for(seconds(5.0))?;
+            simulation.apply_to_hosts(hubs, Action::Pause)?;
+            let keys = 2..2 + row_count;
+            simulation.commit_write(0, ClientWrite::Padded { keys, state: State::Running, padding_bytes })?;
+            let has_row = |simulation: &Simulation, host| simulation.find_row(host, 0, 2).is_some();
+            simulation
+                .wait_until(seconds(1.5), |simulation| hosts.iter().all(|&host| has_row(simulation, host)))
+                .map(drop)
+        })?;
+    }
+    Ok(())
+}
