@@ -30,7 +30,7 @@ The check ran once, before the first epoch, but what it protects is the first fr
 | 121023145 | The holder started 70 ms after the owner, and a settled node fetched the rows from it. The owner turned fresh 0.1 ms after that node's report |
 
 Asking before every epoch would fix neither, since no holder ran at that time. The check now stays open until the table is fresh, and
-an outstanding recovery delays that. A node that seems new asks during its catch-up, which takes a round trip to every region anyway.
+a recovery delays that until its rows are merged. A node that seems new asks during its catch-up, which takes a round trip to every region anyway.
 
 | Simulated cold start of 300 nodes | Seed 0 | Seed 1 | Seed 2 |
 | --- | --- | --- | --- |

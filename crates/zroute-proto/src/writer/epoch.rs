@@ -132,11 +132,11 @@ impl LocalWriter {
         }
     }
 
-    /// Returns whether a request for this node's own rows is outstanding.
+    /// Returns whether a request for this node's own rows is outstanding, or its reply waits for the next epoch.
     pub(crate) fn is_recovering(&self, run_time: Duration) -> bool {
         let is_awaited =
             |request: RecoveryRequest| run_time < request.first_sent_at + request.expected_delay + RECOVERY_WAIT;
-        self.epochs.recovery_request.is_some_and(is_awaited)
+        self.epochs.recovery_request.is_some_and(is_awaited) || self.epochs.recovery_snapshot.is_some()
     }
 
     /// Returns the run time at which own rows last arrived from a peer.
@@ -355,7 +355,7 @@ impl LocalWriter {
     /// Opens a requested epoch once no write is pending. Returns whether further writes may be planned.
     pub(super) fn advance_epoch(&mut self, cx: &mut Context<'_>) -> bool {
         if cx.replicas[cx.env.own_index].replica.is_loading && cx.state.get_phase() != Phase::Joining {
-            if !self.is_recovering(cx.run_time) && self.epochs.recovery_snapshot.is_none() {
+            if !self.is_recovering(cx.run_time) {
                 self.discard_recovery_pages(cx);
             }
             cx.env.timers.schedule(Timer::Owner, cx.env.now + RECOVERY_TIMEOUT);

@@ -154,3 +154,22 @@ fn recovery_neither_repeats_nor_ends_a_request_that_is_as_slow_as_the_previous_o
     assert_eq!(count_queries(&mut writer, cx, 18), 1);
     assert!(!writer.is_recovering(cx.run_time), "a holder that sends no page must not block the start");
 }
+
+#[test]
+fn recovery_after_the_first_epoch_lasts_until_its_rows_are_merged() {
+    let (Fixture { env, replicas, .. }, mut writer) = (&mut Fixture::new(), LocalWriter::new(1));
+    let cx = &mut Context { env, state: LifecycleState::CatchingUp, run_time: Default::default(), replicas };
+    writer.open_epoch(cx);
+    let (epoch, (held, sent, entries, checksum)) = (Epoch { start: 1, ..Epoch::default() }, Default::default());
+    let snapshot = Snapshot { owner: cx.env.id, epoch, versions: (1..100).into(), held, sent, entries, checksum };
+    let coverage = snapshot.get_coverage();
+    writer.handle_ahead_peer(cx, NodeId(2), &coverage);
+    writer.handle_recovery_snapshot(cx, snapshot);
+    // The merge waits for the least interval between two epochs.
+    for expected in [false, true] {
+        writer.advance(cx);
+        assert_eq!(writer.get_committed_coverage(cx).includes(&coverage), expected);
+        assert_eq!(writer.is_recovering(cx.run_time), !expected);
+        cx.env.now += millis(1000);
+    }
+}
