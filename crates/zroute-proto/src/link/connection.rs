@@ -9,8 +9,12 @@ use super::parents::OverdueTimeout;
 use super::repair::LiveReceiver;
 use super::sender::LiveSender;
 use crate::data::label::NodeId;
+use crate::durations::SILENCE_TIMEOUT;
 use crate::network::ConnectionId;
 use crate::timers::{Time, millis};
+
+/// A round trip above this is a fault of the path or of the neighbor. The longest one between regions is a third of it.
+pub(crate) const SLOW_RTT: Duration = millis(1000);
 
 /// What the topology has decided for a link to another region.
 #[derive(Debug, Default)]
@@ -68,17 +72,28 @@ pub(crate) struct RttFilter {
     previous_min: Option<Duration>,
     current_min: Option<Duration>,
     sample_count: u8,
+    /// The time of the first of the consecutive samples above [`SLOW_RTT`].
+    slow_since: Option<Time>,
+    is_slow: bool,
 }
 
 impl RttFilter {
     const WINDOW_SAMPLES: u8 = 32;
 
-    pub(super) fn add_sample(&mut self, rtt: Duration) {
+    pub(super) fn add_sample(&mut self, now: Time, rtt: Duration) {
         self.current_min = Some(self.current_min.map_or(rtt, |current| current.min(rtt)));
         self.sample_count += 1;
         if self.sample_count == Self::WINDOW_SAMPLES {
-            *self = Self { previous_min: self.current_min, ..Self::default() };
+            (self.previous_min, self.sample_count) = (self.current_min.take(), 0);
         }
+        // A backlog that is read at once, as after a pause, has long samples only for a moment.
+        self.slow_since = (rtt > SLOW_RTT).then(|| self.slow_since.unwrap_or(now));
+        self.is_slow = self.slow_since.is_some_and(|since| now >= since + SILENCE_TIMEOUT || self.get() > SLOW_RTT);
+    }
+
+    /// Returns whether every round trip of the last [`SILENCE_TIMEOUT`] has exceeded [`SLOW_RTT`].
+    pub(crate) fn is_slow(&self) -> bool {
+        self.is_slow
     }
 
     pub(crate) fn get(&self) -> Duration {
@@ -115,6 +130,8 @@ pub(crate) struct Link {
     pub(super) confirmed_at: Option<Time>,
     pub(super) hello_sent_at: Time,
     pub(super) hello_due_at: Time,
+    /// Until this time the node needs the link, whatever the topology selects.
+    pub(super) retained_until: Time,
     /// Since when this node has not needed the link.
     pub(super) unneeded_since: Option<Time>,
 
@@ -143,6 +160,7 @@ impl Link {
             confirmed_at: None,
             hello_sent_at: Time::ZERO,
             hello_due_at: now,
+            retained_until: now,
             unneeded_since: None,
 
             budgets: LinkBudgets::default(),

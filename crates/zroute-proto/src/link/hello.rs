@@ -100,7 +100,7 @@ impl LinkSet {
             link.request_hello(MIN_REPLY_INTERVAL);
         }
         if let Some(echo_us) = hello.echo_us {
-            link.rtt.add_sample(Duration::from_micros(link.get_age_us(now).saturating_sub(echo_us)));
+            link.rtt.add_sample(now, Duration::from_micros(link.get_age_us(now).saturating_sub(echo_us)));
             link.confirmed_at = Some(arrived_at);
         }
         let has_started_working = hello.echo_us.is_some() && !std::mem::replace(&mut link.is_working, true);

@@ -29,7 +29,7 @@ use smallvec::SmallVec;
 
 use self::congestion::InputRate;
 use self::connection::{Adjacency, CrossRole};
-pub(crate) use self::connection::{Direction, Link};
+pub(crate) use self::connection::{Direction, Link, SLOW_RTT};
 pub(crate) use self::datagrams::get_flush_timer;
 pub(crate) use self::messages::BYTES_PER_WORK_UNIT;
 use self::messages::OutgoingMessage;
@@ -207,8 +207,13 @@ impl LinkSet {
     /// Records whether this node needs a link. Returns since when it has not.
     pub(crate) fn set_needed(&mut self, now: Time, connection: ConnectionId, is_needed: bool) -> Option<Time> {
         let link = self.links.get_mut(&connection)?;
-        link.unneeded_since = (!is_needed).then(|| link.unneeded_since.unwrap_or(now));
+        link.unneeded_since = (!is_needed && now >= link.retained_until).then(|| link.unneeded_since.unwrap_or(now));
         link.unneeded_since
+    }
+
+    /// Makes a link count as needed until `end`.
+    pub(crate) fn retain_link(&mut self, connection: ConnectionId, end: Time) {
+        self.links.entry(connection).and_modify(|link| link.retained_until = end);
     }
 
     /// Marks the cross-region adjacencies that this hub has chosen. Returns whether any mark has changed.

@@ -93,6 +93,7 @@ impl LinkSet {
                     uplinks.push((
                         peer.root.min(peer.id),
                         peer.lacks_members,
+                        link.rtt.is_slow(),
                         preference.unwrap_or(usize::MAX),
                         connection,
                     ));

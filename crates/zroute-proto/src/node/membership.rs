@@ -29,6 +29,8 @@ impl Node {
     }
 
     pub(super) fn update_peering(&mut self, network: &mut dyn Network) {
+        let delayed_owners = self.with_sync(|sync, cx| sync.list_delayed_owners(cx));
+        self.with_topology(|topology, cx| topology.dial_bypasses(cx, network, &delayed_owners));
         let relay = self.with_topology(|topology, cx| topology.update_peering(cx, network));
         self.dispatch_relay(relay);
     }

@@ -18,7 +18,7 @@ use crate::wire::{OwnerHead, Payload};
 const FIRST_RETRY_DELAY: Duration = millis(600);
 const MAX_RETRY_DELAY: Duration = millis(2400);
 /// Up to this many owners of a query are retried without backoff. Few missing answers mean loss, and not overload.
-const MAX_PROMPT_OWNERS: usize = 64;
+pub(super) const MAX_PROMPT_OWNERS: usize = 64;
 /// In a larger fleet, a starting node sends no query until it has a parent or is a hub.
 const MAX_UNAGGREGATED_MEMBERS: usize = 16;
 /// Least time between two queries, plus [`INTERVAL_PER_OWNER`] for each owner in the first of them.
@@ -97,9 +97,7 @@ impl Synchronizer {
         let owners = Vec::from_iter(std::mem::take(&mut requests.unasked_owners));
         self.next_head_query_at = cx.env.now + MIN_QUERY_INTERVAL + INTERVAL_PER_OWNER * owners.len() as u32;
         cx.env.timers.schedule(Timer::HeadQueries, deadline.max(self.next_head_query_at));
-        if !owners.is_empty() {
-            self.send_head_query(cx, owners);
-        }
+        self.ask_owners(cx, owners);
     }
 
     pub(crate) fn handle_head_answer(&mut self, cx: &mut Context<'_>, owner: NodeId, nonce: u64, head: OwnerHead) {

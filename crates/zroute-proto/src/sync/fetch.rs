@@ -12,6 +12,7 @@ use super::{Context, Synchronizer};
 use crate::data::label::NodeId;
 use crate::data::version_set::{Coverage, VersionSet};
 use crate::durations::{FLOOD_GRACE, MERGE_GRACE};
+use crate::environment::Environment;
 use crate::link::Link;
 use crate::network::{Channel, ConnectionId};
 use crate::replicas::Confirmation;
@@ -46,6 +47,8 @@ pub(super) struct Fetch {
     bulk_expected_until: Time,
     /// A neighbor that is known to have the target.
     hint: Option<ConnectionId>,
+    /// The neighbors that have been asked in the current pass over all of them.
+    asked_links: BTreeSet<ConnectionId>,
     /// The neighbor that is asked for the next page.
     page_source: Option<ConnectionId>,
     /// A neighbor has made this fetch wait for a page until the limit, so it no longer follows the relay tree.
@@ -85,9 +88,15 @@ impl Fetch {
         }
     }
 
+    fn repeat_request(&mut self, env: &mut Environment) {
+        (self.in_flight, self.due_at) = (None, env.now);
+        env.timers.schedule_throttled(Timer::Fetch, PASS_INTERVAL);
+    }
+
     fn back_off(&mut self, now: Time) {
         self.due_at = now + (BACKOFF_STEP * self.attempt_count.into()).min(MAX_BACKOFF);
-        self.attempt_count = self.attempt_count.saturating_add(1);
+        // The parity selects the source, so it must keep alternating at the limit.
+        self.attempt_count = self.attempt_count.checked_add(1).unwrap_or(u8::MAX - 1);
     }
 }
 
@@ -112,6 +121,7 @@ impl Synchronizer {
             due_at: NEVER,
             bulk_expected_until: Time::ZERO,
             hint: None,
+            asked_links: BTreeSet::new(),
             page_source: None,
             has_stalled: false,
             waiting_links: BTreeSet::new(),
@@ -172,6 +182,7 @@ impl Synchronizer {
                 continue;
             }
             self.request_fetch(cx, index, coverage, MERGE_GRACE, Some(connection));
+            self.fetches.entry(index).and_modify(|fetch| _ = fetch.asked_links.remove(&connection));
             if let Some(fetch) = self.fetches.get_mut(&index).filter(|fetch| fetch.in_flight.is_none()) {
                 fetch.target.extend(coverage);
                 fetch.trim_targets(&cx.replicas[index].replica.versions);
@@ -184,8 +195,15 @@ impl Synchronizer {
     /// Sends the requests that were in flight on a failed link elsewhere.
     pub(crate) fn release_fetches(&mut self, cx: &mut Context<'_>, connection: ConnectionId) {
         for fetch in self.fetches.values_mut().filter(|fetch| fetch.is_in_flight(connection)) {
-            (fetch.in_flight, fetch.due_at) = (None, cx.env.now);
-            cx.env.timers.schedule_throttled(Timer::Fetch, PASS_INTERVAL);
+            fetch.repeat_request(cx.env);
+        }
+    }
+
+    /// Sends an owner's request again at once, unless its reply has arrived.
+    pub(super) fn repeat_fetch(&mut self, cx: &mut Context<'_>, index: OwnerIndex) {
+        if let Some(fetch) = self.fetches.get_mut(&index).filter(|fetch| !fetch.is_merging) {
+            fetch.attempt_count += u8::from(fetch.is_rotating());
+            fetch.repeat_request(cx.env);
         }
     }
 
@@ -306,7 +324,9 @@ impl Synchronizer {
         }
         let page_source = fetch.page_source.take().filter(|connection| cx.links.is_link_working(*connection));
         match page_source.or_else(|| self.choose_source(cx, index, fetch)) {
-            Some(connection) => {
+            Some(usual_link) => {
+                let bypass = self.find_bypass(cx, index, usual_link).filter(|_| !fetch.is_rotating());
+                let connection = bypass.unwrap_or(usual_link);
                 (fetch.in_flight, fetch.due_at) = (Some(connection), now + REPLY_TIMEOUT);
                 requests.entry(connection).or_default().push(request);
             }

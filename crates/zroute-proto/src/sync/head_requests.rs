@@ -122,12 +122,16 @@ impl HeadRequests {
         }
     }
 
+    pub(super) fn is_awaited_by_child(&self, owner: NodeId) -> bool {
+        self.children.values().any(|child| child.requests.contains_key(&owner))
+    }
+
     /// Makes the next request for `owner` a new query, since the last one cannot have been answered.
     ///
     /// Returns whether a child waits for `owner`, which is then in the next query.
     pub(super) fn forget_query(&mut self, owner: NodeId) -> bool {
         self.outstanding.remove(&owner);
-        let is_awaited = self.children.values().any(|child| child.requests.contains_key(&owner));
+        let is_awaited = self.is_awaited_by_child(owner);
         self.unasked_owners.extend(is_awaited.then_some(owner));
         is_awaited
     }
@@ -140,9 +144,22 @@ impl HeadRequests {
 }
 
 impl Synchronizer {
-    /// Sends one query for `owners`: to the parent, or from a hub to the owners themselves.
-    pub(super) fn send_head_query(&mut self, cx: &mut Context<'_>, mut owners: Vec<NodeId>) {
+    /// Asks `owners` through the parent, or directly if this node is a hub or bypasses a slow link.
+    pub(super) fn ask_owners(&mut self, cx: &mut Context<'_>, owners: Vec<NodeId>) {
         let parent = cx.links.find_parent_link().filter(|_| !cx.topology.is_hub());
+        let (bypassed_owners, other_owners): (Vec<_>, _) = owners.into_iter().partition(|owner| {
+            let request = cx.topology.get_index(*owner).zip(parent.or_else(|| self.find_route(cx, *owner, false)));
+            request.is_some_and(|(index, usual_link)| self.find_bypass(cx, index, usual_link).is_some())
+        });
+        for (owners, parent) in [(bypassed_owners, None), (other_owners, parent)] {
+            if !owners.is_empty() {
+                self.send_head_query(cx, owners, parent);
+            }
+        }
+    }
+
+    /// Sends one query for `owners`: to `parent`, or else to the owners themselves.
+    fn send_head_query(&mut self, cx: &mut Context<'_>, mut owners: Vec<NodeId>, parent: Option<ConnectionId>) {
         // An owner without a route is asked at the next request, and not after the timeout of this query.
         owners.retain(|owner| parent.is_some() || self.find_route(cx, *owner, false).is_some());
         self.last_nonce += 1;

@@ -4,7 +4,7 @@ mod anti_entropy;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use zroute_table::OwnerIndex;
@@ -35,6 +35,7 @@ use crate::timers::{Time, Timer, millis};
 use crate::topology::{SegmentId, Topology};
 use crate::wire::{FetchRequest, MapEntry, Payload, Routed};
 
+mod bypass;
 mod confirmation;
 mod fetch;
 mod head_requests;
@@ -101,6 +102,8 @@ pub(crate) struct Synchronizer {
     sessions: BTreeMap<ConnectionId, Session>,
     /// Owners of which this node lacks known versions.
     fetches: BTreeMap<OwnerIndex, Fetch>,
+    /// Masked owners for which a request has used a slow link.
+    delayed_owners: BTreeSet<OwnerIndex>,
     /// The link for the next round of anti-entropy, if not a random one.
     preferred_link: Option<ConnectionId>,
     /// The link whose fetch requests were served last.
@@ -144,7 +147,10 @@ impl Synchronizer {
     pub(crate) fn handle_link_event(&mut self, cx: &mut Context<'_>, event: LinkEvent) {
         match event {
             LinkEvent::Opened(connection) => _ = self.sessions.insert(connection, Session::default()),
-            LinkEvent::StartedWorking(connection) => self.sync_new_link(cx, connection),
+            LinkEvent::StartedWorking(connection) => {
+                self.sync_new_link(cx, connection);
+                self.start_bypass(cx, connection);
+            }
             LinkEvent::StoppedWorking(connection) => self.release_fetches(cx, connection),
             LinkEvent::Closed(connection) => {
                 self.sessions.remove(&connection);

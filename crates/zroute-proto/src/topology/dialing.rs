@@ -14,6 +14,7 @@ use crate::encoding::HashSet;
 use crate::environment::Environment;
 use crate::event::Event;
 use crate::limits::HUB_COUNT;
+use crate::link::SLOW_RTT;
 use crate::network::{ConnectionId, Network};
 use crate::timers::{Time, millis};
 use crate::wire::Phase;
@@ -33,6 +34,8 @@ const FALLBACK_INTERVAL: Duration = millis(5000);
 /// About this many nodes of the fleet dial unmet addresses in each such interval. Together they dial as many as one stores,
 /// since at a heal each of those dials becomes a link.
 const UNMET_DIALER_COUNT: u32 = 32;
+/// Most owners that a node dials in each [`SLOW_RTT`] to bypass a slow link.
+const MAX_BYPASS_DIALS: usize = 4;
 
 #[derive(Debug)]
 pub(super) struct Dial {
@@ -50,6 +53,14 @@ pub(super) enum DialPurpose {
     Discovery,
     /// A candidate neighbor, as of this time. The attempt ends once the node no longer selects it.
     Selection(Time),
+    /// A direct link to an owner, which is of use only if it is not slow.
+    Bypass,
+}
+
+impl DialPurpose {
+    fn get_timeout(self) -> Duration {
+        if self == Self::Bypass { SLOW_RTT } else { DIAL_TIMEOUT }
+    }
 }
 
 impl Topology {
@@ -137,12 +148,30 @@ impl Topology {
     pub(super) fn expire_dials(&mut self, cx: &mut Context<'_>) {
         let now = cx.env.now;
         self.peering.dials.retain(|_, dial| dial.connection.is_some() || now < dial.time + DIAL_TIMEOUT);
-        let expired: Vec<ConnectionId> = (self.peering.dials.values().filter(|dial| now >= dial.time + DIAL_TIMEOUT))
+        let is_expired = |dial: &&Dial| now >= dial.time + dial.purpose.get_timeout();
+        let expired: Vec<ConnectionId> = (self.peering.dials.values().filter(is_expired))
             .filter_map(|dial| dial.connection.filter(|connection| !cx.links.contains(*connection)))
             .collect();
         for connection in expired {
             cx.links.cancel_connection(connection);
             self.fail_dial(cx.env, connection);
+        }
+    }
+
+    /// Dials some of `owners`, whose rows this node needs for routing and has requested over a slow link.
+    ///
+    /// A handshake over a slow path times out, so a delay of all paths adds no link.
+    pub(crate) fn dial_bypasses(&mut self, cx: &mut Context<'_>, network: &mut dyn Network, owners: &[OwnerIndex]) {
+        if cx.env.now < self.next_bypass_at {
+            return;
+        }
+        let members = owners.iter().map(|index| &self.members[*index]);
+        let unlinked = members.filter(|member| cx.links.find_working_link(member.id).is_none());
+        let addresses = unlinked.map(|member| member.record.address);
+        let undialed: Vec<_> = addresses.filter(|address| !self.peering.dials.contains_key(address)).collect();
+        for &address in undialed.sample(&mut cx.env.rng, MAX_BYPASS_DIALS) {
+            self.next_bypass_at = cx.env.now + SLOW_RTT;
+            self.dial(cx, network, address, DialPurpose::Bypass);
         }
     }
 

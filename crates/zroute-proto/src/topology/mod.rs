@@ -69,6 +69,8 @@ pub(crate) struct Topology {
     record_interner: RecordInterner,
     notice_limiters: MemberLimiters,
     peering: Peering,
+    /// The earliest time of the next dials of [`Self::dial_bypasses`].
+    next_bypass_at: Time,
 }
 
 impl Index<OwnerIndex> for Topology {
@@ -106,6 +108,7 @@ impl Topology {
             record_interner: Box::new(Arc::new),
             notice_limiters: MemberLimiters::default(),
             peering: Peering::new(contacts),
+            next_bypass_at: env.now,
         };
         regions.iter().for_each(|(index, name)| topology.regions.add(*index, name));
         topology.add_member(env.own_index, regions[0].0, record, false);

@@ -9,7 +9,6 @@ use rand::seq::IndexedRandom;
 use zroute_table::OwnerIndex;
 
 use super::Fetch;
-use crate::link::Link;
 use crate::network::ConnectionId;
 use crate::sync::{Context, Synchronizer};
 use crate::timers::millis;
@@ -20,6 +19,28 @@ const MAX_PARENT_WAITS: u8 = 2;
 const HUB_LINK_WAIT: Duration = millis(1000);
 /// Up to this attempt, a request to another region directly follows a refusal within the region.
 const MAX_COORDINATED_ATTEMPT: u8 = 2;
+/// From this attempt on, every second request goes to a neighbor that has not been asked.
+const FIRST_ROTATING_ATTEMPT: u8 = 4;
+
+impl Fetch {
+    /// Returns whether the next request is for a neighbor that has not been asked.
+    pub(super) fn is_rotating(&self) -> bool {
+        self.attempt_count >= FIRST_ROTATING_ATTEMPT && self.attempt_count.is_multiple_of(2)
+    }
+
+    /// Returns a working link that the current pass has not used, preferably the hint.
+    ///
+    /// A neighbor can keep listing versions that it does not serve, so no hint makes a pass ask it again.
+    fn choose_unasked_link(&mut self, cx: &mut Context<'_>) -> Option<ConnectionId> {
+        let mut candidates = cx.links.list_working_links(|link| link.peer.is_some());
+        self.asked_links.retain(|connection| candidates.contains(connection));
+        if self.asked_links.len() == candidates.len() {
+            self.asked_links.clear();
+        }
+        candidates.retain(|connection| !self.asked_links.contains(connection));
+        self.hint.take_if(|hint| candidates.contains(hint)).or_else(|| candidates.choose(&mut cx.env.rng).copied())
+    }
+}
 
 impl Synchronizer {
     /// Returns whether this node should leave `fetch` to its parent, although `next_hop` leads out of the region.
@@ -80,7 +101,11 @@ impl Synchronizer {
         index: OwnerIndex,
         fetch: &mut Fetch,
     ) -> Option<ConnectionId> {
-        let source = self.find_preferred_source(cx, index, fetch)?;
+        let preferred = if fetch.is_rotating() { None } else { self.find_preferred_source(cx, index, fetch) };
+        let source = preferred.or_else(|| fetch.choose_unasked_link(cx))?;
+        if fetch.attempt_count > MAX_COORDINATED_ATTEMPT {
+            fetch.asked_links.insert(source);
+        }
         let has_asked_region = std::mem::replace(&mut fetch.has_asked_region, fetch.attempt_count == 0);
         if !has_asked_region
             && (1..=MAX_COORDINATED_ATTEMPT).contains(&fetch.attempt_count)
@@ -93,12 +118,7 @@ impl Synchronizer {
         Some(source)
     }
 
-    fn find_preferred_source(
-        &mut self,
-        cx: &mut Context<'_>,
-        index: OwnerIndex,
-        fetch: &mut Fetch,
-    ) -> Option<ConnectionId> {
+    fn find_preferred_source(&self, cx: &Context<'_>, index: OwnerIndex, fetch: &mut Fetch) -> Option<ConnectionId> {
         let next_hop = || self.find_owner_link(cx, index);
         let is_usable_hint = |hint: &mut ConnectionId| {
             let is_far_hint_useful = fetch.attempt_count >= 2 || !cx.topology.get_graph().is_reachable(index);
@@ -120,9 +140,6 @@ impl Synchronizer {
             }
             fetch.attempt_count = 1;
         }
-        let is_random_turn = fetch.attempt_count >= 4 && fetch.attempt_count.is_multiple_of(2);
-        let next_hop = if is_random_turn { None } else { next_hop() };
-        next_hop
-            .or_else(|| cx.links.list_working_links(|link: &Link| link.peer.is_some()).choose(&mut cx.env.rng).copied())
+        next_hop()
     }
 }

@@ -16,6 +16,7 @@ mod lost_stops;
 mod peering;
 mod recovery;
 mod slow_recoveries;
+mod sources;
 mod stalled_disks;
 mod starts;
 mod unfinished_loads;

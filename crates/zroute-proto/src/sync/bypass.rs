@@ -1,0 +1,67 @@
+//! Requests that go to a masked owner itself, because the usual neighbor is behind a slow link.
+//!
+//! Links follow ranks, so a node and an owner with a healthy path between them can both have only slow neighbors. Each page
+//! then costs seconds at each hop. No slow link means no bypass, so a heal or a start still asks an owner once per region.
+
+use std::time::Duration;
+
+use zroute_table::OwnerIndex;
+
+use super::confirmation::MAX_PROMPT_OWNERS;
+use super::head_requests::HeadRequests;
+use super::{Context, Synchronizer};
+use crate::link::SLOW_RTT;
+use crate::network::ConnectionId;
+use crate::replicas::OwnerState;
+
+/// A direct link stays for this long after a request. A page is sized to take 1 s longer than the round trip.
+const RETENTION_TIME: Duration = SLOW_RTT.saturating_mul(3);
+
+/// Returns whether only the network keeps an owner's routes from being fresh, on this node or on a child that asks it.
+fn is_awaiting_network(cx: &Context<'_>, head_requests: &HeadRequests, member: &OwnerState) -> bool {
+    let lacks_capacity = member.is_deferred() && cx.replicas.get_transfer(member.index).is_none();
+    let is_catching_up = member.accepts_rows() && !member.is_current() && !member.is_ahead() && !lacks_capacity;
+    member.is_alive() && (is_catching_up || head_requests.is_awaited_by_child(member.id))
+}
+
+impl Synchronizer {
+    /// Returns the direct link to an owner if a request for it should use that instead of `usual_link`.
+    pub(super) fn find_bypass(
+        &mut self,
+        cx: &mut Context<'_>,
+        index: OwnerIndex,
+        usual_link: ConnectionId,
+    ) -> Option<ConnectionId> {
+        let member = &cx.replicas[index];
+        let direct_link = cx.links.find_working_link(member.id).filter(|link| !cx.links[*link].rtt.is_slow());
+        let is_bypassed = direct_link == Some(usual_link) && self.delayed_owners.contains(&index);
+        if (is_bypassed || cx.links[usual_link].rtt.is_slow()) && is_awaiting_network(cx, &self.head_requests, member) {
+            self.delayed_owners.insert(index);
+            direct_link.inspect(|link| cx.links.retain_link(*link, cx.env.now + RETENTION_TIME))
+        } else {
+            self.delayed_owners.remove(&index);
+            None
+        }
+    }
+
+    /// Returns the owners to which this node needs a direct link.
+    ///
+    /// Slow links during a start, or with many masked owners, mean an overload, which more links would add to.
+    pub(crate) fn list_delayed_owners(&mut self, cx: &Context<'_>) -> Vec<OwnerIndex> {
+        self.delayed_owners.retain(|index| {
+            cx.replicas.get(*index).is_some_and(|member| is_awaiting_network(cx, &self.head_requests, member))
+        });
+        let is_path_fault = cx.state.is_fresh() && self.delayed_owners.len() <= MAX_PROMPT_OWNERS;
+        if is_path_fault { self.delayed_owners.iter().copied().collect() } else { Vec::new() }
+    }
+
+    /// Repeats the requests for the neighbor on a new link, if they are delayed.
+    pub(super) fn start_bypass(&mut self, cx: &mut Context<'_>, connection: ConnectionId) {
+        let peer = cx.links.get(connection).filter(|link| !link.rtt.is_slow()).and_then(|link| link.peer);
+        let index = peer.and_then(|peer| cx.topology.get_index(peer.id));
+        if let Some(index) = index.filter(|index| self.delayed_owners.contains(index)) {
+            self.retry_confirmation(cx, index);
+            self.repeat_fetch(cx, index);
+        }
+    }
+}
