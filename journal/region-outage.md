@@ -49,6 +49,27 @@ All three assumed that the substitutes dial the remaining links. But all of them
 links grew for another 500 ms. Their number fits the 60 hubs of the other regions, each with nine dials. That does not grow with the
 size of the failing region, and the links close after 3 s.
 
+## A search for any path
+
+In seed 120488275 at 4879760, four overlapping cuts left three of 81 hosts, in three regions, with paths only among themselves. Two found
+each other. The third had no link when its heartbeats of them expired, since it tried only lower ranks of its region and eight
+ranks of each other one. Probes of all members begin after the death.
+
+Now the smaller side dials the live members to which it has no working path, from a lag of 3 s. That is about 120 members before
+they expire, so it finds a path if about 1 in 100 works, at any size of the fleet. It cannot find the only path among thousands.
+Three rules keep the storm above from returning: the 3 s let peering go first, eight nodes of a side search at a time, and a
+handshake cancels the node's other ones. They were measured only together.
+
+| Simulated, one run each | Without the search | With it |
+| --- | --- | --- |
+| Fleets of 2 to 6 regions of 2 to 24 hosts, under 3 to 5 random cuts in halves: runs with a false death | 19 of 120 | 0 of 120 |
+| 60 of 102 hosts lose all paths for 2 s: most connections, of usually 511, and link records | 848; 945 | 916; 1,013 |
+| The same for 4 s | 1,079; 1,481 | 1,249; 1,660 |
+| The same for 5 s | 1,423; 1,735 | 1,415; 1,593 |
+| They lose only the paths within their region for 4 s | 916; 700 | 916; 700 |
+
+The runs with the search also have the changes of [slow-neighbors.md](slow-neighbors.md).
+
 ## What remains
 
 With 200 hosts in the region and 30 other regions of 3, a cut of all its paths for 3 s changed no route. It caused 1,111 links, and

@@ -31,6 +31,10 @@ impl Node {
     pub(super) fn update_peering(&mut self, network: &mut dyn Network) {
         let delayed_owners = self.with_sync(|sync, cx| sync.list_delayed_owners(cx));
         self.with_topology(|topology, cx| topology.dial_bypasses(cx, network, &delayed_owners));
+        let Self { env, links, topology, detector, lifecycle, .. } = self;
+        let now = env.now;
+        let get_lag = |index| detector.get_lag(now, index).filter(|_| detector.get_death(index).is_none());
+        topology.search_paths(&mut topology::Context { env, state: lifecycle.get_state(), links }, network, get_lag);
         let relay = self.with_topology(|topology, cx| topology.update_peering(cx, network));
         self.dispatch_relay(relay);
     }

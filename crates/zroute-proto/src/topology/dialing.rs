@@ -55,11 +55,13 @@ pub(super) enum DialPurpose {
     Selection(Time),
     /// A direct link to an owner, which is of use only if it is not slow.
     Bypass,
+    /// One of many attempts to find a path, which all end when one succeeds.
+    Search,
 }
 
 impl DialPurpose {
     fn get_timeout(self) -> Duration {
-        if self == Self::Bypass { SLOW_RTT } else { DIAL_TIMEOUT }
+        if matches!(self, Self::Bypass | Self::Search) { SLOW_RTT } else { DIAL_TIMEOUT }
     }
 }
 
@@ -108,6 +110,38 @@ impl Topology {
         (dial.connection.is_some() && dial.failure_count == 0).then(|| cx.env.now - dial.time)
     }
 
+    /// Dials `address` unless it has a current or recent attempt, whose purpose and timeout would change.
+    pub(super) fn dial_once(
+        &mut self,
+        cx: &mut Context<'_>,
+        network: &mut dyn Network,
+        address: SocketAddr,
+        purpose: DialPurpose,
+    ) {
+        if !self.peering.dials.contains_key(&address) {
+            self.dial(cx, network, address, purpose);
+        }
+    }
+
+    pub(super) fn is_search_dial(&self, connection: ConnectionId) -> bool {
+        let mut dials = self.peering.dials.values();
+        dials.any(|dial| dial.connection == Some(connection) && dial.purpose == DialPurpose::Search)
+    }
+
+    /// Cancels the other handshakes of a search if one has succeeded. Returns whether it has.
+    pub(super) fn end_search_dials(&mut self, cx: &mut Context<'_>) -> bool {
+        let mut has_succeeded = false;
+        for dial in self.peering.dials.values_mut().filter(|dial| dial.purpose == DialPurpose::Search) {
+            if dial.connection.is_some_and(|connection| cx.links.contains(connection)) {
+                (dial.purpose, has_succeeded) = (DialPurpose::Discovery, true);
+            }
+        }
+        if has_succeeded {
+            self.cancel_dials(cx, |purpose| purpose == DialPurpose::Search);
+        }
+        has_succeeded
+    }
+
     pub(super) fn complete_dial(&mut self, connection: ConnectionId) {
         self.peering.dials.retain(|_, dial| dial.connection != Some(connection));
     }
@@ -137,9 +171,14 @@ impl Topology {
     ///
     /// A node whose network fails dials ever more candidates. When it recovers, each would become a link.
     pub(super) fn cancel_unselected_dials(&mut self, cx: &mut Context<'_>) {
+        let now = cx.env.now;
+        self.cancel_dials(cx, |purpose| matches!(purpose, DialPurpose::Selection(selected_at) if selected_at < now));
+    }
+
+    fn cancel_dials(&mut self, cx: &mut Context<'_>, is_canceled: impl Fn(DialPurpose) -> bool) {
         self.peering.dials.retain(|_, dial| {
-            let is_unselected = matches!(dial.purpose, DialPurpose::Selection(selected_at) if selected_at < cx.env.now);
-            let canceled = dial.connection.filter(|connection| is_unselected && !cx.links.contains(*connection));
+            let canceled =
+                dial.connection.filter(|connection| is_canceled(dial.purpose) && !cx.links.contains(*connection));
             canceled.inspect(|connection| cx.links.cancel_connection(*connection));
             canceled.is_none()
         });

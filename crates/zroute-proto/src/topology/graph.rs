@@ -56,6 +56,8 @@ pub(crate) struct Graph {
     pub(super) joining_count: usize,
     /// Indexed by owner index: whether a path of working links leads to the member.
     working_paths: Vec<bool>,
+    /// Members with such a path, this node included.
+    pub(super) working_path_count: usize,
     segments: OnceLock<Segments>,
     next_hops: OnceLock<Vec<Option<u16>>>,
 }
@@ -151,6 +153,7 @@ impl Graph {
         }
         graph.edges.shrink_to_fit();
         graph.working_paths = graph.find_working_paths();
+        graph.working_path_count = graph.working_paths.iter().filter(|has_path| **has_path).count();
         graph.ranked_members.iter_mut().for_each(|ids| ids.sort_unstable());
         let own = &members[source];
         let ranked = &graph.ranked_members[usize::from(own.region.0)];

@@ -8,6 +8,7 @@ mod record_pacing;
 mod records;
 mod regions;
 mod relay_tree;
+mod search;
 mod segments;
 mod standby;
 #[cfg(test)]
@@ -27,6 +28,7 @@ pub use self::records::RecordInterner;
 pub(crate) use self::records::{DuplicateName, EntryKind};
 use self::records::{OwnRecordState, schedule_record};
 use self::regions::Regions;
+use self::search::PathSearch;
 pub(crate) use self::segments::SegmentId;
 use crate::config::Contacts;
 use crate::data::label::NodeId;
@@ -71,6 +73,7 @@ pub(crate) struct Topology {
     peering: Peering,
     /// The earliest time of the next dials of [`Self::dial_bypasses`].
     next_bypass_at: Time,
+    search: PathSearch,
 }
 
 impl Index<OwnerIndex> for Topology {
@@ -109,6 +112,7 @@ impl Topology {
             notice_limiters: MemberLimiters::default(),
             peering: Peering::new(contacts),
             next_bypass_at: env.now,
+            search: PathSearch::default(),
         };
         regions.iter().for_each(|(index, name)| topology.regions.add(*index, name));
         topology.add_member(env.own_index, regions[0].0, record, false);
@@ -179,6 +183,9 @@ impl Topology {
 
     pub(crate) fn handle_link_event(&mut self, env: &mut Environment, event: LinkEvent) {
         match event {
+            LinkEvent::Opened(connection) if self.is_search_dial(connection) => {
+                env.timers.schedule(Timer::Peering, env.now)
+            }
             LinkEvent::StartedWorking(connection) => self.complete_dial(connection),
             LinkEvent::Closed(connection) | LinkEvent::Aborted(connection) => self.fail_dial(env, connection),
             LinkEvent::Changed { adjacency_count } => {

@@ -15,6 +15,7 @@ mod isolated_owners;
 mod lost_stops;
 mod peering;
 mod recovery;
+mod searches;
 mod slow_recoveries;
 mod sources;
 mod stalled_disks;
