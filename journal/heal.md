@@ -42,6 +42,25 @@ With all changes, `heal --nodes 3000 --rows 6000 --rate 100 --seconds 5 --restar
 copies and 105 link records. The 30 restarts take 1.7 to 1.8 s. There is no run of that size from before, and 3,000 simulated
 nodes have no memory for 175,000 rows.
 
+### Second copies that depended on timing
+
+An unrelated change of the dials made the test of a ten-minute cut count 1.54 copies against its limit of 1.5. The test has one seed.
+Twelve seeds of its scenario showed that it had passed by chance, and their traces had two causes:
+
+1. A hub whose next hop was the other hub used up its first three attempts there. It then ignored `Incoming`, or left the region
+   without asking again. Both now hold for every attempt before the rotation through all neighbors, which is one more.
+2. A hub had up to ten probes pending at the heal, and all became links before any member returned. They carried records,
+   and in one seed a second copy. The first handshake now cancels the node's other probes.
+
+| Version, simulated | Seeds of 12 above 1.5 copies | Range |
+| --- | --- | --- |
+| e5e8cc7 | 4 | 1.35 to 1.67 |
+| With [the search](region-outage.md#a-search-for-any-path) and [slow-neighbors.md](slow-neighbors.md) | 7 | 1.36 to 2.45 |
+| And fix 1 | 5 | 1.31 to 2.05 |
+| And fix 2 | 0 | 1.25 to 1.45 |
+
+These copies include all other bytes of the heal, which are about 0.3.
+
 ### Dead owners
 
 The simulator never took more than about 4 s, and the first guess for the real 13.4 s was CPU on the crowded hosts. But 70 real

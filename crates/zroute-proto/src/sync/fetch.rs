@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use zroute_table::OwnerIndex;
 
+use self::source::MAX_COORDINATED_ATTEMPT;
 use super::{Context, Synchronizer};
 use crate::data::label::NodeId;
 use crate::data::version_set::{Coverage, VersionSet};
@@ -230,7 +231,7 @@ impl Synchronizer {
         let is_receiving = fetch.is_merging
             || (fetch.attempt_count <= 1 && fetch.wait_count == 0 && cx.replicas.get_transfer(index).is_some());
         let is_crossing = source.is_some_and(|link| !link.is_in_region());
-        if is_receiving || (fetch.attempt_count <= 2 && is_crossing) {
+        if is_receiving || (fetch.attempt_count <= MAX_COORDINATED_ATTEMPT && is_crossing) {
             FetchReply::Incoming
         } else if fetch.attempt_count == 1 && (source.is_some() || fetch.wait_count > 0) {
             FetchReply::InProgress

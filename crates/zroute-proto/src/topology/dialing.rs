@@ -49,17 +49,22 @@ pub(super) struct Dial {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum DialPurpose {
-    /// A search for the fleet or a probe of a dead member, which runs until it fails.
+    /// A search for the fleet or a probe of a dead member.
     Discovery,
     /// A candidate neighbor, as of this time. The attempt ends once the node no longer selects it.
     Selection(Time),
     /// A direct link to an owner, which is of use only if it is not slow.
     Bypass,
-    /// One of many attempts to find a path, which all end when one succeeds.
+    /// A live member to which the link map has no working path.
     Search,
 }
 
 impl DialPurpose {
+    /// Returns whether the attempt is one of many, of which a node with a fresh table needs only one to succeed.
+    pub(super) fn is_speculative(self) -> bool {
+        matches!(self, Self::Discovery | Self::Search)
+    }
+
     fn get_timeout(self) -> Duration {
         if matches!(self, Self::Bypass | Self::Search) { SLOW_RTT } else { DIAL_TIMEOUT }
     }
@@ -123,23 +128,8 @@ impl Topology {
         }
     }
 
-    pub(super) fn is_search_dial(&self, connection: ConnectionId) -> bool {
-        let mut dials = self.peering.dials.values();
-        dials.any(|dial| dial.connection == Some(connection) && dial.purpose == DialPurpose::Search)
-    }
-
-    /// Cancels the other handshakes of a search if one has succeeded. Returns whether it has.
-    pub(super) fn end_search_dials(&mut self, cx: &mut Context<'_>) -> bool {
-        let mut has_succeeded = false;
-        for dial in self.peering.dials.values_mut().filter(|dial| dial.purpose == DialPurpose::Search) {
-            if dial.connection.is_some_and(|connection| cx.links.contains(connection)) {
-                (dial.purpose, has_succeeded) = (DialPurpose::Discovery, true);
-            }
-        }
-        if has_succeeded {
-            self.cancel_dials(cx, |purpose| purpose == DialPurpose::Search);
-        }
-        has_succeeded
+    pub(super) fn is_speculative_dial(&self, connection: ConnectionId) -> bool {
+        self.peering.dials.values().any(|dial| dial.connection == Some(connection) && dial.purpose.is_speculative())
     }
 
     pub(super) fn complete_dial(&mut self, connection: ConnectionId) {
@@ -175,7 +165,7 @@ impl Topology {
         self.cancel_dials(cx, |purpose| matches!(purpose, DialPurpose::Selection(selected_at) if selected_at < now));
     }
 
-    fn cancel_dials(&mut self, cx: &mut Context<'_>, is_canceled: impl Fn(DialPurpose) -> bool) {
+    pub(super) fn cancel_dials(&mut self, cx: &mut Context<'_>, is_canceled: impl Fn(DialPurpose) -> bool) {
         self.peering.dials.retain(|_, dial| {
             let canceled =
                 dial.connection.filter(|connection| is_canceled(dial.purpose) && !cx.links.contains(*connection));

@@ -183,8 +183,9 @@ impl Topology {
 
     pub(crate) fn handle_link_event(&mut self, env: &mut Environment, event: LinkEvent) {
         match event {
-            LinkEvent::Opened(connection) if self.is_search_dial(connection) => {
-                env.timers.schedule(Timer::Peering, env.now)
+            LinkEvent::Opened(connection) if self.is_speculative_dial(connection) => {
+                self.search.has_new_connection = true;
+                env.timers.schedule(Timer::Peering, env.now);
             }
             LinkEvent::StartedWorking(connection) => self.complete_dial(connection),
             LinkEvent::Closed(connection) | LinkEvent::Aborted(connection) => self.fail_dial(env, connection),

@@ -28,6 +28,8 @@ const LINK_WAIT: Duration = millis(500);
 #[derive(Debug, Default)]
 pub(super) struct PathSearch {
     next_dial_at: Time,
+    /// A speculative dial has succeeded since the last call of [`Topology::search_paths`].
+    pub(super) has_new_connection: bool,
     /// The position of the last dialed member in this node's order.
     position: u64,
 }
@@ -40,8 +42,9 @@ impl Topology {
         network: &mut dyn Network,
         get_lag: impl Fn(OwnerIndex) -> Option<Duration>,
     ) {
-        // When an outage ends, every pending handshake would become a link.
-        if self.end_search_dials(cx) {
+        // When a cut ends, every pending handshake, also of a probe, would become a link.
+        if std::mem::take(&mut self.search.has_new_connection) && cx.state.is_fresh() {
+            self.cancel_dials(cx, DialPurpose::is_speculative);
             self.search.next_dial_at = cx.env.now + LINK_WAIT;
         }
         let connected_count = self.graph.working_path_count;

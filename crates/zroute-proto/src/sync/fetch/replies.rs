@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use zroute_table::OwnerIndex;
 
+use super::source::MAX_COORDINATED_ATTEMPT;
 use crate::data::label::NodeId;
 use crate::data::page::PageReply;
 use crate::link::Direction;
@@ -133,8 +134,8 @@ impl Synchronizer {
         let is_pending = matches!(reply, FetchReply::InProgress | FetchReply::Incoming);
         let is_loading = cx.replicas[index].replica.is_loading;
         let is_recheck = fetch.has_asked_region && fetch.attempt_count > 0 && !(is_loading && is_pending);
-        let should_wait =
-            if is_recheck { *reply == FetchReply::Incoming } else { is_pending && fetch.attempt_count <= 1 };
+        let is_incoming = *reply == FetchReply::Incoming && fetch.attempt_count <= MAX_COORDINATED_ATTEMPT;
+        let should_wait = is_incoming || (is_pending && !is_recheck && fetch.attempt_count <= 1);
         if should_wait && fetch.wait_count < MAX_WAITS {
             fetch.has_asked_region = false;
             if *reply == FetchReply::Incoming {

@@ -17,8 +17,8 @@ use crate::timers::millis;
 const MAX_PARENT_WAITS: u8 = 2;
 /// Longest time for which a fetch waits for a link that a hub has chosen.
 const HUB_LINK_WAIT: Duration = millis(1000);
-/// Up to this attempt, a request to another region directly follows a refusal within the region.
-const MAX_COORDINATED_ATTEMPT: u8 = 2;
+/// Up to this attempt, a request to another region directly follows a refusal within the region, and neighbors wait for it.
+pub(super) const MAX_COORDINATED_ATTEMPT: u8 = FIRST_ROTATING_ATTEMPT - 1;
 /// From this attempt on, every second request goes to a neighbor that has not been asked.
 const FIRST_ROTATING_ATTEMPT: u8 = 4;
 
@@ -103,7 +103,7 @@ impl Synchronizer {
     ) -> Option<ConnectionId> {
         let preferred = if fetch.is_rotating() { None } else { self.find_preferred_source(cx, index, fetch) };
         let source = preferred.or_else(|| fetch.choose_unasked_link(cx))?;
-        if fetch.attempt_count > MAX_COORDINATED_ATTEMPT {
+        if fetch.attempt_count >= MAX_COORDINATED_ATTEMPT {
             fetch.asked_links.insert(source);
         }
         let has_asked_region = std::mem::replace(&mut fetch.has_asked_region, fetch.attempt_count == 0);
