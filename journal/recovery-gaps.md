@@ -49,6 +49,18 @@ A member can still answer that it knows of nothing, and then fetch the rows from
 epoch reaches it. The owner then recovers them after its first table, as from any holder that was down. Counting only answers from
 members in the owner's epoch would close that window, but every start would wait for all hubs to merge its rows. That was not built.
 
+## A start and a resumed hub that waited for each other
+
+In seed 120567846 at 4879760, an owner with an empty disk had waited 41 s for two paused members, which then resumed. A resumed node
+answered no holder query until it had caught up, and its catch-up waited for the owner, which could not answer before its epoch.
+Only the 3 s without progress ended that. A third node, which started meanwhile, had the same timeout and published its table without the owner.
+
+| Option | Verdict |
+| --- | --- |
+| The resumed node does not wait for an owner that asks it | Not tried. It would answer for its region before any round of anti-entropy |
+| A start waits 8 s for an owner without an epoch | Not tried. The resumed node would wait as long |
+| The resumed node answers at once, and marks the answer as provisional | Chosen. The owner opens its epoch and asks again before its first fresh table, as for a member that is fetching its rows |
+
 ## Hubs that lag
 
 In seed 85108171 all neighbors and hubs of the owner were ahead of an earlier disk loss, and held less than its backup. They knew of a later

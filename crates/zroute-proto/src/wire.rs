@@ -216,6 +216,8 @@ pub enum Payload {
         held: Coverage,
         /// A state of the receiver that the source has only heard of. Another member may hold it.
         missing: Box<Coverage>,
+        /// The source is catching up after a long pause, and may yet hear of a later state.
+        is_provisional: bool,
     },
     /// An answer to `SnapshotQuery` after which more remain.
     SnapshotPage(Box<Page>),

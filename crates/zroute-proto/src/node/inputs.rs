@@ -328,8 +328,8 @@ impl Node {
             Payload::HolderQuery(incarnation) => {
                 self.with_sync(|sync, cx| sync.handle_holder_query(cx, source, incarnation))
             }
-            Payload::HolderAnswer { incarnation, held, missing } => {
-                self.handle_holder_answer(source, incarnation, &held, &missing)
+            Payload::HolderAnswer { incarnation, held, missing, is_provisional } => {
+                self.handle_holder_answer(source, incarnation, &held, &missing, is_provisional)
             }
             Payload::Withdrawn(rows) => self.with_writer(|writer, cx| writer.handle_withdrawn_rows(cx, *rows)),
             Payload::Drain(drain) => self.with_writer(|writer, cx| writer.recover_drain(cx, drain)),
@@ -372,14 +372,21 @@ impl Node {
         }
     }
 
-    fn handle_holder_answer(&mut self, source: NodeId, incarnation: u64, held: &Coverage, missing: &Coverage) {
+    fn handle_holder_answer(
+        &mut self,
+        source: NodeId,
+        incarnation: u64,
+        held: &Coverage,
+        missing: &Coverage,
+        is_provisional: bool,
+    ) {
         if incarnation != self.env.incarnation {
             return;
         }
         let is_fetching = self.with_writer(|writer, cx| writer.observe_coverage(cx, missing));
         self.with_writer(|writer, cx| writer.handle_ahead_peer(cx, source, held));
         if self.with_writer(|writer, cx| writer.get_committed_coverage(cx).includes(held)) {
-            self.with_sync(|sync, cx| sync.settle_holder(cx, source, is_fetching));
+            self.with_sync(|sync, cx| sync.settle_holder(cx, source, is_fetching || is_provisional));
         }
     }
 }

@@ -37,9 +37,9 @@ pub(super) struct Holders {
     asked_at: Option<Duration>,
     /// When each member is asked next, which is never once it has answered with nothing that this node lacks.
     query_times: BTreeMap<NodeId, Time>,
-    /// Members that have answered that they are fetching versions which this node lacks. If nobody holds those, only
-    /// this node's epoch ends the fetch, so the epoch does not wait for these members.
-    fetching_members: BTreeSet<NodeId>,
+    /// Members that have answered that they are catching up, or fetching versions which this node lacks. Either can
+    /// last until this node's epoch, so the epoch does not wait for these members.
+    provisional_members: BTreeSet<NodeId>,
 }
 
 /// What the check reads of the node's start.
@@ -86,7 +86,7 @@ impl Synchronizer {
         }
         for id in possible_holders {
             let query_time = self.holders.query_times.entry(id).or_insert(now);
-            let needs_epoch = cx.state.get_phase() == Phase::Joining && self.holders.fetching_members.contains(&id);
+            let needs_epoch = cx.state.get_phase() == Phase::Joining && self.holders.provisional_members.contains(&id);
             is_waiting |= *query_time != NEVER && !needs_epoch;
             if *query_time <= now {
                 *query_time = now + RETRY_INTERVAL;
@@ -111,16 +111,17 @@ impl Synchronizer {
     }
 
     pub(crate) fn handle_holder_query(&mut self, cx: &mut Context<'_>, owner: NodeId, incarnation: u64) {
-        // After a long pause this node cannot speak for its region until it has caught up. The owner asks again.
         // State that it has saved outside the table is restored as soon as it sees the owner alive.
-        let has_resumed = cx.replicas.is_frozen() && self.holders.is_finished;
-        if has_resumed || cx.get_owner(owner).is_some_and(|member| member.lost_state.is_some()) {
+        if cx.get_owner(owner).is_some_and(|member| member.lost_state.is_some()) {
             return;
         }
         let member = cx.get_owner(owner).filter(|member| member.accepts_rows());
         let held = member.map(OwnerState::get_recoverable_coverage).unwrap_or_default();
         let missing = member.map(|member| self.get_missing_coverage(member)).unwrap_or_default();
-        self.send_routed(cx, &[owner], Payload::HolderAnswer { incarnation, held, missing: Box::new(missing) });
+        // After a long pause this node cannot answer for its region until it has caught up, which needs the owner's epoch.
+        let is_provisional = cx.replicas.is_frozen() && self.holders.is_finished;
+        let answer = Payload::HolderAnswer { incarnation, held, missing: Box::new(missing), is_provisional };
+        self.send_routed(cx, &[owner], answer);
     }
 
     /// Returns the latest state of an owner that this node has heard of and may lack.
@@ -132,11 +133,11 @@ impl Synchronizer {
         missing
     }
 
-    /// Records that `source` holds nothing that this node lacks. It is asked again if it `is_fetching` such versions.
-    pub(crate) fn settle_holder(&mut self, cx: &mut Context<'_>, source: NodeId, is_fetching: bool) {
+    /// Records that `source` holds nothing that this node lacks. It is asked again if its answer `is_provisional`.
+    pub(crate) fn settle_holder(&mut self, cx: &mut Context<'_>, source: NodeId, is_provisional: bool) {
         if let Some(query_time) = self.holders.query_times.get_mut(&source) {
-            if is_fetching {
-                self.holders.fetching_members.insert(source);
+            if is_provisional {
+                self.holders.provisional_members.insert(source);
             } else {
                 *query_time = NEVER;
             }

@@ -324,6 +324,7 @@ impl<'a> Generator<'a> {
                 incarnation: self.draw_number(),
                 held: self.draw_coverage(),
                 missing: Box::new(self.draw_coverage()),
+                is_provisional: self.draw_number().is_multiple_of(2),
             },
             _ => {
                 let report = SurveyReport {

@@ -97,3 +97,23 @@ fn nodes_that_started_alone_answer_each_other_when_they_meet() -> TestResult {
         simulation.wait_until(seconds(5.0), |simulation| simulation.is_fresh(0) && simulation.is_fresh(1)).map(drop)
     })
 }
+
+/// The catch-up of the hub needs the epoch of the owner, whose start needs the answer of the hub.
+#[test]
+fn start_and_hub_that_resumes_from_a_long_pause_do_not_wait_for_each_other() -> TestResult {
+    run_scenario(&[("ams", 4)], |simulation| {
+        let mut hosts = simulation.list_hosts();
+        hosts.sort_by_key(get_node_id);
+        let [hub, _, _, owner] = hosts[..] else { unreachable!() };
+        simulation.apply_action(Action::Pause(hub))?;
+        simulation.run_for(seconds(10.0))?;
+        simulation.apply_action(Action::Kill(owner))?;
+        simulation.apply_action(Action::DeleteTable(owner))?;
+        simulation.apply_action(Action::Resume(hub))?;
+        simulation.run_for(seconds(0.7))?;
+        simulation.apply_action(Action::Start(owner, DiskState::Current))?;
+        simulation.wait_until(seconds(1.8), |simulation| simulation.is_fresh(owner) && simulation.is_fresh(hub))?;
+        assert!(simulation.is_routed_everywhere(owner, &INITIAL_KEYS));
+        Ok(())
+    })
+}
