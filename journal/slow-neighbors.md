@@ -28,6 +28,12 @@ The link's RTT is a minimum over 16 to 32 s, which follows a new delay too late.
 
 The count of attempts saturated at 255. Its parity selects the source, so after 8 minutes a fetch asked only the next hop. It now keeps alternating.
 
+## Second connections on a slow path
+
+These changes made the script of growing pages take 10 pages, where it allows 9. Over a round trip of 1.04 s, a node without a working link
+dialed a contact whose own connection was still exchanging hellos. The newer connection replaced the older, twice, and the lost
+request reset the size of the pages. A search or probe now skips a member whose hellos arrive on any connection.
+
 ## Scripts
 
 `regressions/sources.rs` has one script for each change, and each fails at 4879760. Three earlier scripts for the hints passed there:

@@ -10,11 +10,12 @@ use zroute_table::OwnerIndex;
 use super::link_map::Member;
 use super::{Context, Topology};
 use crate::config::{Config, Contacts, MAX_STORED_ADDRESSES};
+use crate::durations::SILENCE_TIMEOUT;
 use crate::encoding::HashSet;
 use crate::environment::Environment;
 use crate::event::Event;
 use crate::limits::HUB_COUNT;
-use crate::link::SLOW_RTT;
+use crate::link::{Link, SLOW_RTT};
 use crate::network::{ConnectionId, Network};
 use crate::timers::{Time, millis};
 use crate::wire::Phase;
@@ -88,6 +89,13 @@ impl Topology {
         }
     }
 
+    /// Returns whether the member at `address` has recently sent a hello, also on a link that does not work yet.
+    fn hears_address(&self, cx: &Context<'_>, address: SocketAddr) -> bool {
+        let is_heard = |link: &&Link| link.last_hello.is_some_and(|(_, at)| cx.env.now < at + SILENCE_TIMEOUT);
+        let mut peers = cx.links.iter_links().filter(is_heard).filter_map(|link| self.members.get(link.peer?.id));
+        peers.any(|member| member.record.address == address)
+    }
+
     /// Dials `address` unless an attempt is in progress or backing off.
     ///
     /// Returns the age of the attempt if it is the first since the address last worked.
@@ -98,7 +106,8 @@ impl Topology {
         address: SocketAddr,
         purpose: DialPurpose,
     ) -> Option<Duration> {
-        if address == cx.env.config.advertise_address {
+        // A second connection would replace the first, and lose the replies in flight on it.
+        if address == cx.env.config.advertise_address || (purpose.is_speculative() && self.hears_address(cx, address)) {
             return None;
         }
         let pending_count = self.peering.dials.values().filter(|dial| dial.connection.is_some()).count();
