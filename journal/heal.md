@@ -58,8 +58,10 @@ Twelve seeds of its scenario showed that it had passed by chance, and their trac
 | With [the search](region-outage.md#a-search-for-any-path) and [slow-neighbors.md](slow-neighbors.md) | 7 | 1.36 to 2.45 |
 | And fix 1 | 5 | 1.31 to 2.05 |
 | And fix 2 | 0 | 1.25 to 1.45 |
+| 03fd10f, where the hubs also share their probes | 3 | 1.19 to 2.62 |
 
-These copies include all other bytes of the heal, which are about 0.3.
+These copies include all other bytes of the heal, which are about 0.3. So the fixes do not end second copies. In each of the three seeds, two
+nodes that are not hubs fetched over links from the other region's hubs, apparently probes that had completed together. That is not fixed.
 
 ### Dead owners
 
