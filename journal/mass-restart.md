@@ -59,3 +59,29 @@ two ready uplinks. Ranks did not change. `zroute-sim restart --nodes 1000 --core
 | After | 1.4 and 2.3 s | 2.3 s | 160 ms | 1,348 |
 
 It protects the other nodes and does not shorten the restart. It was not kept, since it has had no sweep and no run on real hosts.
+
+## A restart under long round trips
+
+In seeds 121376110 and 84919007, a fleet of about 80 restarted under 1 s of round trip, with 10 Mbit/s for each region. Writes missed P3
+more than 10 s after the last fault. Counts of the packets between regions showed why:
+
+1. A restarted node dials two stored addresses and a seed every 300 ms until its link map shows other members. That takes about five round
+   trips from the first answered dial, and every dial meanwhile became a link: 770 and 400 across regions.
+2. Each link lengthens two records, and carries all records until the map shows that it is spare. They reached 10 and 20 MB/s.
+3. The simulated uplinks queued 10 and 64 s. Heartbeats were overdue, so every link carried their repair, and a node closes no link before it is ready.
+
+**A wrong guess:** that selection widens its dials too early. Over four fifths of the dials were the search's.
+
+An answer now cancels the search's other handshakes, and the search waits until the map reaches the peer, for at most 5 s. Previous neighbors
+are still dialed, since they are the links that the node needs. Inbound links do not count, or joining nodes could keep a seed from searching.
+In both seeds the queues stay below 40 ms.
+
+| Simulated restart of 74 nodes in 3 regions with 355 links; added one-way delay | 0 | 250 ms | 500 ms | 1 s |
+| --- | --- | --- | --- | --- |
+| Most links, before | 617 | 960 | 1,333 | 1,649 |
+| Most links, after | 612 | 353 | 304 | 308 |
+| MB across regions in 12 s, before | 2 | 101 | 189 | 186 |
+| MB across regions in 12 s, after | 2 | 6 | 7 | 8 |
+
+Before, each run with a delay ended with a healthy server counted as dead. Pacing records by congestion reports was not built: the queue
+of seed 84919007 grew to 13 s within one second, before any report could return.

@@ -10,7 +10,7 @@ use zroute_table::OwnerIndex;
 use super::link_map::Member;
 use super::{Context, Topology};
 use crate::config::{Config, Contacts, MAX_STORED_ADDRESSES};
-use crate::durations::SILENCE_TIMEOUT;
+use crate::durations::{SILENCE_TIMEOUT, WITHDRAWAL_TIMEOUT};
 use crate::encoding::HashSet;
 use crate::environment::Environment;
 use crate::event::Event;
@@ -50,8 +50,10 @@ pub(super) struct Dial {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum DialPurpose {
-    /// A search for the fleet or a probe of a dead member.
+    /// A seed, a previous neighbor, an unmet address or a dead member.
     Discovery,
+    /// An address that a restarted node tries besides its previous neighbors. The attempt ends once any dial is answered.
+    Contact,
     /// A candidate neighbor, as of this time. The attempt ends once the node no longer selects it.
     Selection(Time),
     /// A direct link to an owner, which is of use only if it is not slow.
@@ -63,7 +65,7 @@ pub(super) enum DialPurpose {
 impl DialPurpose {
     /// Returns whether the attempt is one of many, of which a node with a fresh table needs only one to succeed.
     pub(super) fn is_speculative(self) -> bool {
-        matches!(self, Self::Discovery | Self::Search)
+        matches!(self, Self::Discovery | Self::Contact | Self::Search)
     }
 
     fn get_timeout(self) -> Duration {
@@ -183,6 +185,18 @@ impl Topology {
         });
     }
 
+    /// Returns whether a recent dial has been answered by a node to which the link map has no path yet.
+    ///
+    /// That takes several round trips, and then shows what a search still has to find.
+    fn is_awaiting_link_map(&self, cx: &Context<'_>) -> bool {
+        let is_reachable = |id| self.members.get_index(id).is_some_and(|index| self.graph.is_reachable(index));
+        cx.links.iter_links().any(|link| {
+            link.dialed_address.is_some()
+                && cx.env.now < link.opened_at + WITHDRAWAL_TIMEOUT
+                && !link.peer.is_some_and(|peer| is_reachable(peer.id))
+        })
+    }
+
     pub(super) fn expire_dials(&mut self, cx: &mut Context<'_>) {
         let now = cx.env.now;
         self.peering.dials.retain(|_, dial| dial.connection.is_some() || now < dial.time + DIAL_TIMEOUT);
@@ -216,6 +230,10 @@ impl Topology {
     /// Dials seeds and stored addresses: often while the node has no fleet, and rarely afterwards.
     pub(super) fn dial_contacts(&mut self, cx: &mut Context<'_>, network: &mut dyn Network) {
         let is_first_search = self.peering.searched_at.is_none();
+        let is_awaiting_map = self.is_awaiting_link_map(cx);
+        if is_awaiting_map {
+            self.cancel_dials(cx, |purpose| purpose == DialPurpose::Contact);
+        }
         let has_link = cx.links.has_working_link();
         self.peering.unlinked_since = (!has_link).then(|| self.peering.unlinked_since.unwrap_or(cx.env.now));
         // A node that has lost all its links tries its previous neighbors first.
@@ -262,7 +280,12 @@ impl Topology {
             }
         }
         for address in addresses {
-            self.dial(cx, network, address, DialPurpose::Discovery);
+            let neighbors = &self.peering.contacts.neighbors;
+            if !is_searching || neighbors.is_empty() || neighbors.contains(&address) {
+                self.dial(cx, network, address, DialPurpose::Discovery);
+            } else if !is_awaiting_map {
+                self.dial(cx, network, address, DialPurpose::Contact);
+            }
         }
     }
 

@@ -181,3 +181,30 @@ fn parts_that_restarted_during_a_cut_meet_through_few_links() -> TestResult {
 fn parts_that_still_wait_for_their_fleet_meet_through_few_links() -> TestResult {
     assert_parts_meet_through_few_links(&[("gru", 54), ("bom", 21)], 6.0, 145)
 }
+
+#[test]
+fn fleet_that_restarts_under_long_round_trips_does_not_saturate_its_uplinks() -> TestResult {
+    let configure = |options: &mut FleetOptions| options.profile.region_bits_per_second = Some(10_000_000);
+    for delay_seconds in [0.25, 1.0] {
+        run_configured_scenario(&[("jnb", 51), ("qro", 17), ("akl", 6)], 1, configure, |simulation| {
+            let hosts = simulation.list_hosts();
+            simulation.run_for(seconds(3.0))?;
+            let link_count = count_links(simulation);
+            simulation.apply_to_hosts(&hosts, Action::Kill)?;
+            let fault = LinkFault::new(&hosts, &hosts, LinkEffect::Delay(seconds(delay_seconds)));
+            simulation.apply_action(Action::AddLinkFault(0, fault))?;
+            for &host in &hosts {
+                simulation.schedule(seconds(0.03) * host as u32, Action::Start(host, DiskState::Current));
+            }
+            for _ in 0..120 {
+                simulation.run_for(seconds(0.1))?;
+                let current_count = count_links(simulation);
+                assert!(current_count <= 3 * link_count / 2, "{current_count} links replaced {link_count}");
+            }
+            simulation.heal_paths(0)?;
+            simulation.start_instance(0, 2)?;
+            simulation.wait_until(seconds(2.0), |simulation| simulation.is_routed_everywhere(0, &[0, 1, 2])).map(drop)
+        })?;
+    }
+    Ok(())
+}
