@@ -286,3 +286,50 @@ The versions do go backward, 13,583 times in that run. The scenario destroys the
 | Keep the table's descriptor in systemd's store | Deleting the file is the documented way to start empty, and a reboot, the usual loss of a table, closes the descriptor too |
 | A reader compares its old table with the new one | It would have to mask rows for good, and HTTP, DNS and new readers would disagree with it |
 | Replicas sync each change to disk before they show it | The only complete remedy. It puts an fsync on every node's path, and a stalled disk would stop routing |
+
+## 20 agents on one machine, at 1fbd7b2
+
+A model that wrote none of the code ran each seed once, with release builds, on a 32-core virtual machine that it shared with CI.
+
+```sh
+zroute-audit run --seed SEED --nodes 20 --regions iad,fra,nrt,syd,gru --membership-faults --fault-seconds 100 --scenarios SCENARIOS
+```
+
+| Seed | Scenarios | Rows read | At least 95% busy | Result |
+| --- | --- | --- | --- | --- |
+| 511 | `health,faulty-peer,most-of-region,isolation,overload` | 28 million | 0 s | **Failed: 2 violations of empty answers.** Every other check with cases held |
+| 512 | `health,full-tmpfs,largest-owner,slow-catch-up,fleet-restart,cold-start` | 42 million | 34 s | No violation |
+| 513 | `faulty-peer,full-tmpfs,fleet-restart` | 22 million | 0 s | No violation |
+
+Nothing was inconclusive, and every check had cases in some run. On a healthy network, the slowest change reached 99% of watches in 0.6 s.
+The last route to a dead or cut-off server ended after at most 11.7 s. Digests last changed 4.1, 2.8 and 10.3 s after the last heal. The third misses
+P8's target of 10 s: eight agents rebooted at the heal, and five took about 9 s to become ready. That is not traced.
+
+P1, P2 and P6 had 6,613, 3,017 and 914 cases under a documented limit in seed 511, 26,275, 14,251 and 3,110 in seed 512, and 11, 1 and 0 in
+seed 513. Those inspected are of owners that had lost both disk and table. No flaps had 2, 22 and 17 such cases.
+
+### NXDOMAIN from a node that hears no peer
+
+This is open. In seed 511:
+
+| Seconds | Event |
+| --- | --- |
+| 122.5 to 130.2 | iad-1 is paused |
+| 127.9 to 142.3 | iad-3 receives nothing |
+| 129.2 | iad-3 rightly counts iad-1 as dead |
+| 133.1 | Its shared memory answers `Stale` for iad-1's app, and HTTP gives no more fresh empty answers |
+| 133.1 to 142.1 | Its DNS answers NXDOMAIN for the apps of iad-1 and of five other owners that were dead before 133.1 s |
+| 140.3, 140.4 | Two such answers come over 10 s after iad-1 resumed, and are the violations |
+
+The agent does what [dns.md](../docs/dns.md#an-incomplete-table) says: a stale name that had routes and has no last known route gets NXDOMAIN,
+so that proxies drop its instances. But a DNS client cannot tell that from a fresh empty answer. guarantees.md says that an empty answer is
+fresh only if no instance runs, and lists no limit for this; the audit takes every NXDOMAIN for fresh. Either DNS or that promise must change.
+
+The audit usually excuses the case, since a fault that begins during a death extends the allowance. Here it merged iad-3's cut with an earlier
+one, whose start preceded the death. So a run without this violation is no evidence against it.
+
+### Promises without a check
+
+Besides the list under [The promises](#the-promises), these runs cover neither power loss, full disks nor clock steps, which need disposable hosts.
+The audit has no check for the targets of bytes per missed row, or of propagation relative to the floor. No scenario has an owner lose a stop
+that only a full table has seen.

@@ -240,7 +240,7 @@ A model that wrote none of the three sections above read their diffs, and every 
 | dfbd63c | The metrics test has a stopped peer | As strict: every documented name must appear |
 | | The pause during an overdue death starts 5.9 s after the stop, where it waited for a lag of 6.3 s. The tables above omit this | As strict: the same 3.7 s still span the verdict at 6.9 s, and the reported lag must now be at least the true one |
 | | The sender's tests use incompressible items, and its backlog has 8,000 items, not 4,000 | As strict in rates and deadline. The backlog's order and content are now checked too |
-| 7e75d9e | The overload tests require five of the ten seconds to have a p99 above 2 s, where they read only the second one | Not yet reviewed. It is the precondition that the fleet is overloaded; the assertions on stops, flaps, throughput and recovery are the same |
+| 7e75d9e | The overload tests require five of the ten seconds to have a p99 above 2 s, where they read only the second one | Reviewed in the next section. It is the precondition that the fleet is overloaded; the assertions on stops, flaps, throughput and recovery are the same |
 
 ## Changes from c4e0936 to 1ab6fcf
 
@@ -317,7 +317,11 @@ Rows that are late in the setup ended the share without a result. They now fail 
 
 ## The wait for convergence among nodes that have all lost their disks
 
-No second reader has checked this yet.
+A model that wrote none of the changes in this and the next three sections read the diffs from e44835c to 1fbd7b2. It ran none of these tests.
+
+**Verdict on 7d2a78d: as strict against P8, and stricter for a start that never ends.** The three failures were the harness's: it applied
+a limit of 0 s where P8 allows 120 s. Two gaps remain. A group that stays stale for all 120 s still passes. And the hold time counts from the
+first check without a divergence, so a group whose nodes become fresh between two checks is not held for 3 s, and its convergence time omits the stale period.
 
 Seeds 121002812, 121162299 and 121385134 reported P8, "has no fresh table", 10 to 13 s after their last fault. P8 allows 120 s. In each,
 only two agents ran, and both had lost their disks. The checker allows such a group to stay stale, so `run_until_converged` counted that
@@ -355,7 +359,13 @@ Other models that wrote none of the changes gave these verdicts earlier:
 
 ## Lost stops
 
-No second reader has checked these yet.
+**Verdict on 3a2b420: stricter for P8, weaker for P5 and healthy routes; kept.** P8 now compares every route, as the mission requires. The script
+covers a stop, a drain and a delete, and expects the row unrouted on all nodes instead of one. P5's exemption is needed, since the owner's
+row has a state that no client wrote, and app, address and weight must still match. It has two gaps:
+
+- It does not require that any table was full, so an owner that stops a row after any lost stop passes. The healthy routes exemption follows it.
+- The P6 checker takes a row's state from the client's revision. It does not count the rewritten row as a stop, so only the assertions of
+  `lost_stops.rs` would detect a later route to that revision on all nodes.
 
 | Change | Reason |
 | --- | --- |
@@ -364,7 +374,9 @@ No second reader has checked these yet.
 
 ## A valid snapshot ends a quarantine
 
-No second reader has checked this yet.
+**Verdict on 48f7e78: as strict against P5, for a behavior that changed on purpose.** The original required the refusal of a valid update.
+The replacement adds that a snapshot's valid row is not applied beside an invalid one, and that reports continue and end.
+It counts rows without comparing their content, as the original did.
 
 `merge_that_covers_a_quarantined_range_waits_for_the_next_epoch` asserted that a valid snapshot is refused. That refusal
 [blocked other updates](bad-updates.md#a-quarantine-delayed-the-owners-other-changes), which P5 forbids. Its replacement,
@@ -373,8 +385,22 @@ later epoch. It expects no row from those and further reports, and then all rows
 
 ## The slow fetch of a start uses live transactions
 
-No second reader has checked this yet.
+**Verdict on d89b314: as strict.** The workload changed after a failure, but the failure was the test's precondition, and the product had become faster.
+The 50 rows, the 200-byte pages, the seed, the 15 s timeout and both assertions are the same, and the precondition proves that the fetch is still slow.
+No test now asserts the first table of a start that missed one bulk transaction under these page limits.
 
 `start_waits_for_an_owner_that_has_answered_and_whose_fetch_takes_seconds` failed its precondition that the start takes over 4 s. Its 50 missed
 rows were one bulk transaction, which the owner now [retains and offers](bulk.md#both-hubs-of-a-receiving-region), so the start ended
 with all rows after 1.7 s. The same rows are now five live transactions, which only the fetch delivers. Both assertions are unchanged.
+
+## Other changes from e44835c to 1fbd7b2
+
+The same model found these in the diff. None had been recorded.
+
+| Commit | Change | Verdict |
+| --- | --- | --- |
+| 0ad0d73 | `write_is_flooded_and_acknowledged_after_its_log_write` expects the fixture's clock as the version, not 5000 | As strict: the writer now reads the environment's clock, and the comparison is still exact. The checkpoint test restores at the same clock instead of a later one, and still compares digests |
+| 2869472 | The lifecycle tests pass `OwnRows` instead of a flag | Stricter: the same cases, and one for awaited rows |
+| 3a2b420 | The table's tests pass a reason to `withdraw_row` | As strict. The reopen test is stricter, since the reason must survive. The model test uses only `Stop` |
+| 3a2b420, f320a62 | The generator of bad input has a 13th payload and draws `is_provisional`; `wire-2.txt` follows | As strict: every earlier kind remains, though a seed now draws other inputs. Wire protocol 2 is unreleased, so its samples may change |
+| 4879760 | `log-2.txt` has its compressed sample again | Stricter: the file is byte for byte that of a96a6a1, which afa92cd had overwritten |
