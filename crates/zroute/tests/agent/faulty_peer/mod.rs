@@ -57,9 +57,18 @@ async fn invalid_transaction_stops_whole_at_the_first_agent_and_its_owner_recove
         fleet.peer.send_input((Some(Channel::Bulk), header.encode(&encode_invalid_changes("i", change_count)))).await;
         let entry = fleet.wait_for_entry("invalid_change", &format!("change {}: weight", change_count - 1)).await;
         assert_eq!((entry.source.as_str(), entry.count), (NAME, 1));
-        // The owner reuses the quarantined versions, so its row arrives only if it hears of them and opens an epoch.
+        // The owner reuses the first quarantined version, so its row arrives only by a merge. An epoch voids the others.
         write_peer_rows(&fleet, vec![format!("after{round}")], State::Running).await;
         wait_for_peer_routes(&fleet, &["after0", "after1"][..=round]).await;
+        wait_until("the owner has opened an epoch", async || {
+            fleet.peer.run(|peer| peer.create_header(1).epoch).await > header.epoch
+        })
+        .await;
+        // Agents apply these only once they are in that epoch, to which the next invalid transaction belongs.
+        for (state, route_count) in [(State::Stopped, round), (State::Running, round + 1)] {
+            write_peer_rows(&fleet, vec![format!("after{round}")], state).await;
+            wait_for_peer_routes(&fleet, &["after0", "after1"][..route_count]).await;
+        }
         fleet.check_propagation().await;
     }
     assert!(fleet.peer.run(|peer| peer.node.get_status().voided_transaction_count).await >= 2);
