@@ -103,4 +103,4 @@ Traced at e25ac19 along with these:
 | 84919007 | P3 | 74 nodes restarted under about 1 s of round trip and opened some 1,100 connections in 3 s. Records filled the 10 Mbit/s uplinks. The simulated uplink drops no datagram, and packets arrived about 25 s late after the faults had ended | None. Dials widen after 400 ms, whatever the round trip |
 | 84528010 | Healthy routes | A region of five split, and 23 of the 24 other nodes died. One part did not reach the survivor, its only path to the other part, before the heartbeats expired. Inferred from the code: a hub tries only 8 ranks of a region whose members still look reachable | [The search for a path](region-outage.md#a-search-for-any-path), for this kind. The seed already passed at 4879760 |
 
-Seed 50072736 still failed there; [slow-neighbors.md](slow-neighbors.md) has its fix. Seed 43011677 passes, but its cause remains.
+Seed 50072736 still failed there; [slow-neighbors.md](slow-neighbors.md) has its fix. The causes of 43011677, 84919007 and 84528010 were [fixed later](simulation.md#the-sweeps-at-e44835c-and-1fbd7b2); the guess above for 84919007 was wrong.

@@ -325,6 +325,9 @@ The agent does what [dns.md](../docs/dns.md#an-incomplete-table) says: a stale n
 so that proxies drop its instances. But a DNS client cannot tell that from a fresh empty answer. guarantees.md says that an empty answer is
 fresh only if no instance runs, and lists no limit for this; the audit takes every NXDOMAIN for fresh. Either DNS or that promise must change.
 
+guarantees.md now lists it, which is no fix. SERVFAIL would leave HAProxy and nginx with the dead instances, against P7. Not built: marking that
+NXDOMAIN as stale with an extended DNS error, which tells clients that read it and changes nothing for the others.
+
 The audit usually excuses the case, since a fault that begins during a death extends the allowance. Here it merged iad-3's cut with an earlier
 one, whose start preceded the death. So a run without this violation is no evidence against it.
 

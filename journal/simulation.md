@@ -314,3 +314,30 @@ exceeds 80 GB at this size. No healthy member was declared dead. Deaths, the cut
 | P7 | 84609916, 84615266 | A route 21 and 23 s after a death or cut. Both have links with over 2 s of added delay |
 | P7 | 82407408 | A route after 14.82 s, like seed 62506137 |
 | Healthy routes | 84528010 | A healthy, connected node counts as dead |
+
+## The sweeps at e44835c and 1fbd7b2
+
+At e44835c, 15 of 1,135,000 new seeds failed, in runs from 120,000,000 to 121,599,999. Each was traced.
+
+| Check | Seeds | Cause and fix |
+| --- | --- | --- |
+| P1 | 120375953, 121023145 | [The check for lost rows ended with the first epoch](recovery-gaps.md#a-check-that-ended-with-the-epoch) |
+| P3 | 120372248, and the earlier 43011677 | [A quarantine delayed the owner's other changes](bad-updates.md#a-quarantine-delayed-the-owners-other-changes) |
+| P3 | 121376110, and the earlier 84919007 | [Every search dial of a restarted node became a link](mass-restart.md) |
+| P8 | 121002812, 121162299, 121385134 | [The simulator ended its wait early](test-changes.md#the-wait-for-convergence-among-nodes-that-have-all-lost-their-disks) |
+| Availability | 121192227 | One slow owner used up two timeouts in turn |
+| Availability | 120411982 | Nodes probed dead members in independent orders, and none dialed an empty disk for 20 s |
+| Healthy routes | 120801670, 121064587, 120272217, and the earlier 50072736 and 4020216 | [Slow or refusing neighbors](slow-neighbors.md) |
+| Healthy routes | 120488275, and the earlier 84528010 | [Cuts left only paths that peering never tried](region-outage.md) |
+| Healthy routes | 120567846 | [A resumed hub and a starting owner waited for each other](recovery-gaps.md) |
+| Healthy routes | 120193134 | A repeated head request replaced the earlier one, so every answer was too old |
+
+At 1fbd7b2, with those fixes, 4 of 320,000 new seeds failed, in runs from 140,000,000 to 141,199,999: 140314066 for P1, and 140218553, 140726457 and
+141011147 for healthy routes. **That is 12.5 in a million against 13.2, so the sweep shows no gain.** Four failures leave a wide interval, about 3 to 32.
+
+Two scripted tests pass on their own seeds and fail on others of the same scenario:
+
+| Test | Other seeds |
+| --- | --- |
+| `overloaded_links_delay_only_ordinary_changes` | In 3 of 32, a stop takes 2.1 to 6.0 s |
+| The copies of each missed row after a ten-minute cut | 3 of 12 exceed the bound, with [up to 2.6 copies](heal.md) |

@@ -109,6 +109,18 @@ The two commits then ran alternately on the same 12 hosts: 450 agents in eight r
 No regression shows at this size, and the runs of one commit differ more than the commits do. The change from all owners and steady CPU time
 were better in each pair, by 2 to 24% and 2 to 8%.
 
+One run of 1fbd7b2 on 12 other hosts, with seed 315, added faults. Steal was 3 to 23%. It had no flap, no stale table and no wrong answer.
+
+| | p99, ms | Other |
+| --- | --- | --- |
+| Steady | 158 | 2.65% of a core |
+| 90% of a region paused; 80% of one killed | 289; 239 | Unroutable in 6.9 s; the 63 ready again in 2.3 s |
+| A cut of 29 agents | 159 | Healed in 2.5 s |
+| 100,000 rows from one owner; from all | **2,078**; 1,808 | |
+| 20,000/s for 6 s; its stops | **6,389; 4,114** | The worst of these seven runs. One host's lookup threads were 73 ms late, at 3% steal |
+
+Whether that host or the longer backlog of stops since a02bf9c caused the last row is not known.
+
 ## What limits a bulk change
 
 450 agents in four regions on 12 hosts, at `96ad3df`, with every agent's counters read between the phases:
