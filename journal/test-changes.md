@@ -413,3 +413,27 @@ The same model found these in the diff. None had been recorded.
 | `invalid_transaction_stops_whole_at_the_first_agent_and_its_owner_recovers` | It failed 44 of 80 runs. Since 48f7e78 the owner's valid row can arrive by a merge before its next epoch opens. The second invalid transaction then overlapped the quarantined versions, and was dropped without a second entry | It also waits for that epoch, and for a stop and a start in it to reach every agent. 48 of 48 runs pass |
 
 The first trace also shows a cost: a restarted node requests its neighbor's last 2.5 s of bulk items while it fetches the same rows in pages.
+
+### Review of 73572fb
+
+A model that did not write the change read the diff, both tests and the code that they exercise. It ran nothing, so the traces and
+run counts above are the author's.
+
+| Test | As strict? | Was the test wrong? |
+| --- | --- | --- |
+| `holder_keeps_its_shown_rows_when_the_owner_loses_its_disk_during_a_load` | Yes. No assertion, limit or row count has changed | Yes. `write_rows` commits 5,000 rows at a time, so 5,001 rows are `shown` and one whole transaction. P1 requires their recovery, and P5 forbids only a part of a transaction. **Accepted** |
+| `invalid_transaction_stops_whole_at_the_first_agent_and_its_owner_recovers` | Yes, for two invalid transactions in different epochs, which its comment intended. It now also requires the epoch, and a stop and a start in it | Only in part. Its setup was outdated, but its failures showed a defect of the product, which the new waits avoid. **Accepted as a test of that case, not as the resolution of the failure** |
+
+**Open defect against P5.** `find_interested_replica` in `flood/receive.rs` drops any transaction or part that overlaps a quarantined version
+of the same epoch, before its validation. So a second, different invalid transaction gets no entry, log line or count, and its other
+versions are not quarantined. It is still neither applied nor forwarded. P5 says that a rejected update is quarantined and logged, and
+[quarantine.md](../docs/quarantine.md#the-quarantine-list) that each distinct rejection is listed. The old assertion required just that,
+and the changed test no longer reaches the case.
+
+The fix is to validate such an item, unless it is a copy of the rejected one, and to quarantine it if it is invalid. A valid one must still
+not be applied or forwarded from there. Its test sends two overlapping invalid transactions in one epoch and expects two entries.
+
+Two gaps remain in the first test:
+
+- It prints `abandoned_loads` without asserting it, and takes any second row for a page. It would also pass if no load had begun.
+- It no longer has a holder with an offered transaction beyond a gap. With a running owner, it could check that each transaction is whole or absent.
