@@ -144,3 +144,13 @@ has over 11%, and half of the write is JSON and its request buffer.
 | Growing the table while the parts arrive | Not built. A new huge page took about 8 ms here, up to a fifth of the profile, but a receiver cannot yet tell new rows from rewritten ones |
 | Compressing ids and addresses as separate columns | Not built. About 14 bytes a row instead of 19 by estimate, so it is the next step where the network limits |
 | Parsing on several threads | Not built |
+
+## Offers to a starting node
+
+A new link is offered the bulk items of the last 2.5 s. A restarted node requested them, 20 to 65 MB, while its catch-up fetched the same rows in
+pages. `largest_owner_is_served_merged_and_recovered_within_the_memory_bound` then failed at times. A node now ignores offers until it is ready.
+
+| That test's merge of 100,000 rows, eight copies at once | Peak beside the table, MiB |
+| --- | --- |
+| Before, in two rounds | 93 to 147; above 128 in 7 of 16 runs |
+| After, in one round | 79 to 99 |

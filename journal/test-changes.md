@@ -412,7 +412,7 @@ The same model found these in the diff. None had been recorded.
 | `holder_keeps_its_shown_rows_when_the_owner_loses_its_disk_during_a_load` | It failed 12 of 12 runs at 1fbd7b2 with 5,001 rows. The holder had requested 1,785 offered parts and applied one whole transaction, rows 80,000 to 84,999, before it loaded a page. The test took that for a load, and the owner rightly recovered it | The owner restarts before the holder does, and so has nothing to offer. The assertions are unchanged, and the holder rolls back one load |
 | `invalid_transaction_stops_whole_at_the_first_agent_and_its_owner_recovers` | It failed 44 of 80 runs. Since 48f7e78 the owner's valid row can arrive by a merge before its next epoch opens. The second invalid transaction then overlapped the quarantined versions, and was dropped without a second entry | It also waits for that epoch, and for a stop and a start in it to reach every agent. 48 of 48 runs pass |
 
-The first trace also shows a cost: a restarted node requests its neighbor's last 2.5 s of bulk items while it fetches the same rows in pages.
+**The first change was taken back.** Its trace also showed a defect, [a second copy at every restart](bulk-streams.md#offers-to-a-starting-node). With that fixed, the original test passes.
 
 ### Review of 73572fb
 

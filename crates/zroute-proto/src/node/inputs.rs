@@ -17,7 +17,7 @@ use crate::state::Priority;
 use crate::sync::{OwnHeadDiffers, SnapshotQuery};
 use crate::timers::{Time, millis};
 use crate::wire::{
-    ADOPTED_KIND, Datagram, Differences, Head, Hello, Message, Notice, OwnerHead, PACK_KIND, Payload, Routed,
+    ADOPTED_KIND, Datagram, Differences, Head, Hello, Message, Notice, OwnerHead, PACK_KIND, Payload, Phase, Routed,
     split_items, unpack_items,
 };
 
@@ -268,6 +268,8 @@ impl Node {
             Message::Routed(messages) => {
                 messages.into_iter().for_each(|message| self.handle_routed(connection, message))
             }
+            // The catch-up of a start fetches the same rows, so the items would be a second copy in memory and on the link.
+            Message::BulkOffer(_) if self.get_state().get_phase() != Phase::Ready => {}
             Message::BulkOffer(items) => self.with_flooder(|flooder, cx| flooder.handle_offer(cx, connection, &items)),
             Message::BulkRequest(items) => {
                 self.with_flooder(|flooder, cx| flooder.handle_bulk_request(cx, connection, &items))
@@ -367,7 +369,7 @@ impl Node {
 
     /// Lets a start learn of an earlier process whose link record it has replaced without seeing it.
     fn observe_own_coverage(&mut self, coverage: &Coverage) {
-        if self.get_state().get_phase() == crate::wire::Phase::Joining {
+        if self.get_state().get_phase() == Phase::Joining {
             self.with_writer(|writer, cx| writer.observe_coverage(cx, coverage));
         }
     }

@@ -41,8 +41,6 @@ async fn holder_keeps_its_shown_rows_when_the_owner_loses_its_disk_during_a_load
     wait_for_equal_tables(&fleet, &[], 1).await?;
     holder.kill()?;
     write_rows(owner, 0..ROW_COUNT as usize, 1024).await?;
-    // A running owner would offer its last transactions, which the holder may apply whole before it has loaded a page.
-    owner.restart(Disk::Current)?;
     holder.start()?;
     kill_during_load(&fleet, owner, holder).await?;
     owner.restart_with_table(Disk::Empty, TableState::Deleted)?;
