@@ -154,3 +154,5 @@ pages. `largest_owner_is_served_merged_and_recovered_within_the_memory_bound` th
 | --- | --- |
 | Before, in two rounds | 93 to 147; above 128 in 7 of 16 runs |
 | After, in one round | 79 to 99 |
+
+In `zroute-sim bulk --nodes 90 --failed-percent 15`, the slowest of some 40 seeds takes 1.37 s before and after (simulated).
