@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use hickory_proto::op::{Edns, MessageType, Metadata, OpCode, ResponseCode};
+use hickory_proto::rr::rdata::opt::EdnsOption;
 
 use crate::request::{Request, RequestEdns};
 use crate::response::ResponseWriter;
@@ -20,6 +21,11 @@ const MAX_REMOTE_UDP_PAYLOAD: u16 = 1232;
 
 /// Largest UDP request that is read. A query with the longest name and the usual options has under 400 bytes.
 pub(crate) const MAX_UDP_REQUEST_LENGTH: usize = MAX_REMOTE_UDP_PAYLOAD as usize;
+
+/// The EDNS option for an extended error, and its codes for stale answers (RFC 8914, sections 2, 4.4 and 4.20).
+const EXTENDED_ERROR_OPTION: u16 = 15;
+const STALE_ANSWER: u16 = 3;
+const STALE_NXDOMAIN_ANSWER: u16 = 19;
 
 /// How a request arrived, which determines the size limit of the response.
 #[derive(Clone, Copy, PartialEq)]
@@ -78,11 +84,16 @@ impl Responder {
         metadata.truncation = self.writer.is_truncated() && transport != Transport::Tcp;
         self.counters.count_response(&metadata);
 
+        let is_stale = self.zone.take_staleness() && metadata.authoritative;
         let edns = edns.map(|request_edns| {
             let mut edns = Edns::new();
             edns.set_max_payload(MAX_UDP_REQUEST_LENGTH as u16)
                 .set_rcode_high(response_code.high())
                 .set_dnssec_ok(request_edns.is_dnssec_ok);
+            if is_stale {
+                let code = if response_code == ResponseCode::NXDomain { STALE_NXDOMAIN_ANSWER } else { STALE_ANSWER };
+                edns.options_mut().insert(EdnsOption::Unknown(EXTENDED_ERROR_OPTION, code.to_be_bytes().into()));
+            }
             edns
         });
         self.writer.finish(metadata, edns.as_ref()).ok()

@@ -16,8 +16,8 @@ use crate::name::{ZONE_WIRE_NAME, write_target_name};
 
 const HEADER_LENGTH: usize = 12;
 
-/// Length of an OPT record without options.
-const OPT_RECORD_LENGTH: usize = 11;
+/// Length of an OPT record with an extended error, which is known only after the answers are written.
+const OPT_RECORD_LENGTH: usize = 17;
 
 /// Compression pointers have 14 bits (RFC 1035, section 4.1.4).
 const MAX_POINTER_OFFSET: usize = 0x3fff;

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use foldhash::HashSet;
 use hickory_proto::op::{Query as Question, ResponseCode};
 use hickory_proto::rr::{DNSClass, RecordType};
-use zroute_table::{HistoryReader, InstanceBuffer, LookupError, Order, Query, Scope};
+use zroute_table::{Freshness, HistoryReader, InstanceBuffer, LookupError, Order, Query, Scope};
 
 use crate::name::{ParsedName, Prefix, hash_address, parse_hash, parse_name};
 use crate::response::{ResponseWriter, Section};
@@ -30,7 +30,8 @@ pub(crate) struct Zone {
 
 impl Zone {
     pub(crate) fn new(table: HistoryReader) -> Self {
-        let apps = AppRecords { table, instances: InstanceBuffer::default(), written: HashSet::default() };
+        let apps =
+            AppRecords { table, instances: InstanceBuffer::default(), written: HashSet::default(), is_stale: false };
         Self { name_buffer: String::new(), apps }
     }
 
@@ -73,6 +74,11 @@ impl Zone {
         }
         if exists { ResponseCode::NoError } else { ResponseCode::NXDomain }
     }
+
+    /// Returns whether the last call of [`Self::write_records`] has read last known routes, and clears that state.
+    pub(crate) fn take_staleness(&mut self) -> bool {
+        std::mem::take(&mut self.apps.is_stale)
+    }
 }
 
 struct AppQuestion<'a> {
@@ -95,6 +101,8 @@ struct AppRecords {
     instances: InstanceBuffer,
     /// The addresses in the answer so far. A record set has no duplicates (RFC 2181, section 5).
     written: HashSet<SocketAddr>,
+    /// A lookup for the current question was stale.
+    is_stale: bool,
 }
 
 impl AppRecords {
@@ -110,11 +118,10 @@ impl AppRecords {
                         return Ok(true);
                     }
                 }
-                self.table.lookup_id_into(question.app, region, label, &mut self.instances)?;
-                Ok(!self.instances.is_empty())
+                self.load_instances_by_id(question.app, region, label)
             }
             (Prefix::TargetWithId { id, region, hash }, _) => {
-                self.table.lookup_id_into(question.app, region, id, &mut self.instances)?;
+                self.load_instances_by_id(question.app, region, id)?;
                 Ok(self.write_target(question, hash, writer))
             }
             _ => self.load_instances(question, 1),
@@ -123,7 +130,12 @@ impl AppRecords {
 
     fn load_instances(&mut self, question: &AppQuestion<'_>, limit: usize) -> NameResult {
         let query = Query { limit, scope: question.scope, order: Order::Stable };
-        self.table.lookup_into(question.app, query, &mut self.instances)?;
+        self.is_stale |= self.table.lookup_into(question.app, query, &mut self.instances)? == Freshness::Stale;
+        Ok(!self.instances.is_empty())
+    }
+
+    fn load_instances_by_id(&mut self, app: &str, region: &str, id: &str) -> NameResult {
+        self.is_stale |= self.table.lookup_id_into(app, region, id, &mut self.instances)? == Freshness::Stale;
         Ok(!self.instances.is_empty())
     }
 

@@ -59,7 +59,7 @@ mod writer;
 pub use error::{CapacityError, LookupError, OpenError};
 pub use layout::{ID_RANK_COUNT, compute_id_rank};
 pub use reader::{
-    HistoryReader, Instance, InstanceBuffer, InstanceRef, MAX_EXCLUDED_ROUTES, Order, Query, Reader, Route,
+    Freshness, HistoryReader, Instance, InstanceBuffer, InstanceRef, MAX_EXCLUDED_ROUTES, Order, Query, Reader, Route,
     STALE_TIMEOUT, Scope, Selection,
 };
 pub use row::{

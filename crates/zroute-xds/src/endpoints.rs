@@ -63,7 +63,7 @@ pub(crate) fn read_tiers(table: &HistoryReader, app: &str) -> Result<Vec<Tier>, 
     tiers.iter_mut().for_each(|tier| tier.endpoints.sort_unstable());
 
     match result {
-        Ok(()) => Ok(tiers),
+        Ok(_) => Ok(tiers),
         Err(LookupError::Stale(())) => Err(LookupError::Stale(tiers)),
         Err(LookupError::Corrupt) => Err(LookupError::Corrupt),
     }

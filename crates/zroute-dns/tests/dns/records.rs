@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use hickory_proto::op::ResponseCode::{NXDomain, NoError, ServFail};
 use hickory_proto::rr::RecordType::{A, AAAA, ANY, MX, NS, SOA, SRV};
+use hickory_proto::rr::rdata::opt::{EdnsCode, EdnsOption};
 use zroute_table::{State, Writer};
 
 use crate::client::*;
@@ -219,4 +220,36 @@ fn an_incomplete_table_gives_last_known_routes_and_servfail_only_for_a_name_that
     for name in ["shop", "backup.all.shop", "blog"] {
         assert_negative(&fixture.query(name, A), NXDomain);
     }
+}
+
+#[test]
+fn a_stale_answer_has_an_extended_error_and_a_fresh_one_has_none() {
+    let fixture = Fixture::start();
+    let query_codes = |name: &str| {
+        let response = fixture.exchange_udp(&add_edns(build_query(name, A), 512));
+        let option = response.edns.as_ref().unwrap().option(EdnsCode::Unknown(15));
+        let error_code = option.map(|option| match option {
+            EdnsOption::Unknown(_, data) => u16::from_be_bytes(data[..].try_into().unwrap()),
+            other => panic!("expected an extended error, found {other:?}"),
+        });
+        (response.metadata.response_code, error_code)
+    };
+    fixture.table.start_instance("syd-1", "a", "blog", "10.0.1.1:80");
+    // These fill a response, which must still have space for the extended error.
+    for index in 0..100 {
+        fixture.table.start_instance("syd-1", &format!("i{index}"), "checkout-europe", &format!("10.0.2.{index}:80"));
+    }
+    assert_eq!(
+        ["blog", "checkout-europe", "other"].map(query_codes),
+        [(NoError, None), (NoError, None), (NXDomain, None)]
+    );
+
+    fixture.table.set_node_unconfirmed("syd-1");
+    fixture.table.set_rows_missing(true);
+    fixture.table.stop_instance("syd-1", "a", "blog");
+    fixture.table.start_instance("nrt-1", "b", "live", "10.0.0.1:80");
+    assert_eq!(
+        ["blog", "checkout-europe", "live", "other"].map(query_codes),
+        [(NXDomain, Some(19)), (NoError, Some(3)), (NoError, None), (ServFail, None)]
+    );
 }

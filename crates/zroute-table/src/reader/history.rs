@@ -14,6 +14,15 @@ use crate::{InstanceBuffer, LookupError, Query, Reader, Scope, Selection};
 /// A route set is forgotten after at least this many others were looked up since its own last lookup.
 const GENERATION_CAPACITY: usize = 57_344;
 
+/// What a lookup of a [`HistoryReader`] has returned.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Freshness {
+    /// The app's live routes.
+    Fresh,
+    /// Its last known routes, which may be none although an instance runs.
+    Stale,
+}
+
 /// A [`Reader`] for a server, such as DNS or xDS, whose clients keep their previous routes after an error.
 ///
 /// For such a client, an error preserves an instance that has stopped, and an empty answer removes instances that may
@@ -53,7 +62,12 @@ impl HistoryReader {
     ///
     /// That is also the case for a stale app in a fresh table, if it has last known routes or has had any before: the
     /// table drops a route only when it has seen it end.
-    pub fn lookup_into(&self, app: &str, query: Query<'_>, buffer: &mut InstanceBuffer) -> Result<(), LookupError<()>> {
+    pub fn lookup_into(
+        &self,
+        app: &str,
+        query: Query<'_>,
+        buffer: &mut InstanceBuffer,
+    ) -> Result<Freshness, LookupError<()>> {
         self.run_lookup(app, query.scope, buffer, |buffer| self.table.lookup_into(app, query, buffer))
     }
 
@@ -64,7 +78,7 @@ impl HistoryReader {
         region: &str,
         id: &str,
         buffer: &mut InstanceBuffer,
-    ) -> Result<(), LookupError<()>> {
+    ) -> Result<Freshness, LookupError<()>> {
         let selection = Selection::default().with_region(region).with_id(id);
         let lookup = |buffer: &mut _| self.table.lookup_selected_into(app, &selection, usize::MAX, buffer);
         self.run_lookup(app, Scope::Region(region), buffer, lookup)
@@ -76,14 +90,16 @@ impl HistoryReader {
         scope: Scope<'_>,
         buffer: &mut InstanceBuffer,
         lookup: impl FnOnce(&mut InstanceBuffer) -> Result<(), LookupError<()>>,
-    ) -> Result<(), LookupError<()>> {
+    ) -> Result<Freshness, LookupError<()>> {
         let is_table_fresh = self.table.is_fresh();
         let result = lookup(buffer);
         let has_had_routes = self.record_lookup(hash_route_set(app, scope), !buffer.is_empty());
         let is_initial_app = || self.initial_apps.binary_search(&hash_route_set(app, Scope::All)).is_ok();
         match result {
-            Err(LookupError::Stale(())) if is_table_fresh && (has_had_routes || is_initial_app()) => Ok(()),
-            result => result,
+            Err(LookupError::Stale(())) if is_table_fresh && (has_had_routes || is_initial_app()) => {
+                Ok(Freshness::Stale)
+            }
+            result => result.map(|()| Freshness::Fresh),
         }
     }
 

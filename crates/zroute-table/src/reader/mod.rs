@@ -25,7 +25,7 @@ use arc_swap::{ArcSwap, Guard};
 
 pub use self::{
     buffer::InstanceBuffer,
-    history::HistoryReader,
+    history::{Freshness, HistoryReader},
     lookup::{Order, Query, Scope},
     pick::MAX_EXCLUDED_ROUTES,
     route::{Instance, InstanceRef, Route},
