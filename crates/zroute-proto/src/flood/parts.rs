@@ -11,6 +11,7 @@ use bytes::Bytes;
 use zroute_table::OwnerIndex;
 
 use super::receive::find_interested_replica;
+use super::validation::is_quarantined;
 use super::{Context, Flooder};
 use crate::data::rope::Rope;
 use crate::data::stream::{PrefixValidation, Validation};
@@ -204,7 +205,7 @@ impl Flooder {
             return Ok(());
         }
         let is_relayed = cx.links.get_neighbor_id(connection).is_some_and(|sender| sender != header.owner);
-        if is_relayed {
+        if is_relayed && !is_quarantined(cx, index, &header) {
             self.forward_bulk_item(cx, item, Some(index), Some(connection), transaction_bytes);
         }
         cx.env.timers.schedule(Timer::BulkExpiry, cx.env.now + PART_TIMEOUT);

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use zroute_table::OwnerIndex;
 
-use super::validation::detect_earlier_epoch;
+use super::validation::{detect_void_versions, is_quarantined};
 use super::{Context, Flooder, ReceivedNotice};
 use crate::data::stream::{PrefixValidation, Validation};
 use crate::data::transaction::{SealedTransaction, TRANSACTION_KIND, TransactionHeader};
@@ -21,11 +21,7 @@ const MAX_UNSTAGED_BYTES: usize = 64 << 10;
 /// Returns the owner of a transaction or part with a good checksum, unless the node has no use for it.
 pub(super) fn find_interested_replica(cx: &Context<'_>, header: &TransactionHeader) -> Option<OwnerIndex> {
     // A transaction of an unknown owner has overtaken the link record. The first confirmation fetches it.
-    let index = cx.topology.get_index(header.owner)?;
-    let is_quarantined = cx.replicas[index].quarantined.as_ref().is_some_and(|quarantined| {
-        quarantined.epoch == header.epoch && quarantined.versions.intersects(&header.get_versions().into())
-    });
-    (!is_quarantined && index != cx.env.own_index).then_some(index)
+    cx.topology.get_index(header.owner).filter(|index| *index != cx.env.own_index)
 }
 
 impl Flooder {
@@ -93,7 +89,10 @@ impl Flooder {
             || header.change_count as usize > MAX_ATOMIC_CHANGES
             || staged_bytes > MAX_UNSTAGED_BYTES;
         if self.detect_duplicate(cx, index, &header, item) {
-            if !is_staged && let Ok(transaction) = sealed.validate() {
+            if !is_staged
+                && !is_quarantined(cx, index, &header)
+                && let Ok(transaction) = sealed.validate()
+            {
                 self.forward_merged_stop(cx, &transaction, item, index, connection);
             }
             return Ok(());
@@ -117,12 +116,15 @@ impl Flooder {
             return Ok(());
         }
         match sealed.validate() {
-            Ok(_) if detect_earlier_epoch(cx, index, &header) => {}
+            Ok(_) if detect_void_versions(cx, index, &header) => {}
             Ok(transaction) => {
                 self.forward_transaction(cx, &transaction, item.clone(), class, index, Some(connection));
                 cx.replicas.queue_transaction(cx.env, index, transaction, class);
             }
-            Err(error) => cx.replicas.quarantine_transaction(cx.env, index, &header, error, item),
+            Err(error) => {
+                self.seen.insert(cx.env.now, item);
+                cx.replicas.quarantine_transaction(cx.env, index, &header, error, item);
+            }
         }
         Ok(())
     }

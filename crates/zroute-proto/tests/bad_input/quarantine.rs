@@ -40,6 +40,32 @@ fn invalid_transaction_is_neither_applied_nor_forwarded_and_blocks_no_other() {
 }
 
 #[test]
+fn transaction_with_a_quarantined_version_is_never_applied_or_forwarded_and_is_reported_once_if_invalid() {
+    let ids = create_ids("i", 5000);
+    for (change_count, channel) in [(3, None), (5000, Some(Channel::Bulk))] {
+        let mut fixture = Fixture::start();
+        let [first, second, valid] = [("first", 0), ("second", 0), ("third", 1)].map(|(id, weight)| {
+            let mut changes = create_upserts(&ids[..change_count]);
+            changes[change_count - 1] = create_upsert(id, State::Running, weight);
+            create_transaction(FAULTY, 0, &changes)
+        });
+        for (transaction, expected_count) in [(&first, 1), (&first, 1), (&second, 2), (&valid, 2)] {
+            match channel {
+                Some(channel) => fixture.send_bytes(FAULTY, channel, transaction.clone()),
+                None => fixture.send_item(FAULTY, transaction),
+            }
+            fixture.run_for(50);
+            assert_eq!(
+                list_rejections(&fixture),
+                vec![(RejectionReason::InvalidChange, NAMES[FAULTY]); expected_count]
+            );
+            assert_eq!(fixture.count_rows(FAULTY), 0);
+            assert!(!fixture.list_sent_items().contains(transaction));
+        }
+    }
+}
+
+#[test]
 fn transaction_of_an_earlier_epoch_is_not_forwarded_and_is_reported_if_invalid() {
     let mut fixture = Fixture::start();
     let [valid, invalid] = [1, 0].map(|weight| {
