@@ -76,7 +76,7 @@ pub(crate) fn create_entry(node: &str, region: &str, sequence: u64) -> MapEntry 
         drain: DrainState::default(),
         links: Vec::new(),
     };
-    MapEntry { record, is_removed: false, dead_for_ms: None }
+    MapEntry { record, is_removed: false, death: None }
 }
 
 /// Returns the upsert of one running row.

@@ -9,6 +9,8 @@ mod pack;
 mod part;
 mod validation;
 
+use std::time::Duration;
+
 use std::net::SocketAddr;
 
 use bytes::Bytes;
@@ -91,8 +93,24 @@ pub struct MapEntry {
     pub record: LinkRecord,
     /// An operator has removed the node. It takes effect only where the node is dead.
     pub is_removed: bool,
-    /// Time since the sender saw the node die.
-    pub dead_for_ms: Option<u64>,
+    /// `None` if the sender counts the node as alive.
+    pub death: Option<ReportedDeath>,
+}
+
+impl MapEntry {
+    /// Returns the time since the sender last counted the node as alive, which is zero if it still does.
+    pub(crate) fn get_dead_time(&self) -> Duration {
+        Duration::from_millis(self.death.map_or(0, |death| death.dead_for_ms))
+    }
+}
+
+/// What the sender of a [`MapEntry`] knows of a node that it counts as dead.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReportedDeath {
+    /// Time since the sender last counted the node as alive.
+    pub dead_for_ms: u64,
+    /// The sender has not heard its peers for long enough to know that the node is dead, as after its own restart.
+    pub is_unverified: bool,
 }
 
 /// A flooded item other than a transaction.

@@ -24,7 +24,7 @@ use crate::stall_clock::StallClock;
 use crate::state::{Death, Liveness};
 use crate::timers::{NEVER, Time, Timer, millis};
 use crate::topology::Topology;
-use crate::wire::HeartbeatPacket;
+use crate::wire::{HeartbeatPacket, ReportedDeath};
 
 /// An owner that returns may be confirmed by an answer of this age. Nodes see a return at different times, and all
 /// of a region's can then share one answer. It is well below the time that a death takes.
@@ -119,9 +119,9 @@ impl FailureDetector {
         &mut self,
         now: Time,
         index: OwnerIndex,
-        reported_dead_for: Option<Duration>,
+        reported_dead_for: Duration,
     ) -> Option<Duration> {
-        let dead_for = self.get_dead_time(now, index)?.min(reported_dead_for.unwrap_or(Duration::MAX));
+        let dead_for = self.get_dead_time(now, index)?.min(reported_dead_for);
         self.members[index].death = Some(Death { as_of: now, dead_for });
         Some(dead_for)
     }
@@ -150,6 +150,12 @@ impl FailureDetector {
 
     pub(crate) fn get_dead_time(&self, now: Time, index: OwnerIndex) -> Option<Duration> {
         self.get_death(index).map(|death| death.dead_for + (now - death.as_of))
+    }
+
+    /// Returns what this node tells its peers of a dead member.
+    pub(crate) fn report_death(&self, now: Time, index: OwnerIndex) -> Option<ReportedDeath> {
+        let dead_for_ms = self.get_dead_time(now, index)?.as_millis() as u64;
+        Some(ReportedDeath { dead_for_ms, is_unverified: self.members[index].is_death_unverified })
     }
 
     /// Returns whether the node has members and hears none of them.

@@ -171,7 +171,7 @@ impl Lifecycle {
             self.has_all_own_rows &= is_resumed || sequence == RESTORED_SEQUENCE;
         }
         if !self.state.is_joined() && address != cx.env.config.advertise_address {
-            let has_ended = entry.dead_for_ms.is_some() || is_resumed;
+            let has_ended = entry.death.is_some() || is_resumed;
             let last_reported_at = cx.get_run_time();
             let first_reported_at = self.name_conflict.map_or(last_reported_at, |conflict| conflict.first_reported_at);
             self.name_conflict = (!has_ended).then_some(NameConflict { address, first_reported_at, last_reported_at });

@@ -92,9 +92,9 @@ impl Node {
     pub fn remove_member(&mut self, now: Time, node: &str) -> Result<(), RemoveError> {
         self.observe_time(now);
         let index = self.topology.get_index(NodeId::from_name(node)).ok_or(RemoveError::Unknown)?;
-        let dead_for = self.detector.get_dead_time(self.env.now, index).ok_or(RemoveError::Alive)?;
+        let death = self.detector.report_death(self.env.now, index).ok_or(RemoveError::Alive)?;
         self.topology.mark_removed(index);
-        let notice = Notice::Record { origin: self.env.id, entry: self.topology[index].to_map_entry(Some(dead_for)) };
+        let notice = Notice::Record { origin: self.env.id, entry: self.topology[index].to_map_entry(Some(death)) };
         self.flood_notice(&notice, self.env.id, None);
         self.update_topology();
         self.dispatch_events();

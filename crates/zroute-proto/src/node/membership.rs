@@ -8,7 +8,7 @@ use crate::detector::{DetectorEvent, MAX_RETURN_ANSWER_AGE, schedule_liveness};
 use crate::network::{ConnectionId, Network};
 use crate::rejection::{InputError, RejectionReason};
 use crate::state::Death;
-use crate::timers::{NEVER, Time, millis};
+use crate::timers::{NEVER, Time};
 use crate::topology::{self, DuplicateName, EntryKind};
 use crate::wire::{LinkRecord, MapEntry, Notice};
 
@@ -169,7 +169,7 @@ impl Node {
     }
 
     fn update_member(&mut self, index: OwnerIndex, entry: MapEntry) {
-        let dead_for = self.detector.revise_death(self.env.now, index, entry.dead_for_ms.map(millis));
+        let dead_for = self.detector.revise_death(self.env.now, index, entry.get_dead_time());
         // All nodes keep a member's rows for the same period after the last one saw it alive.
         if !entry.is_removed && dead_for.is_some_and(|dead_for| dead_for < self.env.config.retention) {
             self.replicas.cancel_purge(index);
@@ -186,9 +186,9 @@ impl Node {
         Ok((region, self.replicas.allocate_owner(&record.node, region)?))
     }
 
-    fn add_member(&mut self, MapEntry { record, is_removed, dead_for_ms }: MapEntry) -> Result<bool, InputError> {
-        let dead_for = millis(dead_for_ms.unwrap_or(0));
-        if dead_for_ms.is_some() && dead_for >= self.env.config.retention {
+    fn add_member(&mut self, entry: MapEntry) -> Result<bool, InputError> {
+        let (dead_for, MapEntry { record, is_removed, death }) = (entry.get_dead_time(), entry);
+        if death.is_some() && dead_for >= self.env.config.retention {
             return Ok(false);
         }
         let result = self.allocate_owner(&record).or_else(|_| {
@@ -197,13 +197,15 @@ impl Node {
             purged.collect::<Vec<_>>().into_iter().for_each(|index| self.forget_member(index));
             self.allocate_owner(&record)
         });
-        let is_refused = dead_for_ms.is_none() && matches!(result, Err(CapacityError::Storage { .. }));
+        let is_refused = death.is_none() && matches!(result, Err(CapacityError::Storage { .. }));
         self.replicas.set_member_refused(NodeId::from_name(&record.node), is_refused);
         let (region, index) = result
             .map_err(|error| RejectionReason::OverBudget.with_detail(format!("member {:?}: {error}", record.node)))?;
         self.replicas.add_owner(&mut self.env, index, region, &record);
-        self.detector.add_member(index, Death { as_of: self.env.now, dead_for }, false);
-        if dead_for_ms.is_none() {
+        let is_unverified = death.is_some_and(|death| death.is_unverified);
+        self.detector.add_member(index, Death { as_of: self.env.now, dead_for }, is_unverified);
+        self.replicas.mark_dead(&mut self.env, index, self.detector.get_liveness(index));
+        if death.is_none() {
             self.detector.presume_alive(self.env.now, index);
         }
         self.topology.add_member(index, region, record, is_removed);

@@ -2,14 +2,13 @@
 
 use std::ops::{Index, IndexMut};
 use std::sync::Arc;
-use std::time::Duration;
 
 use zroute_table::{OwnerIndex, RegionIndex};
 
 use crate::data::label::NodeId;
 use crate::encoding::HashMap;
 use crate::owner_map::OwnerMap;
-use crate::wire::{LinkRecord, MapEntry};
+use crate::wire::{LinkRecord, MapEntry, ReportedDeath};
 
 /// Records with more links than this share a budget.
 pub(crate) const MAX_SMALL_RECORD_LINKS: usize = 64;
@@ -27,9 +26,8 @@ pub(crate) struct Member {
 }
 
 impl Member {
-    pub(crate) fn to_map_entry(&self, dead_for: Option<Duration>) -> MapEntry {
-        let dead_for_ms = dead_for.map(|dead_for| dead_for.as_millis() as u64);
-        MapEntry { record: LinkRecord::clone(&self.record), is_removed: self.is_removed, dead_for_ms }
+    pub(crate) fn to_map_entry(&self, death: Option<ReportedDeath>) -> MapEntry {
+        MapEntry { record: LinkRecord::clone(&self.record), is_removed: self.is_removed, death }
     }
 }
 

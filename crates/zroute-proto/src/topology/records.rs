@@ -207,7 +207,7 @@ impl Topology {
         // Most records of a healthy fleet report an RTT, which matters only to hubs and to the member's own region.
         let is_remote_report = !self.is_hub()
             && self.members[index].region != self.members[env.own_index].region
-            && (entry.is_removed, entry.dead_for_ms) == (self.members[index].is_removed, None)
+            && (entry.is_removed, entry.death) == (self.members[index].is_removed, None)
             && (record.incarnation, record.is_established) == (previous.incarnation, previous.is_established);
         if !(is_remote_report && self.graph.update_edges(&self.members, index, &record.links)) {
             self.graph.invalidate_record(index);

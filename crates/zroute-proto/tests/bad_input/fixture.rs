@@ -49,7 +49,7 @@ pub(crate) fn create_entry(node: &str, sequence: u64, neighbors: impl Iterator<I
     let (region, address, drain) = (get_region(node).into(), get_address(node), Default::default());
     let record =
         LinkRecord { node: node.into(), region, address, incarnation: 1, sequence, is_established: true, drain, links };
-    MapEntry { record, is_removed: false, dead_for_ms: None }
+    MapEntry { record, is_removed: false, death: None }
 }
 
 pub(crate) fn create_header(owner: usize, offset: u64, change_count: usize) -> TransactionHeader {

@@ -184,7 +184,10 @@ impl<'a> Generator<'a> {
             drain: self.draw_drain(),
             links,
         };
-        MapEntry { record, is_removed: self.draw(), dead_for_ms: self.draw::<bool>().then(|| self.draw_number()) }
+        let is_removed = self.draw();
+        let death =
+            self.draw::<bool>().then(|| ReportedDeath { dead_for_ms: self.draw_number(), is_unverified: self.draw() });
+        MapEntry { record, is_removed, death }
     }
 
     pub(crate) fn draw_datagram<'b>(&mut self, kind: u8, items: &'b [u8]) -> Datagram<'b> {

@@ -1,6 +1,7 @@
 //! Tests of the wire and log formats, and of a node whose neighbor is faulty.
 
 mod budgets;
+mod deaths;
 mod fixture;
 mod generator;
 mod golden;
