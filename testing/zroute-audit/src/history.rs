@@ -113,7 +113,7 @@ pub(crate) enum Event {
         previous_poll: Time,
         changes: Vec<(Probe, u16, Answer)>,
     },
-    /// HTTP or DNS answered that the plain probe of `owner` has no route.
+    /// HTTP or DNS gave a fresh answer that the plain probe of `owner` has no route.
     EmptyAnswer {
         owner: u16,
         source: Source,
@@ -135,6 +135,10 @@ pub(crate) enum Event {
     PeerRejections {
         count: u64,
         is_logged: bool,
+    },
+    /// DNS answered NXDOMAIN for the plain probe of `owner` and marked it as stale, as shared memory was.
+    StaleNxdomain {
+        owner: u16,
     },
 }
 

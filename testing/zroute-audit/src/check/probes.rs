@@ -52,6 +52,10 @@ fn collect_periods(run: &Run) -> Periods {
                 let period = Period { start, end: start, answer: Answer::FreshEmpty, source };
                 periods.entry((Probe::Plain, owner)).or_insert_with(create_lists)[node].insert(0, period);
             }
+            Event::StaleNxdomain { owner } => {
+                let period = Period { start, end: start, answer: Answer::Stale, source: Source::Dns };
+                periods.entry((Probe::Plain, owner)).or_insert_with(create_lists)[node].insert(0, period);
+            }
             Event::RecorderEnded => periods.values_mut().for_each(|lists| close_period(&mut lists[node], start)),
             _ => {}
         }
@@ -106,11 +110,14 @@ fn find_absences(run: &Run, (probe, owner, node): (Probe, u16, u16)) -> Interval
 }
 
 /// Requires that no fresh answer is empty while the instance is healthy.
+///
+/// A stale NXDOMAIN at such a time is reported as a limit: a client that ignores extended errors takes it for fresh.
 fn check_empty_answers(run: &Run, report: &mut Report, (probe, owner, node): (Probe, u16, u16), periods: &[Period]) {
     report.add_cases(Promise::EmptyAnswers, periods.len() as u64);
     let absences = find_absences(run, (probe, owner, node));
     let (timeline, observer) = (run.timeline.get_node(owner), run.timeline.get_node(node));
-    for period in periods.iter().filter(|period| period.answer == Answer::FreshEmpty) {
+    let is_stale_nxdomain = |period: &Period| period.answer == Answer::Stale && period.source == Source::Dns;
+    for period in periods.iter().filter(|period| period.answer == Answer::FreshEmpty || is_stale_nxdomain(period)) {
         let end = period.end.min(run.plan.get_listing_start());
         let Some(time) = absences.find_gap(period.start, end + 1, 1) else { continue };
         // A short silence is tolerated alone. It can look like a death together with loss or the observer's own.
@@ -119,10 +126,11 @@ fn check_empty_answers(run: &Run, report: &mut Report, (probe, owner, node): (Pr
             && (is_recent(&timeline.lossy) || is_recent(&observer.lossy) || is_recent(&observer.starved));
         let (name, owner_name, source) = (run.get_name(node), run.get_name(owner), period.source);
         let (start, end) = (format_time(period.start), format_time(end));
-        let description = format!(
-            "{name} has a fresh empty answer for the {probe:?} row of {owner_name} ({source:?}, {start} to {end})"
-        );
-        report.add_finding(Severity::select(is_combined), Promise::EmptyAnswers, time, description);
+        let is_stale = is_stale_nxdomain(period);
+        let answer = if is_stale { "stale NXDOMAIN" } else { "fresh empty answer" };
+        let description =
+            format!("{name} has a {answer} for the {probe:?} row of {owner_name} ({source:?}, {start} to {end})");
+        report.add_finding(Severity::select(is_combined || is_stale), Promise::EmptyAnswers, time, description);
     }
 }
 

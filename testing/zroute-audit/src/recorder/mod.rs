@@ -1,6 +1,7 @@
 //! Runs one host's share of a plan and records what its clients send and receive.
 
 pub(crate) mod clock;
+mod dns;
 mod environment;
 mod faulty_peer;
 pub(crate) mod filter;

@@ -2,22 +2,18 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
-use std::time::Duration;
 
-use anyhow::Result;
-use hickory_proto::op::{Message, Query, ResponseCode};
-use hickory_proto::rr::{Name, RecordType};
 use rand::RngExt;
-use tokio::net::UdpSocket;
 use zroute_client::Error;
 
-use super::lookups;
 use super::node::Node;
+use super::{dns, lookups};
 use crate::history::{Event, Source};
-use crate::plan::MILLISECOND;
+use crate::plan::{MILLISECOND, SECOND, Time};
 use crate::probes::Probe;
 
-const DNS_TIMEOUT: Duration = Duration::from_secs(1);
+/// After a restart, the reader may still map the previous process's deleted table, which is fresh for up to 5 s.
+const TABLE_REPLACEMENT_TIME: Time = 6 * SECOND;
 
 /// Records when each process becomes ready, and the digests after the last write.
 pub(super) async fn poll_status(node: Arc<Node>) {
@@ -41,35 +37,10 @@ pub(super) async fn poll_status(node: Arc<Node>) {
     }
 }
 
-/// Queries `app`, which is the plain probe of `probe_owner` if that is given.
-async fn query_dns(node: &Node, server: &str, app: &str, probe_owner: Option<u16>) -> Result<()> {
-    let mut query = Message::query();
-    query.add_query(Query::query(Name::from_ascii(format!("all.{app}.zroute.internal."))?, RecordType::AAAA));
-    let socket = UdpSocket::bind("127.0.0.1:0").await?;
-    socket.connect(server).await?;
-    let start = node.get_time();
-    socket.send(&query.to_vec()?).await?;
-    let mut buffer = [0; 4096];
-    let byte_count = tokio::time::timeout(DNS_TIMEOUT, socket.recv(&mut buffer)).await??;
-    let response = Message::from_vec(&buffer[..byte_count])?;
-    // After a restart, another agent may have taken the port; the process check below excludes its answers.
-    if response.id == query.id
-        && node.dns_address.lock().as_deref() == Some(server)
-        && node.get_ready_process().is_some()
-    {
-        if let Some(owner) = probe_owner.filter(|_| response.response_code == ResponseCode::NXDomain) {
-            node.record(Event::EmptyAnswer { owner, source: Source::Dns });
-        }
-        for address in response.answers.iter().filter_map(|record| record.data.ip_addr()) {
-            lookups::observe_address(node, app, (address, None), Source::Dns, start);
-        }
-    }
-    Ok(())
-}
-
 /// Requests routes over HTTP and DNS ten times a second. Half of the requests are for a probe.
 pub(super) async fn request_routes(node: Arc<Node>) {
     let mut rng = node.create_rng(5);
+    let (mut last_process_id, mut ready_time) = (None, 0);
     loop {
         let probe_owner = rng.random_bool(0.5).then(|| rng.random_range(0..node.host.plan.settings.nodes));
         let app = probe_owner.map_or_else(|| node.draw_app(&mut rng), |owner| Probe::Plain.format_app(owner));
@@ -86,9 +57,14 @@ pub(super) async fn request_routes(node: Arc<Node>) {
             Err(error) => node.record_wrong_answer(format!("routes of {app}: {error}")),
         }
         let server = node.dns_address.lock().clone();
-        if let Some(server) = server.filter(|_| node.get_ready_process().is_some()) {
+        let process_id = node.get_ready_process();
+        if std::mem::replace(&mut last_process_id, process_id) != process_id {
+            ready_time = node.get_time();
+        }
+        if let Some(server) = server.filter(|_| process_id.is_some()) {
+            let is_table_current = node.get_time() - ready_time > TABLE_REPLACEMENT_TIME;
             // An agent that is down or paused gives no answer.
-            let _ = query_dns(&node, &server, &app, probe_owner).await;
+            let _ = dns::query_dns(&node, &server, &app, probe_owner, is_table_current).await;
         }
         node.host.clock.sleep_for(100 * MILLISECOND).await;
     }

@@ -31,6 +31,16 @@ fn empty_answer_over_http_or_dns_is_a_violation() {
 }
 
 #[test]
+fn stale_nxdomain_is_a_limit_where_a_fresh_one_is_a_violation() {
+    for (seconds, expected_limits) in [(62.0, &[][..]), (72.0, &[Promise::EmptyAnswers])] {
+        let mut scenario = Scenario::new(false);
+        scenario.restart(OWNER, 50.0, 60.0, Disk::Current);
+        scenario.add(OBSERVER, seconds, Event::StaleNxdomain { owner: OWNER });
+        scenario.assert_findings(&[], expected_limits);
+    }
+}
+
+#[test]
 fn empty_answer_for_a_dead_owner_must_end_after_its_return() {
     for (end, expected) in [(62.0, &[][..]), (72.0, &[Promise::EmptyAnswers])] {
         let mut scenario = Scenario::new(false);
