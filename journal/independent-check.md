@@ -310,7 +310,7 @@ seed 513. Those inspected are of owners that had lost both disk and table. No fl
 
 ### NXDOMAIN from a node that hears no peer
 
-This is open. In seed 511:
+This remains open for clients that ignore extended DNS errors. In seed 511:
 
 | Seconds | Event |
 | --- | --- |
@@ -321,12 +321,13 @@ This is open. In seed 511:
 | 133.1 to 142.1 | Its DNS answers NXDOMAIN for the apps of iad-1 and of five other owners that were dead before 133.1 s |
 | 140.3, 140.4 | Two such answers come over 10 s after iad-1 resumed, and are the violations |
 
-The agent does what [dns.md](../docs/dns.md#an-incomplete-table) says: a stale name that had routes and has no last known route gets NXDOMAIN,
-so that proxies drop its instances. But a DNS client cannot tell that from a fresh empty answer. guarantees.md says that an empty answer is
-fresh only if no instance runs, and lists no limit for this; the audit takes every NXDOMAIN for fresh. Either DNS or that promise must change.
+The agent did what [dns.md](../docs/dns.md#an-incomplete-table) says: a stale name that had routes and has no last known route gets NXDOMAIN,
+so that proxies drop its instances. SERVFAIL would leave HAProxy and nginx with the dead instances, against P7. But a DNS client could not tell
+that from a fresh empty answer, which guarantees.md allows only if no instance runs.
 
-guarantees.md now lists it, which is no fix. SERVFAIL would leave HAProxy and nginx with the dead instances, against P7. Not built: marking that
-NXDOMAIN as stale with an extended DNS error, which tells clients that read it and changes nothing for the others.
+Since 8c537e5, a query with EDNS gets extended error 19 with that NXDOMAIN, and 3 with last known routes. The response code is the same, so
+these are still exposed: clients without EDNS, clients that ignore the error, and xDS clients, which get no marker. No proxy has been shown
+to read it. guarantees.md lists the limit, and the audit [counts a marked NXDOMAIN as one](test-changes.md#the-audit-reads-extended-dns-errors).
 
 The audit usually excuses the case, since a fault that begins during a death extends the allowance. Here it merged iad-3's cut with an earlier
 one, whose start preceded the death. So a run without this violation is no evidence against it.
@@ -336,3 +337,35 @@ one, whose start preceded the death. So a run without this violation is no evide
 Besides the list under [The promises](#the-promises), these runs cover neither power loss, full disks nor clock steps, which need disposable hosts.
 The audit has no check for the targets of bytes per missed row, or of propagation relative to the floor. No scenario has an owner lose a stop
 that only a full table has seen.
+
+## 20 agents on one machine, at 18d58ab
+
+A model that wrote none of the code ran each seed once, two at a time, with the command above. The 32-core virtual machine also ran CI and a simulator sweep.
+
+| Seed | Scenarios | Rows read | At least 95% busy | Result |
+| --- | --- | --- | --- | --- |
+| 511 | `health,faulty-peer,most-of-region,isolation,overload` | 27 million | 37 s | No violation. The stale NXDOMAIN recurred, as 3 limits |
+| 521 | The same | 28 million | 14 s | **Failed: 1 violation of P3.** Every other check with cases held |
+| 522 | `health,full-tmpfs,largest-owner,slow-catch-up,fleet-restart,cold-start` | 46 million | 39 s | No violation |
+
+Nothing was inconclusive, and no extended error was wrong or missing. In seed 511, iad-3 again answered NXDOMAIN for iad-1's app, from 140.5 to 141.0 s,
+with error 19 and a stale lookup in shared memory. The earlier audit would have failed that run.
+
+P1, P2 and P6 had 6,568, 2,968 and 938 cases under a documented limit in seed 511, and 15,367, 8,892 and 2,168 in seed 522. Those inspected are of owners
+that had lost both disk and table. No flaps had 2, 1 and 27 such cases. The last route to a dead or cut-off server ended after at most 11.4 s, and digests
+last changed 4.0, 7.5 and 3.3 s after the last heal.
+
+### A change in transit when most of its region pauses
+
+This is open. In seed 521, with the machine 52 to 68% busy:
+
+| Seconds | Event |
+| --- | --- |
+| 38.902 | iad-7 acknowledges a write of 4 rows. All of iad, fra and gru show it by 38.975 s |
+| 39.0 to 42.9 | The six other nodes of iad are paused |
+| 39.381 | syd-1 shows a later write of iad-7, so it has a gap |
+| 40.829 to 40.865 | nrt shows the write |
+| 41.103, 41.135 | syd shows it, after **2.2 s** |
+
+The emulator delays packets in their sender, so the pause probably held the copies to the two farthest regions. Later changes had a new path within 0.4 s, but the gap stayed for another 1.75 s,
+although the owner and eight other running nodes had the write. The record does not show why; a fetch from a paused node would fit. It resembles V10.

@@ -424,16 +424,30 @@ run counts above are the author's.
 | `holder_keeps_its_shown_rows_when_the_owner_loses_its_disk_during_a_load` | Yes. No assertion, limit or row count has changed | Yes. `write_rows` commits 5,000 rows at a time, so 5,001 rows are `shown` and one whole transaction. P1 requires their recovery, and P5 forbids only a part of a transaction. **Accepted** |
 | `invalid_transaction_stops_whole_at_the_first_agent_and_its_owner_recovers` | Yes, for two invalid transactions in different epochs, which its comment intended. It now also requires the epoch, and a stop and a start in it | Only in part. Its setup was outdated, but its failures showed a defect of the product, which the new waits avoid. **Accepted as a test of that case, not as the resolution of the failure** |
 
-**Open defect against P5.** `find_interested_replica` in `flood/receive.rs` drops any transaction or part that overlaps a quarantined version
-of the same epoch, before its validation. So a second, different invalid transaction gets no entry, log line or count, and its other
-versions are not quarantined. It is still neither applied nor forwarded. P5 says that a rejected update is quarantined and logged, and
-[quarantine.md](../docs/quarantine.md#the-quarantine-list) that each distinct rejection is listed. The old assertion required just that,
-and the changed test no longer reaches the case.
+**The defect against P5 is fixed in c219361.** A second, different invalid transaction that overlapped quarantined versions had been dropped
+before its validation, without an entry, log line or count. It is now validated and quarantined, and a valid one is still neither applied nor
+forwarded. Two tests in `bad_input` cover it, whole and in parts. A model that did not write the fix ran these cases before and after it:
 
-The fix is to validate such an item, unless it is a copy of the rejected one, and to quarantine it if it is invalid. A valid one must still
-not be applied or forwarded from there. Its test sends two overlapping invalid transactions in one epoch and expects two entries.
+| Input | Before | After |
+| --- | --- | --- |
+| Three copies of one invalid transaction in parts, from its owner | 1 rejection | **3**, each after a new assembly and validation. A rejected part never enters `seen` |
+| 5 MB of live copies of a valid transaction with a quarantined version | Dropped | **They exhaust the owner's live budget**, so the owner is deferred as `over_budget` |
+| An invalid transaction whose versions the replica already has | No rejection | **No rejection:** it counts as a duplicate |
+| An invalid transaction of an earlier epoch, in parts | No rejection | **No rejection.** Sent whole, it gets one |
+
+The last two are still dropped without the entry that P5 requires, and quarantine.md lists neither.
 
 Two gaps remain in the first test:
 
 - It prints `abandoned_loads` without asserting it, and takes any second row for a page. It would also pass if no load had begun.
 - It no longer has a holder with an offered transaction beyond a gap. With a running owner, it could check that each transaction is whole or absent.
+
+## The audit reads extended DNS errors
+
+**Verdict on 18d58ab: as strict against P1 to P8, stricter for clients that read the error, weaker for all others; kept.** A model that wrote none of it
+read the diff and [ran the audit](independent-check.md#20-agents-on-one-machine-at-18d58ab).
+
+- **The original was not wrong.** Its query had no EDNS, and such a client still gets the same NXDOMAIN. The change tests the new behavior; it does not resolve that failure.
+- **Weaker.** Seed 511's violations are now limits, and no query without EDNS is sent. The exemption needs error 19 and a stale lookup in shared memory,
+  and each case is still reported. It concerns the promise on empty answers in guarantees.md. The mission has none, and its P3 excludes a node that is cut off.
+- **Stricter.** A wrong, missing or superfluous error is a violation, although the last two need three mismatches in a row. Stale addresses still count for P2 and P6.
