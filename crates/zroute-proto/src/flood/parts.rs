@@ -205,12 +205,13 @@ impl Flooder {
             return Ok(());
         }
         let is_relayed = cx.links.get_neighbor_id(connection).is_some_and(|sender| sender != header.owner);
-        if is_relayed && !is_quarantined(cx, index, &header) {
+        let is_forwarded = is_relayed && !is_quarantined(cx, index, &header);
+        if is_forwarded {
             self.forward_bulk_item(cx, item, Some(index), Some(connection), transaction_bytes);
         }
         cx.env.timers.schedule(Timer::BulkExpiry, cx.env.now + PART_TIMEOUT);
         cx.env.timers.schedule(Timer::Validation, cx.env.now);
-        let Some((partial, prefix)) = self.partial.insert(cx.env.now, key, part, (!is_relayed).then(|| item.clone()))
+        let Some((partial, prefix)) = self.partial.insert(cx.env.now, key, part, (!is_forwarded).then(|| item.clone()))
         else {
             return Ok(());
         };

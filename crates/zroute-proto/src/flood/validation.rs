@@ -44,6 +44,7 @@ impl Flooder {
             }
             Ok(None) => cx.replicas.push_unvalidated(pending),
             Err(error) => {
+                pending.withheld_parts.iter().flatten().for_each(|part| self.seen.insert(cx.env.now, part));
                 let sample = pending.validation.get_encoded().read_range(0..PART_BYTES);
                 cx.replicas.quarantine_transaction(cx.env, index, &header, error, &sample);
             }

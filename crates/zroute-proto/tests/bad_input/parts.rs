@@ -63,11 +63,11 @@ fn parts_from_the_owner_are_forwarded_only_once_the_whole_transaction_is_valid()
 }
 
 #[test]
-fn parts_with_a_quarantined_version_are_never_applied_or_forwarded_and_are_reported_if_invalid() {
+fn parts_with_a_quarantined_version_are_never_applied_or_forwarded_and_are_reported_once_if_invalid() {
     for (peer, last_weight, expected_count) in [(FAULTY, 0, 2), (FAULTY, 1, 1), (HEALTHY, 0, 2), (HEALTHY, 1, 1)] {
         let (mut fixture, parts) = (Fixture::start(), create_parts(last_weight));
         fixture.send_item(FAULTY, &create_transaction(FAULTY, 0, &[create_upsert("a", State::Running, 0)]));
-        send_parts(&mut fixture, peer, &parts);
+        (0..3).for_each(|_| send_parts(&mut fixture, peer, &parts));
         assert_eq!((count_sent_parts(&fixture, &parts), fixture.count_rows(FAULTY)), (0, 0));
         let reasons: Vec<_> = fixture.rejections.iter().map(|rejection| rejection.reason).collect();
         assert_eq!(reasons, vec![RejectionReason::InvalidChange; expected_count]);
