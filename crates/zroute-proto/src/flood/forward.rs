@@ -7,6 +7,7 @@ use zroute_table::OwnerIndex;
 
 use super::adoption::{add_adoption_prefix, is_for_standby};
 use super::path::Path;
+use super::recent::REPLAY_WINDOW;
 use super::{Context, Flooder};
 use crate::config::{FloodingTopology, FlushPolicy};
 use crate::data::label::NodeId;
@@ -143,8 +144,11 @@ impl Flooder {
     }
 
     /// Sends a new parent the items of the last `window` that the previous one may have held when it failed.
+    ///
+    /// A standby provider gets all recent ones, since failed hubs also no longer retransmit what they sent before `window`.
     pub(super) fn replay_outbound_items(&mut self, cx: &mut Context<'_>, connection: ConnectionId, window: Duration) {
         let is_standby = cx.links.get_standby().contains(connection);
+        let window = if is_standby { window.max(REPLAY_WINDOW) } else { window };
         let outbound = self.recent.copy_items(cx.env.now.saturating_sub(window), true);
         let items = outbound.filter(|(item, _)| !is_standby || is_for_standby(item));
         let items =

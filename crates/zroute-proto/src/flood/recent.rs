@@ -11,7 +11,7 @@ use bytes::Bytes;
 use crate::state::Priority;
 use crate::timers::{Time, millis};
 
-const REPLAY_WINDOW: Duration = millis(1000);
+pub(super) const REPLAY_WINDOW: Duration = millis(1000);
 const MAX_REPLAY_ITEMS: usize = 4096;
 
 #[derive(Debug)]

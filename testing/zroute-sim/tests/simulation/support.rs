@@ -203,3 +203,10 @@ pub(crate) fn assert_no_flaps(simulation: &Simulation, excepted_owners: &[HostIn
     let flaps: Vec<_> = withdrawals.filter(|(_, owner)| !excepted_owners.contains(owner)).collect();
     assert!(flaps.is_empty(), "these observers stopped routing to these owners: {flaps:?}");
 }
+
+/// Returns the hosts of a region in the order of their ranks, hubs first.
+pub(crate) fn list_ranked_hosts(simulation: &Simulation, region: usize) -> Vec<HostIndex> {
+    let mut hosts = simulation.get_topology().get_region_hosts(region);
+    hosts.sort_by_key(get_node_id);
+    hosts
+}

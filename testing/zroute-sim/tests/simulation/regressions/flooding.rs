@@ -4,7 +4,7 @@ use zroute_sim::{Action, ClientWrite, DiskState, FleetOptions, Simulation};
 use zroute_table::State;
 
 use crate::support::{
-    Scenario, THREE_REGIONS, TestResult, get_node_id, run_configured_scenario, run_scenario, seconds,
+    Scenario, THREE_REGIONS, TestResult, get_node_id, list_ranked_hosts, run_configured_scenario, run_scenario, seconds,
 };
 
 #[test]
@@ -186,4 +186,28 @@ fn bulk_transaction_reaches_a_region_before_its_paused_hubs_are_replaced() -> Te
         })?;
     }
     Ok(())
+}
+
+#[test]
+fn stop_that_is_lost_between_regions_arrives_promptly_if_the_hubs_pause_before_they_retransmit() -> TestResult {
+    let run = |simulation: &mut Simulation, pause_delay: f64| {
+        simulation.run_for(seconds(6.0))?;
+        let hosts = list_ranked_hosts(simulation, 0);
+        let (owner, paused_hosts) = (hosts[6], &hosts[..6]);
+        let observers = [list_ranked_hosts(simulation, 2), list_ranked_hosts(simulation, 3)].concat();
+        simulation.cut_paths(0, &hosts, &observers)?;
+        simulation.stop_instance(owner, 0)?;
+        simulation.run_for(seconds(pause_delay))?;
+        simulation.apply_to_hosts(paused_hosts, Action::Pause)?;
+        simulation.apply_action(Action::RemoveLinkFault(0))?;
+        simulation.run_for(seconds(1.5 - pause_delay))?;
+        for observer in observers {
+            assert_eq!(simulation.get_routed_keys(observer, owner), [1], "n{observer}, pause after {pause_delay} s");
+        }
+        simulation.apply_to_hosts(paused_hosts, Action::Resume)
+    };
+    let regions = [("iad", 7), ("fra", 3), ("nrt", 3), ("syd", 3), ("gru", 3)];
+    [0.1, 0.15, 0.3].into_iter().try_for_each(|pause_delay| {
+        run_configured_scenario(&regions, 6, |_| {}, |simulation| run(simulation, pause_delay))
+    })
 }

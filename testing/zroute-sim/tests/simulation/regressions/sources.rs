@@ -5,13 +5,9 @@ use std::ops::Range;
 use zroute_sim::{Action, ClientWrite, FleetOptions, HostIndex, Key, LinkEffect, LinkFault, Simulation};
 use zroute_table::State;
 
-use crate::support::{INITIAL_KEYS, Scenario, TestResult, get_node_id, run_configured_scenario, run_scenario, seconds};
-
-fn list_ranked_hosts(simulation: &Simulation, region: usize) -> Vec<HostIndex> {
-    let mut hosts = simulation.get_topology().get_region_hosts(region);
-    hosts.sort_by_key(get_node_id);
-    hosts
-}
+use crate::support::{
+    INITIAL_KEYS, Scenario, TestResult, list_ranked_hosts, run_configured_scenario, run_scenario, seconds,
+};
 
 fn create_padded_write(keys: Range<Key>) -> ClientWrite {
     ClientWrite::Padded { keys, state: State::Running, padding_bytes: 1000 }
