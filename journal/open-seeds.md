@@ -1,6 +1,6 @@
 # Open seeds
 
-Four of 320,000 new seeds failed at 1fbd7b2. None is fixed, and no fix below has been tried. A model traced them with
+Four of 320,000 new seeds failed at 1fbd7b2. Two are [fixed](#the-two-fixes), 141011147 and 140218553. No fix for the others has been tried. A model traced them with
 `zroute-sim replay SEED --trace` and the source. Times are the trace's, in seconds. A replay ends at its violation, so none shows what follows.
 
 | Seed | Checker | Cause |
@@ -92,3 +92,15 @@ holder's next `Ahead`, up to 2 s later.
 **Fix.** Repeat a released request at once, to the same peer. Take no sample of the delay from a repeated query, as in Karn's algorithm, and
 double the timeout on each expiry instead, so that the slow paths of `slow_recoveries.rs` still work. By estimate, either would have saved 5 s or more here.
 The real transport authenticates packets and retransmits damaged ones, so this seed needs corruption in memory. A relay that restarts would probably cause the same wait.
+
+## The two fixes
+
+Both seeds had a node trust a death that nobody had checked recently.
+
+| Seed | Change | Not chosen |
+| --- | --- | --- |
+| 140218553 | A map entry says whether its death is unverified, and a new member starts in that state | Waiting for stored neighbors, which misses every other member |
+| 141011147 | A newer record without a death sets the member's dead time to zero, as it already did for a new member. The existing wait for new members then applies | A wait of its own after a long pause |
+
+With only the new wire format, both seeds still fail, as do the tests in `bad_input/deaths.rs`. With the changes they pass.
+A ready node that first hears of a member by an unverified death is incomplete until its next liveness update.

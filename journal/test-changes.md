@@ -435,7 +435,8 @@ forwarded. Two tests in `bad_input` cover it, whole and in parts. A model that d
 | An invalid transaction whose versions the replica already has | No rejection | **No rejection:** it counts as a duplicate |
 | An invalid transaction of an earlier epoch, in parts | No rejection | **No rejection.** Sent whole, it gets one |
 
-The last two are still dropped without the entry that P5 requires, and quarantine.md lists neither.
+The last two are still dropped without the entry that P5 requires. quarantine.md now lists both; an entry would need the validation of every duplicate.
+The first has since been fixed: rejected parts enter `seen`. The second stays, since the budgets bound the cost of that validation.
 
 Two gaps remain in the first test:
 
