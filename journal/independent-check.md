@@ -369,3 +369,47 @@ This is open. In seed 521, with the machine 52 to 68% busy:
 
 The emulator delays packets in their sender, so the pause probably held the copies to the two farthest regions. Later changes had a new path within 0.4 s, but the gap stayed for another 1.75 s,
 although the owner and eight other running nodes had the write. The record does not show why; a fetch from a paused node would fit. It resembles V10.
+
+Since cd0d0f0 a node [replays its last second of outbound items](failover.md#copies-that-failed-hubs-no-longer-retransmit). The next section has its limits.
+
+## 20 agents on one machine, at d749589
+
+A model that wrote none of the code ran each seed once, at most two at a time, with the same command. The 32-core virtual machine also ran CI
+and a simulator sweep, and during seeds 521 and 532 the experiments below, on up to three cores at the lowest priority.
+
+| Seed | Scenarios | Rows read | At least 95% busy | Result |
+| --- | --- | --- | --- | --- |
+| 521 | `health,faulty-peer,most-of-region,isolation,overload` | 27 million | 73 s | No violation, but the earlier case was not observed |
+| 531 | The same | 29 million | 19 s | **Failed: 8 violations of availability** |
+| 532 | `health,full-tmpfs,largest-owner,slow-catch-up,fleet-restart,cold-start` | 37 million | 77 s | **Failed: 4 violations of P3** |
+
+Every other check with cases held, and nothing was inconclusive. P1, P2, P6 and own writes had 14,620, 8,039, 1,944 and 728 cases under a documented
+limit in seed 532, and P1 had 2 in seed 521. No flaps had 1, 43 and 68. The last route to a dead or cut-off server ended after at most 9.9 s, and
+digests last changed 6.3, 4.6 and 3.1 s after the last heal.
+
+- **Seed 521 does not test the fix.** iad-7 acknowledged three writes in the 100 ms before the pause, but none had a sampled row, so their arrivals
+  were not recorded. Its write 117 ms into the pause reached syd in 0.27 s.
+- **Seed 531 is a defect of the audit, and is open.** The end of the faults cut a host crash to 112 ms. `run` kills the recorder and does not wait for its
+  agents, so eight of nine still held their data directories. Their successors rightly exited with "locked by another agent", and started 1 s later.
+  The recorder took answers of four old agents for the readiness of the new ones.
+- **Seed 532 is open.** Four sampled rows of a write of 247,936 rows took 2.000 to 2.012 s to iad-5; the next slowest node took 1.93 s. The machine was
+  91 to 93% busy, below the 95% that makes a case inconclusive. CPU contention is likely, but it was not traced.
+
+### Limits of the last two fixes
+
+The simulator's regression test for cd0d0f0, with other parameters: the stop's copies to two regions are dropped until six of seven nodes pause.
+Times are until those regions route by the stop, in six seeds.
+
+| Owner | Pause after the stop | Time |
+| --- | --- | --- |
+| Keeps running | 0.1 or 0.3 s | 0.58 to 1.09 s |
+| Keeps running | 0.5 s | 0.98 to 1.09 s in four seeds, and **3.4 s** in two |
+| Keeps running | 0.7 or 0.9 s | **2.7 to 3.4 s** |
+| Is paused too, as a hub or not | 0.1 s | **2.2 to 2.9 s** |
+
+- The replayed second ends at the subscription, so detecting the pause uses about half of it. The slow cases need 0.5 s of loss, which is no healthy network.
+- A node does not replay what it got from above, so a paused owner's change waits for sync. The audit does not judge P3 for such an owner,
+  but guarantees.md lists no such limit.
+- By the source, the 4,096 retained items include those of other regions. At 20,000 transactions/s they cover 0.2 s. Bulk items are not replayed.
+- Since 6423c58, rejected parts enter `seen` when their validation ends. Three copies 20 ms apart gave one rejection, but three that arrived before
+  the first validation ended still gave three. A whole transaction enters `seen` before its validation.
