@@ -104,3 +104,10 @@ Both seeds had a node trust a death that nobody had checked recently.
 
 With only the new wire format, both seeds still fail, as do the tests in `bad_input/deaths.rs`. With the changes they pass.
 A ready node that first hears of a member by an unverified death is incomplete until its next liveness update.
+
+## The sweeps after those fixes
+
+None of 120,000 new seeds from 150,000,000 failed at ec78753. At cd0d0f0, one of 300,000 from 151,000,000 did.
+
+In seed 151114073, n9 does not show a write of n7 within 2 s. It is not traced. The fleet is one region of 13 nodes, and n7 sends an invalid
+transaction. The seed fails at the same instant without the fixes.
