@@ -9,9 +9,8 @@ mod pack;
 mod part;
 mod validation;
 
-use std::time::Duration;
-
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
