@@ -1,0 +1,176 @@
+"""Clients of the route table: libzroute through ctypes, and builds of the Rust and Go programs."""
+
+import ctypes
+import os
+import shutil
+import subprocess
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+
+from harness import BIN_DIRECTORY, SOURCE_DIRECTORY
+
+OK, NO_ROUTE, STALE, STALE_NO_ROUTE = range(4)
+LIBRARY_PATH = BIN_DIRECTORY / "libzroute_c.so"
+
+
+class String(ctypes.Structure):
+    _fields_ = [("data", ctypes.c_char_p), ("length", ctypes.c_size_t)]
+
+
+class MetadataEntry(ctypes.Structure):
+    _fields_ = [("key", String), ("value", String)]
+
+
+class Query(ctypes.Structure):
+    _fields_ = [
+        ("size", ctypes.c_size_t),
+        ("region", String),
+        ("id", String),
+        ("key", String),
+        ("metadata", ctypes.POINTER(MetadataEntry)),
+        ("metadata_count", ctypes.c_size_t),
+    ]
+
+
+class Route(ctypes.Structure):
+    _fields_ = [
+        ("address", ctypes.c_ubyte * 28),
+        ("address_length", ctypes.c_uint32),
+        ("version", ctypes.c_uint64),
+        ("id", ctypes.c_char * 64),
+        ("node", ctypes.c_char * 64),
+        ("region", ctypes.c_char * 64),
+        ("weight", ctypes.c_uint16),
+        ("reserved", ctypes.c_uint16 * 11),
+    ]
+
+    def get_name(self) -> str:
+        return f"{self.node.decode()}/{self.id.decode()}"
+
+
+class Instance(ctypes.Structure):
+    _fields_ = [("route", Route), ("metadata", ctypes.c_void_p), ("metadata_count", ctypes.c_size_t)]
+
+
+class InstanceList(ctypes.Structure):
+    _fields_ = [("instances", ctypes.POINTER(Instance)), ("count", ctypes.c_size_t)]
+
+
+def wrap_string(text: str) -> String:
+    return String(text.encode(), len(text.encode()))
+
+
+def create_query(
+    region: str = "", instance_id: str = "", key: str = "", metadata: Mapping[str, str] | None = None
+) -> Query:
+    entries = [MetadataEntry(wrap_string(name), wrap_string(value)) for name, value in (metadata or {}).items()]
+    return Query(
+        ctypes.sizeof(Query),
+        wrap_string(region),
+        wrap_string(instance_id),
+        wrap_string(key),
+        (MetadataEntry * len(entries))(*entries),
+        len(entries),
+    )
+
+
+class Table:
+    """One zroute_open of the table at path."""
+
+    def __init__(self, path: Path) -> None:
+        self.library, self.handle = ctypes.CDLL(str(LIBRARY_PATH)), ctypes.c_void_p()
+        message = ctypes.create_string_buffer(512)
+        if self.library.zroute_open(bytes(path), ctypes.byref(self.handle), message, ctypes.c_size_t(512)) != OK:
+            raise OSError(message.value.decode())
+
+    def pick_route(
+        self, app: str, random: int = 0, excluded: Sequence[Route] = (), **filters
+    ) -> tuple[int, Route | None]:
+        route = Route()
+        status = self.library.zroute_pick_next(
+            self.handle,
+            wrap_string(app),
+            ctypes.byref(create_query(**filters)),
+            ctypes.c_uint64(random),
+            (Route * len(excluded))(*excluded),
+            ctypes.c_size_t(len(excluded)),
+            ctypes.byref(route),
+        )
+        return status, route if status in (OK, STALE) else None
+
+    def list_routes(self, app: str, limit: int = 1 << 30, **filters) -> tuple[int, list[Route]]:
+        result = ctypes.POINTER(InstanceList)()
+        status = self.library.zroute_lookup(
+            self.handle,
+            wrap_string(app),
+            ctypes.byref(create_query(**filters)),
+            ctypes.c_size_t(limit),
+            ctypes.byref(result),
+        )
+        if not result:
+            return status, []
+        routes = [
+            Route.from_buffer_copy(result.contents.instances[index].route) for index in range(result.contents.count)
+        ]
+        self.library.zroute_free_list(result)
+        return status, routes
+
+    def count_fresh_routes(self, app: str) -> int | None:
+        status, routes = self.list_routes(app)
+        return len(routes) if status in (OK, NO_ROUTE) else None
+
+
+def install_library(output_directory: Path) -> tuple[list[str], list[str]]:
+    """Link libzroute into output_directory under its installed names. Return the compiler and the linker flags."""
+    for name in ("libzroute.so", "libzroute.so.1"):
+        (output_directory / name).symlink_to(LIBRARY_PATH)
+    return (
+        [f"-I{SOURCE_DIRECTORY}/crates/zroute-c/include"],
+        [f"-L{output_directory}", "-lzroute", f"-Wl,-rpath,{output_directory}"],
+    )
+
+
+def build_c_program(source_path: Path, output_directory: Path) -> Path:
+    compiler_flags, linker_flags = install_library(output_directory)
+    program = output_directory / source_path.stem
+    subprocess.run(["cc", "-O2", source_path, *compiler_flags, *linker_flags, "-lm", "-o", program], check=True)
+    return program
+
+
+def build_go_program(source_directory: Path, output_directory: Path) -> Path:
+    """Needs Go 1.24 or later in PATH."""
+    compiler_flags, linker_flags = install_library(output_directory)
+    environment = {
+        **os.environ,
+        "PKG_CONFIG": "true",
+        "CGO_ENABLED": "1",
+        "CC": "cc",
+        "GOTOOLCHAIN": "local",
+        "CGO_CFLAGS": " ".join(["-O2", *compiler_flags]),
+        "CGO_LDFLAGS": " ".join(linker_flags),
+    }
+    program = output_directory / "go-program"
+    subprocess.run(
+        ["go", "build", "-buildvcs=false", "-o", program, "."], cwd=source_directory, env=environment, check=True
+    )
+    return program
+
+
+def build_rust_program(source_path: Path, output_directory: Path) -> Path:
+    """Build source_path against zroute-table. The workspace's dependencies must be in cargo's cache (cargo fetch)."""
+    package_directory = output_directory / source_path.stem
+    package_directory.mkdir()
+    (package_directory / "Cargo.toml").write_text(
+        f'[package]\nname = "{source_path.stem}"\nedition = "2024"\n[workspace]\n'
+        f'[[bin]]\nname = "{source_path.stem}"\npath = "{source_path.resolve()}"\n'
+        f'[dependencies]\nzroute-table = {{ path = "{SOURCE_DIRECTORY}/crates/zroute-table" }}\n'
+    )
+    for path in [SOURCE_DIRECTORY / "Cargo.lock", *SOURCE_DIRECTORY.glob("rust-toolchain*")]:
+        shutil.copy(path, package_directory)
+    target_directory = Path(os.environ.get("CARGO_TARGET_DIR", package_directory / "target"))
+    subprocess.run(
+        ["cargo", "build", "--quiet", "--release", "--offline", "-j4", "--target-dir", target_directory],
+        cwd=package_directory,
+        check=True,
+    )
+    return Path(shutil.copy(target_directory / "release" / source_path.stem, package_directory))
