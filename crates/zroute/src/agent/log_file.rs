@@ -1,12 +1,13 @@
 //! The file that holds this node's own rows. zroute-proto defines its content.
 
-use std::fs::{self, File};
+use std::fs::{self, File, Metadata};
 use std::io::{self, ErrorKind, Seek, Write};
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use bytes::Bytes;
+use rustix::fs::{OFlags, fcntl_setfl};
 use xxhash_rust::xxh3::Xxh3Default;
 use zroute_proto::log::{self, Damage, Replay};
 
@@ -77,8 +78,8 @@ fn retain_file(path: &Path, copy_path: &Path) -> io::Result<()> {
 /// Writes the log. The first write, and the first after any failure, must replace the file.
 pub(super) struct LogFile {
     path: PathBuf,
-    /// The open file and its durable length.
-    current: Option<(File, u64)>,
+    /// The open file, and its metadata after the last durable write.
+    current: Option<(File, Metadata)>,
     /// The replacement, between its first and its last write.
     staged: Option<StagedFile>,
 }
@@ -100,29 +101,73 @@ impl LogFile {
         pieces.iter().try_for_each(|piece| staged.file.write_all(piece))?;
         if is_last {
             let length = staged.file.stream_position()?;
-            self.current = Some((staged.commit()?, length));
-        } else {
-            self.staged = Some(staged);
+            // A write at an offset would restore the length of a file that is truncated concurrently, and leave a hole.
+            fcntl_setfl(&staged.file, OFlags::APPEND)?;
+            return self.finish_write(staged.commit()?, length);
         }
+        self.staged = Some(staged);
         Ok(())
     }
 
     pub(super) fn append_content(&mut self, pieces: &[Bytes]) -> io::Result<()> {
         // After a failed fsync the kernel may have dropped dirty pages, so a later fsync of the file proves nothing.
-        let (file, length) = self.current.take().ok_or_else(|| io::Error::other("the log must be rewritten first"))?;
-        let mut end = length;
-        let write_piece = |piece: &Bytes| file.write_all_at(piece, end).map(|()| end += piece.len() as u64);
-        if let Err(error) = pieces.iter().try_for_each(write_piece).and_then(|()| file.sync_data()) {
+        let (mut file, previous) =
+            self.current.take().ok_or_else(|| io::Error::other("the log must be rewritten first"))?;
+        let (metadata, length) = (file.metadata()?, previous.len());
+        if (metadata.len(), metadata.modified()?) != (length, previous.modified()?) {
+            return Err(self.create_modification_error());
+        }
+        if let Err(error) = pieces.iter().try_for_each(|piece| file.write_all(piece)).and_then(|()| file.sync_data()) {
             // If this also fails, a restart may replay the unacknowledged write, which a client must expect anyway.
             let _ = file.set_len(length).and_then(|()| file.sync_data());
             return Err(error);
         }
-        // Writes to a deleted or replaced file succeed, and no later start would read them.
+        self.finish_write(file, length + pieces.iter().map(|piece| piece.len() as u64).sum::<u64>())
+    }
+
+    /// Keeps `file` for the next append, if it is still the log and has `expected_length`.
+    ///
+    /// Writes to a deleted, replaced or truncated file succeed, and no later start would read them.
+    fn finish_write(&mut self, file: File, expected_length: u64) -> io::Result<()> {
         let (open_file, named_file) = (file.metadata()?, fs::metadata(&self.path)?);
-        if (open_file.dev(), open_file.ino()) != (named_file.dev(), named_file.ino()) {
-            return Err(io::Error::other(format!("another process has replaced {:?}", self.path)));
+        if (open_file.dev(), open_file.ino(), open_file.len()) != (named_file.dev(), named_file.ino(), expected_length)
+        {
+            return Err(self.create_modification_error());
         }
-        self.current = Some((file, end));
+        self.current = Some((file, open_file));
         Ok(())
+    }
+
+    fn create_modification_error(&self) -> io::Error {
+        io::Error::other(format!("another process has replaced or modified {:?}", self.path))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::SystemTime;
+
+    use super::*;
+
+    #[test]
+    fn append_fails_after_another_process_has_modified_the_log() {
+        for foreign_content in ["", "check", "CHECKPOINT-FIRST", "checkpoint-first-foreign"] {
+            let directory = tempfile::tempdir().unwrap();
+            let path = directory.path().join("rows.log");
+            let mut log_file = LogFile::new(path.clone());
+            log_file.replace_content(&["checkpoint".into()], true, true).unwrap();
+            log_file.append_content(&["-first".into()]).unwrap();
+
+            let mut foreign_file = File::create(&path).unwrap();
+            foreign_file.write_all(foreign_content.as_bytes()).unwrap();
+            // Two writes within one tick of the kernel's clock can have the same modification time.
+            foreign_file.set_modified(SystemTime::UNIX_EPOCH).unwrap();
+            let error = log_file.append_content(&["-second".into()]).unwrap_err();
+            assert!(error.to_string().contains("another process"), "{error}");
+
+            log_file.replace_content(&["checkpoint".into()], true, true).unwrap();
+            log_file.append_content(&["-third".into()]).unwrap();
+            assert_eq!(fs::read_to_string(&path).unwrap(), "checkpoint-third");
+        }
     }
 }
