@@ -26,6 +26,7 @@ const STOP_FLAG: u64 = 1 << 62;
 pub(crate) struct Archive {
     epoch: Epoch,
     versions: VersionSet,
+    delete_end: u64,
     entry_count: usize,
     byte_count: usize,
     checksum: u64,
@@ -72,6 +73,7 @@ impl Archive {
         Ok(Self {
             epoch: replica.epoch,
             versions: replica.versions.clone(),
+            delete_end: replica.delete_end,
             entry_count: keys.len(),
             byte_count,
             checksum,
@@ -120,5 +122,6 @@ impl Archive {
         }
         replica.versions = versions;
         replica.versions.insert_all(&self.versions);
+        replica.delete_end = replica.delete_end.max(self.delete_end);
     }
 }

@@ -171,7 +171,7 @@ impl Replica {
         }
         let sent: VersionSet = keys.iter().map(|key| key.version).collect();
         let (owner, epoch, versions, held) = (self.owner, self.epoch, self.versions.clone(), sent.clone());
-        Snapshot { owner, epoch, versions, held, sent, entries: entries.into(), checksum }
+        Snapshot { owner, epoch, versions, held, sent, entries: entries.into(), checksum, delete_end: self.delete_end }
     }
 
     /// Iterates over the rows, and the tombstones from `min_tombstone_version` on.
@@ -331,7 +331,16 @@ mod tests {
             checksum = checksum.wrapping_add(change.compute_checksum(owner, version));
         }
         let (max_bytes, epoch, versions) = (2 * entries.len() / ids.len(), Default::default(), (1..20).into());
-        let snapshot = Snapshot { owner, epoch, versions, held: sent.clone(), sent, entries: entries.into(), checksum };
+        let snapshot = Snapshot {
+            owner,
+            epoch,
+            versions,
+            held: sent.clone(),
+            sent,
+            entries: entries.into(),
+            checksum,
+            delete_end: 9,
+        };
         let mut page = Page { snapshot, covered: (1..10).into(), owner_usage: Usage::default() };
         let (mut skipped, mut selected_ids) = (VersionSet::from(3..4), Vec::new());
         while let Some(selected) = page.select_entries(&skipped, max_bytes) {

@@ -33,6 +33,8 @@ pub(crate) struct Replica {
     /// Sum of the rows' id, app and metadata lengths.
     pub row_bytes: usize,
     pub tombstones: Tombstones,
+    /// No delete among `versions` has this version or a later one.
+    pub delete_end: u64,
     /// The table holds pages of a snapshot, whose versions are recorded with its last reply.
     pub is_loading: bool,
     /// It is false if no row is withdrawn.
@@ -84,6 +86,7 @@ impl Replica {
             digest: 0,
             row_bytes: 0,
             tombstones,
+            delete_end: 0,
             is_loading: false,
             may_have_withdrawals: false,
         }
@@ -117,6 +120,9 @@ impl Replica {
     /// Applies `change` unless it was seen or its key has a later one. The caller then adds `version` to the set.
     #[inline]
     pub(crate) fn apply_change(&mut self, store: &mut Store, version: u64, change: Change<'_>) {
+        if change.content.is_none() {
+            self.delete_end = self.delete_end.max(version + 1);
+        }
         if self.versions.contains(version) || self.tombstones.get(change.id).is_some_and(|&later| later > version) {
             return;
         }
@@ -268,6 +274,7 @@ impl Replica {
             |_| true,
         );
         self.versions.insert_all(&snapshot.versions);
+        self.delete_end = self.delete_end.max(snapshot.delete_end);
         if snapshot.epoch.start > self.epoch.start {
             self.enter_epoch(store, snapshot.epoch);
         }
@@ -295,7 +302,7 @@ impl Replica {
             .iter_rows(self.index)
             .map(|row| hash_row(row.summarize()))
             .fold(0, u64::wrapping_add);
-        self.versions = snapshot.versions.clone();
+        (self.versions, self.delete_end) = (snapshot.versions.clone(), snapshot.delete_end);
         self.tombstones = Tombstones::default();
     }
 }

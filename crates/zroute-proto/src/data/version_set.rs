@@ -198,6 +198,12 @@ pub(super) fn deserialize_version<'de, D: Deserializer<'de>>(deserializer: D) ->
     if version < VERSION_LIMIT { Ok(version) } else { Err(de::Error::custom("version exceeds its limit")) }
 }
 
+/// Decodes the exclusive end of a range of versions, which is at most [`VERSION_LIMIT`].
+pub(super) fn deserialize_version_end<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
+    let end = u64::deserialize(deserializer)?;
+    if end <= VERSION_LIMIT { Ok(end) } else { Err(de::Error::custom("end of a version range exceeds its limit")) }
+}
+
 pub(super) fn deserialize_seen_versions<'de, D: Deserializer<'de>>(deserializer: D) -> Result<VersionSet, D::Error> {
     let set = VersionSet::deserialize(deserializer)?;
     if set.0.len() <= MAX_VERSION_RANGES { Ok(set) } else { Err(de::Error::custom("version set has too many ranges")) }

@@ -18,7 +18,9 @@ use xxhash_rust::xxh3::Xxh3Default;
 pub(crate) use self::checkpoint::CheckpointWriter;
 pub use self::replay::{Replay, replay, replay_source};
 use crate::data::compression::append_block;
-use crate::data::snapshot::Snapshot;
+use crate::data::label::NodeId;
+use crate::data::snapshot::{Epoch, Snapshot};
+use crate::data::version_set::VersionSet;
 use crate::encoding::{CHECKSUM_BYTES, append_checksum, encode_into};
 use crate::limits::{MAX_OWNER_BYTES, MAX_SNAPSHOT_ENTRIES};
 use crate::wire::DrainState;
@@ -36,10 +38,31 @@ const FRAME_HEADER_BYTES: usize = 8 + CHECKSUM_BYTES;
 /// A larger transaction is written from its own buffer. Smaller ones are concatenated, which saves system calls.
 const MAX_COPIED_TRANSACTION_BYTES: usize = 64 << 10;
 
+/// The fields of a [`Snapshot`] that the log stores.
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Snapshot")]
+struct StoredSnapshot {
+    owner: NodeId,
+    epoch: Epoch,
+    versions: VersionSet,
+    held: VersionSet,
+    sent: VersionSet,
+    entries: Bytes,
+    checksum: u32,
+    /// Replay derives it from the tombstones and [`Checkpoint::tombstone_floor`].
+    #[serde(skip)]
+    delete_end: u64,
+}
+
+/// A frame of a checkpoint other than the first.
+#[derive(Serialize, Deserialize)]
+struct CheckpointPage(#[serde(with = "StoredSnapshot")] Snapshot);
+
 /// The first frame. Further pages follow until they and this one have sent every version that `snapshot` holds.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Checkpoint {
     pub node: String,
+    #[serde(with = "StoredSnapshot")]
     pub snapshot: Snapshot,
     pub tombstone_floor: u64,
     pub drain: DrainState,
@@ -134,7 +157,7 @@ impl LogContent {
                 output.push(append_checksum([MAGIC.as_slice(), &FORMAT_VERSION.to_le_bytes()].concat()).into());
                 encode_into(Vec::new(), &checkpoint)
             }
-            CheckpointPart::Later(page) => encode_into(Vec::new(), &page),
+            CheckpointPart::Later(page) => encode_into(Vec::new(), &CheckpointPage(*page)),
         });
         if let Some(page) = page {
             append_frame(&mut output, vec![append_block(Vec::new(), &page).into()]);

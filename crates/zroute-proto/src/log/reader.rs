@@ -5,8 +5,8 @@ use std::io::{self, BufReader, Read, Seek, SeekFrom};
 use bytes::Bytes;
 
 use super::{
-    Checkpoint, Damage, FILE_HEADER_BYTES, FORMAT_VERSION, FRAME_HEADER_BYTES, LogError, LogSource, MAGIC,
-    MAX_CHECKPOINT_BYTES, MIN_FORMAT_VERSION,
+    Checkpoint, CheckpointPage, Damage, FILE_HEADER_BYTES, FORMAT_VERSION, FRAME_HEADER_BYTES, LogError, LogSource,
+    MAGIC, MAX_CHECKPOINT_BYTES, MIN_FORMAT_VERSION,
 };
 use crate::data::change::{Change, ChangeIter};
 use crate::data::compression::read_block;
@@ -93,7 +93,7 @@ impl FrameDecoder {
             self.awaited_versions = checkpoint.snapshot.held.clone();
             Snapshot { entries, ..self.checkpoint.insert(checkpoint).snapshot.clone() }
         } else {
-            decode(&raw)?
+            decode::<CheckpointPage>(&raw)?.0
         };
         page.validate()?;
         if !self.awaited_versions.is_superset(&page.sent) {

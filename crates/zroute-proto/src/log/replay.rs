@@ -18,7 +18,7 @@ use crate::data::snapshot::Epoch;
 use crate::data::store::Store;
 use crate::data::version_set::VersionSet;
 use crate::encoding::HashMap;
-use crate::limits::MAX_ATOMIC_CHANGES;
+use crate::limits::{MAX_ATOMIC_CHANGES, VERSION_LIMIT};
 
 /// Distinguishes a row from a tombstone.
 const ROW_FLAG: u64 = 1;
@@ -150,6 +150,9 @@ impl Replay {
                 replica.versions.difference(&versions).difference(&replica.collect_held_versions(store));
             possible_deletes.get_end().min(replica.epoch.start)
         });
+        let tombstones = self.latest_versions.values().filter(|tagged| *tagged & ROW_FLAG == 0);
+        let log_delete_end = tombstones.map(|tagged| (tagged >> 1) + 1).fold(log_floor, u64::max);
+        replica.delete_end = replica.delete_end.max(log_delete_end.min(VERSION_LIMIT));
         let row_count = store.table.get_row_count(replica.index);
         replica.delete_rows_where(store, |row| {
             let write_version = get_write_version(row.version, &Change::from(*row));

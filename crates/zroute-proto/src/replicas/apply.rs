@@ -291,6 +291,7 @@ impl ReplicaStore {
         let replica = &mut member.replica;
         let (watermark, tombstone_count) = (replica.get_watermark(), replica.tombstones.len());
         let is_in_order = versions.start == watermark && watermark >= replica.versions.get_end();
+        let previous_delete_end = replica.delete_end;
         let mut batch = SmallVec::<[Change<'_>; BATCH_CHANGES]>::new();
         for first_version in versions.clone().step_by(BATCH_CHANGES) {
             batch.clear();
@@ -310,7 +311,7 @@ impl ReplicaStore {
         replica.versions.insert(versions.clone());
         member.change_count += change_count as u64;
         env.counters.applied_changes += change_count as u64;
-        if is_in_order {
+        if is_in_order && replica.delete_end == previous_delete_end {
             self.saved_state.mark_advanced(index);
         } else {
             self.saved_state.mark_changed(index);

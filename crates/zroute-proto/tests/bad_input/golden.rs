@@ -111,10 +111,12 @@ fn wire_format_is_unchanged() {
 }
 
 #[test]
-fn log_of_format_1_restores_the_rows_that_it_was_written_with() {
-    let lines: Vec<&str> = include_str!("../golden/log-1.txt").lines().collect();
-    let file = hex::decode(lines[0].strip_prefix("log ").unwrap()).unwrap();
-    assert_eq!(describe_record("log", &file.into()), lines[1]);
+fn log_of_each_released_format_restores_the_rows_that_it_was_written_with() {
+    for text in [include_str!("../golden/log-1.txt"), include_str!("../golden/log-2.txt")] {
+        let lines: Vec<&str> = text.lines().collect();
+        let file = hex::decode(lines[0].strip_prefix("log ").unwrap()).unwrap();
+        assert_eq!(describe_record("log", &file.into()), lines[1]);
+    }
 }
 
 #[test]

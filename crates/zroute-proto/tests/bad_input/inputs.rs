@@ -58,6 +58,7 @@ pub(crate) fn create_snapshot(owner: NodeId, first_version: u64, changes: &[Chan
         owner,
         epoch: Epoch { start: first_version, ..Epoch::default() },
         checksum: checksums.fold(0, u32::wrapping_add),
+        delete_end: versions.end,
         versions: versions.clone().into(),
         held: versions.clone().into(),
         sent: versions.into(),

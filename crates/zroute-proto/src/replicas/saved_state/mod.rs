@@ -26,7 +26,7 @@ use crate::timers::{Time, millis};
 use crate::wire::DrainState;
 
 /// Version of [`NodeState`] and [`SavedOwner`]. A table with another one is not resumed.
-const FORMAT_VERSION: u8 = 1;
+const FORMAT_VERSION: u8 = 2;
 /// Interval at which the node records that it still runs.
 const RUN_TIME_INTERVAL: Duration = millis(1000);
 /// A replica with a gap is saved at each commit, so a peer's with more ranges and tombstones is not saved at all.
@@ -64,6 +64,7 @@ struct SavedOwner {
     versions: VersionSet,
     /// The deletes above the watermark.
     tombstones: Vec<(Box<str>, u64)>,
+    delete_end: u64,
     ahead_of_epoch: Option<u64>,
     lost_state: Option<Box<(u64, Archive)>>,
     /// If present, it replaces the table's rows and the fields that describe them.
@@ -162,6 +163,7 @@ impl SavedState {
             epoch: replica.epoch,
             versions: replica.versions.difference(&(replica.epoch.start..watermark).into()),
             tombstones: tombstones.map(|(id, version)| (id.clone(), *version)).collect(),
+            delete_end: replica.delete_end,
             ahead_of_epoch: member.ahead_of_epoch,
             lost_state: member.lost_state.clone(),
             state_before_load: member.state_before_load.clone(),

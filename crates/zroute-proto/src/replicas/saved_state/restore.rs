@@ -58,7 +58,7 @@ fn restore_replica(store: &mut Store, owner: NodeId, index: OwnerIndex, state: &
     }
     let table = &store.table;
     let (mut replica, watermark) = (Replica::new(owner, index), table.get_owner_watermark(index));
-    (replica.epoch, replica.versions) = (state.epoch, state.versions.clone());
+    (replica.epoch, replica.versions, replica.delete_end) = (state.epoch, state.versions.clone(), state.delete_end);
     replica.versions.insert(state.epoch.start..watermark.min(VERSION_LIMIT));
     // The process may have been killed between one slice of rows and their versions.
     let mut unrecorded_versions = Vec::new();
