@@ -36,7 +36,7 @@ impl Flooder {
             keys.iter().filter_map(|(_, owner)| cx.topology.get_index(*owner)).collect();
         for member in indexes.iter().map(|index| &cx.replicas[*index]) {
             black_box((member.replica.epoch.start, member.replica.digest, member.replica.versions.is_empty()));
-            black_box((member.live_limiter, member.change_count, member.quarantined.is_some(), member.is_muted));
+            black_box((member.live_limiter, member.change_count, member.quarantined.is_some(), member.is_purged));
         }
     }
 }

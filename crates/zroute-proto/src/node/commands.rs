@@ -79,9 +79,9 @@ impl Node {
         self.with_sync(|sync, cx| sync.send_survey(cx, survey, nodes));
     }
 
-    /// Makes this node ignore another owner's changes and stop routing to it, or undoes that.
+    /// Makes this node stop routing and listing another owner's rows, or undoes that.
     ///
-    /// The node still forwards the owner's valid changes. The name need not be a member yet. A node cannot mute itself.
+    /// The node still replicates those rows. The name need not be a member yet. A node cannot mute itself.
     pub fn set_muted(&mut self, node: &str, is_muted: bool) {
         let id = NodeId::from_name(node);
         self.replicas.set_muted(&mut self.env, id, self.topology.get_index(id), is_muted);

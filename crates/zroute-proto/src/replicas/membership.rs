@@ -78,12 +78,7 @@ impl ReplicaStore {
     pub(crate) fn set_muted(&mut self, env: &mut Environment, id: NodeId, index: Option<OwnerIndex>, is_muted: bool) {
         let has_changed = id != env.id && if is_muted { self.muted.insert(id) } else { self.muted.remove(&id) };
         let Some(index) = index.filter(|_| has_changed) else { return };
-        let member = &mut self.members[index];
-        // The rows of a muted owner fall behind the stops that this node forwards, so they are never last known.
-        (member.is_muted, member.is_monotonic) = (is_muted, false);
-        if member.is_alive() {
-            self.mark_unconfirmed(index, env.now);
-        }
+        self.members[index].is_muted = is_muted;
         self.update_visibility(env, index);
     }
 

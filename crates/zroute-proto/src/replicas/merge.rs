@@ -28,7 +28,7 @@ impl ReplicaStore {
         let member = &mut self.members[index];
         let replica = &mut member.replica;
         let is_equal = replica.versions == head.coverage.versions && replica.digest == head.digest;
-        if !is_equal || epoch.start <= replica.epoch.start || is_partly_applied || member.is_muted || member.is_purged {
+        if !is_equal || epoch.start <= replica.epoch.start || is_partly_applied || member.is_purged {
             return false;
         }
         replica.enter_epoch(&mut self.store, epoch);

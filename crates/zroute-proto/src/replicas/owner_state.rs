@@ -55,6 +55,7 @@ pub(crate) struct OwnerState {
     pub lost_state: Option<Box<(u64, Archive)>>,
     /// The replica as it was before the current load, which an unfinished load is rolled back to.
     pub state_before_load: Option<Box<Archive>>,
+    /// This node neither routes nor lists the rows. It still stores and serves them, since peers fetch from neighbors.
     pub is_muted: bool,
     /// The rows were forgotten. The record remains for a while, so that the member can return and sync cannot.
     pub is_purged: bool,
@@ -136,7 +137,7 @@ impl OwnerState {
     }
 
     pub(crate) fn accepts_rows(&self) -> bool {
-        !self.is_muted && !self.is_purged
+        !self.is_purged
     }
 
     /// Returns whether the replica is in a state that peers may merge.

@@ -76,8 +76,13 @@ impl OwnerState {
         self.liveness != Liveness::Dead
     }
 
+    /// Returns whether this node's answers are meant to include the owner's rows.
+    fn shows_rows(&self) -> bool {
+        self.accepts_rows() && !self.is_muted
+    }
+
     pub(crate) fn is_readable(&self) -> bool {
-        !self.is_masked() && !self.is_recovery_pending() && self.accepts_rows()
+        !self.is_masked() && !self.is_recovery_pending() && self.shows_rows()
     }
 
     /// Returns whether the rows could show a version going back, or a part of a transaction.
@@ -89,7 +94,7 @@ impl OwnerState {
 
     /// Returns whether none of the rows may be routed, not even as last known.
     fn must_hide_rows(&self) -> bool {
-        !self.accepts_rows() || self.is_masked() || self.lost_state.is_some() || self.drain.is_drained
+        !self.shows_rows() || self.is_masked() || self.lost_state.is_some() || self.drain.is_drained
     }
 
     /// Returns why none of the owner's rows is routed.
@@ -131,7 +136,7 @@ impl OwnerState {
             routes,
             is_alive: self.is_alive(),
             is_readable: self.is_readable(),
-            may_lack_rows: self.may_be_alive() && self.accepts_rows() && may_have_rows && !self.is_current(),
+            may_lack_rows: self.may_be_alive() && self.shows_rows() && may_have_rows && !self.is_current(),
             is_purged: self.is_purged,
             min_routable_version: self.replica.epoch.min_routable_version,
         }

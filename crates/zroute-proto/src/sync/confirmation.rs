@@ -81,7 +81,7 @@ impl Synchronizer {
         });
         for (index, OpenQuery { valid_from, ask_at, retry_delay }) in &mut self.open_queries {
             let member = &cx.replicas[*index];
-            if member.is_established && !member.is_muted {
+            if member.is_established {
                 if *ask_at <= cx.env.now || is_repeat {
                     let expires_at = requests.request_answer(cx.env.now, member.id, *valid_from);
                     due_count += 1;

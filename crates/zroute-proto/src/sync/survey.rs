@@ -50,6 +50,9 @@ impl Synchronizer {
     fn build_survey_report(&self, cx: &Context<'_>, heads: &[Head]) -> SurveyReport {
         let overdue = self.fetches.iter().filter(|(_, fetch)| fetch.is_overdue(cx.env.now));
         let mut lagging_owners: Vec<NodeId> = overdue.map(|(index, _)| cx.replicas[*index].id).collect();
+        // The heads of a survey omit the owners for which its source is in one of these states.
+        let unsettled = cx.replicas.iter().filter(|member| member.is_ahead() || member.replica.is_loading);
+        lagging_owners.extend(unsettled.map(|member| member.id));
         let mut differing_owners = Vec::new();
         for head in heads {
             match cx.get_owner(head.owner).map(|member| &member.replica) {

@@ -120,7 +120,7 @@ fn log_transition(transition: Transition, members: Vec<(&str, &str)>) {
     }
 }
 
-fn format_names(mut names: Vec<&str>) -> String {
+pub(super) fn format_names(mut names: Vec<&str>) -> String {
     names.sort_unstable();
     names.dedup();
     if names.len() > MAX_LOGGED_NAMES {

@@ -8,6 +8,7 @@ use tokio::sync::mpsc;
 use zroute_client::{ExplainedInstance, Member, MemberStatus, Region, RegionLink, Status, SurveyNode, Verdict};
 use zroute_proto::{MemberView, NodeId, OVERDUE_LAG, RemoveError, SurveyReport, UnroutableReason};
 
+use super::member_log::format_names;
 use super::{Agent, Driver, OwnerView, Sample};
 
 /// A log write that takes longer is reported as a warning.
@@ -76,6 +77,12 @@ impl Driver {
             warnings.push(format!("the disk has not completed a write to the log for {} s", log_wait.as_secs()));
         }
         warnings.extend(self.describe_incomplete_table(&status).filter(|_| is_ready));
+        let muted_members = self.node.iter_members().filter(|member| get_verdict(member) == Verdict::Muted);
+        let muted_nodes = format_names(muted_members.map(|member| member.node).collect());
+        if !muted_nodes.is_empty() {
+            warnings
+                .push(format!("these live servers are muted here, so their instances are not routed: {muted_nodes}"));
+        }
         if status.voided_transaction_count > 0 {
             let count = status.voided_transaction_count;
             warnings

@@ -65,7 +65,7 @@ pub(super) async fn remove_member(State(agent): State<Arc<Agent>>, Segment(node)
     Ok(StatusCode::NO_CONTENT)
 }
 
-/// Makes this agent ignore a member's rows, also after a restart. Other agents are not affected.
+/// Makes this agent stop routing and listing a member's rows, also after a restart. Other agents are not affected.
 #[utoipa::path(put, path = "/v1/members/{node}/mute", tag = "members", params(("node" = String, Path)),
     responses((status = 204, description = "The member is muted")))]
 pub(super) async fn mute_member(State(api): State<Arc<ApiState>>, Segment(node): Segment) -> ApiResult<StatusCode> {

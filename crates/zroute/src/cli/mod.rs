@@ -80,7 +80,7 @@ pub enum Command {
     Drain(Request<NoArguments>),
     /// Reverse `drain`
     Undrain(Request<NoArguments>),
-    /// Make this agent ignore another server's rows
+    /// Make this agent stop routing to another server
     Mute(Request<fleet::NodeArguments>),
     /// Reverse `mute`
     Unmute(Request<fleet::NodeArguments>),

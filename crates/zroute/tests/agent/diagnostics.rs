@@ -74,6 +74,8 @@ async fn muted_owner_stays_unroutable_across_a_restart() {
     owner.client.put_instance(&create_row("b", "web")).await.unwrap();
     assert_eq!(agent.client.get_members().await.unwrap()[0].verdict, Verdict::Muted);
     assert!(agent.get_route_ids("web").await.is_empty());
+    let warnings = agent.client.get_status().await.unwrap().warnings;
+    assert!(warnings.iter().any(|warning| warning.contains("muted") && warning.contains("nrt-1")), "{warnings:?}");
     agent.client.set_muted("nrt-1", false).await.unwrap();
     agent.wait_for_routes("web", &["a", "b"]).await;
 }
@@ -104,8 +106,10 @@ async fn muted_owner_is_named_where_its_rows_are_missing() {
     assert!(agent.client.explain_instance("late").await.unwrap().missing_owners.is_empty());
     agent.client.set_muted("nrt-1", true).await.unwrap();
     owner.client.put_instance(&create_row("late", "db")).await.unwrap();
+    wait_for_verdict(&agent, "late", Verdict::Muted).await;
     let (_, apps) = agent.send_request("GET", "/v1/apps", "").await;
-    assert_eq!(apps["apps"], json!([{"app": "web", "instance_count": 1, "routable_count": 0}]));
+    let expected = ["db", "web"].map(|app| json!({"app": app, "instance_count": 1, "routable_count": 0}));
+    assert_eq!(apps["apps"], json!(expected));
 
     for _ in 0..2 {
         for path in ["/v1/explain/late", "/v1/apps/db/explain", "/v1/apps"] {
@@ -150,16 +154,15 @@ async fn log_names_members_that_die_and_return_and_summarizes_many() {
 
 #[tokio::test]
 async fn log_names_a_member_that_is_masked() {
-    let agent = TestAgent::new("nrt-1").with_flag("bootstrap", true).with_flag("log-format", "json").start().await;
+    let agent = TestAgent::new("nrt-1").with_flag("bootstrap", true).with_flag("log-format", "json");
+    let agent = agent.with_flag("max-table-rows", 1000).start().await;
     let owner = agent.start_peer("syd-1").await;
     owner.client.put_instance(&create_row("a", "web")).await.unwrap();
     agent.wait_for_routes("web", &["a"]).await;
-    // After it is unmuted, the owner is masked until it answers.
-    agent.client.set_muted("syd-1", true).await.unwrap();
-    owner.send_signal(Signal::STOP);
-    agent.client.set_muted("syd-1", false).await.unwrap();
+    // The owner is masked while its rows exceed the agent's budget.
+    owner.client.commit_transaction(&create_upserts(20_000, "web", 1)).await.unwrap();
     assert_eq!(wait_for_member_lines(&agent, "members are masked", 1).await[0]["nodes"], "syd-1");
-    owner.send_signal(Signal::CONT);
+    owner.client.replace_instances(&[create_row("a", "web")]).await.unwrap();
     assert_eq!(wait_for_member_lines(&agent, "members are no longer masked", 1).await[0]["nodes"], "syd-1");
 }
 

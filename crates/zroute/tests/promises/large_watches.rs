@@ -98,8 +98,16 @@ async fn largest_owner_is_watched_within_the_memory_bound() -> Result<()> {
 
     agent.client.set_muted(&owner.name, true).await?;
     mirror.read_until(agent, "mute", |mirror| mirror.route_count == 0).await?;
+    // The agent misses these writes, so it gets them in one merge.
+    agent.pause()?;
+    crate::harness::wait_until(CONVERGENCE_LIMIT, async || {
+        ensure!(owner.client.get_status().await?.dead_count == 1, "the paused agent is alive");
+        Ok(())
+    })
+    .await?;
     write_rows(owner, 0..50_000, 1024).await?;
     let version = owner.client.delete_instance("i0").await?;
+    agent.resume()?;
     agent.client.set_muted(&owner.name, false).await?;
     mirror.read_until(agent, "merge", |mirror| mirror.route_count == ROW_COUNT - 1).await?;
     ensure!(mirror.rows.values().filter(|row| row.version >= version - 50_000).count() == 49_999);

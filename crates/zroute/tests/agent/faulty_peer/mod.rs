@@ -200,7 +200,7 @@ async fn rows_above_the_budget_are_deferred_whole_and_stops_still_pass() {
 }
 
 #[tokio::test]
-async fn muted_owner_is_ignored_on_one_agent_only_and_caught_up_when_unmuted() {
+async fn muted_owner_is_unrouted_on_one_agent_only_and_still_replicated() {
     let mut fleet = Fleet::start(LARGE_TABLE_ROWS).await;
     write_peer_rows(&fleet, vec!["a".into()], State::Running).await;
     wait_for_peer_routes(&fleet, &["a"]).await;
@@ -213,7 +213,8 @@ async fn muted_owner_is_ignored_on_one_agent_only_and_caught_up_when_unmuted() {
     }
     fleet.check_propagation().await;
     let agent = &fleet.agents[0];
-    assert_eq!(agent.client.get_status().await.unwrap().row_count, 5);
+    wait_until("the muting agent has all rows", async || agent.client.get_status().await.unwrap().row_count == 6).await;
+    assert_eq!(agent.get_route_ids("faulty").await, [""; 0]);
     agent.client.set_muted(NAME, false).await.unwrap();
     wait_until("the unmuted owner is routed", async || {
         let (is_stale, ids) = agent.get_answer("faulty").await;
