@@ -115,7 +115,7 @@ impl Archive {
                 replica.apply_change(store, version, change);
                 if word & WITHDRAWN_FLAG != 0 {
                     let reason = if word & STOP_FLAG != 0 { Withdrawal::Stop } else { Withdrawal::Failure };
-                    replica.withdraw_row(store, change.id, version + 1, reason);
+                    replica.restore_withdrawal(store, change.id, version + 1, reason);
                 }
             }
             piece.drain(..piece.len() - rest.len());

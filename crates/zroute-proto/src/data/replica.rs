@@ -10,13 +10,14 @@ use std::ops::{Deref, DerefMut};
 
 use foldhash::fast::FixedState;
 use smallvec::SmallVec;
-use zroute_table::{OwnerIndex, Row, RowSummary, Withdrawal};
+use zroute_table::{OwnerIndex, Row, RowSummary};
 
 use super::change::Change;
 use super::label::NodeId;
 use super::snapshot::{Epoch, Snapshot};
 use super::store::Store;
 use super::version_set::{Coverage, VersionSet};
+use super::withdrawals::Withdrawals;
 use crate::encoding::{HashMap, hash_pair};
 
 /// Entries whose rows are prefetched together.
@@ -37,8 +38,8 @@ pub(crate) struct Replica {
     pub delete_end: u64,
     /// The table holds pages of a snapshot, whose versions are recorded with its last reply.
     pub is_loading: bool,
-    /// It is false if no row is withdrawn.
-    pub may_have_withdrawals: bool,
+    /// It is `None` only if no row is withdrawn.
+    pub withdrawals: Option<Box<Withdrawals>>,
 }
 
 /// The version of each delete, by id. Most replicas have none, and then spend one word on it.
@@ -88,7 +89,7 @@ impl Replica {
             tombstones,
             delete_end: 0,
             is_loading: false,
-            may_have_withdrawals: false,
+            withdrawals: None,
         }
     }
 
@@ -115,6 +116,7 @@ impl Replica {
             store.table.set_min_routable_version(self.index, epoch.min_routable_version);
         }
         self.epoch = epoch;
+        self.limit_withdrawals(epoch.start);
     }
 
     /// Applies `change` unless it was seen or its key has a later one. The caller then adds `version` to the set.
@@ -131,12 +133,13 @@ impl Replica {
             return;
         }
         let row = change.to_row(self.owner, version);
-        let keeps_stop = self.may_have_withdrawals && self.repeats_stopped_row(store, version, &change);
+        let withdrawal =
+            row.filter(|_| self.withdrawals.is_some()).and_then(|row| self.inherit_withdrawal(store, &row));
         if self.account_replacement(previous, row.as_ref()) {
             store.write_row(self.index, change.id, row.as_ref());
         }
-        if keeps_stop {
-            store.withdraw_row(self.index, change.id, Withdrawal::Stop);
+        if let Some(reason) = withdrawal {
+            store.withdraw_row(self.index, change.id, reason);
         }
         if row.is_none() {
             self.tombstones.insert(change.id.into(), version);
@@ -179,7 +182,7 @@ impl Replica {
     pub(crate) fn clear(&mut self, store: &mut Store) {
         self.delete_rows_where(store, |_| true);
         self.enter_epoch(store, Epoch::default());
-        *self = Self::new(self.owner, self.index);
+        *self = Self { withdrawals: self.withdrawals.take(), ..Self::new(self.owner, self.index) };
     }
 
     /// Deletes the rows that satisfy `predicate`, and decodes only those whose version satisfies `is_selected`.

@@ -1,16 +1,18 @@
 //! Rows that a node has taken out of routing for a change which did not fit in its table.
 //!
-//! The change normally arrives later and replaces the row. If the owner has lost it, the withdrawal is its only trace.
+//! The change normally arrives later and replaces the row. Older changes that arrive before it inherit the withdrawal.
+//! If the owner has lost the change, the withdrawal is its only trace.
 //! The node then reports the row, and the owner rewrites it, so that all nodes route alike.
 
 use serde::{Deserialize, Serialize};
 use zroute_table::{Row, State, Withdrawal};
 
 use super::change::{Change, Content};
-use super::recovery::{Winners, get_row_write_version, get_write_version};
+use super::recovery::{Winners, get_row_write_version};
 use super::replica::Replica;
 use super::store::Store;
 use super::version_set::VersionSet;
+use crate::encoding::HashMap;
 use crate::limits::MAX_VERSION_RANGES;
 
 /// The versions of withdrawn rows of one owner, by reason.
@@ -29,23 +31,81 @@ impl WithdrawnRows {
     }
 }
 
+/// The versions of the latest deferred changes that have withdrawn one row, or 0.
+#[derive(Clone, Copy, Debug, Default)]
+struct WithdrawalVersions {
+    stop: u64,
+    failure: u64,
+}
+
+/// What a replica knows of its withdrawals besides the flags in the table. A full table has no space to save it.
+#[derive(Debug, Default)]
+pub(crate) struct Withdrawals {
+    versions_by_id: HashMap<Box<str>, WithdrawalVersions>,
+    /// The latest epoch that has assigned any of those versions.
+    epoch: u64,
+    /// A routable row has replaced one whose withdrawal has no known version, and so may be the later change.
+    pub is_any_undone: bool,
+}
+
 impl Replica {
-    /// Withdraws the row of `id` if its version is below `version_limit`.
-    pub(crate) fn withdraw_row(&mut self, store: &mut Store, id: &str, version_limit: u64, reason: Withdrawal) {
-        if store.get_table(self.index).get_row(self.index, id).is_some_and(|row| row.version < version_limit) {
-            store.withdraw_row(self.index, id, reason);
-            self.may_have_withdrawals = true;
+    /// Withdraws the row of `id`, and any other version of it, below the `version` of a deferred change of `epoch`.
+    pub(crate) fn withdraw_row(
+        &mut self,
+        store: &mut Store,
+        id: &str,
+        (epoch, version): (u64, u64),
+        reason: Withdrawal,
+    ) {
+        self.limit_withdrawals(epoch);
+        if let Some(withdrawals) = self.restore_withdrawal(store, id, version, reason) {
+            withdrawals.epoch = withdrawals.epoch.max(epoch);
+            let versions = withdrawals.versions_by_id.entry(id.into()).or_default();
+            let latest = if reason == Withdrawal::Stop { &mut versions.stop } else { &mut versions.failure };
+            *latest = version.max(*latest);
         }
     }
 
-    /// Returns whether `change` is only a verdict on a row that was withdrawn for a stop, and so must not route it.
+    /// Withdraws the row of `id` for a change of unknown version. Returns `None` unless the row is below `version_limit`.
+    pub(super) fn restore_withdrawal(
+        &mut self,
+        store: &mut Store,
+        id: &str,
+        version_limit: u64,
+        reason: Withdrawal,
+    ) -> Option<&mut Withdrawals> {
+        store.get_table(self.index).get_row_summary(self.index, id).filter(|row| row.version < version_limit)?;
+        store.withdraw_row(self.index, id, reason);
+        Some(self.withdrawals.get_or_insert_default())
+    }
+
+    /// Keeps the withdrawals of earlier epochs from applying to the versions of `epoch`, which may reuse lost ones.
+    pub(crate) fn limit_withdrawals(&mut self, epoch: u64) {
+        if let Some(withdrawals) = self.withdrawals.as_mut().filter(|withdrawals| withdrawals.epoch < epoch) {
+            withdrawals.epoch = epoch;
+            for WithdrawalVersions { stop, failure } in withdrawals.versions_by_id.values_mut() {
+                (*stop, *failure) = (epoch.min(*stop), epoch.min(*failure));
+            }
+        }
+    }
+
+    /// Returns why `row`, which is about to be stored, must stay out of routing: it is older than a deferred change,
+    /// or only a verdict on a row that was withdrawn for a stop.
     #[cold]
-    pub(super) fn repeats_stopped_row(&self, store: &Store, version: u64, change: &Change<'_>) -> bool {
+    pub(super) fn inherit_withdrawal(&mut self, store: &Store, row: &Row<'_>) -> Option<Withdrawal> {
+        let withdrawals = self.withdrawals.as_mut().filter(|_| row.state == State::Running)?;
         let table = store.get_table(self.index);
-        let is_repeated = |row: Row<'_>| get_row_write_version(&row) == get_write_version(version, change);
-        change.content.is_some_and(|content| content.state == State::Running as u8)
-            && table.get_withdrawal(self.index, change.id) == Some(Withdrawal::Stop)
-            && table.get_row(self.index, change.id).is_some_and(is_repeated)
+        let (previous_reason, versions) =
+            (table.get_withdrawal(self.index, row.id), withdrawals.versions_by_id.get(row.id));
+        let is_repeated = |previous: Row<'_>| get_row_write_version(&previous) == get_row_write_version(row);
+        let WithdrawalVersions { stop, failure } = versions.copied().unwrap_or_default();
+        if row.version < stop
+            || (previous_reason == Some(Withdrawal::Stop) && table.get_row(self.index, row.id).is_some_and(is_repeated))
+        {
+            return Some(Withdrawal::Stop);
+        }
+        withdrawals.is_any_undone |= previous_reason.is_some() && versions.is_none() && row.is_serving();
+        (row.version < failure).then_some(Withdrawal::Failure)
     }
 
     /// Returns whether `row` can be routed without another write of a client.

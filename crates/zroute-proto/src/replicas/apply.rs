@@ -7,6 +7,7 @@ use smallvec::SmallVec;
 use zroute_table::OwnerIndex;
 
 use super::owner_state::Confirmation;
+use super::saved_state::encode_journal_entry;
 use super::{ChangeSource, ReplicaStore};
 use crate::data::change::{Change, ChangeIter, MAX_CHANGE_BYTES};
 use crate::data::stream::ChangeStream;
@@ -282,16 +283,21 @@ impl ReplicaStore {
         let mut changes = ChangeIter(encoded);
         // A slice of a large transaction reserves little more than it needs.
         let usage = Usage { row_count: change_count, byte_count: encoded.len().min(change_count * MAX_CHANGE_BYTES) };
+        let replica = &self.members[index].replica;
+        let (watermark, tombstone_count, delete_end) =
+            (replica.get_watermark(), replica.tombstones.len(), replica.delete_end);
+        let is_in_order = versions.start == watermark && watermark >= replica.versions.get_end();
+        let journal_entry = (!is_in_order).then(|| encode_journal_entry(versions.clone(), ChangeIter(encoded)));
         if index == env.own_index {
             self.reserve_own_rows(env, usage, ChangeSource::Transaction);
         } else {
+            if let Some(entry) = &journal_entry {
+                self.store.table.reserve_owner_journal(index, entry.len()).ok()?;
+            }
             self.store.table.reserve(usage.row_count, usage.byte_count).ok()?;
         }
         let member = &mut self.members[index];
         let replica = &mut member.replica;
-        let (watermark, tombstone_count) = (replica.get_watermark(), replica.tombstones.len());
-        let is_in_order = versions.start == watermark && watermark >= replica.versions.get_end();
-        let previous_delete_end = replica.delete_end;
         let mut batch = SmallVec::<[Change<'_>; BATCH_CHANGES]>::new();
         for first_version in versions.clone().step_by(BATCH_CHANGES) {
             batch.clear();
@@ -311,11 +317,12 @@ impl ReplicaStore {
         replica.versions.insert(versions.clone());
         member.change_count += change_count as u64;
         env.counters.applied_changes += change_count as u64;
-        if is_in_order && replica.delete_end == previous_delete_end {
-            self.saved_state.mark_advanced(index);
+        if is_in_order && replica.delete_end != delete_end {
+            self.save_replica(index);
         } else {
-            self.saved_state.mark_changed(index);
+            self.save_changes(index, journal_entry.as_deref());
         }
+        self.hide_undone_withdrawals(env, index);
         self.queue_row_events(env, index, [versions.clone()]);
         self.check_deferral(env, index);
         let replica = &mut self.members[index].replica;

@@ -2,7 +2,7 @@
 
 use zroute_table::OwnerIndex;
 
-use super::{ReplicaEvent, ReplicaStore};
+use super::{Confirmation, ReplicaEvent, ReplicaStore};
 use crate::data::change::{Change, ChangeIter};
 use crate::data::label::NodeId;
 use crate::data::store::find_withdrawal_reason;
@@ -61,7 +61,7 @@ impl ReplicaStore {
         deferral.target.versions.keep_highest_ranges(MAX_TARGET_RANGES);
         deferral.budget = budget;
         self.update_visibility(env, index);
-        self.withdraw_stopped_rows(index, changes);
+        self.withdraw_stopped_rows(index, target.epoch, changes);
         self.store.table.commit();
         self.report_excess(env, index, budget);
     }
@@ -94,28 +94,61 @@ impl ReplicaStore {
             let mut versions = first_version..;
             changes.visit_slices(|slice| {
                 let changes = ChangeIter(slice).zip(&mut versions).map(|(change, version)| (version, change));
-                self.withdraw_stopped_rows(index, changes);
+                self.withdraw_stopped_rows(index, header.epoch, changes);
             });
             self.store.table.commit();
         }
     }
 
-    fn withdraw_stopped_rows<'a>(&mut self, index: OwnerIndex, changes: impl IntoIterator<Item = (u64, Change<'a>)>) {
+    fn withdraw_stopped_rows<'a>(
+        &mut self,
+        index: OwnerIndex,
+        epoch: u64,
+        changes: impl IntoIterator<Item = (u64, Change<'a>)>,
+    ) {
         let replica = &mut self.members[index].replica;
         for (version, change) in changes {
             if let Some(reason) = find_withdrawal_reason(change.to_row(replica.owner, version).as_ref()) {
-                replica.withdraw_row(&mut self.store, change.id, version, reason);
+                replica.withdraw_row(&mut self.store, change.id, (epoch, version), reason);
             }
+        }
+    }
+
+    /// Hides an owner until it is confirmed, if uncommitted changes may be older than a stop that they undo.
+    ///
+    /// That takes a withdrawal whose version is unknown, as after a restart. The owner's answer covers all of those.
+    #[inline]
+    pub(super) fn hide_undone_withdrawals(&mut self, env: &mut Environment, index: OwnerIndex) {
+        let member = &mut self.members[index];
+        if !member
+            .replica
+            .withdrawals
+            .as_mut()
+            .is_some_and(|withdrawals| std::mem::take(&mut withdrawals.is_any_undone))
+        {
+            return;
+        }
+        let covers_answer = match &member.confirmation {
+            Confirmation::Needed | Confirmation::Asking => false,
+            Confirmation::Answered { target } => member.replica.covers(target),
+            Confirmation::Confirmed | Confirmation::OwnRecovery => true,
+        };
+        if !covers_answer {
+            member.is_monotonic = false;
+            self.save_visibility_inputs(index);
+            self.update_visibility(env, index);
         }
     }
 
     /// Returns the rows that are still withdrawn although their replicas are current, so that the owners have lost the change.
     pub(crate) fn find_lost_withdrawals(&mut self, env: &Environment) -> Vec<(NodeId, WithdrawnRows)> {
         let mut reports = Vec::new();
-        for member in self.members.iter_mut().filter(|member| member.replica.may_have_withdrawals) {
+        for member in self.members.iter_mut().filter(|member| member.replica.withdrawals.is_some()) {
             if member.is_current() && member.is_alive() && member.index != env.own_index {
                 let report = member.replica.find_withdrawn_rows(&self.store);
-                member.replica.may_have_withdrawals = report.is_some();
+                if report.is_none() && !member.replica.has_gap() {
+                    member.replica.withdrawals = None;
+                }
                 reports.extend(report.map(|report| (member.id, report)));
             }
         }

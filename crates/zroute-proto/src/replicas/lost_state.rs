@@ -43,17 +43,16 @@ impl ReplicaStore {
     ///
     /// Returns when to try again.
     pub(crate) fn restore_lost_state(&mut self, env: &mut Environment, index: OwnerIndex) -> Time {
-        let Some(state) = self.members[index].lost_state.take() else { return NEVER };
+        let Some(state) = self.members[index].lost_state.clone() else { return NEVER };
         let (later_epoch, archive) = &*state;
         self.clear_replica(env, index);
         if archive.restore(&mut self.members[index].replica, &mut self.store).is_err() {
-            self.members[index].lost_state = Some(state);
             self.report_excess(env, index, "table space");
             return env.now + RESTORE_RETRY_INTERVAL;
         }
-        self.store.table.commit();
+        self.members[index].lost_state = None;
         self.members[index].ahead_of_epoch = Some(*later_epoch);
-        self.report_applied(env, index, []);
+        self.commit_rows(env, index);
         self.mark_unconfirmed(index, env.now);
         NEVER
     }

@@ -3,7 +3,6 @@
 use zroute_table::{CapacityError, OwnerIndex, RegionIndex};
 
 use super::owner_state::{Confirmation, OwnerState};
-use super::saved_state::clear_owner_state;
 use super::{ReplicaEvent, ReplicaStore};
 use crate::data::label::NodeId;
 use crate::environment::Environment;
@@ -152,7 +151,6 @@ impl ReplicaStore {
 
     /// Forgets the rows and versions of an owner that is not routed.
     pub(super) fn clear_replica(&mut self, env: &mut Environment, index: OwnerIndex) {
-        clear_owner_state(&mut self.store.table, index);
         self.members[index].state_before_load = None;
         self.clear_rows(env, index);
     }

@@ -13,7 +13,7 @@ use crate::data::snapshot::{Epoch, Snapshot};
 use crate::data::version_set::{Coverage, VersionSet};
 use crate::encoding::HashSet;
 use crate::environment::Environment;
-use crate::limits::{MAX_REPLICA_TOMBSTONES, MAX_VERSION_RANGES, VERSION_LIMIT};
+use crate::limits::{MAX_REPLICA_TOMBSTONES, MAX_VERSION_RANGES};
 use crate::storage::Usage;
 use crate::timers::{Timer, millis};
 use crate::wire::Head;
@@ -32,7 +32,7 @@ impl ReplicaStore {
             return false;
         }
         replica.enter_epoch(&mut self.store, epoch);
-        self.store.table.commit();
+        self.commit_replica(index);
         self.finish_merge(env, index);
         true
     }
@@ -44,6 +44,11 @@ impl ReplicaStore {
         snapshot: &Snapshot,
         transfer: &Transfer,
     ) -> Result<(), CapacityError> {
+        self.reserve_merged_journal(
+            index,
+            snapshot,
+            transfer.iter_held_entries(snapshot).chain(snapshot.iter_entries()),
+        )?;
         let Usage { row_count, byte_count } = self.measure_merge(index, snapshot, transfer);
         self.store.table.reserve(row_count, byte_count)
     }
@@ -75,9 +80,11 @@ impl ReplicaStore {
                 && !snapshot.held.contains(row.version)
                 && !replaced_ids.contains(row.id)
         };
-        let deleted_ids: Vec<String> =
-            self.store.table.iter_rows(index).filter(is_deleted).map(|row| row.id.into()).collect();
-        let deletes = deleted_ids.iter().map(|id| (VERSION_LIMIT, Change { id, content: None }));
+        // A delete without a tombstone is below the sender's watermark.
+        let watermark = snapshot.versions.find_gap(snapshot.epoch.start);
+        let deleted_rows = self.store.table.iter_rows(index).filter(is_deleted);
+        let deletes = Vec::from_iter(deleted_rows.map(|row| (watermark.max(row.version + 1), row.id.to_owned())));
+        let deletes = deletes.iter().map(|(version, id)| (*version, Change { id, content: None }));
         self.defer_changes(env, index, &snapshot.get_coverage(), budget, entries().chain(deletes));
         false
     }
@@ -155,6 +162,7 @@ impl ReplicaStore {
         }
         let (replica, transfer) = (&mut self.members[index].replica, self.transfers.remove(index).unwrap_or_default());
         let new_versions = snapshot.versions.difference(&replica.versions);
+        replica.limit_withdrawals(snapshot.epoch.start);
         replica.apply_entries(&mut self.store, transfer.iter_held_entries(snapshot), |_| true);
         replica.merge(&mut self.store, snapshot, |_| true);
         env.counters.sliced_merges += u64::from(self.members[index].complete_load());
@@ -205,8 +213,9 @@ impl ReplicaStore {
         let member = &self.members[index];
         env.counters.merged_snapshots += 1;
         self.replica_events.push_back(ReplicaEvent::Merged(member.id, member.replica.get_coverage()));
+        self.hide_undone_withdrawals(env, index);
         // Lookups must not see a newly routable owner before its rows.
-        self.store.table.commit();
+        self.commit_replica(index);
         self.report_applied(env, index, new_versions.get_ranges().iter().cloned());
         self.finish_merge(env, index);
     }

@@ -12,6 +12,8 @@ mod overflow;
 mod own_rows;
 mod owner_state;
 mod replies;
+#[cfg(test)]
+mod restart_tests;
 mod saved_state;
 #[cfg(test)]
 mod tests;
@@ -193,10 +195,16 @@ impl ReplicaStore {
         self.store.table.run_maintenance()
     }
 
-    /// Shows changes of an owner's rows that add no versions to lookups and watchers.
+    /// Saves an owner's replica, and shows the changes of its rows to lookups and watchers.
     pub(crate) fn commit_rows(&mut self, env: &mut Environment, index: OwnerIndex) {
-        self.store.table.commit();
+        self.commit_replica(index);
         self.report_applied(env, index, []);
+    }
+
+    /// Commits an owner's rows together with its epoch, versions and tombstones.
+    fn commit_replica(&mut self, index: OwnerIndex) {
+        self.save_replica(index);
+        self.store.table.commit();
     }
 
     fn request_fetch(&mut self, index: OwnerIndex, target: Coverage, grace: Duration) {

@@ -105,15 +105,15 @@ impl ReplicaStore {
         for id in std::iter::from_fn(|| overflow.changed_ids.pop_first()).take(MAX_ATOMIC_CHANGES) {
             self.store.write_table_row(overflow.owner, &id, overflow.table.get_row(overflow.owner, &id).as_ref());
         }
+        self.store.overflow = Some(overflow).filter(|overflow| !overflow.changed_ids.is_empty());
         self.commit_rows(env, env.own_index);
-        if overflow.changed_ids.is_empty() {
+        if self.store.overflow.is_none() {
             self.members[env.own_index].deferral = None;
             self.update_visibility(env, env.own_index);
             if self.members[env.own_index].can_serve() {
                 env.timers.schedule(Timer::Owner, env.now);
             }
         } else {
-            self.store.overflow = Some(overflow);
             env.timers.schedule(Timer::Staged, env.now);
         }
     }

@@ -49,6 +49,7 @@ impl ReplicaStore {
         let result = replay.restore_rows(&mut member.replica, &mut self.store)?;
         member.replica.epoch = epoch;
         self.saved_state.mark_changed(index);
+        self.save_replica(index);
         Ok(result)
     }
 
@@ -60,6 +61,7 @@ impl ReplicaStore {
     /// Replaces the epoch without opening it. Its minimum routable version applies with the next commit.
     pub(crate) fn set_own_epoch(&mut self, env: &mut Environment, epoch: Epoch) {
         self.members[env.own_index].replica.enter_epoch(&mut self.store, epoch);
+        self.save_replica(env.own_index);
     }
 
     /// Applies entries of a recovery, without a commit. New rows below `tombstone_floor` may have been deleted, and are dropped.
@@ -86,7 +88,8 @@ impl ReplicaStore {
     ) {
         self.members[env.own_index].replica.recover(&mut self.store, snapshot, held_ids, tombstone_floor, winners);
         self.members[env.own_index].complete_load();
-        self.commit_rows(env, env.own_index);
+        // The versions must not survive a kill without the rewrite of `winners`, which commits both.
+        if winners.is_empty() { self.commit_rows(env, env.own_index) } else { self.save_replica(env.own_index) }
     }
 
     /// Commits `winners` under the versions from `first_version` on.
@@ -125,6 +128,7 @@ impl ReplicaStore {
             self.commit_rows(env, index);
         }
         self.members[index].complete_load();
+        self.commit_replica(index);
         self.update_visibility(env, index);
     }
 
@@ -139,8 +143,8 @@ impl ReplicaStore {
         let (earlier, local) = ranges.split_at(ranges.partition_point(|range| range.start < first_local_version));
         [earlier, local].map(find_excess_span).into_iter().flatten().for_each(|span| replica.versions.insert(span));
         replica.enter_epoch(&mut self.store, epoch);
-        self.store.table.commit();
         (member.confirmation, member.is_monotonic, member.is_established) = (Confirmation::Confirmed, true, true);
+        self.commit_replica(env.own_index);
         self.update_visibility(env, env.own_index);
     }
 

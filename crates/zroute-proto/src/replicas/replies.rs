@@ -91,6 +91,7 @@ impl ReplicaStore {
             return Some(MergeOutcome::Refused);
         }
         env.counters.merged_entries += entries.len() as u64;
+        self.members[index].replica.limit_withdrawals(snapshot.epoch.start);
         self.members[index].replica.apply_entries(&mut self.store, entries.into_iter(), |_| true);
         self.commit_rows(env, index);
         None
@@ -127,7 +128,7 @@ impl ReplicaStore {
             && self.admit_snapshot(env, index, snapshot, &Transfer::default())
         {
             self.members[index].replica.overwrite(&mut self.store, snapshot);
-            self.store.table.commit();
+            self.commit_replica(index);
             self.report_applied(env, index, new_versions.get_ranges().iter().cloned());
             self.finish_merge(env, index);
         }

@@ -12,7 +12,6 @@ use std::collections::BTreeMap;
 use zroute_table::{CapacityError, OwnerIndex};
 
 use super::ReplicaStore;
-use super::saved_state::save_state_before_load;
 use crate::data::archive::Archive;
 use crate::data::page::{Page, PageRequest, Transfer};
 use crate::data::snapshot::Snapshot;
@@ -147,7 +146,7 @@ impl ReplicaStore {
         }
         member.replica.is_loading = true;
         self.update_visibility(env, index);
-        save_state_before_load(&mut self.store.table, &self.members[index]);
+        self.commit_replica(index);
         Ok(())
     }
 
@@ -174,6 +173,7 @@ impl ReplicaStore {
         {
             return false;
         }
+        self.members[index].replica.limit_withdrawals(page.epoch.start);
         self.members[index].replica.apply_entries(&mut self.store, page.iter_entries(), |_| true);
         self.commit_rows(env, index);
         true
@@ -208,7 +208,9 @@ impl ReplicaStore {
             self.commit_rows(env, index);
         }
         self.transfers.remove(index);
-        self.members[index].complete_load();
+        if self.members[index].complete_load() {
+            self.commit_replica(index);
+        }
         self.update_visibility(env, index);
     }
 

@@ -147,7 +147,7 @@ impl ReplicaStore {
     /// Publishes whether an owner's rows are routed and read.
     pub(super) fn update_visibility(&mut self, env: &mut Environment, index: OwnerIndex) {
         self.saved_state.mark_changed(index);
-        let (member, table) = (&mut self.members[index], &mut self.store.table);
+        let member = &mut self.members[index];
         // A routable member that stays so is the common case: it has issued a link record.
         self.member_revision += u64::from(!member.visibility.is_routable() || member.get_unroutable_reason().is_some());
         let is_own_and_current = index == env.own_index && member.confirmation == Confirmation::Confirmed;
@@ -163,6 +163,8 @@ impl ReplicaStore {
         self.incomplete_owner_count -= usize::from(previous.may_lack_rows);
         self.last_known_owner_count += usize::from(visibility.is_last_known());
         self.last_known_owner_count -= usize::from(previous.is_last_known());
+        self.save_visibility_inputs(index);
+        let table = &mut self.store.table;
         // No lookup may find the owner's rows hidden while the table counts as complete.
         if visibility.may_lack_rows {
             table.set_rows_missing(true);

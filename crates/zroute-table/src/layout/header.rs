@@ -3,7 +3,10 @@
 use rustix::time::{ClockId, clock_gettime};
 
 pub(crate) const MAGIC_BYTES: [u8; 8] = *b"zroutetb";
+/// The version of what readers read.
 pub(crate) const FORMAT_VERSION: u64 = 2;
+/// The version of what only a writer that reopens the table reads.
+pub(crate) const WRITER_FORMAT_VERSION: u64 = 3;
 
 // The first three words keep their meaning in every format version.
 pub(crate) const MAGIC: usize = 0;
@@ -34,13 +37,17 @@ pub(crate) const DIRECTORY: usize = 12;
 pub(crate) const TEMPLATES: usize = 13;
 /// Counts the commits that changed routes. It has its own cache line, which lookups do not read.
 pub(crate) const COMMIT_SEQUENCE: usize = 16;
-/// The [`Span`](super::Span) of the record map, which follows the last block. Its bit `i` is set if a row's current
-/// record starts at word `i`. Only a writer that reopens the table reads it.
-pub(crate) const RECORD_MAP: usize = 17;
+/// [`WRITER_FORMAT_VERSION`]. Earlier writers had their record map here, so they refuse the table.
+pub(crate) const WRITER_VERSION: usize = 17;
 /// The [`Span`](super::Span) of the bytes of [`Writer::set_table_state`](crate::Writer::set_table_state).
 pub(crate) const TABLE_STATE: usize = 18;
 /// Nonzero once a staged table has been renamed to its path.
 pub(crate) const RENAMED: usize = 19;
+/// Nonzero from a commit point until the record map and the owners' fields have only the new values.
+pub(crate) const IS_COMMITTING: usize = 20;
+/// The [`Span`](super::Span) of the record map, which follows the last block. Its bit `i` is set if a row's current
+/// record starts at word `i`. Only a writer that reopens the table reads it.
+pub(crate) const RECORD_MAP: usize = 21;
 pub(crate) const WORD_COUNT: usize = 24;
 
 /// Reads the clock that all processes of a host share. The coarse clock costs a fifth of the precise one.

@@ -1,4 +1,5 @@
-//! The file format, shared by the writer and readers. A change here needs a new [`header::FORMAT_VERSION`].
+//! The file format, shared by the writer and readers. A change here needs a new [`header::FORMAT_VERSION`], or a new
+//! [`header::WRITER_FORMAT_VERSION`] if no reader can observe it.
 //!
 //! The file is an array of 64-bit words, and an offset is an index into it. The [`header`] points to the app
 //! [`directory`] and to the owner and region tables ([`topology`]). A directory slot links to an app's [`trie`], whose

@@ -16,10 +16,14 @@ use crate::{
 };
 
 pub(crate) const VERSION_WORD: usize = 1;
-/// From the low bit: port (16), health length (8), unused (7), [`STOP_FLAG`] (1) and checksum (32).
+/// From the low bit: port (16), health length (8), unused (5), the three flags below and checksum (32).
 pub(crate) const PORT_WORD: usize = 2;
 /// The row was withdrawn for a stop. Readers ignore it.
 pub(crate) const STOP_FLAG: u64 = 1 << 31;
+/// The record was written after the last commit. Readers ignore it.
+pub(crate) const ADDED_FLAG: u64 = 1 << 30;
+/// The row was replaced or deleted after the last commit. Readers ignore it.
+pub(crate) const REPLACED_FLAG: u64 = 1 << 29;
 const IP_WORD: usize = 3;
 /// The most words before the text.
 pub(crate) const MAX_FIXED_WORDS: usize = IP_WORD + 2;

@@ -32,11 +32,25 @@ pub(crate) enum OwnerField {
     IsRemoved,
     /// The [`Span`] of the bytes of [`Writer::allocate_owner_archive`](crate::Writer::allocate_owner_archive).
     Archive,
+    /// The [`Span`] of the bytes of the block that holds the journal.
+    Journal,
+    /// The [`Span`] of the journal's words within that block.
+    JournalRange,
+    CommittedMinRoutableVersion,
+    CommittedWatermark,
+    CommittedJournalRange,
 }
 
-pub(crate) const OWNER_FIELD_COUNT: usize = 5;
+pub(crate) const OWNER_FIELD_COUNT: usize = 10;
 /// The fields that point to bytes.
-pub(crate) const OWNER_BYTE_FIELDS: [OwnerField; 2] = [OwnerField::SavedState, OwnerField::Archive];
+pub(crate) const OWNER_BYTE_FIELDS: [OwnerField; 3] =
+    [OwnerField::SavedState, OwnerField::Archive, OwnerField::Journal];
+/// The fields that are committed with the rows, each with the field that has its value at the last commit.
+pub(crate) const TRANSACTIONAL_FIELDS: [[OwnerField; 2]; 3] = [
+    [OwnerField::MinRoutableVersion, OwnerField::CommittedMinRoutableVersion],
+    [OwnerField::Watermark, OwnerField::CommittedWatermark],
+    [OwnerField::JournalRange, OwnerField::CommittedJournalRange],
+];
 
 /// Returns the offset of an owner's first [`OwnerField`].
 #[inline]

@@ -44,10 +44,12 @@ impl Writer {
     }
 
     /// Makes the changes since the last commit visible to readers. Those to one app become visible together.
+    /// After a kill, [`Self::reopen`] finds all of them or none.
     ///
     /// If removals that were not reserved leave no space for that, each of them becomes visible by itself, after the
     /// other changes.
     pub fn commit(&mut self) {
+        self.persist_changes();
         let mut toggles = std::mem::take(&mut self.rows.toggles);
         self.rows.pending_insertion_count = 0;
         self.rows.app_runs.finish_commit();
@@ -74,6 +76,7 @@ impl Writer {
         toggles.clear();
         toggles.shrink_to(RETAINED_BUFFER_CAPACITY);
         self.rows.toggles = toggles;
+        self.rows.added_records.shrink_to(RETAINED_BUFFER_CAPACITY);
         self.rows.replaced_records.shrink_to(RETAINED_BUFFER_CAPACITY);
     }
 

@@ -44,7 +44,7 @@ type OtherBlocks = BTreeMap<usize, (Block, usize)>;
 impl Writer {
     /// Runs one step of a sweep, if one is due. Returns whether more remain.
     pub(super) fn compact_next_blocks(&mut self) -> bool {
-        if !self.rows.toggles.is_empty() || !self.rows.replaced_records.is_empty() {
+        if !self.rows.toggles.is_empty() || self.has_uncommitted_changes() {
             return false;
         }
         let request = self.heap.refused_word_count.take();

@@ -55,6 +55,7 @@ impl Writer {
         heap.clear()?;
         heap.memory.store(header::TEMPLATES, 0);
         heap.memory.store(header::SEED, seed);
+        heap.memory.store(header::WRITER_VERSION, header::WRITER_FORMAT_VERSION);
         heap.memory.store(header::FORMAT_1_DIRECTORY, u64::MAX);
         heap.memory.store(header::MAGIC, u64::from_le_bytes(header::MAGIC_BYTES));
         heap.memory.publish(header::VERSION, header::FORMAT_VERSION);
@@ -101,9 +102,10 @@ fn empty_previous_table(mut memory: MemoryWriter) -> Option<MemoryWriter> {
     }
     memory.publish(header::RENEWAL_TIME, 0);
     memory.publish(header::FORMAT_1_DIRECTORY, u64::MAX);
-    // Without its record map, a table that is only partly emptied cannot be reopened.
+    // A table that is only partly emptied must not be reopened.
+    memory.publish(header::WRITER_VERSION, 0);
     let words = [header::RECORD_MAP, header::DIRECTORY, header::OWNERS, header::REGIONS, header::TABLE_STATE];
-    let counters = [header::TOPOLOGY_SEQUENCE, header::COMMIT_SEQUENCE, header::SUPERSEDED];
+    let counters = [header::TOPOLOGY_SEQUENCE, header::COMMIT_SEQUENCE, header::SUPERSEDED, header::IS_COMMITTING];
     words.into_iter().chain(counters).for_each(|word| memory.publish(word, 0));
     Some(memory)
 }

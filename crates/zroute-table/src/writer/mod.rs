@@ -4,6 +4,7 @@ mod app_rows;
 mod bit_set;
 mod block_cache;
 mod commit;
+mod commit_point;
 mod compaction;
 mod creation;
 mod directory;
@@ -11,6 +12,7 @@ mod file;
 mod free_space;
 mod heap;
 mod id_index;
+mod journal;
 mod prefetch;
 mod removal;
 mod reopen;
@@ -53,6 +55,8 @@ pub struct Writer {
     directory: Directory,
     topology: Topology,
     path_scratch: PathScratch,
+    /// The owners whose transactional fields have changed since the last commit, possibly repeated.
+    uncommitted_owners: Vec<OwnerIndex>,
     /// Where a compaction continues.
     sweep_cursor: Option<usize>,
     /// Where the file is, or where [`Self::publish`] will put it.
@@ -71,6 +75,7 @@ impl Writer {
             directory,
             topology,
             path_scratch,
+            uncommitted_owners: Vec::new(),
             sweep_cursor: None,
             path: None,
             is_published: false,
@@ -164,7 +169,7 @@ impl Writer {
     ///
     /// A new value costs a pass over the owner's rows. With a lower one, each counts as a change for [`Self::reserve`].
     pub fn set_min_routable_version(&mut self, owner: OwnerIndex, version: u64) {
-        self.heap.memory.publish(self.get_field_offset(owner, OwnerField::MinRoutableVersion), version);
+        self.set_transactional_field(owner, OwnerField::MinRoutableVersion, version);
         self.rows.set_min_routable_version(&self.heap, owner, version);
     }
 

@@ -1,13 +1,14 @@
 //! Adopting the table of a previous writer in place.
 //!
 //! The record map says which rows exist, and the tries say what readers see. They differ by the changes that the
-//! previous writer had not committed, so those are committed here. Every word that neither reaches is free.
+//! previous writer had committed but not published, so those are published here. Every word that neither reaches is free.
 
 use std::{io, path::Path};
 
 use super::{
     Writer,
     bit_set::{BitSet, iter_set_bits},
+    commit_point::{is_committing, is_record_committed},
     directory::Directory,
     file,
     heap::{Heap, MAX_COUNTER},
@@ -29,6 +30,8 @@ const PREFETCH_DISTANCE: usize = 8;
 struct Inventory {
     blocks: Blocks,
     current_offsets: Vec<u32>,
+    /// The other records in the record map.
+    obsolete_offsets: Vec<u32>,
     indexed_records: BitSet,
     replaced_records: Vec<usize>,
 }
@@ -39,6 +42,10 @@ fn check_header(heap: &Heap) -> Validation<Span> {
     let header = words.slice(0, header::WORD_COUNT)?;
     require(header.load(header::MAGIC)?.to_le_bytes() == header::MAGIC_BYTES, "it is not a route table")?;
     require(header.load(header::VERSION)? == header::FORMAT_VERSION, "it has another format version")?;
+    require(
+        header.load(header::WRITER_VERSION)? == header::WRITER_FORMAT_VERSION,
+        "it has another writer format version",
+    )?;
     require(header.load(header::SUPERSEDED)? == 0, "a newer table was about to replace it")?;
     require(header.load(header::FILE_WORD_COUNT)? <= words.len() as u64, "it is truncated")?;
     let (unlinked_count, reclaimed_count) =
@@ -55,7 +62,7 @@ impl Writer {
     /// Continues the table that a previous writer published at `path`, in the same file. That writer must have ended,
     /// at any instruction. Open readers are not disturbed, and the time of the last renewal stays.
     ///
-    /// Everything stays as that writer left it, and the changes that it had made but not committed are committed. The
+    /// Everything stays as that writer left it, but its uncommitted changes other than withdrawals are rolled back. The
     /// file's structure is validated, but not the values in rows or saved states. After an error, call [`Self::create`].
     pub fn reopen(path: impl AsRef<Path>) -> io::Result<Self> {
         let path = std::path::absolute(path)?;
@@ -73,6 +80,8 @@ impl Writer {
         let record_map = check_header(&heap)?;
         let mut writer = Self::from_heap(heap);
         let inventory = writer.load_structures(record_map)?;
+        writer.heap.record_map = record_map;
+        writer.resolve_interrupted_changes(&inventory.current_offsets, &inventory.obsolete_offsets);
         let Self { heap, rows, tries, directory, topology, .. } = &mut writer;
         heap.adopt(&inventory.blocks.used);
         topology.resume(heap);
@@ -101,14 +110,20 @@ impl Writer {
         blocks.claim_template_table(heap.memory.load(header::TEMPLATES))?;
         self.topology = Topology::load(heap, &mut blocks)?;
         self.directory = Directory::load(heap, &mut blocks)?;
+        let version_field =
+            if is_committing(heap) { OwnerField::MinRoutableVersion } else { OwnerField::CommittedMinRoutableVersion };
         for owner in self.topology.iter_owners(heap) {
-            let version = heap.memory.load(self.topology.get_field_offset(owner.index, OwnerField::MinRoutableVersion));
+            let version = heap.memory.load(self.topology.get_field_offset(owner.index, version_field));
             self.rows.add_owner(owner.index, owner.region, version);
         }
 
         let (mut current_offsets, mut current_records) = (Vec::new(), BitSet::new(end));
-        let mut row_counts = vec![0; MAX_OWNERS];
+        let (mut row_counts, mut obsolete_offsets) = (vec![0; MAX_OWNERS], Vec::new());
         for offset in iter_set_bits(words.slice(record_map.offset, record_map.count)?.iter()) {
+            if !is_record_committed(heap, offset)? {
+                obsolete_offsets.push(offset as u32);
+                continue;
+            }
             row_counts[usize::from(blocks.claim_record(heap, &self.rows, offset)?.get_owner())] += 1;
             current_records.insert_range(offset, 1);
             current_offsets.push(offset as u32);
@@ -147,7 +162,7 @@ impl Writer {
         self.tries.word_count = node_word_count;
         self.rows.templates = Templates::adopt(heap, &blocks.template_record_counts, current_offsets.len());
         self.heap.record_app_size(largest_app.1, largest_app.0);
-        Ok(Inventory { blocks, current_offsets, indexed_records, replaced_records })
+        Ok(Inventory { blocks, current_offsets, obsolete_offsets, indexed_records, replaced_records })
     }
 
     /// The interrupted commit may have used so much of its reservation that the rest cannot be reserved again as a

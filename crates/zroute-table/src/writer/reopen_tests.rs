@@ -29,9 +29,11 @@ fn list_facts(writer: &Writer) -> Facts {
         facts.insert(format!("{node} state"), format!("{:?}", writer.get_owner_state(index)));
         let words = (writer.get_owner_watermark(index), writer.get_min_routable_version(index));
         facts.insert(format!("{node} words"), format!("{words:?}"));
-        let describe_row =
-            |row: Row<'_>| format!("{} {} {:?}", row.version, row.app, writer.get_withdrawal(index, row.id));
-        facts.extend(writer.iter_rows(index).map(|row| (format!("{node} row {}", row.id), describe_row(row))));
+        facts.insert(format!("{node} journal"), format!("{:?}", Vec::from_iter(writer.iter_owner_journal(index))));
+        for Row { id, version, app, .. } in writer.iter_rows(index) {
+            facts.insert(format!("{node} row {id}"), format!("{version} {app}"));
+            facts.insert(format!("{node} withdrawal {id}"), format!("{:?}", writer.get_withdrawal(index, id)));
+        }
     }
     facts
 }
@@ -91,6 +93,9 @@ fn apply_step(writer: &mut Writer, step: u64) {
         44..56 => writer.withdraw_row(owner, &id, Withdrawal::Stop),
         56..80 => writer.delete_row(owner, &id),
         80..120 => writer.commit(),
+        120..132 => _ = writer.append_owner_journal(owner, &vec![step as u8; value * (value % 5)]),
+        132..140 => _ = writer.replace_owner_journal(owner, &vec![step as u8; value % 40]),
+        140 => writer.clear_owner_journal(owner),
         _ if writer.reserve(1, 64).is_ok() => {
             let (address, app) = (([127, 0, 0, 1], 80).into(), &(value % 64).saturating_sub(40).to_string());
             let (state, metadata) = (if value < 32 { State::Stopped } else { State::Running }, &[7; 16][..value % 16]);
@@ -108,10 +113,20 @@ fn create_table(step_count: u64) -> Writer {
     writer
 }
 
-/// Runs `change`, and checks that a kill after any of its stores leaves each fact at its previous or its next value.
+/// Returns the facts after a kill. They are those of `writer` if it has no uncommitted change.
+fn list_persisted_facts(writer: &Writer) -> Facts {
+    let facts = list_facts(&reopen_words(&Vec::from_iter(writer.heap.memory.get_words().iter())).unwrap());
+    if !writer.has_uncommitted_changes() {
+        assert_eq!(facts, list_facts(writer));
+    }
+    facts
+}
+
+/// Runs `change`, and checks that a kill after any of its stores leaves each fact at its previous or its next value,
+/// and that rows, words and journals all have the same one of the two.
 fn check_kills(writer: &mut Writer, change: impl FnOnce(&mut Writer)) -> usize {
     let (memory, outcomes) = (writer.heap.current_memory.clone(), Rc::new(RefCell::new(Vec::new())));
-    let (before, hook_outcomes) = (list_facts(writer), outcomes.clone());
+    let (before, hook_outcomes) = (list_persisted_facts(writer), outcomes.clone());
     STORE_HOOK.set(Some(Box::new(move || {
         let mut reopened = reopen_words(&Vec::from_iter(memory.load().get_words().iter())).unwrap();
         hook_outcomes.borrow_mut().push(list_facts(&reopened));
@@ -119,8 +134,17 @@ fn check_kills(writer: &mut Writer, change: impl FnOnce(&mut Writer)) -> usize {
     })));
     change(writer);
     STORE_HOOK.set(None);
-    let (after, outcomes) = (list_facts(writer), outcomes.take());
+    let (after, outcomes) = (list_persisted_facts(writer), outcomes.take());
+    let select_transactional = |facts: &Facts| {
+        // The removal of an owner has its own commit point.
+        let is_kept =
+            |name: &str| [&before, &after].iter().all(|facts| facts.contains_key(name.split(' ').next().unwrap()));
+        let is_transactional = |name: &str| [" row ", " words", " journal"].iter().any(|kind| name.contains(kind));
+        Facts::from_iter(facts.clone().into_iter().filter(|(name, _)| is_transactional(name) && is_kept(name)))
+    };
+    let expected = [&before, &after].map(select_transactional);
     for outcome in &outcomes {
+        assert!(expected.contains(&select_transactional(outcome)), "a commit has survived in part");
         for name in before.keys().chain(after.keys()).chain(outcome.keys()) {
             let value = outcome.get(name);
             // A removal begins by hiding the owner.
@@ -187,6 +211,29 @@ fn kill_during_a_reopen_loses_nothing() {
         STORE_HOOK.set(hook);
         *writer = Writer::reopen_anonymous(previous).unwrap();
     });
+}
+
+#[test]
+fn journal_matches_a_list_that_a_reopen_rolls_back() {
+    let (mut writer, owner) = (create_table(1), OwnerIndex(0));
+    let (mut expected, mut committed) = (Vec::new(), Vec::new());
+    for step in 0..5000_u64 {
+        let [kind, length, scale, ..] = xxh3_64(&step.to_le_bytes()).to_le_bytes().map(usize::from);
+        let entry = vec![step as u8; length << (scale % 6) >> 3];
+        match kind % 10 {
+            0..4 => writer.append_owner_journal(owner, expected.push_mut(entry)).unwrap(),
+            4..6 => {
+                writer.replace_owner_journal(owner, &entry).unwrap();
+                expected = vec![entry];
+            }
+            6..9 => {
+                writer.commit();
+                committed.clone_from(&expected);
+            }
+            _ => (writer, expected) = (Writer::reopen_anonymous(writer).unwrap(), committed.clone()),
+        }
+        assert_eq!(Vec::from_iter(writer.iter_owner_journal(owner)), expected);
+    }
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! The opaque state that a writer keeps in the table for its successor.
 
-use super::{Writer, heap::Heap};
+use super::{Writer, free_space::UNUSABLE_WORDS, heap::Heap};
 use crate::{
     CapacityError, OwnerIndex,
     label::pack_words,
@@ -18,11 +18,17 @@ pub(super) fn store_bytes(heap: &mut Heap, pointer: usize, bytes: &[u8]) -> Resu
     assert!(u32::try_from(bytes.len()).is_ok(), "the state has {} bytes, expected less than 4 GiB", bytes.len());
     let old = Span::decode(heap.memory.load(pointer));
     let (old_size, size) = (old.count.div_ceil(WORD_BYTES), bytes.len().div_ceil(WORD_BYTES));
+    let mut temporary_copy = Span::default();
     let (offset, reused_size) = match if size == 0 { Ok(0) } else { heap.try_allocate(size) } {
         Ok(offset) => (offset, 0),
         Err(error) if size > old_size => return Err(error),
         Err(_) => {
-            heap.memory.store(pointer, 0);
+            // A temporary copy in the words that no reservation can use is the valid state meanwhile.
+            if size <= UNUSABLE_WORDS && heap.reserve_from_slack(size, 0).is_ok() {
+                temporary_copy = Span { offset: heap.allocate(size), count: bytes.len() };
+                heap.memory.store_all(temporary_copy.offset, pack_words(bytes));
+            }
+            heap.memory.publish(pointer, temporary_copy.encode());
             // A successor must not find the previous span with some of the new bytes.
             std::sync::atomic::fence(std::sync::atomic::Ordering::Release);
             (old.offset, size)
@@ -30,6 +36,10 @@ pub(super) fn store_bytes(heap: &mut Heap, pointer: usize, bytes: &[u8]) -> Resu
     };
     heap.memory.store_all(offset, pack_words(bytes));
     heap.memory.publish(pointer, Span { offset, count: bytes.len() }.encode());
+    if temporary_copy.count > 0 {
+        heap.retire(temporary_copy.offset, size);
+        heap.reclaim_all();
+    }
     if old_size > reused_size {
         heap.retire(old.offset + reused_size, old_size - reused_size);
         heap.finish_update();
@@ -41,7 +51,8 @@ impl Writer {
     /// Replaces the owner's saved state, which is empty at first. It may use up an earlier [`Self::reserve`].
     ///
     /// After a kill, [`Self::reopen`] finds the previous or the new state. A state that is no longer than the previous
-    /// one is always stored: if there is no space for both it overwrites that one, and a kill meanwhile leaves it empty.
+    /// one is always stored: if there is no space for both it overwrites that one, and a kill meanwhile leaves a state of
+    /// several KiB empty.
     pub fn set_owner_state(&mut self, owner: OwnerIndex, state: &[u8]) -> Result<(), CapacityError> {
         let pointer = self.get_field_offset(owner, OwnerField::SavedState);
         store_bytes(&mut self.heap, pointer, state)
@@ -83,10 +94,10 @@ impl Writer {
         load_bytes(&self.heap, self.get_field_offset(owner, OwnerField::Archive))
     }
 
-    /// Saves one word for the owner, which is zero at first. A successor that finds it also finds all earlier changes.
+    /// From the next commit, saves one word for the owner, which is zero at first.
     #[inline]
     pub fn set_owner_watermark(&mut self, owner: OwnerIndex, watermark: u64) {
-        self.heap.memory.publish(self.get_field_offset(owner, OwnerField::Watermark), watermark);
+        self.set_transactional_field(owner, OwnerField::Watermark, watermark);
     }
 
     /// Returns the last value of [`Self::set_owner_watermark`].

@@ -124,7 +124,7 @@ pub(super) struct TrieValidator<'a> {
     pub(super) current_records: &'a BitSet,
     /// The records that are in a trie.
     pub(super) indexed_records: BitSet,
-    /// Those of them that were replaced or deleted without a commit.
+    /// Those of them that an interrupted commit has replaced or deleted.
     pub(super) replaced_records: Vec<usize>,
     pub(super) node_word_count: usize,
     /// The app of the trie that is being checked, once one of its records has been.

@@ -119,6 +119,8 @@ struct ModelOwner {
     rows: BTreeMap<String, ModelRow>,
     /// The rows that were routed at the last commit.
     committed: Vec<ModelRow>,
+    /// `rows` and `min_version` at the last commit, with later withdrawals. A reopen rolls back to them.
+    persisted: (BTreeMap<String, ModelRow>, u64),
 }
 
 /// The rank, region, node, ID, address, weight, version and metadata of an instance.
@@ -160,7 +162,16 @@ impl Harness {
         self.version += 1;
         let node = format!("{:n>length$}", self.version, length = self.version as usize % 64);
         let index = self.writer.add_owner(&node, RegionIndex(region)).unwrap();
-        ModelOwner { index, node, region, routable: false, min_version: 0, rows: BTreeMap::new(), committed: vec![] }
+        ModelOwner {
+            index,
+            node,
+            region,
+            routable: false,
+            min_version: 0,
+            rows: BTreeMap::new(),
+            committed: vec![],
+            persisted: Default::default(),
+        }
     }
 
     fn apply(&mut self, operation: &Operation) {
@@ -233,7 +244,13 @@ impl Harness {
                 for owner in &mut self.owners[owners] {
                     for id in ids.clone().map(|id| format!("{id:0>length$}", length = id % 64)) {
                         self.writer.withdraw_row(owner.index, &id, Withdrawal::Stop);
-                        owner.rows.entry(id).and_modify(|row| row.is_withdrawn = true);
+                        let Some(row) = owner.rows.get_mut(&id) else { continue };
+                        row.is_withdrawn = true;
+                        owner
+                            .persisted
+                            .0
+                            .entry(id)
+                            .and_modify(|persisted| persisted.is_withdrawn |= persisted.version == row.version);
                     }
                 }
             }
@@ -241,6 +258,7 @@ impl Harness {
                 let previous = std::mem::replace(&mut self.writer, Writer::create_anonymous().unwrap());
                 self.writer =
                     self.path.as_ref().map_or_else(|| Writer::reopen_anonymous(previous), Writer::reopen).unwrap();
+                self.owners.iter_mut().for_each(|owner| (owner.rows, owner.min_version) = owner.persisted.clone());
                 self.commit_model();
             }
             Operation::Commit => {
@@ -256,6 +274,7 @@ impl Harness {
             let is_routed =
                 |row: &&ModelRow| row.state == State::Running && row.version >= owner.min_version && !row.is_withdrawn;
             owner.committed = owner.rows.values().filter(is_routed).cloned().collect();
+            owner.persisted = (owner.rows.clone(), owner.min_version);
         }
     }
 

@@ -34,8 +34,8 @@ fn write_version(writer: &mut Writer, version: u64) {
         let (id, metadata) = (index.to_string(), &[0; 40][..version as usize % 40]);
         writer.upsert_row(OwnerIndex(index as u16 % 20), &Row { version, metadata, ..create_row(&id, "web") });
     }
-    writer.commit();
     writer.set_owner_watermark(OwnerIndex(0), version);
+    writer.commit();
 }
 
 #[test]
@@ -44,6 +44,8 @@ fn open_reader_never_goes_backward_while_writers_are_killed_and_reopen() {
         let progress = SharedWords::open(directory.join("progress")).unwrap();
         let mut writer = Writer::reopen(directory.join("table")).unwrap();
         assert!(writer.get_owner_watermark(OwnerIndex(0)) >= progress[1].load(SeqCst));
+        let versions = list_versions(&writer.create_reader().unwrap(), "web");
+        assert_eq!(versions, [writer.get_owner_watermark(OwnerIndex(0)); APP_SIZE]);
         loop {
             let version = progress[0].fetch_add(1, SeqCst) + 1;
             write_version(&mut writer, version);
@@ -142,7 +144,7 @@ fn new_table_overwrites_an_unusable_one_only_if_that_leaves_no_space() {
         fill_table(&mut writer, &owners);
         writer.renew_freshness();
         // The record map is out of bounds.
-        fs::File::options().write(true).open(&path).unwrap().write_all_at(&[0xff; 8], 17 * 8).unwrap();
+        fs::File::options().write(true).open(&path).unwrap().write_all_at(&[0xff; 8], 21 * 8).unwrap();
         assert!(Writer::reopen(&path).is_err());
 
         let mut writer = Writer::create_with_capacity(&path, 3 << 20).unwrap();

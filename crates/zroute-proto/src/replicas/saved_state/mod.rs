@@ -1,8 +1,9 @@
 //! What a node keeps in the route table beside the rows, so that the next process on this host can continue from it.
 //!
-//! The state is written after the rows' commit, and the process may be killed between any two stores. It therefore may
-//! lack versions that the table holds, and never names one that the table does not reflect.
+//! What describes the rows is in the [`journal`], and is committed with them. The states of the node and of each member
+//! are written at the end of a step, and whatever decides a member's visibility also before that changes.
 
+mod journal;
 mod restore;
 
 use std::net::SocketAddr;
@@ -11,27 +12,24 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use zroute_table::{OwnerIndex, Writer};
 
+pub(super) use self::journal::encode_journal_entry;
 pub use self::restore::can_resume_table;
 pub(crate) use self::restore::{RESTORED_SEQUENCE, RestoredMember};
 use super::ReplicaStore;
 use super::owner_state::OwnerState;
-use crate::data::archive::{Archive, delete_archive};
-use crate::data::snapshot::Epoch;
-use crate::data::version_set::VersionSet;
+use crate::data::archive::delete_archive;
 use crate::encoding::{append_checksum, decode, encode_into, verify_checksum};
 use crate::environment::Environment;
-use crate::limits::MAX_ATOMIC_CHANGES;
 use crate::state::{Death, Liveness};
 use crate::timers::{Time, millis};
 use crate::wire::DrainState;
 
-/// Version of [`NodeState`] and [`SavedOwner`]. A table with another one is not resumed.
+/// Version of [`NodeState`], [`SavedOwner`] and the journal's entries. A table with another one is not resumed.
 const FORMAT_VERSION: u8 = 2;
+/// The size to which a [`SavedOwner`] is padded, so that a later one fits in its space on a full file system.
+const SAVED_OWNER_BYTES: usize = 72;
 /// Interval at which the node records that it still runs.
 const RUN_TIME_INTERVAL: Duration = millis(1000);
-/// A replica with a gap is saved at each commit, so a peer's with more ranges and tombstones is not saved at all.
-/// This node's own replica has no limit, since it may be the only copy after a disk loss.
-const MAX_SAVED_ENTRIES: usize = MAX_ATOMIC_CHANGES;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct NodeState {
@@ -51,7 +49,7 @@ struct NodeState {
     local_drain: Option<DrainState>,
 }
 
-/// One replica. The owner's watermark word extends `versions` without a write of this state.
+/// One member, without its replica.
 #[derive(Debug, Serialize, Deserialize)]
 struct SavedOwner {
     address: SocketAddr,
@@ -59,16 +57,7 @@ struct SavedOwner {
     /// A verified death, on the host's clock.
     death: Option<Death>,
     is_monotonic: bool,
-    epoch: Epoch,
-    /// Without the range from the epoch's start to the watermark.
-    versions: VersionSet,
-    /// The deletes above the watermark.
-    tombstones: Vec<(Box<str>, u64)>,
-    delete_end: u64,
     ahead_of_epoch: Option<u64>,
-    lost_state: Option<Box<(u64, Archive)>>,
-    /// If present, it replaces the table's rows and the fields that describe them.
-    state_before_load: Option<Box<Archive>>,
 }
 
 fn encode_state(state: &impl Serialize) -> Vec<u8> {
@@ -79,19 +68,22 @@ fn decode_state<T: for<'a> Deserialize<'a>>(bytes: &[u8]) -> Option<T> {
     decode(verify_checksum(bytes).ok()?).ok()
 }
 
-/// Makes the next process discard the owner's rows, unless its state is saved again.
-pub(crate) fn clear_owner_state(table: &mut Writer, index: OwnerIndex) {
-    table.set_owner_state(index, &[]).expect("clearing a state needs no space");
-    table.set_owner_watermark(index, 0);
+/// Saves `member`, with its `death` on the host's clock. The next process discards a member that is purged.
+fn save_owner(table: &mut Writer, member: &OwnerState, address: SocketAddr, death: Option<Death>) {
+    let OwnerState { index, drain, is_monotonic, ahead_of_epoch, .. } = *member;
+    let death = death.filter(|_| member.liveness == Liveness::Dead);
+    let state = SavedOwner { address, drain, death, is_monotonic, ahead_of_epoch };
+    let mut encoded = encode_into(Vec::new(), &state);
+    encoded.resize(SAVED_OWNER_BYTES.max(encoded.len()), 0);
+    let encoded = if member.is_purged { Vec::new() } else { append_checksum(encoded) };
+    if encoded != table.get_owner_state(index) {
+        // Only a member's first state can fail to fit.
+        let _ = table.set_owner_state(index, &encoded);
+    }
 }
 
-/// Makes the next process roll back the load that is about to change the rows of `member`, or else discard them.
-pub(super) fn save_state_before_load(table: &mut Writer, member: &OwnerState) {
-    let state = decode_state(table.get_owner_state(member.index)).filter(|_| member.state_before_load.is_some());
-    let state = state.map(|state| SavedOwner { state_before_load: member.state_before_load.clone(), ..state });
-    if state.is_none_or(|state| table.set_owner_state(member.index, &encode_state(&state)).is_err()) {
-        clear_owner_state(table, member.index);
-    }
+fn load_owner(table: &Writer, index: OwnerIndex) -> Option<SavedOwner> {
+    postcard::from_bytes(verify_checksum(table.get_owner_state(index)).ok()?).ok()
 }
 
 #[derive(Debug)]
@@ -102,9 +94,10 @@ pub(crate) struct SavedState {
     boot_id: u64,
     /// The process whose table this one has resumed. It has ended, since only one process writes a table.
     pub previous_incarnation: Option<u64>,
-    /// Owners of which only the watermark has changed since the last save, and those of which more may have.
-    advanced_owners: Vec<OwnerIndex>,
+    /// Owners whose [`SavedOwner`] or archive may have changed since the last save.
     changed_owners: Vec<OwnerIndex>,
+    /// A journal is empty because the table had no space for it.
+    has_unsaved_replica: bool,
     next_save_time: Time,
     /// The last saved value of [`NodeState::has_all_own_rows`].
     has_all_own_rows: bool,
@@ -119,18 +112,13 @@ impl SavedState {
             start_time,
             boot_id,
             previous_incarnation: None,
-            advanced_owners: Vec::new(),
             changed_owners: Vec::new(),
+            has_unsaved_replica: false,
             next_save_time: Time::ZERO,
             has_all_own_rows: false,
             first_local_version: None,
             local_drain: None,
         }
-    }
-
-    /// Records that the replica, which had no gap, has applied its next versions.
-    pub(crate) fn mark_advanced(&mut self, index: OwnerIndex) {
-        self.advanced_owners.push(index);
     }
 
     pub(crate) fn mark_changed(&mut self, index: OwnerIndex) {
@@ -140,39 +128,10 @@ impl SavedState {
     fn to_host_time(&self, time: Time) -> Duration {
         self.host_start_time + (time - self.start_time)
     }
-
-    fn describe_owner(
-        &self,
-        member: &OwnerState,
-        (address, death): (SocketAddr, Option<Death>),
-        is_own: bool,
-    ) -> Option<SavedOwner> {
-        let (replica, watermark) = (&member.replica, member.replica.get_watermark());
-        let tombstones = replica.has_gap().then(|| replica.tombstones.iter());
-        let entry_count = replica.versions.get_ranges().len() + tombstones.as_ref().map_or(0, ExactSizeIterator::len);
-        let verified_death = death.filter(|_| member.liveness == Liveness::Dead);
-        let death = verified_death.map(|death| Death { as_of: self.to_host_time(death.as_of), ..death });
-        // Only the own replica keeps tombstones below its watermark, which `versions` implies.
-        let tombstones = tombstones.into_iter().flatten().filter(|(_, version)| **version >= watermark);
-        let is_restorable = !replica.is_loading || member.state_before_load.is_some();
-        (!member.is_purged && is_restorable && (is_own || entry_count <= MAX_SAVED_ENTRIES)).then(|| SavedOwner {
-            address,
-            drain: member.drain,
-            death,
-            is_monotonic: member.is_monotonic,
-            epoch: replica.epoch,
-            versions: replica.versions.difference(&(replica.epoch.start..watermark).into()),
-            tombstones: tombstones.map(|(id, version)| (id.clone(), *version)).collect(),
-            delete_end: replica.delete_end,
-            ahead_of_epoch: member.ahead_of_epoch,
-            lost_state: member.lost_state.clone(),
-            state_before_load: member.state_before_load.clone(),
-        })
-    }
 }
 
 impl ReplicaStore {
-    /// Saves what has changed since the last call. The table must have no uncommitted rows.
+    /// Commits the table, and saves what else has changed since the last call.
     ///
     /// `describe_member` returns a member's address, and its death if it is dead.
     pub(crate) fn save_state(
@@ -181,35 +140,30 @@ impl ReplicaStore {
         has_all_own_rows: bool,
         describe_member: impl Fn(OwnerIndex) -> (SocketAddr, Option<Death>),
     ) {
-        let (saved, table) = (&mut self.saved_state, &mut self.store.table);
-        let mut changed_owners = std::mem::take(&mut saved.changed_owners);
-        if let Some(overflow) = &self.store.overflow {
-            // The table reflects only the state that was saved before the overflow.
-            changed_owners.retain(|index| *index != overflow.owner);
-            saved.advanced_owners.retain(|index| *index != overflow.owner);
+        if env.now >= self.saved_state.next_save_time && std::mem::take(&mut self.saved_state.has_unsaved_replica) {
+            for index in self.list_indexes() {
+                if self.store.table.get_owner_journal_bytes(index) == 0 {
+                    self.save_replica(index);
+                }
+            }
         }
+        self.store.table.commit();
+        let mut changed_owners = std::mem::take(&mut self.saved_state.changed_owners);
         changed_owners.sort_unstable();
         changed_owners.dedup();
-        for member in changed_owners.into_iter().filter_map(|index| self.members.get(index)) {
-            let encoded = saved
-                .describe_owner(member, describe_member(member.index), member.index == env.own_index)
-                .map(|state| encode_state(&state))
-                .unwrap_or_default();
-            let is_saved =
-                encoded == table.get_owner_state(member.index) || table.set_owner_state(member.index, &encoded).is_ok();
-            if is_saved {
-                saved.advanced_owners.push(member.index);
-            } else {
-                clear_owner_state(table, member.index);
-            }
+        changed_owners.retain(|&index| self.members.get(index).is_some() && !self.has_overflow(index));
+        for index in changed_owners {
+            debug_assert!(self.is_replica_saved(index), "the replica of {index:?} was committed without save_replica");
+            let (address, death) = describe_member(index);
+            let death = death.map(|death| Death { as_of: self.saved_state.to_host_time(death.as_of), ..death });
+            let (member, table) = (&self.members[index], &mut self.store.table);
+            save_owner(table, member, address, death);
             let needs_archive = member.lost_state.is_some() || member.state_before_load.is_some();
             if !needs_archive && !table.get_owner_archive(member.index).is_empty() {
                 delete_archive(table, member.index);
             }
         }
-        for member in saved.advanced_owners.drain(..).filter_map(|index| self.members.get(index)) {
-            table.set_owner_watermark(member.index, member.replica.get_watermark());
-        }
+        let (saved, table) = (&mut self.saved_state, &mut self.store.table);
         if env.now >= saved.next_save_time || has_all_own_rows != saved.has_all_own_rows {
             (saved.next_save_time, saved.has_all_own_rows) = (env.now + RUN_TIME_INTERVAL, has_all_own_rows);
             let state = NodeState {
@@ -224,6 +178,13 @@ impl ReplicaStore {
             };
             // On a full file system the previous state stays, and only dates the members' deaths earlier.
             let _ = table.set_table_state(&encode_state(&state));
+        }
+    }
+
+    /// Saves what decides the visibility of a member, which is about to change.
+    pub(super) fn save_visibility_inputs(&mut self, index: OwnerIndex) {
+        if let Some(saved) = load_owner(&self.store.table, index).filter(|_| !self.has_overflow(index)) {
+            save_owner(&mut self.store.table, &self.members[index], saved.address, saved.death);
         }
     }
 

@@ -2,7 +2,8 @@
 
 use zroute_table::{OwnerIndex, OwnerInfo, RegionIndex, Writer};
 
-use super::{FORMAT_VERSION, NodeState, SavedOwner, clear_owner_state, decode_state, encode_state};
+use super::journal::SavedReplica;
+use super::{FORMAT_VERSION, NodeState, decode_state, encode_state, load_owner};
 use crate::config::{Config, StartError};
 use crate::data::archive::Archive;
 use crate::data::change::Change;
@@ -11,7 +12,7 @@ use crate::data::replica::Replica;
 use crate::data::store::Store;
 use crate::encoding::HashSet;
 use crate::environment::Environment;
-use crate::limits::{MAX_ATOMIC_CHANGES, VERSION_LIMIT};
+use crate::limits::VERSION_LIMIT;
 use crate::replicas::ReplicaStore;
 use crate::replicas::owner_state::OwnerState;
 use crate::replicas::visibility::Visibility;
@@ -41,26 +42,29 @@ pub fn can_resume_table(table: &Writer, config: &Config, boot_id: u64) -> bool {
             .is_some_and(|state| state.boot_id == boot_id && state.failed_restore_count < MAX_FAILED_RESTORES)
 }
 
-/// Replaces the rows of an interrupted load with those of `archive`.
-fn roll_back_load(store: &mut Store, mut replica: Replica, archive: &Archive) -> Option<Replica> {
-    archive.is_intact(&store.table, replica.index).then_some(())?;
+/// Replaces the rows of an interrupted load with those of `archive`, if it has one.
+fn roll_back_load(store: &mut Store, mut replica: Replica, archive: Option<&Archive>) -> Option<Replica> {
     replica.clear(store);
+    store.table.set_min_routable_version(replica.index, 0);
     store.table.commit();
-    archive.restore(&mut replica, store).ok()?;
-    store.table.commit();
+    if let Some(archive) = archive {
+        archive.restore(&mut replica, store).ok()?;
+    }
     Some(replica)
 }
 
 /// Returns the replica that `state` and the owner's rows describe, or `None` if they are invalid or contradict each other.
-fn restore_replica(store: &mut Store, owner: NodeId, index: OwnerIndex, state: &SavedOwner) -> Option<Replica> {
-    if let Some(archive) = &state.state_before_load {
-        return roll_back_load(store, Replica::new(owner, index), archive);
+///
+/// It may change rows, so the caller saves the replica and commits.
+fn restore_replica(store: &mut Store, owner: NodeId, index: OwnerIndex, state: &SavedReplica) -> Option<Replica> {
+    let (table, mut replica) = (&store.table, Replica::new(owner, index));
+    let archives = [state.state_before_load.as_deref(), state.lost_state.as_ref().map(|lost_state| &lost_state.1)];
+    archives.iter().flatten().all(|archive| archive.is_intact(table, index)).then_some(())?;
+    if state.is_loading {
+        return roll_back_load(store, replica, state.state_before_load.as_deref());
     }
-    let table = &store.table;
-    let (mut replica, watermark) = (Replica::new(owner, index), table.get_owner_watermark(index));
     (replica.epoch, replica.versions, replica.delete_end) = (state.epoch, state.versions.clone(), state.delete_end);
-    replica.versions.insert(state.epoch.start..watermark.min(VERSION_LIMIT));
-    // The process may have been killed between one slice of rows and their versions.
+    // The replay of the log and the end of an overflow commit this node's rows in slices, and their versions last.
     let mut unrecorded_versions = Vec::new();
     // The table's index has one row for each id.
     for row in table.iter_rows(index) {
@@ -70,18 +74,18 @@ fn restore_replica(store: &mut Store, owner: NodeId, index: OwnerIndex, state: &
         replica.account_replacement(None, Some(&row));
         unrecorded_versions.extend((!replica.versions.contains(row.version)).then_some(row.version));
     }
-    let is_in_epoch =
-        |version: &u64| state.epoch.start != 0 && (state.epoch.start..VERSION_LIMIT - 1).contains(version);
-    let is_valid = unrecorded_versions.len() <= MAX_ATOMIC_CHANGES
-        && unrecorded_versions.iter().all(is_in_epoch)
-        && state.tombstones.iter().all(|(id, version)| is_label(id) && replica.versions.contains(*version))
-        && state.lost_state.as_ref().is_none_or(|lost_state| lost_state.1.is_intact(table, index));
+    let is_valid = unrecorded_versions.iter().all(|version| *version < VERSION_LIMIT - 1)
+        && state.tombstones.iter().all(|(id, version)| is_label(id) && replica.versions.contains(*version));
     is_valid.then_some(())?;
-    replica.may_have_withdrawals = table.iter_withdrawn_rows(index).next().is_some();
-    unrecorded_versions.into_iter().for_each(|version| replica.versions.insert(version..version + 1));
-    let tombstones = state.tombstones.iter().filter(|(id, _)| table.get_row(index, id).is_none());
-    for (id, version) in tombstones {
-        replica.tombstones.insert(id.clone(), *version);
+    replica.withdrawals = table.iter_withdrawn_rows(index).next().map(|_| Box::default());
+    unrecorded_versions.sort_unstable();
+    replica.versions.insert_all(&unrecorded_versions.into_iter().collect());
+    let watermark = replica.get_watermark();
+    for (id, version) in &state.tombstones {
+        if *version >= watermark && table.get_row(index, id).is_none() {
+            let latest = replica.tombstones.entry(id.clone()).or_default();
+            *latest = (*latest).max(*version);
+        }
     }
     Some(replica)
 }
@@ -132,8 +136,8 @@ impl ReplicaStore {
         restore_own: impl FnOnce(&mut Environment, &mut Self, Option<Replica>) -> Result<(), StartError>,
     ) -> Result<(), StartError> {
         let index = env.own_index;
-        let state: Option<SavedOwner> = decode_state(self.store.table.get_owner_state(index));
-        let shown = state.as_ref().and_then(|state| restore_replica(&mut self.store, env.id, index, state));
+        let (state, saved) = (load_owner(&self.store.table, index), SavedReplica::load(&self.store.table, index));
+        let shown = saved.and_then(|saved| restore_replica(&mut self.store, env.id, index, &saved));
         let state = state.filter(|_| shown.is_some());
         if state.is_none() {
             self.store.table.expire_freshness();
@@ -161,16 +165,18 @@ impl ReplicaStore {
     ) -> Option<RestoredMember> {
         let (table, (index, node, region, region_name)) = (&self.store.table, owner);
         let (id, routes) = (NodeId::from_name(&node), table.get_owner_visibility(index));
-        let state: Option<SavedOwner> = decode_state(table.get_owner_state(index));
-        let restored = state
-            .filter(|_| !ids.contains(&id))
-            .and_then(|state| Some((restore_replica(&mut self.store, id, index, &state)?, state)));
+        let restored = load_owner(table, index).filter(|_| !ids.contains(&id)).and_then(|mut state| {
+            let saved = SavedReplica::load(&self.store.table, index);
+            // A member that has entered no epoch has no journal.
+            state.is_monotonic &= saved.is_some();
+            let saved = saved.or_else(|| (self.store.table.get_row_count(index) == 0).then(SavedReplica::default))?;
+            Some((restore_replica(&mut self.store, id, index, &saved)?, state, saved))
+        });
         let table = &mut self.store.table;
-        let Some((replica, state)) = restored else {
+        let Some((replica, state, saved)) = restored else {
             if table.get_row_count(index) > 0 {
                 table.expire_freshness();
             }
-            clear_owner_state(table, index);
             table.remove_owner(index);
             return None;
         };
@@ -181,7 +187,7 @@ impl ReplicaStore {
             address: state.address,
             incarnation: 0,
             sequence: RESTORED_SEQUENCE,
-            is_established: state.epoch.start != 0,
+            is_established: replica.epoch.start != 0,
             drain: state.drain,
             links: Vec::new(),
         };
@@ -190,15 +196,18 @@ impl ReplicaStore {
         let liveness = if state.death.is_some() { Liveness::Dead } else { Liveness::Unverified };
         let mut member = OwnerState::new(id, index, region, liveness);
         (member.replica, member.is_monotonic) = (replica, state.is_monotonic);
-        (member.ahead_of_epoch, member.lost_state) = (state.ahead_of_epoch, state.lost_state);
+        (member.ahead_of_epoch, member.lost_state) = (state.ahead_of_epoch, saved.lost_state);
         (member.is_established, member.drain) = (record.is_established, record.drain);
         member.visibility = Visibility {
             routes,
             is_readable: member.is_readable(),
-            min_routable_version: state.epoch.min_routable_version,
+            min_routable_version: member.replica.epoch.min_routable_version,
             ..Visibility::HIDDEN
         };
         self.insert_owner(member);
+        if saved.is_loading {
+            self.commit_rows(env, index);
+        }
         self.update_visibility(env, index);
         Some(RestoredMember { index, record, death: Death { as_of: env.now, dead_for } })
     }

@@ -106,10 +106,9 @@ impl Heap {
         self.grow(header::WORD_COUNT)
     }
 
-    /// Frees the words that are not in `used`.
+    /// Frees the words before `record_map` that are not in `used`.
     pub(super) fn adopt(&mut self, used: &BitSet) {
         self.invalidate_predecessor_reads();
-        self.record_map = Span::decode(self.memory.load(header::RECORD_MAP));
         let mut gaps = used.list_gaps(self.record_map.offset);
         let last_gap = gaps.pop_if(|&mut (offset, size)| offset + size == self.record_map.offset);
         self.free_space = FreeSpace::new(last_gap.map_or(self.record_map.offset, |gap| gap.0));

@@ -18,7 +18,7 @@ impl RowStore {
             (false, false) => self.unrouted_rows.set_presence(self.create_toggle(heap, offset).into(), true),
             (is_routed, _) => self.set_routed(heap, offset, is_routed),
         }
-        // A kill within an upsert or a move leaves both records. No reader has seen a change, so either may stay.
+        // A kill within a move leaves both records. No reader has seen a change, so either may stay.
         let Some(mut other) = self.insert_record(heap, header, offset, id, id_hash) else { return };
         let get_version = |offset| decode_row(heap, offset).version;
         if (get_version(other), !is_in_trie) > (get_version(offset), false) {

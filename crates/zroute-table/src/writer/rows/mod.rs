@@ -18,7 +18,9 @@ use crate::{
     label::pack_words,
     layout::{
         hash_id, hash_label,
-        record::{PORT_WORD, RecordHeader, STOP_FLAG, VERSION_WORD, encode_record, prefetch_record},
+        record::{
+            ADDED_FLAG, PORT_WORD, REPLACED_FLAG, RecordHeader, STOP_FLAG, VERSION_WORD, encode_record, prefetch_record,
+        },
         trie::{Entry, Key},
     },
     shared_memory::WORD_BYTES,
@@ -40,6 +42,8 @@ pub(super) struct RowStore {
     pub(super) toggles: Vec<Toggle>,
     /// The number of insertions among `toggles`.
     pub(super) pending_insertion_count: usize,
+    /// The offsets of the records that were written since the last commit.
+    pub(super) added_records: Vec<u32>,
     /// The offset and header of each record that the next commit retires.
     pub(super) replaced_records: Vec<(usize, RecordHeader)>,
     pub(super) app_runs: AppRuns,
@@ -90,6 +94,7 @@ impl RowStore {
             + self.unrouted_rows.get_byte_count()
             + self.owners.capacity() * size_of::<Owner>()
             + self.toggles.capacity() * size_of::<Toggle>()
+            + self.added_records.capacity() * size_of::<u32>()
             + self.replaced_records.capacity() * size_of::<(usize, RecordHeader)>()
             + self.templates.get_private_bytes()
     }
@@ -218,7 +223,9 @@ impl RowStore {
         encode_record(header, row, &mut self.record_bytes);
         let offset = heap.allocate(header.get_word_count());
         heap.memory.store_all(offset, pack_words(&self.record_bytes));
+        heap.memory.store(offset + PORT_WORD, heap.memory.load(offset + PORT_WORD) | ADDED_FLAG);
         heap.mark_record(offset, true);
+        self.added_records.push(offset as u32);
 
         let Owner { region, min_routable_version, .. } = *self.get_owner(owner);
         if let Some(replaced) = self.insert_record(heap, header, offset, row.id.as_bytes(), id_hash) {
@@ -341,7 +348,7 @@ impl RowStore {
 
     #[inline]
     fn discard_record(&mut self, heap: &mut Heap, offset: usize, id_hash: u32) {
-        heap.mark_record(offset, false);
+        heap.memory.publish(offset + PORT_WORD, heap.memory.load(offset + PORT_WORD) | REPLACED_FLAG);
         let header = RecordHeader(heap.memory.load(offset));
         let Owner { region, min_routable_version, .. } = *self.get_owner(OwnerIndex(header.get_owner()));
         let (app_hash, app_run) = self.app_runs.record_change(get_app(heap, offset), self.seed);

@@ -10,7 +10,7 @@ use crate::{
     writer::{heap::Heap, templates::get_template},
 };
 
-/// The top bit of a [`RecordHeader`], which readers ignore. Only it and [`STOP_FLAG`] change in a record.
+/// The top bit of a [`RecordHeader`], which readers ignore. Only it and the flags in [`PORT_WORD`] change in a record.
 pub(super) const WITHDRAWN_FLAG: u64 = 1 << 63;
 
 #[inline(always)]

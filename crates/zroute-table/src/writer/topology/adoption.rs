@@ -6,8 +6,11 @@ use crate::{
     label::MAX_LABEL_BYTES,
     layout::{
         Span, header,
-        topology::{NAME_SLOT_WORDS, OWNER_BYTE_FIELDS, OwnerFilter, OwnerState, RegionEntry, get_name_slot},
+        topology::{
+            NAME_SLOT_WORDS, OWNER_BYTE_FIELDS, OwnerField, OwnerFilter, OwnerState, RegionEntry, get_name_slot,
+        },
     },
+    shared_memory::WORD_BYTES,
     writer::{
         heap::{Heap, MAX_COUNTER},
         validation::{Blocks, Validation, require},
@@ -93,6 +96,11 @@ impl Topology {
             for field in OWNER_BYTE_FIELDS {
                 blocks.claim_bytes(heap.memory.load(self.get_field_offset(OwnerIndex(owner as u16), field)))?;
             }
+            let fields = [OwnerField::Journal, OwnerField::JournalRange, OwnerField::CommittedJournalRange];
+            let [journal, ranges @ ..] = fields
+                .map(|field| Span::decode(heap.memory.load(self.get_field_offset(OwnerIndex(owner as u16), field))));
+            let is_in_block = |range: &Span| range.offset + range.count <= journal.count.div_ceil(WORD_BYTES);
+            require(ranges.iter().all(is_in_block), "a journal exceeds its block")?;
             self.released_owners.extend((self.assigned_owner_count..owner).map(|index| OwnerIndex(index as u16)));
             self.assigned_owner_count = owner + 1;
         }

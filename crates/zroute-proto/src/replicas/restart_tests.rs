@@ -1,0 +1,170 @@
+//! What a process finds in the table of one that was killed within a step, before it saved its state.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use zroute_table::{LookupError, OwnerIndex, Writer};
+
+use super::{ReplicaStore, SavedState, StagedSlice};
+use crate::data::change::{Change, ChangeIter};
+use crate::data::change_set::ChangeSet;
+use crate::data::transaction::{Transaction, TransactionHeader};
+use crate::fixture::{EPOCH, Fixture, START, create_address, create_changes, create_transaction};
+use crate::state::Class;
+use crate::wire::{DrainState, OwnerHead};
+
+/// A node with a replica of the member `peer`.
+pub(super) struct Receiver {
+    pub fixture: Fixture,
+    pub index: OwnerIndex,
+}
+
+/// Returns the transaction that upserts or deletes the rows `ids`, with the versions from `offset` on.
+fn create_bulk_transaction(offset: u64, ids: Range<u64>, is_delete: bool) -> Transaction {
+    let mut changes = ChangeSet::default();
+    for id in ids {
+        let upsert = create_changes(&format!("row-{id}"));
+        let change = ChangeIter(&upsert.encoded).next().unwrap();
+        changes.push(&Change { content: change.content.filter(|_| !is_delete), ..change });
+    }
+    let header = TransactionHeader { change_count: changes.change_count as u32, ..create_transaction(offset).header };
+    Transaction { header, changes: changes.share_encoding() }
+}
+
+pub(super) fn create_upserts(offset: u64, ids: Range<u64>) -> Transaction {
+    create_bulk_transaction(offset, ids, false)
+}
+
+pub(super) fn create_deletes(offset: u64, ids: Range<u64>) -> Transaction {
+    create_bulk_transaction(offset, ids, true)
+}
+
+impl Receiver {
+    /// Returns a node that routes the owner, and has applied `transactions` and saved its state.
+    pub(super) fn new(transactions: impl IntoIterator<Item = Transaction>) -> Self {
+        let mut fixture = Fixture::new();
+        let mut receiver = Self { index: fixture.add_peer(), fixture };
+        receiver.accept_answer(0);
+        transactions.into_iter().for_each(|transaction| receiver.apply_transaction(transaction));
+        let Fixture { env, replicas, .. } = &mut receiver.fixture;
+        replicas.save_state(env, true, |_| (create_address(2), None));
+        receiver
+    }
+
+    pub(super) fn accept_answer(&mut self, version_count: u64) {
+        let Fixture { env, replicas, .. } = &mut self.fixture;
+        let mut coverage = replicas[self.index].replica.get_coverage();
+        coverage.versions = (EPOCH.start..EPOCH.start + version_count).into();
+        replicas.mark_alive(env, self.index, START);
+        replicas.accept_head(env, self.index, OwnerHead { coverage, drain: DrainState::default() });
+    }
+
+    pub(super) fn apply_transaction(&mut self, transaction: Transaction) {
+        let Fixture { env, replicas, .. } = &mut self.fixture;
+        let slice_count = transaction.header.change_count.div_ceil(1000);
+        replicas.queue_transaction(env, self.index, transaction, Class::Live);
+        while replicas.apply_next_live(env) {}
+        for _ in 0..slice_count {
+            let slice = &mut StagedSlice::default();
+            while replicas.apply_next_staged(env, slice) {}
+        }
+    }
+
+    pub(super) fn merge_replica(&mut self, source: &Self) -> bool {
+        let Fixture { env, replicas, .. } = &mut self.fixture;
+        let (store, replica) = (source.fixture.replicas.get_store(), &source.fixture.replicas[source.index].replica);
+        let snapshot = replica.build_snapshot(store, &replicas[self.index].replica.versions, 0);
+        replicas.merge_valid_snapshot(env, self.index, &snapshot)
+    }
+
+    pub(super) fn restart(mut self) -> Self {
+        let table = Writer::reopen_anonymous(self.fixture.replicas.into_table()).unwrap();
+        let env = &mut self.fixture.env;
+        let mut replicas = ReplicaStore::new(table, &env.config, SavedState::new(START, Duration::ZERO, 1)).unwrap().0;
+        let members = replicas.restore_state(env, |_, _, _| Ok(())).unwrap();
+        assert_eq!(members.len(), 1, "the restart has discarded the owner");
+        self.fixture.replicas = replicas;
+        self
+    }
+
+    pub(super) fn set_capacity_limit(&mut self, byte_count: Option<usize>) {
+        self.fixture.replicas.lend_table().set_capacity_limit(byte_count);
+    }
+
+    /// Returns the number of routes, fresh or last known.
+    pub(super) fn count_routes(&self) -> usize {
+        let reader = self.fixture.replicas.get_table().create_reader().unwrap();
+        reader.lookup("web", usize::MAX).or_else(LookupError::into_last_known).unwrap().len()
+    }
+
+    pub(super) fn assert_equal_replica(&self, expected: &Self) {
+        assert_eq!(self.fixture.replicas[self.index].to_head(), expected.fixture.replicas[expected.index].to_head());
+    }
+}
+
+#[test]
+fn kill_after_slices_or_a_merge_keeps_every_row_and_version() {
+    let mut source = Receiver::new([create_upserts(0, 0..10)]);
+    source.apply_transaction(create_upserts(10, 10..3000));
+    source.apply_transaction(create_deletes(3000, 0..5));
+    let mut receiver = Receiver::new([create_upserts(0, 0..10)]);
+    assert!(receiver.merge_replica(&source));
+    let receiver = receiver.restart();
+    receiver.assert_equal_replica(&source);
+    source.restart().assert_equal_replica(&receiver);
+    assert_eq!(receiver.count_routes(), 2995);
+}
+
+#[test]
+fn kill_before_the_commit_rolls_back_rows_and_versions() {
+    let mut receiver = Receiver::new([create_upserts(0, 0..10)]);
+    let Fixture { env, replicas, .. } = &mut receiver.fixture;
+    for transaction in [create_deletes(10, 0..5), create_upserts(20, 8..30)] {
+        replicas.queue_transaction(env, receiver.index, transaction, Class::Live);
+        assert!(replicas.apply_next_live(env));
+    }
+    receiver.restart().assert_equal_replica(&Receiver::new([create_upserts(0, 0..10)]));
+}
+
+#[test]
+fn restart_behind_a_gap_remembers_every_delete() {
+    let mut receiver = Receiver::new([create_upserts(0, 0..3001)]);
+    (0..3000).step_by(3).for_each(|id| receiver.apply_transaction(create_deletes(6001 + id, id..id + 3)));
+    let mut receiver = receiver.restart().restart();
+    receiver.apply_transaction(create_upserts(3001, 0..3000));
+    assert_eq!(receiver.count_routes(), 1);
+    let journal_bytes = receiver.fixture.replicas.get_table().get_owner_journal_bytes(receiver.index);
+    assert!(journal_bytes < 100, "a replica without a gap has a journal of {journal_bytes} bytes");
+}
+
+/// Returns a node whose 1,000 of 1,001 rows are withdrawn for deletes from version 2,001 on, which did not fit.
+fn create_receiver_with_withdrawals() -> Receiver {
+    let mut receiver = Receiver::new([create_upserts(0, 0..1001)]);
+    receiver.set_capacity_limit(Some(0));
+    receiver.apply_transaction(create_deletes(2001, 0..1000));
+    receiver.set_capacity_limit(None);
+    assert_eq!(receiver.fixture.replicas.get_table().iter_withdrawn_rows(receiver.index).count(), 1000);
+    receiver
+}
+
+#[test]
+fn older_write_keeps_a_deferred_stop_and_a_later_one_ends_it() {
+    let mut receiver = create_receiver_with_withdrawals();
+    receiver.apply_transaction(create_upserts(1001, 0..1000));
+    assert_eq!(receiver.count_routes(), 1);
+    receiver.apply_transaction(create_upserts(3001, 0..10));
+    assert_eq!(receiver.count_routes(), 11);
+}
+
+#[test]
+fn older_write_after_a_restart_hides_the_owner_of_a_deferred_stop_until_it_is_confirmed() {
+    let mut receiver = create_receiver_with_withdrawals().restart();
+    assert_eq!(receiver.count_routes(), 1);
+    receiver.apply_transaction(create_upserts(1001, 0..1000));
+    let mut receiver = receiver.restart();
+    receiver.accept_answer(3001);
+    receiver.fixture.replicas.unfreeze_visibility(&mut receiver.fixture.env);
+    assert_eq!(receiver.count_routes(), 0);
+    receiver.apply_transaction(create_deletes(2001, 0..1000));
+    assert_eq!(receiver.count_routes(), 1);
+}

@@ -1,0 +1,155 @@
+//! The epoch, versions and tombstones of each replica, in its owner's journal in the table.
+//!
+//! The table commits a journal atomically with the rows. Every change of a replica is therefore saved before the next
+//! commit, and a restart finds exactly the replica of one commit, whenever the process was killed.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use zroute_table::{CapacityError, OwnerIndex, Writer};
+
+use super::{decode_state, encode_state};
+use crate::data::archive::Archive;
+use crate::data::change::Change;
+use crate::data::snapshot::{Epoch, Snapshot};
+use crate::data::version_set::VersionSet;
+use crate::limits::VERSION_LIMIT;
+use crate::replicas::ReplicaStore;
+use crate::replicas::owner_state::OwnerState;
+
+/// The most bytes of an entry besides its versions, tombstones, archives and checksum.
+const MAX_FIXED_BYTES: usize = 40;
+/// The most bytes of a tombstone besides those of its id.
+const MAX_TOMBSTONE_OVERHEAD_BYTES: usize = 9;
+/// A journal is compacted above this many bytes for each range and tombstone, which is about twice their largest size.
+const COMPACTION_BYTES_PER_ITEM: usize = 160;
+
+/// One entry of a journal. The first is a whole replica, and each later one adds versions and tombstones.
+/// The owner's watermark word extends `versions` without an entry.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(super) struct SavedReplica {
+    pub epoch: Epoch,
+    /// It may omit the range from the epoch's start to the watermark.
+    pub versions: VersionSet,
+    /// The deletes above the watermark.
+    pub tombstones: Vec<(Box<str>, u64)>,
+    pub delete_end: u64,
+    pub lost_state: Option<Box<(u64, Archive)>>,
+    /// The table's rows are those of an unfinished load. They are replaced by `state_before_load`, or else deleted.
+    pub is_loading: bool,
+    pub state_before_load: Option<Box<Archive>>,
+}
+
+impl SavedReplica {
+    fn from_member(member: &OwnerState) -> Self {
+        let (replica, watermark) = (&member.replica, member.replica.get_watermark());
+        let saved = Self { lost_state: member.lost_state.clone(), ..Self::default() };
+        if replica.is_loading {
+            return Self { is_loading: true, state_before_load: member.state_before_load.clone(), ..saved };
+        }
+        // Only the own replica keeps tombstones below its watermark, which `versions` implies.
+        let tombstones = replica.has_gap().then(|| replica.tombstones.iter()).into_iter().flatten();
+        let tombstones = tombstones.filter(|(_, version)| **version >= watermark);
+        Self {
+            epoch: replica.epoch,
+            versions: replica.versions.difference(&(replica.epoch.start..watermark).into()),
+            tombstones: tombstones.map(|(id, version)| (id.clone(), *version)).collect(),
+            delete_end: replica.delete_end,
+            ..saved
+        }
+    }
+
+    /// Returns the union of the journal's entries and the watermark, or `None` if the journal is empty or invalid.
+    pub(super) fn load(table: &Writer, index: OwnerIndex) -> Option<Self> {
+        let mut entries = table.iter_owner_journal(index).map(decode_state::<Self>);
+        let mut saved = entries.next()??;
+        for entry in entries {
+            let entry = entry?;
+            saved.versions.insert_all(&entry.versions);
+            saved.tombstones.extend(entry.tombstones);
+            saved.delete_end = saved.delete_end.max(entry.delete_end);
+        }
+        saved.versions.insert(saved.epoch.start..table.get_owner_watermark(index).min(VERSION_LIMIT));
+        Some(saved)
+    }
+}
+
+/// Returns the journal entry for `changes` with `versions`, which leave or find a gap in their replica.
+pub(in crate::replicas) fn encode_journal_entry<'a>(
+    versions: Range<u64>,
+    changes: impl Iterator<Item = Change<'a>>,
+) -> Vec<u8> {
+    let deletes = versions.clone().zip(changes).filter(|(_, change)| change.content.is_none());
+    let tombstones = Vec::from_iter(deletes.map(|(version, change)| (change.id.into(), version)));
+    let delete_end = tombstones.last().map_or(0, |(_, version)| version + 1);
+    encode_state(&SavedReplica { versions: versions.into(), tombstones, delete_end, ..SavedReplica::default() })
+}
+
+impl ReplicaStore {
+    /// Returns whether the table lacks the owner's current rows. It then keeps the journal that describes its outdated ones.
+    pub(super) fn has_overflow(&self, index: OwnerIndex) -> bool {
+        self.store.overflow.as_ref().is_some_and(|overflow| overflow.owner == index)
+    }
+
+    /// Saves a whole replica with the next commit.
+    ///
+    /// Without table space the journal is empty until [`Self::save_state`] finds some, and a restart discards the rows.
+    pub(in crate::replicas) fn save_replica(&mut self, index: OwnerIndex) {
+        if self.has_overflow(index) {
+            return;
+        }
+        let (member, table) = (&self.members[index], &mut self.store.table);
+        if table.replace_owner_journal(index, &encode_state(&SavedReplica::from_member(member))).is_err() {
+            table.clear_owner_journal(index);
+            self.saved_state.has_unsaved_replica = true;
+        }
+        table.set_owner_watermark(index, member.replica.get_watermark());
+    }
+
+    /// Saves applied changes with the next commit. `entry` is `None` if they only raise the watermark.
+    pub(in crate::replicas) fn save_changes(&mut self, index: OwnerIndex, entry: Option<&[u8]>) {
+        let replica = &self.members[index].replica;
+        if replica.is_loading || self.has_overflow(index) {
+            return;
+        }
+        let table = &mut self.store.table;
+        table.set_owner_watermark(index, replica.get_watermark());
+        let Some(entry) = entry else { return };
+        let max_bytes = COMPACTION_BYTES_PER_ITEM * (replica.versions.get_ranges().len() + replica.tombstones.len());
+        let is_appendable = replica.has_gap() && (1..max_bytes).contains(&table.get_owner_journal_bytes(index));
+        if !is_appendable || table.append_owner_journal(index, entry).is_err() {
+            self.save_replica(index);
+        }
+    }
+
+    /// Ensures that the replica can be saved after the merge of `snapshot`, whose pages and last reply have `entries`.
+    pub(in crate::replicas) fn reserve_merged_journal<'a>(
+        &mut self,
+        index: OwnerIndex,
+        snapshot: &Snapshot,
+        entries: impl Iterator<Item = (u64, Change<'a>)>,
+    ) -> Result<(), CapacityError> {
+        let (member, mut versions) = (&self.members[index], snapshot.versions.clone());
+        versions.insert_all(&member.replica.versions);
+        let watermark = versions.find_gap(snapshot.epoch.start);
+        let mut byte_count = MAX_FIXED_BYTES + encode_state(&(&versions, &member.lost_state)).len();
+        if watermark < versions.get_end() {
+            let kept = member.replica.tombstones.iter().map(|(id, version)| (*version, id.len()));
+            let added =
+                entries.filter_map(|(version, change)| change.content.is_none().then_some((version, change.id.len())));
+            let tombstones = kept.chain(added).filter(|(version, _)| *version >= watermark);
+            byte_count += tombstones.map(|(_, id_length)| MAX_TOMBSTONE_OVERHEAD_BYTES + id_length).sum::<usize>();
+        }
+        self.store.table.reserve_owner_journal(index, byte_count)
+    }
+
+    /// Returns whether the journal has the replica's epoch and versions. It checks only a short journal.
+    pub(super) fn is_replica_saved(&self, index: OwnerIndex) -> bool {
+        let (replica, table) = (&self.members[index].replica, &self.store.table);
+        replica.is_loading
+            || self.has_overflow(index)
+            || !(1..4096).contains(&table.get_owner_journal_bytes(index))
+            || SavedReplica::load(table, index)
+                .is_some_and(|saved| (saved.epoch, &saved.versions) == (replica.epoch, &replica.versions))
+    }
+}

@@ -1,0 +1,22 @@
+# An older write undid a stop that had not fitted in the table
+
+**Found by** a model that stress-tested 26a8a18.
+
+**Symptom.** On a full tmpfs a weight change waited for space, and a later stop took the rows out of routing. When space returned, the
+weight change made the stopped instances last known routes again.
+
+**Cause.** A withdrawal was a flag on the row, without the version of the stop. Any write cleared it.
+
+**Fix.** The replica remembers the version of each deferred stop and failed verdict, and an older version of that row inherits the
+withdrawal. A later one ends it. A full table has no space for those versions, so a restart finds only the flags. A change that then routes
+such a row again hides the owner, until the replica covers an answer of the owner.
+
+Rejected: one saved version for each owner would keep a restarted instance withdrawn if another row had a later stop, and the owner
+would then stop it. A version in every record would cost 8 bytes a row.
+
+**Cost.** Private memory for the id and two versions of each withdrawn row. After a full table and a restart, an owner can be hidden
+instead of last known while the node catches up.
+
+**Tests.** `older_write_keeps_a_deferred_stop_and_a_later_one_ends_it`,
+`older_write_after_a_restart_hides_the_owner_of_a_deferred_stop_until_it_is_confirmed`, and `earlier_bulk_write_undoes_deferred_stop.py`,
+also with `--lasting`.
