@@ -110,6 +110,8 @@ pub(crate) struct OwnerHistory {
     /// When `is_drained` or `boot` last changed.
     pub(crate) attribute_change_time: Time,
     pub(crate) pending_write_count: usize,
+    /// Whether a client has submitted a replacement of all rows.
+    pub(crate) has_replacement: bool,
     /// Whether a second host has used this name. Two writers have no single history, so checkers skip the owner.
     pub(crate) is_duplicated: bool,
 }
@@ -239,9 +241,11 @@ impl OwnerHistory {
         !self.lost_periods.is_empty()
     }
 
-    /// Whether the owner may drop a row that a lost delete could have covered, which takes several disk losses.
+    /// Whether the owner may drop a row that a lost delete could have covered, which takes several disk losses and a
+    /// delete or a replacement.
     pub(crate) fn may_drop_rows_in_doubt(&self) -> bool {
         self.lost_periods.len() > 1
+            && (self.has_replacement || self.keys.iter().any(|key| key.find_delete(0).is_some()))
     }
 
     /// Whether holding revision `observed` of `key`, or no row for `None`, reflects revision `expected` or a later one.

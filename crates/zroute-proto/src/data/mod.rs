@@ -9,6 +9,7 @@ mod columns;
 pub(crate) mod compression;
 mod decoder;
 mod encoder;
+pub(crate) mod gaps;
 pub(crate) mod health;
 mod id_set;
 mod item_columns;

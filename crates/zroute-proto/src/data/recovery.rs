@@ -11,7 +11,9 @@ use super::health::Health;
 use super::replica::Replica;
 use super::snapshot::Snapshot;
 use super::store::Store;
+use super::version_set::VersionSet;
 use crate::encoding::HashSet;
+use crate::limits::VERSION_LIMIT;
 use crate::storage::Usage;
 
 /// Returns the version of the client's write that the change with `version` is or repeats.
@@ -22,6 +24,10 @@ pub(crate) fn get_write_version(version: u64, change: &Change<'_>) -> u64 {
 
 pub(super) fn get_row_write_version(row: &Row<'_>) -> u64 {
     get_write_version(row.version, &Change::from(*row))
+}
+
+fn report_dropped_row(id: &str) {
+    tracing::warn!(id, "recovery dropped a row that a client may have deleted");
 }
 
 /// Encoded rows that have won over a higher version of their key or end a withdrawal, and wait for [`Replica::rewrite_winners`].
@@ -44,7 +50,43 @@ impl Winners {
     }
 }
 
+impl Snapshot {
+    /// Returns the end of the versions outside `known` that may be deletes of unknown keys, or 0 if there are none.
+    ///
+    /// A row of another history that was written below it is **in doubt**, unless the sender holds its key.
+    pub(crate) fn find_doubt_end(&self, known: &VersionSet) -> u64 {
+        // A delete above the sender's watermark has a tombstone.
+        let end = self.delete_end.min(self.versions.find_gap(self.epoch.start));
+        self.versions.difference(&(end..VERSION_LIMIT).into()).difference(known).difference(&self.held).get_end()
+    }
+}
+
 impl Replica {
+    /// Like [`Snapshot::find_doubt_end`], with this replica as the sender.
+    pub(crate) fn find_doubt_end(&self, store: &Store, known: &VersionSet) -> u64 {
+        self.build_snapshot(store, &self.versions, 0).find_doubt_end(known)
+    }
+
+    /// Replaces a failed write with the `entry` of its key in the other history, which has seen `other_versions`.
+    ///
+    /// A history that has the version of a later write than it holds never applied that write, and has closed its gap.
+    pub(crate) fn revert_failed_write(
+        &mut self,
+        store: &mut Store,
+        entry: (u64, Change<'_>),
+        other_versions: &VersionSet,
+    ) {
+        let (version, change) = entry;
+        let row = store.get_table(self.index).get_row(self.index, change.id);
+        let own_version =
+            row.map(|row| get_row_write_version(&row)).or_else(|| self.tombstones.get(change.id).copied());
+        if own_version.is_some_and(|own| own > get_write_version(version, &change) && other_versions.contains(own)) {
+            self.tombstones.remove(change.id);
+            self.tombstones.extend(change.content.is_none().then(|| (change.id.into(), version)));
+            self.write_row(store, change.id, change.to_row(self.owner, version).as_ref());
+        }
+    }
+
     /// Applies an entry of the other history, without recording its version.
     ///
     /// The owner holds a tombstone for every delete from `tombstone_floor` on. Below it, a row with an unknown key
@@ -71,11 +113,12 @@ impl Replica {
                 }
             }
         } else if change.content.is_some()
-            && (write_version < tombstone_floor
-                || self.versions.contains(write_version)
+            && (self.versions.contains(write_version)
                 || self.tombstones.get(change.id).is_some_and(|&deleted| deleted > write_version))
         {
             return;
+        } else if change.content.is_some() && write_version < tombstone_floor {
+            return report_dropped_row(change.id);
         }
         self.apply_change(store, version, change);
     }
@@ -83,7 +126,7 @@ impl Replica {
     /// Restores the owner's rows from a peer that holds versions which the owner's disk lost.
     ///
     /// `held_ids` has the hashes of the ids in earlier pages. With them, `snapshot` must name every key that the peer
-    /// holds, if any row here has a lease or a check.
+    /// holds.
     pub(crate) fn recover(
         &mut self,
         store: &mut Store,
@@ -92,23 +135,28 @@ impl Replica {
         tombstone_floor: &mut u64,
         winners: &mut Winners,
     ) {
-        let possible_deletes = snapshot.versions.difference(&self.versions).difference(&snapshot.held);
-        snapshot.iter_entries().for_each(|entry| self.recover_entry(store, entry, *tombstone_floor, winners));
+        let doubt_end = snapshot.find_doubt_end(&self.versions);
+        for entry in snapshot.iter_entries() {
+            self.revert_failed_write(store, entry, &snapshot.versions);
+            self.recover_entry(store, entry, *tombstone_floor, winners);
+        }
         self.finish_merge(store, snapshot);
-        if !possible_deletes.is_empty() {
+        if doubt_end != 0 {
             // The lost versions may include a delete of any earlier row that the peer has never seen, unless the
             // peer holds the key.
             let rows = snapshot.iter_entries().filter(|(_, change)| change.content.is_some());
             held_ids.extend(rows.map(|(_, change)| xxh3_64(change.id.as_bytes())));
-            // The peer's epoch alone is too high a limit: a failed write can take effect below an epoch that followed it.
-            let doubt_end = possible_deletes.get_end().min(snapshot.epoch.start);
             *tombstone_floor = doubt_end.max(*tombstone_floor);
             self.delete_rows_where(store, |row| {
                 let write_version = get_row_write_version(row);
-                (write_version < doubt_end || snapshot.versions.contains(write_version))
+                let is_dropped = (write_version < doubt_end || snapshot.versions.contains(write_version))
                     && !snapshot.versions.contains(row.version)
                     && !snapshot.held.contains(write_version)
-                    && !held_ids.contains(&xxh3_64(row.id.as_bytes()))
+                    && !held_ids.contains(&xxh3_64(row.id.as_bytes()));
+                if is_dropped {
+                    report_dropped_row(row.id);
+                }
+                is_dropped
             });
         }
     }

@@ -205,13 +205,6 @@ impl Replica {
         self.tombstones.0.take_if(|tombstones| tombstones.is_empty());
     }
 
-    /// Returns the versions of all rows and tombstones.
-    pub(crate) fn collect_held_versions(&self, store: &Store) -> VersionSet {
-        let mut versions = Vec::from_iter(self.iter_entry_keys(store, 0).map(|key| key.version));
-        versions.sort_unstable();
-        versions.into_iter().collect()
-    }
-
     /// Builds a snapshot for a receiver that has seen `seen`, with the tombstones from `min_tombstone_version` on.
     pub(crate) fn build_snapshot(&self, store: &Store, seen: &VersionSet, min_tombstone_version: u64) -> Snapshot {
         let mut held_versions = Vec::new();

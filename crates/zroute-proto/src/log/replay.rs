@@ -145,11 +145,7 @@ impl Replay {
     ) -> Result<(u64, Winners), StartError> {
         let (_, versions) = self.get_versions();
         let log_floor = self.checkpoint.as_ref().map_or(0, |checkpoint| checkpoint.tombstone_floor);
-        let shown_floor = (!replica.versions.is_empty()).then(|| {
-            let possible_deletes =
-                replica.versions.difference(&versions).difference(&replica.collect_held_versions(store));
-            possible_deletes.get_end().min(replica.epoch.start)
-        });
+        let shown_floor = (!replica.versions.is_empty()).then(|| replica.find_doubt_end(store, &versions));
         let tombstones = self.latest_versions.values().filter(|tagged| *tagged & ROW_FLAG == 0);
         let log_delete_end = tombstones.map(|tagged| (tagged >> 1) + 1).fold(log_floor, u64::max);
         replica.delete_end = replica.delete_end.max(log_delete_end.min(VERSION_LIMIT));

@@ -1,28 +1,19 @@
 //! The changes to this node's own replica that are no transactions: replay of the log, recovery and epochs.
 
-use std::ops::Range;
-
 use super::owner_state::Confirmation;
 use super::{ChangeSource, ReplicaStore};
 use crate::config::StartError;
 use crate::data::change::Change;
 use crate::data::change_set::ChangeSet;
+use crate::data::gaps::close_excess_gaps;
 use crate::data::page::Transfer;
 use crate::data::recovery::Winners;
 use crate::data::replica::Replica;
 use crate::data::snapshot::{Epoch, Snapshot};
+use crate::data::version_set::VersionSet;
 use crate::encoding::HashSet;
 use crate::environment::Environment;
 use crate::log::Replay;
-
-/// When the local or the earlier versions have more ranges than the first number, their oldest gaps are closed to leave
-/// the second. Rows that were lost in such a gap can no longer be recovered.
-const RANGE_COUNT_BOUNDS: (usize, usize) = (48, 24);
-
-/// Returns the span of the oldest `ranges`, if they exceed [`RANGE_COUNT_BOUNDS`].
-fn find_excess_span(ranges: &[Range<u64>]) -> Option<Range<u64>> {
-    (ranges.len() > RANGE_COUNT_BOUNDS.0).then(|| ranges[0].start..ranges[ranges.len() - RANGE_COUNT_BOUNDS.1].start)
-}
 
 impl ReplicaStore {
     /// Stores the log's rows in `epoch`. They replace the table's, or are united with them if those are `shown`.
@@ -69,11 +60,14 @@ impl ReplicaStore {
         &mut self,
         env: &mut Environment,
         entries: Vec<(u64, Change<'_>)>,
+        sender_versions: &VersionSet,
         tombstone_floor: u64,
         winners: &mut Winners,
     ) {
+        let replica = &mut self.members[env.own_index].replica;
         for entry in entries {
-            self.members[env.own_index].replica.recover_entry(&mut self.store, entry, tombstone_floor, winners);
+            replica.revert_failed_write(&mut self.store, entry, sender_versions);
+            replica.recover_entry(&mut self.store, entry, tombstone_floor, winners);
         }
     }
 
@@ -138,10 +132,10 @@ impl ReplicaStore {
         self.set_first_local_version(Some(first_local_version));
         let member = &mut self.members[env.own_index];
         let replica = &mut member.replica;
-        // A disk loss precedes the local versions, so no number of those closes its gap.
-        let ranges = replica.versions.get_ranges();
-        let (earlier, local) = ranges.split_at(ranges.partition_point(|range| range.start < first_local_version));
-        [earlier, local].map(find_excess_span).into_iter().flatten().for_each(|span| replica.versions.insert(span));
+        // An epoch starts at or above the Unix time in microseconds.
+        let retention_us = u64::try_from(env.config.retention.as_micros()).unwrap_or(u64::MAX);
+        let expired_end = env.get_unix_time_us().saturating_sub(retention_us);
+        close_excess_gaps(&mut replica.versions, expired_end, first_local_version);
         replica.enter_epoch(&mut self.store, epoch);
         (member.confirmation, member.is_monotonic, member.is_established) = (Confirmation::Confirmed, true, true);
         self.commit_replica(env.own_index);

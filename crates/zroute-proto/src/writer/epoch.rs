@@ -206,9 +206,10 @@ impl LocalWriter {
             let is_repetition = epochs.recovery_request.is_some();
             let request = epochs.recovery_request.get_or_insert(RecoveryRequest::new(cx, Duration::ZERO));
             request.retry_at = cx.env.now + request.expected_delay + RECOVERY_TIMEOUT;
-            // Rows that the peer has not seen are in doubt, as is any that a verdict rewrites. Only the peer's
-            // complete state tells which keys it holds.
-            let has_rows_in_doubt = own.versions.difference(&held.versions).intersects(&(0..held.epoch).into());
+            // Rows that the peer has not seen are in doubt, as is any that a verdict rewrites, and another epoch may have
+            // closed the gap of a failed write. Only the peer's complete state tells which keys it holds.
+            let has_rows_in_doubt =
+                held.epoch != own.epoch || own.versions.difference(&held.versions).intersects(&(0..held.epoch).into());
             let has_health =
                 cx.replicas.get_own_table(cx.env).iter_rows(cx.env.own_index).any(|row| !row.health.is_empty());
             let seen = if has_rows_in_doubt || has_health { VersionSet::default() } else { own.versions };
@@ -276,7 +277,7 @@ impl LocalWriter {
         let is_whole_state = transfer.received.is_superset(&snapshot.held.difference(&snapshot.sent));
         self.raise_min_routable_version(cx, snapshot);
         if is_whole_state && !cx.replicas[cx.env.own_index].replica.is_loading {
-            self.discard_superseded_log(cx, &snapshot.get_coverage(), &snapshot.held);
+            self.discard_superseded_log(cx, snapshot);
         }
         let held_ids = self.apply_recovery_pages(cx, snapshot);
         cx.replicas.recover_own_rows(cx.env, snapshot, held_ids, &mut self.tombstone_floor, &mut self.recovery.winners);

@@ -7,7 +7,6 @@
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Context, LocalWriter, WriterEvent};
-use crate::data::change::Change;
 use crate::data::label::NodeId;
 use crate::data::page::{Page, PageRequest, Transfer};
 use crate::data::recovery::Winners;
@@ -72,8 +71,11 @@ impl LocalWriter {
             let pages = self.recovery.transfer.get_pages().iter();
             return pages.map(|page| page.sent.count_versions() as usize).sum::<usize>() <= MAX_SNAPSHOT_ENTRIES;
         }
-        if !was_loading && self.recovery.seen.is_empty() {
-            self.discard_superseded_log(cx, &self.recovery.transfer.basis.clone(), &VersionSet::default());
+        if !was_loading
+            && self.recovery.seen.is_empty()
+            && let Some(page) = self.recovery.transfer.get_pages().last().cloned()
+        {
+            self.discard_superseded_log(cx, &page);
         }
         // A replacement that is being planned has listed the rows to delete.
         self.plan = None;
@@ -84,25 +86,30 @@ impl LocalWriter {
             }
             let usage = Usage { row_count: page.sent.count_versions() as usize, byte_count: page.entries.len() };
             cx.replicas.reserve_own_rows(cx.env, usage, ChangeSource::Recovery);
-            self.apply_recovered_entries(cx, page.iter_entries().collect());
+            self.apply_recovered_entries(cx, &page, &page.sent);
             cx.replicas.commit_rows(cx.env, index);
         }
         true
     }
 
-    fn apply_recovered_entries(&mut self, cx: &mut Context<'_>, entries: Vec<(u64, Change<'_>)>) {
+    /// Applies the entries of `page` whose versions are in `held`.
+    fn apply_recovered_entries(&mut self, cx: &mut Context<'_>, page: &Snapshot, held: &VersionSet) {
+        let entries = Vec::from_iter(page.iter_entries().filter(|(version, _)| held.contains(*version)));
         let rows = entries.iter().filter(|(_, change)| change.content.is_some());
         self.recovery.loaded_rows.extend(rows.map(|(version, change)| (*version, xxh3_64(change.id.as_bytes()))));
-        cx.replicas.apply_own_entries(cx.env, entries, self.tombstone_floor, &mut self.recovery.winners);
+        cx.replicas.apply_own_entries(
+            cx.env,
+            entries,
+            &page.versions,
+            self.tombstone_floor,
+            &mut self.recovery.winners,
+        );
     }
 
     /// Applies the staged pages that precede `last`. Returns the hashes of the ids that all pages hold.
     pub(super) fn apply_recovery_pages(&mut self, cx: &mut Context<'_>, last: &Snapshot) -> HashSet<u64> {
         for page in self.recovery.transfer.take_pages() {
-            self.apply_recovered_entries(
-                cx,
-                page.iter_entries().filter(|(version, _)| last.held.contains(*version)).collect(),
-            );
+            self.apply_recovered_entries(cx, &page, &last.held);
         }
         let loaded_rows = std::mem::take(&mut self.recovery.loaded_rows).into_iter();
         loaded_rows.filter(|(version, _)| last.held.contains(*version)).map(|(_, id_hash)| id_hash).collect()

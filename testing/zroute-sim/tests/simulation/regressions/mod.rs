@@ -10,6 +10,7 @@ mod flooding;
 mod full_tables;
 mod heartbeat_ages;
 mod holders;
+mod inferred_deletes;
 mod interrupted_writes;
 mod isolated_owners;
 mod lost_stops;

@@ -9,7 +9,7 @@ use crate::support::{Scenario, TestResult, run_scenario, seconds};
 const OWNER: HostIndex = 1;
 
 /// Reports `failure` for the check of k2 until every node routes to `keys`. `generation` names the check's task.
-fn report_result(
+pub(super) fn report_result(
     simulation: &mut Simulation,
     generation: &mut u64,
     failure: Option<CheckFailure>,

@@ -1,0 +1,148 @@
+//! Recoveries that took an overwritten version, or one in a closed gap, for a delete.
+
+use zroute_proto::{Check, CheckFailure, Health, PageLimits};
+use zroute_sim::{Action, ClientWrite, DiskMode, DiskState, HostIndex, Simulation, WriteOutcome};
+use zroute_table::State;
+
+use super::stalled_disks::report_result;
+use crate::support::{Scenario, TestResult, run_configured_scenario, run_scenario, seconds};
+
+pub(super) const LAGGING_PEER: HostIndex = 0;
+pub(super) const OWNER: HostIndex = 1;
+pub(super) const HOLDER: HostIndex = 2;
+pub(super) const REGIONS: &[(&str, usize)] = &[("nrt", 3)];
+
+/// Commits `write` so that only [`HOLDER`] gets it, cuts that off with the link fault 0, and starts [`OWNER`] from a backup.
+pub(super) fn lose_write(simulation: &mut Simulation, write: ClientWrite) -> TestResult {
+    simulation.run_until_converged()?;
+    simulation.apply_action(Action::BackUpDisk(OWNER))?;
+    simulation.isolate_hosts(0, &[LAGGING_PEER])?;
+    simulation.run_for(seconds(10.0))?;
+    simulation.commit_write(OWNER, write)?;
+    simulation.run_until_converged()?;
+    simulation.apply_action(Action::Kill(OWNER))?;
+    simulation.apply_action(Action::RemoveLinkFault(0))?;
+    simulation.isolate_hosts(0, &[HOLDER])?;
+    simulation.apply_action(Action::Start(OWNER, DiskState::Old))?;
+    simulation.wait_until(seconds(30.0), |simulation| simulation.is_fresh(OWNER)).map(drop)
+}
+
+fn restart_with_table(simulation: &mut Simulation) -> TestResult {
+    simulation.apply_action(Action::KeepTable(OWNER))?;
+    simulation.restart_agent(OWNER, DiskState::Current)?;
+    simulation.wait_until(seconds(30.0), |simulation| simulation.is_fresh(OWNER)).map(drop)
+}
+
+/// Adds `count` ranges to the versions of [`OWNER`], by restarts with one write of `key` each.
+fn add_version_ranges(simulation: &mut Simulation, count: usize, key: usize) -> TestResult {
+    (0..count).try_for_each(|_| {
+        restart_with_table(simulation)?;
+        simulation.start_instance(OWNER, key).map(drop)
+    })
+}
+
+#[test]
+fn failed_write_in_a_closed_gap_is_reverted_whole() -> TestResult {
+    for max_page_bytes in [1 << 20, 1] {
+        // The failed write reaches the file in about a quarter of the seeds.
+        let scenario = |simulation: &mut Simulation| {
+            simulation.apply_action(Action::SetDiskMode(OWNER, DiskMode::Failing))?;
+            let changes = vec![(0, Some(State::Stopped)), (1, None), (2, Some(State::Running))];
+            let outcome = simulation.send_write(OWNER, ClientWrite::Changes(changes))?;
+            assert!(matches!(outcome, WriteOutcome::Failed(_)), "{outcome:?}");
+            simulation.apply_action(Action::BackUpDisk(OWNER))?;
+            simulation.apply_action(Action::SetDiskMode(OWNER, DiskMode::Healthy))?;
+            simulation.start_instance(OWNER, 3)?;
+            add_version_ranges(simulation, 130, 3)?;
+            simulation.run_until_converged()?;
+            assert!(simulation.find_member(HOLDER, OWNER).unwrap().versions.get_ranges().len() < 130);
+
+            simulation.restart_agent(OWNER, DiskState::Old)?;
+            simulation.run_until_converged()?;
+            assert!(simulation.is_routed_everywhere(OWNER, &[0, 1, 3]));
+            Ok(())
+        };
+        let limits = PageLimits { max_page_bytes, max_staged_bytes: max_page_bytes };
+        run_configured_scenario(REGIONS, 12, |options| options.page_limits = limits, scenario)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn lost_stop_is_recovered_after_sixty_restarts_and_a_lost_table() -> TestResult {
+    run_scenario(REGIONS, |simulation| {
+        lose_write(simulation, ClientWrite::Changes(vec![(0, Some(State::Stopped)), (2, Some(State::Running))]))?;
+        add_version_ranges(simulation, 60, 3)?;
+        simulation.apply_action(Action::Kill(OWNER))?;
+        simulation.apply_action(Action::DeleteTable(OWNER))?;
+        simulation.apply_action(Action::Start(OWNER, DiskState::Current))?;
+        simulation.run_until_converged()?;
+        simulation.heal_paths(0)?;
+        assert!(simulation.is_routed_everywhere(OWNER, &[1, 2, 3]));
+        Ok(())
+    })
+}
+
+#[test]
+fn restart_after_unsaved_verdicts_drops_no_lost_row() -> TestResult {
+    run_scenario(REGIONS, |simulation| {
+        let check = Some(Check { http_path: None, interval_seconds: 1 });
+        simulation.commit_write(OWNER, ClientWrite::Monitored(2..3, Health { check, ..Health::default() }))?;
+        lose_write(simulation, ClientWrite::set_state([3], State::Running))?;
+        simulation.apply_action(Action::KeepTable(HOLDER))?;
+        simulation.apply_action(Action::Kill(HOLDER))?;
+        // The log has this delete, so it puts no row in doubt.
+        simulation.commit_write(OWNER, ClientWrite::delete(1))?;
+        simulation.apply_action(Action::SetDiskMode(OWNER, DiskMode::Stalled))?;
+        let generation = &mut 0;
+        for _ in 0..2 {
+            report_result(simulation, generation, None, &[0, 2])?;
+            report_result(simulation, generation, Some(CheckFailure::Refused), &[0])?;
+        }
+        restart_with_table(simulation)?;
+        simulation.apply_action(Action::SetDiskMode(OWNER, DiskMode::Healthy))?;
+        simulation.apply_action(Action::Start(HOLDER, DiskState::Current))?;
+        simulation.heal_paths(0)?;
+        assert!(simulation.is_routed_everywhere(OWNER, &[0, 3]));
+        Ok(())
+    })
+}
+
+/// Backs up the rows 2 and 3, which no peer has, commits `writes` on an empty disk, and restores the backup.
+fn restore_backup_after_empty_disk(simulation: &mut Simulation, writes: &[ClientWrite]) -> TestResult {
+    simulation.commit_write(OWNER, ClientWrite::delete(0))?;
+    simulation.run_until_converged()?;
+    simulation.isolate_hosts(0, &[OWNER])?;
+    simulation.start_instance(OWNER, 2)?;
+    simulation.start_instance(OWNER, 3)?;
+    simulation.run_for(seconds(1.0))?;
+    simulation.apply_action(Action::BackUpDisk(OWNER))?;
+    simulation.restart_agent(OWNER, DiskState::Empty)?;
+    simulation.heal_paths(0)?;
+    writes.iter().try_for_each(|write| simulation.commit_write(OWNER, write.clone()).map(drop))?;
+    simulation.run_until_converged()?;
+    simulation.restart_agent(OWNER, DiskState::Old)?;
+    simulation.run_until_converged().map(drop)
+}
+
+#[test]
+fn overwrite_on_an_empty_disk_drops_no_row_of_a_backup() -> TestResult {
+    run_scenario(REGIONS, |simulation| {
+        let writes = [State::Starting, State::Running].map(|state| ClientWrite::set_state([4], state));
+        restore_backup_after_empty_disk(simulation, &writes)?;
+        assert!(simulation.is_routed_everywhere(OWNER, &[1, 2, 3, 4]));
+        Ok(())
+    })
+}
+
+/// Peers do not know the key of a delete below their watermark, so it may be that of any row which they never had.
+#[test]
+#[should_panic(expected = "rows in doubt were dropped")]
+fn delete_on_an_empty_disk_drops_no_other_row_of_a_backup() {
+    let scenario = |simulation: &mut Simulation| {
+        restore_backup_after_empty_disk(simulation, &[ClientWrite::delete(4)])?;
+        assert!(simulation.is_routed_everywhere(OWNER, &[1, 2, 3]), "rows in doubt were dropped");
+        Ok(())
+    };
+    run_scenario(REGIONS, scenario).unwrap();
+}
