@@ -44,10 +44,8 @@ pub(crate) enum Section {
 pub(crate) struct ResponseWriter {
     message: Vec<u8>,
     additional_section: Vec<u8>,
-    /// The offset in `additional_section` after each record.
-    additional_ends: Vec<usize>,
-    /// The lengths of `message` and `additional_section` after the last answer with which both fit, and the answers so far.
-    complete_prefix: (usize, usize, u16),
+    /// The lengths of `message` and `additional_section` after the last answer with which both fit.
+    committed_lengths: (usize, usize),
     counts: HeaderCounts,
     question_end: usize,
     size_limit: usize,
@@ -78,8 +76,7 @@ impl ResponseWriter {
     pub(crate) fn clear_records(&mut self) {
         self.message.truncate(self.question_end);
         self.additional_section.clear();
-        self.additional_ends.clear();
-        self.complete_prefix = (self.question_end, 0, 0);
+        self.committed_lengths = (self.question_end, 0);
         self.counts = HeaderCounts { queries: self.counts.queries, ..HeaderCounts::default() };
         self.is_truncated = false;
     }
@@ -113,7 +110,8 @@ impl ResponseWriter {
         }
     }
 
-    /// Adds an SRV answer if it fits, and its target's address to the additional section if that fits too.
+    /// Adds an SRV answer, and its target's address to the additional section, if both fit. HAProxy disables a server
+    /// whose address is missing.
     pub(crate) fn add_service(
         &mut self,
         priority: u16,
@@ -140,8 +138,8 @@ impl ResponseWriter {
             self.additional_section.extend_from_slice(&self.message[target_offset..]);
         }
         write_address(&mut self.additional_section, address.ip());
-        self.additional_ends.push(self.additional_section.len());
         self.commit_answer();
+        self.counts.additionals = self.counts.answers;
     }
 
     /// Adds the NS answer of the apex.
@@ -168,7 +166,6 @@ impl ResponseWriter {
 
     /// Writes the header and the OPT record, and returns the message.
     pub(crate) fn finish(&mut self, metadata: Metadata, edns: Option<&Edns>) -> Result<&[u8], ProtoError> {
-        self.fit_additional_section();
         self.message.extend_from_slice(&self.additional_section);
         if let Some(edns) = edns {
             let offset = self.message.len() as u32;
@@ -179,25 +176,17 @@ impl ResponseWriter {
         Ok(&self.message)
     }
 
+    /// Counts the last answer, or removes it if it exceeds the size limit.
     fn commit_answer(&mut self) {
-        self.counts.answers += 1;
         if self.message.len() + self.additional_section.len() <= self.size_limit {
-            self.complete_prefix = (self.message.len(), self.additional_section.len(), self.counts.answers);
-        } else if self.message.len() > self.size_limit {
-            // HAProxy uses a truncated answer as it is, so the subset keeps the address of each target.
-            let (message_length, additional_length, answer_count) = self.complete_prefix;
+            self.counts.answers += 1;
+            self.committed_lengths = (self.message.len(), self.additional_section.len());
+        } else {
+            let (message_length, additional_length) = self.committed_lengths;
             self.message.truncate(message_length);
             self.additional_section.truncate(additional_length);
-            (self.counts.answers, self.is_truncated) = (answer_count, true);
+            self.is_truncated = true;
         }
-    }
-
-    /// Keeps the additional records that fit. Leaving one out is no truncation (RFC 2181, section 9).
-    fn fit_additional_section(&mut self) {
-        let is_kept = |end: &usize| *end <= self.additional_section.len().min(self.size_limit - self.message.len());
-        let kept_count = self.additional_ends.partition_point(is_kept);
-        self.additional_section.truncate(self.additional_ends[..kept_count].last().copied().unwrap_or(0));
-        self.counts.additionals = kept_count as u16;
     }
 }
 

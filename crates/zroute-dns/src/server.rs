@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use tokio::sync::watch;
 use tokio::task::LocalSet;
-use zroute_table::HistoryReader;
+use zroute_table::LastKnownReader;
 
 use crate::responder::Responder;
 use crate::statistics::{Counters, DnsStatistics};
@@ -53,9 +53,9 @@ pub struct DnsServer {
 }
 
 impl DnsServer {
-    /// Answers from `table`. The response is SERVFAIL for as long as the table is not fresh, but queries stay queued in
-    /// the sockets until it first is, for at most `startup_timeout`.
-    pub fn start(sockets: DnsSockets, table: HistoryReader, startup_timeout: Duration) -> io::Result<Self> {
+    /// Answers from `table`. Until that is published, queries stay queued in the sockets for at most `startup_timeout`, and
+    /// a stale answer is SERVFAIL.
+    pub fn start(sockets: DnsSockets, table: LastKnownReader, startup_timeout: Duration) -> io::Result<Self> {
         let DnsSockets { udp: socket, tcp: listener } = sockets;
         configure_socket(&socket)?;
         listener.set_nonblocking(true)?;
@@ -75,13 +75,13 @@ impl DnsServer {
             let (socket, responder) = (socket.try_clone()?, create_responder());
             let (table, shutdown) = (table.clone(), server.shutdown.subscribe());
             server.spawn_thread("dns-udp", move || {
-                table.wait_until_fresh(deadline);
+                table.wait_until_published(deadline);
                 serve_udp(&socket, responder, &shutdown);
             })?;
         }
         let tcp_responder = create_responder();
         server.spawn_thread("dns-tcp", move || {
-            table.wait_until_fresh(deadline);
+            table.wait_until_published(deadline);
             LocalSet::new().block_on(&runtime, async {
                 tokio::select! {
                     () = serve_tcp(listener, tcp_responder, counters) => {}

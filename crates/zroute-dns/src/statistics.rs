@@ -12,7 +12,7 @@ pub struct DnsStatistics {
     pub no_error_count: u64,
     /// NXDOMAIN responses.
     pub name_error_count: u64,
-    /// SERVFAIL responses: the table was stale or not ready.
+    /// SERVFAIL responses: the table was not yet published.
     pub server_failure_count: u64,
     /// FORMERR, NOTIMP, REFUSED and BADVERS responses, and messages dropped without a response.
     pub rejected_count: u64,

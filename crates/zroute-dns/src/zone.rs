@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use foldhash::HashSet;
 use hickory_proto::op::{Query as Question, ResponseCode};
 use hickory_proto::rr::{DNSClass, RecordType};
-use zroute_table::{Freshness, HistoryReader, InstanceBuffer, LookupError, Order, Query, Scope};
+use zroute_table::{Freshness, InstanceBuffer, LastKnownReader, LookupError, Order, Query, Scope};
 
 use crate::name::{ParsedName, Prefix, hash_address, parse_hash, parse_name};
 use crate::response::{ResponseWriter, Section};
@@ -29,7 +29,7 @@ pub(crate) struct Zone {
 }
 
 impl Zone {
-    pub(crate) fn new(table: HistoryReader) -> Self {
+    pub(crate) fn new(table: LastKnownReader) -> Self {
         let apps =
             AppRecords { table, instances: InstanceBuffer::default(), written: HashSet::default(), is_stale: false };
         Self { name_buffer: String::new(), apps }
@@ -53,7 +53,7 @@ impl Zone {
             ParsedName::App { app, scope, prefix } => {
                 self.apps.write_answers(&AppQuestion { app, scope, prefix, record_type, rotation }, writer)
             }
-            _ if !self.apps.table.get_table().is_fresh() => return ResponseCode::ServFail,
+            _ if !self.apps.table.is_published() => return ResponseCode::ServFail,
             ParsedName::Nonexistent => Ok(false),
             ParsedName::Apex => {
                 match record_type {
@@ -97,7 +97,7 @@ impl AppQuestion<'_> {
 }
 
 struct AppRecords {
-    table: HistoryReader,
+    table: LastKnownReader,
     instances: InstanceBuffer,
     /// The addresses in the answer so far. A record set has no duplicates (RFC 2181, section 5).
     written: HashSet<SocketAddr>,

@@ -59,8 +59,8 @@ mod writer;
 pub use error::{CapacityError, LookupError, OpenError};
 pub use layout::{ID_RANK_COUNT, compute_id_rank};
 pub use reader::{
-    Freshness, HistoryReader, Instance, InstanceBuffer, InstanceRef, MAX_EXCLUDED_ROUTES, Order, Query, Reader, Route,
-    STALE_TIMEOUT, Scope, Selection,
+    Freshness, Instance, InstanceBuffer, InstanceRef, LastKnownReader, MAX_EXCLUDED_ROUTES, Order, Query, Reader,
+    Route, STALE_TIMEOUT, Scope, Selection,
 };
 pub use row::{
     HealthVerdict, MAX_HEALTH_BYTES, MAX_METADATA_BYTES, MAX_OWNERS, MAX_REGIONS, MAX_ROWS, OwnerIndex, RegionIndex,

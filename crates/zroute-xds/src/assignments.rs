@@ -5,13 +5,13 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError, Weak};
 
 use envoy_types::pb::google::protobuf::Any;
 use tokio::sync::Notify;
-use zroute_table::{HistoryReader, LookupError, Reader};
+use zroute_table::{LastKnownReader, LookupError, Reader};
 
-use crate::endpoints::{Tier, intersect_tiers, read_tiers};
+use crate::endpoints::{Tier, read_tiers};
 use crate::resources::{build_load_assignment, parse_app};
 
-/// Whether the table is fresh, and the result of [`Reader::get_app_stamp`].
-type Stamp = (bool, Result<u64, LookupError<u64>>);
+/// The result of [`Reader::get_app_stamp`].
+type Stamp = Result<u64, LookupError<u64>>;
 
 /// The content of one endpoint resource.
 pub(crate) struct Assignment {
@@ -29,7 +29,7 @@ impl Assignment {
 /// The latest assignment of each resource name that a stream subscribes to.
 #[derive(Clone)]
 pub(crate) struct AssignmentCache {
-    table: HistoryReader,
+    table: LastKnownReader,
     entries: Arc<Mutex<HashMap<String, Weak<Mutex<Entry>>>>>,
 }
 
@@ -37,7 +37,7 @@ pub(crate) struct AssignmentCache {
 struct Entry {
     /// Empty if the name cannot denote an app; the resource then has no endpoint.
     app: String,
-    /// `None` while nothing is known about the app.
+    /// `None` until the table is published.
     assignment: Option<Arc<Assignment>>,
     /// The stamp that describes `assignment`.
     stamp: Option<Stamp>,
@@ -52,12 +52,12 @@ pub(crate) struct AssignmentHandle {
 }
 
 impl AssignmentCache {
-    pub(crate) fn new(table: HistoryReader) -> Self {
+    pub(crate) fn new(table: LastKnownReader) -> Self {
         Self { table, entries: Arc::default() }
     }
 
-    pub(crate) fn get_table(&self) -> &Reader {
-        self.table.get_table()
+    pub(crate) fn get_table(&self) -> &LastKnownReader {
+        &self.table
     }
 
     /// Notifies `subscriber` of each change of the resource `name`, until the handle is dropped.
@@ -82,19 +82,13 @@ impl AssignmentCache {
 }
 
 impl Entry {
-    fn refresh_assignment(&mut self, table: &HistoryReader) {
-        if self.stamp.as_ref().is_some_and(|stamp| *stamp == get_stamp(table.get_table(), &self.app)) {
+    fn refresh_assignment(&mut self, table: &LastKnownReader) {
+        if !table.is_published() || self.stamp == Some(table.get_table().get_app_stamp(&self.app)) {
             return;
         }
         let (result, stamp) = read_with_stamp(table.get_table(), &self.app, || read_tiers(table, &self.app));
-        // Freshness can change and change back without a trace in the stamps.
-        self.stamp = stamp.filter(|(is_fresh, _)| *is_fresh == result.is_ok());
-        let tiers = match (result, &self.assignment) {
-            (Ok(tiers), _) => tiers,
-            // A stale table may have missed a stop, so it adds nothing. What it knows to be gone is still removed.
-            (Err(LookupError::Stale(last_known)), Some(previous)) => intersect_tiers(&previous.tiers, &last_known),
-            (Err(_), _) => return,
-        };
+        let Ok(tiers) = result else { return };
+        self.stamp = stamp;
         if self.assignment.as_ref().is_none_or(|previous| previous.tiers != tiers) {
             self.assignment = Some(Arc::new(Assignment { tiers, encoded: OnceLock::new() }));
             self.subscribers.values().for_each(|subscriber| subscriber.notify_one());
@@ -120,18 +114,14 @@ pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
-fn get_stamp(table: &Reader, app: &str) -> Stamp {
-    (table.is_fresh(), table.get_app_stamp(app))
-}
-
 /// Calls `read`, and returns the stamp of `app` that describes its result, unless the table changed meanwhile.
 ///
 /// A stamp from before the read is not enough. An app without instances always has the same one, so the stop of an instance
 /// that started during the read would go unnoticed.
 fn read_with_stamp<T>(table: &Reader, app: &str, read: impl FnOnce() -> T) -> (T, Option<Stamp>) {
-    let (table_stamp, app_stamp) = (table.get_table_stamp(), get_stamp(table, app));
+    let (table_stamp, app_stamp) = (table.get_table_stamp(), table.get_app_stamp(app));
     let result = read();
-    let is_unchanged = get_stamp(table, app) == app_stamp && table.get_table_stamp() == table_stamp;
+    let is_unchanged = table.get_app_stamp(app) == app_stamp && table.get_table_stamp() == table_stamp;
     (result, is_unchanged.then_some(app_stamp))
 }
 
@@ -148,13 +138,13 @@ mod tests {
             table.stop_instance("nrt-1", "a", "shop");
         };
         assert_eq!(read_with_stamp(&table.reader, "shop", start_and_stop).1, None);
-        assert_eq!(read_with_stamp(&table.reader, "shop", || ()).1, Some(get_stamp(&table.reader, "shop")));
+        assert_eq!(read_with_stamp(&table.reader, "shop", || ()).1, Some(table.reader.get_app_stamp("shop")));
     }
 
     #[test]
     fn the_cache_keeps_only_assignments_that_are_in_use() {
         let table = TestTable::create();
-        let cache = AssignmentCache::new(HistoryReader::new(table.reader.clone()));
+        let cache = AssignmentCache::new(LastKnownReader::new(table.reader.clone()));
         let handle = cache.subscribe("used", &Arc::default());
         for index in 0..10_000 {
             cache.subscribe(&index.to_string(), &Arc::default());

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use envoy_types::pb::envoy::config::core::v3::Node;
 use envoy_types::pb::google::protobuf::{Value, value::Kind};
 use tonic::Status;
-use zroute_table::{LookupError, Reader};
+use zroute_table::{LastKnownReader, LookupError};
 
 use crate::resources::parse_app;
 use crate::subscription::MAX_RESOURCE_NAMES;
@@ -23,10 +23,10 @@ const OVERSIZED_LISTING_INTERVAL: Duration = Duration::from_secs(300);
 /// The apps in the client's node metadata, or else every app of the table.
 #[derive(Default)]
 pub(crate) struct WildcardClusters {
-    /// `None` until the table has been fresh.
+    /// `None` until the first listing.
     names: Option<BTreeSet<String>>,
     is_configured: bool,
-    listed_stamp: Option<u64>,
+    listed_stamp: Option<Result<u64, LookupError<u64>>>,
     next_listing_time: Option<Instant>,
 }
 
@@ -57,12 +57,18 @@ impl WildcardClusters {
     ///
     /// Absence deletes a cluster, so while the table may lack apps, the list also has `client_clusters`, and is not made
     /// until they are known.
-    pub(crate) fn refresh_names(&mut self, table: &Reader, client_clusters: Option<&BTreeSet<String>>) -> bool {
-        if self.next_listing_time.is_some_and(|time| Instant::now() < time) {
+    pub(crate) fn refresh_names(
+        &mut self,
+        table: &LastKnownReader,
+        client_clusters: Option<&BTreeSet<String>>,
+    ) -> bool {
+        if !table.is_published() || self.next_listing_time.is_some_and(|time| Instant::now() < time) {
             return false;
         }
-        let stamp = table.get_table_stamp().ok();
-        if stamp.is_none() || stamp == self.listed_stamp || (table.are_rows_missing() && client_clusters.is_none()) {
+        let table = table.get_table();
+        let stamp = Some(table.get_table_stamp());
+        if stamp == self.listed_stamp || (client_clusters.is_none() && (table.are_rows_missing() || !table.is_fresh()))
+        {
             return false;
         }
         let result = table.list_apps();

@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 use std::net::SocketAddr;
 
-use zroute_table::{HistoryReader, InstanceBuffer, LookupError, Order, Query, Scope};
+use zroute_table::{InstanceBuffer, LastKnownReader, LookupError, Order, Query, Scope};
 
 /// Most endpoints of one app. A larger app is sent as a stable subset of its nearest instances.
 pub const MAX_ENDPOINTS_PER_APP: usize = 1000;
@@ -34,10 +34,10 @@ pub(crate) struct Tier {
 
 /// Returns the routable instances of `app` by region, nearest first. gRPC rejects a repeated address,
 /// so only the nearest instance at each address is kept.
-pub(crate) fn read_tiers(table: &HistoryReader, app: &str) -> Result<Vec<Tier>, LookupError<Vec<Tier>>> {
+pub(crate) fn read_tiers(table: &LastKnownReader, app: &str) -> Result<Vec<Tier>, LookupError<()>> {
     let mut instances = InstanceBuffer::default();
     let query = Query { limit: MAX_ENDPOINTS_PER_APP, scope: Scope::All, order: Order::Stable };
-    let result = table.lookup_into(app, query, &mut instances);
+    table.lookup_into(app, query, &mut instances)?;
 
     let mut addresses = HashSet::with_capacity(instances.len());
     let mut tiers = Vec::<Tier>::new();
@@ -61,22 +61,5 @@ pub(crate) fn read_tiers(table: &HistoryReader, app: &str) -> Result<Vec<Tier>, 
     }
     tiers.truncate(MAX_TIERS);
     tiers.iter_mut().for_each(|tier| tier.endpoints.sort_unstable());
-
-    match result {
-        Ok(_) => Ok(tiers),
-        Err(LookupError::Stale(())) => Err(LookupError::Stale(tiers)),
-        Err(LookupError::Corrupt) => Err(LookupError::Corrupt),
-    }
-}
-
-/// Returns `tiers` without the addresses that `current` lacks.
-pub(crate) fn intersect_tiers(tiers: &[Tier], current: &[Tier]) -> Vec<Tier> {
-    let addresses: HashSet<_> =
-        current.iter().flat_map(|tier| &tier.endpoints).map(|endpoint| endpoint.address).collect();
-    let mut tiers = tiers.to_vec();
-    tiers.retain_mut(|tier| {
-        tier.endpoints.retain(|endpoint| addresses.contains(&endpoint.address));
-        !tier.endpoints.is_empty()
-    });
-    tiers
+    Ok(tiers)
 }

@@ -15,7 +15,7 @@ use hyper_util::service::TowerToHyperService;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::oneshot;
 use tokio::time::{MissedTickBehavior, interval, sleep};
-use zroute_table::HistoryReader;
+use zroute_table::LastKnownReader;
 
 use crate::assignments::AssignmentCache;
 use crate::quota::{MAX_STREAMS, StreamQuota};
@@ -42,7 +42,7 @@ pub struct XdsServer {
 
 impl XdsServer {
     /// Serves `table` over plain-text gRPC on `listener`. Endpoints are withheld until the table is fresh.
-    pub fn start(listener: std::net::TcpListener, table: HistoryReader) -> io::Result<Self> {
+    pub fn start(listener: std::net::TcpListener, table: LastKnownReader) -> io::Result<Self> {
         let address = listener.local_addr()?;
         listener.set_nonblocking(true)?;
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;

@@ -8,13 +8,13 @@ use hickory_proto::op::{Edns, Message, MessageType, OpCode, Query, ResponseCode}
 use hickory_proto::rr::rdata::SRV;
 use hickory_proto::rr::{Name, RData, RecordType};
 use zroute_dns::{DnsServer, DnsSockets};
-use zroute_table::HistoryReader;
+use zroute_table::LastKnownReader;
 
 use crate::table::{TEST_TIMEOUT, TestTable};
 
-pub(crate) fn start_server(address: &str, table: &TestTable) -> DnsServer {
+pub(crate) fn start_server(address: &str, reader: LastKnownReader) -> DnsServer {
     let sockets = DnsSockets::bind(address.parse().unwrap()).unwrap();
-    DnsServer::start(sockets, HistoryReader::new(table.reader.clone()), Duration::ZERO).unwrap()
+    DnsServer::start(sockets, reader, Duration::ZERO).unwrap()
 }
 
 pub(crate) struct Fixture {
@@ -25,11 +25,13 @@ pub(crate) struct Fixture {
 
 impl Fixture {
     pub(crate) fn start() -> Self {
-        Self::serve_table(TestTable::create())
+        let table = TestTable::create();
+        let reader = LastKnownReader::new(table.reader.clone());
+        Self::serve_table(table, reader)
     }
 
-    pub(crate) fn serve_table(table: TestTable) -> Self {
-        let server = start_server("127.0.0.1:0", &table);
+    pub(crate) fn serve_table(table: TestTable, reader: LastKnownReader) -> Self {
+        let server = start_server("127.0.0.1:0", reader);
         let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
         socket.connect(server.get_address()).unwrap();
         socket.set_read_timeout(Some(TEST_TIMEOUT)).unwrap();

@@ -149,7 +149,7 @@ fn a_padded_tcp_request_of_any_length_is_answered() {
 #[test]
 fn a_server_on_every_address_answers_from_the_queried_one() {
     let fixture = Fixture::start();
-    let server = start_server("0.0.0.0:0", &fixture.table);
+    let server = start_server("0.0.0.0:0", zroute_table::LastKnownReader::new(fixture.table.reader.clone()));
     // A connected socket drops a response from another address.
     fixture.socket.connect(("127.0.0.2", server.get_address().port())).unwrap();
     assert_negative(&fixture.query("shop", A), ResponseCode::NXDomain);

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use hickory_proto::op::ResponseCode::{NXDomain, NoError, ServFail};
 use hickory_proto::rr::RecordType::{A, AAAA, ANY, MX, NS, SOA, SRV};
 use hickory_proto::rr::rdata::opt::{EdnsCode, EdnsOption};
-use zroute_table::{State, Writer};
+use zroute_table::{LastKnownReader, State, Writer};
 
 use crate::client::*;
 use crate::table::TestTable;
@@ -158,22 +158,21 @@ fn each_address_comes_first_for_some_query() {
 }
 
 #[test]
-fn an_unready_or_stale_table_gives_servfail_without_records() {
-    let fixture = Fixture::serve_table(TestTable::wrap_writer(Writer::create_anonymous().unwrap()));
+fn an_unpublished_table_gives_servfail_and_a_published_stale_one_follows_stops() {
+    let table = TestTable::wrap_writer(Writer::create_anonymous().unwrap());
+    let reader = LastKnownReader::new_unpublished(table.reader.clone());
+    let fixture = Fixture::serve_table(table, reader.clone());
     fixture.table.start_instance("nrt-1", "a", "shop", "10.0.0.1:80");
-    let assert_failures = || {
-        for name in ["shop", "other", "0000000000000000.nrt.shop", "x.y.z", "zroute.internal."] {
-            let response = fixture.query(name, A);
-            assert_eq!((response.metadata.response_code, response.all_sections().count()), (ServFail, 0), "{name}");
-            assert!(!response.metadata.authoritative);
-        }
-    };
-    assert_failures();
-    fixture.table.set_fresh(true);
+    for name in ["shop", "other", "0000000000000000.nrt.shop", "x.y.z", "zroute.internal."] {
+        let response = fixture.query(name, A);
+        assert_eq!((response.metadata.response_code, response.all_sections().count()), (ServFail, 0), "{name}");
+        assert!(!response.metadata.authoritative);
+    }
+    reader.mark_published();
     assert_eq!(list_answers(&fixture.query("shop", A)), ["10.0.0.1"]);
-    fixture.table.set_fresh(false);
-    assert_failures();
-    assert_eq!(fixture.server.get_statistics().server_failure_count, 10);
+    fixture.table.stop_instance("nrt-1", "a", "shop");
+    assert_negative(&fixture.query("shop", A), NXDomain);
+    assert_eq!(fixture.server.get_statistics().server_failure_count, 5);
 }
 
 #[test]
@@ -199,17 +198,16 @@ fn the_backup_name_has_the_second_nearest_region_or_else_the_only_one() {
 }
 
 #[test]
-fn an_incomplete_table_gives_last_known_routes_and_servfail_only_for_a_name_that_never_had_one() {
-    let table = TestTable::create();
-    table.start_instance("syd-1", "unqueried", "blog", "10.0.1.9:80");
-    let fixture = Fixture::serve_table(table);
+fn an_incomplete_table_gives_last_known_routes_and_no_servfail_that_would_preserve_a_stopped_instance() {
+    let fixture = Fixture::start();
+    fixture.table.start_instance("syd-1", "unqueried", "blog", "10.0.1.9:80");
     fixture.table.start_instance("syd-1", "a", "shop", "10.0.1.1:80");
     fixture.table.start_instance("syd-1", "b", "shop", "10.0.1.2:80");
     fixture.table.set_node_unconfirmed("syd-1");
     fixture.table.set_rows_missing(true);
     assert_eq!(list_sorted_answers(&fixture.query("shop", A)), ["10.0.1.1", "10.0.1.2"]);
     for name in ["other", "ams.shop"] {
-        assert_eq!(fixture.query(name, A).metadata.response_code, ServFail, "{name}");
+        assert_negative(&fixture.query(name, A), NXDomain);
     }
 
     fixture.table.stop_instance("syd-1", "a", "shop");
@@ -250,6 +248,8 @@ fn a_stale_answer_has_an_extended_error_and_a_fresh_one_has_none() {
     fixture.table.start_instance("nrt-1", "b", "live", "10.0.0.1:80");
     assert_eq!(
         ["blog", "checkout-europe", "live", "other"].map(query_codes),
-        [(NXDomain, Some(19)), (NoError, Some(3)), (NoError, None), (ServFail, None)]
+        [(NXDomain, Some(19)), (NoError, Some(3)), (NoError, None), (NXDomain, Some(19))]
     );
+    fixture.table.set_fresh(false);
+    assert_eq!(["live", "other"].map(query_codes), [(NoError, Some(3)), (NXDomain, Some(19))]);
 }

@@ -44,7 +44,7 @@ fn a_truncated_answer_is_a_repeatable_subset_of_the_nearest_and_tcp_has_all() {
 fn the_tc_flag_is_set_exactly_when_an_instance_is_left_out() {
     let fixture = Fixture::start();
     start_instances(&fixture, "nrt", "shop", 0..40);
-    for (record_type, sizes) in [(A, 512..800), (SRV, 2300..2600)] {
+    for (record_type, sizes) in [(A, 512..800), (SRV, 3000..3300)] {
         let responses: Vec<_> =
             sizes.map(|size| fixture.exchange_udp(&add_edns(build_query("shop", record_type), size))).collect();
         for response in &responses {
@@ -112,10 +112,18 @@ fn the_longest_names_fit_in_512_bytes_and_in_a_tcp_message() {
 }
 
 #[test]
-fn additional_records_that_do_not_fit_are_left_out_without_the_tc_flag() {
+fn every_srv_answer_has_the_address_of_its_target_at_any_size() {
     let fixture = Fixture::start();
-    start_instances(&fixture, "nrt", "shop", 0..7);
-    let response = fixture.query("shop", SRV);
-    // 38 bytes up to the question and 7 answers of 61 leave room for 2 addresses of 16.
-    assert_eq!((response.metadata.truncation, response.answers.len(), response.additionals.len()), (false, 7, 2));
+    for count in 1..=150 {
+        start_instances(&fixture, "nrt", "shop", count - 1..count);
+        for size in [512, 1232, 8192] {
+            let response = fixture.exchange_udp(&add_edns(build_query("shop", SRV), size));
+            let targets = list_services(&response).into_iter().map(|service| service.target.clone());
+            assert!(
+                targets.eq(response.additionals.iter().map(|record| record.name.clone())),
+                "{count} in {size} bytes"
+            );
+            assert_eq!(response.metadata.truncation, response.answers.len() < count);
+        }
+    }
 }

@@ -1,7 +1,7 @@
 //! Lock-free reads of the table.
 
 mod buffer;
-mod history;
+mod last_known;
 mod lookup;
 mod pick;
 mod random;
@@ -25,7 +25,7 @@ use arc_swap::{ArcSwap, Guard};
 
 pub use self::{
     buffer::InstanceBuffer,
-    history::{Freshness, HistoryReader},
+    last_known::{Freshness, LastKnownReader},
     lookup::{Order, Query, Scope},
     pick::MAX_EXCLUDED_ROUTES,
     route::{Instance, InstanceRef, Route},

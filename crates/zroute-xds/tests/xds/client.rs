@@ -12,7 +12,7 @@ use tokio::sync::mpsc;
 use tokio_stream::wrappers::UnboundedReceiverStream;
 use tonic::transport::Channel;
 use tonic::{Status, Streaming};
-use zroute_table::HistoryReader;
+use zroute_table::LastKnownReader;
 use zroute_xds::XdsServer;
 
 use crate::table::{TEST_TIMEOUT, TestTable};
@@ -23,7 +23,7 @@ pub(crate) const LISTENERS: &str = "type.googleapis.com/envoy.config.listener.v3
 pub(crate) const ROUTES: &str = "type.googleapis.com/envoy.config.route.v3.RouteConfiguration";
 
 pub(crate) fn start_server(table: &TestTable) -> XdsServer {
-    XdsServer::start(TcpListener::bind("127.0.0.1:0").unwrap(), HistoryReader::new(table.reader.clone())).unwrap()
+    XdsServer::start(TcpListener::bind("127.0.0.1:0").unwrap(), LastKnownReader::new(table.reader.clone())).unwrap()
 }
 
 pub(crate) async fn open_connection(server: &XdsServer) -> AggregatedDiscoveryServiceClient<Channel> {

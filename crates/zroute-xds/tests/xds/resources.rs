@@ -1,6 +1,7 @@
 //! The content of the resources.
 
 use std::collections::BTreeMap;
+use std::net::TcpListener;
 
 use envoy_types::pb::envoy::config::cluster::v3::Cluster;
 use envoy_types::pb::envoy::config::endpoint::v3::ClusterLoadAssignment;
@@ -12,8 +13,8 @@ use envoy_types::pb::envoy::extensions::filters::network::http_connection_manage
 use envoy_types::pb::google::protobuf::{ListValue, Value, value::Kind};
 use prost::Message;
 use tonic::Code;
-use zroute_table::{HealthVerdict, Row, State, Writer};
-use zroute_xds::{MAX_ENDPOINTS_PER_APP, MAX_RESOURCE_NAMES};
+use zroute_table::{HealthVerdict, LastKnownReader, Row, State, Writer};
+use zroute_xds::{MAX_ENDPOINTS_PER_APP, MAX_RESOURCE_NAMES, XdsServer};
 
 use crate::client::*;
 use crate::table::TestTable;
@@ -104,28 +105,26 @@ async fn endpoints_and_priorities_are_capped_at_the_nearest() {
 }
 
 #[tokio::test]
-async fn an_unready_table_sends_nothing_and_a_stale_one_only_removals() {
+async fn an_unpublished_table_sends_nothing_and_a_published_stale_one_its_last_known_endpoints() {
     let table = TestTable::wrap_writer(Writer::create_anonymous().unwrap());
     table.start_instance("nrt-1", "a", "shop", "10.0.0.1:80");
     table.start_instance("syd-1", "b", "shop", "10.0.1.1:80");
-    let server = start_server(&table);
+    let reader = LastKnownReader::new_unpublished(table.reader.clone());
+    let server = XdsServer::start(TcpListener::bind("127.0.0.1:0").unwrap(), reader.clone()).unwrap();
     let (mut client, mut wildcard_client) = (AdsClient::connect(&server).await, AdsClient::connect(&server).await);
     client.subscribe(ENDPOINTS, &["shop"]);
     wildcard_client.send_request(CLUSTERS, |_| {});
     client.assert_no_response().await;
     wildcard_client.assert_no_response().await;
 
-    table.set_fresh(true);
+    reader.mark_published();
     assert_eq!(client.accept_endpoints().await, ["shop; 0 nrt 10.0.0.1:80*100; 1 syd 10.0.1.1:80*100"]);
     assert_eq!(accept_cluster_names(&mut wildcard_client).await, ["shop"]);
 
-    table.set_fresh(false);
-    table.start_instance("nrt-1", "c", "shop", "10.0.0.2:80");
-    client.assert_no_response().await;
     table.stop_instance("nrt-1", "a", "shop");
     assert_eq!(client.accept_endpoints().await, ["shop; 0 syd 10.0.1.1:80*100"]);
 
-    table.set_fresh(true);
+    table.start_instance("nrt-1", "c", "shop", "10.0.0.2:80");
     assert_eq!(client.accept_endpoints().await, ["shop; 0 nrt 10.0.0.2:80*100; 1 syd 10.0.1.1:80*100"]);
 }
 
@@ -216,7 +215,7 @@ async fn an_endpoint_has_its_id_and_metadata_and_large_metadata_fits_in_a_respon
 }
 
 #[tokio::test]
-async fn an_incomplete_table_sends_last_known_endpoints_and_nothing_for_an_app_that_never_had_one() {
+async fn an_incomplete_table_sends_last_known_endpoints_and_an_empty_assignment_for_an_app_without_any() {
     let table = TestTable::create();
     table.start_instance("syd-1", "a", "shop", "10.0.1.1:80");
     table.start_instance("syd-1", "b", "shop", "10.0.1.2:80");
@@ -225,7 +224,7 @@ async fn an_incomplete_table_sends_last_known_endpoints_and_nothing_for_an_app_t
     let server = start_server(&table);
     let mut client = AdsClient::connect(&server).await;
     client.subscribe(ENDPOINTS, &["other", "shop"]);
-    assert_eq!(client.accept_endpoints().await, ["shop; 0 syd 10.0.1.1:80*100 10.0.1.2:80*100"]);
+    assert_eq!(client.accept_endpoints().await, ["other", "shop; 0 syd 10.0.1.1:80*100 10.0.1.2:80*100"]);
     table.stop_instance("syd-1", "a", "shop");
     assert_eq!(client.accept_endpoints().await, ["shop; 0 syd 10.0.1.2:80*100"]);
 
@@ -235,10 +234,9 @@ async fn an_incomplete_table_sends_last_known_endpoints_and_nothing_for_an_app_t
     table.stop_instance("syd-1", "b", "shop");
     let mut client = AdsClient::connect(&server).await;
     client.subscribe(ENDPOINTS, &["other", "shop"]);
-    assert_eq!(client.accept_endpoints().await, ["shop"]);
-    client.assert_no_response().await;
+    assert_eq!(client.accept_endpoints().await, ["other", "shop"]);
     table.set_rows_missing(false);
-    assert_eq!(client.accept_endpoints().await, ["other"]);
+    client.assert_no_response().await;
 }
 
 #[tokio::test]

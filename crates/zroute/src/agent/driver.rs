@@ -259,6 +259,7 @@ impl Driver {
             .publish()
             .with_context(|| format!("cannot publish table-path {:?}", self.agent.constant_status.table_path))?;
         let row_count = table.get_total_row_count();
+        self.agent.frontends.mark_published();
         self.agent.is_ready.store(true, Ordering::Release);
         tracing::info!(row_count, is_fresh, startup_ms = self.get_time().as_millis() as u64, "ready");
         Ok(())

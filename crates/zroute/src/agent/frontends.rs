@@ -1,12 +1,11 @@
 //! The DNS and xDS servers, which read only the route table. One that is not configured has no thread and no state.
 
-use std::cell::LazyCell;
 use std::io;
 use std::net::{SocketAddr, TcpListener, UdpSocket};
 
 use anyhow::Context;
 use zroute_dns::{DnsServer, DnsSockets, DnsStatistics};
-use zroute_table::{HistoryReader, Reader};
+use zroute_table::{LastKnownReader, Reader};
 use zroute_xds::{XdsServer, XdsStatistics};
 
 use super::Sample;
@@ -16,12 +15,13 @@ use crate::socket_activation::{SocketName, SocketStore};
 pub(crate) struct Frontends {
     dns: Option<DnsServer>,
     xds: Option<XdsServer>,
+    table: LastKnownReader,
 }
 
 impl Frontends {
-    /// Binds the configured servers. `table` is stale until the agent is ready.
+    /// Binds the configured servers. They give no stale answer until [`Self::mark_published`].
     pub(super) fn start(settings: &Settings, table: &Reader, store: &mut SocketStore) -> anyhow::Result<Self> {
-        let table = LazyCell::new(|| HistoryReader::new(table.clone()));
+        let table = LastKnownReader::new_unpublished(table.clone());
         let dns = start_server("dns-addr", settings.dns_addr, |address| {
             DnsServer::start(acquire_dns_sockets(address, store)?, table.clone(), store.get_startup_timeout())
         })?;
@@ -31,7 +31,12 @@ impl Frontends {
                 table.clone(),
             )
         })?;
-        Ok(Self { dns, xds })
+        Ok(Self { dns, xds, table })
+    }
+
+    /// Must precede the first stop that any other interface shows.
+    pub(super) fn mark_published(&self) {
+        self.table.mark_published();
     }
 
     pub(super) fn get_dns_address(&self) -> Option<SocketAddr> {

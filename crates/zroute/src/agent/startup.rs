@@ -86,6 +86,9 @@ impl PreparedAgent {
         let (mut node, corruption_warning) = create_node(config, boot_id, &directory, writer)?;
         let start_time = Instant::now();
         muted_nodes.iter().for_each(|name| node.set_muted(name, true));
+        if has_resumed_table {
+            frontends.mark_published();
+        }
 
         let constant_status = Status {
             node: settings.node.clone(),

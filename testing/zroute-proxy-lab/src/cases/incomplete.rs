@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use zroute_client::{Row, State};
 use zroute_dns::{DnsServer, DnsSockets};
 use zroute_fleet::PortReservation;
-use zroute_table::HistoryReader;
+use zroute_table::LastKnownReader;
 use zroute_xds::XdsServer;
 
 use super::{start_backend_for_client, start_instance};
@@ -21,7 +21,7 @@ use crate::testbed::{Testbed, wait_until};
 pub(super) async fn check_missing_rows(mut testbed: Testbed, client: Client) -> Result<String> {
     let ports = [PortReservation::reserve()?, PortReservation::reserve()?];
     [testbed.dns_address, testbed.xds_address] = ports.each_ref().map(PortReservation::get_address);
-    let start_servers = |table: &HistoryReader| {
+    let start_servers = |table: &LastKnownReader| {
         let dns_server = DnsServer::start(DnsSockets::bind(testbed.dns_address)?, table.clone(), Duration::ZERO)?;
         anyhow::Ok((dns_server, XdsServer::start(TcpListener::bind(testbed.xds_address)?, table.clone())?))
     };
@@ -31,7 +31,7 @@ pub(super) async fn check_missing_rows(mut testbed: Testbed, client: Client) -> 
         table.start_instance("syd-1", name, &row.app, &row.address.to_string());
         app = row.app;
     }
-    let servers = start_servers(&HistoryReader::new(table.reader.clone()))?;
+    let servers = start_servers(&LastKnownReader::new(table.reader.clone()))?;
     let monitor = Monitor::start(client.start(&testbed, &BTreeMap::new())?);
     wait_until_settled(&monitor, &["a", "b"]).await?;
 
@@ -43,16 +43,15 @@ pub(super) async fn check_missing_rows(mut testbed: Testbed, client: Client) -> 
     drop(servers);
     let empty_table = TestTable::create();
     empty_table.set_rows_missing(true);
-    let servers = start_servers(&HistoryReader::new(empty_table.reader.clone()))?;
+    let servers = start_servers(&LastKnownReader::new_unpublished(empty_table.reader.clone()))?;
     if matches!(client, Client::Envoy | Client::Grpc) {
         wait_until("the client has reconnected", async || servers.1.get_statistics().response_count > 0).await?;
     }
-    expect_instances(&monitor, client, &["b"]).await.context("after a restart without a table")?;
+    expect_instances(&monitor, client, &["b"]).await.context("during a start without a table")?;
 
     drop(servers);
-    let history = HistoryReader::new(table.reader.clone());
     table.stop_instance("syd-1", "b", &app);
-    let _servers = start_servers(&history)?;
+    let _servers = start_servers(&LastKnownReader::new(table.reader.clone()))?;
     let last_stop_delay =
         expect_instances(&monitor, client, &[]).await.context("after the last stop during a restart")?;
     Ok(format!("followed a stop in {stop_delay:.0?}, and the last in {last_stop_delay:.0?}"))
