@@ -268,8 +268,11 @@ def check_large_snapshots():
             )
             for owner, count in zip(fleet.nodes, (44, 8))
         ]
-        stall = lambda mirror, _: mirror.line_count in (3000, 30_000) and time.sleep(12)
-        mirrors, start_time = [Mirror(observer, on_event=stall)], time.monotonic()
+
+        def stall(mirror, _):
+            return mirror.line_count in (3000, 30_000) and time.sleep(12)
+
+        mirrors, _start_time = [Mirror(observer, on_event=stall)], time.monotonic()
         for index in range(12):
             if index % 3 == 0:
                 mirrors.append(Mirror(observer, [None, "web", "api", "web"][index // 3]))
@@ -340,7 +343,7 @@ def check_verdict_on_old_disk():
         shutil.rmtree(owner.data_directory)
         shutil.copytree(fleet.directory / "backup", owner.data_directory)
         fleet.cut_network([owner])
-        old_instance = Instance("127.0.0.2", 9000)
+        Instance("127.0.0.2", 9000)
         owner.start()
         wait_until(lambda: owner.get_json("/v1/status")["ready"], 40)
         mirror = Mirror(owner, "web")
@@ -515,9 +518,9 @@ def check_leave_and_rejoin():
         owner, late_peer, operator, _ = fleet.nodes
 
         def measure_traffic():
-            count_bytes = lambda: sum(
-                get_metric(node, "zroute_gossip_sent_bytes_total") for node in fleet.get_running_nodes()
-            )
+            def count_bytes():
+                return sum(get_metric(node, "zroute_gossip_sent_bytes_total") for node in fleet.get_running_nodes())
+
             before = count_bytes()
             time.sleep(4)
             return round((count_bytes() - before) / 4)

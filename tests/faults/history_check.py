@@ -108,9 +108,10 @@ class Checker:
     def build_timelines(self):
         self.step_count = self.get_step(self.record["end"] + 10)
         faults = [fault for fault in self.record["faults"] if self.record["profile"] != "gentle"]
-        measure = lambda predicate, source=faults: self.measure_clean_time(
-            [(f["start"], f["end"]) for f in source if predicate(f)]
-        )
+
+        def measure(predicate, source=faults):
+            return self.measure_clean_time([(f["start"], f["end"]) for f in source if predicate(f)])
+
         self.uptimes = {node: measure(lambda f: f.get("node") == node) for node in self.nodes}
         self.exact_uptimes = {
             node: measure(lambda f: f.get("node") == node, self.record["faults"]) for node in self.nodes
@@ -131,15 +132,18 @@ class Checker:
             self.connected_times[pair] = list(map(min, link, unmuted, self.uptimes[owner], self.uptimes[observer]))
             self.reachable_times[pair] = list(map(min, network, unmuted, self.uptimes[owner]))
             healthy = list(map(min, exact_network, unmuted, self.exact_uptimes[owner], self.exact_uptimes[observer]))
-            derive = lambda times, required_s, bound_s: list(
-                itertools.accumulate(
-                    (
-                        self.origin + step * STEP_S - bound_s if time >= required_s else -INFINITY
-                        for step, time in enumerate(times)
-                    ),
-                    max,
+
+            def derive(times, required_s, bound_s):
+                return list(
+                    itertools.accumulate(
+                        (
+                            self.origin + step * STEP_S - bound_s if time >= required_s else -INFINITY
+                            for step, time in enumerate(times)
+                        ),
+                        max,
+                    )
                 )
-            )
+
             self.horizons[pair] = [
                 ("P1_P8_connected_15s", derive(self.connected_times[pair], 15, 15)),
                 ("P3_10s", derive(healthy, 12, 10)),
@@ -465,15 +469,18 @@ def plant_violations(record):
     own = next(
         read for read in reads if read[1] == "table" and read[2] == "group" and read[6] and read[6][0][0] == read[0]
     )
-    move = lambda read, time, **fields: (
-        fields.get("observer", read[0]),
-        read[1],
-        read[2],
-        time,
-        time + 0.001,
-        True,
-        fields.get("rows", read[6]),
-    )
+
+    def move(read, time, **fields):
+        return (
+            fields.get("observer", read[0]),
+            read[1],
+            read[2],
+            time,
+            time + 0.001,
+            True,
+            fields.get("rows", read[6]),
+        )
+
     stopped = next(
         (owner, key, 1, serial, True)
         for serial, (owner, key, content, _) in contents.items()
@@ -493,13 +500,26 @@ def plant_violations(record):
             if read[1] == "table" and read[2].startswith("solo") and read[6] and read[3] > origin + 30
         ),
     )
-    fault = lambda kind, node, start, end: {
-        "faults": record["faults"] + [{"kind": kind, "node": node, "start": start, "end": end}]
-    }
-    write = lambda time, **fields: {
-        "writes": record["writes"]
-        + [{"owner": owner, "start": time, "end": time + 0.01, "status": 200, "version": 1, "changes": {}, **fields}]
-    }
+
+    def fault(kind, node, start, end):
+        return {"faults": record["faults"] + [{"kind": kind, "node": node, "start": start, "end": end}]}
+
+    def write(time, **fields):
+        return {
+            "writes": record["writes"]
+            + [
+                {
+                    "owner": owner,
+                    "start": time,
+                    "end": time + 0.01,
+                    "status": 200,
+                    "version": 1,
+                    "changes": {},
+                    **fields,
+                }
+            ]
+        }
+
     cases = {
         "P2_G5_version_backward": {"reads": reads + [move(early, now)]},
         "P1_P8_connected_15s:superseded": {"reads": [move(early, now)]},

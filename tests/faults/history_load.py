@@ -641,7 +641,12 @@ def back_up_disks(index):
 
 
 main_rng = random.Random(seed)
-create_rng = lambda: random.Random(main_rng.random())
+
+
+def create_rng():
+    return random.Random(main_rng.random())
+
+
 sys.setswitchinterval(0.002)
 fleet = Fleet(
     node_count, ["nrt", "syd", "iad", "fra", "gru"][:region_count], ["--retention=3s"] * (profile == "retention")

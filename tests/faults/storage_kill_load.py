@@ -11,8 +11,15 @@ import threading
 import time
 from collections import Counter
 
-from harness import *
-from storage_support import *
+from harness import REQUEST_ERRORS, Fleet, make_upsert, report_result, wait_until
+from storage_support import (
+    TableReader,
+    fill_file_system,
+    mount_tmpfs,
+    read_log_tail,
+    release_file_system,
+    wait_for_writes,
+)
 
 change_count, counts = int(sys.argv[2]), Counter()
 

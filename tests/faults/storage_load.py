@@ -14,9 +14,18 @@ import sys
 import threading
 import time
 from collections import Counter
+from pathlib import Path
 
-from harness import *
-from storage_support import *
+from harness import REQUEST_ERRORS, Fleet, Node, make_upsert, report_result, wait_until
+from storage_support import (
+    NO_ROUTE,
+    TableReader,
+    fill_file_system,
+    mount_tmpfs,
+    read_log_tail,
+    release_file_system,
+    replace_directory,
+)
 
 seed, duration_s = int(sys.argv[1]), float(sys.argv[2])
 ALL_FAULTS = "kill,kill,term,pause,cut,full_disk,full_table,delete_table,delete_log,empty_disk,freeze"

@@ -12,8 +12,15 @@ import sys
 import threading
 import time
 
-from harness import *
-from storage_support import *
+from harness import REQUEST_ERRORS, Fleet, make_upsert, report_result, wait_until
+from storage_support import (
+    fill_file_system,
+    make_clock_prefix,
+    mount_tmpfs,
+    release_file_system,
+    replace_directory,
+    wait_for_writes,
+)
 
 
 def toggle_listener():

@@ -4,12 +4,15 @@ Usage: stress_full_tables.py SEED SECONDS
 No agent may end by itself, and all digests must be equal once the file systems have space again.
 """
 
+import collections
 import os
 import random
 import sys
+import threading
+import time
 
-from harness import report_result
-from stress_support import *
+from harness import Fleet, make_upsert, report_result
+from stress_support import mount_table_file_system, send_changes
 
 seed, duration_s = int(sys.argv[1]), float(sys.argv[2])
 fleet, statuses, exits = (

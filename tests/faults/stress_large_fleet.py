@@ -5,12 +5,16 @@ Clients write all the time. Observers must never list a lower version or route a
 all digests must be equal. At the end every acknowledged write must be on sampled nodes.
 """
 
+import collections
 import concurrent.futures
 import random
 import sys
+import threading
+import time
+from pathlib import Path
 
-from harness import report_result, wait_until
-from stress_support import *
+from harness import REQUEST_ERRORS, Fleet, make_upsert, report_result, wait_until
+from stress_support import get_private_memory_mib, list_peer_rejections, send_changes
 
 fleet = Fleet(int(sys.argv[1]), ["syd", "iad", "fra"] + ["nrt"] * 7)
 large_region = [node for node in fleet.nodes if node.region == "nrt"]

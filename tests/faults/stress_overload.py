@@ -3,12 +3,16 @@
 Usage: stress_overload.py churn|compressible|incompressible|sequential|stops|descriptors|leases
 """
 
+import collections
 import concurrent.futures
+import json
 import os
+import subprocess
 import sys
+import time
 
-from harness import report_result, run_nft
-from stress_support import *
+from harness import Fleet, make_upsert, report_result, run_nft
+from stress_support import RouteSampler, get_private_memory_mib, list_peer_rejections, send_changes, write_canaries
 
 
 def run_in_parallel(function, arguments):

@@ -5,6 +5,7 @@ Usage: stress_random_writes.py SEED SECONDS [MAX_CHANGES [TABLE_FILE_SYSTEM_SIZE
 After each round all digests must be equal, one node's listing must equal the model, and no peer may have rejected input.
 """
 
+import collections
 import concurrent.futures
 import os
 import random
@@ -14,7 +15,14 @@ import sys
 import time
 
 from harness import REQUEST_ERRORS, Fleet, make_upsert, report_result
-from stress_support import *
+from stress_support import (
+    RouteSampler,
+    get_private_memory_mib,
+    list_peer_rejections,
+    mount_table_file_system,
+    send_changes,
+    write_canaries,
+)
 
 seed, duration_s = int(sys.argv[1]), float(sys.argv[2])
 max_changes = int(sys.argv[3]) if len(sys.argv) > 3 else 20000
