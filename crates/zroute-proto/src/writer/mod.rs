@@ -4,6 +4,7 @@
 
 mod commit;
 mod epoch;
+mod lease_clock;
 mod monitor;
 mod pending;
 mod plan;
@@ -12,6 +13,8 @@ mod restore;
 mod stall;
 #[cfg(test)]
 mod tests;
+#[cfg(test)]
+mod verdict_tests;
 mod verdicts;
 
 use std::collections::VecDeque;
@@ -52,6 +55,9 @@ struct QueuedWrite {
     write: Write,
     /// An abandoned log write may store it, so it can no longer be refused.
     is_admitted: bool,
+    /// The readings of the lease clock at its submission, and when its planning first began.
+    submitted_at: Duration,
+    started_at: Option<Duration>,
 }
 
 /// A planned write that awaits its acknowledgement.
@@ -64,9 +70,16 @@ struct Waiter {
     /// Number of log writes that must have succeeded.
     log_write_count: u64,
     highest_version: u64,
+    /// The reading of the lease clock when its planning first began.
+    started_at: Duration,
 }
 
 impl Waiter {
+    /// Returns whether the write is durable, and its versions are among `applied_versions`.
+    fn is_applied(&self, log: &LogState, applied_versions: &VersionSet) -> bool {
+        self.log_write_count <= log.completed_count && applied_versions.contains_range(&self.versions)
+    }
+
     /// Returns whether the table that lookups read has the applied write. `is_readable` is of this node's rows there.
     fn is_shown(&self, replicas: &ReplicaStore, is_readable: bool) -> bool {
         replicas.get_outdated_ids().is_none_or(|outdated_ids| match &self.write {
@@ -167,7 +180,8 @@ impl LocalWriter {
         } else {
             self.predict_check_results(cx, &mut write);
             self.unanswered_bytes += write.count_bytes();
-            self.queue.push_back(QueuedWrite { id, write, is_admitted: false });
+            let submitted_at = self.verdicts.monitor.read_clock(cx.env.now);
+            self.queue.push_back(QueuedWrite { id, write, is_admitted: false, submitted_at, started_at: None });
             return cx.env.timers.schedule(Timer::Owner, cx.env.now);
         };
         cx.env.events.push_back(Event::WriteDone { id, result: Err(error) });
@@ -176,10 +190,13 @@ impl LocalWriter {
     pub(crate) fn advance(&mut self, cx: &mut Context<'_>) {
         self.publish_overdue_verdicts(cx);
         self.acknowledge_writes(cx);
-        if self.advance_epoch(cx) {
-            self.track_changed_rows(cx);
+        let allows_planning = self.advance_epoch(cx);
+        self.track_changed_rows(cx);
+        self.age_leases(cx);
+        if allows_planning {
             self.plan_queued_writes(cx);
         }
+        self.update_blocked_time(cx);
         self.start_log_write(cx);
         self.abandon_stalled_write(cx);
         self.announce_bulk(cx);
@@ -190,8 +207,7 @@ impl LocalWriter {
         let replica = &cx.replicas[cx.env.own_index].replica;
         let is_readable = cx.replicas[cx.env.own_index].visibility.is_readable;
         self.waiters.retain(|waiter| {
-            let is_done = waiter.log_write_count <= self.log.completed_count
-                && replica.versions.contains_range(&waiter.versions)
+            let is_done = waiter.is_applied(&self.log, &replica.versions)
                 && !replica.is_loading
                 && waiter.is_shown(cx.replicas, is_readable);
             if is_done {

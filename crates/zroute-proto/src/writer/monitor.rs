@@ -1,17 +1,21 @@
 //! The leases and checks of the owner's running rows, and which of those rows need a new verdict.
+//!
+//! It follows the stored rows, so a write that is pending or has failed changes nothing here but the time of a renewal.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::net::SocketAddr;
 use std::ops::Bound::Included;
 use std::sync::Arc;
 use std::time::Duration;
 
+use crate::data::change::Content;
 use crate::data::health::{CheckFailure, Health};
 use crate::timers::{Time, millis};
 
 /// A lease expires at most this late.
 pub(super) const TICK_INTERVAL: Duration = millis(100);
-/// The most that leases age between two ticks, however long a pause or a stalled disk has delayed the second.
+/// The most that leases age between two ticks, however long a pause has delayed the second.
 const MAX_TICK_DURATION: Duration = TICK_INTERVAL.saturating_mul(2);
 
 /// A check that the driver is to run until a later [`CheckUpdate`] names the same row. The node holds it until then.
@@ -35,7 +39,7 @@ pub type CheckUpdate = (Arc<str>, Option<Arc<CheckTask>>);
 /// Measures only the time in which the owner has accepted renewals.
 #[derive(Debug, Default)]
 struct LeaseClock {
-    /// The reading at the last tick. Every renewal that was submitted before it has been recorded.
+    /// The reading at the last tick.
     ticked: Duration,
     ticked_at: Time,
 }
@@ -46,15 +50,41 @@ impl LeaseClock {
     }
 }
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 struct MonitoredRow {
-    /// A reading of the lease clock, as is `deadline`.
+    instance_hash: u64,
+    /// A reading of the lease clock.
     renewed_at: Duration,
-    /// The row's key in `deadlines`. A renewal leaves it, so it may be earlier than the end of the lease.
-    deadline: Option<Duration>,
+    /// `None` also once the stored row is expired.
+    ttl_seconds: Option<u32>,
     task: Option<Arc<CheckTask>>,
-    /// The latest result of `task`.
+    /// The latest result of `task`, and the one in the stored row.
     failure: Option<CheckFailure>,
+    stored_failure: Option<CheckFailure>,
+}
+
+impl MonitoredRow {
+    fn get_deadline(&self) -> Option<Duration> {
+        self.ttl_seconds.map(|seconds| self.renewed_at + Duration::from_secs(seconds.into()))
+    }
+
+    /// Returns the check result that the row should store. A task without a result leaves the stored one.
+    fn get_failure(&self) -> Option<CheckFailure> {
+        if self.failure == Some(CheckFailure::Pending) { self.stored_failure } else { self.failure }
+    }
+}
+
+/// A row with another app or address is another instance, to which no earlier result or renewal applies.
+fn hash_instance(content: &Content<'_>) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::new().hash_one((content.app, content.address))
+}
+
+fn update_due_ids(due_ids: &mut BTreeSet<Arc<str>>, id: &Arc<str>, row: &MonitoredRow) {
+    if row.get_failure() == row.stored_failure {
+        due_ids.remove(id);
+    } else {
+        due_ids.insert(id.clone());
+    }
 }
 
 #[derive(Debug, Default)]
@@ -63,7 +93,9 @@ pub(super) struct HealthMonitor {
     rows: BTreeMap<Arc<str>, MonitoredRow>,
     clock: LeaseClock,
     deadlines: BTreeSet<(Duration, Arc<str>)>,
-    /// The rows whose stored verdict may be outdated.
+    /// Leases have ended up to this reading. Every write that was submitted before it has renewed its rows.
+    expiry_time: Duration,
+    /// The rows whose stored check result is outdated.
     due_ids: BTreeSet<Arc<str>>,
     check_updates: Vec<CheckUpdate>,
     task_count: u64,
@@ -82,28 +114,38 @@ impl HealthMonitor {
         self.rows.contains_key(id)
     }
 
-    pub(super) fn renew_lease(&mut self, now: Time, id: &str) {
-        if let Some(row) = self.rows.get_mut(id) {
+    pub(super) fn read_clock(&self, now: Time) -> Duration {
+        self.clock.read(now)
+    }
+
+    /// Renews the lease of `id`, if `content` is of the stored instance.
+    pub(super) fn renew_lease(&mut self, now: Time, id: &str, content: &Content<'_>) {
+        if let Some((key, row)) = self.rows.range_mut::<str, _>((Included(id), Included(id))).next()
+            && row.instance_hash == hash_instance(content)
+        {
+            row.get_deadline().inspect(|&deadline| _ = self.deadlines.remove(&(deadline, key.clone())));
             row.renewed_at = self.clock.read(now);
+            self.deadlines.extend(row.get_deadline().map(|deadline| (deadline, key.clone())));
         }
     }
 
-    /// Adopts the current settings of a running row. The lease of a row that is new here starts now.
-    pub(super) fn track_row(&mut self, now: Time, id: &str, address: SocketAddr, stored: &Health<'_>) {
-        let (key, mut row) = self.take_row(id).unwrap_or_else(|| {
-            let renewed_at = self.clock.read(now);
-            (id.into(), MonitoredRow { renewed_at, deadline: None, task: None, failure: None })
-        });
-        let ttl_seconds = stored.ttl_seconds.filter(|_| !stored.is_expired);
-        row.deadline = ttl_seconds.map(|seconds| row.renewed_at + Duration::from_secs(seconds.into()));
-        self.deadlines.extend(row.deadline.map(|deadline| (deadline, key.clone())));
+    /// Adopts the stored `content` of a running row. The lease of an instance that is new here starts now.
+    pub(super) fn track_row(&mut self, now: Time, id: &str, content: &Content<'_>) {
+        let (stored, instance_hash) = (Health::decode(content.health), hash_instance(content));
+        let (key, mut row) = self.take_row(id).unwrap_or_else(|| (id.into(), MonitoredRow::default()));
+        let is_new_instance = std::mem::replace(&mut row.instance_hash, instance_hash) != instance_hash;
+        if is_new_instance {
+            row.renewed_at = self.clock.read(now);
+        }
+        row.ttl_seconds = stored.ttl_seconds.filter(|_| !stored.is_expired);
+        self.deadlines.extend(row.get_deadline().map(|deadline| (deadline, key.clone())));
 
-        let settings =
-            stored.check.map(|check| (address, check.http_path, Duration::from_secs(check.interval_seconds.into())));
+        let settings = (stored.check)
+            .map(|check| (content.address, check.http_path, Duration::from_secs(check.interval_seconds.into())));
         let task_settings = row.task.as_ref().map(|task| (task.address, task.http_path.as_deref(), task.interval));
-        let is_outdated = stored.failure != row.failure;
-        // The row has started again since the task's result was stored.
-        let has_restarted = is_outdated && stored.failure == Some(CheckFailure::Pending) && !self.due_ids.contains(id);
+        let previous_failure = std::mem::replace(&mut row.stored_failure, stored.failure);
+        let has_restarted =
+            stored.failure == Some(CheckFailure::Pending) && (is_new_instance || previous_failure != stored.failure);
         if settings != task_settings || has_restarted {
             self.task_count += 1;
             let (generation, initial_failure) = (self.task_count, stored.failure);
@@ -113,9 +155,8 @@ impl HealthMonitor {
                     .into()
             });
             self.check_updates.push((key.clone(), row.task.clone()));
-        } else if is_outdated {
-            self.due_ids.insert(key.clone());
         }
+        update_due_ids(&mut self.due_ids, &key, &row);
         self.rows.insert(key, row);
     }
 
@@ -128,7 +169,7 @@ impl HealthMonitor {
 
     fn take_row(&mut self, id: &str) -> Option<(Arc<str>, MonitoredRow)> {
         let (key, row) = self.rows.remove_entry(id)?;
-        row.deadline.inspect(|&deadline| _ = self.deadlines.remove(&(deadline, key.clone())));
+        row.get_deadline().inspect(|&deadline| _ = self.deadlines.remove(&(deadline, key.clone())));
         Some((key, row))
     }
 
@@ -138,7 +179,7 @@ impl HealthMonitor {
             && row.task.as_ref().is_some_and(|task| task.generation == generation)
         {
             row.failure = failure;
-            self.due_ids.insert(key.clone());
+            update_due_ids(&mut self.due_ids, key, row);
         }
     }
 
@@ -151,24 +192,38 @@ impl HealthMonitor {
         (!self.deadlines.is_empty()).then(|| self.clock.ticked_at + TICK_INTERVAL)
     }
 
-    /// Ages the leases. Every renewal that has been submitted must have been recorded.
-    pub(super) fn tick(&mut self, now: Time) {
-        self.clock = LeaseClock { ticked: self.clock.read(now), ticked_at: now };
+    /// Ages the leases, but not beyond the reading `max_time`.
+    pub(super) fn tick(&mut self, now: Time, max_time: Duration) {
+        let ticked = self.clock.read(now).min(max_time).max(self.clock.ticked);
+        self.clock = LeaseClock { ticked, ticked_at: now };
     }
 
-    /// Lists up to `max_count` rows that may need a new verdict. Each needs [`Self::take_verdict`].
+    /// Ends leases up to the last tick, or up to `submitted_at`, the reading for the oldest write that is not planned.
+    pub(super) fn end_leases(&mut self, submitted_at: Option<Duration>) {
+        self.expiry_time = self.clock.ticked.min(submitted_at.unwrap_or(Duration::MAX));
+    }
+
+    fn iter_expired_ids(&self) -> impl Iterator<Item = &Arc<str>> {
+        self.deadlines.iter().take_while(|(deadline, _)| *deadline <= self.expiry_time).map(|(_, id)| id)
+    }
+
+    /// Lists up to `max_count` rows that need a new verdict. Each stays due until [`Self::track_row`] sees it stored.
     pub(super) fn list_due_ids(&self, max_count: usize) -> Vec<Arc<str>> {
-        let leases = self.deadlines.iter().take_while(|(deadline, _)| *deadline <= self.clock.ticked).map(|(_, id)| id);
-        let leases = leases.filter(|id| !self.due_ids.contains(*id));
+        let leases = self.iter_expired_ids().filter(|id| !self.due_ids.contains(*id));
         self.due_ids.iter().chain(leases).take(max_count).cloned().collect()
     }
 
+    /// Returns whether a due verdict does more than change the cause of a failure.
+    pub(super) fn has_due_transition(&self) -> bool {
+        let is_transition = |row: &MonitoredRow| row.failure.is_none() || row.stored_failure.is_none();
+        self.iter_expired_ids().next().is_some() || self.due_ids.iter().any(|id| is_transition(&self.rows[id]))
+    }
+
     /// Returns what a row should store, after [`Self::track_row`] has seen `stored`. Only a write ends an expiry.
-    pub(super) fn take_verdict<'a>(&mut self, id: &str, stored: Health<'a>) -> Health<'a> {
-        self.due_ids.remove(id);
+    pub(super) fn get_verdict<'a>(&self, id: &str, stored: Health<'a>) -> Health<'a> {
         let Some(row) = self.rows.get(id) else { return stored };
-        let has_ended = row.deadline.is_some_and(|deadline| deadline <= self.clock.ticked);
-        Health { is_expired: stored.is_expired || has_ended, failure: row.failure, ..stored }
+        let has_ended = row.get_deadline().is_some_and(|deadline| deadline <= self.expiry_time);
+        Health { is_expired: stored.is_expired || has_ended, failure: row.get_failure(), ..stored }
     }
 }
 
@@ -191,12 +246,18 @@ mod tests {
     /// Ticks from `start` on, and returns the time at which the lease of `a` expires.
     fn find_expiry_time(monitor: &mut HealthMonitor, start: Time) -> Option<Time> {
         (0..100).map(|index| start + index * TICK_INTERVAL).find(|&now| {
-            monitor.tick(now);
-            monitor.list_due_ids(1).iter().any(|id| {
-                monitor.track_row(now, id, ADDRESS, &LEASED);
-                monitor.take_verdict(id, LEASED).is_expired
-            })
+            monitor.tick(now, Duration::MAX);
+            monitor.end_leases(None);
+            monitor.list_due_ids(1).iter().any(|id| monitor.get_verdict(id, LEASED).is_expired)
         })
+    }
+
+    fn create_content(address: SocketAddr, health: &[u8]) -> Content<'_> {
+        Content { app: "web", address, state: 1, weight: 1, metadata: &[], health }
+    }
+
+    fn track_row(monitor: &mut HealthMonitor, address: SocketAddr, stored: &Health<'_>) {
+        monitor.track_row(millis(0), "a", &create_content(address, &stored.encode()));
     }
 
     fn take_generation(monitor: &mut HealthMonitor) -> u64 {
@@ -206,40 +267,41 @@ mod tests {
     #[test]
     fn lease_ends_one_ttl_after_its_last_renewal() {
         let mut monitor = HealthMonitor::default();
-        monitor.track_row(millis(0), "a", ADDRESS, &LEASED);
-        monitor.tick(millis(100));
-        monitor.renew_lease(millis(150), "a");
+        track_row(&mut monitor, ADDRESS, &LEASED);
+        monitor.tick(millis(100), Duration::MAX);
+        monitor.renew_lease(millis(150), "a", &create_content(ADDRESS, &[]));
         assert_eq!(find_expiry_time(&mut monitor, millis(200)), Some(millis(1200)));
     }
 
     #[test]
     fn pause_ages_a_lease_by_at_most_two_ticks() {
         let mut monitor = HealthMonitor::default();
-        monitor.track_row(millis(0), "a", ADDRESS, &LEASED);
+        track_row(&mut monitor, ADDRESS, &LEASED);
         assert_eq!(find_expiry_time(&mut monitor, millis(60_000)), Some(millis(60_800)));
     }
 
     #[test]
     fn result_for_an_earlier_address_is_ignored() {
         let mut monitor = HealthMonitor::default();
-        monitor.track_row(millis(0), "a", ADDRESS, &PENDING);
+        track_row(&mut monitor, ADDRESS, &PENDING);
         let generation = take_generation(&mut monitor);
         monitor.record_result("a", generation, None);
-        monitor.track_row(millis(0), "a", SocketAddr::new(ADDRESS.ip(), 81), &PENDING);
+        track_row(&mut monitor, SocketAddr::new(ADDRESS.ip(), 81), &PENDING);
         monitor.record_result("a", generation, None);
-        assert_eq!(monitor.take_verdict("a", PENDING), PENDING);
+        assert_eq!(monitor.get_verdict("a", PENDING), PENDING);
     }
 
     #[test]
     fn row_that_starts_again_is_checked_again() {
         let mut monitor = HealthMonitor::default();
-        monitor.track_row(millis(0), "a", ADDRESS, &PENDING);
+        track_row(&mut monitor, ADDRESS, &PENDING);
         let generation = take_generation(&mut monitor);
         monitor.record_result("a", generation, None);
-        monitor.track_row(millis(0), "a", ADDRESS, &PENDING);
-        assert_eq!(monitor.take_verdict("a", PENDING).failure, None);
-        monitor.track_row(millis(0), "a", ADDRESS, &PENDING);
+        track_row(&mut monitor, ADDRESS, &PENDING);
+        assert_eq!(monitor.get_verdict("a", PENDING).failure, None);
+        track_row(&mut monitor, ADDRESS, &Health { failure: None, ..PENDING });
+        track_row(&mut monitor, ADDRESS, &PENDING);
         assert!(take_generation(&mut monitor) > generation);
-        assert_eq!(monitor.take_verdict("a", PENDING), PENDING);
+        assert_eq!(monitor.get_verdict("a", PENDING), PENDING);
     }
 }

@@ -85,17 +85,22 @@ impl Plan {
 }
 
 impl LocalWriter {
-    /// Plans queued writes in order, up to about one slice of work, and then verdicts.
+    /// Plans verdicts, and then queued writes in order, up to about one slice of each.
     pub(super) fn plan_queued_writes(&mut self, cx: &mut Context<'_>) {
-        if self.stall.is_abandoned {
-            return self.plan_verdicts(cx);
-        }
-        let queued_count = self.queue.len();
-        self.plan_client_writes(cx);
-        // A verdict would void a partial plan, and a series of them could keep a replacement waiting.
-        if self.plan.is_none() && (queued_count == 0 || self.queue.len() < queued_count) {
+        let base = self.get_plan_base(cx);
+        self.plan.take_if(|plan| plan.base != base);
+        // A replacement waits for all planned changes, so it takes turns with verdicts.
+        let is_replacement_next = self.verdicts.has_delayed_queue
+            && !self.stall.is_abandoned
+            && self.queue.front().is_some_and(|queued| matches!(queued.write, Write::Replace(_)));
+        // A verdict would void a partial plan.
+        if self.plan.is_none() && !is_replacement_next {
             self.plan_verdicts(cx);
+            if self.stall.is_abandoned || self.verdicts.is_awaiting_commit {
+                return;
+            }
         }
+        self.plan_client_writes(cx);
     }
 
     fn plan_client_writes(&mut self, cx: &mut Context<'_>) {
@@ -110,7 +115,9 @@ impl LocalWriter {
             if change_count >= MAX_ATOMIC_CHANGES {
                 return cx.env.timers.schedule(Timer::Owner, cx.env.now);
             }
-            let Some(queued) = self.queue.pop_front() else { return };
+            let Some(mut queued) = self.queue.pop_front() else { return };
+            queued.started_at.get_or_insert(self.verdicts.monitor.read_clock(cx.env.now));
+            self.verdicts.has_delayed_queue = false;
             let changes = match &queued.write {
                 Write::Changes(changes) | Write::Replace(changes) => changes,
                 &Write::Drain(is_drained) => {
@@ -119,7 +126,8 @@ impl LocalWriter {
                     continue;
                 }
             };
-            change_count += changes.change_count;
+            // The end of a partial plan also ends the step, so that verdicts get a turn before the next one.
+            change_count += if self.plan.is_some() { MAX_ATOMIC_CHANGES } else { changes.change_count };
             let Some(plan) = self.advance_plan(cx, changes, matches!(queued.write, Write::Replace(_))) else {
                 self.queue.push_front(queued);
                 return cx.env.timers.schedule(Timer::Owner, cx.env.now);
@@ -134,9 +142,10 @@ impl LocalWriter {
         }
     }
 
-    fn create_waiter(&self, cx: &Context<'_>, QueuedWrite { id, write, .. }: QueuedWrite) -> Waiter {
+    fn create_waiter(&self, cx: &Context<'_>, QueuedWrite { id, write, started_at, .. }: QueuedWrite) -> Waiter {
         let highest_version = self.get_committed_coverage(cx).versions.get_end().saturating_sub(1);
-        Waiter { id, write, versions: 0..0, log_write_count: self.log.get_checkpoint_write_count(), highest_version }
+        let (log_write_count, started_at) = (self.log.get_checkpoint_write_count(), started_at.unwrap_or_default());
+        Waiter { id, write, versions: 0..0, log_write_count, highest_version, started_at }
     }
 
     fn plan_drain(&mut self, cx: &mut Context<'_>, is_drained: bool) {
@@ -161,8 +170,10 @@ impl LocalWriter {
         if content.health.is_empty() {
             return self.add_to_plan(cx, plan, change);
         }
-        // The client is alive even if the rate, a quota or the disk then refuses its write.
-        self.verdicts.monitor.renew_lease(cx.env.now, id);
+        if content.state == State::Running as u8 {
+            // The instance is alive even if the rate, a quota or the disk then refuses the write.
+            self.verdicts.monitor.renew_lease(cx.env.now, id, content);
+        }
         let health = &self.inherit_health(cx, id, content);
         self.add_to_plan(cx, plan, &Change { id, content: Some(Content { health, ..*content }) });
     }
@@ -219,7 +230,7 @@ impl LocalWriter {
     /// Does one slice of each step of planning `changes` that can run. Returns the plan once it is complete.
     fn advance_plan(&mut self, cx: &mut Context<'_>, changes: &ChangeSet, is_replacement: bool) -> Option<Plan> {
         let base = self.get_plan_base(cx);
-        let mut plan = self.plan.take().filter(|plan| plan.base == base).unwrap_or_else(|| Plan {
+        let mut plan = self.plan.take().unwrap_or_else(|| Plan {
             base,
             changes: PlannedChanges::new(changes),
             listed_ids: is_replacement

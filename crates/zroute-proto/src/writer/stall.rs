@@ -10,6 +10,8 @@ use crate::timers::{Time, Timer, millis};
 
 /// A log write counts as stalled after this long.
 const MIN_STALL_TIMEOUT: Duration = millis(1000);
+/// A verdict that is still due after this long is blocked. One that is planned takes half of it without the disk.
+const VERDICT_BLOCK_TIMEOUT: Duration = millis(500);
 /// Interval at which the writer checks whether anything waits for a stalled log write.
 const CHECK_INTERVAL: Duration = millis(250);
 
@@ -19,11 +21,9 @@ pub(super) struct StallState {
     pub started_at: Time,
     /// The outstanding log write is abandoned, so its success commits nothing.
     pub is_abandoned: bool,
-    /// How long the disk took for an abandoned write, until a later write succeeds. A slow disk gets twice as long for
-    /// the repetition, which would otherwise never complete.
+    /// How long the disk took for an abandoned write, until a later write succeeds. Unless a verdict waits, a slow disk
+    /// gets twice as long for the repetition, which would otherwise never complete.
     pub abandoned_duration: Duration,
-    /// The end of the planned versions when a row with a lease or a check last changed, or was due for a verdict.
-    pub monitored_end: u64,
 }
 
 impl LocalWriter {
@@ -32,26 +32,29 @@ impl LocalWriter {
         if !self.log.is_writing() || stall.is_abandoned {
             return;
         }
-        let stalled_at = stall.started_at + MIN_STALL_TIMEOUT.max(2 * stall.abandoned_duration);
-        if cx.env.now < stalled_at || !self.is_blocked_by_log_write(cx) {
+        let blocks_verdict = self.committed_end < self.next_version
+            && self.verdicts.blocked_since.is_some_and(|time| time + VERDICT_BLOCK_TIMEOUT <= cx.env.now);
+        let backoff = if blocks_verdict { Duration::ZERO } else { 2 * stall.abandoned_duration };
+        if cx.env.now < stall.started_at + MIN_STALL_TIMEOUT.max(backoff)
+            || !(blocks_verdict || self.is_blocked_by_log_write(cx))
+        {
+            let stalled_at = stall.started_at + MIN_STALL_TIMEOUT;
             return cx.env.timers.schedule(Timer::Owner, stalled_at.max(cx.env.now + CHECK_INTERVAL));
         }
         tracing::warn!("a log write is stalled, so its changes will be written again under new versions");
         self.publish_waiting_verdicts(cx);
         let waiters = self.abandon_uncommitted_versions();
-        for Waiter { id, write, .. } in waiters.into_iter().rev() {
-            self.queue.push_front(QueuedWrite { id, write, is_admitted: true });
+        for Waiter { id, write, started_at, .. } in waiters.into_iter().rev() {
+            let (submitted_at, started_at) = (started_at, Some(started_at));
+            self.queue.push_front(QueuedWrite { id, write, is_admitted: true, submitted_at, started_at });
         }
         (self.plan, self.stall.is_abandoned) = (None, true);
         cx.env.timers.schedule(Timer::Owner, cx.env.now);
     }
 
-    /// Returns whether an epoch, a recovery or a possible verdict waits for the outstanding log write.
+    /// Returns whether an epoch or a recovery waits for the outstanding log write.
     fn is_blocked_by_log_write(&self, cx: &Context<'_>) -> bool {
-        let is_recovering = self.is_recovering(cx.run_time);
-        let blocks_verdicts = self.committed_end < self.stall.monitored_end
-            || !(self.queue.is_empty() || self.verdicts.monitor.is_empty());
-        (self.committed_end < self.next_version && (blocks_verdicts || self.epochs.is_epoch_requested))
-            || (is_recovering && self.log.is_copying_rows())
+        (self.committed_end < self.next_version && self.epochs.is_epoch_requested)
+            || (self.is_recovering(cx.run_time) && self.log.is_copying_rows())
     }
 }

@@ -108,6 +108,10 @@ fn write_that_keeps_verdicts_waiting_completes_on_a_disk_that_is_always_slow() {
     let mut log_write_counts = Vec::new();
     for write in [Write::Changes(create_checked_changes(&["a"])), Write::Changes(create_changes("a"))] {
         writer.submit_write(cx, WriteId(1), write);
+        writer.advance(cx);
+        for (id, task) in writer.take_check_updates() {
+            writer.handle_check_result(cx, &id, task.unwrap().generation, None);
+        }
         let log_write_count = (1..10).find(|_| {
             for _ in 0..6 {
                 writer.advance(cx);

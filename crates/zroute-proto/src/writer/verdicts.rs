@@ -1,6 +1,7 @@
 //! Turns ended leases and check results into changes of the owner's rows.
 //!
-//! A verdict is planned between two writes, from the row's latest planned content, so it never undoes a client's write.
+//! A verdict is planned between two writes, and only on a row whose latest change is committed. So it neither undoes a
+//! client's write nor depends on one that may fail.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -17,7 +18,7 @@ use crate::data::planned_changes::MAX_COPIED_BYTES;
 use crate::data::rope::Rope;
 use crate::event::Write;
 use crate::limits::MAX_ATOMIC_CHANGES;
-use crate::timers::Timer;
+use crate::timers::{Time, Timer};
 
 /// Changes that the monitor reads in one step. A step plans fewer, so the monitor keeps up.
 const TRACKED_SLICE_CHANGES: usize = 3 * MAX_ATOMIC_CHANGES;
@@ -28,7 +29,7 @@ enum Tracking {
     All,
     /// Those with a lease or a check.
     WithHealth,
-    /// The same, once the large transaction whose versions end here has been applied and has freed its memory.
+    /// All, once the large transaction whose versions end here has been applied and has freed its memory.
     AfterApply(u64),
 }
 
@@ -37,30 +38,47 @@ pub(super) struct VerdictState {
     pub monitor: HealthMonitor,
     /// Encoded changes that name the rows which the monitor has yet to read.
     untracked: VecDeque<(Bytes, Tracking)>,
-    /// The encoded ids that wait for each [`Tracking::AfterApply`].
-    deferred_ids: BTreeMap<u64, Vec<u8>>,
+    /// What joins `untracked` once the transaction whose versions end at the key is applied or abandoned.
+    deferred: BTreeMap<u64, Vec<(Bytes, Tracking)>>,
     tracked_epoch: u64,
-    /// The versions below this one were planned before the last tick of the lease clock.
-    tick_version: u64,
+    /// A verdict waits for an uncommitted write of its row. No further write is planned, since it could be of that row too.
+    pub is_awaiting_commit: bool,
+    /// Verdicts have been planned since a write last left the queue.
+    pub has_delayed_queue: bool,
+    /// Since when a verdict that changes a route has been waiting to be planned.
+    pub blocked_since: Option<Time>,
 }
 
 impl VerdictState {
     /// Notes planned changes. `has_health` tells whether any of them has a lease or a check.
     pub(super) fn push_changes(&mut self, changes: &Rope, end_version: u64, has_health: bool) {
-        if has_health || !self.monitor.is_empty() {
-            let tracking =
-                if changes.len() > MAX_COPIED_BYTES { Tracking::AfterApply(end_version) } else { Tracking::WithHealth };
-            self.untracked.extend(changes.iter_pieces().map(|piece| (piece.clone(), tracking)));
+        if !has_health && self.monitor.is_empty() && self.untracked.is_empty() && self.deferred.is_empty() {
+            return;
+        }
+        let pieces = changes.iter_pieces().cloned();
+        if changes.len() > MAX_COPIED_BYTES {
+            self.untracked.extend(pieces.map(|piece| (piece, Tracking::AfterApply(end_version))));
+        } else {
+            self.deferred.insert(end_version, pieces.map(|piece| (piece, Tracking::WithHealth)).collect());
         }
     }
+}
+
+/// Returns whether a row with `version` and `content` is running, and was written since the host's boot.
+fn is_running(cx: &Context<'_>, version: u64, content: &Content<'_>) -> bool {
+    version >= cx.replicas[cx.env.own_index].replica.epoch.min_routable_version && content.state == State::Running as u8
+}
+
+/// Returns what a verdict depends on.
+fn get_verdict_inputs<'a>(content: &Content<'a>) -> impl PartialEq + use<'a> {
+    (content.app, content.address, content.state, Health { write_version: None, ..Health::decode(content.health) })
 }
 
 impl LocalWriter {
     /// Returns the latest content of a row that is running and was written since the host's boot.
     fn find_running_content<'a>(&'a self, cx: &'a Context<'_>, id: &str) -> Option<Content<'a>> {
-        let min_version = cx.replicas[cx.env.own_index].replica.epoch.min_routable_version;
         let (version, content) = self.find_latest_content(cx, id)?;
-        (version >= min_version && content.state == State::Running as u8).then_some(content)
+        is_running(cx, version, &content).then_some(content)
     }
 
     /// Returns the health bytes to store for a client's upsert.
@@ -98,18 +116,16 @@ impl LocalWriter {
         latest.map_or(Some(CheckFailure::Pending), |latest| Health::decode(latest.health).failure)
     }
 
-    /// Shows the monitor the latest content of a row, and returns its health bytes if the monitor follows it.
-    fn track_row(&mut self, cx: &mut Context<'_>, id: &str) -> Option<Vec<u8>> {
-        if self.verdicts.monitor.contains_row(id) {
-            self.stall.monitored_end = self.next_version;
+    /// Shows the monitor the stored content of a row, and returns that if the monitor follows it.
+    fn track_row<'a>(&mut self, cx: &'a Context<'_>, id: &str) -> Option<Content<'a>> {
+        let row = cx.replicas.get_own_table(cx.env).get_row(cx.env.own_index, id).filter(|row| !row.health.is_empty());
+        let content =
+            row.and_then(|row| Change::from(row).content.filter(|content| is_running(cx, row.version, content)));
+        match &content {
+            Some(content) => self.verdicts.monitor.track_row(cx.env.now, id, content),
+            None => self.verdicts.monitor.forget_row(id),
         }
-        let content = self.find_running_content(cx, id).filter(|content| !content.health.is_empty());
-        let Some((address, health)) = content.map(|content| (content.address, content.health.to_vec())) else {
-            self.verdicts.monitor.forget_row(id);
-            return None;
-        };
-        self.verdicts.monitor.track_row(cx.env.now, id, address, &Health::decode(&health));
-        Some(health)
+        content
     }
 
     /// Shows the monitor one slice of the rows that have changed.
@@ -124,98 +140,95 @@ impl LocalWriter {
             ids.for_each(|id| Change { id, content: None }.encode(&mut encoded));
             verdicts.untracked.push_back((encoded.into(), Tracking::All));
         }
-        let is_applied = |end: &u64| self.unapplied.iter().all(|planned| planned.versions.end != *end);
-        let due_ids = verdicts.deferred_ids.extract_if(.., |end, _| is_applied(end));
-        verdicts.untracked.extend(due_ids.map(|(_, ids)| (ids.into(), Tracking::All)));
+        let is_applied = |end: &u64| self.unapplied.binary_search_by_key(end, |planned| planned.versions.end).is_err();
+        verdicts.untracked.extend(verdicts.deferred.extract_if(.., |end, _| is_applied(end)).flat_map(|(_, ids)| ids));
         let mut remaining_count = TRACKED_SLICE_CHANGES;
         while let Some((encoded, tracking)) = self.verdicts.untracked.pop_front() {
-            let mut changes = ChangeIter(&encoded);
+            let (mut changes, mut deferred_ids) = (ChangeIter(&encoded), Vec::new());
             for Change { id, content } in changes.by_ref().take(remaining_count) {
                 remaining_count -= 1;
                 let has_health = content.is_some_and(|content| !content.health.is_empty());
                 match tracking {
-                    _ if self.verdicts.monitor.contains_row(id) => _ = self.track_row(cx, id),
-                    Tracking::WithHealth | Tracking::AfterApply(_) if !has_health => {}
+                    Tracking::WithHealth if !has_health && !self.verdicts.monitor.contains_row(id) => {}
                     Tracking::All | Tracking::WithHealth => _ = self.track_row(cx, id),
-                    Tracking::AfterApply(end) => {
-                        Change { id, content: None }.encode(self.verdicts.deferred_ids.entry(end).or_default());
-                    }
+                    Tracking::AfterApply(_) => Change { id, content: None }.encode(&mut deferred_ids),
                 }
+            }
+            if let Tracking::AfterApply(end) = tracking {
+                self.verdicts.deferred.entry(end).or_default().push((deferred_ids.into(), Tracking::All));
+                cx.env.timers.schedule(Timer::Owner, cx.env.now);
             }
             if !changes.0.is_empty() {
                 self.verdicts.untracked.push_front((encoded.slice_ref(changes.0), tracking));
                 return cx.env.timers.schedule(Timer::Owner, cx.env.now);
             }
         }
-        if !self.verdicts.deferred_ids.is_empty() {
-            cx.env.timers.schedule(Timer::Owner, cx.env.now + TICK_INTERVAL);
-        }
     }
 
-    /// Ages the leases, and plans one slice of verdicts. No write may be partly planned.
+    /// Returns whether the rows are final: the start is over, and no recovery is about to replace any.
+    pub(super) fn allows_verdicts(&self, cx: &Context<'_>) -> bool {
+        cx.state.accepts_writes()
+            && !self.is_recovering(cx.run_time)
+            && !cx.replicas[cx.env.own_index].replica.is_loading
+    }
+
+    /// Updates [`VerdictState::blocked_since`] after a step's planning.
+    pub(super) fn update_blocked_time(&mut self, cx: &Context<'_>) {
+        let is_blocked = self.allows_verdicts(cx) && self.verdicts.monitor.has_due_transition();
+        self.verdicts.blocked_since = is_blocked.then(|| self.verdicts.blocked_since.unwrap_or(cx.env.now));
+    }
+
+    /// Plans one slice of verdicts. No write may be partly planned.
     ///
-    /// Wherever it waits for the disk or for queued writes, their progress runs it again.
+    /// Wherever it waits for the disk or for the table, their progress runs it again.
     pub(super) fn plan_verdicts(&mut self, cx: &mut Context<'_>) {
-        // A recovery may be about to replace the row.
-        let is_recovering = self.is_recovering(cx.run_time) || cx.replicas[cx.env.own_index].replica.is_loading;
-        if self.verdicts.monitor.is_empty() {
-            return;
-        }
-        if !cx.state.accepts_writes() || is_recovering {
-            return cx.env.timers.schedule(Timer::Owner, cx.env.now + TICK_INTERVAL);
-        }
-        // A queued write may be a renewal, and a client that waits for the disk or the table sends none.
-        let accepts_renewals = self.queue.is_empty()
-            && cx.replicas[cx.env.own_index].visibility.is_readable
-            && self.committed_end >= self.verdicts.tick_version
-            && self.log.completed_count >= self.log.get_checkpoint_write_count();
-        if accepts_renewals && self.verdicts.monitor.get_tick_time().is_some_and(|time| time <= cx.env.now) {
-            self.verdicts.monitor.tick(cx.env.now);
-            self.verdicts.tick_version = self.next_version;
-        }
-        if self.log.verdict_deadline.is_none() && self.log.count_pending_bytes() < MAX_PENDING_BYTES {
+        if !self.allows_verdicts(cx) {
+            self.verdicts.is_awaiting_commit = false;
+            if !self.verdicts.monitor.is_empty() {
+                cx.env.timers.schedule(Timer::Owner, cx.env.now + TICK_INTERVAL);
+            }
+        } else if self.log.verdict_deadline.is_none() && self.log.count_pending_bytes() < MAX_PENDING_BYTES {
             self.queue_due_verdicts(cx);
-        }
-        if let Some(time) = self.verdicts.monitor.get_tick_time().filter(|&time| time > cx.env.now) {
-            cx.env.timers.schedule(Timer::Owner, time);
         }
     }
 
     fn queue_due_verdicts(&mut self, cx: &mut Context<'_>) {
-        let ids = self.verdicts.monitor.list_due_ids(MAX_ATOMIC_CHANGES);
-        if ids.len() == MAX_ATOMIC_CHANGES {
-            cx.env.timers.schedule(Timer::Owner, cx.env.now);
-        }
-        let (mut stops, mut recoveries, mut followers) = <((ChangeSet, Growth), _, _)>::default();
-        for id in &ids {
+        let (mut stops, mut recoveries) = <((ChangeSet, Growth), _)>::default();
+        self.verdicts.is_awaiting_commit = false;
+        for id in &self.verdicts.monitor.list_due_ids(MAX_ATOMIC_CHANGES) {
             let Some(stored) = self.track_row(cx, id) else { continue };
-            let verdict = self.verdicts.monitor.take_verdict(id, Health::decode(&stored));
-            let is_changed = verdict != Health::decode(&stored);
-            let Some((version, content)) = self.find_latest_content(cx, id).filter(|_| is_changed) else { continue };
+            let is_committed = |version| {
+                version < self.committed_end
+                    || self.log.unsynced_versions.contains(version)
+                    || cx.replicas[cx.env.own_index].replica.versions.contains(version)
+            };
+            if !self.get_latest_row(cx, id).is_some_and(|latest| is_committed(latest.version)) {
+                self.verdicts.is_awaiting_commit = true;
+                continue;
+            }
+            let Some((version, content)) = self.find_latest_content(cx, id) else { continue };
+            let latest = Health::decode(content.health);
+            let verdict = self.verdicts.monitor.get_verdict(id, latest);
+            // The monitor sees a committed change only once it is applied.
+            if verdict == latest || get_verdict_inputs(&content) != get_verdict_inputs(&stored) {
+                continue;
+            }
             let health = Health { write_version: verdict.write_version.or(Some(version)), ..verdict }.encode();
             let change = Change { id, content: Some(Content { health: &health, ..content }) };
-            // A verdict repeats its row's content, so on a write that is not durable it must follow that write.
-            let is_committed = version < self.committed_end
-                || self.log.unsynced_versions.contains(version)
-                || cx.replicas[cx.env.own_index].replica.versions.contains(version);
-            let (changes, growth) = match (is_committed, change.is_routable()) {
-                (true, false) => &mut stops,
-                (true, true) => &mut recoveries,
-                (false, _) => &mut followers,
-            };
+            let (changes, growth) = if change.is_routable() { &mut recoveries } else { &mut stops };
             changes.push(&change);
-            growth.byte_count += health.len() as isize - stored.len() as isize;
+            growth.byte_count += health.len() as isize - content.health.len() as isize;
         }
-        for ((changes, growth), is_urgent, has_deadline) in
-            [(stops, true, true), (recoveries, false, true), (followers, false, false)]
-        {
+        if !self.verdicts.is_awaiting_commit {
+            self.verdicts.blocked_since = None;
+        }
+        for ((changes, growth), is_urgent) in [(stops, true), (recoveries, false)] {
             if changes.change_count > 0 {
                 cx.env.counters.health_verdicts += changes.change_count as u64;
                 self.queue_changes(cx, changes, growth, is_urgent);
-                if has_deadline {
-                    self.log.set_verdict_deadline(cx.env.now);
-                    cx.env.timers.schedule(Timer::Owner, cx.env.now);
-                }
+                self.log.set_verdict_deadline(cx.env.now);
+                self.verdicts.has_delayed_queue = !self.queue.is_empty();
+                cx.env.timers.schedule(Timer::Owner, cx.env.now);
             }
         }
     }

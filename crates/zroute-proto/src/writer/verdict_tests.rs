@@ -1,0 +1,203 @@
+//! Leases and checks beside writes that keep the owner busy, wait for the disk, or fail.
+
+use std::time::Duration;
+
+use zroute_table::{HealthVerdict, State};
+
+use super::{Context, LocalWriter};
+use crate::data::change::{Change, Content};
+use crate::data::change_set::ChangeSet;
+use crate::data::health::{Check, CheckFailure, Health};
+use crate::event::{DiskError, Event, Write, WriteId};
+use crate::fixture::{Fixture, create_changes};
+use crate::limits::MAX_ATOMIC_CHANGES;
+use crate::state::LifecycleState;
+use crate::timers::{Time, millis};
+
+const STEP_DURATION: Duration = millis(50);
+
+/// A writer that takes one step every [`STEP_DURATION`], its disk, and the check of its row `a`.
+struct TestOwner {
+    fixture: Fixture,
+    writer: LocalWriter,
+    disk_delay: Duration,
+    is_disk_full: bool,
+    log_done_at: Option<Time>,
+    check_generation: u64,
+    acknowledged_count: usize,
+}
+
+/// Returns the upsert of the row `a`, after `edit` has changed it.
+fn create_upsert(health: Health<'_>, edit: impl FnOnce(&mut Content<'_>)) -> ChangeSet {
+    let (template, health, mut changes) = (create_changes("a"), health.encode(), ChangeSet::default());
+    let mut content = Content { health: &health, ..template.iter().next().unwrap().content.unwrap() };
+    edit(&mut content);
+    changes.push(&Change { id: "a", content: Some(content) });
+    changes
+}
+
+fn create_lease() -> Health<'static> {
+    Health { ttl_seconds: Some(1), ..Health::default() }
+}
+
+fn create_check() -> Health<'static> {
+    Health { check: Some(Check { http_path: None, interval_seconds: 1 }), ..Health::default() }
+}
+
+/// Returns a write that takes two steps to plan.
+fn create_bulk_write() -> Write {
+    let mut changes = ChangeSet::default();
+    (0..=MAX_ATOMIC_CHANGES).for_each(|index| changes.push(&Change { id: &format!("bulk-{index}"), content: None }));
+    Write::Changes(changes)
+}
+
+impl TestOwner {
+    /// Starts with a routable row `a` that has `health`.
+    fn new(health: Health<'_>) -> Self {
+        let (disk_delay, is_disk_full, log_done_at, check_generation, acknowledged_count) = Default::default();
+        let (fixture, writer) = (Fixture::new(), LocalWriter::new(1));
+        let mut owner =
+            Self { fixture, writer, disk_delay, is_disk_full, log_done_at, check_generation, acknowledged_count };
+        owner.call_writer(LocalWriter::open_epoch);
+        owner.submit_write(Write::Changes(create_upsert(health, |_| {})));
+        owner.run_for(millis(150), |_| {});
+        owner.report_result(None);
+        owner.run_for(millis(150), |_| {});
+        assert_eq!(owner.get_verdict(), HealthVerdict::Healthy);
+        Self { acknowledged_count: 0, ..owner }
+    }
+
+    fn call_writer(&mut self, call: impl FnOnce(&mut LocalWriter, &mut Context<'_>)) {
+        let Fixture { env, replicas, .. } = &mut self.fixture;
+        call(&mut self.writer, &mut Context { state: LifecycleState::Fresh, run_time: env.now, env, replicas });
+    }
+
+    fn submit_write(&mut self, write: Write) {
+        self.call_writer(|writer, cx| writer.submit_write(cx, WriteId(1), write));
+    }
+
+    fn report_result(&mut self, failure: Option<CheckFailure>) {
+        let generation = self.check_generation;
+        self.call_writer(|writer, cx| writer.handle_check_result(cx, "a", generation, failure));
+    }
+
+    fn run_for(&mut self, duration: Duration, mut before_step: impl FnMut(&mut Self)) {
+        for _ in 0..duration.as_millis() / STEP_DURATION.as_millis() {
+            before_step(self);
+            let now = self.fixture.env.now;
+            if self.log_done_at.take_if(|time| *time <= now).is_some() {
+                let error = self.is_disk_full.then(|| DiskError { is_full: true, message: "no space".into() });
+                self.call_writer(|writer, cx| writer.handle_log_result(cx, error.map_or(Ok(()), Err)));
+            }
+            self.call_writer(LocalWriter::advance);
+            while self.fixture.replicas.apply_next_live(&mut self.fixture.env) {}
+            let slice = &mut Default::default();
+            while self.fixture.replicas.apply_next_staged(&mut self.fixture.env, slice) {}
+            for event in self.fixture.env.events.drain(..) {
+                match event {
+                    Event::WriteLog { .. } => self.log_done_at = Some(now + self.disk_delay),
+                    Event::WriteDone { result: Ok(_), .. } => self.acknowledged_count += 1,
+                    _ => {}
+                }
+            }
+            for task in self.writer.take_check_updates().into_iter().filter_map(|(_, task)| task) {
+                self.check_generation = task.generation;
+            }
+            self.fixture.env.now += STEP_DURATION;
+        }
+    }
+
+    fn get_verdict(&self) -> HealthVerdict {
+        let row = self.fixture.replicas.get_table().get_row(self.fixture.env.own_index, "a").unwrap();
+        Health::decode(row.health).get_verdict()
+    }
+}
+
+#[test]
+fn lease_ends_although_the_queue_is_never_empty() {
+    let (mut owner, write) = (TestOwner::new(create_lease()), create_bulk_write());
+    owner.run_for(millis(1500), |owner| {
+        while owner.writer.queue.len() < 3 {
+            owner.submit_write(write.clone());
+        }
+    });
+    assert_eq!(owner.get_verdict(), HealthVerdict::Expired);
+}
+
+#[test]
+fn lease_continues_while_its_renewal_is_queued() {
+    let (mut owner, write) = (TestOwner::new(create_lease()), create_bulk_write());
+    (0..30).for_each(|_| owner.submit_write(write.clone()));
+    owner.submit_write(Write::Changes(create_upsert(create_lease(), |_| {})));
+    owner.run_for(millis(3500), |owner| assert_eq!(owner.get_verdict(), HealthVerdict::Healthy));
+    assert_eq!(owner.acknowledged_count, 31);
+}
+
+#[test]
+fn only_a_write_of_the_running_instance_renews_its_lease_on_a_full_disk() {
+    let cases = [
+        (create_changes("b"), HealthVerdict::Expired),
+        (create_upsert(create_lease(), |row| row.state = State::Stopped as u8), HealthVerdict::Expired),
+        (create_upsert(create_lease(), |row| row.address.set_port(9)), HealthVerdict::Expired),
+        (create_upsert(create_lease(), |row| row.weight = 9), HealthVerdict::Healthy),
+    ];
+    for (changes, expected) in cases {
+        let mut owner = TestOwner { is_disk_full: true, ..TestOwner::new(create_lease()) };
+        owner.run_for(millis(2000), |owner| owner.submit_write(Write::Changes(changes.clone())));
+        assert_eq!((owner.get_verdict(), owner.acknowledged_count), (expected, 0), "{:?}", changes.iter().next());
+    }
+}
+
+#[test]
+fn failed_check_takes_effect_while_its_row_is_written_without_a_pause() {
+    for (is_disk_full, create_write) in
+        [false, true].into_iter().flat_map(|is_full| [Write::Changes, Write::Replace].map(|create| (is_full, create)))
+    {
+        let (mut owner, mut weights) = (TestOwner { is_disk_full, ..TestOwner::new(create_check()) }, 2..);
+        let mut change_weight = |owner: &mut TestOwner| {
+            owner.submit_write(create_write(create_upsert(create_check(), |row| row.weight = weights.next().unwrap())));
+        };
+        owner.run_for(millis(500), &mut change_weight);
+        owner.report_result(Some(CheckFailure::Refused));
+        owner.run_for(millis(1000), &mut change_weight);
+        assert_eq!(owner.get_verdict(), HealthVerdict::Unhealthy, "is_disk_full: {is_disk_full}");
+    }
+}
+
+#[test]
+fn verdict_interrupts_each_repetition_of_a_stalled_write() {
+    let mut owner = TestOwner { disk_delay: millis(12_000), ..TestOwner::new(create_check()) };
+    owner.submit_write(Write::Changes(create_upsert(create_check(), |row| row.weight = 9)));
+    for failure in [Some(CheckFailure::Refused), None, Some(CheckFailure::Refused)] {
+        owner.run_for(millis(500), |_| {});
+        owner.report_result(failure);
+        owner.run_for(millis(1200), |_| {});
+        assert_eq!(owner.get_verdict(), Health { failure, ..create_check() }.get_verdict());
+        owner.run_for(millis(10_500), |_| {});
+    }
+    owner.run_for(millis(13_000), |_| {});
+    assert_eq!((owner.get_verdict(), owner.acknowledged_count), (HealthVerdict::Unhealthy, 1));
+}
+
+#[test]
+fn failed_write_leaves_the_verdict_and_the_check_of_its_row() {
+    let mut owner = TestOwner { is_disk_full: true, disk_delay: millis(300), ..TestOwner::new(create_check()) };
+    let generation = owner.check_generation;
+    owner.submit_write(Write::Changes(create_upsert(create_check(), |row| row.app = "renamed")));
+    owner.run_for(millis(3000), |owner| assert_eq!(owner.get_verdict(), HealthVerdict::Healthy));
+    assert_eq!(owner.check_generation, generation);
+}
+
+#[test]
+fn first_check_does_not_pass_a_row_whose_app_has_changed_since() {
+    let mut owner = TestOwner::new(create_check());
+    let generations = ["second", "third"].map(|app| {
+        owner.submit_write(Write::Changes(create_upsert(create_check(), |row| row.app = app)));
+        owner.run_for(millis(200), |_| {});
+        owner.check_generation
+    });
+    owner.check_generation = generations[0];
+    owner.report_result(None);
+    owner.run_for(millis(500), |_| {});
+    assert_eq!(owner.get_verdict(), HealthVerdict::Unhealthy);
+}
