@@ -7,6 +7,7 @@ mod scheduler;
 use std::fs::OpenOptions;
 use std::io;
 use std::ops::Deref;
+use std::os::fd::{AsRawFd, BorrowedFd};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 use std::slice;
@@ -72,6 +73,14 @@ pub fn release_free_pages() {
         }
         malloc_trim(0);
     }
+}
+
+/// Returns the number of bytes written to the TCP `socket` that its peer has not acknowledged.
+pub fn count_unacknowledged_bytes(socket: BorrowedFd<'_>) -> io::Result<usize> {
+    let mut byte_count: libc::c_int = 0;
+    // SAFETY: `SIOCOUTQ`, which equals `TIOCOUTQ`, stores one `int` at the given address.
+    let result = unsafe { libc::ioctl(socket.as_raw_fd(), libc::TIOCOUTQ, &raw mut byte_count) };
+    if result < 0 { Err(io::Error::last_os_error()) } else { Ok(byte_count as usize) }
 }
 
 #[cfg(test)]

@@ -1,14 +1,16 @@
 //! Endpoints about the fleet's servers: members, regions, removal, muting and the survey.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::Extension;
 use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use serde::{Deserialize, Serialize};
+use tokio::sync::OwnedMutexGuard;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, timeout_at};
 use utoipa::IntoParams;
@@ -16,6 +18,7 @@ use zroute_client::{Members, Regions, Survey};
 use zroute_proto::RemoveError;
 
 use super::ApiState;
+use super::client_connection::ClientConnection;
 use super::error::{ApiError, ApiResult};
 use super::parameters::{Query, Segment, parse_name, parse_seconds};
 use crate::agent::{Agent, MUTED_FILE};
@@ -68,7 +71,11 @@ pub(super) async fn remove_member(State(agent): State<Arc<Agent>>, Segment(node)
 /// Makes this agent stop routing and listing a member's rows, also after a restart. Other agents are not affected.
 #[utoipa::path(put, path = "/v1/members/{node}/mute", tag = "members", params(("node" = String, Path)),
     responses((status = 204, description = "The member is muted")))]
-pub(super) async fn mute_member(State(api): State<Arc<ApiState>>, Segment(node): Segment) -> ApiResult<StatusCode> {
+pub(super) async fn mute_member(
+    State(api): State<Arc<ApiState>>,
+    client: Extension<ClientConnection>,
+    Segment(node): Segment,
+) -> ApiResult<StatusCode> {
     let agent = &api.agent;
     let node = parse_name("node", &node)?;
     let name = node.clone();
@@ -78,20 +85,32 @@ pub(super) async fn mute_member(State(api): State<Arc<ApiState>>, Segment(node):
     if !agent.protocol.run_query(move |driver| driver.has_member(&name)).await? {
         return Err(ApiError::new(StatusCode::NOT_FOUND, "not_found", format!("node {node} is not a known member")));
     }
-    // The task completes even if the client disconnects, so that the file and the protocol agree.
-    tokio::spawn(set_muted(api, node, true)).await?
+    set_muted(&api, &client, node, true).await
 }
 
 /// Makes this agent use a member's rows again.
 #[utoipa::path(delete, path = "/v1/members/{node}/mute", tag = "members", params(("node" = String, Path)),
     responses((status = 204, description = "The member is not muted")))]
-pub(super) async fn unmute_member(State(api): State<Arc<ApiState>>, Segment(node): Segment) -> ApiResult<StatusCode> {
-    tokio::spawn(set_muted(api, parse_name("node", &node)?, false)).await?
+pub(super) async fn unmute_member(
+    State(api): State<Arc<ApiState>>,
+    client: Extension<ClientConnection>,
+    Segment(node): Segment,
+) -> ApiResult<StatusCode> {
+    set_muted(&api, &client, parse_name("node", &node)?, false).await
 }
 
-async fn set_muted(api: Arc<ApiState>, node: String, is_muted: bool) -> ApiResult<StatusCode> {
-    let agent = &api.agent;
-    let mut muted_nodes = api.muted_nodes.lock().await;
+async fn set_muted(api: &ApiState, client: &ClientConnection, node: String, is_muted: bool) -> ApiResult<StatusCode> {
+    let muted_nodes = client.lock_if_connected(&api.muted_nodes).await?;
+    // The task completes even if the client disconnects, so that the file and the protocol agree.
+    tokio::spawn(save_muted(api.agent.clone(), muted_nodes, node, is_muted)).await?
+}
+
+async fn save_muted(
+    agent: Arc<Agent>,
+    mut muted_nodes: OwnedMutexGuard<BTreeSet<String>>,
+    node: String,
+    is_muted: bool,
+) -> ApiResult<StatusCode> {
     let mut new_nodes = muted_nodes.clone();
     if is_muted {
         new_nodes.insert(node.clone());

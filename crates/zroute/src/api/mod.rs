@@ -2,6 +2,7 @@
 
 mod access;
 mod body;
+mod client_connection;
 mod direct_lookups;
 mod error;
 mod explain;
@@ -52,10 +53,12 @@ pub(crate) struct ApiState {
     stream_permits: Arc<Semaphore>,
     dispatcher: DispatcherHandle,
     write_permits: Arc<Semaphore>,
+    /// Locked from the check that a write's client is connected until the protocol has the write.
+    submission_lock: Arc<Mutex<()>>,
     large_lookup_permits: Arc<Semaphore>,
     sample_permits: Semaphore,
     /// Locked from the save of a change until the protocol has it.
-    muted_nodes: Mutex<BTreeSet<String>>,
+    muted_nodes: Arc<Mutex<BTreeSet<String>>>,
     /// The protocol runs one survey at a time.
     survey_lock: Mutex<()>,
 }
@@ -71,9 +74,10 @@ impl ApiState {
             stream_permits: Semaphore::new(stream::MAX_CONCURRENT_STREAMS).into(),
             dispatcher: dispatcher_handle,
             write_permits: Semaphore::new(writes::MAX_PENDING_WRITES as usize).into(),
+            submission_lock: Arc::default(),
             large_lookup_permits: Semaphore::new(routes::MAX_CONCURRENT_LARGE_LOOKUPS).into(),
             sample_permits: Semaphore::new(watch::top::MAX_CONCURRENT_SAMPLES),
-            muted_nodes: Mutex::new(muted_nodes),
+            muted_nodes: Mutex::new(muted_nodes).into(),
             survey_lock: Mutex::new(()),
         };
         (state, dispatcher)

@@ -24,13 +24,14 @@ use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use socket2::{Domain, SockRef, Socket, Type};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream, UnixListener, UnixStream};
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use zroute_client::ApiAddress;
 
 use super::access::SocketKind;
+use super::client_connection::{self, ClientConnection};
 use super::{ApiState, create_router, direct_lookups, routes};
 use crate::config::ApiListenAddress;
 use crate::socket_activation::{SocketName, SocketStore};
@@ -151,7 +152,7 @@ fn remove_stale_socket(path: &Path) -> io::Result<()> {
 }
 
 /// A socket that can move between runtimes.
-trait Stream: AsyncRead + AsyncWrite + Unpin + Send + Sized + 'static {
+trait Stream: client_connection::Socket + Sized {
     const KIND: SocketKind;
 
     fn deregister_socket(self) -> io::Result<OwnedFd>;
@@ -208,17 +209,20 @@ impl Connection {
     }
 
     async fn serve_requests<S: Stream>(self, stream: S, unanswered: Vec<u8>) {
-        let (reader, writer) = tokio::io::split(stream);
-        let mut stream = tokio::io::join(io::Cursor::new(unanswered).chain(reader), writer);
+        let client = ClientConnection::new(stream, S::KIND);
+        let mut stream = tokio::io::join(io::Cursor::new(unanswered).chain(client.clone()), client.clone());
         let router = TowerToHyperService::new(self.router);
-        let service = service_fn(|request: Request<Incoming>| {
+        let service = service_fn(|mut request: Request<Incoming>| {
             let response = match self.api.access.check_request(&request, S::KIND) {
                 Ok(()) => routes::try_fast_lookup(&self.api.agent, &request),
                 Err(error) => Some(error.into_response()),
             };
             let future = match response {
                 Some(response) => std::future::ready(Ok::<_, Infallible>(response)).left_future(),
-                None => router.call(request).right_future(),
+                None => {
+                    request.extensions_mut().insert(client.clone());
+                    router.call(request).right_future()
+                }
             };
             future.inspect_ok(|response| self.api.agent.metrics.count_response(response.status()))
         });

@@ -2,16 +2,17 @@
 
 use std::sync::Arc;
 
-use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::StatusCode;
+use axum::{Extension, Json};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 use zroute_client::{InstanceList, Row, Transaction, WriteResult};
 use zroute_proto::{ChangeSet, ChangeSetBuilder, Write, WriteError};
 
 use super::ApiState;
 use super::body::BudgetedBody;
+use super::client_connection::ClientConnection;
 use super::error::{ApiError, ApiResult};
 use super::parameters::Segment;
 use super::parse::{Form, parse_body};
@@ -26,50 +27,71 @@ type WriteResponse = ApiResult<Json<WriteResult>>;
 /// Commits all of the changes or none.
 #[utoipa::path(post, path = "/v1/transactions", tag = "writes", request_body = Transaction,
     responses((status = 200, description = "The changes are durable", body = WriteResult)))]
-pub(super) async fn commit_transaction(State(api): State<Arc<ApiState>>, body: Body) -> WriteResponse {
-    write_body(api, body, Write::Changes, |bytes| parse_body(bytes, Form::Transaction)).await
+pub(super) async fn commit_transaction(
+    State(api): State<Arc<ApiState>>,
+    client: Extension<ClientConnection>,
+    body: Body,
+) -> WriteResponse {
+    write_body(api, &client, body, Write::Changes, |bytes| parse_body(bytes, Form::Transaction)).await
 }
 
 /// Creates or replaces one row. The body may omit `id`.
 #[utoipa::path(put, path = "/v1/instances/{id}", tag = "writes", params(("id" = String, Path)), request_body = Row,
     responses((status = 200, description = "The row is durable", body = WriteResult)))]
-pub(super) async fn put_instance(State(api): State<Arc<ApiState>>, Segment(id): Segment, body: Body) -> WriteResponse {
-    write_body(api, body, Write::Changes, move |bytes| parse_body(bytes, Form::Row { path_id: &id })).await
+pub(super) async fn put_instance(
+    State(api): State<Arc<ApiState>>,
+    client: Extension<ClientConnection>,
+    Segment(id): Segment,
+    body: Body,
+) -> WriteResponse {
+    write_body(api, &client, body, Write::Changes, move |bytes| parse_body(bytes, Form::Row { path_id: &id })).await
 }
 
 /// Makes this node's rows equal to the list, in one transaction.
 #[utoipa::path(put, path = "/v1/instances", tag = "writes", request_body = InstanceList,
     responses((status = 200, description = "The rows are durable", body = WriteResult)))]
-pub(super) async fn replace_instances(State(api): State<Arc<ApiState>>, body: Body) -> WriteResponse {
-    write_body(api, body, Write::Replace, |bytes| parse_body(bytes, Form::InstanceList)).await
+pub(super) async fn replace_instances(
+    State(api): State<Arc<ApiState>>,
+    client: Extension<ClientConnection>,
+    body: Body,
+) -> WriteResponse {
+    write_body(api, &client, body, Write::Replace, |bytes| parse_body(bytes, Form::InstanceList)).await
 }
 
 /// Deletes one row if it exists.
 #[utoipa::path(delete, path = "/v1/instances/{id}", tag = "writes", params(("id" = String, Path)),
     responses((status = 200, description = "The delete is durable", body = WriteResult)))]
-pub(super) async fn delete_instance(State(api): State<Arc<ApiState>>, Segment(id): Segment) -> WriteResponse {
+pub(super) async fn delete_instance(
+    State(api): State<Arc<ApiState>>,
+    client: Extension<ClientConnection>,
+    Segment(id): Segment,
+) -> WriteResponse {
     let mut builder = ChangeSetBuilder::default();
     let changes = builder.push_delete(&id).and_then(|()| builder.finish());
     let changes = changes.map_err(|error| quarantine_write(&api.agent, error.into(), id.as_bytes()))?;
-    submit_write(&api, Write::Changes(changes), None).await
+    submit_write(&api, &client, Write::Changes(changes), None).await
 }
 
 /// Makes this node's instances unroutable in the whole fleet. It changes no row and survives restarts.
 #[utoipa::path(put, path = "/v1/drain", tag = "writes",
     responses((status = 200, description = "The drain is durable", body = WriteResult)))]
-pub(super) async fn drain_node(State(api): State<Arc<ApiState>>) -> WriteResponse {
-    submit_write(&api, Write::Drain(true), None).await
+pub(super) async fn drain_node(State(api): State<Arc<ApiState>>, client: Extension<ClientConnection>) -> WriteResponse {
+    submit_write(&api, &client, Write::Drain(true), None).await
 }
 
 /// Makes this node's instances routable again.
 #[utoipa::path(delete, path = "/v1/drain", tag = "writes",
     responses((status = 200, description = "The end of the drain is durable", body = WriteResult)))]
-pub(super) async fn undrain_node(State(api): State<Arc<ApiState>>) -> WriteResponse {
-    submit_write(&api, Write::Drain(false), None).await
+pub(super) async fn undrain_node(
+    State(api): State<Arc<ApiState>>,
+    client: Extension<ClientConnection>,
+) -> WriteResponse {
+    submit_write(&api, &client, Write::Drain(false), None).await
 }
 
 async fn write_body(
     api: Arc<ApiState>,
+    client: &ClientConnection,
     body: Body,
     create_write: fn(ChangeSet) -> Write,
     parse: impl FnOnce(Vec<u8>) -> ApiResult<ChangeSet> + Send + 'static,
@@ -88,10 +110,15 @@ async fn write_body(
         (changes, permit)
     };
     let (changes, permit) = if is_small { parse() } else { tokio::task::spawn_blocking(parse).await? };
-    submit_write(&api, create_write(changes?), permit).await
+    submit_write(&api, client, create_write(changes?), permit).await
 }
 
-async fn submit_write(api: &ApiState, write: Write, body_permit: Option<OwnedSemaphorePermit>) -> WriteResponse {
+async fn submit_write(
+    api: &ApiState,
+    client: &ClientConnection,
+    write: Write,
+    body_permit: Option<OwnedSemaphorePermit>,
+) -> WriteResponse {
     let agent = &api.agent;
     let write_permit = api.write_permits.clone().try_acquire_owned().map_err(|_| {
         ApiError::unavailable("overloaded", "the agent is shutting down, or too many writes wait for the disk")
@@ -102,7 +129,9 @@ async fn submit_write(api: &ApiState, write: Write, body_permit: Option<OwnedSem
         drop((write_permit, body_permit));
         let _ = sender.send(result);
     };
+    let submission_guard = client.lock_if_connected(&api.submission_lock).await?;
     agent.protocol.send_command(|driver| driver.submit_write(write, Box::new(report_result))).await?;
+    drop(submission_guard);
     let result = receiver.await.map_err(|_| ProtocolStopped)?;
     timer.observe_duration();
     let version = result.map_err(|error| quarantine_write(agent, convert_write_error(error), b""))?;

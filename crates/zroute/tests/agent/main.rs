@@ -1,5 +1,6 @@
 //! Tests of the agent through its binary, its files and its HTTP API.
 
+mod abandoned_writes;
 mod access;
 mod configuration;
 mod connections;

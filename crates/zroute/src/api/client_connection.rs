@@ -1,0 +1,142 @@
+//! Tells whether the client of a request is still connected.
+//!
+//! A client that has given up on a write may send a later one on another connection, and the two can reach the agent in
+//! either order. So a write takes its position in the order only while its own connection is open.
+//!
+//! TCP shows a closed socket and one that has only shut down its sending side alike. They differ in their answer to data:
+//! a reset or an acknowledgement. The probe for that is the first byte of the response, which is always the same.
+
+use std::io::{self, IoSlice};
+use std::os::fd::AsFd;
+use std::pin::Pin;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use axum::http::StatusCode;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::sync::OwnedMutexGuard;
+use tokio::time::sleep;
+
+use super::access::SocketKind;
+use super::error::{ApiError, ApiResult};
+
+const RESPONSE_PREFIX: &[u8; 1] = b"H";
+/// Bounds how long a probe keeps other writes waiting. It allows for a delayed acknowledgement and one retransmission.
+/// Unlike a deadline, a count does not run out while the agent is paused.
+const MAX_PROBE_POLLS: usize = 500;
+const POLL_INTERVAL: Duration = Duration::from_millis(1);
+
+pub(super) trait Socket: AsyncRead + AsyncWrite + AsFd + Unpin + Send + 'static {}
+
+impl<S: AsyncRead + AsyncWrite + AsFd + Unpin + Send + 'static> Socket for S {}
+
+struct ConnectionState {
+    socket: Box<dyn Socket>,
+    kind: SocketKind,
+    /// A part of an earlier response may still be in hyper's buffer.
+    has_unflushed_output: bool,
+    /// [`RESPONSE_PREFIX`] of the next response has been sent.
+    has_sent_prefix: bool,
+}
+
+impl ConnectionState {
+    /// Returns whether the client's socket is open, or `None` until the client's host has answered the probe.
+    fn probe_client(&mut self) -> io::Result<Option<bool>> {
+        // A reset also ends the count, so this is read before the events.
+        let is_acknowledged = self.has_sent_prefix && zroute_sys::count_unacknowledged_bytes(self.socket.as_fd())? == 0;
+        let mut descriptors = [PollFd::new(&self.socket, PollFlags::RDHUP)];
+        rustix::io::retry_on_intr(|| poll(&mut descriptors, Some(&Timespec::default())))?;
+        let events = descriptors[0].revents();
+        if events.intersects(PollFlags::HUP | PollFlags::ERR) {
+            return Ok(Some(false));
+        }
+        // A Unix socket reports a close as `HUP`.
+        if events.is_empty() || is_acknowledged || matches!(self.kind, SocketKind::Unix) {
+            return Ok(Some(true));
+        }
+        if !self.has_sent_prefix {
+            self.has_sent_prefix = rustix::io::write(&self.socket, RESPONSE_PREFIX).is_ok();
+        }
+        Ok(None)
+    }
+}
+
+/// An accepted socket, shared between hyper and the handler of its current request.
+#[derive(Clone)]
+pub(super) struct ClientConnection(Arc<Mutex<ConnectionState>>);
+
+impl ClientConnection {
+    pub(super) fn new(socket: impl Socket, kind: SocketKind) -> Self {
+        let socket = Box::new(socket);
+        Self(Mutex::new(ConnectionState { socket, kind, has_unflushed_output: false, has_sent_prefix: false }).into())
+    }
+
+    fn lock_state(&self) -> MutexGuard<'_, ConnectionState> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Locks `mutex`, unless the client has disconnected. Whatever it sends after disconnecting thus gets `mutex` later.
+    ///
+    /// A request may call it once.
+    pub(super) async fn lock_if_connected<T>(
+        &self,
+        mutex: &Arc<tokio::sync::Mutex<T>>,
+    ) -> ApiResult<OwnedMutexGuard<T>> {
+        // The handler is dropped if the flush fails.
+        while self.lock_state().has_unflushed_output {
+            sleep(POLL_INTERVAL).await;
+        }
+        let guard = mutex.clone().lock_owned().await;
+        for _ in 0..MAX_PROBE_POLLS {
+            let result = self.lock_state().probe_client();
+            match result {
+                Ok(Some(true)) => return Ok(guard),
+                Ok(None) => sleep(POLL_INTERVAL).await,
+                Ok(Some(false)) | Err(_) => break,
+            }
+        }
+        let message = "the client closed its connection before the agent began the request";
+        Err(ApiError::new(StatusCode::REQUEST_TIMEOUT, "timeout", message))
+    }
+}
+
+impl AsyncRead for ClientConnection {
+    fn poll_read(self: Pin<&mut Self>, cx: &mut Context<'_>, buffer: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.lock_state().socket).poll_read(cx, buffer)
+    }
+}
+
+impl AsyncWrite for ClientConnection {
+    fn poll_write(self: Pin<&mut Self>, cx: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(cx, &[IoSlice::new(bytes)])
+    }
+
+    fn poll_write_vectored(
+        self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        let mut state = self.lock_state();
+        state.has_unflushed_output = true;
+        if slices.iter().any(|slice| !slice.is_empty()) && std::mem::take(&mut state.has_sent_prefix) {
+            return Poll::Ready(Ok(RESPONSE_PREFIX.len()));
+        }
+        Pin::new(&mut state.socket).poll_write_vectored(cx, slices)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        let mut state = self.lock_state();
+        state.has_unflushed_output = false;
+        Pin::new(&mut state.socket).poll_flush(cx)
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.lock_state().socket).poll_shutdown(cx)
+    }
+}

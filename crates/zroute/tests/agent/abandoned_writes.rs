@@ -1,0 +1,86 @@
+//! Writes whose client has closed its connection, or only its sending side.
+
+use std::io::{Read, Write};
+use std::net::{Shutdown, TcpStream};
+use std::os::unix::net::UnixStream;
+
+use rustix::process::Signal;
+use socket2::Socket;
+
+use crate::harness::{TestAgent, create_stopped_row, wait_until};
+
+const SOCKET_NAME: &str = "api.sock";
+
+async fn start_agent() -> TestAgent {
+    let agent = TestAgent::new("nrt-1").with_flag("bootstrap", true);
+    let addresses = format!("127.0.0.1:0,unix:{}", agent.get_path(SOCKET_NAME).display());
+    agent.with_flag("api-addr", addresses).start().await
+}
+
+/// Sends `requests` over TCP and over the Unix socket.
+fn send_requests(agent: &TestAgent, requests: &str) -> [Socket; 2] {
+    let tcp_stream = TcpStream::connect(&agent.status.api_address).unwrap();
+    let mut sockets: [Socket; 2] =
+        [tcp_stream.into(), UnixStream::connect(agent.get_path(SOCKET_NAME)).unwrap().into()];
+    sockets.iter_mut().for_each(|socket| socket.write_all(requests.as_bytes()).unwrap());
+    sockets
+}
+
+fn format_put(path: &str, body: &str) -> String {
+    format!("PUT {path} HTTP/1.1\r\nhost: localhost\r\ncontent-length: {}\r\n\r\n{body}", body.len())
+}
+
+fn format_start(id: &str) -> String {
+    format_put(&format!("/v1/instances/{id}"), r#"{"app": "web", "address": "10.0.0.1:80", "state": "running"}"#)
+}
+
+/// Returns once every thread has stopped.
+async fn pause_agent(agent: &TestAgent) {
+    agent.send_signal(Signal::STOP);
+    wait_until("the agent is paused", async || {
+        let mut threads = std::fs::read_dir(format!("/proc/{}/task", agent.get_process_id())).unwrap().flatten();
+        threads
+            .all(|thread| std::fs::read_to_string(thread.path().join("stat")).is_ok_and(|stat| stat.contains(") T ")))
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn request_whose_client_has_disconnected_does_not_follow_its_later_ones() {
+    let agent = start_agent().await;
+    let _peer = agent.start_peer("nrt-2").await;
+    wait_until("the peer is a member", async || agent.client.set_muted("nrt-2", true).await.is_ok()).await;
+    agent.client.set_muted("nrt-2", false).await.unwrap();
+    let requests = [
+        format_start("a"),
+        format_put("/v1/instances", r#"{"instances": []}"#),
+        format_put("/v1/drain", ""),
+        format_put("/v1/members/nrt-2/mute", ""),
+    ];
+    pause_agent(&agent).await;
+    requests.iter().for_each(|request| drop(send_requests(&agent, request)));
+    agent.send_signal(Signal::CONT);
+    agent.client.put_instance(&create_stopped_row("a", "web")).await.unwrap();
+
+    let expected_line = "zroute_http_responses_total{status=\"408\"} 8\n";
+    wait_until("every request is refused", async || agent.client.get_metrics().await.unwrap().contains(expected_line))
+        .await;
+    assert_eq!(agent.list_ids(Default::default()).await, ["a"]);
+    assert_eq!(agent.get_route_ids("web").await, [""; 0]);
+}
+
+#[tokio::test]
+async fn client_that_has_closed_only_its_sending_side_gets_each_response() {
+    let agent = start_agent().await;
+    pause_agent(&agent).await;
+    let sockets = send_requests(&agent, &["a", "b", "c"].map(format_start).concat());
+    sockets.iter().for_each(|socket| socket.shutdown(Shutdown::Write).unwrap());
+    agent.send_signal(Signal::CONT);
+    for mut socket in sockets {
+        let mut text = String::new();
+        socket.read_to_string(&mut text).unwrap();
+        let status_lines = Vec::from_iter(text.split_terminator('}').map(|response| response.lines().next().unwrap()));
+        assert_eq!(status_lines, ["HTTP/1.1 200 OK"; 3], "{text}");
+    }
+    assert_eq!(agent.get_route_ids("web").await, ["a", "b", "c"]);
+}
