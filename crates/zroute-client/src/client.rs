@@ -81,6 +81,13 @@ impl Client {
         self.commit_transaction(&[Change::Delete { id: id.to_owned() }]).await
     }
 
+    /// Sets the state of the rows with `ids` to stopped and keeps their other fields, in one transaction.
+    ///
+    /// It fails with status 400 if one of them does not exist.
+    pub async fn stop_instances(&self, ids: &[String]) -> Result<u64, Error> {
+        self.write(self.build_request(Method::POST, &["v1", "stop"]).json(&crate::IdList { ids: ids.to_vec() })).await
+    }
+
     /// Makes the node's rows equal to `instances`, in one transaction.
     pub async fn replace_instances(&self, instances: &[Row]) -> Result<u64, Error> {
         #[derive(Serialize)]

@@ -34,8 +34,8 @@ pub use error::{Error, ErrorBody, ErrorDetail};
 pub use fleet::{Member, MemberStatus, Members, Region, RegionLink, Regions, Status, Survey, SurveyNode};
 pub use json_lines::JsonLines;
 pub use rows::{
-    Change, Check, DEFAULT_CHECK_INTERVAL_SECONDS, DEFAULT_WEIGHT, Instance, InstanceFilter, InstanceList, Route,
-    Routes, Row, State, Transaction, WriteResult,
+    Change, Check, DEFAULT_CHECK_INTERVAL_SECONDS, DEFAULT_WEIGHT, IdList, Instance, InstanceFilter, InstanceList,
+    Route, Routes, Row, State, Transaction, WriteResult,
 };
 pub use selection::RouteSelection;
 pub use watch::WatchEvent;

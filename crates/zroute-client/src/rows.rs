@@ -163,6 +163,15 @@ pub struct InstanceList {
     pub instances: Vec<Row>,
 }
 
+/// The ids of some of a node's rows.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(deny_unknown_fields)]
+pub struct IdList {
+    /// At most 250,000 different ids.
+    pub ids: Vec<String>,
+}
+
 /// The response to a durable write.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]

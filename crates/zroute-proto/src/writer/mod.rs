@@ -83,7 +83,9 @@ impl Waiter {
     /// Returns whether the table that lookups read has the applied write. `is_readable` is of this node's rows there.
     fn is_shown(&self, replicas: &ReplicaStore, is_readable: bool) -> bool {
         replicas.get_outdated_ids().is_none_or(|outdated_ids| match &self.write {
-            Write::Changes(changes) => is_readable && changes.iter().all(|change| !outdated_ids.contains(change.id)),
+            Write::Changes(changes) | Write::Stop(changes) => {
+                is_readable && changes.iter().all(|change| !outdated_ids.contains(change.id))
+            }
             Write::Replace(_) => false,
             Write::Drain(_) => true,
         })
@@ -156,7 +158,7 @@ pub(crate) struct LocalWriter {
 impl Write {
     fn count_bytes(&self) -> usize {
         match self {
-            Self::Changes(changes) | Self::Replace(changes) => changes.encoded.len(),
+            Self::Changes(changes) | Self::Replace(changes) | Self::Stop(changes) => changes.encoded.len(),
             Self::Drain(_) => 0,
         }
     }

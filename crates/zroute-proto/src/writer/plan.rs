@@ -9,6 +9,7 @@ use super::{Context, LocalWriter, QueuedWrite, Waiter};
 use crate::data::change::{Change, Content, InvalidChange};
 use crate::data::change_set::{ChangeSet, check_address_is_specified, is_within_limits};
 use crate::data::compression::BlockWriter;
+use crate::data::health::Health;
 use crate::data::order::locate_changes;
 use crate::data::planned_changes::PlannedChanges;
 use crate::data::transaction::TransactionHeader;
@@ -49,6 +50,8 @@ pub(super) struct Plan {
     invalid_change: Option<InvalidChange>,
     /// Some change has a lease or a check.
     has_health: bool,
+    /// The write is a [`Write::Stop`].
+    is_stop: bool,
     /// For a replacement: the hashes of its ids, and then the encoded deletes of other rows that remain to be planned.
     listed_ids: Option<HashSet<u128>>,
     deletes: Option<Bytes>,
@@ -119,7 +122,7 @@ impl LocalWriter {
             queued.started_at.get_or_insert(self.verdicts.monitor.read_clock(cx.env.now));
             self.verdicts.has_delayed_queue = false;
             let changes = match &queued.write {
-                Write::Changes(changes) | Write::Replace(changes) => changes,
+                Write::Changes(changes) | Write::Replace(changes) | Write::Stop(changes) => changes,
                 &Write::Drain(is_drained) => {
                     self.plan_drain(cx, is_drained);
                     self.waiters.push(self.create_waiter(cx, queued));
@@ -128,7 +131,7 @@ impl LocalWriter {
             };
             // The end of a partial plan also ends the step, so that verdicts get a turn before the next one.
             change_count += if self.plan.is_some() { MAX_ATOMIC_CHANGES } else { changes.change_count };
-            let Some(plan) = self.advance_plan(cx, changes, matches!(queued.write, Write::Replace(_))) else {
+            let Some(plan) = self.advance_plan(cx, changes, &queued.write) else {
                 self.queue.push_front(queued);
                 return cx.env.timers.schedule(Timer::Owner, cx.env.now);
             };
@@ -178,6 +181,19 @@ impl LocalWriter {
         self.add_to_plan(cx, plan, &Change { id, content: Some(Content { health, ..*content }) });
     }
 
+    fn plan_stop(&self, cx: &Context<'_>, plan: &mut Plan, id: &str) {
+        let Some((_, content)) = self.find_latest_content(cx, id) else {
+            let index = plan.planned_count;
+            plan.invalid_change
+                .get_or_insert_with(|| InvalidChange::new(index, "id", id, "expected a row of this node"));
+            return;
+        };
+        let Health { ttl_seconds, check, .. } = Health::decode(content.health);
+        let health = &Health { ttl_seconds, check, ..Health::default() }.encode();
+        let content = Some(Content { state: State::Stopped as u8, health, ..content });
+        self.add_to_plan(cx, plan, &Change { id, content });
+    }
+
     fn add_to_plan(&self, cx: &Context<'_>, plan: &mut Plan, change: &Change<'_>) {
         let (latest, new) = (self.get_latest_row(cx, change.id), PendingRow::new(0, change));
         let min_version = self.epochs.first_epoch.max(cx.replicas[cx.env.own_index].replica.epoch.min_routable_version);
@@ -209,7 +225,11 @@ impl LocalWriter {
         cx.replicas.get_own_table(cx.env).prefetch_rows(slice.iter().map(|(change, _)| (cx.env.own_index, change.id)));
         for (change, range) in &slice {
             plan.changes.source_offset = plan.planned_bytes + range.start;
-            self.plan_change(cx, plan, change);
+            if plan.is_stop {
+                self.plan_stop(cx, plan, change.id);
+            } else {
+                self.plan_change(cx, plan, change);
+            }
             plan.planned_count += 1;
         }
         if let (Some(listed_ids), None) = (&mut plan.listed_ids, &plan.deletes) {
@@ -228,12 +248,13 @@ impl LocalWriter {
     }
 
     /// Does one slice of each step of planning `changes` that can run. Returns the plan once it is complete.
-    fn advance_plan(&mut self, cx: &mut Context<'_>, changes: &ChangeSet, is_replacement: bool) -> Option<Plan> {
+    fn advance_plan(&mut self, cx: &mut Context<'_>, changes: &ChangeSet, write: &Write) -> Option<Plan> {
         let base = self.get_plan_base(cx);
         let mut plan = self.plan.take().unwrap_or_else(|| Plan {
             base,
             changes: PlannedChanges::new(changes),
-            listed_ids: is_replacement
+            is_stop: matches!(write, Write::Stop(_)),
+            listed_ids: matches!(write, Write::Replace(_))
                 .then(|| HashSet::with_capacity_and_hasher(changes.change_count, Default::default())),
             rows: HashMap::with_capacity_and_hasher(changes.change_count, Default::default()),
             ..Plan::default()

@@ -130,6 +130,7 @@ fn register_endpoints(router: OpenApiRouter<RouterState>) -> OpenApiRouter<Route
         .routes(routes!(writes::commit_transaction))
         .routes(routes!(writes::put_instance, writes::delete_instance))
         .routes(routes!(writes::replace_instances, instances::list_instances))
+        .routes(routes!(writes::stop_instances))
         .routes(routes!(writes::drain_node, writes::undrain_node))
         .routes(routes!(routes::get_routes))
         .routes(routes!(watch::watch_changes))

@@ -7,7 +7,7 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::{Extension, Json};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
-use zroute_client::{InstanceList, Row, Transaction, WriteResult};
+use zroute_client::{IdList, InstanceList, Row, Transaction, WriteResult};
 use zroute_proto::{ChangeSet, ChangeSetBuilder, Write, WriteError};
 
 use super::ApiState;
@@ -56,6 +56,17 @@ pub(super) async fn replace_instances(
     body: Body,
 ) -> WriteResponse {
     write_body(api, &client, body, Write::Replace, |bytes| parse_body(bytes, Form::InstanceList)).await
+}
+
+/// Sets the state of existing rows to `stopped` and keeps their other fields, in one transaction.
+#[utoipa::path(post, path = "/v1/stop", tag = "writes", request_body = IdList,
+    responses((status = 200, description = "The stops are durable", body = WriteResult)))]
+pub(super) async fn stop_instances(
+    State(api): State<Arc<ApiState>>,
+    client: Extension<ClientConnection>,
+    body: Body,
+) -> WriteResponse {
+    write_body(api, &client, body, Write::Stop, |bytes| parse_body(bytes, Form::IdList)).await
 }
 
 /// Deletes one row if it exists.

@@ -94,8 +94,8 @@ pub(super) async fn put_instance(session: &mut Session, arguments: PutArguments)
     print_commit(session, version, &summary)
 }
 
-/// Returns the row with `id` of the agent's own `node`, if any. Fails if only other servers have such a row.
-async fn find_own_row(session: &Session, node: &str, id: &str) -> Result<Option<Row>, Error> {
+/// Returns whether the agent's own `node` has a row with `id`. Fails if only other servers have such a row.
+async fn has_own_row(session: &Session, node: &str, id: &str) -> Result<bool, Error> {
     let filter = InstanceFilter { id: Some(id.to_owned()), ..Default::default() };
     let instances = session.client.list_instances(&filter).await?.collect().await?;
     let (mut own, others): (Vec<Instance>, _) = instances.into_iter().partition(|instance| instance.node == node);
@@ -104,27 +104,28 @@ async fn find_own_row(session: &Session, node: &str, id: &str) -> Result<Option<
             "instance {id} belongs to {}, not to {node}; only its owner's agent can change it",
             other.node
         ))),
-        (instance, _) => Ok(instance.map(|instance| instance.row.into())),
+        (instance, _) => Ok(instance.is_some()),
     }
 }
 
 pub(super) async fn stop_instances(session: &mut Session, arguments: IdArguments) -> Result<Outcome, Error> {
-    let node = session.client.get_status().await?.node;
-    let mut changes = Vec::new();
-    for id in &arguments.ids {
-        let row = find_own_row(session, &node, id).await?;
-        let row = row.ok_or_else(|| Error::Invalid(format!("{node} has no instance with id {id}")))?;
-        changes.push(Change::Upsert(Row { state: State::Stopped, ..row }));
+    let result = session.client.stop_instances(&arguments.ids).await;
+    if result.as_ref().is_err_and(|error| error.get_status() == Some(400)) {
+        let node = session.client.get_status().await?.node;
+        for id in &arguments.ids {
+            if !has_own_row(session, &node, id).await? {
+                return Err(Error::Invalid(format!("{node} has no instance with id {id}")));
+            }
+        }
     }
-    let version = session.client.commit_transaction(&changes).await?;
-    print_commit(session, version, &format!("Stopped {}", format_count(changes.len(), "instance")))
+    print_commit(session, result?, &format!("Stopped {}", format_count(arguments.ids.len(), "instance")))
 }
 
 pub(super) async fn delete_instances(session: &mut Session, arguments: IdArguments) -> Result<Outcome, Error> {
     let node = session.client.get_status().await?.node;
     let mut existing_count = 0;
     for id in &arguments.ids {
-        existing_count += usize::from(find_own_row(session, &node, id).await?.is_some());
+        existing_count += usize::from(has_own_row(session, &node, id).await?);
     }
     // Absent rows are deleted too: after a start from an old disk, a peer may still hold them.
     let changes: Vec<_> = arguments.ids.into_iter().map(|id| Change::Delete { id }).collect();

@@ -15,6 +15,7 @@ mod region_slots;
 mod rows;
 mod selection;
 mod slow_readers;
+mod stops;
 mod storage;
 mod upgrade;
 mod watch;

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use serde::de::{DeserializeSeed, Deserializer, MapAccess, Visitor};
+use serde::de::{Deserialize, DeserializeSeed, Deserializer, MapAccess, Visitor};
 use zroute_client::DEFAULT_WEIGHT;
 use zroute_proto::{MAX_TTL_SECONDS, Upsert};
 
@@ -36,7 +36,7 @@ impl ChangeSeed<'_, '_> {
                 .parse_string(format_args!("the id in the path, {}", quote_value(path_id)), |text| {
                     text.eq_ignore_ascii_case(path_id).then_some(text)
                 })?,
-            Form::Transaction | Form::InstanceList => id.get_label()?,
+            Form::Transaction | Form::InstanceList | Form::IdList => id.get_label()?,
         };
         if self.0.form == Form::Transaction && op.parse_keyword(["upsert", "delete"])? == "delete" {
             return match fields[2..].iter().find(|field| field.value.is_some()) {
@@ -63,7 +63,12 @@ impl<'de> DeserializeSeed<'de> for ChangeSeed<'_, '_> {
     type Value = ();
 
     fn deserialize<D: Deserializer<'de>>(self, deserializer: D) -> Result<(), D::Error> {
-        deserializer.deserialize_map(self)
+        if self.0.form != Form::IdList {
+            return deserializer.deserialize_map(self);
+        }
+        let field = Field { name: "id", value: Some(Value::deserialize(deserializer)?) };
+        let id = field.get_label().map_err(|problem| self.create_error(problem));
+        id.and_then(|id| Ok(self.0.builder.push_delete(id)?)).map_err(|error| self.0.fail(error))
     }
 }
 

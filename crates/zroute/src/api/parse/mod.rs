@@ -32,6 +32,8 @@ pub(super) enum Form<'a> {
     Transaction,
     /// `{"instances": [row]}`
     InstanceList,
+    /// `{"ids": [id]}`. Each id becomes a delete.
+    IdList,
     /// One row, whose `id` is optional.
     Row { path_id: &'a str },
 }
@@ -52,7 +54,11 @@ impl Parser<'_> {
     }
 
     fn get_list_name(&self) -> &'static str {
-        if self.form == Form::Transaction { "changes" } else { "instances" }
+        match self.form {
+            Form::Transaction => "changes",
+            Form::IdList => "ids",
+            Form::InstanceList | Form::Row { .. } => "instances",
+        }
     }
 }
 
@@ -89,7 +95,9 @@ fn parse_json<'de>(
     let mut parser = Parser { form, builder: ChangeSetBuilder::default(), change_index: None, error: None };
     let result = match form {
         Form::Row { .. } => ChangeSeed(&mut parser).deserialize(&mut deserializer),
-        Form::Transaction | Form::InstanceList => deserializer.deserialize_map(DocumentVisitor(&mut parser)),
+        Form::Transaction | Form::InstanceList | Form::IdList => {
+            deserializer.deserialize_map(DocumentVisitor(&mut parser))
+        }
     };
     if let Err(error) = result.and_then(|()| deserializer.end()) {
         return Err(parser.error.unwrap_or_else(|| {
