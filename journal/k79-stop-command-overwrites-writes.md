@@ -5,7 +5,8 @@
 **Symptom.** While the command stopped 200 rows, an orchestrator changed one of them and deleted another. The old address and
 the deleted row came back on every server.
 
-**Cause.** The API had no way to change only a state, so the command read each row and wrote the copies back.
+**Cause.** The API had no way to change only a state, so the command read each row and wrote the copies back. A model found
+another result of that later: `zroute stop ""` read with an empty filter, and stopped whichever row came last.
 
 **Fix.** `POST /v1/stop` takes ids, and the owner builds each stopped row from the latest planned one. The command reads rows
 only to explain a refusal. A new `op` in transactions would have changed the client's public `Change` type and the encoding of

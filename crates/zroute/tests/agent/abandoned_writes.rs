@@ -12,9 +12,12 @@ use crate::harness::{TestAgent, create_stopped_row, wait_until};
 const SOCKET_NAME: &str = "api.sock";
 
 async fn start_agent() -> TestAgent {
-    let agent = TestAgent::new("nrt-1").with_flag("bootstrap", true);
-    let addresses = format!("127.0.0.1:0,unix:{}", agent.get_path(SOCKET_NAME).display());
-    agent.with_flag("api-addr", addresses).start().await
+    let mut agent = TestAgent::new("nrt-1").with_flag("bootstrap", true);
+    let mut command = agent.create_command();
+    command.arg(format!("--api-addr=unix:{}", agent.get_path(SOCKET_NAME).display()));
+    agent.spawn_command(command).await;
+    agent.wait_until_ready().await;
+    agent
 }
 
 /// Sends `requests` over TCP and over the Unix socket.

@@ -29,6 +29,14 @@ async fn stop_command_keeps_a_write_that_no_listing_shows_yet() {
 }
 
 #[tokio::test]
+async fn stop_command_with_an_empty_id_stops_nothing() {
+    let agent = TestAgent::start_single().await;
+    agent.client.put_instance(&create_row("a", "web")).await.unwrap();
+    let status = create_command().args(["stop", "", "--api-addr", &agent.status.api_address]).status().unwrap();
+    assert_eq!((status.code(), agent.get_route_ids("web").await), (Some(2), vec!["a".into()]));
+}
+
+#[tokio::test]
 async fn stop_of_many_rows_is_whole_or_nothing_and_can_be_repeated() {
     let (agent, changes) = (TestAgent::start_single().await, create_upserts(2500, "web", 1));
     let version = agent.client.commit_transaction(&changes).await.unwrap();
