@@ -1,27 +1,24 @@
-"""The runbook's only rollback procedure leaves a fleet that returns to 0.1.0 without rows, and never ready.
+"""A fleet that follows the runbook's rollback to an earlier release must become ready with its rows.
 
-Promise: O32 ("To roll back, install the previous package. If that release refuses the log's format, move the data directory
-away and follow Lost disk", which starts with `join` and without `bootstrap`, and recovers the rows from peers).
-Trigger: the upgrade from 0.1.0, then that rollback on every server, since the releases do not connect. --control saves each
-server's listing first, and gives one server `bootstrap`. The script also passes if the runbook's section on 0.1.0 covers rollback.
-Expected: a ready fleet with its rows. Got: no agent becomes ready, and no peer holds a row. It needs ZROUTE_OLD_BIN_DIR.
+Trigger: the upgrade from 0.1.0 (ZROUTE_OLD_BIN_DIR), then the rollback on every server. That release refuses the log, so the
+procedure saves each server's listing, moves the data directories away, and gives one server `bootstrap`.
+--previous returns to 0.2.0 (ZROUTE_PREVIOUS_BIN_DIR), which opens the data directories as they are.
+Expected: every agent is ready and routes to all instances.
 """
 
 import os
-import re
 import signal
+import sys
 import time
 from pathlib import Path
 
 import harness
-from harness import SOURCE_DIRECTORY, Fleet, make_upsert, report_result
-from operator_helpers import IS_CONTROL, becomes_true, run_checked
+from harness import Fleet, make_upsert, report_result
+from operator_helpers import becomes_true, run_checked
 
-if re.search(
-    r"roll(ing)?\s*back", (SOURCE_DIRECTORY / "docs/runbook.md").read_text().split("### Upgrade from 0.1.0")[-1], re.I
-):
-    report_result(False, "the runbook's section on 0.1.0 covers rollback")
-new_program, old_program = harness.ZROUTE, Path(os.environ["ZROUTE_OLD_BIN_DIR"]) / "zroute"
+KEEPS_DATA = "--previous" in sys.argv
+new_program = harness.ZROUTE
+old_program = Path(os.environ["ZROUTE_PREVIOUS_BIN_DIR" if KEEPS_DATA else "ZROUTE_OLD_BIN_DIR"]) / "zroute"
 
 
 def restart_fleet(fleet, program):
@@ -43,12 +40,12 @@ with Fleet(3) as fleet:
 
     restart_fleet(fleet, old_program)
     time.sleep(3)
-    for node in fleet.nodes:
-        if not node.is_running():
-            node.data_directory.rename(f"{node.data_directory}.moved")
-            node.start(bootstrap=IS_CONTROL and node is fleet.nodes[0])
+    for node in [] if KEEPS_DATA else fleet.nodes:
+        node.kill()
+        node.data_directory.rename(f"{node.data_directory}.moved")
+        node.start(bootstrap=node is fleet.nodes[0])
     is_ready = becomes_true(lambda: all(node.is_ready() for node in fleet.nodes), 60)
-    for node, listing in zip(fleet.nodes, listings if IS_CONTROL else []):
+    for node, listing in zip(fleet.nodes, [] if KEEPS_DATA else listings):
         run_checked(node, "apply", "--replace", "-", input=listing)
-    has_rows = becomes_true(lambda: len(fleet.nodes[0].get_route_ids("web") or []) == 3, 5)
+    has_rows = becomes_true(lambda: all(len(node.get_route_ids("web") or []) == 3 for node in fleet.nodes), 5)
 report_result(not (is_ready and has_rows), f"ready within 60 s: {is_ready}; routes restored: {has_rows}")

@@ -43,7 +43,7 @@ enum Command {
     Pushes(pushes::Arguments),
     /// Measure how soon a failed instance loses its routes, and whether checks delay changes
     Health(health::Arguments),
-    /// Check that the upgrade from release 0.1.0 fails no request and loses no row
+    /// Check that the upgrade from an earlier release fails no request and loses no row
     Upgrade(upgrade::Arguments),
 }
 

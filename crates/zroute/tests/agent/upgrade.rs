@@ -1,7 +1,8 @@
-//! A data directory that release 0.1.0 wrote.
+//! Data directories that releases 0.1.0 and 0.2.0 wrote.
 //!
-//! `fixtures/data-0.1.0` is the directory of a killed agent, and `fixtures/data-0.1.0.jsonl` is that agent's last
-//! listing. The log has a checkpoint with rows, deletes and a drain, and then five frames.
+//! `fixtures/data-VERSION` is the directory of a killed agent, and `fixtures/data-VERSION.jsonl` is that agent's last
+//! listing. Each log has a checkpoint with rows and deletes, and then several frames. That of 0.1.0 has a drain, and that
+//! of 0.2.0 a lease and a check.
 
 use std::fs;
 use std::path::Path;
@@ -16,10 +17,10 @@ const RELEASED_DIGEST: &str = "cf9864cbe59411b6";
 const RELEASED_PEER_ADDRESS: &str = "127.77.0.2:7401";
 
 /// Starts `nrt-1` on the fixture without a seed, and returns it with the peer that its member list names.
-async fn start_upgraded_fleet() -> (TestAgent, TestAgent) {
+async fn start_upgraded_fleet(version: &str) -> (TestAgent, TestAgent) {
     let peer = TestAgent::new("syd-1").with_flag("bootstrap", true).start().await;
     let agent = TestAgent::new("nrt-1").with_flag("boot-id", "fixture");
-    let fixture = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/agent/fixtures/data-0.1.0");
+    let fixture = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/agent/fixtures/data-{version}"));
     fs::create_dir(agent.get_path("data")).unwrap();
     for file in fs::read_dir(&fixture).unwrap().map(Result::unwrap) {
         fs::write(agent.get_path("data").join(file.file_name()), fs::read(file.path()).unwrap()).unwrap();
@@ -37,13 +38,29 @@ async fn list_sorted_instances(agent: &TestAgent) -> Vec<Instance> {
     instances
 }
 
+fn parse_sorted_instances(listing: &str) -> Vec<Instance> {
+    let mut instances: Vec<Instance> = listing.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
+    instances.sort_by(|left, right| left.id.cmp(&right.id));
+    instances
+}
+
+#[tokio::test]
+async fn released_data_directory_with_leases_and_checks_opens_whole_and_replicates() {
+    let expected = parse_sorted_instances(include_str!("fixtures/data-0.2.0.jsonl"));
+    let (agent, peer) = start_upgraded_fleet("0.2.0").await;
+    assert_eq!(list_sorted_instances(&agent).await, expected);
+    let status = agent.client.get_status().await.unwrap();
+    assert_eq!((status.digest.as_str(), status.warnings), ("ddecee0fbfe908a6", vec![]));
+    let (_, quarantine) = agent.send_request("GET", "/v1/quarantine", "").await;
+    assert_eq!(quarantine["entries"][0]["time"], "2027-01-09T09:30:19.952Z");
+    wait_until("the peer has the rows", async || list_sorted_instances(&peer).await == expected).await;
+    peer.wait_for_routes("web", &["web-1", "web-2"]).await;
+}
+
 #[tokio::test]
 async fn released_data_directory_opens_whole_and_replicates() {
-    let lines = include_str!("fixtures/data-0.1.0.jsonl").lines();
-    let mut expected: Vec<Instance> = lines.map(|line| serde_json::from_str(line).unwrap()).collect();
-    expected.sort_by(|left, right| left.id.cmp(&right.id));
-
-    let (agent, peer) = start_upgraded_fleet().await;
+    let mut expected = parse_sorted_instances(include_str!("fixtures/data-0.1.0.jsonl"));
+    let (agent, peer) = start_upgraded_fleet("0.1.0").await;
     assert_eq!(list_sorted_instances(&agent).await, expected);
     let mut status = agent.client.get_status().await.unwrap();
     status.warnings.retain(|warning| !warning.contains("are muted here"));
@@ -67,7 +84,7 @@ async fn released_data_directory_opens_whole_and_replicates() {
 
 #[tokio::test]
 async fn released_row_with_an_unspecified_address_can_be_stopped_and_deleted() {
-    let (agent, peer) = start_upgraded_fleet().await;
+    let (agent, peer) = start_upgraded_fleet("0.1.0").await;
     agent.client.set_drained(false).await.unwrap();
     peer.wait_for_routes("any", &["any-1", "any-2", "any-3"]).await;
     let rows: Vec<Row> = list_sorted_instances(&agent).await.drain(..3).map(|instance| instance.row.into()).collect();

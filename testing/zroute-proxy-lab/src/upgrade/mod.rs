@@ -1,4 +1,4 @@
-//! The runbook's upgrade from release 0.1.0, under requests and writes.
+//! The runbook's upgrade from an earlier release, under requests and writes.
 
 mod requests;
 mod targets;
@@ -25,7 +25,7 @@ const OBSERVATION_TIME: Duration = Duration::from_secs(12);
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
-    /// A directory with zroute, zroute-example-proxy and haproxy.cfg of release 0.1.0
+    /// A directory with zroute, zroute-example-proxy and haproxy.cfg of the earlier release
     released_directory: PathBuf,
 
     /// The time from the first server's restart to the last one's
