@@ -28,6 +28,8 @@ pub struct Config {
     pub bootstrap: bool,
     /// Addresses to dial in order to join.
     pub seeds: Vec<SocketAddr>,
+    /// Further seeds are host names, which the driver resolves and passes to [`crate::Node::set_seeds`].
+    pub has_seed_names: bool,
     /// How long the rows of a dead owner are kept. A longer time saves fetching them again, and costs their memory.
     pub retention: Duration,
     /// Sustained rate at which this node accepts changes. Every node applies them, so keep it within what the
@@ -56,6 +58,7 @@ impl Config {
             advertise_address,
             bootstrap: false,
             seeds: Vec::new(),
+            has_seed_names: false,
             retention: Duration::from_secs(72 * 3600),
             max_changes_per_second: 10_000,
             max_burst_changes: 500_000,
@@ -209,6 +212,9 @@ pub struct Contacts {
     pub others: Vec<SocketAddr>,
     /// Number of live members, the node included. After a restart of the whole fleet it waits for as many.
     pub alive_count: usize,
+    /// Number of members that are not purged, the node included. A start without a table must reach most of them.
+    #[serde(default)]
+    pub member_count: usize,
 }
 
 /// What the driver read from its environment before the start.

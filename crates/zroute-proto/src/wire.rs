@@ -235,6 +235,8 @@ pub enum Payload {
         missing: Box<Coverage>,
         /// The source is catching up after a long pause, and may yet hear of a later state.
         is_provisional: bool,
+        /// The latest drain state of the receiver that the source knows.
+        drain: DrainState,
     },
     /// An answer to `SnapshotQuery` after which more remain.
     SnapshotPage(Box<Page>),

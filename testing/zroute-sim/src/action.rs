@@ -18,6 +18,8 @@ pub enum Action {
     DeleteTable(HostIndex),
     /// Makes the table survive the next start that would delete it.
     KeepTable(HostIndex),
+    /// Makes the next start that of a last survivor: without the stored members, and with `bootstrap`.
+    ForceNextStart(HostIndex),
     /// Begins or ends a lack of space on the table's file system.
     SetTableFull(HostIndex, bool),
     /// Freezes the agent. Its packets wait in the socket buffer.

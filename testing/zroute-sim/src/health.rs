@@ -81,6 +81,10 @@ pub(crate) struct HostHealth {
     pub(crate) table_fault_end: Time,
     /// When no running host had this host's address, nor this host the address of one.
     pub(crate) undiscoverable_end: Time,
+    /// The process has restarted without a table.
+    pub(crate) has_lost_table: bool,
+    /// When such a start was last unfinished while at most half of the hosts were connected to it.
+    pub(crate) minority_start_end: Time,
     /// The seeds and stored contacts with which the process started.
     pub(crate) known_hosts: Vec<HostIndex>,
     is_restart: bool,
@@ -340,7 +344,7 @@ impl Health {
         let is_stable = |host: HostIndex| {
             let health = &self.hosts[host];
             !(is_changed && is_degraded)
-                && health.long_outage_end.max(health.undiscoverable_end) <= start
+                && health.long_outage_end.max(health.undiscoverable_end).max(health.minority_start_end) <= start
                 && (health.outage_end <= start || are_brief_outages_tolerated)
         };
         find_components(self.hosts.len(), is_stable, |left, right| self.unusable_path_ends[left][right] <= start)

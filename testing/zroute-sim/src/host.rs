@@ -60,6 +60,8 @@ pub(crate) struct Host {
     /// The published table, while no process runs.
     pub(crate) table: Option<Writer>,
     pub(crate) keeps_table: bool,
+    /// See [`crate::Action::ForceNextStart`].
+    pub(crate) forces_next_start: bool,
     /// Whether a start with the current disk also deletes the table.
     pub(crate) deletes_table: bool,
     /// Whether a start has resumed the table without [`crate::Action::KeepTable`].
@@ -88,6 +90,7 @@ impl Host {
             process: None,
             table: None,
             keeps_table: false,
+            forces_next_start: false,
             deletes_table: false,
             has_resumed_by_default: false,
             is_table_full: false,
@@ -110,6 +113,10 @@ impl Host {
         let has_resumed_table = previous_table.is_some();
         let table = previous_table.map_or_else(Writer::create_anonymous, Ok)?;
         let reader = table.create_reader()?;
+        let mut config = self.config.clone();
+        if std::mem::take(&mut self.forces_next_start) {
+            (self.disk.files.contacts, config.bootstrap) = (None, true);
+        }
         let startup = Startup {
             table,
             replay: self.disk.files.log.as_deref().map(zroute_proto::log::replay).transpose()?,
@@ -122,7 +129,7 @@ impl Host {
         let clock_origin = if self.random.random() { now } else { Time::ZERO };
         self.start_count += 1;
         self.process = Some(Process {
-            node: Node::new(self.config.clone(), startup, now - clock_origin)?,
+            node: Node::new(config, startup, now - clock_origin)?,
             reader,
             is_paused: false,
             is_ready: false,

@@ -195,6 +195,11 @@ impl FailureDetector {
         env.timers.schedule(Timer::Heartbeats, env.now);
     }
 
+    /// Records that this node runs. A heartbeat names no process, so the node must have checked its name.
+    pub(crate) fn record_own_heartbeat(&mut self, now: Time) {
+        self.heartbeats.record_own_heartbeat(now);
+    }
+
     /// Sends the heartbeats that are due, and if `may_be_early`, those that are due before the next batch.
     pub(crate) fn send_heartbeats(
         &mut self,

@@ -122,7 +122,9 @@ impl Lifecycle {
         {
             return Vec::new();
         }
-        let expects_peers = self.stored_alive_count.is_some_and(|alive_count| alive_count > 1)
+        let has_purged_all_peers = cx.topology.count_members() > 1
+            && cx.replicas.iter().all(|member| member.is_purged || member.index == cx.env.own_index);
+        let expects_peers = (self.stored_alive_count > Some(1) && !has_purged_all_peers)
             || cx.replicas.iter().any(|member| member.liveness == Liveness::Unverified);
         if self.catch_up.is_none() && expects_peers && graph.count_reachable() == 1 {
             // Known members are out of reach, so the node accepts writes and serves lookups only as stale.

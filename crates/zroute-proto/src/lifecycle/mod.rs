@@ -4,6 +4,7 @@
 //! epoch, catch up with every live owner, publish the table.
 
 mod catch_up;
+mod quorum;
 #[cfg(test)]
 mod tests;
 
@@ -27,7 +28,7 @@ use crate::topology::Topology;
 use crate::wire::{LinkRecord, MapEntry, Phase};
 
 const CHECK_INTERVAL: Duration = millis(50);
-/// A node with stored state goes on after this long without a fleet, or with only a part of it.
+/// A node that has resumed its table goes on after this long without a fleet, or with only a part of it.
 const FLEET_TIMEOUT: Duration = millis(10_000);
 /// A node that has heard for this long that its name is alive at another address refuses to start. A dead one is gone.
 const NAME_CONFLICT_TIMEOUT: Duration = millis(12_000);
@@ -83,6 +84,10 @@ pub(crate) struct Lifecycle {
     /// A check under a new name or with all members connected found the disk current, in this process or in one whose
     /// table it continues.
     has_all_own_rows: bool,
+    /// The start has found no table with this node's rows, so nothing on the host shows whether the disk is current.
+    has_lost_table: bool,
+    /// Members that were not purged at the last run, or 0 for an empty disk.
+    stored_member_count: usize,
     /// Live members at the last run, or `None` for an empty disk.
     stored_alive_count: Option<usize>,
     /// Addresses of the last run's neighbors that belong to no known member. Empty once the table has been fresh.
@@ -111,6 +116,10 @@ impl Lifecycle {
             name_conflict: None,
             has_predecessor: false,
             has_all_own_rows: false,
+            has_lost_table: true,
+            stored_member_count: contacts
+                .map_or(0, |contacts| contacts.member_count)
+                .max(stored_alive_count.unwrap_or(0)),
             stored_alive_count,
             unknown_neighbors: contacts.map(|contacts| contacts.neighbors.clone()).unwrap_or_default(),
             best_neighbor_phase: None,
@@ -140,9 +149,24 @@ impl Lifecycle {
         self.has_all_own_rows
     }
 
-    /// Records that the resumed table has all own rows, so that the start is like the end of a pause.
-    pub(crate) fn resume_own_rows(&mut self) {
-        self.has_all_own_rows = true;
+    /// Records that the node continues from a table with its own rows. With `has_all_own_rows`, the start is like the end
+    /// of a pause.
+    pub(crate) fn resume_own_rows(&mut self, has_all_own_rows: bool) {
+        (self.has_lost_table, self.has_all_own_rows) = (false, has_all_own_rows);
+    }
+
+    pub(crate) fn has_lost_table(&self) -> bool {
+        self.has_lost_table
+    }
+
+    /// Returns whether the first epoch of this process still waits for [`Self::has_quorum`].
+    pub(crate) fn needs_quorum(&self, replicas: &ReplicaStore) -> bool {
+        self.has_lost_table && self.is_restart(replicas) && self.state.get_phase() == Phase::Joining
+    }
+
+    /// Returns the address at which peers report this node's name as alive, while the start waits for that to end.
+    pub(crate) fn get_conflicting_address(&self) -> Option<SocketAddr> {
+        self.name_conflict.map(|conflict| conflict.address)
     }
 
     /// Records that the table is fresh for the first time. `has_all_answers` tells whether every holder query was answered.
@@ -194,13 +218,14 @@ impl Lifecycle {
 
     fn can_start_alone(&self, cx: &Context<'_>) -> bool {
         let (config, run_time) = (&cx.env.config, cx.get_run_time());
-        let has_seeds = config.seeds.iter().any(|seed| *seed != config.advertise_address);
+        let has_seeds = config.has_seed_names || config.seeds.iter().any(|seed| *seed != config.advertise_address);
         // A long pause ends all connections, so the wait begins again.
         let has_waited_for_seeds =
             !has_seeds || run_time.min(cx.env.now - cx.detector.get_clock().get_resume_time()) >= BOOTSTRAP_WAIT;
         match self.stored_alive_count {
-            Some(1) => has_waited_for_seeds,
-            Some(_) => run_time >= FLEET_TIMEOUT,
+            // A backup can predate the other members.
+            Some(1) => has_waited_for_seeds && (!self.has_lost_table || config.bootstrap || !has_seeds),
+            Some(_) => !self.has_lost_table && run_time >= FLEET_TIMEOUT,
             None => config.bootstrap && has_waited_for_seeds,
         }
     }
@@ -228,10 +253,12 @@ impl Lifecycle {
             Some(Phase::Ready) => true,
             Some(Phase::CatchingUp) if self.has_all_own_rows || cx.get_run_time() >= READY_NEIGHBOR_WAIT => true,
             // After a restart of the whole fleet, nobody is ahead of anybody else.
-            Some(_) => self.stored_alive_count.is_some_and(|alive_count| reachable_count >= alive_count),
+            Some(_) => self.stored_alive_count.is_some_and(|count| (2..=reachable_count).contains(&count)),
             None => false,
         };
-        (self.can_start_alone(cx) || (has_whole_map && reachable_count > 1)).then(|| {
+        let has_waited_for_fleet = self.stored_member_count > 1 && cx.get_run_time() >= FLEET_TIMEOUT;
+        let has_fleet = (has_whole_map || has_waited_for_fleet) && reachable_count > 1 && self.has_quorum(cx);
+        (self.can_start_alone(cx) || has_fleet).then(|| {
             self.state = LifecycleState::CatchingUp;
             LifecycleEvent::Established
         })

@@ -37,6 +37,7 @@ fn founder_becomes_fresh_and_publishes_its_table_once() {
 fn restart_without_its_fleet_publishes_a_stale_table_after_the_timeout() {
     run_with_context(|cx| {
         let mut lifecycle = Lifecycle::new(&cx.env.config, true, None);
+        lifecycle.resume_own_rows(false);
         assert_eq!(lifecycle.check_name(cx), None);
         cx.env.now += FLEET_TIMEOUT;
         assert!(lifecycle.check_name(cx).is_some() && lifecycle.finish_recovery(cx).is_some());
@@ -97,7 +98,8 @@ fn restart_waits_for_a_stored_neighbor_that_is_missing_from_the_link_map() {
         fixture.publish_links();
         let Fixture { env, topology, detector, replicas, .. } = &mut fixture;
         let cx = &mut Context { env, topology, detector, replicas };
-        let contacts = Contacts { neighbors: vec![create_address(port)], others: Vec::new(), alive_count: 2 };
+        let contacts =
+            Contacts { neighbors: vec![create_address(port)], others: Vec::new(), alive_count: 2, member_count: 2 };
         let mut lifecycle = Lifecycle::new(&cx.env.config, true, Some(&contacts));
         let started_at = cx.get_run_time();
         assert_eq!(lifecycle.extend_catch_up(cx, started_at), expected);

@@ -330,7 +330,8 @@ impl Node {
             Payload::HolderQuery(incarnation) => {
                 self.with_sync(|sync, cx| sync.handle_holder_query(cx, source, incarnation))
             }
-            Payload::HolderAnswer { incarnation, held, missing, is_provisional } => {
+            Payload::HolderAnswer { incarnation, held, missing, is_provisional, drain } => {
+                self.with_writer(|writer, cx| writer.recover_drain(cx, drain));
                 self.handle_holder_answer(source, incarnation, &held, &missing, is_provisional)
             }
             Payload::Withdrawn(rows) => self.with_writer(|writer, cx| writer.handle_withdrawn_rows(cx, *rows)),
@@ -387,7 +388,9 @@ impl Node {
         }
         let is_fetching = self.with_writer(|writer, cx| writer.observe_coverage(cx, missing));
         self.with_writer(|writer, cx| writer.handle_ahead_peer(cx, source, held));
-        if self.with_writer(|writer, cx| writer.get_committed_coverage(cx).includes(held)) {
+        if self.with_writer(|writer, cx| writer.observe_coverage(cx, held)) {
+            self.sync.record_ahead_holder(source);
+        } else {
             self.with_sync(|sync, cx| sync.settle_holder(cx, source, is_fetching || is_provisional));
         }
     }

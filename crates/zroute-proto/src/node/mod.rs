@@ -134,6 +134,9 @@ impl Node {
     }
 
     fn send_heartbeats(&mut self, may_be_early: bool, network: &mut dyn Network) {
+        if self.get_state().is_joined() {
+            self.detector.record_own_heartbeat(self.env.now);
+        }
         self.detector.send_heartbeats(&mut self.env, &self.links, self.topology.is_hub(), may_be_early, network);
     }
 

@@ -22,7 +22,8 @@ use crate::writer::{self, LocalWriter};
 /// Returns contacts for a node that has lost their file, from the `members` of its previous table.
 fn derive_contacts(members: &[RestoredMember]) -> Option<Contacts> {
     let others = members.iter().take(MAX_STORED_ADDRESSES).map(|member| member.record.address).collect();
-    (!members.is_empty()).then(|| Contacts { neighbors: Vec::new(), others, alive_count: 1 + members.len() })
+    let member_count = 1 + members.len();
+    (member_count > 1).then(|| Contacts { neighbors: Vec::new(), others, alive_count: member_count, member_count })
 }
 
 impl Node {
@@ -49,8 +50,8 @@ impl Node {
         })?;
         let contacts = contacts.or_else(|| derive_contacts(&restored_members));
         let mut lifecycle = Lifecycle::new(&env.config, has_log, contacts.as_ref());
-        if replicas.has_saved_all_own_rows() && replicas[own_index].is_monotonic {
-            lifecycle.resume_own_rows();
+        if replicas[own_index].is_monotonic {
+            lifecycle.resume_own_rows(replicas.has_saved_all_own_rows());
         }
         let mut node = Self {
             links: LinkSet::new(env.id),
@@ -129,6 +130,7 @@ impl Node {
         let run_time = self.detector.get_clock().get_run_time(self.env.now);
         let check = HolderCheck {
             may_lack_own_rows: !self.lifecycle.has_all_own_rows(),
+            has_lost_table: self.lifecycle.has_lost_table(),
             is_disk_behind: self.writer.is_disk_behind(),
             is_recovering: self.writer.is_recovering(run_time),
             recovered_at: self.writer.get_recovery_time(),

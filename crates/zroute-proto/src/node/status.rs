@@ -19,6 +19,10 @@ use crate::wire::{Phase, RecordLink};
 pub struct Status {
     /// Progress of the start. The node accepts writes in [`Phase::Ready`].
     pub phase: Phase,
+    /// The start has no table, and waits until enough members have said what they hold of this node's rows.
+    pub awaits_quorum: bool,
+    /// The start waits because peers report this node's name as alive at this address.
+    pub conflicting_address: Option<SocketAddr>,
     /// Whether lookups may be served as current.
     pub is_fresh: bool,
     /// Owners that may run instances which this node does not route. An app without a route is stale meanwhile.
@@ -155,6 +159,8 @@ impl Node {
         }
         Status {
             phase: self.get_state().get_phase(),
+            awaits_quorum: self.lifecycle.needs_quorum(&self.replicas),
+            conflicting_address: self.lifecycle.get_conflicting_address(),
             is_fresh: self.get_state().is_fresh(),
             incomplete_owner_count: self.replicas.count_incomplete_owners(),
             is_isolated: self.detector.is_isolated(),

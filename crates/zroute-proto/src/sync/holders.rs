@@ -6,7 +6,8 @@
 //! nobody.
 //!
 //! The check stays open until the table is fresh, so it includes the neighbors and hubs that appear during the catch-up.
-//! A node that knows of an earlier process also passes it before it opens an epoch.
+//! A node that knows of an earlier process also passes it before it opens an epoch. Without a table, no timeout ends
+//! the check while a live member is known to hold more, or while most of those asked have not answered.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -40,6 +41,8 @@ pub(super) struct Holders {
     /// Members that have answered that they are catching up, or fetching versions which this node lacks. Either can
     /// last until this node's epoch, so the epoch does not wait for these members.
     provisional_members: BTreeSet<NodeId>,
+    /// Members whose last answer had versions which this node lacks.
+    ahead_members: BTreeSet<NodeId>,
 }
 
 /// What the check reads of the node's start.
@@ -47,6 +50,8 @@ pub(super) struct Holders {
 pub(crate) struct HolderCheck {
     /// An earlier process may have acknowledged writes that are in neither the log nor the table.
     pub may_lack_own_rows: bool,
+    /// The start has found no table with this node's rows.
+    pub has_lost_table: bool,
     /// A peer has held versions that the disk lacks.
     pub is_disk_behind: bool,
     /// A request for those is outstanding.
@@ -65,29 +70,36 @@ impl Synchronizer {
         let is_established = |id: &NodeId| cx.get_owner(*id).is_some_and(|member| member.is_established);
         let regions = cx.topology.get_graph().ranked_members.iter();
         if check.is_disk_behind && !check.is_recovering {
-            return regions.flatten().copied().filter(is_established).collect();
+            return regions.flatten().copied().collect();
         }
         let hubs =
             regions.flat_map(|ids| ids.iter().copied().take(MAX_HUB_RANK).filter(is_established).take(HUB_COUNT));
         let is_responsive = |id: &NodeId| {
             cx.topology.get_index(*id).is_some_and(|index| cx.topology.get_graph().has_working_path(index))
         };
-        hubs.chain(cx.links.get_adjacencies().keys().copied().filter(is_established)).filter(is_responsive).collect()
+        hubs.chain(cx.links.get_adjacencies().keys().copied()).filter(is_responsive).collect()
     }
 
     /// Sends the queries that are due. Returns whether no answer is awaited.
     pub(crate) fn check_holders(&mut self, cx: &mut Context<'_>, check: HolderCheck) -> bool {
         let run_time = check.run_time;
         let (now, mut destinations, mut is_waiting) = (cx.env.now, Vec::new(), false);
+        let (mut has_live_holder, mut silent_count) = (false, 0);
         let mut possible_holders = self.list_possible_holders(cx, check);
         possible_holders.remove(&cx.env.id);
         if possible_holders.is_empty() {
             self.holders.asked_at = None;
         }
+        let asked_count = possible_holders.len();
         for id in possible_holders {
             let query_time = self.holders.query_times.entry(id).or_insert(now);
-            let needs_epoch = cx.state.get_phase() == Phase::Joining && self.holders.provisional_members.contains(&id);
-            is_waiting |= *query_time != NEVER && !needs_epoch;
+            let is_provisional = self.holders.provisional_members.contains(&id);
+            if *query_time != NEVER {
+                is_waiting |= !is_provisional || cx.state.get_phase() != Phase::Joining;
+                silent_count += usize::from(!is_provisional);
+                has_live_holder |=
+                    self.holders.ahead_members.contains(&id) && cx.get_owner(id).is_some_and(OwnerState::is_alive);
+            }
             if *query_time <= now {
                 *query_time = now + RETRY_INTERVAL;
                 destinations.push(id);
@@ -98,6 +110,9 @@ impl Synchronizer {
             self.send_routed(cx, &destinations, Payload::HolderQuery(cx.env.incarnation));
         }
         let asked_at = is_waiting.then(|| *self.holders.asked_at.get_or_insert(run_time));
+        if check.has_lost_table && (has_live_holder || 2 * silent_count > asked_count) {
+            return false;
+        }
         let may_return = |member: &OwnerState| !member.is_alive() && !member.is_purged;
         if check.is_disk_behind && run_time < DEAD_MEMBER_WAIT && cx.replicas.iter().any(may_return) {
             return false;
@@ -120,7 +135,8 @@ impl Synchronizer {
         let missing = member.map(|member| self.get_missing_coverage(member)).unwrap_or_default();
         // After a long pause this node cannot answer for its region until it has caught up, which needs the owner's epoch.
         let is_provisional = cx.replicas.is_frozen() && self.holders.is_finished;
-        let answer = Payload::HolderAnswer { incarnation, held, missing: Box::new(missing), is_provisional };
+        let drain = member.map(|member| member.drain).unwrap_or_default();
+        let answer = Payload::HolderAnswer { incarnation, held, missing: Box::new(missing), is_provisional, drain };
         self.send_routed(cx, &[owner], answer);
     }
 
@@ -133,9 +149,17 @@ impl Synchronizer {
         missing
     }
 
+    /// Records that `source` holds versions which this node lacks.
+    pub(crate) fn record_ahead_holder(&mut self, source: NodeId) {
+        if self.holders.query_times.contains_key(&source) {
+            self.holders.ahead_members.insert(source);
+        }
+    }
+
     /// Records that `source` holds nothing that this node lacks. It is asked again if its answer `is_provisional`.
     pub(crate) fn settle_holder(&mut self, cx: &mut Context<'_>, source: NodeId, is_provisional: bool) {
         if let Some(query_time) = self.holders.query_times.get_mut(&source) {
+            self.holders.ahead_members.remove(&source);
             if is_provisional {
                 self.holders.provisional_members.insert(source);
             } else {

@@ -316,7 +316,8 @@ impl Topology {
         let get_address = |id| self.members.get(id).map(|member| member.record.address);
         let neighbors: Vec<_> =
             cx.links.get_adjacencies().keys().copied().filter_map(get_address).take(MAX_STORED_ADDRESSES).collect();
-        let is_alone = self.members.iter().all(|member| member.id == cx.env.id || is_purged(member.index));
+        let member_count = self.members.iter().filter(|member| !is_purged(member.index)).count();
+        let is_alone = member_count == 1;
         if cx.state.get_phase() == Phase::Joining || (neighbors.is_empty() && !(is_alone && cx.state.is_fresh())) {
             return;
         }
@@ -327,7 +328,7 @@ impl Topology {
         let known_ids = by_rank.chain(self.peering.dead_members.iter().map(|(_, id)| *id));
         let others = known_ids.filter(|id| *id != cx.env.id).filter_map(get_address);
         let others = others.chain(self.peering.unmet_addresses.iter().copied()).take(MAX_STORED_ADDRESSES).collect();
-        let contacts = Contacts { neighbors, others, alive_count: self.graph.count_reachable() };
+        let contacts = Contacts { neighbors, others, alive_count: self.graph.count_reachable(), member_count };
         if contacts != self.peering.contacts {
             self.peering.contacts = contacts.clone();
             cx.env.events.push_back(Event::SaveContacts(contacts));

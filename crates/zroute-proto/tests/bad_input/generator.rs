@@ -328,6 +328,7 @@ impl<'a> Generator<'a> {
                 held: self.draw_coverage(),
                 missing: Box::new(self.draw_coverage()),
                 is_provisional: self.draw_number().is_multiple_of(2),
+                drain: self.draw_drain(),
             },
             _ => {
                 let report = SurveyReport {

@@ -216,6 +216,7 @@ fn create_config(settings: &Settings, transport: &Transport) -> Config {
     let mut config = Config::new(&settings.node, &settings.region, advertised_address);
     config.bootstrap = settings.bootstrap;
     config.seeds = settings.join.iter().filter_map(|seed| seed.parse().ok()).collect();
+    config.has_seed_names = config.seeds.len() < settings.join.len();
     config.retention = settings.retention;
     config.max_changes_per_second = settings.max_changes_per_second.unwrap_or(config.max_changes_per_second);
     config.max_burst_changes = settings.max_burst_changes.unwrap_or(config.max_burst_changes);

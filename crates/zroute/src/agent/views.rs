@@ -40,6 +40,20 @@ fn get_member_status(member: &MemberView<'_>) -> MemberStatus {
     if member.is_alive { MemberStatus::Alive } else { MemberStatus::Dead }
 }
 
+/// Returns what the start waits for, if no timeout makes it ready.
+fn describe_blocked_start(status: &zroute_proto::Status) -> Option<String> {
+    if let Some(address) = status.conflicting_address {
+        return Some(format!("peers still count an agent with this node name as alive, at {address}"));
+    }
+    status.awaits_quorum.then(|| {
+        format!(
+            "this node has started without its route table, and waits to recover its rows from most servers of the \
+             fleet or of its region; it reaches {} other servers",
+            status.alive_count - 1
+        )
+    })
+}
+
 pub(super) fn create_owner_view(member: &MemberView<'_>) -> OwnerView {
     OwnerView {
         id: member.id,
@@ -72,6 +86,7 @@ impl Driver {
         let (status, is_ready) = (self.node.get_status(), self.agent.is_ready());
         let own_member = self.node.get_member(NodeId::from_name(self.agent.get_node_name()));
         let mut warnings: Vec<_> = self.peer_errors.list_warnings(self.get_time(), is_ready).collect();
+        warnings.extend(describe_blocked_start(&status));
         let log_wait = self.get_pending_log_duration();
         if log_wait >= DISK_STALL_THRESHOLD {
             warnings.push(format!("the disk has not completed a write to the log for {} s", log_wait.as_secs()));

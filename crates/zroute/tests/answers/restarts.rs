@@ -162,9 +162,10 @@ async fn node_that_moves_and_is_cut_off_does_not_take_its_old_address_for_a_clon
     tokio::time::sleep(Duration::from_secs(1)).await;
     [first, second].iter().try_for_each(|agent| agent.pause())?;
     tokio::time::sleep(OBSERVATION_TIME + Duration::from_secs(3)).await;
-    moved.wait_until_ready(STEP_TIMEOUT).await?;
+    assert!(!moved.client.get_status().await?.ready);
 
     [first, second].iter().try_for_each(|agent| agent.resume())?;
+    moved.wait_until_ready(STEP_TIMEOUT).await?;
     moved.client.put_instance(&create_row("moved", "web", State::Running)).await?;
     wait_for_routes(&open_proxies(&fleet)?, &["moved"]).await
 }

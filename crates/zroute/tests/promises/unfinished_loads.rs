@@ -57,7 +57,13 @@ async fn owner_serves_no_part_of_a_recovery_whose_holder_dies() -> Result<()> {
     owner.save_disk()?;
     write_rows(owner, 0..ROW_COUNT as usize, 1024).await?;
     wait_for_equal_tables(&fleet, &[], 1 + ROW_COUNT).await?;
+    // Only the start of a last survivor goes on without the holder.
+    holder.pause()?;
     owner.restart_with_table(Disk::Old, TableState::Deleted)?;
+    std::fs::remove_file(owner.data_directory.join("members.json"))?;
+    owner.set_extra_arguments(["--bootstrap"]);
+    owner.restart(Disk::Current)?;
+    holder.resume()?;
     kill_during_load(&fleet, holder, owner).await?;
     check_owner_rows(owner).await?;
     println!("the owner rolled back {} loads", get_counter(owner, "abandoned_loads").await?);

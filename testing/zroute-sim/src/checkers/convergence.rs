@@ -32,16 +32,19 @@ fn find_compared_components(evidence: &Evidence) -> Vec<Option<usize>> {
 /// Connected nodes that are all stale may stay so, or finish their starts one after the other within P8's limit.
 pub(crate) fn get_convergence_hold_time(evidence: &Evidence) -> Duration {
     let components = find_compared_components(evidence);
-    let is_in_stale_group =
-        |host: HostIndex| components[host].is_some_and(|first_host| first_host != host) && !evidence.is_fresh(host);
+    let has_peer =
+        |host: HostIndex| (0..components.len()).any(|peer| peer != host && components[peer] == components[host]);
+    let is_in_stale_group = |host: HostIndex| components[host].is_some() && !evidence.is_fresh(host) && has_peer(host);
     if (0..components.len()).any(is_in_stale_group) { LIMIT } else { HOLD_TIME }
 }
 
 /// Describes a difference between connected nodes: in rows, digests, or whether an owner is alive, readable and routed.
 pub(crate) fn find_divergence(evidence: &Evidence) -> Option<String> {
     let components = find_compared_components(evidence);
-    for (host, view) in evidence.views.iter().enumerate() {
-        let Some(first_host) = components[host] else { continue };
+    let hosts: Vec<_> = (0..components.len()).filter(|&host| !evidence.is_starting_in_minority(host)).collect();
+    for &host in hosts.iter().filter(|&&host| components[host].is_some()) {
+        let view = &evidence.views[host];
+        let first_host = hosts.iter().copied().find(|&peer| components[peer] == components[host]).unwrap_or(host);
         if !evidence.is_fresh(host) {
             // A node may stay stale while it reaches no other node, or only nodes that also lost their disks.
             let component: Vec<_> =
@@ -52,9 +55,8 @@ pub(crate) fn find_divergence(evidence: &Evidence) -> Option<String> {
             }
             return Some(format!("n{host} has no fresh table"));
         }
-        for (owner, owner_view) in
-            view.owners.iter().enumerate().filter(|(owner, _)| !evidence.owners[*owner].is_duplicated)
-        {
+        for &owner in hosts.iter().filter(|&&owner| !evidence.owners[owner].is_duplicated) {
+            let owner_view = &view.owners[owner];
             let is_connected = components[owner] == components[host];
             if owner_view.is_alive != is_connected || is_connected && !owner_view.is_readable {
                 let (is_alive, is_readable) = (owner_view.is_alive, owner_view.is_readable);

@@ -97,6 +97,9 @@ impl Evidence {
             if self.is_undiscoverable(host) {
                 self.health.hosts[host].undiscoverable_end = self.now;
             }
+            if self.is_starting_in_minority(host) {
+                self.health.hosts[host].minority_start_end = self.now;
+            }
         }
         self.stable_components = self.health.find_stable_components(self.now);
     }
@@ -123,6 +126,18 @@ impl Evidence {
                 && (has_address(host, other) || has_address(other, host))
         };
         self.owners[host].has_lost_disk() && !self.is_fresh(host) && !(0..self.views.len()).any(is_contact)
+    }
+
+    /// Whether `host` has restarted without a table, is not ready, and is connected to at most half of the hosts. The
+    /// others may hold writes that its disk has lost, so it may wait for them.
+    fn is_starting_in_minority(&self, host: HostIndex) -> bool {
+        let health = &self.health.hosts[host];
+        if !health.has_lost_table || health.state != ProcessState::Running || self.views[host].is_ready {
+            return false;
+        }
+        let components = self.health.find_current_components(|other| !self.is_undiscoverable(other));
+        let connected_count = components.iter().filter(|other| other.is_some() && **other == components[host]).count();
+        2 * connected_count <= components.len()
     }
 
     /// Whether `observer` has lacked table space since `start`, and therefore gives no fresh answer about `owner`.

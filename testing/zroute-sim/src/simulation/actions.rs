@@ -30,6 +30,7 @@ impl Simulation {
             }
             Action::DeleteTable(host) => hosts[host].table = None,
             Action::KeepTable(host) => hosts[host].keeps_table = true,
+            Action::ForceNextStart(host) => hosts[host].forces_next_start = true,
             Action::SetTableFull(host, is_full) => {
                 hosts[host].set_table_full(is_full);
                 health.record_table_fault(now, host, is_full);
@@ -154,6 +155,7 @@ impl Simulation {
         for (owner, view) in self.evidence.views[host].owners.iter_mut().enumerate() {
             view.generation += u32::from(!has_resumed_table || !kept_owners.contains(&owner));
         }
+        self.evidence.health.hosts[host].has_lost_table = !has_resumed_table && self.fleet.hosts[host].start_count > 1;
         self.evidence.health.record_process_state(now, host, ProcessState::Running);
         self.scan_table(host, true)
     }

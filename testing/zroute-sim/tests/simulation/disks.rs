@@ -21,6 +21,7 @@ fn recover_across_partition(simulation: &mut Simulation, disk: DiskState) -> Tes
     simulation.isolate_hosts(0, &OWNER_REGION)?;
     simulation.apply_to_hosts(&OWNER_REGION, Action::Kill)?;
     simulation.apply_to_hosts(&OWNER_REGION, Action::DeleteTable)?;
+    simulation.apply_action(Action::ForceNextStart(OWNER))?;
     let get_disk = |host| if host == OWNER { disk } else { DiskState::Current };
     simulation.apply_to_hosts(&OWNER_REGION, |host| Action::Start(host, get_disk(host)))?;
     simulation.wait_until(seconds(20.0), |simulation| simulation.is_fresh(OWNER))?;
@@ -63,6 +64,7 @@ fn expire_leases_of_old_disk(simulation: &mut Simulation, max_page_bytes: usize)
     simulation.isolate_hosts(0, &OWNER_REGION)?;
     simulation.apply_to_hosts(&OWNER_REGION, Action::Kill)?;
     simulation.apply_to_hosts(&OWNER_REGION, Action::DeleteTable)?;
+    simulation.apply_action(Action::ForceNextStart(OWNER))?;
     let get_disk = |host| if host == OWNER { DiskState::Old } else { DiskState::Current };
     simulation.apply_to_hosts(&OWNER_REGION, |host| Action::Start(host, get_disk(host)))?;
     let has_verdict = |simulation: &Simulation, key| {

@@ -87,6 +87,7 @@ fn new_writes_win_after_a_heal_although_the_disk_was_lost_and_the_clock_is_behin
         simulation.isolate_hosts(0, &region)?;
         simulation.apply_to_hosts(&region, Action::Kill)?;
         simulation.apply_action(Action::StepClock(1, -DAY_SECONDS))?;
+        simulation.apply_action(Action::ForceNextStart(1))?;
         let get_disk = |host| if host == 1 { DiskState::Empty } else { DiskState::Current };
         simulation.apply_to_hosts(&region, |host| Action::Start(host, get_disk(host)))?;
         simulation.wait_until(seconds(20.0), |simulation| simulation.is_fresh(1))?;

@@ -7,6 +7,7 @@ mod load;
 mod overload;
 mod partitions;
 mod planted_faults;
+mod quorum;
 mod regressions;
 mod resource_limits;
 mod seeds;

@@ -77,6 +77,7 @@ fn durability_checker_detects_a_disk_that_discards_writes() {
         simulation.start_instance(OWNER, 2)?;
         simulation.apply_action(Action::Kill(OWNER))?;
         simulation.apply_action(Action::DeleteTable(OWNER))?;
+        simulation.apply_action(Action::ForceNextStart(OWNER))?;
         simulation.apply_action(Action::Start(OWNER, DiskState::Current))
     });
 }

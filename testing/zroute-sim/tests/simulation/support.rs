@@ -69,7 +69,7 @@ pub(crate) trait Scenario {
     fn form_fleet(&mut self, hosts: &[HostIndex]) -> TestResult;
     fn apply_to_hosts(&mut self, hosts: &[HostIndex], create_action: impl Fn(HostIndex) -> Action) -> TestResult;
     fn restart_agent(&mut self, host: HostIndex, disk: DiskState) -> TestResult;
-    /// Kills all agents, and starts host 1 with an old disk and one of its neighbors with an empty disk. Returns those two.
+    /// Kills all agents, forces a start of host 1 with an old disk, and starts a neighbor with an empty one. Returns both.
     fn restart_only_pair_with_lost_disks(&mut self) -> Result<[HostIndex; 2], Violation>;
     fn cut_paths(&mut self, id: u32, left: &[HostIndex], right: &[HostIndex]) -> TestResult;
     /// Cuts `hosts` off from all others.
@@ -120,6 +120,8 @@ impl Scenario for Simulation {
         self.apply_action(Action::BackUpDisk(1))?;
         self.start_instance(1, 2)?;
         self.apply_to_hosts(&self.list_hosts(), Action::Kill)?;
+        self.get_config_mut(1).seeds = vec![self.get_config_mut(neighbor).advertise_address];
+        self.apply_action(Action::ForceNextStart(1))?;
         self.apply_action(Action::Start(1, DiskState::Old))?;
         self.apply_action(Action::Start(neighbor, DiskState::Empty))?;
         Ok([1, neighbor])

@@ -218,6 +218,10 @@ impl Heartbeats {
         (alive_at != NO_HEARTBEAT && index != self.own_index).then(|| to_time(to_millis(now) - alive_at))
     }
 
+    pub(crate) fn record_own_heartbeat(&mut self, now: Time) {
+        self.table.record_own_heartbeat(self.own_index, to_millis(now));
+    }
+
     /// Makes the next [`Self::send_packets`] send what accompanies a round of hellos.
     pub(crate) fn start_round(&mut self) {
         self.is_round = true;
@@ -292,7 +296,6 @@ impl Heartbeats {
         let (now, slack) = (to_millis(now), to_millis(slack));
         let (is_round, has_parent_batch) =
             (std::mem::take(&mut self.is_round), std::mem::take(&mut self.has_parent_batch));
-        self.table.record_own_heartbeat(self.own_index, now);
         self.links.retain(|_, link| now < link.polled_at + MAX_AGE);
         let (excess_delay, delay) = merge_delays(now, self.links.values().map(|link| &link.delay));
         self.path_delay = SLOW_LINK_COUNT * excess_delay;

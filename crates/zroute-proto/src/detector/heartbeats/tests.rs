@@ -72,6 +72,7 @@ impl Line {
         }
         let neighbors = (0..node_count).filter(|other| other.abs_diff(node) == 1);
         let links = neighbors.map(|neighbor| (ConnectionId(neighbor as u64), self.role));
+        heartbeats.record_own_heartbeat(clock);
         heartbeats.send_packets(clock, Duration::ZERO, links, |connection, bytes| {
             assert!(bytes.len() <= MAX_DATAGRAM_BYTES, "a packet has {} bytes", bytes.len());
             self.sent_bytes += bytes.len();

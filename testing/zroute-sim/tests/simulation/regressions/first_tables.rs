@@ -55,6 +55,7 @@ fn member_that_is_alive_only_over_a_standby_link_gets_a_link() -> TestResult {
             simulation.run_for(seconds(0.7))?;
             simulation.cut_paths(1, &[3, 8], &[1, 2])?;
             simulation.run_for(seconds(0.3))?;
+            simulation.apply_action(Action::ForceNextStart(3))?;
             simulation.apply_action(Action::Start(3, DiskState::Empty))?;
             simulation.run_for(seconds(3.6))?;
             simulation.apply_action(Action::RemoveLinkFault(1))?;

@@ -32,6 +32,7 @@ fn lose_writes_of_later_clock(simulation: &mut Simulation, end_process: fn(HostI
     simulation.isolate_hosts(0, &[OWNER])?;
     simulation.apply_action(end_process(OWNER))?;
     simulation.apply_action(Action::StepClock(OWNER, -DAY_SECONDS))?;
+    simulation.apply_action(Action::ForceNextStart(OWNER))?;
     start_alone(simulation, DiskState::Old)
 }
 
@@ -104,6 +105,7 @@ fn lost_rows_are_recovered_after_sixty_restarts_with_writes() -> TestResult {
         simulation.run_until_converged()?;
         simulation.isolate_hosts(0, &[OWNER])?;
         simulation.apply_action(Action::Kill(OWNER))?;
+        simulation.apply_action(Action::ForceNextStart(OWNER))?;
         start_alone(simulation, DiskState::Old)?;
         for _ in 0..60 {
             simulation.start_instance(OWNER, 3)?;

@@ -95,6 +95,7 @@ fn verdict_does_not_undo_a_lost_stop() -> TestResult {
         simulation.commit_write(OWNER, create_large_write(0, Some(State::Draining)))?;
         kill_owner_and_restart_peer(simulation)?;
         simulation.isolate_hosts(0, &[OWNER])?;
+        simulation.apply_action(Action::ForceNextStart(OWNER))?;
         simulation.apply_action(Action::Start(OWNER, DiskState::Old))?;
         simulation.run_for(seconds(12.0))?;
         report_check_results(simulation, None)?;

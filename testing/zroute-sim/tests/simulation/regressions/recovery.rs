@@ -74,6 +74,7 @@ fn drain_that_the_disk_lost_returns_from_peers_across_a_partition() -> TestResul
         simulation.apply_action(Action::Kill(0))?;
         simulation.apply_action(Action::DeleteTable(0))?;
         simulation.apply_action(Action::Start(0, DiskState::Current))?;
+        simulation.apply_action(Action::ForceNextStart(1))?;
         simulation.restart_agent(1, DiskState::Old)?;
         simulation.run_until_converged()?;
         assert_eq!(simulation.get_routed_keys(0, 1), INITIAL_KEYS);
@@ -114,6 +115,7 @@ fn rows_of_this_boot_are_routable_when_they_are_recovered_after_a_heal() -> Test
         simulation.run_until_converged()?;
         simulation.isolate_hosts(0, &[0, 1])?;
         simulation.restart_agent(1, DiskState::Current)?;
+        simulation.apply_action(Action::ForceNextStart(0))?;
         simulation.restart_agent(0, DiskState::Old)?;
         simulation.run_until_converged()?;
 

@@ -139,6 +139,7 @@ fn owner_whose_clock_is_behind_recovers_lost_rows_on_a_stalled_disk() -> TestRes
         simulation.run_until_converged()?;
         simulation.isolate_hosts(0, &[OWNER])?;
         simulation.apply_action(Action::StepClock(OWNER, -86_400))?;
+        simulation.apply_action(Action::ForceNextStart(OWNER))?;
         simulation.restart_agent(OWNER, DiskState::Old)?;
         simulation.run_for(seconds(20.0))?;
         simulation.stop_instance(OWNER, 0)?;

@@ -64,7 +64,8 @@ fn restarted_nodes_find_a_member_with_an_empty_disk_while_the_seeds_are_down() -
         let seed_addresses = simulation.get_config_mut(0).seeds.clone();
         let mut hosts = simulation.list_hosts();
         hosts.retain(|&host| !seed_addresses.contains(&simulation.get_config_mut(host).advertise_address));
-        let (survivors, joiner) = (&hosts[..2], hosts[2]);
+        // With the joiner they are most of the fleet.
+        let (survivors, joiner) = (&hosts[..4], hosts[4]);
         simulation.apply_action(Action::Kill(joiner))?;
         simulation.run_for(seconds(10.0))?;
         simulation.apply_to_hosts(&simulation.list_hosts(), Action::Kill)?;
@@ -162,6 +163,10 @@ fn wait_for_probe_of_empty_disk(simulation: &mut Simulation, dead_count: usize) 
 fn hubs_find_a_member_with_an_empty_disk_within_one_probe_of_each_dead_member() -> TestResult {
     let scenario = |simulation: &mut Simulation| {
         let owner = wait_for_probe_of_empty_disk(simulation, 14)?;
+        // The start needs most of the members that remain.
+        simulation.apply_to_hosts(&Vec::from_iter((0..14).filter(|&host| host != owner)), |host| {
+            Action::RemoveMember(14, host)
+        })?;
         simulation.wait_until(seconds(6.0), |simulation| simulation.is_fresh(owner)).map(drop)
     };
     run_configured_scenario(&[("nrt", 16)], 40, |_| {}, scenario)

@@ -96,6 +96,7 @@ fn owner_whose_holder_falls_silent_serves_its_backup_and_no_loaded_row() -> Test
         simulation.apply_action(Action::BackUpDisk(OWNER))?;
         write_all_rows(simulation)?;
         simulation.run_until_converged()?;
+        simulation.apply_action(Action::ForceNextStart(OWNER))?;
         simulation.restart_agent(OWNER, DiskState::Old)?;
         wait_for_partial_load(simulation, OWNER)?;
         simulation.apply_action(Action::Pause(HOLDER))?;
@@ -118,6 +119,7 @@ fn rollback_of_a_late_recovery_keeps_the_writes_during_it() -> TestResult {
             write_all_rows(simulation)?;
             simulation.run_until_converged()?;
             simulation.isolate_hosts(0, &[HOLDER])?;
+            simulation.apply_action(Action::ForceNextStart(OWNER))?;
             simulation.restart_agent(OWNER, DiskState::Old)?;
             simulation.run_for(seconds(20.0))?;
             simulation.apply_action(Action::RemoveLinkFault(0))?;

@@ -1,0 +1,31 @@
+# A start took silence as proof that its disk was current
+
+**Found by** the simulator and the audit, which then excused it as a limit. A model that tested the programs wrote the scripts.
+
+**Symptom.** An owner started from a backup, without its table, behind a cut. After 10 s it routed a stopped instance as fresh and
+listed it as running. A client that renewed the listed rows then undid the stop on every server.
+
+**Cause.** Three timeouts ended the check of the disk: one with no peer at all, one with any single peer, and one while a known
+holder was still sending.
+
+**Fix.** A start without a table that knows of an earlier run needs a quorum (`lifecycle/quorum.rs`). `members.json` also stores the
+number of unpurged members, since the number of live ones shrinks during a cut. The check of the holders no longer times out while
+a live member is known to hold more, or while most of those asked are silent. It also asks neighbors that are restarting.
+
+| Option | Result |
+| --- | --- |
+| Wait for every member | Not built: a large fleet always has a dead one |
+| Most of the fleet only | Not built: no server of a region could reboot during a cut of that region |
+| Wait for every live member that was asked | Built. Three tests of slow paths failed, and one unresponsive hub would block every reboot |
+| Most of the fleet, or most of the region's other servers | Chosen |
+
+**Cost.** A server that reboots in a minority, or together with half of its cut-off region, is not ready until the heal. In a fleet
+of two, a reboot needs the other server or its removal. `zroute status` says so, and the runbook has the procedure for a last survivor.
+
+**What remains.** A silent holder looks like a dead member that holds nothing. So a change that no member of the quorum has is
+missing until its holder returns. No rule that tolerates one dead member avoids that.
+
+**Tests.** `quorum.rs` in the simulator; `old_disk_serves_stopped_instance_while_holders_are_cut_off.py` and
+`renewal_from_old_listing_undoes_stop.py`. Tests of late recovery had relied on the timeout. They now start the owner as a last
+survivor (`Action::ForceNextStart`) and keep their assertions. Two tests of discovery now provide a quorum. The simulator's
+checkers demand no fresh table of a start without a table in a minority.

@@ -1,0 +1,135 @@
+//! Starts without a table, which take no silence as proof that their disk is current.
+
+use zroute_sim::{Action, ClientWrite, DiskState, FleetOptions, HostIndex, Simulation, Topology, WriteOutcome};
+use zroute_table::State;
+
+use crate::support::{
+    INITIAL_KEYS, Scenario, THREE_REGIONS, TestResult, run_configured_scenario, run_scenario, seconds,
+};
+
+const OWNER: HostIndex = 1;
+
+/// Checks that `host` neither answers nor accepts a write after a minute, and reports the cause.
+fn assert_start_waits(simulation: &mut Simulation, host: HostIndex) -> TestResult {
+    simulation.run_for(seconds(60.0))?;
+    assert!(!simulation.is_fresh(host));
+    let outcome = simulation.send_write(host, ClientWrite::set_state([0], State::Running))?;
+    assert!(matches!(outcome, WriteOutcome::Refused(_)), "{outcome:?}");
+    assert!(simulation.get_node(host).unwrap().get_status().awaits_quorum);
+    Ok(())
+}
+
+#[test]
+fn old_disk_in_a_minority_waits_for_the_heal() -> TestResult {
+    for minority in [&[OWNER][..], &[OWNER, 2]] {
+        run_scenario(&[("nrt", 4)], |simulation| {
+            simulation.apply_action(Action::BackUpDisk(OWNER))?;
+            simulation.apply_action(Action::Kill(2))?;
+            simulation.stop_instance(OWNER, 0)?;
+            simulation.run_for(seconds(2.0))?;
+            simulation.isolate_hosts(0, minority)?;
+            simulation.restart_agent(OWNER, DiskState::Old)?;
+            simulation.apply_action(Action::Start(2, DiskState::Current))?;
+            assert_start_waits(simulation, OWNER)?;
+            simulation.heal_paths(0)?;
+            assert!(simulation.is_routed_everywhere(OWNER, &[1]));
+            Ok(())
+        })?;
+    }
+    Ok(())
+}
+
+#[test]
+fn minority_that_reboots_late_in_a_cut_does_not_count_itself_as_the_fleet() -> TestResult {
+    run_scenario(THREE_REGIONS, |simulation| {
+        let region = simulation.get_topology().get_region_hosts(1);
+        simulation.isolate_hosts(0, &region)?;
+        simulation.run_for(seconds(30.0))?;
+        simulation.apply_to_hosts(&region, Action::Reboot)?;
+        simulation.apply_to_hosts(&region, |host| Action::Start(host, DiskState::Current))?;
+        assert_start_waits(simulation, region[0])?;
+        simulation.heal_paths(0).map(drop)
+    })
+}
+
+#[test]
+fn region_that_is_cut_off_admits_its_own_server() -> TestResult {
+    run_scenario(THREE_REGIONS, |simulation| {
+        simulation.apply_action(Action::BackUpDisk(OWNER))?;
+        simulation.isolate_hosts(0, &simulation.get_topology().get_region_hosts(0))?;
+        simulation.stop_instance(OWNER, 0)?;
+        simulation.run_for(seconds(30.0))?;
+        for downtime_seconds in [0.0, 60.0] {
+            simulation.apply_action(Action::Kill(OWNER))?;
+            simulation.run_for(seconds(downtime_seconds))?;
+            simulation.apply_action(Action::Start(OWNER, DiskState::Old))?;
+            simulation.wait_until(seconds(10.0), |simulation| simulation.is_fresh(OWNER))?;
+            assert_eq!(simulation.get_routed_keys(OWNER, OWNER), [1]);
+            simulation.run_until_converged()?;
+        }
+        Ok(())
+    })
+}
+
+#[test]
+fn removal_of_dead_members_ends_the_wait() -> TestResult {
+    run_scenario(&[("nrt", 4)], |simulation| {
+        simulation.apply_to_hosts(&[OWNER, 2, 3], Action::Reboot)?;
+        simulation.apply_action(Action::Start(OWNER, DiskState::Current))?;
+        assert_start_waits(simulation, OWNER)?;
+        simulation.apply_action(Action::RemoveMember(0, 3))?;
+        simulation.wait_until(seconds(5.0), |simulation| simulation.is_fresh(OWNER)).map(drop)
+    })
+}
+
+#[test]
+fn backup_from_before_the_other_members_founds_no_cluster_without_bootstrap() -> TestResult {
+    for has_seed_names in [false, true] {
+        let mut simulation = Simulation::new(&FleetOptions::new(0, Topology::new(&[("nrt", 3)])));
+        simulation.form_fleet(&[0])?;
+        simulation.apply_action(Action::BackUpDisk(0))?;
+        simulation.form_fleet(&[1, 2])?;
+        let config = simulation.get_config_mut(0);
+        (config.bootstrap, config.has_seed_names) = (false, has_seed_names);
+        config.seeds.retain(|_| !has_seed_names);
+        simulation.isolate_hosts(0, &[0])?;
+        simulation.restart_agent(0, DiskState::Old)?;
+        assert_start_waits(&mut simulation, 0)?;
+        simulation.heal_paths(0)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn lost_drain_is_recovered_before_the_first_table_although_all_peers_restart() -> TestResult {
+    let scenario = |simulation: &mut Simulation| {
+        simulation.apply_action(Action::BackUpDisk(OWNER))?;
+        simulation.commit_write(OWNER, ClientWrite::Drain(true))?;
+        simulation.run_until_converged()?;
+        simulation.apply_to_hosts(&[0, OWNER, 2], Action::Kill)?;
+        simulation.apply_to_hosts(&[0, 2], Action::KeepTable)?;
+        simulation.apply_to_hosts(&[0, 2], |host| Action::Start(host, DiskState::Current))?;
+        simulation.apply_action(Action::Start(OWNER, DiskState::Old))?;
+        simulation.wait_until(seconds(10.0), |simulation| simulation.is_fresh(OWNER))?;
+        assert_eq!(simulation.get_routed_keys(OWNER, OWNER), []);
+        Ok(())
+    };
+    run_configured_scenario(&[("nrt", 3)], 16, |_| {}, scenario)
+}
+
+#[test]
+fn last_member_turns_fresh_once_its_dead_peer_is_removed() -> TestResult {
+    run_scenario(&[("nrt", 2)], |simulation| {
+        simulation.apply_action(Action::Kill(0))?;
+        for _ in 0..2 {
+            simulation.run_for(seconds(15.0))?;
+            simulation.apply_action(Action::KeepTable(OWNER))?;
+            simulation.restart_agent(OWNER, DiskState::Current)?;
+            simulation.run_for(seconds(15.0))?;
+            simulation.apply_action(Action::RemoveMember(OWNER, 0))?;
+            simulation.wait_until(seconds(5.0), |simulation| simulation.is_fresh(OWNER))?;
+            assert_eq!(simulation.get_routed_keys(OWNER, OWNER), INITIAL_KEYS);
+        }
+        Ok(())
+    })
+}
