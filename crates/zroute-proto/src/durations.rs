@@ -18,6 +18,8 @@ pub(crate) const WITHDRAWAL_TIMEOUT: Duration = HELLO_INTERVAL.saturating_mul(10
 pub(crate) const FLOOD_GRACE: Duration = millis(500);
 /// The same where only the tree's batching can be in the way.
 pub(crate) const MERGE_GRACE: Duration = millis(30);
+/// Interval at which a pass over all of an owner's rows is repeated if the table had no space for it.
+pub(crate) const TABLE_SPACE_RETRY_INTERVAL: Duration = millis(5000);
 /// A pause of a node up to this long unroutes nothing.
 pub(crate) const TOLERATED_PAUSE: Duration = millis(4000);
 /// The promised time from a server's death until no fresh table routes to it.

@@ -10,6 +10,7 @@ use crate::config::Config;
 use crate::counters::Counters;
 use crate::data::label::NodeId;
 use crate::event::Event;
+use crate::pass_budget::PassBudget;
 use crate::rejection::InputError;
 use crate::timers::{Time, Timers};
 
@@ -38,6 +39,7 @@ pub(crate) struct Environment {
     pub now: Time,
     pub rng: Xoshiro256PlusPlus,
     pub timers: Timers,
+    pub pass_budget: PassBudget,
     pub counters: Counters,
     /// Outputs for the driver.
     pub events: VecDeque<Event>,
@@ -57,6 +59,7 @@ impl Environment {
             now,
             rng,
             timers: Timers::new(),
+            pass_budget: PassBudget::default(),
             counters: Counters::default(),
             events: VecDeque::new(),
             rejections: VecDeque::new(),

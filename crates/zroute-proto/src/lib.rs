@@ -22,6 +22,7 @@ mod link;
 pub mod log;
 mod node;
 mod owner_map;
+mod pass_budget;
 mod rate_limiter;
 mod rejection;
 mod replicas;

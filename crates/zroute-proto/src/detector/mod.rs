@@ -126,11 +126,6 @@ impl FailureDetector {
         Some(dead_for)
     }
 
-    /// Takes a member's death as verified, because its retention period has ended.
-    pub(crate) fn verify_death(&mut self, index: OwnerIndex) {
-        self.members[index].is_death_unverified = false;
-    }
-
     pub(crate) fn get_liveness(&self, index: OwnerIndex) -> Liveness {
         match self.get_death(index) {
             None => Liveness::Alive,

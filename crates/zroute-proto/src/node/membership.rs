@@ -1,5 +1,7 @@
 //! Changes of the link map and of liveness, which reach every component that keeps state for a member.
 
+use std::time::Duration;
+
 use zroute_table::{CapacityError, OwnerIndex, RegionIndex};
 
 use super::Node;
@@ -7,10 +9,13 @@ use crate::data::label::NodeId;
 use crate::detector::{DetectorEvent, MAX_RETURN_ANSWER_AGE, schedule_liveness};
 use crate::network::{ConnectionId, Network};
 use crate::rejection::{InputError, RejectionReason};
-use crate::state::Death;
-use crate::timers::{NEVER, Time};
+use crate::state::{Death, Liveness};
+use crate::timers::{NEVER, Time, millis};
 use crate::topology::{self, DuplicateName, EntryKind};
 use crate::wire::{LinkRecord, MapEntry, Notice};
+
+/// Connected nodes date one death less than this far apart, so a smaller difference cancels no purge.
+const MAX_DEATH_TIME_SKEW: Duration = millis(9000);
 
 impl Node {
     pub(super) fn issue_own_record(&mut self) {
@@ -71,10 +76,14 @@ impl Node {
             while let Some((_, event)) = events.next_if(|(subject, _)| *subject == index) {
                 self.dispatch_detector_event(index, event);
             }
+            if self.replicas[index].region != self.replicas[index].table_region {
+                deadline = deadline.min(self.replicas.move_rows(&mut self.env, index));
+            }
             deadline = deadline.min(self.update_dead_member(index).unwrap_or(retry_at));
             self.dispatch_events();
         }
         schedule_liveness(&mut self.env, deadline);
+        self.remove_unused_regions();
         // Heartbeats over a standby link keep a member alive, but queries and fetches need a path in the link map.
         let graph = self.topology.get_graph();
         let members = self.replicas.iter().filter(|member| !member.is_purged);
@@ -101,18 +110,24 @@ impl Node {
         }
     }
 
-    /// Purges a dead member's rows after the retention period, and forgets its record after a second one.
+    /// Once a death is verified, purges the rows after the retention period, and forgets the record after a second one.
     ///
     /// Returns when the next of those is due, or `None` for a live member.
     fn update_dead_member(&mut self, index: OwnerIndex) -> Option<Time> {
         let (dead_for, retention) = (self.detector.get_dead_time(self.env.now, index)?, self.env.config.retention);
-        self.replicas.mark_dead(&mut self.env, index, self.detector.get_liveness(index));
+        let liveness = self.detector.get_liveness(index);
+        self.replicas.mark_dead(&mut self.env, index, liveness);
+        if liveness == Liveness::Unverified {
+            return Some(NEVER);
+        }
         let is_removed = self.topology[index].is_removed;
         if !self.replicas[index].is_purged && (dead_for >= retention || is_removed) {
+            if let Err(retry_at) = self.replicas.admit_pass(&mut self.env, index) {
+                return Some(retry_at);
+            }
             if !is_removed {
                 self.topology.remember_address(self.topology[index].record.address);
             }
-            self.detector.verify_death(index);
             self.replicas.purge_rows(&mut self.env, index);
         }
         let expiry = if self.replicas[index].is_purged { retention.saturating_mul(2) } else { retention };
@@ -126,11 +141,13 @@ impl Node {
     fn forget_member(&mut self, index: OwnerIndex) {
         self.replicas.purge_rows(&mut self.env, index);
         self.dispatch_events();
-        if self.replicas.remove_owner(index) {
-            self.topology.remove_region(self.topology[index].region);
-        }
+        self.replicas.remove_owner(index);
         self.topology.remove_member(index);
         self.detector.remove_member(index);
+    }
+
+    fn remove_unused_regions(&mut self) {
+        self.replicas.remove_unused_regions().into_iter().for_each(|region| self.topology.remove_region(region));
     }
 
     /// Stores entries from sync, and floods the new ones unless this node is only catching up with its neighbors.
@@ -150,57 +167,97 @@ impl Node {
     /// Stores an entry from a peer. Returns whether it was new.
     pub(super) fn accept_entry(&mut self, entry: MapEntry) -> Result<bool, InputError> {
         match self.topology.admit_entry(&self.env, &entry)? {
-            EntryKind::Outdated => Ok(false),
+            EntryKind::Outdated => {
+                self.extend_retention(&entry);
+                Ok(false)
+            }
             EntryKind::Own => {
                 self.handle_own_entry(&entry);
                 Ok(false)
             }
             EntryKind::Update(index) => {
+                if self.replicas.has_refused_member() {
+                    self.replicas.set_member_refused(self.replicas[index].id, false);
+                }
                 self.update_member(index, entry);
                 Ok(true)
             }
             EntryKind::Moved(index) => {
-                // The table stores rows by region, so a member that has moved is fetched as a new one.
-                self.forget_member(index);
-                self.add_member(entry)
+                let region = self.allocate_for_entry(&entry, Self::add_region)?;
+                self.topology.set_member_region(&mut self.env, index, region);
+                self.replicas.set_region(index, region);
+                self.update_member(index, entry);
+                // The next update of liveness repeats a move that has to wait.
+                self.replicas.move_rows(&mut self.env, index);
+                Ok(true)
             }
             EntryKind::New => self.add_member(entry),
         }
     }
 
-    fn update_member(&mut self, index: OwnerIndex, entry: MapEntry) {
+    /// Resumes a retention period that has ended here, if the member of an outdated `entry` has lived on across a cut.
+    fn extend_retention(&mut self, entry: &MapEntry) {
+        let Some(index) = self.topology.get_index(NodeId::from_name(&entry.record.node)) else { return };
+        let min_dead_time = self.env.config.retention.max(entry.get_dead_time().saturating_add(MAX_DEATH_TIME_SKEW));
+        if !self.topology[index].is_removed && self.detector.get_dead_time(self.env.now, index) >= Some(min_dead_time) {
+            self.revise_death(index, entry);
+            self.topology.schedule_update(&mut self.env);
+        }
+    }
+
+    fn revise_death(&mut self, index: OwnerIndex, entry: &MapEntry) {
         let dead_for = self.detector.revise_death(self.env.now, index, entry.get_dead_time());
         // All nodes keep a member's rows for the same period after the last one saw it alive.
         if !entry.is_removed && dead_for.is_some_and(|dead_for| dead_for < self.env.config.retention) {
             self.replicas.cancel_purge(index);
         }
+    }
+
+    fn update_member(&mut self, index: OwnerIndex, entry: MapEntry) {
+        self.revise_death(index, &entry);
         if self.topology.replace_entry(&mut self.env, index, entry) {
             self.with_sync(|sync, cx| sync.retry_confirmation(cx, index));
         }
         self.replicas.observe_record(&mut self.env, index, &self.topology[index].record);
     }
 
-    fn allocate_owner(&mut self, record: &LinkRecord) -> Result<(RegionIndex, OwnerIndex), CapacityError> {
+    fn add_region(&mut self, record: &LinkRecord) -> Result<RegionIndex, CapacityError> {
         let region = self.replicas.add_region(&record.region)?;
         self.topology.add_region(region, &record.region);
+        Ok(region)
+    }
+
+    fn allocate_owner(&mut self, record: &LinkRecord) -> Result<(RegionIndex, OwnerIndex), CapacityError> {
+        let region = self.add_region(record)?;
         Ok((region, self.replicas.allocate_owner(&record.node, region)?))
     }
 
+    /// Takes the table's capacity for the record of `entry` by `allocate`. A live member without it makes the table incomplete.
+    fn allocate_for_entry<T>(
+        &mut self,
+        entry: &MapEntry,
+        allocate: fn(&mut Self, &LinkRecord) -> Result<T, CapacityError>,
+    ) -> Result<T, InputError> {
+        let (record, id) = (&entry.record, NodeId::from_name(&entry.record.node));
+        let result = allocate(self, record).or_else(|_| {
+            // Purged members give way to one that may have rows.
+            let purged = self.replicas.iter().filter(|member| member.is_purged && member.id != id);
+            Vec::from_iter(purged.map(|member| member.index)).into_iter().for_each(|index| self.forget_member(index));
+            self.remove_unused_regions();
+            allocate(self, record)
+        });
+        let is_refused = entry.death.is_none() && matches!(result, Err(CapacityError::Storage { .. }));
+        self.replicas.set_member_refused(id, is_refused);
+        result.map_err(|error| RejectionReason::OverBudget.with_detail(format!("member {:?}: {error}", record.node)))
+    }
+
     fn add_member(&mut self, entry: MapEntry) -> Result<bool, InputError> {
-        let (dead_for, MapEntry { record, is_removed, death }) = (entry.get_dead_time(), entry);
-        if death.is_some() && dead_for >= self.env.config.retention {
+        let dead_for = entry.get_dead_time();
+        if entry.death.is_some() && dead_for >= self.env.config.retention {
             return Ok(false);
         }
-        let result = self.allocate_owner(&record).or_else(|_| {
-            // Purged members give way to one that may have rows.
-            let purged = self.replicas.iter().filter(|member| member.is_purged).map(|member| member.index);
-            purged.collect::<Vec<_>>().into_iter().for_each(|index| self.forget_member(index));
-            self.allocate_owner(&record)
-        });
-        let is_refused = death.is_none() && matches!(result, Err(CapacityError::Storage { .. }));
-        self.replicas.set_member_refused(NodeId::from_name(&record.node), is_refused);
-        let (region, index) = result
-            .map_err(|error| RejectionReason::OverBudget.with_detail(format!("member {:?}: {error}", record.node)))?;
+        let (region, index) = self.allocate_for_entry(&entry, Self::allocate_owner)?;
+        let MapEntry { record, is_removed, death } = entry;
         self.replicas.add_owner(&mut self.env, index, region, &record);
         let is_unverified = death.is_some_and(|death| death.is_unverified);
         self.detector.add_member(index, Death { as_of: self.env.now, dead_for }, is_unverified);

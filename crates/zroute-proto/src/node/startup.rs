@@ -81,6 +81,7 @@ impl Node {
     pub(super) fn observe_time(&mut self, now: Time) {
         let gap = now.saturating_sub(self.env.now);
         self.env.now += gap;
+        self.env.pass_budget.observe_gap(gap);
         if self.detector.observe_gap(self.env.now, gap) && self.topology.count_members() > 1 {
             self.detector.handle_long_pause(self.env.now, &self.topology);
             // Neighbors of higher rank consider this node dead, and would find it only by a probe.

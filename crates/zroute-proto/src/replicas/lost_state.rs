@@ -5,18 +5,14 @@
 //! moves them to an archive in the table, follows the later epoch like all others, and restores them when the owner returns.
 //! The owner is masked throughout.
 
-use std::time::Duration;
-
 use zroute_table::OwnerIndex;
 
 use super::ReplicaStore;
 use crate::data::archive::Archive;
+use crate::durations::TABLE_SPACE_RETRY_INTERVAL;
 use crate::environment::Environment;
 use crate::state::Liveness;
-use crate::timers::{NEVER, Time, millis};
-
-/// Interval at which a state is restored again if the table had no capacity for it.
-const RESTORE_RETRY_INTERVAL: Duration = millis(5000);
+use crate::timers::{NEVER, Time, Timer};
 
 impl ReplicaStore {
     /// Moves the state of a replica that is ahead of its dead owner to its archive. Without space for that it stays as it is.
@@ -27,6 +23,10 @@ impl ReplicaStore {
             return;
         }
         let Some(later_epoch) = member.ahead_of_epoch else { return };
+        if let Err(retry_at) = self.admit_pass(env, index) {
+            return env.timers.schedule(Timer::Liveness, retry_at);
+        }
+        let member = &mut self.members[index];
         // After a second disk loss the first state is kept, since only that one has been shown here.
         if member.lost_state.is_none() {
             let Ok(archive) = Archive::create(&member.replica, &mut self.store) else {
@@ -44,11 +44,14 @@ impl ReplicaStore {
     /// Returns when to try again.
     pub(crate) fn restore_lost_state(&mut self, env: &mut Environment, index: OwnerIndex) -> Time {
         let Some(state) = self.members[index].lost_state.clone() else { return NEVER };
+        if let Err(retry_at) = self.admit_pass(env, index) {
+            return retry_at;
+        }
         let (later_epoch, archive) = &*state;
         self.clear_replica(env, index);
         if archive.restore(&mut self.members[index].replica, &mut self.store).is_err() {
             self.report_excess(env, index, "table space");
-            return env.now + RESTORE_RETRY_INTERVAL;
+            return env.now + TABLE_SPACE_RETRY_INTERVAL;
         }
         self.members[index].lost_state = None;
         self.members[index].ahead_of_epoch = Some(*later_epoch);

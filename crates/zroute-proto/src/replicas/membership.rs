@@ -1,14 +1,15 @@
 //! The addition, confirmation, death and purge of owners.
 
-use zroute_table::{CapacityError, OwnerIndex, RegionIndex};
+use zroute_table::{CapacityError, MAX_REGIONS, OwnerIndex, RegionIndex};
 
 use super::owner_state::{Confirmation, OwnerState};
 use super::{ReplicaEvent, ReplicaStore};
 use crate::data::label::NodeId;
+use crate::durations::TABLE_SPACE_RETRY_INTERVAL;
 use crate::environment::Environment;
 use crate::event::Event;
 use crate::state::Liveness;
-use crate::timers::Time;
+use crate::timers::{NEVER, Time};
 use crate::wire::{DrainState, LinkRecord, OwnerHead};
 
 impl ReplicaStore {
@@ -53,12 +54,53 @@ impl ReplicaStore {
         self.members.insert(member.index, member);
     }
 
-    /// Removes a purged owner. Returns whether its region has been removed with it.
-    pub(crate) fn remove_owner(&mut self, index: OwnerIndex) -> bool {
+    /// Removes a purged owner.
+    pub(crate) fn remove_owner(&mut self, index: OwnerIndex) {
         self.store.table.remove_owner(index);
         self.member_count -= 1;
         self.member_revision += 1;
-        self.members.remove(index).is_some_and(|member| self.store.table.remove_region(member.region))
+        self.members.remove(index);
+    }
+
+    /// Removes the regions that have neither a member nor rows, and returns them.
+    pub(crate) fn remove_unused_regions(&mut self) -> Vec<RegionIndex> {
+        let mut is_used = [false; MAX_REGIONS];
+        self.iter().for_each(|member| is_used[usize::from(member.region.0)] = true);
+        let mut regions = Vec::from_iter(self.store.table.iter_regions().map(|(region, _)| region));
+        regions.retain(|region| !is_used[usize::from(region.0)] && self.store.table.remove_region(*region));
+        regions
+    }
+
+    /// Admits a pass that changes all of an owner's rows, or returns when to ask again.
+    pub(crate) fn admit_pass(&self, env: &mut Environment, index: OwnerIndex) -> Result<(), Time> {
+        let member = &self.members[index];
+        let archive = member.lost_state.as_ref().map(|state| &state.1).or(member.state_before_load.as_deref());
+        let archived_count = archive.map_or(0, |archive| archive.get_usage().row_count);
+        env.pass_budget.admit_pass(env.now, self.store.table.get_row_count(index) + archived_count)
+    }
+
+    /// Records that an owner is in another region. Call [`Self::move_rows`] next.
+    pub(crate) fn set_region(&mut self, index: OwnerIndex, region: RegionIndex) {
+        self.members[index].region = region;
+    }
+
+    /// Moves an owner's rows to its region if they are in another, or else masks it. Returns when to try again.
+    pub(crate) fn move_rows(&mut self, env: &mut Environment, index: OwnerIndex) -> Time {
+        let OwnerState { region, table_region, .. } = self.members[index];
+        let mut retry_at = NEVER;
+        if region != table_region {
+            match self.admit_pass(env, index).map(|()| self.store.table.set_owner_region(index, region)) {
+                Ok(Ok(())) => self.members[index].table_region = region,
+                Ok(Err(_)) => {
+                    self.report_excess(env, index, "table space");
+                    retry_at = env.now + TABLE_SPACE_RETRY_INTERVAL;
+                }
+                Err(admitted_at) => retry_at = admitted_at,
+            }
+        }
+        self.update_visibility(env, index);
+        self.report_member_change(env, index);
+        retry_at
     }
 
     /// Adopts what an owner's new link record says.
@@ -136,9 +178,6 @@ impl ReplicaStore {
         let member = &mut self.members[index];
         (member.is_purged, member.confirmation) = (true, Confirmation::Needed);
         member.is_monotonic = false;
-        if member.liveness == Liveness::Unverified {
-            member.liveness = Liveness::Dead;
-        }
         (member.ahead_of_epoch, member.lost_state) = (None, None);
         self.update_visibility(env, index);
         self.clear_replica(env, index);

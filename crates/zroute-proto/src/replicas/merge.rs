@@ -4,7 +4,7 @@ use std::ops::Add;
 
 use zroute_table::{CapacityError, OwnerIndex, Row};
 
-use super::{ReplicaEvent, ReplicaStore};
+use super::{Confirmation, ReplicaEvent, ReplicaStore};
 use crate::data::change::Change;
 use crate::data::label::NodeId;
 use crate::data::page::Transfer;
@@ -15,13 +15,27 @@ use crate::encoding::HashSet;
 use crate::environment::Environment;
 use crate::limits::{MAX_REPLICA_TOMBSTONES, MAX_VERSION_RANGES};
 use crate::storage::Usage;
-use crate::timers::{Timer, millis};
+use crate::timers::{Time, Timer, millis};
 use crate::wire::Head;
 
 /// Work for an owner without rows.
 const SCAN_BASE_WORK: usize = 100;
 
 impl ReplicaStore {
+    /// Admits the pass that unroutes an owner's rows if `epoch` follows a reboot. Otherwise it masks the owner, and
+    /// returns when to ask again.
+    pub(crate) fn admit_epoch(&mut self, env: &mut Environment, index: OwnerIndex, epoch: Epoch) -> Result<(), Time> {
+        let current = self.members[index].replica.epoch;
+        if epoch.start <= current.start || epoch.min_routable_version == current.min_routable_version {
+            return Ok(());
+        }
+        let result = self.admit_pass(env, index);
+        if result.is_err() && self.members[index].confirmation == Confirmation::Confirmed {
+            self.require_confirmation(env, index, env.now);
+        }
+        result
+    }
+
     /// Enters an owner's new epoch, and returns true, if the replica has the versions and rows of `head`.
     pub(crate) fn enter_epoch(&mut self, env: &mut Environment, index: OwnerIndex, head: &Head, epoch: Epoch) -> bool {
         let is_partly_applied = self.members[index].is_partly_applied();
@@ -31,7 +45,10 @@ impl ReplicaStore {
         if !is_equal || epoch.start <= replica.epoch.start || is_partly_applied || member.is_purged {
             return false;
         }
-        replica.enter_epoch(&mut self.store, epoch);
+        if self.admit_epoch(env, index, epoch).is_err() {
+            return false;
+        }
+        self.members[index].replica.enter_epoch(&mut self.store, epoch);
         self.commit_replica(index);
         self.finish_merge(env, index);
         true

@@ -36,6 +36,8 @@ pub(crate) struct OwnerState {
     pub id: NodeId,
     pub index: OwnerIndex,
     pub region: RegionIndex,
+    /// The region under which the table has the rows. The owner is masked while that differs from `region`.
+    pub table_region: RegionIndex,
     pub replica: Replica,
     pub confirmation: Confirmation,
     pub live_limiter: RateLimiter,
@@ -76,6 +78,7 @@ impl OwnerState {
             id,
             index,
             region,
+            table_region: region,
             replica: Replica::new(id, index),
             confirmation: Confirmation::Needed,
             live_limiter: RateLimiter::default(),

@@ -68,6 +68,7 @@ impl OwnerState {
         self.confirmation == Confirmation::Confirmed
             && !self.is_recovery_pending()
             && self.deferral.is_none()
+            && self.region == self.table_region
             && !self.replica.is_loading
     }
 

@@ -262,8 +262,12 @@ impl Synchronizer {
     ) -> MissingEntries {
         let is_newer = |&(id, sequence, is_removed): &(NodeId, u64, bool)| {
             let is_unchecked_name = id == cx.env.id && !cx.state.is_joined();
-            let held = cx.topology.get_member(id).map(|member| (member.sequence, member.is_removed));
-            is_unchecked_name || held.is_none_or(|held| held < (sequence, is_removed))
+            let Some(member) = cx.topology.get_member(id) else { return true };
+            // The neighbor lists only members within their retention period, so it knows a later time of death.
+            let has_expired = cx.detector.get_dead_time(cx.env.now, member.index) >= Some(cx.env.config.retention);
+            is_unchecked_name
+                || (member.sequence, member.is_removed) < (sequence, is_removed)
+                || (has_expired && !member.is_removed)
         };
         let missing: Vec<NodeId> = entry_stamps.into_iter().filter(is_newer).map(|(id, ..)| id).collect();
         let includes_own_name = missing.contains(&cx.env.id);

@@ -261,8 +261,11 @@ impl Synchronizer {
         });
         self.fetches = fetches;
         for index in ended_transfers {
-            cx.replicas.abandon_transfer(cx.env, index);
-            self.drain_replica_events(cx);
+            // The next pass over the fetches repeats a rollback that has to wait.
+            if !cx.replicas[index].replica.is_loading || cx.replicas.admit_pass(cx.env, index).is_ok() {
+                cx.replicas.abandon_transfer(cx.env, index);
+                self.drain_replica_events(cx);
+            }
         }
         cx.env.timers.schedule(Timer::Fetch, deadline.max(cx.env.now + PASS_INTERVAL));
         for (connection, requests) in requests {

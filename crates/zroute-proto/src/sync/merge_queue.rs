@@ -10,7 +10,7 @@ use crate::data::page::PageReply;
 use crate::data::snapshot::{EntryCursor, Snapshot, SnapshotValidator};
 use crate::network::{Channel, ConnectionId};
 use crate::replicas::{MERGED_SLICE_ENTRIES, MergeOutcome};
-use crate::timers::Timer;
+use crate::timers::{NEVER, Time, Timer};
 use crate::wire::Message;
 
 /// Entries that one slice of a large snapshot validates.
@@ -43,6 +43,21 @@ pub(super) struct MergeQueue {
     byte_count: usize,
 }
 
+impl MergeQueue {
+    /// Removes the first reply that need not wait for the pass budget, or returns when one may be admitted.
+    fn take_admitted_reply(&mut self, cx: &mut Context<'_>) -> Result<QueuedReply, Time> {
+        let mut deadline = NEVER;
+        let position = self.replies.iter().position(|queued| match (&queued.stage, &queued.reply) {
+            (Stage::Waiting, PageReply::Last(snapshot)) => {
+                let result = cx.replicas.admit_epoch(cx.env, queued.index, snapshot.epoch);
+                result.inspect_err(|retry_at| deadline = deadline.min(*retry_at)).is_ok()
+            }
+            _ => true,
+        });
+        position.and_then(|position| self.replies.remove(position)).ok_or(deadline)
+    }
+}
+
 impl Synchronizer {
     pub(super) fn queue_reply(
         &mut self,
@@ -55,7 +70,8 @@ impl Synchronizer {
         self.merges.replies.push_back(QueuedReply { connection, index, reply, stage: Stage::Waiting });
         cx.env.timers.schedule(Timer::Merge, cx.env.now);
         while self.merges.byte_count >= MAX_QUEUED_BYTES {
-            self.merge_next_slice(cx);
+            let Some(queued) = self.merges.replies.pop_front() else { break };
+            self.merge_reply_slice(cx, queued);
         }
     }
 
@@ -89,22 +105,31 @@ impl Synchronizer {
 
     pub(crate) fn merge_next_slice(&mut self, cx: &mut Context<'_>) {
         let mut entry_count = 0;
-        while entry_count < MERGED_SLICE_ENTRIES
-            && let Some(mut queued) = self.merges.replies.pop_front()
-        {
+        while entry_count < MERGED_SLICE_ENTRIES {
+            let queued = match self.merges.take_admitted_reply(cx) {
+                Ok(queued) => queued,
+                Err(retry_at) => {
+                    self.merges.replies.shrink_to_fit();
+                    return cx.env.timers.schedule(Timer::Merge, retry_at);
+                }
+            };
             entry_count += queued.reply.get_snapshot().sent.count_versions().min(MERGED_SLICE_ENTRIES as u64) as usize
                 + cx.replicas.estimate_scan_work(queued.index) / SCANNED_ROWS_PER_ENTRY;
-            let outcome = self.advance_merge(cx, &mut queued);
-            self.drain_replica_events(cx);
-            match outcome {
-                Some(outcome) => self.complete_merge(cx, queued.connection, queued.index, queued.reply, outcome),
-                None => self.merges.replies.push_front(queued),
-            }
+            self.merge_reply_slice(cx, queued);
         }
         if self.merges.replies.is_empty() {
             self.merges.replies = VecDeque::new();
         } else {
             cx.env.timers.schedule(Timer::Merge, cx.env.now);
+        }
+    }
+
+    fn merge_reply_slice(&mut self, cx: &mut Context<'_>, mut queued: QueuedReply) {
+        let outcome = self.advance_merge(cx, &mut queued);
+        self.drain_replica_events(cx);
+        match outcome {
+            Some(outcome) => self.complete_merge(cx, queued.connection, queued.index, queued.reply, outcome),
+            None => self.merges.replies.push_front(queued),
         }
     }
 

@@ -138,6 +138,12 @@ impl Topology {
         self.graph.invalidate_all_records();
     }
 
+    pub(crate) fn set_member_region(&mut self, env: &mut Environment, index: OwnerIndex, region: RegionIndex) {
+        self.members[index].region = region;
+        self.graph.invalidate_all_records();
+        self.schedule_update(env);
+    }
+
     pub(crate) fn mark_removed(&mut self, index: OwnerIndex) {
         self.members[index].is_removed = true;
     }

@@ -10,7 +10,7 @@ use crate::timers::{NEVER, Time, millis};
 
 /// A region moves ahead of another only if it is nearer by more than this.
 const RTT_HYSTERESIS_MS: u16 = 2;
-/// A region keeps its RTT this long after its last direct link, so that a restart of the hubs reorders nothing.
+/// A reachable region keeps its RTT this long after its last direct link, so that a restart of the hubs reorders nothing.
 const RTT_HOLD_TIME: Duration = millis(10_000);
 
 /// One in this many members, the farthest, counts at neither end of the fleet's diameter.
@@ -105,10 +105,15 @@ impl Regions {
         }
         measured_rtts[usize::from(own_region.0)] = Some(0);
         let mut deadline = NEVER;
-        for (region, measured_rtt) in self.regions.iter_mut().zip(measured_rtts) {
+        for ((region, measured_rtt), reachable_ids) in
+            self.regions.iter_mut().zip(measured_rtts).zip(&graph.ranked_members)
+        {
             let expires_at = *region.unlinked_at.get_or_insert(now) + RTT_HOLD_TIME;
             if measured_rtt.is_some() {
                 (region.rtt_ms, region.unlinked_at) = (measured_rtt, None);
+            } else if reachable_ids.is_empty() {
+                // The region has at most last known routes, and its last RTT orders those.
+                region.unlinked_at = None;
             } else if expires_at <= now {
                 region.rtt_ms = None;
             } else if region.rtt_ms.is_some() {

@@ -14,6 +14,7 @@ mod heap;
 mod id_index;
 mod journal;
 mod prefetch;
+mod region_change;
 mod removal;
 mod reopen;
 #[cfg(test)]

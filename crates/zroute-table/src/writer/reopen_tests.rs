@@ -180,6 +180,20 @@ fn kill_after_any_store_of_a_removal_in_place_loses_nothing() {
 }
 
 #[test]
+fn kill_after_any_store_of_a_region_change_loses_no_row() {
+    let mut writer = create_table(700);
+    writer.set_owner_visibility(OwnerIndex(0), OwnerVisibility::Hidden);
+    writer.commit();
+    let (region, row_count) = (writer.add_region("new").unwrap(), writer.get_row_count(OwnerIndex(0)));
+    let store_count = check_kills(&mut writer, |writer| writer.set_owner_region(OwnerIndex(0), region).unwrap());
+    assert!(store_count > 20, "{store_count} stores");
+    assert_eq!((writer.iter_owners().next().unwrap().region, writer.get_row_count(OwnerIndex(0))), (region, row_count));
+    (700..1500).for_each(|step| apply_step(&mut writer, step));
+    writer.commit();
+    check_routes(&mut writer);
+}
+
+#[test]
 fn kill_after_any_store_of_a_compaction_loses_nothing() {
     let mut writer = create_table(700);
     writer.commit();

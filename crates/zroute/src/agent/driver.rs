@@ -116,7 +116,8 @@ impl Driver {
             self.handle_events()?;
             self.send_check_updates()?;
             self.renew_freshness();
-            let has_more_work = self.run_queries(&mut queues)? || !queues.commands.is_empty();
+            let has_more_work =
+                self.run_queries(&mut queues)? || !queues.commands.is_empty() || self.has_pending_pages();
             let deadline =
                 deadline.min(self.next_renewal_time + RENEWAL_SLACK).min(self.stop_time.unwrap_or(Time::MAX));
             self.poll_transport(if has_more_work { Duration::ZERO } else { deadline.saturating_sub(self.get_time()) })?;
@@ -246,6 +247,7 @@ impl Driver {
         if !changed_members.is_empty() {
             self.publish_owners(changed_members);
         }
+        self.publish_pages();
         Ok(())
     }
 

@@ -1,6 +1,6 @@
 //! The protocol thread's side of the change feed: it numbers row and owner changes and queues them for the watch thread.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, mpsc};
 
@@ -84,6 +84,8 @@ pub(crate) struct Subscription {
 /// What subscribers were last told, so that only differences are sent.
 pub(super) struct PublishedState {
     pub(super) owners: HashMap<NodeId, OwnerView>,
+    /// The owners whose rows have yet to be sent again.
+    pub(super) pending_pages: BTreeSet<NodeId>,
     pub(super) regions: Vec<String>,
     pub(super) freshness: Freshness,
     /// When they were last told whether the table is fresh.

@@ -1,6 +1,6 @@
 //! Publishes changes of rows, owners and freshness to the feed, on the protocol thread.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::time::Duration;
 
 use zroute_client::WatchEvent;
@@ -15,6 +15,9 @@ use super::views::create_owner_view;
 /// The freshness is repeated at the first renewal after this time, which is within a second.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
 
+/// A call of [`Driver::publish_pages`] copies no further owner once it has visited this many rows.
+const MAX_SLICE_ROWS: usize = 50_000;
+
 fn get_freshness(node: &Node, table: &Reader) -> Freshness {
     let incomplete = table.are_rows_missing() || node.has_last_known_member();
     Freshness { stale: !table.is_fresh(), incomplete }
@@ -28,7 +31,13 @@ impl Driver {
             let freshness = get_freshness(&self.node, &self.agent.table);
             self.node.set_change_capture(true);
             let owners = self.node.iter_members().map(|member| (member.id, create_owner_view(&member)));
-            PublishedState { owners: HashMap::from_iter(owners), regions, freshness, freshness_time: now }
+            PublishedState {
+                owners: HashMap::from_iter(owners),
+                pending_pages: BTreeSet::new(),
+                regions,
+                freshness,
+                freshness_time: now,
+            }
         });
         let Freshness { stale, incomplete } = published.freshness;
         let synced = WatchEvent::Synced { regions: published.regions.clone(), stale, incomplete };
@@ -43,7 +52,8 @@ impl Driver {
             self.node.set_change_capture(false);
         }
         let Some(published) = &mut feed.published else { return };
-        let freshness = get_freshness(&self.node, &self.agent.table);
+        let mut freshness = get_freshness(&self.node, &self.agent.table);
+        freshness.incomplete |= !published.pending_pages.is_empty();
         let has_changed = std::mem::replace(&mut published.freshness, freshness) != freshness;
         if has_changed || now >= published.freshness_time + HEARTBEAT_INTERVAL {
             published.freshness_time = now;
@@ -78,12 +88,10 @@ impl Driver {
         }
     }
 
-    /// Publishes how the owner's state differs from what subscribers know.
-    ///
-    /// It may copy the current rows, so every change up to now must have been published, or it would follow its successor.
+    /// Publishes how the owner's state differs from what subscribers know. Its rows follow in [`Self::publish_pages`].
     fn publish_owner(&mut self, id: NodeId) {
         let feed = &mut self.outputs.feed;
-        let Some(PublishedState { owners, .. }) = &mut feed.published else { return };
+        let Some(PublishedState { owners, pending_pages, .. }) = &mut feed.published else { return };
         let Some(member) = self.node.get_member(id) else {
             owners.remove(&id);
             return;
@@ -91,17 +99,36 @@ impl Driver {
         let owner = create_owner_view(&member);
         let previous = owners.insert(id, owner.clone());
         let previous = previous.as_ref();
-        if previous
-            .is_none_or(|previous| (previous.status, previous.is_routable()) != (owner.status, owner.is_routable()))
-        {
-            feed.publish_item(FeedItem::Member(owner.clone()));
-        }
         let needs_rows = previous.is_none_or(|previous| {
             !previous.is_readable
                 || (owner.is_routable() && !previous.is_routable())
                 || previous.min_routable_version != owner.min_routable_version
+                || previous.region != owner.region
         });
         if needs_rows && owner.is_readable {
+            pending_pages.insert(id);
+        }
+        if previous
+            .is_none_or(|previous| (previous.status, previous.is_routable()) != (owner.status, owner.is_routable()))
+        {
+            feed.publish_item(FeedItem::Member(owner));
+        }
+    }
+
+    pub(super) fn has_pending_pages(&self) -> bool {
+        self.outputs.feed.published.as_ref().is_some_and(|published| !published.pending_pages.is_empty())
+    }
+
+    /// Publishes the next slice of the owners whose rows subscribers lack.
+    ///
+    /// It copies the current rows, so every change up to now must have been published, or it would follow its successor.
+    pub(super) fn publish_pages(&mut self) {
+        let (feed, mut row_count) = (&mut self.outputs.feed, 0);
+        while row_count < MAX_SLICE_ROWS
+            && let Some(id) = feed.published.as_mut().and_then(|published| published.pending_pages.pop_first())
+        {
+            let Some(member) = self.node.get_member(id).filter(|member| member.is_readable) else { continue };
+            row_count += self.node.table().get_row_count(member.index);
             let (mut byte_count, mut omitted_apps) = (0, OmittedApps::default());
             let rows = self.node.table().iter_rows(member.index).filter(|row| {
                 byte_count += RowPage::count_row_bytes(row);
@@ -110,7 +137,7 @@ impl Driver {
                 }
                 byte_count <= MAX_CAPTURED_BYTES
             });
-            let page = RowPage::new(owner, rows);
+            let page = RowPage::new(create_owner_view(&member), rows);
             feed.publish_item(FeedItem::Page(page, omitted_apps));
         }
     }

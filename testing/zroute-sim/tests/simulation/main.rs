@@ -3,13 +3,16 @@
 mod disks;
 mod failover;
 mod identity;
+mod large_owners;
 mod load;
 mod overload;
 mod partitions;
 mod planted_faults;
 mod quorum;
+mod regions;
 mod regressions;
 mod resource_limits;
+mod retention;
 mod seeds;
 mod support;
 mod verdicts;

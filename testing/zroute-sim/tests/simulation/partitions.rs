@@ -120,7 +120,9 @@ fn node_that_is_cut_off_for_longer_than_the_retention_period_deletes_nothing_els
     run_configured_scenario(THREE_REGIONS, 4, set_short_retention, |simulation| {
         simulation.isolate_hosts(0, &[5])?;
         simulation.run_for(3 * RETENTION)?;
-        assert_eq!(simulation.get_node(5).unwrap().table().get_total_row_count(), INITIAL_KEYS.len());
+        // The node cannot verify the deaths, so only the others have purged.
+        let count_rows = |host| simulation.get_node(host).unwrap().table().get_total_row_count();
+        assert_eq!([5, 0].map(count_rows), [10, 9].map(|owner_count| owner_count * INITIAL_KEYS.len()));
 
         simulation.heal_paths(0)?;
         assert!(simulation.list_hosts().iter().all(|&owner| simulation.is_routed_everywhere(owner, &INITIAL_KEYS)));

@@ -144,7 +144,10 @@ impl Heartbeats {
     ///
     /// Returns whether [`Self::send_packets`] has a new request to send.
     pub(crate) fn update_member(&mut self, member: MemberInfo<'_>, is_dead: bool, is_reachable: bool) -> bool {
-        if self.get_state_mut(member.index).listing.replace((member.id, member.region)).is_none() {
+        let listing = (member.id, member.region);
+        let previous_listing = self.get_state_mut(member.index).listing.replace(listing);
+        if previous_listing != Some(listing) {
+            previous_listing.and_then(|(id, region)| self.table.remove_from_roster(id, region));
             self.table.insert_member(member.index, member.id, member.region, member.region_name);
         }
         let expectation = match (is_dead, is_reachable) {

@@ -93,12 +93,18 @@ impl HeartbeatTable {
     }
 
     pub(super) fn remove_member(&mut self, id: NodeId, region: RegionIndex) {
-        let Some(roster) = self.rosters.get_mut(usize::from(region.0)) else { return };
-        if let Ok(position) = roster.ids.binary_search(&id) {
-            roster.ids.remove(position);
-            self.alive_times[usize::from(roster.indexes.remove(position))] = NO_HEARTBEAT;
-            roster.id.digest = roster.id.digest.wrapping_sub(id.0 as u32);
+        if let Some(index) = self.remove_from_roster(id, region) {
+            self.alive_times[index] = NO_HEARTBEAT;
         }
+    }
+
+    /// Removes a member from the roster of `region`, and keeps its heartbeat. Returns its owner index.
+    pub(super) fn remove_from_roster(&mut self, id: NodeId, region: RegionIndex) -> Option<usize> {
+        let roster = self.rosters.get_mut(usize::from(region.0))?;
+        let position = roster.ids.binary_search(&id).ok()?;
+        roster.ids.remove(position);
+        roster.id.digest = roster.id.digest.wrapping_sub(id.0 as u32);
+        Some(roster.indexes.remove(position).into())
     }
 
     pub(super) fn record_own_heartbeat(&mut self, index: OwnerIndex, now: Millis) {

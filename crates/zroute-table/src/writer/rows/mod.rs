@@ -326,6 +326,17 @@ impl RowStore {
         Vec::from_iter(changed).into_iter().for_each(|offset| self.set_routed(heap, offset, version < previous));
     }
 
+    /// Changes the region of an owner that has no row in a trie.
+    pub(super) fn set_owner_region(&mut self, heap: &Heap, owner: OwnerIndex, region: RegionIndex) {
+        let offsets = Vec::from_iter(self.get_owner(owner).records.iter_offsets());
+        for (region, is_present) in [(self.get_owner(owner).region, false), (region, true)] {
+            self.get_owner_mut(owner).region = region;
+            for &offset in &offsets {
+                self.unrouted_rows.set_presence(self.create_toggle(heap, offset as usize).into(), is_present);
+            }
+        }
+    }
+
     /// Moves a current record between its trie and `unrouted_rows`.
     fn set_routed(&mut self, heap: &Heap, offset: usize, is_routed: bool) {
         let toggle = Toggle { is_removal: !is_routed, ..self.create_toggle(heap, offset) };

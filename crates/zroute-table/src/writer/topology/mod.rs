@@ -263,8 +263,23 @@ impl Topology {
         self.publish_region_flags(heap, region);
     }
 
+    /// Changes the region of a hidden owner.
+    pub(super) fn set_owner_region(&mut self, heap: &mut Heap, owner: OwnerIndex, region: RegionIndex) {
+        assert!(self.has_region(region.0), "{region:?} was not returned by add_region");
+        let previous_region = self.load_state(heap, owner).get_region();
+        self.regions[usize::from(previous_region)].owner_counts[OwnerVisibility::Hidden as usize] -= 1;
+        self.regions[usize::from(region.0)].owner_counts[OwnerVisibility::Hidden as usize] += 1;
+        // A read in progress could pair the new region with an earlier trie or region table.
+        heap.invalidate_reads();
+        heap.memory.publish(self.owner_table.offset + usize::from(owner.0), OwnerState::new_hidden(region.0).0);
+    }
+
+    pub(super) fn are_rows_missing(&self) -> bool {
+        !self.sequence.is_multiple_of(SEQUENCE_STEP)
+    }
+
     pub(super) fn set_rows_missing(&mut self, heap: &mut Heap, are_missing: bool) {
-        if self.sequence % SEQUENCE_STEP != u64::from(are_missing) {
+        if self.are_rows_missing() != are_missing {
             self.advance_sequence(heap, 1);
         }
     }
