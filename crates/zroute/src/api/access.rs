@@ -1,14 +1,16 @@
-//! Decides which requests are served: the bearer tokens, and the checks that keep foreign web pages out.
+//! Decides which requests are served: the bearer tokens, the client's user, and the checks that keep foreign web pages out.
 
 use std::collections::BTreeMap;
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::{PoisonError, RwLock};
 
 use axum::http::header::{AUTHORIZATION, HOST, ORIGIN};
 use axum::http::{HeaderMap, Method, Request, StatusCode};
 use subtle::ConstantTimeEq;
 
+use super::client_connection::create_disconnected_error;
 use super::error::{ApiError, ApiResult, quote_value};
+use super::loopback_user::{authorize_user, find_socket_owner};
 use crate::config::TokenScope;
 
 /// The type of socket on which a request arrived.
@@ -16,6 +18,28 @@ use crate::config::TokenScope;
 pub(super) enum SocketKind {
     Tcp,
     Unix,
+}
+
+/// What the user at the other end of one connection may do.
+pub(super) enum UserAccess {
+    Unrestricted,
+    ReadOnly {
+        cause: anyhow::Error,
+    },
+    /// The client has closed its socket, which then has no user.
+    Disconnected,
+}
+
+impl UserAccess {
+    pub(super) fn check_method(&self, method: &Method) -> ApiResult<()> {
+        match self {
+            Self::ReadOnly { cause } if !method.is_safe() => Err(create_forbidden_error(format!(
+                "without api-token-file, only root, the agent's user and the members of its primary group may write: {cause:#}"
+            ))),
+            Self::Disconnected if !method.is_safe() => Err(create_disconnected_error()),
+            _ => Ok(()),
+        }
+    }
 }
 
 pub(crate) struct AccessPolicy {
@@ -31,6 +55,18 @@ impl AccessPolicy {
     pub(crate) fn replace_token(&self, scope: TokenScope, token: &str) -> bool {
         let mut tokens = self.tokens.write().unwrap_or_else(PoisonError::into_inner);
         tokens.insert(scope, token.to_owned()).as_deref() != Some(token)
+    }
+
+    /// Checks the user of a TCP connection if no token is set. The file's mode has admitted the user of a Unix socket.
+    pub(super) async fn authorize_connection(&self, tcp_addresses: Option<(SocketAddr, SocketAddr)>) -> UserAccess {
+        let has_tokens = !self.tokens.read().unwrap_or_else(PoisonError::into_inner).is_empty();
+        let Some((client, server)) = tcp_addresses.filter(|_| !has_tokens) else { return UserAccess::Unrestricted };
+        let result = match find_socket_owner(client, server) {
+            Ok(Some(user_id)) => authorize_user(user_id).await,
+            Ok(None) => return UserAccess::Disconnected,
+            Err(error) => Err(error),
+        };
+        result.map_or_else(|cause| UserAccess::ReadOnly { cause }, |()| UserAccess::Unrestricted)
     }
 
     pub(super) fn check_request<B>(&self, request: &Request<B>, socket_kind: SocketKind) -> ApiResult<()> {

@@ -97,9 +97,13 @@ impl ClientConnection {
                 Ok(Some(false)) | Err(_) => break,
             }
         }
-        let message = "the client closed its connection before the agent began the request";
-        Err(ApiError::new(StatusCode::REQUEST_TIMEOUT, "timeout", message))
+        Err(create_disconnected_error())
     }
+}
+
+pub(super) fn create_disconnected_error() -> ApiError {
+    let message = "the client closed its connection before the agent began the request";
+    ApiError::new(StatusCode::REQUEST_TIMEOUT, "timeout", message)
 }
 
 impl AsyncRead for ClientConnection {

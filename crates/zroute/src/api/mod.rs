@@ -8,6 +8,7 @@ mod error;
 mod explain;
 mod instances;
 mod json;
+mod loopback_user;
 mod members;
 mod parameters;
 mod parse;

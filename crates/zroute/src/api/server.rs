@@ -155,6 +155,11 @@ fn remove_stale_socket(path: &Path) -> io::Result<()> {
 trait Stream: client_connection::Socket + Sized {
     const KIND: SocketKind;
 
+    /// Returns the client's address and the agent's, or `None` for a Unix socket.
+    fn get_tcp_addresses(&self) -> io::Result<Option<(SocketAddr, SocketAddr)>> {
+        Ok(None)
+    }
+
     fn deregister_socket(self) -> io::Result<OwnedFd>;
 
     /// Registers `socket` with the current runtime, for requests other than plain lookups.
@@ -163,6 +168,10 @@ trait Stream: client_connection::Socket + Sized {
 
 impl Stream for TcpStream {
     const KIND: SocketKind = SocketKind::Tcp;
+
+    fn get_tcp_addresses(&self) -> io::Result<Option<(SocketAddr, SocketAddr)>> {
+        Ok(Some((self.peer_addr()?, self.local_addr()?)))
+    }
 
     fn deregister_socket(self) -> io::Result<OwnedFd> {
         self.into_std().map(OwnedFd::from)
@@ -209,11 +218,15 @@ impl Connection {
     }
 
     async fn serve_requests<S: Stream>(self, stream: S, unanswered: Vec<u8>) {
+        // A connection that its client has reset has no peer address.
+        let Ok(addresses) = stream.get_tcp_addresses() else { return };
+        let user_access = self.api.access.authorize_connection(addresses).await;
         let client = ClientConnection::new(stream, S::KIND);
         let mut stream = tokio::io::join(io::Cursor::new(unanswered).chain(client.clone()), client.clone());
         let router = TowerToHyperService::new(self.router);
         let service = service_fn(|mut request: Request<Incoming>| {
-            let response = match self.api.access.check_request(&request, S::KIND) {
+            let access = self.api.access.check_request(&request, S::KIND);
+            let response = match access.and_then(|()| user_access.check_method(request.method())) {
                 Ok(()) => routes::try_fast_lookup(&self.api.agent, &request),
                 Err(error) => Some(error.into_response()),
             };

@@ -1,0 +1,99 @@
+//! Applies the permissions of the Unix API socket to the user at the other end of a loopback TCP connection.
+
+use std::ffi::CString;
+use std::io::ErrorKind;
+use std::net::SocketAddr;
+
+use anyhow::{Context, ensure};
+use netlink_packet_core::{NLM_F_REQUEST, NetlinkMessage, NetlinkPayload};
+use netlink_packet_sock_diag::SockDiagMessage;
+use netlink_packet_sock_diag::constants::{AF_INET, AF_INET6, IPPROTO_TCP};
+use netlink_packet_sock_diag::inet::{ExtensionFlags, InetRequest, SocketId, StateFlags};
+use nix::libc::NETLINK_SOCK_DIAG;
+use nix::unistd::{Gid, Uid, User, getgrouplist};
+
+/// The same in every network namespace.
+const LOOPBACK_INTERFACE_INDEX: u32 = 1;
+/// `INET_DIAG_NOCOOKIE`, which matches any socket.
+const ANY_COOKIE: [u8; 8] = [0xff; 8];
+
+/// Fails unless `user_id` is root, the agent's user or a member of the agent's primary group.
+pub(super) async fn authorize_user(user_id: Uid) -> anyhow::Result<()> {
+    let group_id = Gid::effective();
+    ensure!(
+        user_id.is_root()
+            || user_id == Uid::effective()
+            || tokio::task::spawn_blocking(move || is_group_member(user_id, group_id)).await??,
+        "user {user_id} is not in the agent's primary group {group_id}"
+    );
+    Ok(())
+}
+
+fn is_group_member(user_id: Uid, group_id: Gid) -> anyhow::Result<bool> {
+    let Some(user) = User::from_uid(user_id)? else { return Ok(false) };
+    Ok(getgrouplist(&CString::new(user.name)?, user.gid)?.contains(&group_id))
+}
+
+/// Returns the user of the socket at `client` that is connected to `server`, or `None` if it is closed.
+pub(super) fn find_socket_owner(client: SocketAddr, server: SocketAddr) -> anyhow::Result<Option<Uid>> {
+    let socket_id = SocketId {
+        source_address: client.ip().to_canonical(),
+        source_port: client.port(),
+        destination_address: server.ip().to_canonical(),
+        destination_port: server.port(),
+        interface_id: LOOPBACK_INTERFACE_INDEX,
+        cookie: ANY_COOKIE,
+    };
+    let mut request = NetlinkMessage::from(SockDiagMessage::InetRequest(InetRequest {
+        family: if socket_id.source_address.is_ipv4() { AF_INET } else { AF_INET6 },
+        protocol: IPPROTO_TCP,
+        extensions: ExtensionFlags::empty(),
+        states: StateFlags::all(),
+        socket_id,
+    }));
+    request.header.flags = NLM_F_REQUEST;
+    request.finalize();
+    let mut request_bytes = vec![0; request.buffer_len()];
+    request.serialize(&mut request_bytes);
+
+    let socket = netlink_sys::Socket::new(NETLINK_SOCK_DIAG)?;
+    socket.send(&request_bytes, 0)?;
+    match NetlinkMessage::deserialize(&socket.recv_from_full()?.0)?.payload {
+        // The kernel reports a closed socket as root's with inode 0, and a listener on the port if the socket is gone.
+        NetlinkPayload::InnerMessage(SockDiagMessage::InetResponse(response))
+            if response.header.inode != 0 && response.header.socket_id.destination_port == server.port() =>
+        {
+            Ok(Some(Uid::from_raw(response.header.uid)))
+        }
+        NetlinkPayload::Error(error) if error.to_io().kind() != ErrorKind::NotFound => {
+            Err(error.to_io()).context("sock_diag failed")
+        }
+        _ => Ok(None),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::{Shutdown, TcpListener, TcpStream};
+
+    use super::*;
+
+    #[test]
+    fn open_or_half_closed_socket_has_an_owner_and_a_closed_one_has_none() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let server = listener.local_addr().unwrap();
+        let stream = TcpStream::connect(server).unwrap();
+        let (_accepted_stream, client) = listener.accept().unwrap();
+        assert_eq!(find_socket_owner(client, server).unwrap(), Some(Uid::effective()));
+        stream.shutdown(Shutdown::Write).unwrap();
+        assert_eq!(find_socket_owner(client, server).unwrap(), Some(Uid::effective()));
+        drop(stream);
+        assert!(find_socket_owner(client, server).unwrap().is_none());
+    }
+
+    #[test]
+    fn listener_on_the_client_port_is_not_the_client() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        assert!(find_socket_owner(listener.local_addr().unwrap(), ([127, 0, 0, 1], 1).into()).unwrap().is_none());
+    }
+}
