@@ -9,7 +9,7 @@ use zroute_table::{Row, State};
 use super::change::{Change, ChangeIter, Content};
 use super::health::Health;
 use super::replica::Replica;
-use super::snapshot::Snapshot;
+use super::snapshot::{Epoch, Snapshot};
 use super::store::Store;
 use super::version_set::VersionSet;
 use crate::encoding::HashSet;
@@ -30,23 +30,58 @@ fn report_dropped_row(id: &str) {
     tracing::warn!(id, "recovery dropped a row that a client may have deleted");
 }
 
-/// Encoded rows that have won over a higher version of their key or end a withdrawal, and wait for [`Replica::rewrite_winners`].
+/// Which versions of the histories that are being united were written since the host's last boot.
+#[derive(Debug)]
+pub(crate) struct CurrentBoot {
+    id: u64,
+    versions: VersionSet,
+    /// The end of the versions of other boots. It can lie above some of `versions` if another host has had the name.
+    min_routable_version: u64,
+}
+
+impl CurrentBoot {
+    /// `id` is the host's boot ID. Each history is an epoch and its versions.
+    pub(crate) fn new<'a>(id: u64, histories: impl IntoIterator<Item = (Epoch, &'a VersionSet)>) -> Self {
+        let mut boot = Self { id, versions: VersionSet::default(), min_routable_version: 0 };
+        for (epoch, versions) in histories {
+            let minimum = if epoch.boot_id == id { epoch.min_routable_version } else { versions.get_end() };
+            boot.versions.insert_all(&versions.difference(&(0..minimum).into()));
+            boot.min_routable_version = boot.min_routable_version.max(minimum);
+        }
+        boot
+    }
+
+    /// Returns the epoch from `start` on of the united histories, which routes no row of another boot.
+    pub(crate) fn create_epoch(&self, start: u64) -> Epoch {
+        Epoch { start, min_routable_version: self.min_routable_version, boot_id: self.id }
+    }
+}
+
+/// Rows that wait for [`Replica::rewrite_winners`]. Each has won over a higher version of its key, ends a withdrawal, or
+/// is of this boot and below the minimum routable version.
 #[derive(Debug, Default)]
-pub(crate) struct Winners(Vec<u8>);
+pub(crate) struct Winners {
+    encoded: Vec<u8>,
+    /// The version that each row has had so far.
+    versions: Vec<u64>,
+}
 
 impl Winners {
     pub(crate) fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.versions.is_empty()
     }
 
     pub(crate) fn measure_usage(&self) -> Usage {
-        Usage::sum_upserts(ChangeIter(&self.0))
+        Usage::sum_upserts(ChangeIter(&self.encoded))
     }
 
-    pub(super) fn push(&mut self, change: &Change<'_>, write_version: u64) {
+    /// Adds `change`, which has `version`. It keeps the version of the client's write.
+    pub(super) fn push(&mut self, change: &Change<'_>, version: u64) {
         let Some(content) = change.content else { return };
-        let health = Health { write_version: Some(write_version), ..Health::decode(content.health) }.encode();
-        Change { id: change.id, content: Some(Content { health: &health, ..content }) }.encode(&mut self.0);
+        let write_version = Some(get_write_version(version, change));
+        let health = Health { write_version, ..Health::decode(content.health) }.encode();
+        Change { id: change.id, content: Some(Content { health: &health, ..content }) }.encode(&mut self.encoded);
+        self.versions.push(version);
     }
 }
 
@@ -105,10 +140,10 @@ impl Replica {
         if let Some(row) = store.get_table(self.index).get_row(self.index, change.id) {
             let row_write_version = get_row_write_version(&row);
             if row_write_version > write_version && row.version < version {
-                return winners.push(&row.into(), row_write_version);
+                return winners.push(&row.into(), row.version);
             } else if row_write_version < write_version && row.version > version {
                 match change.content {
-                    Some(_) => return winners.push(&change, write_version),
+                    Some(_) => return winners.push(&change, version),
                     None => self.write_row(store, change.id, None),
                 }
             }
@@ -161,24 +196,39 @@ impl Replica {
         }
     }
 
+    /// Adds to `winners` the running rows of `boot` that its minimum routable version would unroute.
+    pub(crate) fn collect_unrouted_rows(&self, store: &Store, boot: &CurrentBoot, winners: &mut Winners) {
+        let is_unrouted = |version| version < boot.min_routable_version && boot.versions.contains(version);
+        let rows = store.get_table(self.index).iter_rows_by_version(self.index, is_unrouted);
+        rows.filter(|row| row.state == State::Running).for_each(|row| winners.push(&row.into(), row.version));
+    }
+
     /// Gives `winners` the versions from `first_version` on, which no history may have. The next epoch must lie above them.
     ///
     /// They are part of the state with which that epoch opens, so no node enters it with the rows that have lost.
-    pub(crate) fn rewrite_winners(&mut self, store: &mut Store, winners: Winners, first_version: u64) {
-        for (version, mut change) in (first_version..).zip(ChangeIter(&winners.0)) {
+    pub(crate) fn rewrite_winners(
+        &mut self,
+        store: &mut Store,
+        winners: Winners,
+        first_version: u64,
+        boot: &CurrentBoot,
+    ) {
+        let mut version = first_version;
+        for (previous_version, mut change) in winners.versions.into_iter().zip(ChangeIter(&winners.encoded)) {
             let (write_version, row) =
                 (get_write_version(version, &change), store.get_table(self.index).get_row(self.index, change.id));
             if row.is_none_or(|row| get_row_write_version(&row) > write_version) {
                 continue;
             }
             // The new version would route an instance that has ended with the host's reboot.
-            if let Some(content) = change.content.as_mut().filter(|_| write_version < self.epoch.min_routable_version)
+            if let Some(content) = change.content.as_mut().filter(|_| !boot.versions.contains(previous_version))
                 && content.state == State::Running as u8
             {
                 content.state = State::Stopped as u8;
             }
             self.apply_change(store, version, change);
             self.versions.insert(version..version + 1);
+            version += 1;
         }
     }
 }

@@ -72,7 +72,8 @@ impl Owner {
         let snapshot = peer.replica.build_snapshot(&peer.store, &VersionSet::default(), peer.replica.get_watermark());
         let mut winners = Winners::default();
         self.replica.recover(&mut self.store, &snapshot, HashSet::default(), &mut 0, &mut winners);
-        self.replica.rewrite_winners(&mut self.store, winners, 4000);
+        let boot = CurrentBoot::new(0, [(self.replica.epoch, &self.replica.versions)]);
+        self.replica.rewrite_winners(&mut self.store, winners, 4000, &boot);
         for (id, version) in previous {
             assert!(self.store.table.get_row(self.replica.index, &id).is_none_or(|row| row.version >= version));
         }

@@ -19,6 +19,7 @@ use super::store::Store;
 use super::version_set::{Coverage, VersionSet};
 use super::withdrawals::Withdrawals;
 use crate::encoding::{HashMap, hash_pair};
+use crate::limits::VERSION_LIMIT;
 
 /// Entries whose rows are prefetched together.
 pub(super) const PREFETCH_BATCH_ENTRIES: usize = 64;
@@ -36,6 +37,8 @@ pub(crate) struct Replica {
     pub tombstones: Tombstones,
     /// No delete among `versions` has this version or a later one.
     pub delete_end: u64,
+    /// The owner's log may lack the tombstones from this version on, so its table keeps them also below the watermark.
+    pub first_unlogged_version: u64,
     /// The table holds pages of a snapshot, whose versions are recorded with its last reply.
     pub is_loading: bool,
     /// It is `None` only if no row is withdrawn.
@@ -88,6 +91,7 @@ impl Replica {
             row_bytes: 0,
             tombstones,
             delete_end: 0,
+            first_unlogged_version: VERSION_LIMIT,
             is_loading: false,
             withdrawals: None,
         }

@@ -141,7 +141,7 @@ impl Replica {
             // The owner's monitor repeats a failure that still holds.
             let state = if reason == Withdrawal::Stop { State::Stopped } else { State::Running } as u8;
             let content = Change::from(row).content.map(|content| Content { state, ..content });
-            replacements.push(&Change { id: row.id, content }, get_row_write_version(&row));
+            replacements.push(&Change { id: row.id, content }, row.version);
         }
         replacements
     }

@@ -7,12 +7,13 @@ use crate::data::change::Change;
 use crate::data::change_set::ChangeSet;
 use crate::data::gaps::close_excess_gaps;
 use crate::data::page::Transfer;
-use crate::data::recovery::Winners;
+use crate::data::recovery::{CurrentBoot, Winners};
 use crate::data::replica::Replica;
 use crate::data::snapshot::{Epoch, Snapshot};
 use crate::data::version_set::VersionSet;
 use crate::encoding::HashSet;
 use crate::environment::Environment;
+use crate::limits::VERSION_LIMIT;
 use crate::log::Replay;
 
 impl ReplicaStore {
@@ -28,7 +29,10 @@ impl ReplicaStore {
     ) -> Result<(u64, Winners), StartError> {
         let (index, member) = (env.own_index, &mut self.members[env.own_index]);
         match shown {
-            Some(shown) => member.replica = shown,
+            Some(shown) => {
+                let first_unlogged_version = shown.tombstones.values().copied().min().unwrap_or(VERSION_LIMIT);
+                member.replica = Replica { first_unlogged_version, ..shown };
+            }
             None => self
                 .store
                 .table
@@ -71,7 +75,7 @@ impl ReplicaStore {
         }
     }
 
-    /// Merges and commits the last reply of a recovery. `held_ids` has the hashes of the ids in earlier pages.
+    /// Merges the last reply of a recovery, without a commit. `held_ids` has the hashes of the ids in earlier pages.
     pub(crate) fn recover_own_rows(
         &mut self,
         env: &mut Environment,
@@ -82,14 +86,19 @@ impl ReplicaStore {
     ) {
         self.members[env.own_index].replica.recover(&mut self.store, snapshot, held_ids, tombstone_floor, winners);
         self.members[env.own_index].complete_load();
-        // The versions must not survive a kill without the rewrite of `winners`, which commits both.
-        if winners.is_empty() { self.commit_rows(env, env.own_index) } else { self.save_replica(env.own_index) }
+        self.save_replica(env.own_index);
     }
 
     /// Commits `winners` under the versions from `first_version` on.
-    pub(crate) fn rewrite_own_winners(&mut self, env: &mut Environment, winners: Winners, first_version: u64) {
+    pub(crate) fn rewrite_own_winners(
+        &mut self,
+        env: &mut Environment,
+        winners: Winners,
+        first_version: u64,
+        boot: &CurrentBoot,
+    ) {
         self.reserve_own_rows(env, winners.measure_usage(), ChangeSource::Recovery);
-        self.members[env.own_index].replica.rewrite_winners(&mut self.store, winners, first_version);
+        self.members[env.own_index].replica.rewrite_winners(&mut self.store, winners, first_version, boot);
         self.commit_rows(env, env.own_index);
     }
 
@@ -98,6 +107,18 @@ impl ReplicaStore {
         let end = first_version + changes.change_count as u64;
         self.apply_changes(env, env.own_index, first_version..end, &changes.encoded);
         end
+    }
+
+    /// Records `version` as a delete without a tombstone, which covers every earlier row of an unknown key.
+    pub(crate) fn record_own_unnamed_delete(&mut self, env: &Environment, version: u64) {
+        let replica = &mut self.members[env.own_index].replica;
+        replica.versions.insert(version..version + 1);
+        replica.delete_end = replica.delete_end.max(version + 1);
+    }
+
+    /// Sets [`Replica::first_unlogged_version`].
+    pub(crate) fn set_first_unlogged_version(&mut self, env: &Environment, version: Option<u64>) {
+        self.members[env.own_index].replica.first_unlogged_version = version.unwrap_or(VERSION_LIMIT);
     }
 
     /// Forgets this node's entries and versions, without a commit. No lookup may have seen them.

@@ -210,6 +210,9 @@ impl LocalWriter {
             return self.continue_log_write(cx, write);
         }
         self.log.completed_count += 1;
+        if !self.log.needs_checkpoint {
+            cx.replicas.set_first_unlogged_version(cx.env, None);
+        }
         self.stall.abandoned_duration = Duration::ZERO;
         if let Some(drain) = write.drain.filter(|drain| *drain > cx.replicas[cx.env.own_index].drain) {
             cx.replicas.raise_drain(cx.env, cx.env.own_index, drain);

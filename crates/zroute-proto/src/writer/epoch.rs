@@ -4,15 +4,14 @@ use std::time::Duration;
 
 use rand::RngExt;
 
+use super::restatement::is_within_table_lifetime;
 use super::{Context, LocalWriter, WriterEvent};
-use crate::data::change::{Change, Content};
-use crate::data::change_set::ChangeSet;
-use crate::data::health::Health;
 use crate::data::label::NodeId;
+use crate::data::recovery::CurrentBoot;
 use crate::data::snapshot::{Epoch, Snapshot};
 use crate::data::version_set::{Coverage, VersionSet};
 use crate::data::withdrawals::WithdrawnRows;
-use crate::limits::{MAX_ATOMIC_CHANGES, SEQUENCE_LIMIT, VERSION_LIMIT};
+use crate::limits::{SEQUENCE_LIMIT, VERSION_LIMIT};
 use crate::network::ConnectionId;
 use crate::timers::{Time, Timer, millis};
 use crate::wire::{DrainState, Notice, Phase};
@@ -53,13 +52,17 @@ impl RecoveryRequest {
 
 #[derive(Debug, Default)]
 pub(super) struct EpochState {
-    boot_id: u64,
-    /// The versions from this one on are of this process. It is 0 until an epoch has opened.
+    pub boot_id: u64,
+    /// The versions from this one on are of this process, and above all known ones of others. It is 0 until an epoch
+    /// has opened.
     pub first_epoch: u64,
     opened_at: Time,
-    /// Lower bounds for the next epoch's start and minimum routable version.
+    /// A lower bound for the next epoch's start.
     min_start: u64,
-    min_routable_version: u64,
+    /// The end of the versions that this process has last assigned outside an epoch. No other process has continued them.
+    pub rewritten_end: u64,
+    /// Another process has assigned versions above `first_epoch`, so no write is planned until the next epoch.
+    is_outranked: bool,
     /// The entries from this version on are below older ones that the disk has lost, and move above them with the next epoch.
     first_outranked_version: Option<u64>,
     /// Rows that a peer has withdrawn for lost changes. The next epoch opens with their replacements.
@@ -85,28 +88,11 @@ impl EpochState {
         Self { boot_id, ..Self::default() }
     }
 
-    /// Keeps those `versions` of a history in `epoch` unroutable that were written before the host's last reboot.
-    ///
-    /// Returns the least routable version.
-    pub(super) fn exclude_earlier_boot(&mut self, epoch: Epoch, versions: &VersionSet) -> u64 {
-        let minimum = if epoch.boot_id == self.boot_id { epoch.min_routable_version } else { versions.get_end() };
-        self.min_routable_version = self.min_routable_version.max(minimum);
-        self.min_routable_version
-    }
-
     /// Ends the current epoch, whose uncommitted versions below `end` must never be assigned again.
     pub(super) fn abandon_versions(&mut self, end: u64) {
         self.min_start = self.min_start.max(end);
         (self.has_abandoned_versions, self.is_epoch_requested) = (true, true);
     }
-}
-
-/// A row counts as written anew if the client's write, and not only a verdict on it, has `min_version` or a later one.
-fn push_restated_change(changes: &mut ChangeSet, change: &Change<'_>, min_version: u64) {
-    let Some(content) = change.content else { return changes.push(change) };
-    let mut health = Health::decode(content.health);
-    health.write_version.take_if(|version| *version >= min_version);
-    changes.push(&Change { id: change.id, content: Some(Content { health: &health.encode(), ..content }) });
 }
 
 impl LocalWriter {
@@ -163,24 +149,10 @@ impl LocalWriter {
         is_behind
     }
 
-    /// Returns the version from which on the entries are later in time than what only `held` has, if `held` reaches it.
-    ///
-    /// That takes a clock that is behind. Otherwise the order of the versions is the order in time.
-    fn find_outranked_version(&self, cx: &Context<'_>, held: &Coverage) -> Option<u64> {
-        let own = self.get_committed_coverage(cx);
-        // A peer that continues the local versions may hold later ones, which a kill or a full table kept out of the table.
-        let is_later_than_held = |version: &u64| {
-            let local_versions = own.versions.difference(&(0..*version).into());
-            held.epoch != own.epoch
-                && !local_versions.contains(held.epoch)
-                && !local_versions.intersects(&held.versions)
-        };
-        let first_local_version = cx.replicas.get_first_local_version().filter(is_later_than_held);
-        let first_version = first_local_version.or((self.epochs.first_epoch != 0).then_some(self.epochs.first_epoch))?;
-        let is_reached = held.epoch >= own.epoch
-            || held.versions.difference(&own.versions).get_end() > first_version
-            || (first_local_version.is_some() && held.epoch > first_version);
-        is_reached.then_some(first_version)
+    /// Returns whether another process has reached an epoch or a version in `held` that is above some of this process.
+    fn is_outranked_by(&self, cx: &Context<'_>, held: &Coverage) -> bool {
+        let (own, first_epoch) = (self.get_committed_coverage(cx), self.epochs.first_epoch);
+        first_epoch != 0 && (held.epoch >= own.epoch || held.versions.difference(&own.versions).get_end() > first_epoch)
     }
 
     /// Handles a peer's statement of what it holds of this node's rows.
@@ -198,6 +170,10 @@ impl LocalWriter {
             let epoch = self.prepare_epoch(cx);
             cx.replicas.set_own_epoch(cx.env, epoch);
             cx.replicas.commit_rows(cx.env, cx.env.own_index);
+        } else if self.is_outranked_by(cx, held) {
+            // A later process has had this node's name, so its writes win over the rows here, which keep their versions.
+            self.epochs.is_outranked = true;
+            return self.request_epoch(cx);
         }
         let (own, epochs) = (self.get_committed_coverage(cx), &mut self.epochs);
         if epochs.recovery_snapshot.is_none()
@@ -245,6 +221,7 @@ impl LocalWriter {
         highest_version <= MAX_PEER_VERSION
             && (is_below_epoch || cx.state.get_phase() == Phase::Joining)
             && self.find_outranked_version(cx, &snapshot.get_coverage()).is_none()
+            && !self.is_outranked_by(cx, &snapshot.get_coverage())
     }
 
     /// Handles a validated snapshot of this node's own rows.
@@ -275,37 +252,36 @@ impl LocalWriter {
         }
         cx.replicas.reserve_for_recovery(cx.env, snapshot, transfer);
         let is_whole_state = transfer.received.is_superset(&snapshot.held.difference(&snapshot.sent));
-        self.raise_min_routable_version(cx, snapshot);
+        let replica = &cx.replicas[cx.env.own_index].replica;
+        let histories = [(replica.epoch, &replica.versions), (snapshot.epoch, &snapshot.versions)];
+        let boot = CurrentBoot::new(self.epochs.boot_id, histories);
+        // This keeps the rows of another boot, which `snapshot` is about to restore, from being routable even for a moment.
+        let epoch = boot.create_epoch(replica.epoch.start.max(snapshot.epoch.start));
+        cx.replicas.set_own_epoch(cx.env, epoch);
         if is_whole_state && !cx.replicas[cx.env.own_index].replica.is_loading {
             self.discard_superseded_log(cx, snapshot);
         }
         let held_ids = self.apply_recovery_pages(cx, snapshot);
         cx.replicas.recover_own_rows(cx.env, snapshot, held_ids, &mut self.tombstone_floor, &mut self.recovery.winners);
-        self.finish_recovery(cx);
+        self.finish_recovery(cx, &boot);
+        cx.replicas.commit_rows(cx.env, cx.env.own_index);
         cx.env.counters.recovered_snapshots += 1;
         tracing::warn!(entry_count = snapshot.held.count_versions(), "recovered changes that the log lacked");
     }
 
-    /// Keeps rows of an earlier boot, which `snapshot` is about to restore, from being routable even for a moment.
-    fn raise_min_routable_version(&mut self, cx: &mut Context<'_>, snapshot: &Snapshot) {
-        let (replica, epochs) = (&cx.replicas[cx.env.own_index].replica, &mut self.epochs);
-        epochs.exclude_earlier_boot(snapshot.epoch, &snapshot.versions);
-        // The merge can replace the log's epoch, whose boot ID is the only sign that its rows predate a reboot.
-        epochs.exclude_earlier_boot(replica.epoch, &replica.versions);
-        let epoch = Epoch { min_routable_version: epochs.min_routable_version, ..replica.epoch };
-        cx.replicas.set_own_epoch(cx.env, epoch);
-    }
-
     /// Adopts a drain state of this node that a peer holds, if its sequence is higher.
     ///
-    /// A local state is later in time, whatever the clock was, so that moves above it instead.
+    /// If it is from before the table's creation, a local state is later in time, and moves above it instead.
     pub(crate) fn recover_drain(&mut self, cx: &mut Context<'_>, mut drain: DrainState) {
         let member = &cx.replicas[cx.env.own_index];
         if drain <= member.drain || drain.sequence >= SEQUENCE_LIMIT / 2 {
             return;
         }
         let current = self.log.planned_drain.max(member.drain);
-        if drain > current && cx.replicas.get_local_drain() == Some(current) {
+        if drain > current
+            && cx.replicas.get_local_drain() == Some(current)
+            && !is_within_table_lifetime(cx, drain.sequence)
+        {
             drain =
                 DrainState { sequence: drain.sequence + u64::from(drain.is_drained != current.is_drained), ..current };
             cx.replicas.set_local_drain(drain);
@@ -377,7 +353,7 @@ impl LocalWriter {
             }
             self.open_epoch(cx);
         }
-        !self.epochs.has_abandoned_versions
+        !self.epochs.has_abandoned_versions && !self.epochs.is_outranked
     }
 
     /// Returns a version above all known ones, from which on no earlier process is likely to have assigned any.
@@ -385,24 +361,24 @@ impl LocalWriter {
         let (replica, epochs) = (&cx.replicas[cx.env.own_index].replica, &self.epochs);
         let clock = cx.env.get_unix_time_us().min(VERSION_LIMIT / 2);
         let known = replica.versions.get_end().max(replica.epoch.start + 1).max(epochs.min_start);
-        if clock > known { clock } else { known + cx.env.rng.random_range(EPOCH_JUMP..2 * EPOCH_JUMP) }
+        if clock > known || known == epochs.rewritten_end {
+            clock.max(known)
+        } else {
+            known + cx.env.rng.random_range(EPOCH_JUMP..2 * EPOCH_JUMP)
+        }
     }
 
     /// Returns an epoch above every known version, and completes the state with which it opens, without a commit.
     fn prepare_epoch(&mut self, cx: &mut Context<'_>) -> Epoch {
         self.discard_recovery_pages(cx);
         let (replica, rows) = (&cx.replicas[cx.env.own_index].replica, std::mem::take(&mut self.epochs.withdrawn_rows));
-        self.rewrite_winners(cx, replica.replace_withdrawn_rows(cx.replicas.get_store(), &rows));
+        let boot = CurrentBoot::new(self.epochs.boot_id, [(replica.epoch, &replica.versions)]);
+        self.rewrite_winners(cx, replica.replace_withdrawn_rows(cx.replicas.get_store(), &rows), &boot);
         let mut start = self.choose_unused_version(cx);
         if let Some(min_version) = self.epochs.first_outranked_version.take() {
             start = self.restate_rows(cx, min_version, start);
         }
-        let (replica, epochs) = (&cx.replicas[cx.env.own_index].replica, &self.epochs);
-        let has_rebooted = replica.epoch.start != 0 && replica.epoch.boot_id != epochs.boot_id;
-        let inherited_minimum = replica.epoch.min_routable_version.max(epochs.min_routable_version);
-        // Not `start`: versions below it that are recovered later may be of this boot.
-        let min_routable_version = inherited_minimum.max(if has_rebooted { replica.versions.get_end() } else { 0 });
-        Epoch { start, min_routable_version, boot_id: epochs.boot_id }
+        boot.create_epoch(start)
     }
 
     /// Opens an epoch above every known version, and announces it. No write may be pending.
@@ -414,7 +390,7 @@ impl LocalWriter {
         let epoch = self.prepare_epoch(cx);
         let (start, epochs) = (epoch.start, &mut self.epochs);
         cx.replicas.open_own_epoch(cx.env, epoch);
-        if epochs.first_epoch == 0 {
+        if std::mem::take(&mut epochs.is_outranked) || epochs.first_epoch == 0 {
             epochs.first_epoch = start;
         }
         (epochs.opened_at, epochs.is_epoch_requested, epochs.has_abandoned_versions) = (cx.env.now, false, false);
@@ -422,36 +398,5 @@ impl LocalWriter {
         let head = cx.replicas[cx.env.own_index].to_head();
         self.writer_events.push_back(WriterEvent::Announced(Notice::EpochOpened { head, epoch }));
         cx.env.timers.schedule(Timer::Owner, cx.env.now);
-    }
-
-    /// Gives the entries from `min_version` on the versions from `first_version` on, and returns the end of those.
-    ///
-    /// They are part of the state with which the next epoch opens. Their content is durable, so nothing waits for the disk.
-    fn restate_rows(&mut self, cx: &mut Context<'_>, min_version: u64, first_version: u64) -> u64 {
-        // The versions that are about to be recovered lie in between, and are neither local nor of this process.
-        cx.replicas.set_first_local_version(Some(first_version));
-        if self.epochs.first_epoch != 0 {
-            self.epochs.first_epoch = first_version;
-        }
-        // Deletes that have no tombstone move too.
-        if self.tombstone_floor >= min_version {
-            self.tombstone_floor = first_version;
-        }
-        let replica = &cx.replicas[cx.env.own_index].replica;
-        let rows =
-            cx.replicas.get_own_table(cx.env).iter_rows(cx.env.own_index).map(|row| (row.version, Change::from(row)));
-        let tombstones = replica.tombstones.iter().map(|(id, version)| (*version, Change { id, content: None }));
-        let changes: Vec<Change<'_>> =
-            rows.chain(tombstones).filter(|(version, _)| *version >= min_version).map(|(_, change)| change).collect();
-        let change_sets: Vec<ChangeSet> = (changes.chunks(MAX_ATOMIC_CHANGES))
-            .map(|chunk| {
-                let mut change_set = ChangeSet::default();
-                chunk.iter().for_each(|change| push_restated_change(&mut change_set, change, min_version));
-                change_set
-            })
-            .collect();
-        change_sets
-            .iter()
-            .fold(first_version, |version, changes| cx.replicas.rewrite_own_rows(cx.env, changes, version))
     }
 }

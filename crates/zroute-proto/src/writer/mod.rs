@@ -9,6 +9,7 @@ mod monitor;
 mod pending;
 mod plan;
 mod recovery_pages;
+mod restatement;
 mod restore;
 mod stall;
 #[cfg(test)]

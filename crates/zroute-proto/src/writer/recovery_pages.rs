@@ -9,7 +9,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::{Context, LocalWriter, WriterEvent};
 use crate::data::label::NodeId;
 use crate::data::page::{Page, PageRequest, Transfer};
-use crate::data::recovery::Winners;
+use crate::data::recovery::{CurrentBoot, Winners};
 use crate::data::snapshot::Snapshot;
 use crate::data::version_set::VersionSet;
 use crate::encoding::HashSet;
@@ -127,16 +127,18 @@ impl LocalWriter {
     }
 
     /// Ends a complete recovery. No write may be pending, and an epoch must open before the next one.
-    pub(super) fn finish_recovery(&mut self, cx: &mut Context<'_>) {
-        let winners = self.take_recovery().winners;
-        self.rewrite_winners(cx, winners);
+    pub(super) fn finish_recovery(&mut self, cx: &mut Context<'_>, boot: &CurrentBoot) {
+        let mut winners = self.take_recovery().winners;
+        cx.replicas[cx.env.own_index].replica.collect_unrouted_rows(cx.replicas.get_store(), boot, &mut winners);
+        self.rewrite_winners(cx, winners, boot);
     }
 
     /// Commits `winners` under unused versions. No write may be pending, and an epoch must open before the next one.
-    pub(super) fn rewrite_winners(&self, cx: &mut Context<'_>, winners: Winners) {
+    pub(super) fn rewrite_winners(&mut self, cx: &mut Context<'_>, winners: Winners, boot: &CurrentBoot) {
         if !winners.is_empty() {
             let first_version = self.choose_unused_version(cx);
-            cx.replicas.rewrite_own_winners(cx.env, winners, first_version);
+            cx.replicas.rewrite_own_winners(cx.env, winners, first_version, boot);
+            self.epochs.rewritten_end = cx.replicas[cx.env.own_index].replica.versions.find_gap(first_version);
         }
     }
 }

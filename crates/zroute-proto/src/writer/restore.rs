@@ -2,8 +2,9 @@
 
 use super::{Context, LocalWriter};
 use crate::config::StartError;
+use crate::data::recovery::CurrentBoot;
 use crate::data::replica::Replica;
-use crate::data::snapshot::{Epoch, Snapshot};
+use crate::data::snapshot::Snapshot;
 use crate::data::version_set::{Coverage, VersionSet};
 use crate::log::Replay;
 
@@ -27,25 +28,22 @@ impl LocalWriter {
         if shown.as_ref().is_some_and(supersedes_log) {
             replay = Replay::default();
         }
-        let (mut epoch, versions) = replay.get_versions();
+        let (epoch, versions) = replay.get_versions();
         if shown.as_ref().is_none_or(|shown| shown.epoch.start < epoch.start) {
             // The table does not tell who has assigned the log's versions.
             cx.replicas.set_first_local_version(None);
         }
-        let mut min_routable_version = self.epochs.exclude_earlier_boot(epoch, &versions);
-        if let Some(shown) = &shown {
-            min_routable_version = self.epochs.exclude_earlier_boot(shown.epoch, &shown.versions);
-            epoch = std::cmp::max_by_key(shown.epoch, epoch, |epoch| epoch.start);
-        }
+        let shown_history = shown.as_ref().map(|shown| (shown.epoch, &shown.versions));
+        let boot = CurrentBoot::new(self.epochs.boot_id, shown_history.into_iter().chain([(epoch, &versions)]));
+        let epoch = boot.create_epoch(epoch.start.max(shown.as_ref().map_or(0, |shown| shown.epoch.start)));
         let shown = shown.filter(|shown| !versions.is_superset(&shown.versions));
         if shown.is_some() {
             self.epochs.is_disk_behind = true;
             cx.env.counters.recovered_snapshots += 1;
             tracing::warn!("recovered changes that the log lacked from the previous table");
         }
-        (self.tombstone_floor, self.recovery.winners) =
-            cx.replicas.replay_log(cx.env, replay, shown, Epoch { min_routable_version, ..epoch })?;
-        self.finish_recovery(cx);
+        (self.tombstone_floor, self.recovery.winners) = cx.replicas.replay_log(cx.env, replay, shown, epoch)?;
+        self.finish_recovery(cx, &boot);
         Ok(())
     }
 

@@ -31,7 +31,7 @@ pub(super) struct SavedReplica {
     pub epoch: Epoch,
     /// It may omit the range from the epoch's start to the watermark.
     pub versions: VersionSet,
-    /// The deletes above the watermark.
+    /// The deletes above the watermark, and those that the owner's log may lack.
     pub tombstones: Vec<(Box<str>, u64)>,
     pub delete_end: u64,
     pub lost_state: Option<Box<(u64, Archive)>>,
@@ -47,9 +47,9 @@ impl SavedReplica {
         if replica.is_loading {
             return Self { is_loading: true, state_before_load: member.state_before_load.clone(), ..saved };
         }
-        // Only the own replica keeps tombstones below its watermark, which `versions` implies.
-        let tombstones = replica.has_gap().then(|| replica.tombstones.iter()).into_iter().flatten();
-        let tombstones = tombstones.filter(|(_, version)| **version >= watermark);
+        let min_version = watermark.min(replica.first_unlogged_version);
+        let tombstones = (min_version < replica.versions.get_end()).then(|| replica.tombstones.iter());
+        let tombstones = tombstones.into_iter().flatten().filter(|(_, version)| **version >= min_version);
         Self {
             epoch: replica.epoch,
             versions: replica.versions.difference(&(replica.epoch.start..watermark).into()),

@@ -39,6 +39,8 @@ struct NodeState {
     incarnation: u64,
     /// The host's clock when that process last ran.
     run_time: Duration,
+    /// The host's clock when the table was created.
+    creation_time: Duration,
     /// Starts that have ended while they restored this table.
     failed_restore_count: u8,
     /// No member could hold rows of this node that the process lacked.
@@ -91,6 +93,8 @@ pub(crate) struct SavedState {
     /// The host's clock and this node's clock at the start.
     host_start_time: Duration,
     start_time: Time,
+    /// See [`NodeState::creation_time`].
+    creation_time: Duration,
     boot_id: u64,
     /// The process whose table this one has resumed. It has ended, since only one process writes a table.
     pub previous_incarnation: Option<u64>,
@@ -110,6 +114,7 @@ impl SavedState {
         Self {
             host_start_time,
             start_time,
+            creation_time: host_start_time,
             boot_id,
             previous_incarnation: None,
             changed_owners: Vec::new(),
@@ -171,6 +176,7 @@ impl ReplicaStore {
                 boot_id: saved.boot_id,
                 incarnation: env.incarnation,
                 run_time: saved.to_host_time(env.now),
+                creation_time: saved.creation_time,
                 failed_restore_count: 0,
                 has_all_own_rows,
                 first_local_version: saved.first_local_version,
@@ -192,7 +198,12 @@ impl ReplicaStore {
         self.saved_state.has_all_own_rows
     }
 
-    /// Returns the version from which on all own versions are **local**: assigned by a process that wrote this table.
+    /// Returns the time since a process created this table.
+    pub(crate) fn get_table_age(&self, now: Time) -> Duration {
+        self.saved_state.to_host_time(now).saturating_sub(self.saved_state.creation_time)
+    }
+
+    /// Returns the version from which on all own versions are **local**: assigned since this table was created.
     ///
     /// A table is never restored from a backup, so those are later in time than any other version, whatever the clock was.
     pub(crate) fn get_first_local_version(&self) -> Option<u64> {

@@ -80,9 +80,10 @@ fn restore_replica(store: &mut Store, owner: NodeId, index: OwnerIndex, state: &
     replica.withdrawals = table.iter_withdrawn_rows(index).next().map(|_| Box::default());
     unrecorded_versions.sort_unstable();
     replica.versions.insert_all(&unrecorded_versions.into_iter().collect());
-    let watermark = replica.get_watermark();
+    // Only this node's own replica keeps tombstones below its watermark.
+    let min_version = if index == OwnerIndex(0) { 0 } else { replica.get_watermark() };
     for (id, version) in &state.tombstones {
-        if *version >= watermark && table.get_row(index, id).is_none() {
+        if *version >= min_version && table.get_row(index, id).is_none() {
             let latest = replica.tombstones.entry(id.clone()).or_default();
             *latest = (*latest).max(*version);
         }
@@ -116,6 +117,7 @@ impl ReplicaStore {
         self.saved_state.previous_incarnation = Some(state.incarnation);
         self.saved_state.has_all_own_rows = state.has_all_own_rows;
         self.saved_state.first_local_version = state.first_local_version;
+        self.saved_state.creation_time = state.creation_time;
         self.saved_state.local_drain = state.local_drain;
         self.is_frozen = true;
         let copy_owner =

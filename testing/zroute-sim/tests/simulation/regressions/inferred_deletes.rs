@@ -7,22 +7,28 @@ use zroute_table::State;
 use super::stalled_disks::report_result;
 use crate::support::{Scenario, TestResult, run_configured_scenario, run_scenario, seconds};
 
-pub(super) const LAGGING_PEER: HostIndex = 0;
-pub(super) const OWNER: HostIndex = 1;
-pub(super) const HOLDER: HostIndex = 2;
-pub(super) const REGIONS: &[(&str, usize)] = &[("nrt", 3)];
+const LAGGING_PEER: HostIndex = 0;
+const OWNER: HostIndex = 1;
+const HOLDER: HostIndex = 2;
+const REGIONS: &[(&str, usize)] = &[("nrt", 3)];
 
 /// Commits `write` so that only [`HOLDER`] gets it, cuts that off with the link fault 0, and starts [`OWNER`] from a backup.
-pub(super) fn lose_write(simulation: &mut Simulation, write: ClientWrite) -> TestResult {
+///
+/// The clock of the run that commits it is `clock_offset_seconds` ahead of that of the next.
+fn lose_write(simulation: &mut Simulation, write: ClientWrite, clock_offset_seconds: i64) -> TestResult {
     simulation.run_until_converged()?;
     simulation.apply_action(Action::BackUpDisk(OWNER))?;
     simulation.isolate_hosts(0, &[LAGGING_PEER])?;
     simulation.run_for(seconds(10.0))?;
+    simulation.apply_action(Action::StepClock(OWNER, clock_offset_seconds))?;
+    restart_with_table(simulation)?;
+    simulation.apply_action(Action::StepClock(OWNER, -clock_offset_seconds))?;
     simulation.commit_write(OWNER, write)?;
     simulation.run_until_converged()?;
     simulation.apply_action(Action::Kill(OWNER))?;
     simulation.apply_action(Action::RemoveLinkFault(0))?;
     simulation.isolate_hosts(0, &[HOLDER])?;
+    simulation.apply_action(Action::DeleteTable(OWNER))?;
     simulation.apply_action(Action::Start(OWNER, DiskState::Old))?;
     simulation.wait_until(seconds(30.0), |simulation| simulation.is_fresh(OWNER)).map(drop)
 }
@@ -57,7 +63,9 @@ fn failed_write_in_a_closed_gap_is_reverted_whole() -> TestResult {
             simulation.run_until_converged()?;
             assert!(simulation.find_member(HOLDER, OWNER).unwrap().versions.get_ranges().len() < 130);
 
-            simulation.restart_agent(OWNER, DiskState::Old)?;
+            simulation.apply_action(Action::Kill(OWNER))?;
+            simulation.apply_action(Action::DeleteTable(OWNER))?;
+            simulation.apply_action(Action::Start(OWNER, DiskState::Old))?;
             simulation.run_until_converged()?;
             assert!(simulation.is_routed_everywhere(OWNER, &[0, 1, 3]));
             Ok(())
@@ -71,7 +79,7 @@ fn failed_write_in_a_closed_gap_is_reverted_whole() -> TestResult {
 #[test]
 fn lost_stop_is_recovered_after_sixty_restarts_and_a_lost_table() -> TestResult {
     run_scenario(REGIONS, |simulation| {
-        lose_write(simulation, ClientWrite::Changes(vec![(0, Some(State::Stopped)), (2, Some(State::Running))]))?;
+        lose_write(simulation, ClientWrite::Changes(vec![(0, Some(State::Stopped)), (2, Some(State::Running))]), 0)?;
         add_version_ranges(simulation, 60, 3)?;
         simulation.apply_action(Action::Kill(OWNER))?;
         simulation.apply_action(Action::DeleteTable(OWNER))?;
@@ -88,7 +96,7 @@ fn restart_after_unsaved_verdicts_drops_no_lost_row() -> TestResult {
     run_scenario(REGIONS, |simulation| {
         let check = Some(Check { http_path: None, interval_seconds: 1 });
         simulation.commit_write(OWNER, ClientWrite::Monitored(2..3, Health { check, ..Health::default() }))?;
-        lose_write(simulation, ClientWrite::set_state([3], State::Running))?;
+        lose_write(simulation, ClientWrite::set_state([3], State::Running), 0)?;
         simulation.apply_action(Action::KeepTable(HOLDER))?;
         simulation.apply_action(Action::Kill(HOLDER))?;
         // The log has this delete, so it puts no row in doubt.
@@ -105,6 +113,30 @@ fn restart_after_unsaved_verdicts_drops_no_lost_row() -> TestResult {
         simulation.heal_paths(0)?;
         assert!(simulation.is_routed_everywhere(OWNER, &[0, 3]));
         Ok(())
+    })
+}
+
+#[test]
+fn restart_between_a_restatement_and_its_checkpoint_drops_only_deleted_rows() -> TestResult {
+    let cases = [(ClientWrite::delete(2), &[0, 1, 3][..]), (ClientWrite::Replace(vec![(4, State::Running)]), &[4])];
+    cases.iter().try_for_each(|(write, expected_keys)| {
+        run_scenario(REGIONS, |simulation| {
+            lose_write(simulation, ClientWrite::set_state([2, 3], State::Running), 3600)?;
+            simulation.commit_write(OWNER, write.clone())?;
+            simulation.apply_action(Action::SetDiskMode(OWNER, DiskMode::Stalled))?;
+            let get_epoch = |simulation: &Simulation| simulation.find_member(OWNER, OWNER).unwrap().epoch;
+            let epoch = get_epoch(simulation);
+            simulation.apply_action(Action::RemoveLinkFault(0))?;
+            simulation.wait_until(seconds(20.0), |simulation| get_epoch(simulation) > epoch)?;
+            simulation.isolate_hosts(0, &[HOLDER])?;
+            for _ in 0..2 {
+                restart_with_table(simulation)?;
+            }
+            simulation.apply_action(Action::SetDiskMode(OWNER, DiskMode::Healthy))?;
+            simulation.heal_paths(0)?;
+            assert_eq!(simulation.get_held_keys(HOLDER, OWNER), *expected_keys);
+            Ok(())
+        })
     })
 }
 

@@ -16,6 +16,7 @@ mod isolated_owners;
 mod lost_stops;
 mod peering;
 mod recovery;
+mod replaced_hosts;
 mod searches;
 mod slow_recoveries;
 mod sources;

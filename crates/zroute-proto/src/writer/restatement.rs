@@ -1,0 +1,74 @@
+//! Moves the local entries above an earlier history that a wrong clock has given higher versions.
+//!
+//! With correct clocks the order of two histories' versions is their order in time, and nothing moves. In particular a
+//! process that has replaced this one on another host is the later one, and its writes win.
+
+use super::{Context, LocalWriter};
+use crate::data::change::{Change, Content};
+use crate::data::change_set::ChangeSet;
+use crate::data::health::Health;
+use crate::data::version_set::Coverage;
+use crate::limits::MAX_ATOMIC_CHANGES;
+
+/// Returns whether `version`, as a Unix time in microseconds, lies between the table's creation and now.
+///
+/// The table's age comes from the monotonic clock, so a correction of the wall clock also corrects the time of creation.
+pub(super) fn is_within_table_lifetime(cx: &Context<'_>, version: u64) -> bool {
+    let age_us = cx.env.get_unix_time_us().checked_sub(version);
+    age_us.is_some_and(|age_us| u128::from(age_us) <= cx.replicas.get_table_age(cx.env.now).as_micros())
+}
+
+/// A row counts as written anew if the client's write, and not only a verdict on it, has `min_version` or a later one.
+fn push_restated_change(changes: &mut ChangeSet, change: &Change<'_>, min_version: u64) {
+    let Some(content) = change.content else { return changes.push(change) };
+    let mut health = Health::decode(content.health);
+    health.write_version.take_if(|version| *version >= min_version);
+    changes.push(&Change { id: change.id, content: Some(Content { health: &health.encode(), ..content }) });
+}
+
+impl LocalWriter {
+    /// Returns the first local version, if `held` reaches it although its history is from before the table's creation.
+    pub(super) fn find_outranked_version(&self, cx: &Context<'_>, held: &Coverage) -> Option<u64> {
+        let (own, first_version) = (self.get_committed_coverage(cx), cx.replicas.get_first_local_version()?);
+        let local_versions = own.versions.difference(&(0..first_version).into());
+        let continues_local_versions =
+            held.epoch == own.epoch || local_versions.contains(held.epoch) || local_versions.intersects(&held.versions);
+        let is_reached =
+            held.epoch > first_version || held.versions.difference(&own.versions).get_end() > first_version;
+        (is_reached && !continues_local_versions && !is_within_table_lifetime(cx, held.epoch)).then_some(first_version)
+    }
+
+    /// Gives the entries from `min_version` on the versions from `first_version` on, and returns the end of those.
+    ///
+    /// They are part of the state with which the next epoch opens. Their content is durable, so nothing waits for the disk.
+    pub(super) fn restate_rows(&mut self, cx: &mut Context<'_>, min_version: u64, first_version: u64) -> u64 {
+        // The versions that are about to be recovered lie in between, and are neither local nor of this process.
+        cx.replicas.set_first_local_version(Some(first_version));
+        cx.replicas.set_first_unlogged_version(cx.env, Some(first_version));
+        if self.epochs.first_epoch != 0 {
+            self.epochs.first_epoch = first_version;
+        }
+        let mut next_version = first_version;
+        // Deletes that have no tombstone move too.
+        if self.tombstone_floor >= min_version {
+            cx.replicas.record_own_unnamed_delete(cx.env, first_version);
+            next_version += 1;
+            self.tombstone_floor = next_version;
+        }
+        let replica = &cx.replicas[cx.env.own_index].replica;
+        let rows = cx.replicas.get_own_table(cx.env).iter_rows(cx.env.own_index);
+        // A new version would route the rows of another host that has had the name.
+        let rows = rows.filter(|row| row.version >= replica.epoch.min_routable_version);
+        let tombstones = replica.tombstones.iter().map(|(id, version)| (*version, Change { id, content: None }));
+        let entries = rows.map(|row| (row.version, Change::from(row))).chain(tombstones);
+        let changes = Vec::from_iter(entries.filter(|(version, _)| *version >= min_version).map(|(_, change)| change));
+        let change_sets: Vec<ChangeSet> = (changes.chunks(MAX_ATOMIC_CHANGES))
+            .map(|chunk| {
+                let mut change_set = ChangeSet::default();
+                chunk.iter().for_each(|change| push_restated_change(&mut change_set, change, min_version));
+                change_set
+            })
+            .collect();
+        change_sets.iter().fold(next_version, |version, changes| cx.replicas.rewrite_own_rows(cx.env, changes, version))
+    }
+}

@@ -1,0 +1,100 @@
+//! A host returns after another one has had its node name.
+
+use zroute_sim::{Action, ClientWrite, DiskState, FleetOptions, HostIndex, Simulation, Topology};
+use zroute_table::State;
+
+use crate::support::{Scenario, TestResult, seconds};
+
+const ORIGINAL: HostIndex = 1;
+const REPLACEMENT: HostIndex = 4;
+
+/// What happens to the original host before it is replaced, and how it returns.
+#[derive(Clone, Copy, Debug)]
+enum Variant {
+    KeepsRunning,
+    RestartsBefore,
+    /// No peer has a version that was assigned since the table's creation.
+    LosesTableBefore,
+    /// It restarts after the replacement has ended.
+    RestartsAfter,
+    ReplacementClockIsAhead,
+}
+
+/// Replaces a host that has the running rows 0 to 2 and starts 3 during its cut, commits `writes` on the replacement,
+/// and expects routes to `expected_keys` after the original's return.
+fn check_return(writes: &[ClientWrite], expected_keys: &[usize]) -> TestResult {
+    use Variant::*;
+    let is_drained = matches!(writes.last(), Some(ClientWrite::Drain(true)));
+    let mut variants = vec![KeepsRunning, RestartsBefore, LosesTableBefore, RestartsAfter];
+    // Only the clocks order two drain states.
+    variants.extend((!is_drained).then_some(ReplacementClockIsAhead));
+    for (variant, seed) in variants.into_iter().flat_map(|variant| (0..4).map(move |seed| (variant, seed))) {
+        println!("{variant:?}, seed {seed}");
+        let simulation = &mut Simulation::new(&FleetOptions::new(seed, Topology::new(&[("nrt", 5)])));
+        simulation.form_fleet(&[0, 1, 2, 3])?;
+        simulation.start_instance(ORIGINAL, 2)?;
+        if let RestartsBefore | LosesTableBefore = variant {
+            simulation.apply_action(Action::Kill(ORIGINAL))?;
+            if let LosesTableBefore = variant {
+                simulation.apply_action(Action::DeleteTable(ORIGINAL))?;
+            }
+            simulation.apply_action(Action::Start(ORIGINAL, DiskState::Current))?;
+            simulation.run_until_converged()?;
+        }
+        simulation.commit_write(ORIGINAL, ClientWrite::Drain(false))?;
+        simulation.run_until_converged()?;
+        simulation.isolate_hosts(0, &[ORIGINAL])?;
+        simulation.start_instance(ORIGINAL, 3)?;
+        simulation.start_instance(ORIGINAL, 0)?;
+        simulation.run_for(seconds(10.0))?;
+
+        if let ReplacementClockIsAhead = variant {
+            simulation.apply_action(Action::StepClock(REPLACEMENT, 3600))?;
+        }
+        simulation.clone_host(ORIGINAL, REPLACEMENT);
+        simulation.apply_action(Action::Start(REPLACEMENT, DiskState::Empty))?;
+        simulation.wait_until(seconds(30.0), |simulation| simulation.is_fresh(REPLACEMENT))?;
+        writes.iter().try_for_each(|write| simulation.commit_write(REPLACEMENT, write.clone()).map(drop))?;
+        simulation.run_for(seconds(2.0))?;
+
+        simulation.apply_action(Action::RemoveLinkFault(0))?;
+        if let RestartsAfter = variant {
+            simulation.apply_to_hosts(&[ORIGINAL, REPLACEMENT], Action::Kill)?;
+            simulation.run_for(seconds(10.0))?;
+            simulation.apply_action(Action::Start(ORIGINAL, DiskState::Current))?;
+        }
+        // The checkers skip an owner whose name two hosts have used.
+        for _ in 0..3000 {
+            simulation.run_for(seconds(0.01))?;
+            let keys = simulation.get_routed_keys(0, ORIGINAL);
+            assert!(is_drained || keys.iter().all(|key| *key > 3 || expected_keys.contains(key)), "routes to {keys:?}");
+        }
+        assert_eq!(simulation.list_running_hosts(), [0, 1, 2, 3]);
+        for observer in 0..4 {
+            assert_eq!(simulation.get_routed_keys(observer, ORIGINAL), expected_keys, "on n{observer}");
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn returning_host_undoes_no_stop_or_delete_of_its_replacement() -> TestResult {
+    // The delete puts the row 3 in doubt unless the replacement has its key.
+    let changes = vec![(0, Some(State::Stopped)), (1, None), (3, Some(State::Stopped)), (4, Some(State::Running))];
+    check_return(&[ClientWrite::Changes(changes)], &[2])
+}
+
+#[test]
+fn returning_host_undoes_no_replacement_of_all_rows() -> TestResult {
+    check_return(&[ClientWrite::Replace(vec![(4, State::Running)])], &[])
+}
+
+#[test]
+fn returning_host_keeps_the_routes_that_its_replacement_did_not_change() -> TestResult {
+    check_return(&[ClientWrite::set_state([4], State::Running)], &[0, 1, 2, 3])
+}
+
+#[test]
+fn returning_host_adopts_the_drain_of_its_replacement() -> TestResult {
+    check_return(&[ClientWrite::Drain(true)], &[])
+}
