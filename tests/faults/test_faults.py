@@ -19,8 +19,12 @@ class PromiseViolation(AssertionError):
     """A script has shown its bug."""
 
 
-# Many bugs depend on a race, so the script of an open one may hold.
-MARKS = {"fixed": [], "open": [pytest.mark.xfail(raises=PromiseViolation, strict=False, reason="known issue")]}
+MARKS = {
+    "fixed": [],
+    "fixed-exclusive": [pytest.mark.exclusive],
+    # Many bugs depend on a race, so the script of an open one may hold.
+    "open": [pytest.mark.xfail(raises=PromiseViolation, strict=False, reason="known issue")],
+}
 
 
 def run_script(command: str) -> subprocess.CompletedProcess[str]:
