@@ -12,4 +12,4 @@ address, and reported that as alive.
 
 **Cost.** The heartbeats of a restarted agent resume one round trip later.
 
-**Tests.** `agent_at_new_address_fences_itself.py` and `namesake_heartbeats_keep_dead_server_routed.py`.
+**Tests.** `waiting_clone_does_not_keep_a_dead_original_alive`, `agent_at_new_address_fences_itself.py` and `namesake_heartbeats_keep_dead_server_routed.py`.

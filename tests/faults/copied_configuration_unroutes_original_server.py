@@ -6,6 +6,7 @@ Trigger: a cloned host has the same `node` and `advertise-addr` as a live server
 Expected: the clone is refused, and the original server's instance stays routed.
 Got: the name check compares only addresses, so the clone becomes ready and opens an epoch with its own boot ID. It exits
     after 3 s, but is back before the original may open an epoch. All other servers answer fresh and empty throughout.
+--same-boot gives the clone the original's boot ID, as in a second container on one host.
 --control gives the clone its own `advertise-addr`.
 """
 
@@ -25,6 +26,8 @@ with fleet:
     fleet.wait_for_all(lambda node: node.get_route_ids("web") == ["web-1"], 10)
     clone = fleet.add_node("clone", owner.region)
     move_to_new_host(clone, owner.name)
+    if "--same-boot" in sys.argv:
+        clone.command_prefix = []
     if "--control" not in sys.argv:
         clone.extra_arguments.append(f"--advertise-addr={owner.ip}:{GOSSIP_PORT}")
     network.set_region_rtts(fleet.nodes, {("nrt", "syd"): 100, ("nrt", "iad"): 150, ("syd", "iad"): 200})

@@ -9,7 +9,7 @@ Expected: the instance stays stopped after the heal. Every clock is correct thro
 
 import time
 
-from harness import Fleet, Node, make_upsert, report_result
+from harness import Fleet, Node, make_upsert, report_result, wait_until
 from history_support import IS_CONTROL, back_up_disk, lose_disk_and_table, restart_node
 from membership_support import get_answers
 
@@ -17,7 +17,10 @@ from membership_support import get_answers
 def restore_backup_during_cut(fleet, node):
     fleet.cut_network([node])
     lose_disk_and_table(node, restores_backup=True)
-    restart_node(node)
+    # Only the start of a last survivor needs no peer.
+    (node.data_directory / "members.json").unlink(missing_ok=True)
+    node.start(bootstrap=True)
+    wait_until(lambda: node.get_json("/v1/status")["ready"], 40, "the owner is ready")
 
 
 with Fleet(3) as fleet:

@@ -24,6 +24,8 @@ pub struct Config {
     pub region: String,
     /// Address at which peers reach this node.
     pub advertise_address: SocketAddr,
+    /// The driver's socket is bound to `advertise_address`, so no other process of this host receives there.
+    pub has_bound_address: bool,
     /// Found a cluster if the disk is empty and no seed answers.
     pub bootstrap: bool,
     /// Addresses to dial in order to join.
@@ -56,6 +58,7 @@ impl Config {
             node: node.into(),
             region: region.into(),
             advertise_address,
+            has_bound_address: true,
             bootstrap: false,
             seeds: Vec::new(),
             has_seed_names: false,

@@ -72,6 +72,7 @@ pub(crate) fn create_entry(node: &str, region: &str, sequence: u64) -> MapEntry 
         address: create_address(2),
         incarnation: 1,
         sequence,
+        boot_id: EPOCH.boot_id,
         is_established: true,
         drain: DrainState::default(),
         links: Vec::new(),
@@ -108,7 +109,8 @@ impl Fixture {
         let (replicas, own_index) =
             ReplicaStore::new(Writer::create_anonymous().unwrap(), &config, saved_state).unwrap();
         let env = Environment::new(config, own_index, START, UNIX_TIME_US, 0);
-        let topology = Topology::new(&env, 1, &[(replicas[own_index].region, "home".into())], Contacts::default());
+        let topology =
+            Topology::new(&env, 1, EPOCH.boot_id, &[(replicas[own_index].region, "home".into())], Contacts::default());
         Self {
             links: LinkSet::new(env.id),
             topology,

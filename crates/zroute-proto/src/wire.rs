@@ -75,6 +75,8 @@ pub struct LinkRecord {
     pub address: SocketAddr,
     /// Identifies the process. A later start has a higher value, unless the clock stepped.
     pub incarnation: u64,
+    /// Hash of the boot ID of the process's host.
+    pub boot_id: u64,
     /// The highest sequence wins.
     pub sequence: u64,
     /// The node has opened an epoch, so it answers head queries.

@@ -75,6 +75,7 @@ fn announce_owner(owner: usize) -> [Bytes; 2] {
         address: ([127, 0, 0, 1], 2 + owner as u16).into(),
         incarnation: 1,
         sequence: 1,
+        boot_id: 0,
         is_established: true,
         drain: Default::default(),
         links: Default::default(),

@@ -30,7 +30,7 @@ use crate::wire::{LinkRecord, MapEntry, Phase};
 const CHECK_INTERVAL: Duration = millis(50);
 /// A node that has resumed its table goes on after this long without a fleet, or with only a part of it.
 const FLEET_TIMEOUT: Duration = millis(10_000);
-/// A node that has heard for this long that its name is alive at another address refuses to start. A dead one is gone.
+/// A node that has heard for this long that another process with its name is alive refuses to start. A dead one is gone.
 const NAME_CONFLICT_TIMEOUT: Duration = millis(12_000);
 /// A bootstrap node with an empty disk gives its seeds this long to show that the cluster exists.
 const BOOTSTRAP_WAIT: Duration = millis(3000);
@@ -39,7 +39,7 @@ const READY_NEIGHBOR_WAIT: Duration = millis(1500);
 
 const _: () = assert_ascending(&[WITHDRAWAL_TIMEOUT, NAME_CONFLICT_TIMEOUT]);
 
-/// Peers' reports that this node's name is alive at another address.
+/// Peers' reports that another process with this node's name is alive.
 #[derive(Clone, Copy, Debug)]
 struct NameConflict {
     address: SocketAddr,
@@ -187,18 +187,26 @@ impl Lifecycle {
 
     /// Records a peer's link map entry under this node's name.
     pub(crate) fn observe_own_entry(&mut self, cx: &Context<'_>, entry: &MapEntry) {
-        let LinkRecord { address, incarnation, sequence, .. } = entry.record;
+        let LinkRecord { address, incarnation, boot_id, sequence, .. } = entry.record;
         let is_resumed = cx.replicas.get_previous_incarnation() == Some(incarnation);
         if incarnation != cx.env.incarnation {
             self.has_predecessor = true;
             // Another process may have written since the one whose table this node has resumed.
             self.has_all_own_rows &= is_resumed || sequence == RESTORED_SEQUENCE;
         }
-        if !self.state.is_joined() && address != cx.env.config.advertise_address {
-            let has_ended = entry.death.is_some() || is_resumed;
+        if self.state.is_joined() {
+            return;
+        }
+        // Any process can advertise an address, but only one of a host can bind it.
+        let own_record = &cx.topology[cx.env.own_index].record;
+        let is_replaced = is_resumed
+            || (cx.env.config.has_bound_address && (boot_id, address) == (own_record.boot_id, own_record.address));
+        if is_replaced || entry.death.is_some_and(|death| !death.is_unverified) {
+            self.name_conflict = None;
+        } else if entry.death.is_none() {
             let last_reported_at = cx.get_run_time();
             let first_reported_at = self.name_conflict.map_or(last_reported_at, |conflict| conflict.first_reported_at);
-            self.name_conflict = (!has_ended).then_some(NameConflict { address, first_reported_at, last_reported_at });
+            self.name_conflict = Some(NameConflict { address, first_reported_at, last_reported_at });
         }
     }
 

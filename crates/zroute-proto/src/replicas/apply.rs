@@ -220,6 +220,8 @@ impl ReplicaStore {
         if header.epoch > member.replica.epoch.start {
             let coverage = Coverage { epoch: header.epoch, versions: header.get_versions().into() };
             self.request_fetch(index, coverage, MERGE_GRACE);
+            // The merge that enters the epoch can be as large as the owner.
+            self.withdraw_for_transaction(index, header.epoch, (header.get_versions().start, changes));
             return false;
         }
         if member.replica.versions.contains_range(&header.get_versions()) {

@@ -79,25 +79,35 @@ impl ReplicaStore {
         self.request_fetch(index, coverage, FLOOD_GRACE);
     }
 
-    /// Like [`Self::defer_transaction`], and applies the stops among the transaction's valid `changes`, which have the
-    /// versions from `first_version` on.
+    /// Like [`Self::defer_transaction`], and applies the stops among the transaction's valid `changes`, which come
+    /// with the version of the first.
     pub(super) fn defer_valid_transaction(
         &mut self,
         env: &mut Environment,
         index: OwnerIndex,
         header: &TransactionHeader,
         budget: &'static str,
-        (first_version, changes): (u64, &ChangeStream),
+        changes: (u64, &ChangeStream),
     ) {
         self.defer_transaction(env, index, header, budget);
         if self.members[index].deferral.is_some() {
-            let mut versions = first_version..;
-            changes.visit_slices(|slice| {
-                let changes = ChangeIter(slice).zip(&mut versions).map(|(change, version)| (version, change));
-                self.withdraw_stopped_rows(index, header.epoch, changes);
-            });
-            self.store.table.commit();
+            self.withdraw_for_transaction(index, header.epoch, changes);
         }
+    }
+
+    /// Unroutes the rows that the valid `changes` of a transaction of `epoch` stop, although it cannot be applied yet.
+    pub(super) fn withdraw_for_transaction(
+        &mut self,
+        index: OwnerIndex,
+        epoch: u64,
+        (first_version, changes): (u64, &ChangeStream),
+    ) {
+        let mut versions = first_version..;
+        changes.visit_slices(|slice| {
+            let changes = ChangeIter(slice).zip(&mut versions).map(|(change, version)| (version, change));
+            self.withdraw_stopped_rows(index, epoch, changes);
+        });
+        self.store.table.commit();
     }
 
     fn withdraw_stopped_rows<'a>(

@@ -3,7 +3,7 @@
 use zroute_table::{CapacityError, MAX_REGIONS, OwnerIndex, RegionIndex};
 
 use super::owner_state::{Confirmation, OwnerState};
-use super::{ReplicaEvent, ReplicaStore};
+use super::{RESTORED_SEQUENCE, ReplicaEvent, ReplicaStore};
 use crate::data::label::NodeId;
 use crate::durations::TABLE_SPACE_RETRY_INTERVAL;
 use crate::environment::Environment;
@@ -11,6 +11,11 @@ use crate::event::Event;
 use crate::state::Liveness;
 use crate::timers::{NEVER, Time};
 use crate::wire::{DrainState, LinkRecord, OwnerHead};
+
+/// Returns the boot ID of `record`, unless a peer has derived the record from its table.
+fn get_issued_boot_id(record: &LinkRecord) -> Option<u64> {
+    (record.sequence != RESTORED_SEQUENCE).then_some(record.boot_id)
+}
 
 impl ReplicaStore {
     /// Returns the index of a region in the table, which ranks last if it is new.
@@ -42,6 +47,7 @@ impl ReplicaStore {
             is_established,
             is_muted,
             drain: record.drain,
+            record_boot_id: get_issued_boot_id(record),
             ..OwnerState::new(id, index, region, Liveness::Dead)
         });
         self.report_member_change(env, index);
@@ -106,6 +112,7 @@ impl ReplicaStore {
     /// Adopts what an owner's new link record says.
     pub(crate) fn observe_record(&mut self, env: &mut Environment, index: OwnerIndex, record: &LinkRecord) {
         self.members[index].is_established = record.is_established;
+        self.members[index].record_boot_id = get_issued_boot_id(record);
         self.raise_drain(env, index, record.drain);
     }
 

@@ -63,6 +63,8 @@ pub(crate) struct OwnerState {
     pub is_purged: bool,
     /// The owner has opened an epoch, according to its link record.
     pub is_established: bool,
+    /// The boot ID in the last link record that the owner has issued. `None` for this node.
+    pub(super) record_boot_id: Option<u64>,
     /// The node's start waits for this owner.
     pub is_awaited: bool,
     /// The failure detector's last verdict.
@@ -94,6 +96,7 @@ impl OwnerState {
             is_muted: false,
             is_purged: false,
             is_established: false,
+            record_boot_id: None,
             is_awaited: false,
             liveness,
             visibility: Visibility::HIDDEN,

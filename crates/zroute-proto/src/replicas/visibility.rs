@@ -66,6 +66,7 @@ impl OwnerState {
     /// Returns whether the replica follows the owner's commits.
     pub(crate) fn is_current(&self) -> bool {
         self.confirmation == Confirmation::Confirmed
+            && !self.predates_reboot()
             && !self.is_recovery_pending()
             && self.deferral.is_none()
             && self.region == self.table_region
@@ -93,9 +94,19 @@ impl OwnerState {
             || self.deferral.as_ref().is_some_and(|deferral| deferral.hides_rows)
     }
 
+    /// Returns whether the owner's host has rebooted since the replica's epoch, so that none of its instances runs.
+    fn predates_reboot(&self) -> bool {
+        let epoch = self.replica.epoch;
+        epoch.start != 0 && self.record_boot_id.is_some_and(|boot_id| boot_id != epoch.boot_id)
+    }
+
     /// Returns whether none of the rows may be routed, not even as last known.
     fn must_hide_rows(&self) -> bool {
-        !self.shows_rows() || self.is_masked() || self.lost_state.is_some() || self.drain.is_drained
+        !self.shows_rows()
+            || self.is_masked()
+            || self.predates_reboot()
+            || self.lost_state.is_some()
+            || self.drain.is_drained
     }
 
     /// Returns why none of the owner's rows is routed.

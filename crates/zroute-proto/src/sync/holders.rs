@@ -77,7 +77,11 @@ impl Synchronizer {
         let is_responsive = |id: &NodeId| {
             cx.topology.get_index(*id).is_some_and(|index| cx.topology.get_graph().has_working_path(index))
         };
-        hubs.chain(cx.links.get_adjacencies().keys().copied()).filter(is_responsive).collect()
+        // The link map shows a path to a new neighbor only after this node's next record.
+        let is_neighbor_responsive = |id: &NodeId| is_responsive(id) || cx.links.find_working_link(*id).is_some();
+        hubs.filter(is_responsive)
+            .chain(cx.links.get_adjacencies().keys().copied().filter(is_neighbor_responsive))
+            .collect()
     }
 
     /// Sends the queries that are due. Returns whether no answer is awaited.

@@ -89,6 +89,7 @@ impl Topology {
     pub(crate) fn new(
         env: &Environment,
         first_sequence: u64,
+        boot_id: u64,
         regions: &[(RegionIndex, String)],
         contacts: Contacts,
     ) -> Self {
@@ -97,6 +98,7 @@ impl Topology {
             region: env.config.region.clone(),
             address: env.config.advertise_address,
             incarnation: env.incarnation,
+            boot_id,
             sequence: first_sequence,
             is_established: false,
             drain: DrainState::default(),

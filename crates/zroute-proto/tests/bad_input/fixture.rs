@@ -47,8 +47,17 @@ pub(crate) fn get_address(node: &str) -> SocketAddr {
 pub(crate) fn create_entry(node: &str, sequence: u64, neighbors: impl Iterator<Item = NodeId>) -> MapEntry {
     let links = neighbors.map(|id| RecordLink { id, rtt_ms: 0, is_working: true, is_selected: false }).collect();
     let (region, address, drain) = (get_region(node).into(), get_address(node), Default::default());
-    let record =
-        LinkRecord { node: node.into(), region, address, incarnation: 1, sequence, is_established: true, drain, links };
+    let record = LinkRecord {
+        node: node.into(),
+        region,
+        address,
+        incarnation: 1,
+        boot_id: 0,
+        sequence,
+        is_established: true,
+        drain,
+        links,
+    };
     MapEntry { record, is_removed: false, death: None }
 }
 

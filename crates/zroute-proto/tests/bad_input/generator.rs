@@ -180,6 +180,7 @@ impl<'a> Generator<'a> {
             address: get_address(node),
             incarnation: self.draw_number(),
             sequence: self.draw_number(),
+            boot_id: self.draw_below(2).into(),
             is_established: self.draw(),
             drain: self.draw_drain(),
             links,

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::ErrorKind;
+use std::net::{SocketAddr, UdpSocket};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
@@ -211,9 +212,16 @@ fn open_table(
     Ok((Writer::create_with_capacity(path, 2 * log_bytes)?, lock))
 }
 
+/// Returns whether a socket at `local_address` receives what is sent to `address`, without any translation.
+fn is_bound_to(local_address: SocketAddr, address: SocketAddr) -> bool {
+    let is_wildcard = local_address.ip().is_unspecified() && local_address.port() == address.port();
+    local_address == address || (is_wildcard && UdpSocket::bind((address.ip(), 0)).is_ok())
+}
+
 fn create_config(settings: &Settings, transport: &Transport) -> Config {
     let advertised_address = settings.advertise_addr.unwrap_or(transport.get_local_address());
     let mut config = Config::new(&settings.node, &settings.region, advertised_address);
+    config.has_bound_address = is_bound_to(transport.get_local_address(), advertised_address);
     config.bootstrap = settings.bootstrap;
     config.seeds = settings.join.iter().filter_map(|seed| seed.parse().ok()).collect();
     config.has_seed_names = config.seeds.len() < settings.join.len();

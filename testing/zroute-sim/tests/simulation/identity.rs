@@ -35,6 +35,34 @@ fn joiner_whose_name_is_alive_at_another_address_refuses_to_start() -> TestResul
 }
 
 #[test]
+fn clone_that_advertises_the_address_of_the_original_changes_no_route() -> TestResult {
+    for seed in 0..8 {
+        let mut simulation = create_fleet_with_clone(seed)?;
+        simulation.get_config_mut(CLONE).advertise_address = simulation.get_config_mut(ORIGINAL).advertise_address;
+        for _ in 0..400 {
+            simulation.apply_action(Action::Start(CLONE, DiskState::Current))?;
+            simulation.run_for(seconds(0.1))?;
+            assert_eq!(simulation.get_routed_keys(0, ORIGINAL), INITIAL_KEYS, "seed {seed}");
+        }
+        assert!(matches!(simulation.get_fence_messages(), [(CLONE, _), (CLONE, _), ..]), "seed {seed}");
+        assert_no_flaps(&simulation, &[]);
+    }
+    Ok(())
+}
+
+#[test]
+fn waiting_clone_does_not_keep_a_dead_original_alive() -> TestResult {
+    for seed in 0..8 {
+        let mut simulation = create_fleet_with_clone(seed)?;
+        simulation.apply_action(Action::Kill(ORIGINAL))?;
+        simulation.apply_action(Action::Start(CLONE, DiskState::Current))?;
+        simulation.wait_until(seconds(11.0), |simulation| simulation.is_fresh(CLONE))?;
+        assert_eq!(simulation.get_routed_keys(0, ORIGINAL), [], "seed {seed}");
+    }
+    Ok(())
+}
+
+#[test]
 fn one_of_two_nodes_with_one_name_fences_itself_after_a_heal() -> TestResult {
     for seed in 0..8 {
         let mut simulation = create_fleet_with_clone(seed)?;

@@ -188,6 +188,7 @@ impl ReplicaStore {
             region: region_name,
             address: state.address,
             incarnation: 0,
+            boot_id: replica.epoch.boot_id,
             sequence: RESTORED_SEQUENCE,
             is_established: replica.epoch.start != 0,
             drain: state.drain,

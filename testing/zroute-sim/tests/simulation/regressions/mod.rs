@@ -13,6 +13,7 @@ mod holders;
 mod inferred_deletes;
 mod interrupted_writes;
 mod isolated_owners;
+mod later_epochs;
 mod lost_stops;
 mod peering;
 mod recovery;

@@ -1,0 +1,56 @@
+//! Peers that need a long merge before they can enter an owner's new epoch.
+
+use zroute_sim::{Action, ClientWrite, DiskState, FleetOptions, HostIndex, Simulation};
+use zroute_table::State;
+
+use crate::support::{Scenario, TestResult, run_configured_scenario, seconds};
+
+const OBSERVER: HostIndex = 0;
+const OWNER: HostIndex = 1;
+const NEIGHBOR: HostIndex = 2;
+const KEY_END: usize = 390;
+
+/// Ends [`OWNER`] by `end_process` after a write that has not left it, and whose merge takes many pages.
+fn run_after_unsent_write(
+    end_process: fn(HostIndex) -> Action,
+    scenario: impl Fn(&mut Simulation) -> TestResult,
+) -> TestResult {
+    let configure = |options: &mut FleetOptions| {
+        options.page_limits.max_page_bytes = 200;
+        options.forbids_masking = false;
+    };
+    run_configured_scenario(&[("syd", 1), ("ams", 2)], 3, configure, |simulation| {
+        simulation.isolate_hosts(0, &[OWNER])?;
+        simulation.commit_write(OWNER, ClientWrite::set_state(2..KEY_END, State::Running))?;
+        simulation.apply_action(end_process(OWNER))?;
+        simulation.apply_action(Action::RemoveLinkFault(0))?;
+        scenario(simulation)?;
+        assert!(simulation.find_row(OBSERVER, OWNER, KEY_END - 1).is_none(), "the merge has ended before the check");
+        simulation.run_until_converged().map(drop)
+    })
+}
+
+#[test]
+fn stop_after_a_restart_does_not_wait_for_an_earlier_write() -> TestResult {
+    run_after_unsent_write(Action::Kill, |simulation| {
+        simulation.apply_action(Action::Start(OWNER, DiskState::Current))?;
+        simulation.wait_until(seconds(10.0), |simulation| simulation.is_fresh(OWNER))?;
+        simulation.stop_instance(OWNER, 0)?;
+        simulation.run_for(seconds(0.5))?;
+        assert_eq!(simulation.get_routed_keys(OBSERVER, OWNER), [1]);
+        Ok(())
+    })
+}
+
+#[test]
+fn reboot_unroutes_the_rows_before_the_merge_although_no_death_was_seen() -> TestResult {
+    run_after_unsent_write(Action::Reboot, |simulation| {
+        // The restarted neighbor reports no live predecessor, so the owner joins at once.
+        simulation.restart_agent(NEIGHBOR, DiskState::Current)?;
+        simulation.apply_action(Action::Start(OWNER, DiskState::Current))?;
+        simulation.run_for(seconds(4.0))?;
+        let member = simulation.find_member(OBSERVER, OWNER).unwrap();
+        assert!(member.is_alive && !member.is_routable && !member.is_last_known, "{member:?}");
+        Ok(())
+    })
+}
