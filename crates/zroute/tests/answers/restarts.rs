@@ -55,6 +55,8 @@ async fn agent_that_starts_alone_keeps_the_routes_of_its_fleet() -> Result<()> {
     agent.wait_until_ready(STEP_TIMEOUT).await?;
     assert_eq!(proxies[0].look_up("web"), Answer::stale(&ids));
     assert_eq!(agent.client.get_routes("web", 8, true).await?.routes.len(), ids.len());
+    let reason = &agent.client.explain_instance(ids[1]).await?.instances[0].reason;
+    assert!(reason.contains("last known") && !reason.contains("alive"), "{reason}");
 
     fleet.get_agents()[1..].iter().try_for_each(|agent| agent.start())?;
     wait_for_routes(&proxies, &ids).await
