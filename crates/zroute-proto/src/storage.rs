@@ -40,7 +40,7 @@ impl Usage {
         Self { row_count, byte_count: self.byte_count.saturating_sub(other.byte_count) }
     }
 
-    fn estimate_table_bytes(self) -> usize {
+    pub(crate) fn estimate_table_bytes(self) -> usize {
         self.byte_count.saturating_add(self.row_count.saturating_mul(ROW_OVERHEAD_BYTES))
     }
 }

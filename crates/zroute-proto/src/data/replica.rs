@@ -143,7 +143,7 @@ impl Replica {
             store.write_row(self.index, change.id, row.as_ref());
         }
         if let Some(reason) = withdrawal {
-            store.withdraw_row(self.index, change.id, reason);
+            self.restore_withdrawal(store, change.id, version + 1, reason);
         }
         if row.is_none() {
             self.tombstones.insert(change.id.into(), version);

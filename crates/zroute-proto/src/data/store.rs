@@ -2,13 +2,15 @@
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use xxhash_rust::xxh3::xxh3_64;
-use zroute_table::{OwnerIndex, Row, State, Withdrawal, Writer};
+use zroute_table::{CapacityError, OwnerIndex, Row, State, Withdrawal, Writer};
 
 use super::change::Change;
 use super::pinned_rows::PinRegistry;
 use crate::encoding::HashSet;
+use crate::limits::MAX_ATOMIC_CHANGES;
 
 /// The most memory for the rows of one event. A merge or a purge can change all rows of an owner at once.
 pub const MAX_CAPTURED_BYTES: usize = 16 << 20;
@@ -123,6 +125,10 @@ pub(crate) struct Overflow {
     pub table: Writer,
     /// The ids whose rows may differ from the table's.
     pub changed_ids: BTreeSet<Box<str>>,
+    /// Those that are known to fit, with the next one to copy last.
+    pub drain_order: Vec<Box<str>>,
+    /// The earliest time at which the changes are measured again.
+    pub retry_at: Duration,
 }
 
 pub(crate) struct Store {
@@ -162,6 +168,27 @@ impl Store {
         self.table.prefetch_texts(contents.map(|content| (content.app, content.metadata)));
     }
 
+    /// Reserves the space for one of many changes that need not be atomic. It may commit the earlier ones, which frees
+    /// the rows that they replace, and compact the table.
+    pub(crate) fn reserve_change(&mut self, change: &Change<'_>) -> Result<(), CapacityError> {
+        let table = &mut self.table;
+        if table.count_uncommitted_records() >= 2 * MAX_ATOMIC_CHANGES {
+            table.commit();
+        }
+        let reserve = |table: &mut Writer| match change.content {
+            None => Ok(()),
+            Some(_) if change.is_routable() => table.reserve(1, change.count_bytes()),
+            Some(_) => table.reserve_unrouted_row(change.count_bytes()),
+        };
+        reserve(table).or_else(|_| {
+            table.commit();
+            reserve(table).or_else(|_| {
+                while table.run_maintenance() {}
+                reserve(table)
+            })
+        })
+    }
+
     /// Upserts `row`, or deletes `id` if it is `None`.
     #[inline]
     pub(crate) fn write_row(&mut self, owner: OwnerIndex, id: &str, row: Option<&Row<'_>>) {
@@ -180,6 +207,13 @@ impl Store {
         self.table.withdraw_row(owner, id, reason);
         if let Some(overflow) = self.overflow.as_mut().filter(|overflow| overflow.owner == owner) {
             overflow.table.withdraw_row(owner, id, reason);
+        }
+    }
+
+    /// Sends the current row of `id` to watchers again, if it exists.
+    pub(crate) fn capture_row(&mut self, owner: OwnerIndex, id: &str) {
+        if let Some((captured, row)) = self.captured.as_mut().zip(self.table.get_row(owner, id)) {
+            captured.push_change(id, Some(row.app), Some(&row));
         }
     }
 

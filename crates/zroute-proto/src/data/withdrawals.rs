@@ -4,8 +4,11 @@
 //! If the owner has lost the change, the withdrawal is its only trace.
 //! The node then reports the row, and the owner rewrites it, so that all nodes route alike.
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
-use zroute_table::{Row, State, Withdrawal};
+use zroute_table::{Row, State, Withdrawal, Writer};
 
 use super::change::{Change, Content};
 use super::recovery::{Winners, get_row_write_version};
@@ -42,6 +45,8 @@ struct WithdrawalVersions {
 #[derive(Debug, Default)]
 pub(crate) struct Withdrawals {
     versions_by_id: HashMap<Box<str>, WithdrawalVersions>,
+    /// The versions of the withdrawn rows, and of some that have been replaced since.
+    pub row_versions: Arc<BTreeSet<u64>>,
     /// The latest epoch that has assigned any of those versions.
     epoch: u64,
     /// A routable row has replaced one whose withdrawal has no known version, and so may be the later change.
@@ -74,9 +79,19 @@ impl Replica {
         version_limit: u64,
         reason: Withdrawal,
     ) -> Option<&mut Withdrawals> {
-        store.get_table(self.index).get_row_summary(self.index, id).filter(|row| row.version < version_limit)?;
+        let row =
+            store.get_table(self.index).get_row_summary(self.index, id).filter(|row| row.version < version_limit)?;
         store.withdraw_row(self.index, id, reason);
-        Some(self.withdrawals.get_or_insert_default())
+        let withdrawals = self.withdrawals.get_or_insert_default();
+        Arc::make_mut(&mut withdrawals.row_versions).insert(row.version);
+        Some(withdrawals)
+    }
+
+    /// Takes over the withdrawals of a previous process.
+    pub(crate) fn adopt_withdrawals(&mut self, table: &Writer) {
+        for (row, _) in table.iter_withdrawn_rows(self.index) {
+            Arc::make_mut(&mut self.withdrawals.get_or_insert_default().row_versions).insert(row.version);
+        }
     }
 
     /// Keeps the withdrawals of earlier epochs from applying to the versions of `epoch`, which may reuse lost ones.

@@ -19,6 +19,7 @@ use crate::data::store::Store;
 use crate::data::version_set::VersionSet;
 use crate::encoding::HashMap;
 use crate::limits::{MAX_ATOMIC_CHANGES, VERSION_LIMIT};
+use crate::storage::Usage;
 
 /// Distinguishes a row from a tombstone.
 const ROW_FLAG: u64 = 1;
@@ -39,6 +40,8 @@ pub struct Replay {
     pub(crate) last_write_versions: VersionSet,
     /// The version of each key's latest entry with [`ROW_FLAG`], by the hash of its id.
     latest_versions: HashMap<[u8; 16], u64>,
+    /// The mean length of the id, app, metadata and health in the log's upserts.
+    mean_row_bytes: usize,
     source: Option<Box<dyn LogSource>>,
 }
 
@@ -49,7 +52,9 @@ fn hash_id(id: &str) -> [u8; 16] {
 /// Reads a log up to its first damaged frame. [`crate::Node::new`] reads `source` again, so it must not change.
 pub fn replay_source(mut source: impl LogSource + 'static) -> Result<Replay, LogError> {
     let (mut latest_versions, mut last_added_version) = (HashMap::default(), 0);
+    let mut upserts = Usage::default();
     let LogSummary { checkpoint, last_write_versions, damage } = read_log(&mut source, &mut |version, change| {
+        upserts = upserts + Usage::sum_upserts([change].into_iter());
         let latest = latest_versions.entry(hash_id(change.id)).or_insert(0);
         if change.content.is_some() && *latest & ROW_FLAG == 0 {
             last_added_version = version;
@@ -61,7 +66,15 @@ pub fn replay_source(mut source: impl LogSource + 'static) -> Result<Replay, Log
     if checkpoint.is_none() {
         return Ok(Replay { damage, ..Replay::default() });
     }
-    Ok(Replay { damage, checkpoint, last_write_versions, latest_versions, source: Some(Box::new(source)) })
+    let mean_row_bytes = upserts.byte_count / upserts.row_count.max(1);
+    Ok(Replay {
+        damage,
+        checkpoint,
+        mean_row_bytes,
+        last_write_versions,
+        latest_versions,
+        source: Some(Box::new(source)),
+    })
 }
 
 /// Like [`replay_source`], for a file in memory.
@@ -106,10 +119,13 @@ impl Restoration<'_> {
 
     fn commit_batch(&mut self) -> Result<(), CapacityError> {
         let (Batch { versions, encoded }, replica) = (std::mem::take(&mut self.batch), &mut *self.replica);
-        if !versions.is_empty() {
-            self.store.table.reserve(versions.len(), encoded.len())?;
-        }
+        let is_reserved = versions.is_empty() || self.store.table.reserve(versions.len(), encoded.len()).is_ok();
         for (version, change) in versions.into_iter().zip(ChangeIter(&encoded)) {
+            if !is_reserved {
+                // The commits can split a transaction.
+                self.store.table.expire_freshness();
+                self.store.reserve_change(&change)?;
+            }
             if let Some(floor) = self.tombstone_floor {
                 replica.recover_entry(self.store, (version, change), floor, &mut self.winners);
             } else {
@@ -126,6 +142,12 @@ impl Replay {
     /// Returns the name of the node that wrote the log, unless its checkpoint is unreadable.
     pub fn get_node(&self) -> Option<&str> {
         self.checkpoint.as_ref().map(|checkpoint| checkpoint.node.as_str())
+    }
+
+    /// Returns about the most bytes that the log's rows take in a table.
+    pub fn estimate_table_bytes(&self) -> usize {
+        let row_count = self.latest_versions.values().filter(|version| *version & ROW_FLAG != 0).count();
+        Usage { row_count, byte_count: row_count * self.mean_row_bytes }.estimate_table_bytes() * 5 / 4
     }
 
     /// Returns the log's epoch and versions.
@@ -152,8 +174,11 @@ impl Replay {
         let row_count = store.table.get_row_count(replica.index);
         replica.delete_rows_where(store, |row| {
             let write_version = get_write_version(row.version, &Change::from(*row));
-            (shown_floor.is_none() || write_version < log_floor || versions.contains(write_version))
-                && !self.latest_versions.contains_key(&hash_id(row.id))
+            match self.latest_versions.get(&hash_id(row.id)) {
+                None => shown_floor.is_none() || write_version < log_floor || versions.contains(write_version),
+                // The log's deletes come first, since its rows may need their space.
+                Some(latest) => shown_floor.is_none() && latest & ROW_FLAG == 0,
+            }
         });
         if row_count - store.table.get_row_count(replica.index) > MAX_ATOMIC_CHANGES {
             store.table.expire_freshness();

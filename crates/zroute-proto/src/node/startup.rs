@@ -39,7 +39,8 @@ impl Node {
         let mut env = Environment::new(config, own_index, now, unix_time_us, seed);
         let has_log = replay.is_some();
         let mut writer = LocalWriter::new(boot_id);
-        let restored_members = replicas.restore_state(&mut env, |env, replicas, shown| {
+        let log_epoch = replay.as_ref().map_or(0, |replay| replay.get_versions().0.start);
+        let restored_members = replicas.restore_state(&mut env, log_epoch, |env, replicas, shown| {
             let cx = &mut writer::Context {
                 env,
                 state: LifecycleState::CheckingName,

@@ -1,5 +1,6 @@
 //! What an operator can read from a node.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -86,6 +87,8 @@ pub struct MemberView<'a> {
     pub is_drained: bool,
     /// Rows with a lower version predate the host's last reboot, and are not routed.
     pub min_routable_version: u64,
+    /// Rows with these versions are not routed, because of a stop or a verdict that this node has not stored.
+    pub withdrawn_versions: Option<&'a Arc<BTreeSet<u64>>>,
     /// First version of the epoch that this node holds, or 0.
     pub epoch: u64,
     /// Digest of the version and content of each of its rows.
@@ -238,6 +241,7 @@ impl Node {
             unroutable_reason: get_shown_reason(member),
             is_drained: member.drain.is_drained,
             min_routable_version: member.replica.epoch.min_routable_version,
+            withdrawn_versions: member.replica.withdrawals.as_ref().map(|withdrawals| &withdrawals.row_versions),
             epoch: member.replica.epoch.start,
             digest: member.replica.digest,
             versions: &member.replica.versions,

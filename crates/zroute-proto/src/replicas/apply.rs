@@ -12,7 +12,7 @@ use super::{ChangeSource, ReplicaStore};
 use crate::data::change::{Change, ChangeIter, MAX_CHANGE_BYTES};
 use crate::data::stream::ChangeStream;
 use crate::data::transaction::{Transaction, TransactionHeader};
-use crate::data::version_set::Coverage;
+use crate::data::version_set::{Coverage, VersionSet};
 use crate::durations::{FLOOD_GRACE, MERGE_GRACE};
 use crate::environment::Environment;
 use crate::event::Event;
@@ -29,7 +29,8 @@ pub(super) const FULL_TABLE_RETRY_INTERVAL: Duration = millis(100);
 /// Changes that are decoded and prefetched together, on the stack.
 const BATCH_CHANGES: usize = 64;
 
-/// A transaction that is applied in slices. The node neither serves nor merges its owner's snapshots meanwhile.
+/// A transaction that is applied in slices. The node does not serve its owner's snapshots meanwhile, and merges one
+/// only if the transaction waits for table space.
 #[derive(Debug)]
 pub(super) struct StagedTransaction {
     index: OwnerIndex,
@@ -91,6 +92,15 @@ impl ReplicaStore {
             && self.staged.iter().any(|staged| staged.index == index && staged.is_deferred)
     }
 
+    /// Returns whether the owner has no staged transaction, or one that waits for space and no started one that
+    /// `versions` lack. A merge of those versions then leaves no transaction in part.
+    pub(super) fn can_merge_beside_staged(&self, index: OwnerIndex, versions: &VersionSet) -> bool {
+        let mut started = self.staged.iter().filter(|staged| staged.index == index && staged.is_started());
+        self.members[index].staged_bytes == 0
+            || (self.is_awaiting_table_space(index)
+                && started.all(|staged| versions.contains_range(&staged.header.get_versions())))
+    }
+
     /// Drops the unapplied transactions of an owner whose rows are being purged.
     pub(super) fn discard_transactions(&mut self, index: OwnerIndex) {
         self.live.retain(|(owner, _)| *owner != index);
@@ -144,13 +154,19 @@ impl ReplicaStore {
         // The budgets count stored rows, so an owner's large transactions are admitted one after the other.
         let is_large = staged.header.change_count as usize > MAX_ATOMIC_CHANGES;
         if is_large && !staged.is_started() && self.sliced_owners.contains(&staged.index) {
+            if self.is_awaiting_table_space(staged.index) {
+                self.defer_staged(env, &mut staged);
+            }
             self.staged.push_back(staged);
             return true;
         }
         let end = staged.header.get_versions().end;
         let versions = staged.next_version..end.min(staged.next_version + MAX_ATOMIC_CHANGES as u64);
         slice.change_count += versions.end - versions.start;
-        if staged.is_started() || self.admit_transaction(env, staged.index, &staged.header, &staged.changes) {
+        if staged.is_started() && self.members[staged.index].replica.versions.contains_range(&(versions.start..end)) {
+            // A merge has delivered the rest.
+            self.sliced_owners.remove(&staged.index);
+        } else if staged.is_started() || self.admit_transaction(env, staged.index, &staged.header, &staged.changes) {
             let previous_row_count = self.store.table.get_row_count(staged.index);
             match self.apply_changes(env, staged.index, versions.clone(), staged.changes.peek_slice()) {
                 Some(length) => {
@@ -158,10 +174,7 @@ impl ReplicaStore {
                     staged.changes.skip_slice(length);
                 }
                 None => {
-                    if !std::mem::replace(&mut staged.is_deferred, true) {
-                        let changes = (staged.next_version, &staged.changes);
-                        self.defer_valid_transaction(env, staged.index, &staged.header, "table space", changes);
-                    }
+                    self.defer_staged(env, &mut staged);
                     if let Some(deferral) = &mut self.members[staged.index].deferral {
                         deferral.has_blocked_merges = true;
                     }
@@ -185,6 +198,14 @@ impl ReplicaStore {
         true
     }
 
+    /// Masks the owner of a transaction that waits for table space, and applies the stops that remain in it.
+    fn defer_staged(&mut self, env: &mut Environment, staged: &mut StagedTransaction) {
+        if !std::mem::replace(&mut staged.is_deferred, true) {
+            let changes = (staged.next_version, &staged.changes);
+            self.defer_valid_transaction(env, staged.index, &staged.header, "table space", changes);
+        }
+    }
+
     /// Sizes the owner's index for `remaining_count` more changes, which probably add rows as the last slice has.
     fn reserve_remaining_rows(&mut self, index: OwnerIndex, previous_row_count: usize, remaining_count: usize) {
         let row_count = self.store.table.get_row_count(index);
@@ -194,6 +215,7 @@ impl ReplicaStore {
 
     fn commit_slice(&mut self, env: &mut Environment, slice: &StagedSlice) {
         self.store.table.commit();
+        self.save_own_transactions(env, []);
         self.drain_overflow(env);
         if self.staged.is_empty() {
             self.staged = Default::default();
@@ -221,7 +243,7 @@ impl ReplicaStore {
             let coverage = Coverage { epoch: header.epoch, versions: header.get_versions().into() };
             self.request_fetch(index, coverage, MERGE_GRACE);
             // The merge that enters the epoch can be as large as the owner.
-            self.withdraw_for_transaction(index, header.epoch, (header.get_versions().start, changes));
+            self.withdraw_for_transaction(env, index, header.epoch, (header.get_versions().start, changes));
             return false;
         }
         if member.replica.versions.contains_range(&header.get_versions()) {
@@ -363,7 +385,7 @@ impl ReplicaStore {
     }
 
     /// Queues the events for changes to one owner's rows. The driver sees them after the commit.
-    fn queue_row_events(
+    pub(super) fn queue_row_events(
         &mut self,
         env: &mut Environment,
         index: OwnerIndex,
@@ -384,9 +406,13 @@ impl ReplicaStore {
     pub(super) fn estimate_admitted_growth(&self) -> Usage {
         let started =
             self.staged.iter().filter(|staged| staged.is_started() && self.sliced_owners.contains(&staged.index));
-        started.take(self.sliced_owners.len()).fold(Usage::default(), |total, staged| {
-            let row_count = (staged.header.get_versions().end - staged.next_version) as usize;
-            total + Usage { row_count, byte_count: staged.changes.count_bytes() }
-        })
+        // A deferred transaction must not keep the merge that supersedes it from fitting.
+        started.take(self.sliced_owners.len()).filter(|staged| !staged.is_deferred).fold(
+            Usage::default(),
+            |total, staged| {
+                let row_count = (staged.header.get_versions().end - staged.next_version) as usize;
+                total + Usage { row_count, byte_count: staged.changes.count_bytes() }
+            },
+        )
     }
 }

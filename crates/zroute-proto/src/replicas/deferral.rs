@@ -25,7 +25,7 @@ pub(crate) struct Deferral {
     pub budget: &'static str,
     /// The table's rows are neither read nor last known.
     pub hides_rows: bool,
-    /// A staged transaction has waited for space. No snapshot is merged meanwhile, so the replica may lack more than `target`.
+    /// A staged transaction has waited for space. Snapshots without it are refused meanwhile, so the replica may lack more than `target`.
     pub(super) has_blocked_merges: bool,
 }
 
@@ -61,7 +61,7 @@ impl ReplicaStore {
         deferral.target.versions.keep_highest_ranges(MAX_TARGET_RANGES);
         deferral.budget = budget;
         self.update_visibility(env, index);
-        self.withdraw_stopped_rows(index, target.epoch, changes);
+        self.withdraw_stopped_rows(env, index, target.epoch, changes);
         self.store.table.commit();
         self.report_excess(env, index, budget);
     }
@@ -91,13 +91,14 @@ impl ReplicaStore {
     ) {
         self.defer_transaction(env, index, header, budget);
         if self.members[index].deferral.is_some() {
-            self.withdraw_for_transaction(index, header.epoch, changes);
+            self.withdraw_for_transaction(env, index, header.epoch, changes);
         }
     }
 
     /// Unroutes the rows that the valid `changes` of a transaction of `epoch` stop, although it cannot be applied yet.
     pub(super) fn withdraw_for_transaction(
         &mut self,
+        env: &mut Environment,
         index: OwnerIndex,
         epoch: u64,
         (first_version, changes): (u64, &ChangeStream),
@@ -105,23 +106,30 @@ impl ReplicaStore {
         let mut versions = first_version..;
         changes.visit_slices(|slice| {
             let changes = ChangeIter(slice).zip(&mut versions).map(|(change, version)| (version, change));
-            self.withdraw_stopped_rows(index, epoch, changes);
+            self.withdraw_stopped_rows(env, index, epoch, changes);
         });
         self.store.table.commit();
     }
 
     fn withdraw_stopped_rows<'a>(
         &mut self,
+        env: &mut Environment,
         index: OwnerIndex,
         epoch: u64,
         changes: impl IntoIterator<Item = (u64, Change<'a>)>,
     ) {
+        // Watchers route no row of a masked owner, and get all of them again when it returns.
+        let is_routable = self.members[index].get_unroutable_reason().is_none();
         let replica = &mut self.members[index].replica;
         for (version, change) in changes {
             if let Some(reason) = find_withdrawal_reason(change.to_row(replica.owner, version).as_ref()) {
                 replica.withdraw_row(&mut self.store, change.id, (epoch, version), reason);
+                if is_routable {
+                    self.store.capture_row(index, change.id);
+                }
             }
         }
+        self.queue_row_events(env, index, []);
     }
 
     /// Hides an owner until it is confirmed, if uncommitted changes may be older than a stop that they undo.

@@ -21,6 +21,15 @@ use crate::wire::Head;
 /// Work for an owner without rows.
 const SCAN_BASE_WORK: usize = 100;
 
+/// How an admitted snapshot is merged.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum MergeMode {
+    /// In one commit, for which the table has reserved capacity.
+    Atomic,
+    /// In several commits while the owner is hidden, because only the result fits.
+    Sliced,
+}
+
 impl ReplicaStore {
     /// Admits the pass that unroutes an owner's rows if `epoch` follows a reboot. Otherwise it masks the owner, and
     /// returns when to ask again.
@@ -77,21 +86,45 @@ impl ReplicaStore {
         measure_entries(snapshot, transfer) + Usage { row_count, byte_count: 0 }
     }
 
-    /// Returns whether merging `snapshot` stays within the receiver's budgets, and if so reserves capacity for it.
+    /// Returns how to merge `snapshot`, or defers it if it exceeds the receiver's budgets. `fallback` is the mode to try
+    /// if one commit does not fit.
     pub(super) fn admit_snapshot(
         &mut self,
         env: &mut Environment,
         index: OwnerIndex,
         snapshot: &Snapshot,
         transfer: &Transfer,
-    ) -> bool {
+        fallback: MergeMode,
+    ) -> Option<MergeMode> {
         let excess = (self.find_tombstone_excess(index, snapshot, transfer))
-            .or_else(|| self.find_row_excess(env, index, snapshot, transfer))
-            .or_else(|| self.reserve_for_pages(index, snapshot, transfer).err().map(|_| "table space"));
-        let Some(budget) = excess else { return true };
-        let entries = || transfer.iter_held_entries(snapshot).chain(snapshot.iter_entries());
-        // A row that the merge would drop without a replacement has been deleted.
-        let replaced_ids: HashSet<&str> = entries().map(|(_, change)| change.id).collect();
+            .or_else(|| self.find_row_excess(env, index, snapshot, transfer));
+        if excess.is_none() && self.reserve_for_pages(index, snapshot, transfer).is_ok() {
+            return Some(MergeMode::Atomic);
+        }
+        let deletes = self.list_implied_deletes(index, snapshot, transfer);
+        let entries = || {
+            let deletes = deletes.iter().map(|(version, id)| (*version, Change { id, content: None }));
+            transfer.iter_held_entries(snapshot).chain(snapshot.iter_entries()).chain(deletes)
+        };
+        if excess.is_none()
+            && fallback == MergeMode::Sliced
+            && self.has_space_for_result(index, entries().map(|(_, change)| change))
+        {
+            return Some(MergeMode::Sliced);
+        }
+        self.defer_changes(env, index, &snapshot.get_coverage(), excess.unwrap_or("table space"), entries());
+        None
+    }
+
+    /// Returns the ids of the rows that a merge would drop without a replacement, each with a bound on its delete's version.
+    pub(super) fn list_implied_deletes(
+        &self,
+        index: OwnerIndex,
+        snapshot: &Snapshot,
+        transfer: &Transfer,
+    ) -> Vec<(u64, String)> {
+        let entries = transfer.iter_held_entries(snapshot).chain(snapshot.iter_entries());
+        let replaced_ids: HashSet<&str> = entries.map(|(_, change)| change.id).collect();
         let is_deleted = |row: &Row<'_>| {
             snapshot.versions.contains(row.version)
                 && !snapshot.held.contains(row.version)
@@ -100,10 +133,7 @@ impl ReplicaStore {
         // A delete without a tombstone is below the sender's watermark.
         let watermark = snapshot.versions.find_gap(snapshot.epoch.start);
         let deleted_rows = self.store.table.iter_rows(index).filter(is_deleted);
-        let deletes = Vec::from_iter(deleted_rows.map(|row| (watermark.max(row.version + 1), row.id.to_owned())));
-        let deletes = deletes.iter().map(|(version, id)| (*version, Change { id, content: None }));
-        self.defer_changes(env, index, &snapshot.get_coverage(), budget, entries().chain(deletes));
-        false
+        deleted_rows.map(|row| (watermark.max(row.version + 1), row.id.to_owned())).collect()
     }
 
     /// Masks an owner until its replica has the versions of a page that exceeds `budget`.
@@ -167,38 +197,45 @@ impl ReplicaStore {
             + replica.versions.get_ranges().len()
     }
 
-    /// Merges a snapshot and the pages before it in one commit. Returns whether the replica has changed.
+    /// Merges a snapshot and the pages before it, which lookups see whole. Returns whether it has done so.
     pub(crate) fn merge_valid_snapshot(
         &mut self,
         env: &mut Environment,
         index: OwnerIndex,
         snapshot: &Snapshot,
     ) -> bool {
-        if !self.prepare_merge(env, index, snapshot) {
-            return false;
-        }
+        let Some(mode) = self.prepare_merge(env, index, snapshot) else { return false };
         let (replica, transfer) = (&mut self.members[index].replica, self.transfers.remove(index).unwrap_or_default());
         let new_versions = snapshot.versions.difference(&replica.versions);
         replica.limit_withdrawals(snapshot.epoch.start);
-        replica.apply_entries(&mut self.store, transfer.iter_held_entries(snapshot), |_| true);
-        replica.merge(&mut self.store, snapshot, |_| true);
+        if mode == MergeMode::Atomic {
+            replica.apply_entries(&mut self.store, transfer.iter_held_entries(snapshot), |_| true);
+            replica.merge(&mut self.store, snapshot, |_| true);
+        } else if !self.merge_in_slices(env, index, snapshot, &transfer) {
+            return false;
+        }
         env.counters.sliced_merges += u64::from(self.members[index].complete_load());
         env.counters.merged_entries += measure_entries(snapshot, &transfer).row_count as u64;
         self.publish_merge(env, index, &new_versions);
         true
     }
 
-    /// Returns whether a valid snapshot is new, compatible and within the budgets, and if so reserves capacity for it.
-    pub(super) fn prepare_merge(&mut self, env: &mut Environment, index: OwnerIndex, snapshot: &Snapshot) -> bool {
-        if self.members[index].staged_bytes > 0 || !self.is_mergeable(env, index, snapshot) {
-            return false;
+    /// Returns how to merge a valid snapshot, if it is new, compatible and within the budgets.
+    pub(super) fn prepare_merge(
+        &mut self,
+        env: &mut Environment,
+        index: OwnerIndex,
+        snapshot: &Snapshot,
+    ) -> Option<MergeMode> {
+        if !self.can_merge_beside_staged(index, &snapshot.versions) || !self.is_mergeable(env, index, snapshot) {
+            return None;
         }
         let Some(transfer) = self.transfers.get_mut(index).map(std::mem::take) else {
-            return self.admit_snapshot(env, index, snapshot, &Transfer::default());
+            return self.admit_snapshot(env, index, snapshot, &Transfer::default(), MergeMode::Sliced);
         };
-        let is_admitted = self.admit_snapshot(env, index, snapshot, &transfer);
+        let mode = self.admit_snapshot(env, index, snapshot, &transfer, MergeMode::Sliced);
         *self.transfers.get_or_insert(index) = transfer;
-        is_admitted
+        mode
     }
 
     /// Returns whether a valid snapshot or page is new, and compatible with the replica and with earlier pages.

@@ -15,6 +15,9 @@ mod replies;
 #[cfg(test)]
 mod restart_tests;
 mod saved_state;
+mod space;
+#[cfg(test)]
+mod space_tests;
 #[cfg(test)]
 mod tests;
 mod transfers;
@@ -33,8 +36,8 @@ pub(crate) use self::overflow::ChangeSource;
 pub(crate) use self::owner_state::{Confirmation, OwnerState};
 pub(crate) use self::replies::{MERGED_SLICE_ENTRIES, MergeOutcome};
 pub(crate) use self::saved_state::SavedState;
-pub use self::saved_state::can_resume_table;
 pub(crate) use self::saved_state::{RESTORED_SEQUENCE, RestoredMember};
+pub use self::saved_state::{can_resume_table, hide_table_of_earlier_boot};
 use self::transfers::Transfers;
 pub use self::visibility::UnroutableReason;
 use crate::config::Config;

@@ -3,7 +3,9 @@
 //! Peers depend on an owner's epochs, snapshots and verdicts, so none of those waits for the table. The rows move to
 //! private memory, and the table keeps its outdated copy, masked like a deferred owner, until the changes fit.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use zroute_table::{CapacityError, Writer};
 
@@ -16,6 +18,9 @@ use crate::environment::Environment;
 use crate::limits::MAX_ATOMIC_CHANGES;
 use crate::storage::Usage;
 use crate::timers::Timer;
+
+/// Limits the measurement of changes that do not fit to a few percent of the time.
+const MEASUREMENT_INTERVAL_PER_CHANGE: Duration = Duration::from_micros(10);
 
 /// Where changes of this node's own rows come from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -32,6 +37,17 @@ fn create_private_table(env: &Environment) -> Result<Writer, Box<dyn std::error:
     Ok(table)
 }
 
+impl Overflow {
+    fn get_change<'a>(&'a self, id: &'a str) -> Change<'a> {
+        self.table.get_row(self.owner, id).map_or(Change { id, content: None }, Change::from)
+    }
+
+    /// Iterates over the changes that the table lacks.
+    fn iter_changes(&self) -> impl Iterator<Item = Change<'_>> {
+        self.changed_ids.iter().map(|id| self.get_change(id))
+    }
+}
+
 impl ReplicaStore {
     /// Returns the table that has this node's current rows.
     pub(crate) fn get_own_table(&self, env: &Environment) -> &Writer {
@@ -45,7 +61,7 @@ impl ReplicaStore {
 
     /// Returns an error unless the table has capacity for `added`, besides the own changes that it still lacks.
     pub(crate) fn check_capacity(&mut self, added: Usage) -> Result<(), CapacityError> {
-        let usage = added + self.measure_overflow(usize::MAX);
+        let usage = added + self.measure_overflow();
         self.store.table.reserve(usage.row_count, usage.byte_count)
     }
 
@@ -53,7 +69,8 @@ impl ReplicaStore {
     pub(crate) fn reserve_own_rows(&mut self, env: &mut Environment, usage: Usage, source: ChangeSource) {
         let owner = env.own_index;
         if self.store.overflow.is_none() {
-            if self.store.table.reserve(usage.row_count, usage.byte_count).is_ok() {
+            let reserve = |table: &mut Writer| table.reserve(usage.row_count, usage.byte_count).is_ok();
+            if reserve(&mut self.store.table) || (self.discard_own_transactions() && reserve(&mut self.store.table)) {
                 return;
             }
             let mut table = create_private_table(env).expect("an empty table fits in private memory");
@@ -62,7 +79,13 @@ impl ReplicaStore {
                 .table
                 .iter_withdrawn_rows(owner)
                 .for_each(|(row, reason)| table.withdraw_row(owner, row.id, reason));
-            self.store.overflow = Some(Box::new(Overflow { owner, table, changed_ids: BTreeSet::new() }));
+            self.store.overflow = Some(Box::new(Overflow {
+                owner,
+                table,
+                changed_ids: BTreeSet::new(),
+                drain_order: Vec::new(),
+                retry_at: env.now,
+            }));
             self.report_excess(env, owner, "table space");
             env.timers.schedule(Timer::Staged, env.now);
         }
@@ -75,35 +98,59 @@ impl ReplicaStore {
         self.update_visibility(env, env.own_index);
     }
 
-    /// Returns the size of the upserts among the first `change_count` changes that the table lacks.
-    fn measure_overflow(&self, change_count: usize) -> Usage {
-        let Some(Overflow { owner, table, changed_ids }) = self.store.overflow.as_deref() else {
-            return Usage::default();
-        };
-        let rows = changed_ids.iter().take(change_count).filter_map(|id| table.get_row(*owner, id));
-        Usage::sum_upserts(rows.map(Change::from))
+    /// Returns the size of the upserts that the table lacks.
+    fn measure_overflow(&self) -> Usage {
+        Usage::sum_upserts(self.store.overflow.iter().flat_map(|overflow| overflow.iter_changes()))
     }
 
-    /// Copies one slice of the changed rows to the table if it fits, and unmasks this node after the last.
+    /// Returns the order in which to copy the changes of `overflow`, last first.
+    fn plan_drain(&self, overflow: &Overflow) -> Vec<Box<str>> {
+        let mut changes = Vec::from_iter(overflow.iter_changes());
+        changes.sort_by_cached_key(|change| Reverse(self.classify_change(overflow.owner, change)));
+        changes.iter().map(|change| change.id.into()).collect()
+    }
+
+    /// Copies one slice of the changed rows to the table if all of them fit, and unmasks this node after the last.
     pub(super) fn drain_overflow(&mut self, env: &mut Environment) {
-        let Usage { row_count, byte_count } = self.measure_overflow(MAX_ATOMIC_CHANGES);
         let Some(overflow) = &mut self.store.overflow else { return };
         overflow.table.commit();
         if self.members[env.own_index].staged_bytes > 0 {
             // The transaction's next slice would copy all rows again. Its last slice repeats this call.
             return;
         }
-        // Deletes need no space.
-        if row_count > 0 && self.store.table.reserve(row_count, byte_count).is_err() {
-            return env.timers.schedule(Timer::Staged, env.now + FULL_TABLE_RETRY_INTERVAL);
+        env.timers.schedule(Timer::Staged, env.now + FULL_TABLE_RETRY_INTERVAL);
+        let is_due = |overflow: &mut Box<Overflow>| !overflow.drain_order.is_empty() || env.now >= overflow.retry_at;
+        let Some(mut overflow) = self.store.overflow.take_if(is_due) else { return };
+        let mut is_atomic = false;
+        if overflow.drain_order.is_empty() {
+            let Usage { row_count, byte_count } = Usage::sum_upserts(overflow.iter_changes());
+            let change_count = overflow.changed_ids.len();
+            let is_reserved =
+                change_count <= MAX_ATOMIC_CHANGES && self.store.table.reserve(row_count, byte_count).is_ok();
+            if is_reserved || self.has_space_for_result(overflow.owner, overflow.iter_changes()) {
+                overflow.drain_order = self.plan_drain(&overflow);
+            }
+            // Lookups have already seen each change that routes no row, as a withdrawal.
+            is_atomic = is_reserved
+                || (change_count <= MAX_ATOMIC_CHANGES && !overflow.iter_changes().any(|change| change.is_routable()));
+            overflow.retry_at = env.now + MEASUREMENT_INTERVAL_PER_CHANGE * change_count as u32;
         }
-        if overflow.changed_ids.len() > MAX_ATOMIC_CHANGES {
-            // A slice may hold a part of a small transaction.
-            self.mask_own_rows(env, true);
+        let has_space = !overflow.drain_order.is_empty();
+        self.store.overflow = Some(overflow);
+        if !has_space {
+            return;
         }
+        // A slice may hold a part of a small transaction.
+        self.mask_own_rows(env, !is_atomic);
         let Some(mut overflow) = self.store.overflow.take() else { return };
-        for id in std::iter::from_fn(|| overflow.changed_ids.pop_first()).take(MAX_ATOMIC_CHANGES) {
+        for _ in 0..MAX_ATOMIC_CHANGES {
+            let Some(id) = overflow.drain_order.pop() else { break };
+            if self.store.reserve_change(&overflow.get_change(&id)).is_err() {
+                overflow.drain_order.clear();
+                break;
+            }
             self.store.write_table_row(overflow.owner, &id, overflow.table.get_row(overflow.owner, &id).as_ref());
+            overflow.changed_ids.remove(&id);
         }
         self.store.overflow = Some(overflow).filter(|overflow| !overflow.changed_ids.is_empty());
         self.commit_rows(env, env.own_index);
@@ -114,6 +161,7 @@ impl ReplicaStore {
                 env.timers.schedule(Timer::Owner, env.now);
             }
         } else {
+            self.mask_own_rows(env, true);
             env.timers.schedule(Timer::Staged, env.now);
         }
     }

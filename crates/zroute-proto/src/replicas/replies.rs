@@ -3,6 +3,7 @@
 use zroute_table::OwnerIndex;
 
 use super::ReplicaStore;
+use super::merge::MergeMode;
 use super::transfers::PageAction;
 use crate::data::page::{PageReply, Transfer};
 use crate::data::snapshot::{EntryCursor, Snapshot};
@@ -47,7 +48,7 @@ impl ReplicaStore {
                 if snapshot.sent.count_versions() <= MERGED_SLICE_ENTRIES as u64 || !self.loads_pages(index) {
                     return Some(self.merge_last_reply(env, index, snapshot));
                 }
-                if !self.prepare_merge(env, index, snapshot) || self.start_loading(env, index).is_err() {
+                if self.prepare_merge(env, index, snapshot).is_none() || self.start_loading(env, index).is_err() {
                     return Some(MergeOutcome::Refused);
                 }
                 self.transfers.get_or_insert(index).basis = snapshot.get_coverage();
@@ -86,13 +87,16 @@ impl ReplicaStore {
                 PageReply::Last(_) => self.finish_loading(env, index, snapshot),
             });
         }
-        if self.store.table.reserve(entries.len(), byte_count).is_err() {
+        let entry_count = entries.len();
+        self.members[index].replica.limit_withdrawals(snapshot.epoch.start);
+        if self.store.table.reserve(entry_count, byte_count).is_ok() {
+            self.members[index].replica.apply_entries(&mut self.store, entries.into_iter(), |_| true);
+        } else if self.store_entries_separately(index, entries).is_err() {
+            self.commit_rows(env, index);
             self.defer_snapshot(env, index, snapshot, "table space");
             return Some(MergeOutcome::Refused);
         }
-        env.counters.merged_entries += entries.len() as u64;
-        self.members[index].replica.limit_withdrawals(snapshot.epoch.start);
-        self.members[index].replica.apply_entries(&mut self.store, entries.into_iter(), |_| true);
+        env.counters.merged_entries += entry_count as u64;
         self.commit_rows(env, index);
         None
     }
@@ -125,7 +129,7 @@ impl ReplicaStore {
         let replica = &self.members[index].replica;
         let new_versions = snapshot.versions.difference(&replica.versions);
         if replica.has_seen_omitted_entries(snapshot, &Default::default())
-            && self.admit_snapshot(env, index, snapshot, &Transfer::default())
+            && self.admit_snapshot(env, index, snapshot, &Transfer::default(), MergeMode::Atomic).is_some()
         {
             self.members[index].replica.overwrite(&mut self.store, snapshot);
             self.commit_replica(index);

@@ -1,14 +1,16 @@
 //! What a process finds in the table of one that was killed within a step, before it saved its state.
 
 use std::ops::Range;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
 use zroute_table::{LookupError, OwnerIndex, Writer};
 
-use super::{ReplicaStore, SavedState, StagedSlice};
+use super::{ReplicaStore, SavedState, StagedSlice, can_resume_table};
 use crate::data::change::{Change, ChangeIter};
 use crate::data::change_set::ChangeSet;
 use crate::data::transaction::{Transaction, TransactionHeader};
+use crate::event::Event;
 use crate::fixture::{EPOCH, Fixture, START, create_address, create_changes, create_transaction};
 use crate::state::Class;
 use crate::wire::{DrainState, OwnerHead};
@@ -60,9 +62,17 @@ impl Receiver {
     }
 
     pub(super) fn apply_transaction(&mut self, transaction: Transaction) {
-        let Fixture { env, replicas, .. } = &mut self.fixture;
         let slice_count = transaction.header.change_count.div_ceil(1000);
-        replicas.queue_transaction(env, self.index, transaction, Class::Live);
+        self.queue_transaction(transaction);
+        self.apply_slices(slice_count);
+    }
+
+    pub(super) fn queue_transaction(&mut self, transaction: Transaction) {
+        self.fixture.replicas.queue_transaction(&mut self.fixture.env, self.index, transaction, Class::Live);
+    }
+
+    pub(super) fn apply_slices(&mut self, slice_count: u32) {
+        let Fixture { env, replicas, .. } = &mut self.fixture;
         while replicas.apply_next_live(env) {}
         for _ in 0..slice_count {
             let slice = &mut StagedSlice::default();
@@ -77,11 +87,15 @@ impl Receiver {
         replicas.merge_valid_snapshot(env, self.index, &snapshot)
     }
 
-    pub(super) fn restart(mut self) -> Self {
+    pub(super) fn restart(self) -> Self {
+        self.restart_with_log_epoch(0)
+    }
+
+    fn restart_with_log_epoch(mut self, log_epoch: u64) -> Self {
         let table = Writer::reopen_anonymous(self.fixture.replicas.into_table()).unwrap();
         let env = &mut self.fixture.env;
         let mut replicas = ReplicaStore::new(table, &env.config, SavedState::new(START, Duration::ZERO, 1)).unwrap().0;
-        let members = replicas.restore_state(env, |_, _, _| Ok(())).unwrap();
+        let members = replicas.restore_state(env, log_epoch, |_, _, _| Ok(())).unwrap();
         assert_eq!(members.len(), 1, "the restart has discarded the owner");
         self.fixture.replicas = replicas;
         self
@@ -135,6 +149,43 @@ fn restart_behind_a_gap_remembers_every_delete() {
     assert_eq!(receiver.count_routes(), 1);
     let journal_bytes = receiver.fixture.replicas.get_table().get_owner_journal_bytes(receiver.index);
     assert!(journal_bytes < 100, "a replica without a gap has a journal of {journal_bytes} bytes");
+}
+
+#[test]
+fn table_that_is_older_than_the_log_hides_its_rows_until_they_are_confirmed() {
+    let mut receiver = Receiver::new([create_upserts(0, 0..10)]).restart_with_log_epoch(1).restart();
+    assert_eq!(receiver.count_routes(), 0);
+    assert!(!receiver.fixture.replicas[receiver.index].is_readable());
+    receiver.accept_answer(10);
+    receiver.fixture.replicas.unfreeze_visibility(&mut receiver.fixture.env);
+    assert_eq!(receiver.count_routes(), 10);
+}
+
+#[test]
+fn table_whose_restore_panics_is_not_resumed_again() {
+    let Fixture { mut env, replicas, .. } = Receiver::new([]).fixture;
+    let saved_state = SavedState::new(START, Duration::ZERO, 1);
+    let mut replicas = ReplicaStore::new(replicas.into_table(), &env.config, saved_state).unwrap().0;
+    let restore = AssertUnwindSafe(|| {
+        replicas.restore_state(&mut env, 0, |env, replicas, _| {
+            std::panic::panic_any(can_resume_table(replicas.get_table(), &env.config, 1))
+        })
+    });
+    assert_eq!(catch_unwind(restore).unwrap_err().downcast_ref(), Some(&true));
+    assert!(!can_resume_table(replicas.get_table(), &env.config, 1));
+}
+
+#[test]
+fn withdrawal_of_a_routable_owners_row_reaches_watchers_and_outlasts_a_restart() {
+    let (mut receiver, mut delete) = (Receiver::new([create_upserts(0, 0..2)]), create_deletes(0, 0..1));
+    receiver.fixture.replicas.set_change_capture(true);
+    delete.header.epoch += 100;
+    receiver.apply_transaction(delete);
+    let Some(Event::RowsChanged { changes, .. }) = receiver.fixture.env.events.pop_back() else { panic!("no event") };
+    assert_eq!(Vec::from_iter(changes.changes.iter().map(|change| &*change.id)), ["row-0"]);
+    let receiver = receiver.restart();
+    let withdrawals = receiver.fixture.replicas[receiver.index].replica.withdrawals.as_ref().unwrap();
+    assert_eq!(*withdrawals.row_versions, [EPOCH.start].into());
 }
 
 /// Returns a node whose 1,000 of 1,001 rows are withdrawn for deletes from version 2,001 on, which did not fit.

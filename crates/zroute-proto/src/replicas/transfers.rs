@@ -18,7 +18,8 @@ use crate::data::snapshot::Snapshot;
 use crate::data::version_set::Coverage;
 use crate::durations::MERGE_GRACE;
 use crate::environment::Environment;
-use crate::storage::Usage;
+use crate::limits::MAX_OWNER_BYTES;
+use crate::storage::{Role, Usage};
 use crate::timers::Time;
 
 /// Transfers other than the leading one share one part in this many of [`crate::PageLimits::max_staged_bytes`].
@@ -116,12 +117,16 @@ impl ReplicaStore {
         }
         let max_staged_bytes = env.config.page_limits.max_staged_bytes;
         self.transfers.get_or_insert(index).basis = snapshot.get_coverage();
-        if !self.loads_pages(index) && self.transfers.get_staged_bytes(index) < max_staged_bytes {
+        let staged_bytes = self.transfers.get_staged_bytes(index);
+        let should_load = self.loads_pages(index)
+            || (staged_bytes >= max_staged_bytes && self.has_budget_for_archive(env, index, growth));
+        if !should_load || self.start_loading(env, index).is_err() {
+            // Without space for an archive the pages stay staged, as long as the table could hold them.
+            if staged_bytes >= max_staged_bytes.max(self.store.capacity_bytes.min(2 * MAX_OWNER_BYTES)) {
+                self.defer_snapshot(env, index, snapshot, "table space");
+                return PageAction::Refuse;
+            }
             return if self.is_awaiting_staging_capacity(env, index) { PageAction::Wait } else { PageAction::Stage };
-        }
-        if self.start_loading(env, index).is_err() {
-            self.defer_snapshot(env, index, snapshot, "table space");
-            return PageAction::Refuse;
         }
         let staged_pages = self.transfers.take_pages(index);
         // Rows that the last reply would drop can take the capacity that the pages need. A first merge has none.
@@ -132,6 +137,13 @@ impl ReplicaStore {
             return PageAction::Refuse;
         }
         PageAction::Load
+    }
+
+    /// Returns whether an owner may grow by `growth` while the table also holds an archive of its rows.
+    fn has_budget_for_archive(&self, env: &Environment, index: OwnerIndex, growth: Usage) -> bool {
+        let archive = Usage { row_count: 0, byte_count: self.get_owner_usage(index).estimate_table_bytes() };
+        let budget = self.get_storage_budget(env, index).with_table_growth(archive);
+        self.find_current_excess(budget, Role::Receiver, growth).is_none()
     }
 
     /// Archives and masks an owner whose pages are about to be loaded. After an error nothing has changed.

@@ -48,6 +48,8 @@ pub(super) struct Fetch {
     bulk_expected_until: Time,
     /// A neighbor that is known to have the target.
     hint: Option<ConnectionId>,
+    /// The latest addition to `asked_links`.
+    last_source: Option<ConnectionId>,
     /// The neighbors that have been asked in the current pass over all of them.
     asked_links: BTreeSet<ConnectionId>,
     /// The neighbor that is asked for the next page.
@@ -125,6 +127,7 @@ impl Synchronizer {
             asked_links: BTreeSet::new(),
             page_source: None,
             has_stalled: false,
+            last_source: None,
             waiting_links: BTreeSet::new(),
             in_flight: None,
             is_merging: false,
@@ -301,7 +304,8 @@ impl Synchronizer {
             return !member.replica.covers(&fetch.target);
         }
         let is_first_request = fetch.page_source.is_none();
-        if (is_first_request && (member.staged_bytes > 0 || self.is_awaiting_hub_links(cx, index, fetch)))
+        let is_applying = member.staged_bytes > 0 && !cx.replicas.is_awaiting_table_space(index);
+        if (is_first_request && (is_applying || self.is_awaiting_hub_links(cx, index, fetch)))
             || cx.replicas.is_awaiting_staging_capacity(cx.env, index)
         {
             fetch.due_at = now + MERGE_GRACE;

@@ -218,6 +218,8 @@ impl LocalWriter {
             cx.replicas.raise_drain(cx.env, cx.env.own_index, drain);
             self.writer_events.push_back(WriterEvent::DrainChanged);
         }
+        let committed = write.transactions.iter().map(|logged| (logged.header.get_versions(), &logged.encoded[..]));
+        cx.replicas.save_own_transactions(cx.env, committed);
         for mut logged in write.transactions {
             self.committed_end = self.committed_end.max(logged.header.get_versions().end);
             self.log.pending_bytes -= logged.changes.count_bytes();

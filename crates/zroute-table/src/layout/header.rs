@@ -48,6 +48,8 @@ pub(crate) const IS_COMMITTING: usize = 20;
 /// The [`Span`](super::Span) of the record map, which follows the last block. Its bit `i` is set if a row's current
 /// record starts at word `i`. Only a writer that reopens the table reads it.
 pub(crate) const RECORD_MAP: usize = 21;
+/// The [`Span`](super::Span) of [`Writer::iter_pending_writes`](crate::Writer::iter_pending_writes).
+pub(crate) const PENDING_WRITES: usize = 22;
 pub(crate) const WORD_COUNT: usize = 24;
 
 /// Reads the clock that all processes of a host share. The coarse clock costs a fifth of the precise one.

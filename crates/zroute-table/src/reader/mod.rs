@@ -308,7 +308,8 @@ fn load_status(memory: &Memory) -> (bool, u64) {
     // A writer that moves to another file marks this one as superseded before it expires it.
     let renewal_time = words.acquire(header::RENEWAL_TIME).unwrap_or(0);
     let is_superseded = !matches!(words.acquire(header::SUPERSEDED), Ok(0));
-    (is_superseded, if renewal_time == 0 { u64::MAX } else { header::read_clock_ms().wrapping_sub(renewal_time) })
+    let is_invalid = renewal_time == 0 || renewal_time == memory.get_invalid_renewal_time();
+    (is_superseded, if is_invalid { u64::MAX } else { header::read_clock_ms().wrapping_sub(renewal_time) })
 }
 
 #[inline]

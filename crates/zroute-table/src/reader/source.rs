@@ -85,7 +85,7 @@ fn open_memory(path: &Path) -> Result<Memory, OpenError> {
     {
         return Err(OpenError::Foreign { path: path.into() });
     }
-    let memory = Memory::map_read_only(file).map_err(convert)?;
+    let mut memory = Memory::map_read_only(file).map_err(convert)?;
     if let Some(version) =
         memory.get_words().load(header::VERSION).ok().filter(|&found| found != header::FORMAT_VERSION)
     {
@@ -98,6 +98,11 @@ fn open_memory(path: &Path) -> Result<Memory, OpenError> {
         let (byte_count, expected_byte_count) =
             (memory.get_words().len() * WORD_BYTES, expected.saturating_mul(WORD_BYTES));
         return Err(OpenError::Truncated { path: path.into(), byte_count, expected_byte_count });
+    }
+    // A renewal in the future was before a reboot, and must not count when the new uptime reaches it.
+    let renewal_time = memory.get_words().acquire(header::RENEWAL_TIME).unwrap_or(0);
+    if renewal_time > header::read_clock_ms() {
+        memory.set_invalid_renewal_time(renewal_time);
     }
     Ok(memory)
 }

@@ -47,6 +47,8 @@ enum Storage {
         file: File,
         word_count: AtomicUsize,
         is_unlinked: AtomicBool,
+        /// See [`Memory::get_invalid_renewal_time`].
+        invalid_renewal_time: u64,
     },
     Private(Box<[AtomicU64]>),
 }
@@ -54,8 +56,13 @@ enum Storage {
 impl Memory {
     pub(crate) fn map_read_only(file: File) -> io::Result<Self> {
         let mapping = Mapping::create(&file, ProtFlags::READ)?;
-        let memory =
-            Self(Storage::Mapped { mapping, file, word_count: AtomicUsize::new(0), is_unlinked: false.into() });
+        let memory = Self(Storage::Mapped {
+            mapping,
+            file,
+            word_count: AtomicUsize::new(0),
+            is_unlinked: false.into(),
+            invalid_renewal_time: 0,
+        });
         memory.refresh_length()?;
         Ok(memory)
     }
@@ -100,6 +107,18 @@ impl Memory {
     #[inline]
     pub(crate) fn is_unlinked(&self) -> bool {
         matches!(&self.0, Storage::Mapped { is_unlinked, .. } if is_unlinked.load(Ordering::Relaxed))
+    }
+
+    /// Returns the renewal time that the file has from an earlier boot, or 0.
+    #[inline]
+    pub(crate) fn get_invalid_renewal_time(&self) -> u64 {
+        if let Storage::Mapped { invalid_renewal_time, .. } = self.0 { invalid_renewal_time } else { 0 }
+    }
+
+    pub(crate) fn set_invalid_renewal_time(&mut self, renewal_time: u64) {
+        if let Storage::Mapped { invalid_renewal_time, .. } = &mut self.0 {
+            *invalid_renewal_time = renewal_time;
+        }
     }
 
     pub(crate) fn get_file(&self) -> Option<&File> {
@@ -194,8 +213,13 @@ impl MemoryWriter {
     /// Maps `file`, which nothing else may write.
     pub(crate) fn map_file(file: File) -> io::Result<Self> {
         let mapping = Mapping::create(&file, ProtFlags::READ | ProtFlags::WRITE)?;
-        let memory =
-            Memory(Storage::Mapped { mapping, file, word_count: AtomicUsize::new(0), is_unlinked: false.into() });
+        let memory = Memory(Storage::Mapped {
+            mapping,
+            file,
+            word_count: AtomicUsize::new(0),
+            is_unlinked: false.into(),
+            invalid_renewal_time: 0,
+        });
         memory.refresh_length()?;
         // The file may be a sparse copy.
         if let (Some(file), word_count @ 1..) = (memory.get_file(), memory.get_words().len()) {

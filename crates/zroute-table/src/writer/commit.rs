@@ -43,6 +43,16 @@ impl Writer {
         self.heap.reserve(word_count, array_word_count + self.directory.get_growth_word_count(insertion_count))
     }
 
+    /// Like [`Self::reserve`], for one upsert of a row that is not serving, which needs no space in a trie.
+    pub fn reserve_unrouted_row(&mut self, byte_count: usize) -> Result<(), CapacityError> {
+        self.reserve_changes(1, byte_count, 0)
+    }
+
+    /// Returns the number of records that were written, replaced or deleted since the last commit.
+    pub fn count_uncommitted_records(&self) -> usize {
+        self.rows.added_records.len() + self.rows.replaced_records.len()
+    }
+
     /// Makes the changes since the last commit visible to readers. Those to one app become visible together.
     /// After a kill, [`Self::reopen`] finds all of them or none.
     ///

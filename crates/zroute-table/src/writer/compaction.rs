@@ -82,7 +82,8 @@ impl Writer {
     fn list_other_blocks(&self) -> OtherBlocks {
         let tables =
             self.topology.list_table_blocks().into_iter().chain([self.directory.block, self.rows.templates.slots]);
-        let pointers = self.topology.iter_byte_pointers(&self.heap).chain([header::TABLE_STATE]);
+        let pointers =
+            self.topology.iter_byte_pointers(&self.heap).chain([header::TABLE_STATE, header::PENDING_WRITES]);
         let bytes = pointers.map(|pointer| {
             let span = Span::decode(self.heap.memory.load(pointer));
             let size = span.count.div_ceil(WORD_BYTES);

@@ -8,7 +8,7 @@ use std::{
 
 use super::{Writer, file, heap::Heap};
 use crate::{
-    layout::header,
+    layout::{get_staging_path, header},
     shared_memory::{HUGE_PAGE_WORDS, MemoryWriter, WORD_BYTES},
 };
 
@@ -22,27 +22,30 @@ impl Writer {
         Self::create_with_capacity(path, 0)
     }
 
-    /// Like [`Self::create`], with space for `byte_count` bytes, such as those that a start cannot do without.
+    /// Like [`Self::create`], with space for `byte_count` bytes if the file system has that much.
     ///
     /// If the previous table leaves too little space, the new one overwrites it and is published at once. Its readers
     /// then have a stale, empty table, or [`LookupError::Corrupt`](crate::LookupError::Corrupt) if their format is older.
     pub fn create_with_capacity(path: impl AsRef<Path>, byte_count: usize) -> io::Result<Self> {
         let path = std::path::absolute(path)?;
         let seed = RandomState::new().hash_one(&path);
-        let initialize = |memory| -> io::Result<Self> {
+        let initialize = |memory| -> io::Result<(Self, bool)> {
             let mut writer = Self::initialize(memory, seed)?;
-            writer.heap.reserve(byte_count / WORD_BYTES, 0)?;
-            Ok(Self { path: Some(path.clone()), ..writer })
+            let has_capacity = writer.heap.reserve(byte_count / WORD_BYTES, 0).is_ok();
+            Ok((Self { path: Some(path.clone()), ..writer }, has_capacity))
         };
         file::remove_staged_table(&path)?;
-        match initialize(MemoryWriter::map_file(file::create_unnamed_file(&path)?)?) {
-            Ok(writer) => file::stage_file(writer.heap.memory.get_memory(), &path).map(|()| writer),
-            Err(error) => {
-                let previous = file::open_own_table(&path).and_then(MemoryWriter::map_file).ok();
-                let previous = previous.and_then(empty_previous_table).ok_or(error)?;
-                Ok(Self { is_published: true, ..initialize(previous)? })
-            }
+        let created = initialize(MemoryWriter::map_file(file::create_unnamed_file(&path)?)?);
+        let mut previous = file::open_own_table(&path).and_then(MemoryWriter::map_file).ok();
+        previous.iter_mut().for_each(expire_future_renewal);
+        if !matches!(created, Ok((_, true)))
+            && let Some(previous) = previous.and_then(empty_previous_table)
+        {
+            drop(created);
+            return Ok(Self { is_published: true, ..initialize(previous)?.0 });
         }
+        let (writer, _) = created?;
+        file::stage_file(writer.heap.memory.get_memory(), &path).map(|()| writer)
     }
 
     /// Creates a table in private memory, about 3 KiB when empty. Equal histories give equal tables.
@@ -64,8 +67,13 @@ impl Writer {
 
     /// Atomically replaces the previous table at the path; open readers follow. Later calls do nothing.
     pub fn publish(&mut self) -> io::Result<()> {
-        if let Some(path) = self.path.as_ref().filter(|_| !self.is_published) {
-            file::publish_file(self.heap.memory.get_memory(), path)?;
+        if let Some(path) = self.path.as_ref().filter(|_| !self.is_published).cloned() {
+            let memory = self.heap.memory.get_memory();
+            memory.refresh_link_state();
+            if memory.is_unlinked() {
+                self.move_to_copy(&get_staging_path(&path))?;
+            }
+            file::publish_file(self.heap.memory.get_memory(), &path)?;
             self.heap.memory.publish(header::RENAMED, 1);
         }
         self.is_published = true;
@@ -79,7 +87,11 @@ impl Writer {
         if path.try_exists()? {
             return Ok(false);
         }
-        // A file that has lost its last name cannot be given another.
+        self.move_to_copy(&path.clone()).map(|()| true)
+    }
+
+    /// Continues in a copy at `path`, since a file that has lost its last name cannot be given another.
+    fn move_to_copy(&mut self, path: &Path) -> io::Result<()> {
         let mut copy = MemoryWriter::map_file(file::create_unnamed_file(path)?)?;
         let words = self.heap.memory.get_words();
         copy.grow(words.len())?;
@@ -90,7 +102,16 @@ impl Writer {
         self.heap.supersede_memory(&mut previous);
         // A reader that cannot reach the copy misses the changes from here on.
         previous.publish(header::RENEWAL_TIME, 0);
-        Ok(true)
+        Ok(())
+    }
+}
+
+/// Keeps a table on a disk from turning fresh when the uptime reaches that of its last renewal before a reboot.
+fn expire_future_renewal(memory: &mut MemoryWriter) {
+    if memory.get_words().load(header::RENEWAL_TIME).is_ok_and(|renewal_time| renewal_time > header::read_clock_ms())
+        && memory.load(header::VERSION) == header::FORMAT_VERSION
+    {
+        memory.publish(header::RENEWAL_TIME, 0);
     }
 }
 
@@ -104,7 +125,14 @@ fn empty_previous_table(mut memory: MemoryWriter) -> Option<MemoryWriter> {
     memory.publish(header::FORMAT_1_DIRECTORY, u64::MAX);
     // A table that is only partly emptied must not be reopened.
     memory.publish(header::WRITER_VERSION, 0);
-    let words = [header::RECORD_MAP, header::DIRECTORY, header::OWNERS, header::REGIONS, header::TABLE_STATE];
+    let words = [
+        header::RECORD_MAP,
+        header::DIRECTORY,
+        header::OWNERS,
+        header::REGIONS,
+        header::TABLE_STATE,
+        header::PENDING_WRITES,
+    ];
     let counters = [header::TOPOLOGY_SEQUENCE, header::COMMIT_SEQUENCE, header::SUPERSEDED, header::IS_COMMITTING];
     words.into_iter().chain(counters).for_each(|word| memory.publish(word, 0));
     Some(memory)

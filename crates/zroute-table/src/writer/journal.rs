@@ -16,8 +16,22 @@ use crate::{
 /// Lets a short journal be replaced in its block, which a full file system requires.
 const SPARE_WORDS: usize = 24;
 
-fn get_entry_size(byte_count: usize) -> usize {
+/// Returns the entries that `bytes` consist of.
+pub(super) fn iter_entries(mut bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
+    std::iter::from_fn(move || {
+        let (length, rest) = bytes.split_first_chunk()?;
+        let length = (u64::from_le_bytes(*length) as usize).min(rest.len());
+        bytes = rest.get(length.next_multiple_of(WORD_BYTES)..)?;
+        Some(&rest[..length])
+    })
+}
+
+pub(super) fn get_entry_size(byte_count: usize) -> usize {
     1 + byte_count.div_ceil(WORD_BYTES)
+}
+
+pub(super) fn pack_entry(entry: &[u8]) -> impl Iterator<Item = u64> {
+    std::iter::once(entry.len() as u64).chain(pack_words(entry))
 }
 
 fn get_block_size(word_count: usize) -> usize {
@@ -62,13 +76,7 @@ impl Writer {
     /// Returns the entries of the owner's journal, oldest first, including uncommitted changes.
     pub fn iter_owner_journal(&self, owner: OwnerIndex) -> impl Iterator<Item = &[u8]> {
         let range = self.load_journal_range(owner, OwnerField::JournalRange);
-        let mut bytes = self.heap.memory.get_bytes(self.load_journal_block(owner).offset + range.start, range.len());
-        std::iter::from_fn(move || {
-            let (length, rest) = bytes.split_first_chunk()?;
-            let length = (u64::from_le_bytes(*length) as usize).min(rest.len());
-            bytes = &rest[length.next_multiple_of(WORD_BYTES)..];
-            Some(&rest[..length])
-        })
+        iter_entries(self.heap.memory.get_bytes(self.load_journal_block(owner).offset + range.start, range.len()))
     }
 
     /// Returns the bytes that the entries of [`Self::iter_owner_journal`] occupy, in constant time.
@@ -130,8 +138,7 @@ impl Writer {
     /// Makes `range` the journal, and stores `entry` at its end.
     fn store_last_entry(&mut self, owner: OwnerIndex, range: Range<usize>, entry: &[u8]) {
         let offset = self.load_journal_block(owner).offset + range.end - get_entry_size(entry.len());
-        self.heap.memory.store(offset, entry.len() as u64);
-        self.heap.memory.store_all(offset + 1, pack_words(entry));
+        self.heap.memory.store_all(offset, pack_entry(entry));
         let span = Span { offset: range.start, count: range.len() };
         self.set_transactional_field(owner, OwnerField::JournalRange, span.encode());
     }

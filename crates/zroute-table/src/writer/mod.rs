@@ -269,12 +269,22 @@ impl Writer {
     /// Ensures that the next `change_count` changes and their commit succeed. `byte_count` is at least the sum of the
     /// lengths of their IDs, apps, metadata and health. Reservations do not accumulate.
     pub fn reserve(&mut self, change_count: usize, byte_count: usize) -> Result<(), CapacityError> {
+        self.reserve_changes(change_count, byte_count, change_count)
+    }
+
+    /// Like [`Self::reserve`], for changes of which at most `routed_count` write a serving row.
+    fn reserve_changes(
+        &mut self,
+        change_count: usize,
+        byte_count: usize,
+        routed_count: usize,
+    ) -> Result<(), CapacityError> {
         if change_count > MAX_ROWS - self.rows.row_count {
             return Err(CapacityError::Rows);
         }
         let record_words = change_count * (MAX_FIXED_WORDS + 1 + MAX_TEMPLATE_OVERHEAD_WORDS) + byte_count / WORD_BYTES;
         // A change inserts at most one row into a trie, and removes at most one.
-        let insertion_count = change_count + self.rows.pending_insertion_count;
+        let insertion_count = routed_count + self.rows.pending_insertion_count;
         let table_words = self.rows.templates.get_growth_word_count(change_count);
         self.reserve_words(record_words, table_words, insertion_count, insertion_count)
     }

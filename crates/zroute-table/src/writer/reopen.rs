@@ -107,6 +107,7 @@ impl Writer {
         let (heap, words, end) = (&self.heap, self.heap.memory.get_words(), record_map.offset);
         let mut blocks = Blocks::new(end);
         blocks.claim_bytes(heap.memory.load(header::TABLE_STATE))?;
+        blocks.claim_bytes(heap.memory.load(header::PENDING_WRITES))?;
         blocks.claim_template_table(heap.memory.load(header::TEMPLATES))?;
         self.topology = Topology::load(heap, &mut blocks)?;
         self.directory = Directory::load(heap, &mut blocks)?;

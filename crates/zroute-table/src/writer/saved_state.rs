@@ -1,6 +1,11 @@
 //! The opaque state that a writer keeps in the table for its successor.
 
-use super::{Writer, free_space::UNUSABLE_WORDS, heap::Heap};
+use super::{
+    Writer,
+    free_space::UNUSABLE_WORDS,
+    heap::Heap,
+    journal::{get_entry_size, iter_entries, pack_entry},
+};
 use crate::{
     CapacityError, OwnerIndex,
     label::pack_words,
@@ -113,6 +118,51 @@ impl Writer {
     /// Returns the last value of [`Self::set_table_state`].
     pub fn get_table_state(&self) -> &[u8] {
         load_bytes(&self.heap, header::TABLE_STATE)
+    }
+
+    /// Replaces the opaque writes that a successor must complete by those whose index satisfies `is_kept`, followed by
+    /// `added`. After an error nothing has changed. It may use up an earlier [`Self::reserve`].
+    pub fn update_pending_writes(
+        &mut self,
+        is_kept: impl Fn(usize) -> bool,
+        added: &[&[u8]],
+    ) -> Result<(), CapacityError> {
+        let previous = Span::decode(self.heap.memory.load(header::PENDING_WRITES));
+        let (mut kept, mut source) = (Vec::new(), previous.offset);
+        for (index, write) in self.iter_pending_writes().enumerate() {
+            let count = get_entry_size(write.len());
+            kept.extend(is_kept(index).then_some(Span { offset: source, count }));
+            source += count;
+        }
+        let size: usize =
+            kept.iter().map(|span| span.count).chain(added.iter().map(|write| get_entry_size(write.len()))).sum();
+        u32::try_from(size * WORD_BYTES).map_err(|_| CapacityError::Rows)?;
+        let offset = if size == 0 { 0 } else { self.heap.try_allocate(size)? };
+        let mut target = offset;
+        for span in kept {
+            self.heap.memory.copy_words(span.offset, target, span.count);
+            target += span.count;
+        }
+        for write in added {
+            self.heap.memory.store_all(target, pack_entry(write));
+            target += get_entry_size(write.len());
+        }
+        self.heap.memory.publish(header::PENDING_WRITES, Span { offset, count: size * WORD_BYTES }.encode());
+        if previous.count > 0 {
+            self.heap.retire(previous.offset, previous.count.div_ceil(WORD_BYTES));
+            self.heap.finish_update();
+        }
+        Ok(())
+    }
+
+    /// Frees the writes of [`Self::update_pending_writes`], and returns whether there were any.
+    pub fn clear_pending_writes(&mut self) -> bool {
+        self.iter_pending_writes().next().is_some() && self.update_pending_writes(|_| false, &[]).is_ok()
+    }
+
+    /// Returns the writes of [`Self::update_pending_writes`].
+    pub fn iter_pending_writes(&self) -> impl Iterator<Item = &[u8]> {
+        iter_entries(load_bytes(&self.heap, header::PENDING_WRITES))
     }
 
     #[inline]

@@ -11,7 +11,7 @@ use anyhow::{Context, bail, ensure};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::log_file::archive_foreign_log;
+use super::log_file::{archive_foreign_log, read_log_node};
 
 const STATE_FORMAT_VERSION: u32 = 1;
 const IDENTITY_FILE: &str = "identity.json";
@@ -51,11 +51,20 @@ impl DataDirectory {
             DirBuilder::new().recursive(true).mode(0o750).create(path)?;
             let path = path.canonicalize()?;
             let directory = Self { _lock: lock_file(&path.join(LOCK_FILE))?, save_lock: Mutex::default(), path };
-            match directory.load_state::<Identity>(IDENTITY_FILE)? {
-                Some(identity) => {
-                    ensure!(identity.node == node, "it belongs to node {:?}, and this node is {node:?}", identity.node);
+            let check_owner = |owner: String| {
+                ensure!(owner == node, "it belongs to node {owner:?}, and this node is {node:?}");
+                Ok(())
+            };
+            match directory.load_state::<Identity>(IDENTITY_FILE) {
+                Ok(Some(identity)) => check_owner(identity.node)?,
+                Err(error) if error.is::<serde_json::Error>() => {
+                    read_log_node(&directory.get_file_path(LOG_FILE)).context(LOG_FILE)?.map_or(Ok(()), check_owner)?;
+                    // The log names the node too, so a full disk need not prevent the start.
+                    let is_replaced = directory.save_state(IDENTITY_FILE, &Identity { node: node.to_owned() }).is_ok();
+                    tracing::warn!(error = ?format!("{error:#}"), is_replaced, "ignoring an unreadable state file");
                 }
-                None => {
+                Err(error) => return Err(error),
+                Ok(None) => {
                     sync_ancestors(&directory.path)?;
                     archive_foreign_log(&directory.get_file_path(LOG_FILE), node).context(LOG_FILE)?;
                     directory.save_state(IDENTITY_FILE, &Identity { node: node.to_owned() })?;

@@ -169,6 +169,7 @@ mod tests {
             is_readable: true,
             verdict: Verdict::Routable,
             min_routable_version: 0,
+            withdrawn_versions: None,
         };
         let create_changes = || CapturedChanges { byte_count: 1 << 20, ..CapturedChanges::default() };
         (0..100).for_each(|_| feed.publish_item(FeedItem::Rows(owner.clone(), create_changes())));

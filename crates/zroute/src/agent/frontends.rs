@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::{SocketAddr, TcpListener, UdpSocket};
+use std::time::Duration;
 
 use anyhow::Context;
 use zroute_dns::{DnsServer, DnsSockets, DnsStatistics};
@@ -18,19 +19,31 @@ pub(crate) struct Frontends {
     table: LastKnownReader,
 }
 
+/// The sockets of the configured servers.
+pub(super) struct FrontendSockets {
+    dns: Option<DnsSockets>,
+    xds: Option<TcpListener>,
+    startup_timeout: Duration,
+}
+
+impl FrontendSockets {
+    pub(super) fn acquire(settings: &Settings, store: &mut SocketStore) -> anyhow::Result<Self> {
+        let dns = bind_server("dns-addr", settings.dns_addr, |address| acquire_dns_sockets(address, store))?;
+        let xds = bind_server("xds-addr", settings.xds_addr, |address| {
+            store.acquire_socket(&SocketName::from_tcp(address), || TcpListener::bind(address))
+        })?;
+        Ok(Self { dns, xds, startup_timeout: store.get_startup_timeout() })
+    }
+}
+
 impl Frontends {
-    /// Binds the configured servers. They give no stale answer until [`Self::mark_published`].
-    pub(super) fn start(settings: &Settings, table: &Reader, store: &mut SocketStore) -> anyhow::Result<Self> {
+    /// Starts the configured servers. They give no stale answer until [`Self::mark_published`].
+    pub(super) fn start(sockets: FrontendSockets, table: &Reader) -> anyhow::Result<Self> {
         let table = LastKnownReader::new_unpublished(table.clone());
-        let dns = start_server("dns-addr", settings.dns_addr, |address| {
-            DnsServer::start(acquire_dns_sockets(address, store)?, table.clone(), store.get_startup_timeout())
-        })?;
-        let xds = start_server("xds-addr", settings.xds_addr, |address| {
-            XdsServer::start(
-                store.acquire_socket(&SocketName::from_tcp(address), || TcpListener::bind(address))?,
-                table.clone(),
-            )
-        })?;
+        let dns = sockets.dns.map(|dns| DnsServer::start(dns, table.clone(), sockets.startup_timeout));
+        let dns = dns.transpose().context("cannot start the DNS server")?;
+        let xds = sockets.xds.map(|listener| XdsServer::start(listener, table.clone()));
+        let xds = xds.transpose().context("cannot start the xDS server")?;
         Ok(Self { dns, xds, table })
     }
 
@@ -64,16 +77,16 @@ fn acquire_dns_sockets(address: SocketAddr, store: &mut SocketStore) -> io::Resu
     })
 }
 
-fn start_server<T>(
+fn bind_server<T>(
     setting_name: &str,
     address: Option<SocketAddr>,
-    start: impl FnOnce(SocketAddr) -> io::Result<T>,
+    bind: impl FnOnce(SocketAddr) -> io::Result<T>,
 ) -> anyhow::Result<Option<T>> {
     let Some(address) = address else { return Ok(None) };
     if !address.ip().to_canonical().is_loopback() {
         tracing::warn!("{setting_name} {address} has no authentication: whoever can reach it can read every route");
     }
-    start(address).map(Some).with_context(|| format!("cannot listen on {setting_name} {address}"))
+    bind(address).map(Some).with_context(|| format!("cannot listen on {setting_name} {address}"))
 }
 
 fn create_dns_samples(statistics: &DnsStatistics) -> [Sample; 6] {

@@ -55,10 +55,15 @@ pub(super) fn replay_log(path: &Path) -> anyhow::Result<(Option<Replay>, Option<
     Ok((Some(replay), warning))
 }
 
+/// Returns the name of the node that wrote the log at `path`, if that exists and has a readable checkpoint.
+pub(super) fn read_log_node(path: &Path) -> anyhow::Result<Option<String>> {
+    let Some(file) = open_if_present(path)? else { return Ok(None) };
+    Ok(log::replay_source(file)?.get_node().map(str::to_owned))
+}
+
 /// Renames the log at `path` if a node other than `node` wrote it. Its rows stay that node's, so they are not loaded.
 pub(super) fn archive_foreign_log(path: &Path, node: &str) -> anyhow::Result<()> {
-    let Some(file) = open_if_present(path)? else { return Ok(()) };
-    if let Some(previous_node) = log::replay_source(file)?.get_node().filter(|&previous_node| previous_node != node) {
+    if let Some(previous_node) = read_log_node(path)?.filter(|previous_node| previous_node != node) {
         let archive_path = add_content_extension(path, "foreign")?;
         fs::rename(path, &archive_path)?;
         sync_parent_directory(path)?;

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
+use std::sync::Arc;
 
 use zroute_client::{MemberStatus, Verdict};
 use zroute_proto::{MemberView, NodeId};
@@ -18,6 +19,7 @@ pub(crate) struct OwnerView {
     pub(crate) is_readable: bool,
     pub(crate) verdict: Verdict,
     pub(crate) min_routable_version: u64,
+    pub(crate) withdrawn_versions: Option<Arc<BTreeSet<u64>>>,
 }
 
 impl OwnerView {
@@ -32,6 +34,9 @@ impl OwnerView {
             _ if row.version < self.min_routable_version => Verdict::HostRebooted,
             HealthVerdict::Expired => Verdict::Expired,
             HealthVerdict::Unhealthy => Verdict::Unhealthy,
+            _ if self.withdrawn_versions.as_ref().is_some_and(|versions| versions.contains(&row.version)) => {
+                Verdict::Masked
+            }
             HealthVerdict::Healthy => Verdict::Routable,
         }
     }

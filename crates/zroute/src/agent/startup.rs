@@ -15,13 +15,17 @@ use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tracing_appender::non_blocking::ErrorCounter;
 use zroute_client::{ApiAddress, Status};
-use zroute_proto::{CheckUpdate, Config, Node, PROTOCOL_VERSION, Startup, can_resume_table};
+use zroute_proto::log::Replay;
+use zroute_proto::{
+    CheckUpdate, Config, Node, PROTOCOL_VERSION, Startup, can_resume_table, hide_table_of_earlier_boot,
+};
 use zroute_table::Writer;
 use zroute_transport::{ClusterKeys, Transport, TransportConfig};
 
 use super::data_directory::{CONTACTS_FILE, LOG_FILE, QUARANTINE_FILE, STATUS_FILE, lock_file};
 use super::driver::{Driver, DriverOutputs};
 use super::feed::{Feed, FeedReceiver};
+use super::frontends::FrontendSockets;
 use super::handle::CommandQueues;
 use super::log_file::replay_log;
 use super::log_thread::run_log_thread;
@@ -71,20 +75,28 @@ impl PreparedAgent {
         let table_path =
             std::path::absolute(settings.table_path.clone().unwrap_or(directory.get_default_table_path()))?;
         let (config, boot_id) = (create_config(settings, &transport), read_boot_id(settings)?);
+        let frontend_sockets = FrontendSockets::acquire(settings, sockets)?;
+        let open_trace = |path| Trace::open(path).map(Arc::new).with_context(|| format!("trace-file {path:?}"));
+        let trace = settings.trace_file.as_deref().map(open_trace).transpose()?;
+        let (muted_nodes, mute_warning) = match directory.load_state::<BTreeSet<String>>(MUTED_FILE) {
+            Err(error) if error.is::<serde_json::Error>() => {
+                (BTreeSet::new(), Some(format!("{error:#}; the mutes from before this start are lost")))
+            }
+            result => (result?.unwrap_or_default(), None),
+        };
+        let (replay, corruption_warning) = replay_log(&directory.get_file_path(LOG_FILE))?;
+        // This comes last, since it may overwrite the table that proxies read.
         let (writer, table_lock) = open_table(
             &table_path,
             settings.table_path.is_some(),
-            &directory.get_file_path(LOG_FILE),
+            replay.as_ref().map_or(0, Replay::estimate_table_bytes),
             &config,
             boot_id,
         )
         .with_context(|| format!("table-path {table_path:?}"))?;
         let (table, has_resumed_table) = (writer.create_reader()?, writer.iter_owners().next().is_some());
-        let frontends = Frontends::start(settings, &table, sockets)?;
-        let open_trace = |path| Trace::open(path).map(Arc::new).with_context(|| format!("trace-file {path:?}"));
-        let trace = settings.trace_file.as_deref().map(open_trace).transpose()?;
-        let muted_nodes: BTreeSet<String> = directory.load_state(MUTED_FILE)?.unwrap_or_default();
-        let (mut node, corruption_warning) = create_node(config, boot_id, &directory, writer)?;
+        let frontends = Frontends::start(frontend_sockets, &table)?;
+        let mut node = create_node(config, boot_id, &directory, writer, replay)?;
         let start_time = Instant::now();
         muted_nodes.iter().for_each(|name| node.set_muted(name, true));
         if has_resumed_table {
@@ -121,6 +133,7 @@ impl PreparedAgent {
             warnings: Default::default(),
         });
         agent.set_warning("corrupt-log", corruption_warning);
+        agent.set_warning("corrupt-mutes", mute_warning);
         Ok(Self { agent, muted_nodes, node, transport, keys, command_queues, trace, table_lock })
     }
 
@@ -194,7 +207,7 @@ impl RunningAgent {
 fn open_table(
     path: &Path,
     needs_lock: bool,
-    log_path: &Path,
+    own_row_bytes: usize,
     config: &Config,
     boot_id: u64,
 ) -> anyhow::Result<(Writer, Option<File>)> {
@@ -202,14 +215,15 @@ fn open_table(
     let lock = needs_lock.then(|| lock_file(&path.with_added_extension("lock"))).transpose()?;
     match Writer::reopen(path) {
         Ok(table) if can_resume_table(&table, config, boot_id) => return Ok((table, lock)),
-        Ok(_) => tracing::info!("starting without the previous table, which is of another node or boot"),
+        Ok(mut table) => {
+            hide_table_of_earlier_boot(&mut table, boot_id);
+            tracing::info!("starting without the previous table, which is of another node or boot");
+        }
         // Creating the table reports a file that is not a table.
         Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::AlreadyExists) => {}
         Err(error) => tracing::warn!(%error, "starting without the previous table"),
     }
-    // A row takes more space in the table than in the log.
-    let log_bytes = fs::metadata(log_path).map_or(0, |metadata| metadata.len() as usize);
-    Ok((Writer::create_with_capacity(path, 2 * log_bytes)?, lock))
+    Ok((Writer::create_with_capacity(path, own_row_bytes)?, lock))
 }
 
 /// Returns whether a socket at `local_address` receives what is sent to `address`, without any translation.
@@ -243,14 +257,14 @@ fn read_boot_id(settings: &Settings) -> anyhow::Result<u64> {
     Ok(xxhash_rust::xxh3::xxh3_64(boot_id.trim().as_bytes()))
 }
 
-/// Returns the state machine, whose clock starts at zero, and a warning if the log was corrupt.
+/// Returns the state machine, whose clock starts at zero.
 fn create_node(
     config: Config,
     boot_id: u64,
     directory: &DataDirectory,
     table: Writer,
-) -> anyhow::Result<(Node, Option<String>)> {
-    let (replay, corruption_warning) = replay_log(&directory.get_file_path(LOG_FILE))?;
+    replay: Option<Replay>,
+) -> anyhow::Result<Node> {
     let startup = Startup {
         table,
         replay,
@@ -260,7 +274,7 @@ fn create_node(
         boot_id,
         seed: rand::random(),
     };
-    Ok((Node::new(config, startup, Duration::ZERO)?, corruption_warning))
+    Ok(Node::new(config, startup, Duration::ZERO)?)
 }
 
 fn announce_start(agent: &Agent) {

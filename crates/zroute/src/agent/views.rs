@@ -63,6 +63,8 @@ pub(super) fn create_owner_view(member: &MemberView<'_>) -> OwnerView {
         is_readable: member.is_readable,
         verdict: get_verdict(member),
         min_routable_version: member.min_routable_version,
+        // The set changes while its owner is masked, and each change would copy it if a view shared it.
+        withdrawn_versions: member.withdrawn_versions.filter(|_| member.unroutable_reason.is_none()).cloned(),
     }
 }
 

@@ -119,7 +119,7 @@ async fn unreadable_member_list_and_quarantine_do_not_prevent_a_start() {
     let mut agent = TestAgent::start_single().await;
     agent.client.put_instance(&create_row("a", "web")).await.unwrap();
     agent.stop(Signal::TERM).await;
-    for name in ["data/members.json", "data/quarantine.json"] {
+    for name in ["data/members.json", "data/quarantine.json", "data/identity.json", "data/muted.json"] {
         fs::write(agent.get_path(name), "{\"format\": 1, \"con").unwrap();
     }
     assert_eq!(agent.start_with_table(TableState::Deleted).await.get_route_ids("web").await, ["a"]);

@@ -59,6 +59,11 @@ impl SavedReplica {
         }
     }
 
+    /// Returns whether the table or an archive has the rows that lookups have seen.
+    pub(super) fn has_shown_rows(&self) -> bool {
+        !self.is_loading || self.state_before_load.is_some() || self.lost_state.is_some()
+    }
+
     /// Returns the union of the journal's entries and the watermark, or `None` if the journal is empty or invalid.
     pub(super) fn load(table: &Writer, index: OwnerIndex) -> Option<Self> {
         let mut entries = table.iter_owner_journal(index).map(decode_state::<Self>);

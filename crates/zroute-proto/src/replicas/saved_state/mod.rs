@@ -4,21 +4,23 @@
 //! are written at the end of a step, and whatever decides a member's visibility also before that changes.
 
 mod journal;
+mod own_transactions;
 mod restore;
 
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use zroute_table::{OwnerIndex, Writer};
 
 pub(super) use self::journal::encode_journal_entry;
-pub use self::restore::can_resume_table;
 pub(crate) use self::restore::{RESTORED_SEQUENCE, RestoredMember};
+pub use self::restore::{can_resume_table, hide_table_of_earlier_boot};
 use super::ReplicaStore;
 use super::owner_state::OwnerState;
 use crate::data::archive::delete_archive;
-use crate::encoding::{append_checksum, decode, encode_into, verify_checksum};
+use crate::encoding::{append_checksum, encode_into, verify_checksum};
 use crate::environment::Environment;
 use crate::state::{Death, Liveness};
 use crate::timers::{Time, millis};
@@ -26,8 +28,8 @@ use crate::wire::DrainState;
 
 /// Version of [`NodeState`], [`SavedOwner`] and the journal's entries. A table with another one is not resumed.
 const FORMAT_VERSION: u8 = 2;
-/// The size to which a [`SavedOwner`] is padded, so that a later one fits in its space on a full file system.
-const SAVED_OWNER_BYTES: usize = 72;
+/// The size to which a [`NodeState`] or [`SavedOwner`] is padded, so that a later one fits in its space on a full file system.
+const PADDED_STATE_BYTES: usize = 72;
 /// Interval at which the node records that it still runs.
 const RUN_TIME_INTERVAL: Duration = millis(1000);
 
@@ -41,8 +43,8 @@ struct NodeState {
     run_time: Duration,
     /// The host's clock when the table was created.
     creation_time: Duration,
-    /// Starts that have ended while they restored this table.
-    failed_restore_count: u8,
+    /// That process's epoch. It is saved before the log can have it.
+    own_epoch: u64,
     /// No member could hold rows of this node that the process lacked.
     has_all_own_rows: bool,
     /// See [`ReplicaStore::get_first_local_version`].
@@ -66,8 +68,14 @@ fn encode_state(state: &impl Serialize) -> Vec<u8> {
     append_checksum(encode_into(Vec::new(), state))
 }
 
+fn encode_padded_state(state: &impl Serialize) -> Vec<u8> {
+    let mut encoded = encode_into(Vec::new(), state);
+    encoded.resize(PADDED_STATE_BYTES.max(encoded.len()), 0);
+    append_checksum(encoded)
+}
+
 fn decode_state<T: for<'a> Deserialize<'a>>(bytes: &[u8]) -> Option<T> {
-    decode(verify_checksum(bytes).ok()?).ok()
+    postcard::from_bytes(verify_checksum(bytes).ok()?).ok()
 }
 
 /// Saves `member`, with its `death` on the host's clock. The next process discards a member that is purged.
@@ -75,9 +83,7 @@ fn save_owner(table: &mut Writer, member: &OwnerState, address: SocketAddr, deat
     let OwnerState { index, drain, is_monotonic, ahead_of_epoch, .. } = *member;
     let death = death.filter(|_| member.liveness == Liveness::Dead);
     let state = SavedOwner { address, drain, death, is_monotonic, ahead_of_epoch };
-    let mut encoded = encode_into(Vec::new(), &state);
-    encoded.resize(SAVED_OWNER_BYTES.max(encoded.len()), 0);
-    let encoded = if member.is_purged { Vec::new() } else { append_checksum(encoded) };
+    let encoded = if member.is_purged { Vec::new() } else { encode_padded_state(&state) };
     if encoded != table.get_owner_state(index) {
         // Only a member's first state can fail to fit.
         let _ = table.set_owner_state(index, &encoded);
@@ -85,7 +91,7 @@ fn save_owner(table: &mut Writer, member: &OwnerState, address: SocketAddr, deat
 }
 
 fn load_owner(table: &Writer, index: OwnerIndex) -> Option<SavedOwner> {
-    postcard::from_bytes(verify_checksum(table.get_owner_state(index)).ok()?).ok()
+    decode_state(table.get_owner_state(index))
 }
 
 #[derive(Debug)]
@@ -102,7 +108,11 @@ pub(crate) struct SavedState {
     changed_owners: Vec<OwnerIndex>,
     /// A journal is empty because the table had no space for it.
     has_unsaved_replica: bool,
+    /// The versions of each of the table's pending writes.
+    pending_write_versions: Vec<Range<u64>>,
     next_save_time: Time,
+    /// The last saved value of [`NodeState::own_epoch`].
+    own_epoch: u64,
     /// The last saved value of [`NodeState::has_all_own_rows`].
     has_all_own_rows: bool,
     first_local_version: Option<u64>,
@@ -119,7 +129,9 @@ impl SavedState {
             previous_incarnation: None,
             changed_owners: Vec::new(),
             has_unsaved_replica: false,
+            pending_write_versions: Vec::new(),
             next_save_time: Time::ZERO,
+            own_epoch: 0,
             has_all_own_rows: false,
             first_local_version: None,
             local_drain: None,
@@ -169,7 +181,9 @@ impl ReplicaStore {
             }
         }
         let (saved, table) = (&mut self.saved_state, &mut self.store.table);
-        if env.now >= saved.next_save_time || has_all_own_rows != saved.has_all_own_rows {
+        let own_epoch = self.members[env.own_index].replica.epoch.start;
+        let has_new_epoch = std::mem::replace(&mut saved.own_epoch, own_epoch) != own_epoch;
+        if env.now >= saved.next_save_time || has_all_own_rows != saved.has_all_own_rows || has_new_epoch {
             (saved.next_save_time, saved.has_all_own_rows) = (env.now + RUN_TIME_INTERVAL, has_all_own_rows);
             let state = NodeState {
                 format_version: FORMAT_VERSION,
@@ -177,13 +191,13 @@ impl ReplicaStore {
                 incarnation: env.incarnation,
                 run_time: saved.to_host_time(env.now),
                 creation_time: saved.creation_time,
-                failed_restore_count: 0,
+                own_epoch,
                 has_all_own_rows,
                 first_local_version: saved.first_local_version,
                 local_drain: saved.local_drain,
             };
-            // On a full file system the previous state stays, and only dates the members' deaths earlier.
-            let _ = table.set_table_state(&encode_state(&state));
+            // Only a table's first state can fail to fit.
+            let _ = table.set_table_state(&encode_padded_state(&state));
         }
     }
 

@@ -1,9 +1,12 @@
 //! The start from the previous process's table. Its content is validated like a peer's input.
 
-use zroute_table::{OwnerIndex, OwnerInfo, RegionIndex, Writer};
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+
+use zroute_table::{OwnerIndex, OwnerInfo, OwnerVisibility, RegionIndex, Writer};
 
 use super::journal::SavedReplica;
-use super::{FORMAT_VERSION, NodeState, decode_state, encode_state, load_owner};
+use super::own_transactions::complete_own_transactions;
+use super::{FORMAT_VERSION, NodeState, SavedOwner, decode_state, encode_padded_state, load_owner};
 use crate::config::{Config, StartError};
 use crate::data::archive::Archive;
 use crate::data::change::Change;
@@ -21,8 +24,6 @@ use crate::wire::LinkRecord;
 
 /// The sequence of a restored member's link record. It lists no links, and any record of the member itself replaces it.
 pub(crate) const RESTORED_SEQUENCE: u64 = 0;
-/// After this many, the table may be what ends the process.
-const MAX_FAILED_RESTORES: u8 = 2;
 
 fn load_node_state(table: &Writer) -> Option<NodeState> {
     decode_state(table.get_table_state()).filter(|state: &NodeState| state.format_version == FORMAT_VERSION)
@@ -38,8 +39,32 @@ pub fn can_resume_table(table: &Writer, config: &Config, boot_id: u64) -> bool {
     });
     is_this_node
         && table.iter_owners().all(|owner| is_label(owner.node) && is_label(owner.region_name))
-        && load_node_state(table)
-            .is_some_and(|state| state.boot_id == boot_id && state.failed_restore_count < MAX_FAILED_RESTORES)
+        && load_node_state(table).is_some_and(|state| state.boot_id == boot_id)
+}
+
+/// Makes a table that has survived a reboot on a disk stale, and hides its rows. It may predate stops that it has shown.
+pub fn hide_table_of_earlier_boot(table: &mut Writer, boot_id: u64) {
+    if load_node_state(table).is_some_and(|state| state.boot_id != boot_id) {
+        hide_all_owners(table);
+    }
+}
+
+/// Keeps the rows of a table that lacks what a later process has shown, since they may be the only copies, but hides them.
+fn hide_outdated_table(table: &mut Writer) {
+    hide_all_owners(table);
+    for index in Vec::from_iter(table.iter_owners().map(|owner| owner.index)) {
+        if let Some(state) = load_owner(table, index) {
+            let encoded = encode_padded_state(&SavedOwner { is_monotonic: false, ..state });
+            table.set_owner_state(index, &encoded).expect("a state of the same length needs no space");
+        }
+    }
+}
+
+fn hide_all_owners(table: &mut Writer) {
+    table.expire_freshness();
+    for index in Vec::from_iter(table.iter_owners().map(|owner| owner.index)) {
+        table.set_owner_visibility(index, OwnerVisibility::Hidden);
+    }
 }
 
 /// Replaces the rows of an interrupted load with those of `archive`, if it has one.
@@ -77,7 +102,7 @@ fn restore_replica(store: &mut Store, owner: NodeId, index: OwnerIndex, state: &
     let is_valid = unrecorded_versions.iter().all(|version| *version < VERSION_LIMIT - 1)
         && state.tombstones.iter().all(|(id, version)| is_label(id) && replica.versions.contains(*version));
     is_valid.then_some(())?;
-    replica.withdrawals = table.iter_withdrawn_rows(index).next().map(|_| Box::default());
+    replica.adopt_withdrawals(table);
     unrecorded_versions.sort_unstable();
     replica.versions.insert_all(&unrecorded_versions.into_iter().collect());
     // Only this node's own replica keeps tombstones below its watermark.
@@ -102,18 +127,40 @@ pub(crate) struct RestoredMember {
 impl ReplicaStore {
     /// Restores this node's rows by `restore_own`, and continues from the previous process's table if there is one.
     ///
-    /// Lookups then keep their routes, as after a long pause, until the node has caught up.
+    /// Lookups then keep their routes, as after a long pause, until the node has caught up. `log_epoch` is the start of
+    /// the log's epoch, or 0.
     pub(crate) fn restore_state(
         &mut self,
         env: &mut Environment,
+        log_epoch: u64,
         restore_own: impl FnOnce(&mut Environment, &mut Self, Option<Replica>) -> Result<(), StartError>,
     ) -> Result<Vec<RestoredMember>, StartError> {
-        let Some(mut state) = load_node_state(&self.store.table) else {
+        let Some(state) = load_node_state(&self.store.table) else {
             return restore_own(env, self, None).map(|()| Vec::new());
         };
-        let previous_state = state.clone();
-        state.failed_restore_count += 1;
-        let _ = self.store.table.set_table_state(&encode_state(&state));
+        catch_unwind(AssertUnwindSafe(|| self.resume_table(env, state, log_epoch, restore_own))).unwrap_or_else(
+            |panic| {
+                // The table's content would end every later start too.
+                let _ = self.store.table.set_table_state(&[]);
+                resume_unwind(panic)
+            },
+        )
+    }
+
+    fn resume_table(
+        &mut self,
+        env: &mut Environment,
+        mut state: NodeState,
+        log_epoch: u64,
+        restore_own: impl FnOnce(&mut Environment, &mut Self, Option<Replica>) -> Result<(), StartError>,
+    ) -> Result<Vec<RestoredMember>, StartError> {
+        if log_epoch > state.own_epoch {
+            tracing::warn!(
+                "a later process has used another table, so this one's rows are hidden until they are confirmed"
+            );
+            hide_outdated_table(&mut self.store.table);
+            (state.has_all_own_rows, state.local_drain) = (false, None);
+        }
         self.saved_state.previous_incarnation = Some(state.incarnation);
         self.saved_state.has_all_own_rows = state.has_all_own_rows;
         self.saved_state.first_local_version = state.first_local_version;
@@ -123,10 +170,7 @@ impl ReplicaStore {
         let copy_owner =
             |owner: OwnerInfo<'_>| (owner.index, owner.node.into(), owner.region, owner.region_name.into());
         let owners: Vec<_> = self.store.table.iter_owners().skip(1).map(copy_owner).collect();
-        if let Err(error) = self.restore_own_rows(env, restore_own) {
-            let _ = self.store.table.set_table_state(&encode_state(&previous_state));
-            return Err(error);
-        }
+        self.restore_own_rows(env, restore_own)?;
         let mut ids = HashSet::from_iter([env.id]);
         Ok(owners.into_iter().filter_map(|owner| self.restore_member(env, owner, &state, &mut ids)).collect())
     }
@@ -139,12 +183,15 @@ impl ReplicaStore {
     ) -> Result<(), StartError> {
         let index = env.own_index;
         let (state, saved) = (load_owner(&self.store.table, index), SavedReplica::load(&self.store.table, index));
-        let shown = saved.and_then(|saved| restore_replica(&mut self.store, env.id, index, &saved));
+        let mut shown = saved.and_then(|saved| restore_replica(&mut self.store, env.id, index, &saved));
+        shown.iter_mut().for_each(|replica| complete_own_transactions(replica, &mut self.store));
         let state = state.filter(|_| shown.is_some());
         if state.is_none() {
             self.store.table.expire_freshness();
         }
         restore_own(env, self, shown)?;
+        self.store.table.commit();
+        self.store.table.clear_pending_writes();
         let member = &mut self.members[index];
         self.last_known_owner_count -= usize::from(member.visibility.is_last_known());
         member.visibility.routes = self.store.table.get_owner_visibility(index);
@@ -170,7 +217,7 @@ impl ReplicaStore {
         let restored = load_owner(table, index).filter(|_| !ids.contains(&id)).and_then(|mut state| {
             let saved = SavedReplica::load(&self.store.table, index);
             // A member that has entered no epoch has no journal.
-            state.is_monotonic &= saved.is_some();
+            state.is_monotonic &= saved.as_ref().is_some_and(SavedReplica::has_shown_rows);
             let saved = saved.or_else(|| (self.store.table.get_row_count(index) == 0).then(SavedReplica::default))?;
             Some((restore_replica(&mut self.store, id, index, &saved)?, state, saved))
         });
@@ -209,6 +256,7 @@ impl ReplicaStore {
         };
         self.insert_owner(member);
         if saved.is_loading {
+            self.save_visibility_inputs(index);
             self.commit_rows(env, index);
         }
         self.update_visibility(env, index);

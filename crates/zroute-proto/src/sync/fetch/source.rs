@@ -35,7 +35,8 @@ impl Fetch {
         let mut candidates = cx.links.list_working_links(|link| link.peer.is_some());
         self.asked_links.retain(|connection| candidates.contains(connection));
         if self.asked_links.len() == candidates.len() {
-            self.asked_links.clear();
+            // The next pass does not begin with the neighbor that has just refused.
+            self.asked_links.retain(|connection| candidates.len() > 1 && self.last_source == Some(*connection));
         }
         candidates.retain(|connection| !self.asked_links.contains(connection));
         self.hint.take_if(|hint| candidates.contains(hint)).or_else(|| candidates.choose(&mut cx.env.rng).copied())
@@ -105,6 +106,7 @@ impl Synchronizer {
         let source = preferred.or_else(|| fetch.choose_unasked_link(cx))?;
         if fetch.attempt_count >= MAX_COORDINATED_ATTEMPT {
             fetch.asked_links.insert(source);
+            fetch.last_source = Some(source);
         }
         let has_asked_region = std::mem::replace(&mut fetch.has_asked_region, fetch.attempt_count == 0);
         if !has_asked_region

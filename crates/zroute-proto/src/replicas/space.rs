@@ -1,0 +1,128 @@
+//! Changes whose result fits in the table, but not beside the rows that they replace.
+//!
+//! They are applied in several commits, those that free space first, while lookups do not see their owner.
+
+use zroute_table::{CapacityError, OwnerIndex};
+
+use super::ReplicaStore;
+use crate::data::change::{Change, MAX_CHANGE_BYTES};
+use crate::data::page::Transfer;
+use crate::data::snapshot::Snapshot;
+use crate::durations::MERGE_GRACE;
+use crate::environment::Environment;
+
+/// The most bytes of a record besides its text.
+const RECORD_OVERHEAD_BYTES: usize = 48;
+/// About the most bytes that a routed row adds to its trie and to the directory.
+const INDEX_OVERHEAD_BYTES: usize = 48;
+/// Covers the table's slack, the commit of one row, and the free space below one step of the file's growth.
+const WORKING_BYTES: usize = 512 << 10;
+
+/// What a change does to the table's free space, in the order of application.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum SpaceEffect {
+    Delete,
+    NoGrowth,
+    Growth,
+}
+
+/// Returns the app and the metadata, which rows may share.
+fn get_text(change: Change<'_>) -> Option<(&str, &[u8])> {
+    change.content.map(|content| (content.app, content.metadata))
+}
+
+impl ReplicaStore {
+    pub(super) fn classify_change(&self, index: OwnerIndex, change: &Change<'_>) -> SpaceEffect {
+        match self.store.table.get_row(index, change.id) {
+            _ if change.content.is_none() => SpaceEffect::Delete,
+            Some(previous) if Change::from(previous).count_bytes() >= change.count_bytes() => SpaceEffect::NoGrowth,
+            _ => SpaceEffect::Growth,
+        }
+    }
+
+    /// Stores `entries` of a loading owner in as many commits as the space requires. The last one is left to the caller.
+    pub(super) fn store_entries_separately(
+        &mut self,
+        index: OwnerIndex,
+        mut entries: Vec<(u64, Change<'_>)>,
+    ) -> Result<(), CapacityError> {
+        entries.sort_by_cached_key(|(_, change)| self.classify_change(index, change));
+        for (version, change) in entries {
+            self.store.reserve_change(&change)?;
+            self.members[index].replica.apply_change(&mut self.store, version, change);
+        }
+        Ok(())
+    }
+
+    /// Merges `snapshot` and the pages of `transfer` as a load without an archive, which the caller completes.
+    ///
+    /// Returns false if the space has run out. The owner then stays hidden until another snapshot completes the load.
+    pub(super) fn merge_in_slices(
+        &mut self,
+        env: &mut Environment,
+        index: OwnerIndex,
+        snapshot: &Snapshot,
+        transfer: &Transfer,
+    ) -> bool {
+        self.members[index].replica.is_loading = true;
+        self.update_visibility(env, index);
+        self.commit_replica(index);
+        for (_, id) in self.list_implied_deletes(index, snapshot, transfer) {
+            self.store.reserve_change(&Change { id: &id, content: None }).expect("a delete needs no space");
+            self.members[index].replica.write_row(&mut self.store, &id, None);
+        }
+        let entries = Vec::from_iter(transfer.iter_held_entries(snapshot).chain(snapshot.iter_entries()));
+        if self.store_entries_separately(index, entries).is_ok() {
+            let (sent, entries) = Default::default();
+            self.members[index]
+                .replica
+                .merge(&mut self.store, &Snapshot { sent, entries, ..snapshot.clone() }, |_| true);
+            return true;
+        }
+        let member = &mut self.members[index];
+        if member.state_before_load.is_none() {
+            // A rollback would now forget rows that lookups have seen.
+            member.is_monotonic = false;
+            if member.is_alive() {
+                self.mark_unconfirmed(index, env.now);
+            }
+        }
+        self.commit_rows(env, index);
+        self.transfers.get_or_insert(index).basis = snapshot.get_coverage();
+        self.defer_snapshot(env, index, snapshot, "table space");
+        self.request_fetch(index, snapshot.get_coverage(), MERGE_GRACE);
+        false
+    }
+
+    /// Estimates whether `changes`, of which no two have one id, fit if they are applied in order of [`SpaceEffect`].
+    pub(super) fn has_space_for_result<'a>(
+        &mut self,
+        index: OwnerIndex,
+        changes: impl Iterator<Item = Change<'a>>,
+    ) -> bool {
+        let table = &mut self.store.table;
+        // A row's own size would count text that it shares with other rows.
+        let record_bytes = table.get_owner_bytes(index) / table.get_row_count(index).max(1);
+        let (mut added_bytes, mut freed_bytes, mut has_upsert, mut has_route) = (0, 0, false, false);
+        for change in changes {
+            let previous = table.get_row(index, change.id).map(Change::from);
+            match previous {
+                Some(previous) if get_text(previous) == get_text(change) => {
+                    added_bytes += change.count_bytes().saturating_sub(previous.count_bytes());
+                }
+                _ => {
+                    added_bytes += change.content.map_or(0, |_| change.count_bytes() + RECORD_OVERHEAD_BYTES);
+                    freed_bytes += previous.map_or(0, |_| record_bytes);
+                }
+            }
+            if change.is_routable() && !previous.is_some_and(|previous| previous.is_routable()) {
+                added_bytes += INDEX_OVERHEAD_BYTES;
+            }
+            has_upsert |= change.content.is_some();
+            has_route |= change.is_routable();
+        }
+        table.get_live_bytes() + added_bytes + WORKING_BYTES <= table.measure_capacity() + freed_bytes
+            || !has_upsert
+            || (!has_route && added_bytes <= freed_bytes && table.reserve_unrouted_row(MAX_CHANGE_BYTES).is_ok())
+    }
+}
