@@ -11,7 +11,8 @@ use crate::wire::{Head, Payload, SurveyReport};
 
 /// A node compares this long after the query, so that only versions that are later than the propagation target count.
 const COMPARISON_DELAY: Duration = millis(1500);
-const MAX_PENDING_SURVEYS: usize = 4;
+/// Bounds the memory of pending surveys. Each counts as one more head than it holds.
+const MAX_PENDING_HEADS: usize = 4 * zroute_table::MAX_OWNERS;
 /// Owners that a report names in each list.
 const MAX_REPORTED_OWNERS: usize = 64;
 
@@ -19,13 +20,40 @@ const MAX_REPORTED_OWNERS: usize = 64;
 pub(super) struct PendingSurvey {
     source: NodeId,
     survey: u64,
+    /// Those that this node did not agree with when the query arrived.
     heads: Vec<Head>,
     due_at: Time,
 }
 
+enum Disagreement {
+    Lags,
+    Differs,
+}
+
+fn compare_head(cx: &Context<'_>, head: &Head) -> Option<Disagreement> {
+    match cx.get_owner(head.owner).map(|member| &member.replica) {
+        Some(replica) if replica.get_coverage() == head.coverage && replica.digest != head.digest => {
+            Some(Disagreement::Differs)
+        }
+        Some(replica) if replica.covers(&head.coverage) => None,
+        _ => Some(Disagreement::Lags),
+    }
+}
+
 impl Synchronizer {
-    pub(crate) fn handle_survey_query(&mut self, cx: &mut Context<'_>, source: NodeId, survey: u64, heads: Vec<Head>) {
-        if self.surveys.len() < MAX_PENDING_SURVEYS {
+    pub(crate) fn handle_survey_query(
+        &mut self,
+        cx: &mut Context<'_>,
+        source: NodeId,
+        survey: u64,
+        mut heads: Vec<Head>,
+    ) {
+        heads.retain(|head| compare_head(cx, head).is_some());
+        heads.shrink_to_fit();
+        // A source runs one survey at a time, and a repeated query must not postpone the answer.
+        self.surveys.retain(|pending| pending.source != source || pending.survey == survey);
+        let head_count: usize = self.surveys.iter().map(|pending| pending.heads.len() + 1).sum();
+        if head_count + heads.len() < MAX_PENDING_HEADS && self.surveys.iter().all(|pending| pending.source != source) {
             let due_at = cx.env.now + COMPARISON_DELAY;
             self.surveys.push(PendingSurvey { source, survey, heads, due_at });
             cx.env.timers.schedule(Timer::Surveys, due_at);
@@ -55,12 +83,10 @@ impl Synchronizer {
         lagging_owners.extend(unsettled.map(|member| member.id));
         let mut differing_owners = Vec::new();
         for head in heads {
-            match cx.get_owner(head.owner).map(|member| &member.replica) {
-                Some(replica) if replica.get_coverage() == head.coverage && replica.digest != head.digest => {
-                    differing_owners.push(head.owner);
-                }
-                Some(replica) if replica.covers(&head.coverage) => {}
-                _ => lagging_owners.push(head.owner),
+            match compare_head(cx, head) {
+                Some(Disagreement::Differs) => differing_owners.push(head.owner),
+                Some(Disagreement::Lags) => lagging_owners.push(head.owner),
+                None => {}
             }
         }
         lagging_owners.sort_unstable();

@@ -1,12 +1,13 @@
 //! Background tasks that may wait for the disk or for a name server: seeds and state files.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
+use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::Arc;
+use std::thread;
 use std::time::Duration;
 
 use serde::Serialize;
-use tokio::sync::watch;
+use tokio::sync::{oneshot, watch};
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::sleep;
 use zroute_proto::Contacts;
@@ -19,18 +20,24 @@ const SEED_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 /// Bounds the disk load of a stream of rejections, and spaces the retries of a failed save.
 const MIN_SAVE_INTERVAL: Duration = Duration::from_secs(1);
 
+/// Uses a thread of its own, since a silent name server would occupy the blocking pool, which also reloads secrets.
+async fn resolve_seed(seed: String) -> anyhow::Result<Vec<SocketAddr>> {
+    let (sender, receiver) = oneshot::channel();
+    thread::Builder::new().name("resolver".into()).spawn(move || sender.send(seed.to_socket_addrs()))?;
+    Ok(receiver.await??.collect())
+}
+
 /// Resolves the seeds' host names for as long as the agent runs. A name that stops resolving keeps its last addresses.
 pub(super) async fn resolve_seeds(agent: Arc<Agent>, seeds: Vec<String>) -> anyhow::Result<()> {
     let has_host_names = seeds.iter().any(|seed| seed.parse::<SocketAddr>().is_err());
     let mut addresses_by_seed = BTreeMap::<String, Vec<SocketAddr>>::new();
     loop {
-        let lookups = seeds.clone().into_iter().map(async |seed| (tokio::net::lookup_host(seed.clone()).await, seed));
+        let lookups = seeds.clone().into_iter().map(async |seed| (resolve_seed(seed.clone()).await, seed));
         let mut lookups = JoinSet::from_iter(lookups);
         let mut failures = BTreeMap::new();
         while let Some(result) = lookups.join_next().await {
             match result? {
-                (Ok(addresses), seed) => {
-                    let mut addresses: Vec<_> = addresses.collect();
+                (Ok(mut addresses), seed) => {
                     addresses.sort_unstable();
                     if addresses_by_seed.insert(seed, addresses.clone()) != Some(addresses) {
                         let addresses = addresses_by_seed.values().flatten().copied().collect();

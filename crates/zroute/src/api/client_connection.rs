@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use axum::http::StatusCode;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::net::sockopt::set_socket_linger;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::sync::OwnedMutexGuard;
 use tokio::time::sleep;
@@ -75,6 +76,12 @@ impl ClientConnection {
 
     fn lock_state(&self) -> MutexGuard<'_, ConnectionState> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Makes every end but a shutdown reset the connection, the end of the process included.
+    pub(super) fn enable_reset_on_close(&self) {
+        // It fails only for a descriptor that is not a socket.
+        let _ = set_socket_linger(&self.lock_state().socket, Some(Duration::ZERO));
     }
 
     /// Locks `mutex`, unless the client has disconnected. Whatever it sends after disconnecting thus gets `mutex` later.
@@ -141,6 +148,8 @@ impl AsyncWrite for ClientConnection {
     }
 
     fn poll_shutdown(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.lock_state().socket).poll_shutdown(cx)
+        let socket = &mut self.lock_state().socket;
+        set_socket_linger(&socket, None)?;
+        Pin::new(socket).poll_shutdown(cx)
     }
 }

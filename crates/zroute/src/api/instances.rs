@@ -86,6 +86,15 @@ fn write_target_group(output: &mut Vec<u8>, owner: &OwnerView, row: &Row<'_>) {
     serde_json::to_writer(output, &group).expect("writing to a Vec cannot fail");
 }
 
+/// Prometheus drops the targets that a response omits, and keeps all of them after an error.
+fn check_complete(agent: &Agent) -> ApiResult<()> {
+    agent.check_fresh()?;
+    if agent.table.are_rows_missing() {
+        return Err(ApiError::unavailable("stale", "the route table is incomplete: `zroute status` has the cause"));
+    }
+    Ok(())
+}
+
 /// Lists instances for Prometheus's `http_sd_configs`. Without `state`, it lists the routable ones.
 #[utoipa::path(get, path = "/v1/prometheus/targets", tag = "reads", params(InstanceFilter),
     responses((status = 200, description = "One group per instance", body = Vec<TargetGroup>)))]
@@ -94,7 +103,7 @@ pub(super) async fn list_prometheus_targets(
     Query(filter): Query<InstanceFilter>,
 ) -> ApiResult<Response> {
     let filter = parse_filter(filter)?;
-    api.agent.check_fresh()?;
+    check_complete(&api.agent)?;
     let (sender, response) = StreamSender::create(&api, "application/json")?;
     let mut scan = Scan::start(api.agent.clone(), RowFilter { requires_routable: filter.state.is_none(), ..filter })?;
     tokio::spawn(async move {
@@ -104,6 +113,7 @@ pub(super) async fn list_prometheus_targets(
             let skipped_byte_count = usize::from(std::mem::take(&mut is_first));
             sender.send_batch(batch, write_target_group, skipped_byte_count).await?;
         }
+        check_complete(&api.agent)?;
         sender.send_chunk(b"]".into()).await?;
         sender.finish().await;
         Ok::<_, StreamError>(())

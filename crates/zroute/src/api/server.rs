@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use axum::Router;
-use axum::http::Request;
+use axum::http::{Request, Version};
 use axum::response::IntoResponse;
 use futures_util::{FutureExt, TryFutureExt};
 use hyper::body::Incoming;
@@ -233,6 +233,10 @@ impl Connection {
             let future = match response {
                 Some(response) => std::future::ready(Ok::<_, Infallible>(response)).left_future(),
                 None => {
+                    // Without chunks, a regular close is the only sign that a stream is complete.
+                    if request.version() == Version::HTTP_10 {
+                        client.enable_reset_on_close();
+                    }
                     request.extensions_mut().insert(client.clone());
                     router.call(request).right_future()
                 }

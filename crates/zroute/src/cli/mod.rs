@@ -34,7 +34,7 @@ impl<A: Args> Request<A> {
         let result = Session::create(&self.session).and_then(|mut session| {
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
             let outcome = runtime.block_on(command(&mut session, self.arguments));
-            session.output.flush()?;
+            output::ignore_closed_pipe(session.output.flush())?;
             outcome
         });
         error::report_result(result, json)

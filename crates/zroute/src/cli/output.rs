@@ -75,6 +75,11 @@ impl Table {
     }
 }
 
+/// Returns `Ok` if the reader, such as `head`, has all the output that it needs.
+pub(super) fn ignore_closed_pipe(result: io::Result<()>) -> io::Result<()> {
+    result.or_else(|error| if error.kind() == io::ErrorKind::BrokenPipe { Ok(()) } else { Err(error) })
+}
+
 /// Buffered standard output.
 pub(super) struct Output {
     /// Whether the user asked for JSON.
@@ -100,12 +105,14 @@ impl Output {
     }
 
     /// Prints `value` as JSON if the user asked for it, and otherwise calls `print_text`.
+    ///
+    /// A closed pipe is no error, so that the command goes on to its own exit status.
     pub(super) fn print_result(
         &mut self,
         value: &impl Serialize,
         print_text: impl FnOnce(&mut Self) -> io::Result<()>,
     ) -> io::Result<()> {
-        if self.json { self.print_json(value) } else { print_text(self) }
+        ignore_closed_pipe(if self.json { self.print_json(value) } else { print_text(self) })
     }
 
     pub(super) fn flush(&mut self) -> io::Result<()> {
