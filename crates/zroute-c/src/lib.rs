@@ -156,10 +156,13 @@ unsafe extern "C" fn zroute_lookup(
             (table.ok_or(Status::ERROR_ARGUMENT)?, app.borrow_text()?, InstanceBuffer::default());
         // SAFETY: `query` is null or valid.
         let result = unsafe {
-            with_selection(query, |selection| table.lookup_selected_into(app, selection, limit, &mut buffer))
+            with_selection(query, |selection| table.lookup_selected_into(app, selection, limit.max(1), &mut buffer))
         }?;
         if result != Err(LookupError::Corrupt) {
-            let instances = Box::new(InstanceList::new(buffer.to_instances()));
+            // With a limit of 0, one instance was read for the status.
+            let mut instances = buffer.to_instances();
+            instances.truncate(limit);
+            let instances = Box::new(InstanceList::new(instances));
             // SAFETY: `list` is valid for a write.
             unsafe { list.write(Box::into_raw(instances)) };
         }

@@ -56,8 +56,8 @@ impl RawRoute {
     }
 
     pub(crate) fn to_exclusion(&self) -> Result<Route, Status> {
-        let id = CStr::from_bytes_until_nul(&self.names[0]).ok().and_then(|id| id.to_str().ok());
-        id.and_then(|id| Route::for_exclusion(self.owner, id)).ok_or(Status::ERROR_ARGUMENT)
+        let [id, node] = [0, 1].map(|index| CStr::from_bytes_until_nul(&self.names[index]).ok()?.to_str().ok());
+        node.zip(id).and_then(|(node, id)| Route::for_exclusion(self.owner, node, id)).ok_or(Status::ERROR_ARGUMENT)
     }
 }
 

@@ -35,6 +35,8 @@ pub(crate) const FILE_WORD_COUNT: usize = 11;
 pub(crate) const DIRECTORY: usize = 12;
 /// The [`Span`](super::Span) of the template table.
 pub(crate) const TEMPLATES: usize = 13;
+/// Nonzero from before a change of the topology until [`TOPOLOGY_SEQUENCE`] has risen.
+pub(crate) const IS_CHANGING_TOPOLOGY: usize = 14;
 /// Counts the commits that changed routes. It has its own cache line, which lookups do not read.
 pub(crate) const COMMIT_SEQUENCE: usize = 16;
 /// [`WRITER_FORMAT_VERSION`]. Earlier writers had their record map here, so they refuse the table.
@@ -50,7 +52,15 @@ pub(crate) const IS_COMMITTING: usize = 20;
 pub(crate) const RECORD_MAP: usize = 21;
 /// The [`Span`](super::Span) of [`Writer::iter_pending_writes`](crate::Writer::iter_pending_writes).
 pub(crate) const PENDING_WRITES: usize = 22;
+/// Nonzero from before a commit's first change of an answer until [`COMMIT_SEQUENCE`] has risen.
+pub(crate) const IS_CHANGING_ROUTES: usize = 23;
 pub(crate) const WORD_COUNT: usize = 24;
+
+/// A writer cannot mark a deleted table as superseded. So a reader relies on a check of the path for only this long, and
+/// a writer that finds no table at the path waits longer before it publishes one.
+pub(crate) const PATH_LEASE_MS: u64 = 50;
+/// The longest interval between two updates of [`read_clock_ms`].
+pub(crate) const CLOCK_RESOLUTION_MS: u64 = 10;
 
 /// Reads the clock that all processes of a host share. The coarse clock costs a fifth of the precise one.
 #[inline]

@@ -1,6 +1,7 @@
 //! Lock-free reads of the table.
 
 mod buffer;
+mod exclusion;
 mod last_known;
 mod lookup;
 mod pick;
@@ -18,6 +19,7 @@ use std::{
     fmt,
     path::Path,
     sync::Arc,
+    thread::LocalKey,
     time::Duration,
 };
 
@@ -32,9 +34,9 @@ pub use self::{
     selection::Selection,
 };
 use self::{
-    random::mix_bits,
+    random::{generate_seed, mix_bits},
     snapshot::{Certainty, Snapshot, begin_read, is_overtaken},
-    source::PathSource,
+    source::{PathSource, remap_grown_table},
 };
 use crate::{
     LookupError, OpenError,
@@ -112,6 +114,8 @@ impl Reader {
         let status = self.read_routes(|snapshot| {
             let mut keys = [Key::default(); MAX_EXCLUDED_ROUTES];
             let Some(keys) = keys.get_mut(..excluded.len()) else { return Ok(Certainty::Known) };
+            let mut storage = None;
+            let excluded = exclusion::resolve_owners(snapshot, excluded, &mut storage)?;
             for (key, route) in keys.iter_mut().zip(excluded) {
                 *key = pick::compute_excluded_key(route, snapshot.seed);
             }
@@ -125,7 +129,7 @@ impl Reader {
     /// Returns up to `limit` routable instances of `app`, nearest region first, in [`Order::Random`].
     pub fn lookup(&self, app: &str, limit: usize) -> Result<Vec<Instance>, LookupError<Vec<Instance>>> {
         thread_local!(static BUFFER: RefCell<InstanceBuffer> = RefCell::default());
-        BUFFER.with_borrow_mut(|buffer| {
+        with_thread_buffer(&BUFFER, |buffer| {
             let result = self.lookup_into(app, Query { limit, ..Query::default() }, buffer);
             let instances = buffer.to_instances();
             if instances.len() > MAX_RETAINED_INSTANCES {
@@ -150,7 +154,9 @@ impl Reader {
     /// Returns a value that changes whenever any lookup's answer may have changed. Compare it only for equality, and read
     /// it before the lookups whose answers it is to cover. It is stale only if [`Self::is_fresh`] is false.
     pub fn get_table_stamp(&self) -> Result<u64, LookupError<u64>> {
-        self.read(|snapshot| Ok(compute_stamp(snapshot, snapshot.words.acquire(header::COMMIT_SEQUENCE)?)))
+        self.read(|snapshot| {
+            compute_stamp(snapshot, load_sequence(snapshot, header::IS_CHANGING_ROUTES, header::COMMIT_SEQUENCE)?)
+        })
     }
 
     /// Like [`Self::get_table_stamp`], but it ignores changes to other apps' rows. It still changes with any owner's
@@ -172,7 +178,7 @@ impl Reader {
                 }
                 Kind::List | Kind::Branch => mix_bits(snapshot.words.load(root.get_offset())?),
             };
-            stamp = compute_stamp(snapshot, content);
+            stamp = compute_stamp(snapshot, content)?;
             pick::get_certainty(snapshot, subtree)
         });
         attach_answer(status, stamp)
@@ -183,6 +189,11 @@ impl Reader {
     ///
     /// It reads the whole directory, and is not atomic: an app that comes or goes meanwhile may be included or not.
     pub fn list_apps(&self) -> Result<Vec<String>, LookupError<Vec<String>>> {
+        self.list_apps_up_to(usize::MAX)
+    }
+
+    /// Like [`Self::list_apps`], but ends at any `limit` apps, which bounds its cost.
+    pub fn list_apps_up_to(&self, limit: usize) -> Result<Vec<String>, LookupError<Vec<String>>> {
         /// Slots are read in batches that are validated separately, so that a busy writer cannot starve the listing.
         const BATCH_SLOTS: usize = 64;
         let (mut names, mut next_slot, mut directory_identity, mut is_fresh) = (Vec::new(), 0, None, true);
@@ -209,9 +220,13 @@ impl Reader {
             }
             names.extend(batch);
             (directory_identity, next_slot) = (identity, slots.end);
-            if slots.len() < BATCH_SLOTS {
+            let is_last_batch = slots.len() < BATCH_SLOTS;
+            if is_last_batch || names.len() >= limit {
                 names.sort_unstable();
                 names.dedup();
+            }
+            if is_last_batch || names.len() >= limit {
+                names.truncate(limit);
                 return if is_fresh { Ok(names) } else { Err(LookupError::Stale(names)) };
             }
         }
@@ -247,7 +262,7 @@ impl Reader {
     /// Repeats `attempt` until the writer has not reused anything that it read.
     #[inline]
     fn read<T>(&self, mut attempt: impl FnMut(&Snapshot<'_>) -> ReadResult<T>) -> Result<T, LookupError<T>> {
-        let (memory, mut is_fresh) = self.load_current();
+        let (mut memory, mut is_fresh) = self.load_current();
         let mut unlinked_count = begin_read(memory.get_words());
         loop {
             let words = memory.get_words();
@@ -265,7 +280,11 @@ impl Reader {
             } else if !has_topology_changed
                 && (memory.refresh_length().is_err() || memory.get_words().len() == words.len())
             {
-                return Err(LookupError::Corrupt);
+                if !remap_grown_table(&self.current, &memory) {
+                    return Err(LookupError::Corrupt);
+                }
+                (memory, is_fresh) = self.load_current();
+                unlinked_count = begin_read(memory.get_words());
             }
             is_fresh &= u128::from(load_status(&memory).1) < STALE_TIMEOUT.as_millis();
             RETRY_COUNT.set(RETRY_COUNT.get() + 1);
@@ -276,9 +295,8 @@ impl Reader {
     #[inline]
     fn load_current(&self) -> (Guard<Arc<Memory>>, bool) {
         let memory = self.current.load();
-        let (is_superseded, age_ms) = load_status(&memory);
-        // A new agent cannot mark a deleted file as superseded, so each lookup in one looks for the successor.
-        if is_superseded || memory.is_unlinked() && !self.source.as_ref().is_some_and(|source| source.awaits_rename()) {
+        let (may_be_replaced, age_ms) = load_status(&memory);
+        if may_be_replaced {
             self.follow_successor(&memory)
         } else {
             (memory, u128::from(age_ms) < STALE_TIMEOUT.as_millis())
@@ -287,7 +305,13 @@ impl Reader {
 
     #[cold]
     fn follow_successor(&self, memory: &Arc<Memory>) -> (Guard<Arc<Memory>>, bool) {
-        let is_readable = self.source.as_ref().is_none_or(|source| source.follow(&self.current, memory));
+        let is_readable = self.source.as_ref().is_none_or(|source| {
+            // The lease comes first, so that a rename in between leads to the successor and not to a stale answer.
+            let is_current = source.renew_path_lease(memory);
+            let is_superseded = !matches!(memory.get_words().acquire(header::SUPERSEDED), Ok(0));
+            (!is_superseded && source.awaits_rename() || source.follow(&self.current, memory))
+                && (is_current || source.renew_path_lease(&self.current.load()))
+        });
         let memory = self.current.load();
         let is_fresh = is_readable && u128::from(load_status(&memory).1) < STALE_TIMEOUT.as_millis();
         (memory, is_fresh)
@@ -300,8 +324,8 @@ impl fmt::Debug for Reader {
     }
 }
 
-/// Returns whether the table is superseded, and the time since its renewal. A renewal that never happened, or that is in
-/// the future because it happened before a reboot, gives a huge age.
+/// Returns whether the table is superseded or its path lease has ended, and the time since its renewal. A renewal that never
+/// happened, or that is in the future because it happened before a reboot, gives a huge age.
 #[inline]
 fn load_status(memory: &Memory) -> (bool, u64) {
     let words = memory.get_words();
@@ -309,7 +333,15 @@ fn load_status(memory: &Memory) -> (bool, u64) {
     let renewal_time = words.acquire(header::RENEWAL_TIME).unwrap_or(0);
     let is_superseded = !matches!(words.acquire(header::SUPERSEDED), Ok(0));
     let is_invalid = renewal_time == 0 || renewal_time == memory.get_invalid_renewal_time();
-    (is_superseded, if is_invalid { u64::MAX } else { header::read_clock_ms().wrapping_sub(renewal_time) })
+    let now_ms = header::read_clock_ms();
+    let age_ms = if is_invalid { u64::MAX } else { now_ms.wrapping_sub(renewal_time) };
+    (is_superseded || now_ms >= memory.get_path_lease_end(), age_ms)
+}
+
+/// Calls `access` with the thread's buffer, or with a temporary one in an exit handler that runs after its destructor.
+#[inline]
+fn with_thread_buffer<B: Default, T>(key: &'static LocalKey<RefCell<B>>, mut access: impl FnMut(&mut B) -> T) -> T {
+    key.try_with(|buffer| access(&mut buffer.borrow_mut())).unwrap_or_else(|_| access(&mut B::default()))
 }
 
 #[inline]
@@ -321,6 +353,12 @@ fn attach_answer<T>(status: Result<(), LookupError<()>>, answer: T) -> Result<T,
     }
 }
 
-fn compute_stamp(snapshot: &Snapshot<'_>, content: u64) -> u64 {
-    mix_bits(mix_bits(mix_bits(snapshot.seed) ^ snapshot.topology_sequence) ^ content)
+/// Returns the header word `sequence`, or a new value in each call while the word `flag` says that answers are ahead of it.
+fn load_sequence(snapshot: &Snapshot<'_>, flag: usize, sequence: usize) -> ReadResult<u64> {
+    if snapshot.words.acquire(flag)? == 0 { snapshot.words.acquire(sequence) } else { Ok(generate_seed()) }
+}
+
+fn compute_stamp(snapshot: &Snapshot<'_>, content: u64) -> ReadResult<u64> {
+    let topology_sequence = load_sequence(snapshot, header::IS_CHANGING_TOPOLOGY, header::TOPOLOGY_SEQUENCE)?;
+    Ok(mix_bits(mix_bits(mix_bits(snapshot.seed) ^ topology_sequence) ^ content))
 }

@@ -47,8 +47,8 @@ impl Route {
 
     /// For `libzroute`: a route that is good only for excluding an instance from a pick.
     #[doc(hidden)]
-    pub fn for_exclusion(owner: u16, id: &str) -> Option<Self> {
-        let (address, node, region) = (SocketAddr::from(([0; 4], 0)), Label::EMPTY, Label::EMPTY);
+    pub fn for_exclusion(owner: u16, node: &str, id: &str) -> Option<Self> {
+        let (address, node, region) = (SocketAddr::from(([0; 4], 0)), Label::new(node)?, Label::EMPTY);
         Some(Self { address, weight: 0, version: 0, owner, id: Label::new(id)?, node, region })
     }
 }

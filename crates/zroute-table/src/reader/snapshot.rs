@@ -3,6 +3,7 @@
 use std::sync::atomic::{Ordering, fence};
 
 use crate::{
+    OwnerVisibility,
     error::{InvalidRead, ReadResult},
     label::{Label, is_stored_at},
     layout::{
@@ -193,6 +194,21 @@ impl<'a> Snapshot<'a> {
     #[inline(always)]
     pub(super) fn load_node_name(&self, owner: u16, label: &mut Label) -> ReadResult<()> {
         load_name(self.words, Span::decode(self.words.acquire(get_name_slot(self.owners, usize::from(owner)))?), label)
+    }
+
+    /// Returns the index of the routable or last known owner that is named `node`. It tries `likely_owner` first.
+    pub(super) fn find_visible_owner(&self, node: &Label, likely_owner: u16) -> ReadResult<Option<u16>> {
+        for owner in std::iter::once(likely_owner).chain((0..self.owner_states.len()).map(|owner| owner as u16)) {
+            let state = self.owner_states.load(usize::from(owner)).map_or(OwnerState::UNUSED, OwnerState);
+            if state.get_visibility() != OwnerVisibility::Hidden {
+                let mut name = Label::EMPTY;
+                self.load_node_name(owner, &mut name)?;
+                if name == *node {
+                    return Ok(Some(owner));
+                }
+            }
+        }
+        Ok(None)
     }
 
     #[inline(always)]

@@ -45,6 +45,21 @@ impl PathSource {
         self.staged.load().as_ref().is_some_and(|staged| matches!(staged.get_words().acquire(header::RENAMED), Ok(0)))
     }
 
+    /// Extends the path lease of `memory` and returns true, unless a successor may have replaced it unnoticed.
+    pub(super) fn renew_path_lease(&self, memory: &Memory) -> bool {
+        let start_ms = header::read_clock_ms();
+        // A process that has dropped its privileges may be unable to search the directory.
+        let is_at_path = !memory.is_unlinked()
+            && fs::metadata(&self.path)
+                .map_or_else(|error| error.kind() != io::ErrorKind::NotFound, |metadata| memory.maps_file(&metadata));
+        let is_superseded = || !matches!(memory.get_words().acquire(header::SUPERSEDED), Ok(0));
+        let is_current = is_at_path || memory.has_writer() && !is_superseded();
+        if is_current {
+            memory.extend_path_lease(start_ms + header::PATH_LEASE_MS);
+        }
+        is_current
+    }
+
     fn find_staged_table(&self, metadata: &fs::Metadata) -> Option<Arc<Memory>> {
         self.staged.load_full().filter(|staged| staged.maps_file(metadata))
     }
@@ -71,6 +86,13 @@ impl PathSource {
         }
         true
     }
+}
+
+/// If the file has grown beyond the mapping `memory`, switches `current` to a larger one and returns true.
+pub(super) fn remap_grown_table(current: &ArcSwap<Memory>, memory: &Arc<Memory>) -> bool {
+    let Ok(Some(larger)) = memory.remap_grown_file() else { return false };
+    current.compare_and_swap(memory, Arc::new(larger));
+    true
 }
 
 fn open_memory(path: &Path) -> Result<Memory, OpenError> {

@@ -196,3 +196,48 @@ fn read_keeps_the_template_of_a_replaced_record_until_it_is_overtaken() {
     });
     assert_eq!(result.or_else(LookupError::into_last_known), Ok(true));
 }
+
+/// Opens a reader whose thread never runs.
+fn open_without_watcher(path: &Path) -> Reader {
+    let (source, memory) = super::PathSource::open(path).unwrap();
+    Reader { current: Arc::new(Arc::new(memory).into()), source: Some(Arc::new(source)) }
+}
+
+#[test]
+fn lookup_finds_the_successor_of_a_deleted_table_without_the_watcher() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("table");
+    create_table(&path, "first").publish().unwrap();
+    let reader = open_without_watcher(&path);
+    let pick_node = || reader.pick("web", 0).or_else(LookupError::into_last_known).unwrap().unwrap().node().to_owned();
+    assert_eq!(pick_node(), "first");
+    std::fs::remove_file(&path).unwrap();
+    create_table(&path, "second").publish().unwrap();
+    assert_eq!(pick_node(), "second");
+}
+
+#[test]
+fn deleted_table_keeps_its_path_lease_only_while_it_has_a_writer() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("table");
+    let mut writer = create_table(&path, "first");
+    writer.publish().unwrap();
+    let (source, memory) = super::PathSource::open(&path).unwrap();
+    std::fs::remove_file(&path).unwrap();
+    assert!(source.renew_path_lease(&memory));
+    drop(writer);
+    assert!(!source.renew_path_lease(&memory));
+}
+
+#[test]
+fn read_maps_the_file_again_after_it_has_outgrown_the_mapping() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("table");
+    create_table(&path, "first").publish().unwrap();
+    let reader = open_without_watcher(&path);
+    for byte_count in [3 << 29, 8 << 30] {
+        std::fs::File::options().write(true).open(&path).unwrap().set_len(byte_count).unwrap();
+        let last_word = reader.read(|snapshot| snapshot.words.load(byte_count as usize / 8 - 1));
+        assert_eq!(last_word.or_else(LookupError::into_last_known), Ok(0));
+    }
+}

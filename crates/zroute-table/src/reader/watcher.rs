@@ -12,7 +12,7 @@ use std::{
 
 use arc_swap::ArcSwap;
 
-use super::source::PathSource;
+use super::source::{PathSource, remap_grown_table};
 use crate::shared_memory::Memory;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
@@ -38,7 +38,8 @@ fn run_watcher(source: &Weak<PathSource>, current: &ArcSwap<Memory>, mut tables:
         let staged = source.map_staged_table();
         // This finds a successor that could not mark the table, because the file had been deleted.
         source.follow(current, &current.load_full());
-        current.load().refresh_link_state();
+        remap_grown_table(current, &current.load_full());
+        source.renew_path_lease(&current.load());
         hold_table(&mut tables, current.load_full());
         match staged {
             Some(staged) => hold_table(&mut tables, staged),

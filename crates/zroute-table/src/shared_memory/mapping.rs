@@ -4,31 +4,32 @@ use std::{ffi::c_void, fs::File, io, ops::Range, ptr};
 
 use rustix::mm::{MapFlags, ProtFlags, mmap, mmap_anonymous, munmap};
 
-use super::{HUGE_PAGE_WORDS, MAX_WORD_COUNT, WORD_BYTES};
+use super::{HUGE_PAGE_WORDS, WORD_BYTES};
 
-const MAPPED_BYTES: usize = MAX_WORD_COUNT * WORD_BYTES;
 const HUGE_PAGE_BYTES: usize = HUGE_PAGE_WORDS * WORD_BYTES;
-const RESERVED_BYTES: usize = MAPPED_BYTES + HUGE_PAGE_BYTES;
 /// From `linux/mman.h`. The `libc` crate has it only for glibc.
 const MADV_COLLAPSE: i32 = 25;
 
-/// [`MAX_WORD_COUNT`] words of a file. They start at a huge page boundary, since the kernel maps the file's huge pages
+/// The first `word_count` words of a file. They start at a huge page boundary, since the kernel maps the file's huge pages
 /// as small ones otherwise, and aligns a mapping by itself only on a tmpfs that was mounted with `huge=`.
 pub(super) struct Mapping {
-    /// The address of the [`RESERVED_BYTES`] that contain the mapping.
+    /// The address of the range that contains the mapping, which is one huge page longer.
     reservation: usize,
     address: usize,
+    pub(super) word_count: usize,
 }
 
 impl Mapping {
-    pub(super) fn create(file: &File, protection: ProtFlags) -> io::Result<Self> {
+    pub(super) fn create(file: &File, protection: ProtFlags, word_count: usize) -> io::Result<Self> {
+        let byte_count = word_count * WORD_BYTES;
         // SAFETY: the kernel chooses an unused range.
-        let address =
-            unsafe { mmap_anonymous(ptr::null_mut(), RESERVED_BYTES, ProtFlags::empty(), MapFlags::PRIVATE) }?;
+        let address = unsafe {
+            mmap_anonymous(ptr::null_mut(), byte_count + HUGE_PAGE_BYTES, ProtFlags::empty(), MapFlags::PRIVATE)
+        }?;
         let reservation = address.expose_provenance();
-        let mapping = Self { reservation, address: reservation.next_multiple_of(HUGE_PAGE_BYTES) };
+        let mapping = Self { reservation, address: reservation.next_multiple_of(HUGE_PAGE_BYTES), word_count };
         // SAFETY: this replaces only a part of the reservation, to which nothing refers.
-        unsafe { mmap(mapping.get_address(), MAPPED_BYTES, protection, MapFlags::SHARED | MapFlags::FIXED, file, 0) }?;
+        unsafe { mmap(mapping.get_address(), byte_count, protection, MapFlags::SHARED | MapFlags::FIXED, file, 0) }?;
         Ok(mapping)
     }
 
@@ -47,7 +48,7 @@ impl Mapping {
     }
 
     fn advise(&self, range: Range<usize>, advice: i32) -> io::Result<()> {
-        assert!(range.end <= MAX_WORD_COUNT, "words {range:?} are beyond the mapping");
+        assert!(range.end <= self.word_count, "words {range:?} are beyond the mapping");
         let address = self.get_address().wrapping_byte_add(range.start * WORD_BYTES);
         // SAFETY: the range is in the mapping, and neither caller's advice changes its content.
         match unsafe { libc::madvise(address, range.len() * WORD_BYTES, advice) } {
@@ -59,7 +60,8 @@ impl Mapping {
 
 impl Drop for Mapping {
     fn drop(&mut self) {
+        let byte_count = self.word_count * WORD_BYTES + HUGE_PAGE_BYTES;
         // SAFETY: `self` owns the range, and every reference into it borrows from the `Memory` that owns `self`.
-        let _ = unsafe { munmap(ptr::with_exposed_provenance_mut(self.reservation), RESERVED_BYTES) };
+        let _ = unsafe { munmap(ptr::with_exposed_provenance_mut(self.reservation), byte_count) };
     }
 }

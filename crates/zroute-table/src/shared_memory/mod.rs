@@ -9,11 +9,11 @@ use std::{
     fs::{File, Metadata},
     io,
     ops::Range,
-    os::unix::fs::MetadataExt,
+    os::{fd::AsRawFd, unix::fs::MetadataExt},
     slice,
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering, fence},
+        atomic::{AtomicU64, AtomicUsize, Ordering, fence},
     },
 };
 
@@ -27,14 +27,28 @@ const _: () = assert!(cfg!(all(target_endian = "little", target_pointer_width = 
 
 pub(crate) const WORD_BYTES: usize = size_of::<u64>();
 const CACHE_LINE_WORDS: usize = 8;
-/// A table is mapped once at its maximum size, 8 GiB, so that growth moves nothing and keeps the page tables.
+/// A writer maps a table once at its maximum size, 8 GiB, so that growth moves nothing and keeps the page tables.
 pub(crate) const MAX_WORD_COUNT: usize = 1 << 30;
+/// A reader maps at least 1 GiB, and a multiple of the file's size, since it needs room for a successor too.
+const MIN_READER_WORD_COUNT: usize = MAX_WORD_COUNT / 8;
+const READER_GROWTH_FACTOR: usize = 2;
 pub(crate) const HUGE_PAGE_WORDS: usize = (2 << 20) / WORD_BYTES;
 
 /// Allocates the file's blocks now, so that a full file system gives an error here and no `SIGBUS` later.
 fn allocate_words(file: &File, range: Range<usize>) -> io::Result<()> {
     let (offset, length) = (range.start * WORD_BYTES, range.len().saturating_mul(WORD_BYTES));
     Ok(rustix::io::retry_on_intr(|| fallocate(file, FallocateFlags::empty(), offset as u64, length as u64))?)
+}
+
+/// Runs an `fcntl` lock `command` on the whole file, and returns the resulting lock type. Unlike `flock`, it can test
+/// for a lock without taking one.
+fn request_file_lock(file: &File, command: i32, lock_type: i32) -> io::Result<i32> {
+    let mut lock = libc::flock { l_type: lock_type as i16, l_whence: 0, l_start: 0, l_len: 0, l_pid: 0 };
+    // SAFETY: `file` is open, and the lock commands access only `lock`.
+    match unsafe { libc::fcntl(file.as_raw_fd(), command, &raw mut lock) } {
+        0 => Ok(lock.l_type.into()),
+        _ => Err(io::Error::last_os_error()),
+    }
 }
 
 /// The memory of a table. It offers only loads; stores go through its one [`MemoryWriter`].
@@ -46,7 +60,8 @@ enum Storage {
         mapping: Mapping,
         file: File,
         word_count: AtomicUsize,
-        is_unlinked: AtomicBool,
+        /// See [`Memory::get_path_lease_end`].
+        path_lease_end: AtomicU64,
         /// See [`Memory::get_invalid_renewal_time`].
         invalid_renewal_time: u64,
     },
@@ -55,23 +70,37 @@ enum Storage {
 
 impl Memory {
     pub(crate) fn map_read_only(file: File) -> io::Result<Self> {
-        let mapping = Mapping::create(&file, ProtFlags::READ)?;
+        let file_word_count = file.metadata()?.len() as usize / WORD_BYTES;
+        let word_count = (READER_GROWTH_FACTOR * file_word_count).clamp(MIN_READER_WORD_COUNT, MAX_WORD_COUNT);
+        let mapping = Mapping::create(&file, ProtFlags::READ, word_count)?;
         let memory = Self(Storage::Mapped {
             mapping,
             file,
             word_count: AtomicUsize::new(0),
-            is_unlinked: false.into(),
+            path_lease_end: 0.into(),
             invalid_renewal_time: 0,
         });
         memory.refresh_length()?;
         Ok(memory)
     }
 
+    /// Maps the file again if it has grown beyond this mapping.
+    pub(crate) fn remap_grown_file(&self) -> io::Result<Option<Self>> {
+        match &self.0 {
+            Storage::Mapped { mapping, file, .. }
+                if (file.metadata()?.len() as usize / WORD_BYTES).min(MAX_WORD_COUNT) > mapping.word_count =>
+            {
+                Self::map_read_only(file.try_clone()?).map(Some)
+            }
+            _ => Ok(None),
+        }
+    }
+
     /// Makes the words that were appended to the file accessible.
     pub(crate) fn refresh_length(&self) -> io::Result<()> {
-        if let Storage::Mapped { file, word_count, .. } = &self.0 {
+        if let Storage::Mapped { mapping, file, word_count, .. } = &self.0 {
             let file_word_count = file.metadata()?.len() as usize / WORD_BYTES;
-            word_count.fetch_max(file_word_count.min(MAX_WORD_COUNT), Ordering::Relaxed);
+            word_count.fetch_max(file_word_count.min(mapping.word_count), Ordering::Relaxed);
         }
         Ok(())
     }
@@ -97,16 +126,31 @@ impl Memory {
         own.is_some_and(|own| (own.dev(), own.ino()) == (metadata.dev(), metadata.ino()))
     }
 
-    /// Records for [`Self::is_unlinked`] whether the file has no name.
-    pub(crate) fn refresh_link_state(&self) {
-        if let Storage::Mapped { file, is_unlinked, .. } = &self.0 {
-            is_unlinked.store(file.metadata().is_ok_and(|metadata| metadata.nlink() == 0), Ordering::Relaxed);
+    /// Returns whether the file has no name.
+    pub(crate) fn is_unlinked(&self) -> bool {
+        self.get_file().is_some_and(|file| file.metadata().is_ok_and(|metadata| metadata.nlink() == 0))
+    }
+
+    /// Returns whether a [`MemoryWriter`] has this read-only memory's file open.
+    pub(crate) fn has_writer(&self) -> bool {
+        self.get_file().is_some_and(|file| {
+            request_file_lock(file, libc::F_OFD_GETLK, libc::F_RDLCK).is_ok_and(|conflict| conflict == libc::F_WRLCK)
+        })
+    }
+
+    /// Returns the time, in milliseconds of the table's clock, until which no table replaces this one without marking it.
+    #[inline]
+    pub(crate) fn get_path_lease_end(&self) -> u64 {
+        match &self.0 {
+            Storage::Mapped { path_lease_end, .. } => path_lease_end.load(Ordering::Relaxed),
+            Storage::Private(_) => u64::MAX,
         }
     }
 
-    #[inline]
-    pub(crate) fn is_unlinked(&self) -> bool {
-        matches!(&self.0, Storage::Mapped { is_unlinked, .. } if is_unlinked.load(Ordering::Relaxed))
+    pub(crate) fn extend_path_lease(&self, end_ms: u64) {
+        if let Storage::Mapped { path_lease_end, .. } = &self.0 {
+            path_lease_end.fetch_max(end_ms, Ordering::Relaxed);
+        }
     }
 
     /// Returns the renewal time that the file has from an earlier boot, or 0.
@@ -212,12 +256,14 @@ pub(crate) struct MemoryWriter(Arc<Memory>);
 impl MemoryWriter {
     /// Maps `file`, which nothing else may write.
     pub(crate) fn map_file(file: File) -> io::Result<Self> {
-        let mapping = Mapping::create(&file, ProtFlags::READ | ProtFlags::WRITE)?;
+        // The lock is for `Memory::has_writer`. Without it, readers call the table stale while its file is deleted.
+        let _ = request_file_lock(&file, libc::F_OFD_SETLK, libc::F_WRLCK);
+        let mapping = Mapping::create(&file, ProtFlags::READ | ProtFlags::WRITE, MAX_WORD_COUNT)?;
         let memory = Memory(Storage::Mapped {
             mapping,
             file,
             word_count: AtomicUsize::new(0),
-            is_unlinked: false.into(),
+            path_lease_end: u64::MAX.into(),
             invalid_renewal_time: 0,
         });
         memory.refresh_length()?;

@@ -71,10 +71,12 @@ impl Writer {
                 separate_removals = extract_unpaired_removals(&mut toggles);
             }
             self.tries.commit_sequence += 1;
+            self.heap.memory.publish(header::IS_CHANGING_ROUTES, 1);
             self.grow_directory(&toggles);
             self.apply_toggles(&mut toggles);
             separate_removals.iter().for_each(|toggle| self.remove_in_place(toggle));
             self.heap.memory.publish(header::COMMIT_SEQUENCE, self.tries.commit_sequence);
+            self.heap.memory.publish(header::IS_CHANGING_ROUTES, 0);
         }
         for (offset, record) in self.rows.replaced_records.drain(..) {
             self.heap.retire(offset, record.get_word_count());

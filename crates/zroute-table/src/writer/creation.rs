@@ -69,7 +69,6 @@ impl Writer {
     pub fn publish(&mut self) -> io::Result<()> {
         if let Some(path) = self.path.as_ref().filter(|_| !self.is_published).cloned() {
             let memory = self.heap.memory.get_memory();
-            memory.refresh_link_state();
             if memory.is_unlinked() {
                 self.move_to_copy(&get_staging_path(&path))?;
             }
@@ -134,6 +133,7 @@ fn empty_previous_table(mut memory: MemoryWriter) -> Option<MemoryWriter> {
         header::PENDING_WRITES,
     ];
     let counters = [header::TOPOLOGY_SEQUENCE, header::COMMIT_SEQUENCE, header::SUPERSEDED, header::IS_COMMITTING];
-    words.into_iter().chain(counters).for_each(|word| memory.publish(word, 0));
+    let flags = [header::IS_CHANGING_ROUTES, header::IS_CHANGING_TOPOLOGY];
+    words.into_iter().chain(counters).chain(flags).for_each(|word| memory.publish(word, 0));
     Some(memory)
 }

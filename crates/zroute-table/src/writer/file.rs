@@ -8,6 +8,8 @@ use std::{
         unix::fs::{FileExt, MetadataExt, OpenOptionsExt, PermissionsExt},
     },
     path::Path,
+    thread,
+    time::Duration,
 };
 
 use rustix::fs::{AtFlags, CWD, OFlags, linkat};
@@ -74,6 +76,8 @@ pub(super) fn publish_file(memory: &Memory, path: &Path) -> io::Result<()> {
     // Marking comes before the rename: a kill between them must not leave readers on a table that was replaced.
     if let Some(previous) = previous {
         previous.write_all_at(&[1], (header::SUPERSEDED * WORD_BYTES) as u64)?;
+    } else {
+        thread::sleep(Duration::from_millis(header::PATH_LEASE_MS + header::CLOCK_RESOLUTION_MS));
     }
     fs::rename(get_staging_path(path), path)
 }

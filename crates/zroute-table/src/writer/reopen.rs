@@ -89,6 +89,7 @@ impl Writer {
         // An interrupted commit has published some apps under the next sequence.
         tries.commit_sequence = heap.memory.load(header::COMMIT_SEQUENCE) + 1;
         heap.memory.publish(header::COMMIT_SEQUENCE, tries.commit_sequence);
+        heap.memory.publish(header::IS_CHANGING_ROUTES, 0);
         for offset in inventory.current_offsets.into_iter().map(|offset| offset as usize) {
             rows.adopt_record(heap, offset, inventory.indexed_records.contains(offset));
         }

@@ -152,3 +152,31 @@ fn change_of_visibility_shows_only_the_previous_or_the_next_answer() {
         STORE_HOOK.set(None);
     }
 }
+
+#[test]
+fn stamps_differ_after_every_store_that_changes_an_answer() {
+    let mut writer = Writer::create_anonymous().unwrap();
+    let (reader, mut previous) = (writer.create_reader().unwrap(), None);
+    STORE_HOOK.set(Some(Box::new(move || {
+        let stamps = [reader.get_table_stamp(), reader.get_app_stamp("web")];
+        let answer = reader.pick("web", 0);
+        if let Some(([table_stamp, app_stamp], previous_answer)) = previous.replace((stamps.clone(), answer.clone())) {
+            assert!(answer == previous_answer || table_stamp != stamps[0] && app_stamp != stamps[1], "{answer:?}");
+        }
+    })));
+    let regions = ["iad", "nrt"].map(|name| writer.add_region(name).unwrap());
+    let owners = regions.map(|region| writer.add_owner(&format!("node-{}", region.0), region).unwrap());
+    for owner in owners {
+        writer.set_owner_visibility(owner, OwnerVisibility::Routable);
+        let (address, state) = (([127, 0, 0, 1], 80).into(), State::Running);
+        let row =
+            Row { id: "a", app: "web", address, state, weight: 1, metadata: &[], version: 1, checksum: 0, health: &[] };
+        writer.upsert_row(owner, &row);
+        writer.commit();
+    }
+    writer.set_region_order(&[regions[1], regions[0]]);
+    writer.set_owner_visibility(owners[1], OwnerVisibility::Hidden);
+    writer.delete_row(owners[0], "a");
+    writer.commit();
+    STORE_HOOK.set(None);
+}

@@ -271,3 +271,39 @@ fn answers_do_not_change_while_the_writer_reuses_their_memory() {
         }
     });
 }
+
+#[test]
+fn id_filter_follows_the_order_of_the_key() {
+    let (mut writer, reader, owners) = create_table(5, 1, 2000);
+    owners[..4].iter().for_each(|&owner| write_rows(&mut writer, &[owner], 9000..9001, State::Running));
+    let list_nodes = |selection: Selection<'_>| {
+        let mut buffer = InstanceBuffer::default();
+        let result = reader.lookup_selected_into("web", &selection, usize::MAX, &mut buffer);
+        result.or_else(LookupError::into_last_known).unwrap();
+        Vec::from_iter(buffer.iter().filter(|instance| instance.id == "i9000").map(|instance| instance.node.to_owned()))
+    };
+    for key in (0..50_u64).map(u64::to_le_bytes) {
+        let selection = Selection::default().with_key(&key);
+        assert_eq!(list_nodes(selection.with_id("i9000")), list_nodes(selection));
+    }
+}
+
+#[test]
+fn route_of_another_table_excludes_the_instance_of_its_node() {
+    let create_reader = |nodes: &[&str]| {
+        let mut writer = Writer::create_anonymous().unwrap();
+        let region = writer.add_region("nrt").unwrap();
+        for node in nodes {
+            let owner = writer.add_owner(node, region).unwrap();
+            writer.set_owner_visibility(owner, OwnerVisibility::Routable);
+            write_rows(&mut writer, &[owner], 0..1, State::Running);
+        }
+        writer.create_reader().unwrap()
+    };
+    let excluded = [pick_route(&create_reader(&["failed"]), Selection::default(), 0, &[]).unwrap()];
+    for reader in [create_reader(&["healthy", "failed"]), create_reader(&["healthy"])] {
+        for selection in [Selection::default(), Selection::default().with_key("user")] {
+            assert_eq!(pick_route(&reader, selection, 0, &excluded).unwrap().node(), "healthy");
+        }
+    }
+}

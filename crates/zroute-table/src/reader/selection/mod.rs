@@ -14,9 +14,11 @@ use self::{
 use super::{
     InstanceBuffer, MAX_EXCLUDED_ROUTES, Query, Reader, Route, Scope, attach_answer,
     buffer::{AnswerOwner, Item},
+    exclusion::resolve_owners,
     pick::load_route,
     random::{generate_seed, mix_bits},
     snapshot::{Certainty, RegionSubtree, Snapshot},
+    with_thread_buffer,
 };
 use crate::{
     LookupError,
@@ -94,10 +96,12 @@ impl Reader {
         let mut folded = None;
         let app = fold_case(app, &mut folded);
         let random = random ^ (excluded.len() as u64) << 56;
-        let search = Search { app, selection, excluded, random, limit: 1, max_visit_count: usize::MAX };
         let mut route = None;
         let status = self.read_routes(|snapshot| {
             route = None;
+            let mut storage = None;
+            let excluded = resolve_owners(snapshot, excluded, &mut storage)?;
+            let search = Search { app, selection, excluded, random, limit: 1, max_visit_count: usize::MAX };
             let outcome = search.run(snapshot, &mut |RegionSubtree { region, .. }, entries| {
                 let record = Record::load(snapshot.words, entries[0].get_offset())?;
                 load_route(snapshot, region, entries[0].get_owner(), record, &mut route)
@@ -179,7 +183,7 @@ impl Search<'_> {
     fn run(&self, snapshot: &Snapshot<'_>, handle_region: &mut RegionHandler<'_>) -> ReadResult<(bool, Certainty)> {
         thread_local!(static SCRATCH: RefCell<Scratch> = RefCell::default());
         let Some(root) = snapshot.find_root(self.app)? else { return Ok((true, snapshot.get_certainty_of_absence()?)) };
-        SCRATCH.with_borrow_mut(|scratch| {
+        with_thread_buffer(&SCRATCH, |scratch| {
             let result = snapshot.select_routes(|snapshot| self.search_regions(snapshot, root, scratch, handle_region));
             scratch.release_excess_memory();
             result.map(|(is_complete, certainty)| (is_complete.unwrap_or(true), certainty))

@@ -76,11 +76,14 @@ pub(super) struct Scratch {
 }
 
 impl Scratch {
-    /// Frees what a lookup with a high limit has allocated.
+    /// Frees what a lookup with a high limit has allocated, and keeps what a pick needs.
     pub(super) fn release_excess_memory(&mut self) {
-        if self.region_rows.0.capacity().max(self.group_rows.0.capacity()) > 2 * MAX_RETAINED_INSTANCES {
-            *self = Self::default();
-        }
+        self.region_rows.0.clear();
+        self.group_rows.0.clear();
+        self.entries.clear();
+        self.region_rows.0.shrink_to(2 * MAX_RETAINED_INSTANCES);
+        self.group_rows.0.shrink_to(2 * MAX_RETAINED_INSTANCES);
+        self.entries.shrink_to(2 * MAX_RETAINED_INSTANCES);
     }
 }
 
@@ -146,12 +149,16 @@ impl Ranking<'_> {
         if !self.spend_budget(self.scratch.groups.len()) {
             return Ok(false);
         }
+        let row_count: usize = self.scratch.groups.iter().map(|group| group.subtree.total.get_row_count()).sum();
+        if self.is_keyed && self.filter.id.is_some() && !self.retain_groups_with_id()? {
+            return Ok(false);
+        }
         let Scratch { groups, queue, region_rows, .. } = self.scratch;
-        let row_count: usize = groups.iter().map(|group| group.subtree.total.get_row_count()).sum();
         let threshold = SHIFT_THRESHOLDS.start
             + reduce_to_range(mix_bits(self.seed), SHIFT_THRESHOLDS.end - SHIFT_THRESHOLDS.start);
-        // A search by ID does not read an owner's other rows, on which the shift depends.
-        let is_shifted = row_count as u64 > threshold && self.filter.id.is_none();
+        // The shift depends on an owner's other rows. A search by ID reads them only to order several owners by a key.
+        let is_shifted =
+            row_count as u64 > threshold && (self.filter.id.is_none() || self.is_keyed && groups.len() > 1);
         queue.clear();
         region_rows.0.clear();
         for (index, Group { subtree, .. }) in groups.iter().enumerate() {
@@ -166,7 +173,8 @@ impl Ranking<'_> {
         {
             let group = self.scratch.groups[index];
             self.scratch.group_rows.0.clear();
-            let mut scan = GroupScan { owner: group.subtree.owner, owner_hash, limit, lowest_score: f64::INFINITY };
+            let id = self.filter.id.filter(|_| !is_shifted);
+            let mut scan = GroupScan { owner: group.subtree.owner, owner_hash, id, limit, lowest_score: f64::INFINITY };
             if !self.scan_rows(&mut scan, group.subtree, group.level)? {
                 return Ok(false);
             }
@@ -181,6 +189,22 @@ impl Ranking<'_> {
         entries.clear();
         entries.extend(std::iter::from_fn(|| region_rows.0.pop()).map(|(_, entry)| entry));
         entries.reverse();
+        Ok(true)
+    }
+
+    /// Removes the owners without a matching row of the filter's ID. Returns whether the budget sufficed.
+    fn retain_groups_with_id(&mut self) -> ReadResult<bool> {
+        for index in (0..self.scratch.groups.len()).rev() {
+            let (Group { subtree, level }, id) = (self.scratch.groups[index], self.filter.id);
+            self.scratch.group_rows.0.clear();
+            let mut scan = GroupScan { owner: subtree.owner, owner_hash: 0, id, limit: 1, lowest_score: f64::INFINITY };
+            if !self.scan_rows(&mut scan, subtree, level)? {
+                return Ok(false);
+            }
+            if self.scratch.group_rows.0.is_empty() {
+                self.scratch.groups.swap_remove(index);
+            }
+        }
         Ok(true)
     }
 
@@ -235,7 +259,7 @@ impl Ranking<'_> {
                 self.snapshot.validate()?;
                 let branch = Branch::load(words, subtree.link, level)?;
                 let mut children = 0..branch.len();
-                if let Some(id) = &self.filter.id {
+                if let Some(id) = &scan.id {
                     let key = Key::new(0, scan.owner, hash_id(id.as_bytes(), self.snapshot.seed));
                     children = branch.find_by_digit(key.get_digit(level)).map_or(0..0, |index| index..index + 1);
                 } else if subtree.total.get_row_count() > self.visit_budget {
@@ -255,7 +279,7 @@ impl Ranking<'_> {
     fn score_row(&mut self, scan: &mut GroupScan, entry: Entry) -> ReadResult<()> {
         let (record, mut id) = (Record::load(self.snapshot.words, entry.get_offset())?, Label::EMPTY);
         record.load_id(&mut id)?;
-        if self.filter.id.as_ref().is_some_and(|expected| *expected != id) {
+        if scan.id.as_ref().is_some_and(|expected| *expected != id) {
             return Ok(());
         }
         let hash = xxh3_64_with_seed(id.as_bytes(), scan.owner_hash);
@@ -276,6 +300,8 @@ impl Ranking<'_> {
 struct GroupScan {
     owner: u16,
     owner_hash: u64,
+    /// Only the row with this ID is scored.
+    id: Option<Label>,
     limit: usize,
     /// Among all rows, matching or not, so that a filter does not change the order of the rows that it admits.
     lowest_score: f64,

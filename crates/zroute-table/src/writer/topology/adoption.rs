@@ -36,7 +36,7 @@ impl Topology {
 
     /// Completes a change of visibility that the previous writer had begun.
     pub(in crate::writer) fn resume(&mut self, heap: &mut Heap) {
-        self.advance_sequence(heap, SEQUENCE_STEP);
+        self.finish_change(heap);
         (0..self.regions.len()).for_each(|region| self.publish_region_flags(heap, region));
     }
 

@@ -180,8 +180,9 @@ impl Topology {
             .sort_by_cached_key(|&region| order.iter().position(|index| index.0 == region).unwrap_or(usize::MAX));
         if region_order != self.region_order {
             self.region_order = region_order;
+            heap.memory.publish(header::IS_CHANGING_TOPOLOGY, 1);
             self.write_region_table(heap);
-            self.advance_sequence(heap, SEQUENCE_STEP);
+            self.finish_change(heap);
         }
     }
 
@@ -252,13 +253,14 @@ impl Topology {
             return;
         }
         let region = usize::from(state.get_region());
+        heap.memory.publish(header::IS_CHANGING_TOPOLOGY, 1);
         self.advance_sequence(heap, SEQUENCE_STEP);
         // The region's flags cover both the previous and the new visibility until the change is complete.
         self.regions[region].owner_counts[visibility as usize] += 1;
         self.publish_region_flags(heap, region);
         let changed = state.change_visibility(visibility, self.sequence + SEQUENCE_STEP);
         heap.memory.publish(self.owner_table.offset + usize::from(owner.0), changed.0);
-        self.advance_sequence(heap, SEQUENCE_STEP);
+        self.finish_change(heap);
         self.regions[region].owner_counts[state.get_visibility() as usize] -= 1;
         self.publish_region_flags(heap, region);
     }
@@ -288,6 +290,11 @@ impl Topology {
         let offset = self.region_table.offset + region;
         let entry = self.regions[region].set_flags(RegionEntry::decode(heap.memory.load(offset)));
         heap.memory.publish(offset, entry.encode());
+    }
+
+    fn finish_change(&mut self, heap: &mut Heap) {
+        self.advance_sequence(heap, SEQUENCE_STEP);
+        heap.memory.publish(header::IS_CHANGING_TOPOLOGY, 0);
     }
 
     fn advance_sequence(&mut self, heap: &mut Heap, step: u64) {

@@ -1,0 +1,24 @@
+# A reader that misses a replaced table
+
+Found by a model that tested the library on real agents.
+
+Three scripts showed a reader that returned a stopped instance after the agent had replaced the table.
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| Stale without end under `RLIMIT_AS` of 12 GiB | Each table took 8 GiB of address space, and a successor is mapped beside its predecessor | A reader maps twice the file's size, at least 1 GiB, and maps again when the file outgrows that |
+| Fresh for 5 s through a bind mount of the file | Finding no successor at the path counted as being current | The path lease |
+| Fresh after a pause of the reader | Only the reader's thread noticed a deletion | The path lease |
+
+A new agent cannot write to a deleted file, and a lookup cannot afford a system call. A lease satisfies both: a check of the path is valid for
+50 ms, and an agent that finds no table waits longer than that before it publishes. The lookup already reads the clock.
+
+Calling every deleted table stale would have failed strict proxies after a harmless deletion under a running agent. So the writer holds a
+lock, and a locked file also renews the lease. The first version tested it with a shared `flock`, which could have made a starting
+agent's own attempt fail. `F_OFD_GETLK` takes no lock.
+
+Cost: a start without a table takes 60 ms longer. A deleted table is stale as soon as its agent exits, not 5 s later. A reader that cannot
+open the successor at all, such as at its descriptor limit, still has only stale answers from the previous table.
+
+Tests: the last three of `crates/zroute-table/src/reader/tests.rs`, `reader_stays_stale_within_documented_address_space.py`,
+`unreachable_successor_leaves_old_table_fresh.py` and `paused_reader_routes_from_deleted_table.py`.
