@@ -5,6 +5,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"flag"
 	"fmt"
@@ -13,6 +14,8 @@ import (
 	"net"
 	"net/http"
 	"net/http/httputil"
+	"net/netip"
+	"net/url"
 	"strings"
 	"time"
 
@@ -26,6 +29,48 @@ const maxAttempts = 4
 type router struct {
 	table     *zroute.Table
 	transport *http.Transport
+}
+
+// An attempt is the state of one request to one instance. It is in the request's context, under attemptKey.
+type attempt struct {
+	address    netip.AddrPort
+	hasStarted bool
+}
+
+type attemptKey struct{}
+
+// errReplay means that a pooled connection was closed, and that the request is safe to send again.
+var errReplay = errors.New("the pooled connection was closed")
+
+// rejectReplay is the transport's Proxy hook, which runs before each transmission. Without it, the transport would
+// replay a request by itself, to an instance that may have stopped meanwhile.
+func rejectReplay(request *http.Request) (*url.URL, error) {
+	current := request.Context().Value(attemptKey{}).(*attempt)
+	if current.hasStarted {
+		return nil, errReplay
+	}
+	current.hasStarted = true
+	return nil, nil
+}
+
+func dialInstance(ctx context.Context, network, _ string) (net.Conn, error) {
+	// About three round trips between the most distant regions.
+	dialer := net.Dialer{Timeout: time.Second}
+	return dialer.DialContext(ctx, network, ctx.Value(attemptKey{}).(*attempt).address.String())
+}
+
+// addressRequest returns a copy of request for the instance of app at route.
+func addressRequest(request *http.Request, app string, route *zroute.Route) *http.Request {
+	outgoing := request.Clone(context.WithValue(request.Context(), attemptKey{}, &attempt{address: route.Address()}))
+	// A stopped instance may still serve its connections after another has taken its address. The transport pools them
+	// by the URL's host, so that names the instance.
+	poolKey := fmt.Sprintf("%s.%s.%s.%x", route.ID(), route.Node(), strings.ToLower(app), route.Address())
+	outgoing.URL.Scheme, outgoing.URL.Host = "http", poolKey
+	if request.Body != nil {
+		// The transport closes the body after a failed connection, and the next attempt needs it.
+		outgoing.Body = io.NopCloser(request.Body)
+	}
+	return outgoing
 }
 
 func createQuery(request *http.Request) zroute.Query {
@@ -66,13 +111,10 @@ func (r *router) RoundTrip(request *http.Request) (*http.Response, error) {
 			}
 			break
 		}
-		attempt := request.Clone(request.Context())
-		attempt.URL.Scheme, attempt.URL.Host = "http", route.Address().String()
-		if request.Body != nil {
-			// The transport closes the body after a failed connection, and the next attempt needs it.
-			attempt.Body = io.NopCloser(request.Body)
+		response, err := r.transport.RoundTrip(addressRequest(request, app, &route))
+		if errors.Is(err, errReplay) {
+			continue
 		}
-		response, err := r.transport.RoundTrip(attempt)
 		if err == nil {
 			if isStale {
 				response.Header.Set("X-Zroute-Stale", "true")
@@ -108,8 +150,8 @@ func main() {
 		log.Fatal(err)
 	}
 	transport := &http.Transport{
-		// About three round trips between the most distant regions.
-		DialContext:           (&net.Dialer{Timeout: time.Second}).DialContext,
+		Proxy:                 rejectReplay,
+		DialContext:           dialInstance,
 		ResponseHeaderTimeout: 30 * time.Second,
 		IdleConnTimeout:       30 * time.Second,
 		MaxIdleConnsPerHost:   512,

@@ -3,7 +3,7 @@
 #![allow(dead_code, reason = "each crate's tests use a part")]
 
 #[path = "polling.rs"]
-mod polling;
+pub(crate) mod polling;
 
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex};

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use hickory_proto::op::{Edns, MessageType, Metadata, OpCode, ResponseCode};
+use hickory_proto::rr::RecordType;
 use hickory_proto::rr::rdata::opt::EdnsOption;
 
 use crate::request::{Request, RequestEdns};
@@ -76,6 +77,15 @@ impl Responder {
             Some(question) if is_well_formed => self.zone.write_records(question, header.metadata.id, &mut self.writer),
             _ => ResponseCode::FormErr,
         };
+        // nginx, which sends no EDNS, would keep its instances and miss stops for 11 s. After a timeout it waits 1 s.
+        if response_code == ResponseCode::ServFail
+            && edns.is_none()
+            && transport != Transport::Tcp
+            && question.is_some_and(|question| question.query_type == RecordType::SRV)
+        {
+            self.counters.count_dropped_message();
+            return None;
+        }
 
         let mut metadata = Metadata::response_from_request(&header.metadata);
         metadata.response_code = response_code;

@@ -13,10 +13,6 @@ use crate::response::{ResponseWriter, Section};
 /// Most instances that an answer is drawn from, also over TCP. It bounds the work per query.
 pub const MAX_ANSWER_INSTANCES: usize = 256;
 
-/// Most instances among which a target without an ID is searched. Only a name with fewer than [`MAX_ANSWER_INSTANCES`]
-/// has such targets; the rest allows for instances added since the SRV answer.
-const TARGET_SEARCH_LIMIT: usize = 2 * MAX_ANSWER_INSTANCES;
-
 /// HAProxy divides an SRV weight by this, rounding up.
 const WEIGHT_SCALE: u16 = 256;
 
@@ -113,7 +109,8 @@ impl AppRecords {
             (Prefix::None, SRV) | (Prefix::Service, SRV | ANY) => self.answer_services(question, writer),
             (Prefix::Label { label, region }, _) => {
                 if let Some(hash) = parse_hash(label) {
-                    self.load_instances(question, TARGET_SEARCH_LIMIT)?;
+                    // Only a small app has such targets, but it may have grown to any size since the SRV answer.
+                    self.load_instances(question, usize::MAX)?;
                     if self.write_target(question, hash, writer) {
                         return Ok(true);
                     }

@@ -79,7 +79,7 @@ impl Proxy {
         while failed_routes.len() < MAX_ATTEMPTS
             && let (Some(route), is_stale) = self.pick_route(app, &failed_routes)?
         {
-            let result = timeout(MESSAGE_TIMEOUT, self.client.request(address_request(&request, &route)?)).await;
+            let result = timeout(MESSAGE_TIMEOUT, self.client.request(address_request(&request, app, &route)?)).await;
             match result
                 .map_err(|_| Failure(StatusCode::GATEWAY_TIMEOUT, format!("instance {} timed out", route.id())))?
             {
@@ -130,11 +130,14 @@ async fn buffer_request(request: Request<Incoming>) -> Result<Request<Full<Bytes
     }
 }
 
-/// Returns a copy of `request` for the instance at `route`.
-fn address_request(request: &Request<Full<Bytes>>, route: &Route) -> Result<Request<Full<Bytes>>, Failure> {
+/// Returns a copy of `request` for the instance of `app` at `route`.
+fn address_request(request: &Request<Full<Bytes>>, app: &str, route: &Route) -> Result<Request<Full<Bytes>>, Failure> {
     let create_failure = || Failure(StatusCode::BAD_REQUEST, "the request target must be a path".to_owned());
     let path = request.uri().path_and_query().ok_or_else(create_failure)?.clone();
-    let uri = Uri::builder().scheme("http").authority(route.address.to_string()).path_and_query(path).build();
+    // A stopped instance may still serve its connections after another has taken its address. The client pools them by
+    // authority, and neither sends the userinfo nor connects by it.
+    let authority = format!("{}:{}:{app}@{}", route.id(), route.node(), route.address);
+    let uri = Uri::builder().scheme("http").authority(authority).path_and_query(path).build();
     let mut copy = request.clone();
     *copy.uri_mut() = uri.map_err(|_| create_failure())?;
     Ok(copy)

@@ -86,7 +86,9 @@ impl Entry {
         if !table.is_published() || self.stamp == Some(table.get_table().get_app_stamp(&self.app)) {
             return;
         }
-        let (result, stamp) = read_with_stamp(table.get_table(), &self.app, || read_tiers(table, &self.app));
+        let previous_tiers = self.assignment.as_ref().map_or(&[][..], |assignment| &assignment.tiers);
+        let (result, stamp) =
+            read_with_stamp(table.get_table(), &self.app, || read_tiers(table, &self.app, previous_tiers));
         let Ok(tiers) = result else { return };
         self.stamp = stamp;
         if self.assignment.as_ref().is_none_or(|previous| previous.tiers != tiers) {

@@ -17,15 +17,14 @@ const APPS_METADATA_KEY: &str = "zroute.apps";
 /// Shortest time between two listings of the table's apps. Only new apps wait for it, never a stop.
 const LISTING_INTERVAL: Duration = Duration::from_secs(1);
 
-/// The same after a listing with too many apps, which is slow and delays every stream.
-const OVERSIZED_LISTING_INTERVAL: Duration = Duration::from_secs(300);
-
 /// The apps in the client's node metadata, or else every app of the table.
 #[derive(Default)]
 pub(crate) struct WildcardClusters {
     /// `None` until the first listing.
     names: Option<BTreeSet<String>>,
     is_configured: bool,
+    /// Whether the last listing had too many apps.
+    is_oversized: bool,
     listed_stamp: Option<Result<u64, LookupError<u64>>>,
     next_listing_time: Option<Instant>,
 }
@@ -54,40 +53,30 @@ impl WildcardClusters {
     /// Lists the table's apps if that is due, and returns whether they changed.
     ///
     /// With too many apps the list stays as it is. Ending the stream would also end the endpoint updates.
-    ///
-    /// Absence deletes a cluster, so while the table may lack apps, the list also has `client_clusters`, and is not made
-    /// until they are known.
-    pub(crate) fn refresh_names(
-        &mut self,
-        table: &LastKnownReader,
-        client_clusters: Option<&BTreeSet<String>>,
-    ) -> bool {
+    pub(crate) fn refresh_names(&mut self, table: &LastKnownReader) -> bool {
         if !table.is_published() || self.next_listing_time.is_some_and(|time| Instant::now() < time) {
             return false;
         }
         let table = table.get_table();
         let stamp = Some(table.get_table_stamp());
-        if stamp == self.listed_stamp || (client_clusters.is_none() && (table.are_rows_missing() || !table.is_fresh()))
-        {
+        if stamp == self.listed_stamp {
             return false;
         }
-        let result = table.list_apps();
-        let has_every_app = result.is_ok();
+        let result = table.list_apps_up_to(MAX_RESOURCE_NAMES + 1);
         let Ok(apps) = result.or_else(LookupError::into_last_known) else { return false };
         self.listed_stamp = stamp;
-        if apps.len() > MAX_RESOURCE_NAMES {
-            tracing::warn!(
-                "an xDS client gets no new clusters: the table has {} apps, and a wildcard subscription covers at most \
-                 {MAX_RESOURCE_NAMES}; list the client's apps in its node.metadata[{APPS_METADATA_KEY:?}]",
-                apps.len()
-            );
-            self.next_listing_time = Some(Instant::now() + OVERSIZED_LISTING_INTERVAL);
+        self.next_listing_time = Some(Instant::now() + LISTING_INTERVAL);
+        let was_oversized = std::mem::replace(&mut self.is_oversized, apps.len() > MAX_RESOURCE_NAMES);
+        if self.is_oversized {
+            if !was_oversized {
+                tracing::warn!(
+                    "an xDS client gets no new clusters: the table has over {MAX_RESOURCE_NAMES} apps, the most that a \
+                     wildcard subscription covers; list the client's apps in its node.metadata[{APPS_METADATA_KEY:?}]"
+                );
+            }
             return false;
         }
-        self.next_listing_time = Some(Instant::now() + LISTING_INTERVAL);
-        let retained_names =
-            client_clusters.into_iter().flatten().filter(|name| !has_every_app && parse_app(name).is_some());
-        let previous_names = self.names.replace(apps.into_iter().chain(retained_names.cloned()).collect());
+        let previous_names = self.names.replace(apps.into_iter().collect());
         previous_names != self.names
     }
 }

@@ -1,6 +1,6 @@
 //! An app's instances in the shape that xDS clients accept.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::net::SocketAddr;
 
 use zroute_table::{InstanceBuffer, LastKnownReader, LookupError, Order, Query, Scope};
@@ -22,7 +22,17 @@ pub(crate) struct Endpoint {
     pub(crate) weight: u16,
     pub(crate) address: SocketAddr,
     pub(crate) id: String,
+    pub(crate) node: String,
+    /// The row's version when it entered the assignment.
+    pub(crate) first_version: u64,
     pub(crate) metadata: Vec<(String, String)>,
+}
+
+impl Endpoint {
+    /// Returns a name that is constant while the instance stays routed, and differs after it has stopped and started.
+    pub(crate) fn format_name(&self) -> String {
+        format!("{}.{}.{}", self.first_version, self.id, self.node)
+    }
 }
 
 /// The endpoints of one region, sorted by weight and never empty.
@@ -33,12 +43,17 @@ pub(crate) struct Tier {
 }
 
 /// Returns the routable instances of `app` by region, nearest first. gRPC rejects a repeated address,
-/// so only the nearest instance at each address is kept.
-pub(crate) fn read_tiers(table: &LastKnownReader, app: &str) -> Result<Vec<Tier>, LookupError<()>> {
+/// so only the nearest instance at each address is kept. `previous` is the result of the last call.
+pub(crate) fn read_tiers(table: &LastKnownReader, app: &str, previous: &[Tier]) -> Result<Vec<Tier>, LookupError<()>> {
     let mut instances = InstanceBuffer::default();
     let query = Query { limit: MAX_ENDPOINTS_PER_APP, scope: Scope::All, order: Order::Stable };
     table.lookup_into(app, query, &mut instances)?;
 
+    let first_versions: HashMap<_, _> = previous
+        .iter()
+        .flat_map(|tier| &tier.endpoints)
+        .map(|endpoint| ((&*endpoint.node, &*endpoint.id, endpoint.address), endpoint.first_version))
+        .collect();
     let mut addresses = HashSet::with_capacity(instances.len());
     let mut tiers = Vec::<Tier>::new();
     let mut metadata_bytes = 0;
@@ -53,7 +68,9 @@ pub(crate) fn read_tiers(table: &LastKnownReader, app: &str) -> Result<Vec<Tier>
         if metadata_bytes > MAX_METADATA_BYTES_PER_APP {
             break;
         }
-        let endpoint = Endpoint { weight: instance.weight, address, id: instance.id.into(), metadata };
+        let first_version = *first_versions.get(&(instance.node, instance.id, address)).unwrap_or(&instance.version);
+        let (id, node) = (instance.id.into(), instance.node.into());
+        let endpoint = Endpoint { weight: instance.weight, address, id, node, first_version, metadata };
         match tiers.last_mut() {
             Some(tier) if tier.region == instance.region => tier.endpoints.push(endpoint),
             _ => tiers.push(Tier { region: instance.region.to_owned(), endpoints: vec![endpoint] }),

@@ -133,19 +133,15 @@ pub(crate) fn build_cluster(name: &str) -> Any {
 
 /// Builds the endpoints of a cluster, with the index of a tier as its priority.
 ///
-/// gRPC reads only the weights of localities and Envoy only those of endpoints. The two agree because a locality has the
-/// endpoints of one weight, and the sum of their weights.
+/// Each endpoint has its own locality. gRPC reads only the weights of localities, and applies no change to a locality
+/// while one of its endpoints is connecting. Envoy keeps the connections to an address unless its locality changes.
 pub(crate) fn build_load_assignment(name: &str, tiers: &[Tier]) -> Any {
     let localities = tiers.iter().zip(0..).flat_map(|(tier, priority)| {
-        tier.endpoints.chunk_by(|left, right| left.weight == right.weight).map(move |endpoints| {
-            let weight = u32::from(endpoints[0].weight);
+        tier.endpoints.iter().map(move |endpoint| {
             message!(endpoint_config::LocalityLbEndpoints {
-                locality: Some(message!(Locality {
-                    region: tier.region.clone(),
-                    sub_zone: format!("weight-{weight}")
-                })),
-                lb_endpoints: endpoints.iter().map(build_endpoint).collect(),
-                load_balancing_weight: Some(message!(UInt32Value { value: weight * endpoints.len() as u32 })),
+                locality: Some(message!(Locality { region: tier.region.clone(), sub_zone: endpoint.format_name() })),
+                lb_endpoints: vec![build_endpoint(endpoint)],
+                load_balancing_weight: Some(message!(UInt32Value { value: endpoint.weight.into() })),
                 priority: priority,
             })
         })
@@ -168,6 +164,8 @@ fn build_endpoint(endpoint: &Endpoint) -> endpoint_config::LbEndpoint {
         host_identifier: Some(endpoint_config::lb_endpoint::HostIdentifier::Endpoint(message!(
             endpoint_config::Endpoint {
                 address: Some(message!(Address { address: Some(address::Address::SocketAddress(socket_address)) })),
+                // gRPC shares a connection, and its backoff, between endpoints with the same address and host name.
+                hostname: endpoint.format_name(),
             }
         ))),
     })

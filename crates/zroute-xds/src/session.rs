@@ -31,8 +31,6 @@ pub(crate) struct Session {
     wildcard_clusters: WildcardClusters,
     sent_clusters: BTreeSet<String>,
     endpoints: EndpointUpdates,
-    /// Whether the client has clusters from an earlier stream, and has not yet named them in an endpoint request.
-    has_unknown_clusters: Option<bool>,
 }
 
 impl Session {
@@ -46,7 +44,6 @@ impl Session {
             wildcard_clusters: WildcardClusters::default(),
             sent_clusters: BTreeSet::new(),
             endpoints: EndpointUpdates::default(),
-            has_unknown_clusters: None,
         }
     }
 
@@ -65,16 +62,12 @@ impl Session {
         match resource_type {
             ResourceType::Endpoints => {
                 self.endpoints.set_names(subscription.get_names(), &self.cache, &self.changes);
-                self.has_unknown_clusters = Some(false);
                 if acknowledgement == Acknowledgement::Rejected {
                     self.endpoints.handle_rejection();
                 }
             }
             ResourceType::Cluster if !subscription.is_wildcard() => {
                 self.sent_clusters.retain(|name| subscription.get_names().contains(name));
-            }
-            ResourceType::Cluster => {
-                self.has_unknown_clusters.get_or_insert(!request.version_info.is_empty());
             }
             _ => {}
         }
@@ -135,10 +128,7 @@ impl Session {
 
     fn collect_clusters(&mut self) -> Option<Vec<Any>> {
         let subscription = &self.subscriptions[ResourceType::Cluster as usize];
-        let endpoint_names = self.subscriptions[ResourceType::Endpoints as usize].get_names();
-        let client_clusters = Some(endpoint_names).filter(|_| self.has_unknown_clusters != Some(true));
-        let has_changed =
-            self.lists_apps() && self.wildcard_clusters.refresh_names(self.cache.get_table(), client_clusters);
+        let has_changed = self.lists_apps() && self.wildcard_clusters.refresh_names(self.cache.get_table());
         if !has_changed && !subscription.needs_response() {
             return None;
         }

@@ -8,7 +8,7 @@ use hickory_proto::rr::rdata::opt::{EdnsCode, EdnsOption};
 use zroute_table::{LastKnownReader, State, Writer};
 
 use crate::client::*;
-use crate::table::TestTable;
+use crate::table::{TestTable, polling::wait_until};
 
 fn start_with_three_regions() -> Fixture {
     let fixture = Fixture::start();
@@ -168,6 +168,8 @@ fn an_unpublished_table_gives_servfail_and_a_published_stale_one_follows_stops()
         assert_eq!((response.metadata.response_code, response.all_sections().count()), (ServFail, 0), "{name}");
         assert!(!response.metadata.authoritative);
     }
+    fixture.socket.send(&build_query("shop", SRV).to_vec().unwrap()).unwrap();
+    wait_until("the SRV query is dropped", || fixture.server.get_statistics().rejected_count == 1);
     reader.mark_published();
     assert_eq!(list_answers(&fixture.query("shop", A)), ["10.0.0.1"]);
     fixture.table.stop_instance("nrt-1", "a", "shop");

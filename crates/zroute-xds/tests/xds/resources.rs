@@ -100,7 +100,7 @@ async fn endpoints_and_priorities_are_capped_at_the_nearest() {
     let mut client = AdsClient::connect(&server).await;
     client.subscribe(ENDPOINTS, &["large", "wide"]);
     let [large, wide] = &client.accept::<ClusterLoadAssignment>().await[..] else { panic!("expected two resources") };
-    assert_eq!((large.endpoints.len(), large.endpoints[0].lb_endpoints.len()), (1, MAX_ENDPOINTS_PER_APP));
+    assert!(large.endpoints.iter().map(|locality| locality.priority).eq([0; MAX_ENDPOINTS_PER_APP]));
     assert!(wide.endpoints.iter().map(|locality| locality.priority).eq(0..128));
 }
 
@@ -169,19 +169,24 @@ async fn a_wildcard_over_too_many_apps_needs_the_list_in_the_node_metadata() {
 }
 
 #[tokio::test]
-async fn a_locality_has_the_endpoints_of_one_weight_and_the_sum_of_their_weights() {
+async fn an_instance_keeps_its_own_locality_until_it_stops() {
     let table = TestTable::create();
-    for (port, weight) in [(1, 99), (2, 1), (3, 99)] {
-        table.write_row("nrt-1", &format!("i{port}"), "shop", &format!("10.0.0.1:{port}"), State::Running, weight);
-    }
+    table.start_instance("nrt-1", "a", "shop", "10.0.0.1:80");
+    table.start_instance("nrt-1", "b", "shop", "10.0.0.2:80");
     let server = start_server(&table);
     let mut client = AdsClient::connect(&server).await;
     client.subscribe(ENDPOINTS, &["shop"]);
-    let assignment = client.accept::<ClusterLoadAssignment>().await.remove(0);
-    assert_eq!(describe_assignment(&assignment), "shop; 0 nrt 10.0.0.1:2*1; 0 nrt 10.0.0.1:1*99 10.0.0.1:3*99");
-    let [light, heavy] = &assignment.endpoints[..] else { panic!("expected two localities") };
-    assert_eq!([light, heavy].map(|locality| locality.load_balancing_weight.unwrap().value), [1, 198]);
-    assert_ne!(light.locality, heavy.locality);
+    let mut accept_sub_zones = async || {
+        let localities = client.accept::<ClusterLoadAssignment>().await.remove(0).endpoints;
+        Vec::from_iter(localities.into_iter().map(|locality| locality.locality.unwrap().sub_zone))
+    };
+    assert_eq!(accept_sub_zones().await, ["1.a.nrt-1", "2.b.nrt-1"]);
+    table.write_row("nrt-1", "b", "shop", "10.0.0.2:80", State::Running, 200);
+    assert_eq!(accept_sub_zones().await, ["1.a.nrt-1", "2.b.nrt-1"]);
+    table.stop_instance("nrt-1", "b", "shop");
+    assert_eq!(accept_sub_zones().await, ["1.a.nrt-1"]);
+    table.start_instance("nrt-1", "b", "shop", "10.0.0.2:80");
+    assert_eq!(accept_sub_zones().await, ["1.a.nrt-1", "5.b.nrt-1"]);
 }
 
 #[tokio::test]
@@ -211,7 +216,7 @@ async fn an_endpoint_has_its_id_and_metadata_and_large_metadata_fits_in_a_respon
     let metadata = (0..500).map(|key| (format!("{key:x}"), "")).collect();
     (2..=1001).for_each(|port| commit_row(port, "large", &metadata));
     client.subscribe(ENDPOINTS, &["large"]);
-    assert!(client.accept::<ClusterLoadAssignment>().await[0].endpoints[0].lb_endpoints.len() > 200);
+    assert!(client.accept::<ClusterLoadAssignment>().await[0].endpoints.len() > 200);
 }
 
 #[tokio::test]
@@ -240,23 +245,18 @@ async fn an_incomplete_table_sends_last_known_endpoints_and_an_empty_assignment_
 }
 
 #[tokio::test]
-async fn a_wildcard_on_an_incomplete_table_deletes_none_of_the_clusters_of_a_reconnecting_client() {
+async fn a_wildcard_on_an_incomplete_table_gives_a_reconnecting_client_the_apps_with_last_known_routes() {
     let table = TestTable::create();
     table.start_instance("nrt-1", "a", "shop", "10.0.0.1:80");
+    table.start_instance("syd-1", "b", "blog", "10.0.1.1:80");
+    table.set_node_unconfirmed("syd-1");
     table.set_rows_missing(true);
     let server = start_server(&table);
-    let (mut new_client, mut client) = (AdsClient::connect(&server).await, AdsClient::connect(&server).await);
-    new_client.send_request(CLUSTERS, |_| {});
-    assert_eq!(accept_cluster_names(&mut new_client).await, ["shop"]);
-
+    let mut client = AdsClient::connect(&server).await;
     client.send_request(CLUSTERS, |request| request.version_info = "7".to_owned());
-    client.assert_no_response().await;
-    client.subscribe(ENDPOINTS, &["other"]);
-    assert_eq!(accept_cluster_names(&mut client).await, ["other", "shop"]);
-    table.set_rows_missing(false);
-    let mut responses = [client.try_receive().await.unwrap(), client.try_receive().await.unwrap()];
-    responses.sort_by_key(|response| response.type_url != CLUSTERS);
-    assert!(decode_resources::<Cluster>(&responses[0]).iter().map(|cluster| &cluster.name).eq(["shop"]));
+    assert_eq!(accept_cluster_names(&mut client).await, ["blog", "shop"]);
+    table.stop_instance("nrt-1", "a", "shop");
+    assert_eq!(accept_cluster_names(&mut client).await, ["blog"]);
 }
 
 #[tokio::test]

@@ -1,0 +1,27 @@
+# gRPC and nginx followed stops late
+
+Found by a model that tested the example proxies on real agents.
+
+## gRPC
+
+It called a stopped instance for 19 s. Its round robin keeps a locality's previous list while a new endpoint is connecting. Each endpoint now has
+its own locality. The name includes the row's version at its entry, because gRPC keeps a removed locality for a while, and a restarted instance
+must not inherit its backoff. It does not follow later versions, which would reconnect at each change of a weight.
+
+Cost: gRPC picks at random instead of in turn, and assignments are larger. Tests: `an_instance_keeps_its_own_locality_until_it_stops` and
+`grpc_keeps_stopped_instance_while_another_connects.py`.
+
+## nginx
+
+It followed stops after 2 s, or 2.9 s in a large app, and with 300 apps it failed 4 to 7% of the requests.
+
+nginx resolves one second after an answer expires, so `valid=1s` means 2 s. Without `valid=`, the TTL of 0 gives 1 s, but an error is kept for 10 s.
+The example now has one upstream of each kind, and uses the slower one only when the other has no server. The agent drops nginx's queries instead of
+answering SERVFAIL, which would freeze the main upstream. The other two symptoms were overflows of nginx's one resolver socket, so each upstream now has four.
+The longest delay fell to 0.99 s, and to 0.94 s with 250 instances.
+
+The fallback still takes 2 s, which affects an app's last instance. `valid=` counts whole seconds and is the only control over errors, so the
+alternative is 11 s of failed requests after each start from zero.
+
+Cost: three times the DNS queries. Tests: `nginx_routes_to_stopped_instance_beyond_limit.py` and `nginx_fails_requests_with_many_apps.py`.
+`nginx_routes_to_last_instance_beyond_limit.py` is expected to fail.

@@ -1,0 +1,50 @@
+"""A proxy under load keeps its connection to an instance that one transaction replaced at the same address.
+
+Promise (B6, P6, E6): a proxy follows a stop at most 1.4 s after its agent.
+Trigger: instance "old" passes its address to "new" and still serves its open connections. One transaction writes both.
+Expected: "new" answers every request that starts 1.4 s later.
+The argument is haproxy, nginx, caddy, envoy or grpc.
+"""
+
+import asyncio
+import sys
+import threading
+import time
+from collections import Counter
+
+from connectors_backend import BackendProtocol
+from connectors_support import APP, create_fleet, record_grpc_load, record_load, start_grpc_client, start_proxy
+from harness import make_upsert, report_result, wait_until
+
+MAX_DELAY_S = 1.4
+ADDRESS = "127.0.0.2:9001"
+proxy_name, listening_id = sys.argv[1], "old"
+
+
+class InstanceProtocol(BackendProtocol):
+    """Answers with the ID of the instance that accepted the connection."""
+
+    def connection_made(self, transport):
+        super().connection_made(transport)
+        self.body = listening_id.encode()
+
+
+loop = asyncio.new_event_loop()
+loop.run_until_complete(loop.create_server(InstanceProtocol, *ADDRESS.split(":")))
+threading.Thread(target=loop.run_forever, daemon=True).start()
+with create_fleet(["nrt"]) as fleet:
+    node = fleet.nodes[0]
+    node.commit_changes([make_upsert("old", APP, address=ADDRESS)])
+    if proxy_name != "grpc":
+        start_proxy(fleet, proxy_name)
+    with record_grpc_load(start_grpc_client()) if proxy_name == "grpc" else record_load(proxy_name) as responses:
+        wait_until(lambda: sum(response.body == "old" for response in responses) > 100, 30, "the load runs")
+        listening_id = "new"
+        node.commit_changes(
+            [make_upsert("old", APP, "stopped", address=ADDRESS), make_upsert("new", APP, address=ADDRESS)]
+        )
+        deadline = time.monotonic() + MAX_DELAY_S
+        time.sleep(4)
+    counts = Counter(response.body for response in responses if response.start_time > deadline)
+    assert counts, "no request started after the deadline"
+    report_result(set(counts) != {"new"}, f"{proxy_name}'s later requests were answered by {dict(counts)}")
