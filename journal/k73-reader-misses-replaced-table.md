@@ -15,9 +15,10 @@ A new agent cannot write to a deleted file, and a lookup cannot afford a system 
 
 Calling every deleted table stale would have failed strict proxies after a harmless deletion under a running agent. So the writer holds a
 lock, and a locked file also renews the lease. The first version tested it with a shared `flock`, which could have made a starting
-agent's own attempt fail. `F_OFD_GETLK` takes no lock.
+agent's own attempt fail. `F_OFD_GETLK` takes no lock. It also called a deleted table without a writer stale, which failed lookups during
+a quick restart. Such a table is fresh while each lookup finds the path unused.
 
-Cost: a start without a table takes 60 ms longer. A deleted table is stale as soon as its agent exits, not 5 s later. A reader that cannot
+Cost: a start without a table takes 60 ms longer. A reader that cannot
 open the successor at all, such as at its descriptor limit, still has only stale answers from the previous table.
 
 Tests: the last three of `crates/zroute-table/src/reader/tests.rs`, `reader_stays_stale_within_documented_address_space.py`,

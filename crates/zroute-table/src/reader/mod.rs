@@ -305,13 +305,7 @@ impl Reader {
 
     #[cold]
     fn follow_successor(&self, memory: &Arc<Memory>) -> (Guard<Arc<Memory>>, bool) {
-        let is_readable = self.source.as_ref().is_none_or(|source| {
-            // The lease comes first, so that a rename in between leads to the successor and not to a stale answer.
-            let is_current = source.renew_path_lease(memory);
-            let is_superseded = !matches!(memory.get_words().acquire(header::SUPERSEDED), Ok(0));
-            (!is_superseded && source.awaits_rename() || source.follow(&self.current, memory))
-                && (is_current || source.renew_path_lease(&self.current.load()))
-        });
+        let is_readable = self.source.as_ref().is_none_or(|source| source.find_newest_table(&self.current, memory));
         let memory = self.current.load();
         let is_fresh = is_readable && u128::from(load_status(&memory).1) < STALE_TIMEOUT.as_millis();
         (memory, is_fresh)

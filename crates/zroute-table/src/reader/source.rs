@@ -42,7 +42,8 @@ impl PathSource {
 
     /// Returns whether a table is staged and not yet at the path. A `stat` of the path could then wait for its rename.
     pub(super) fn awaits_rename(&self) -> bool {
-        self.staged.load().as_ref().is_some_and(|staged| matches!(staged.get_words().acquire(header::RENAMED), Ok(0)))
+        let is_pending = |staged: &Arc<Memory>| matches!(staged.get_words().acquire(header::RENAMED), Ok(0));
+        self.staged.load().as_ref().is_some_and(|staged| is_pending(staged) && staged.has_writer())
     }
 
     /// Extends the path lease of `memory` and returns true, unless a successor may have replaced it unnoticed.
@@ -52,12 +53,20 @@ impl PathSource {
         let is_at_path = !memory.is_unlinked()
             && fs::metadata(&self.path)
                 .map_or_else(|error| error.kind() != io::ErrorKind::NotFound, |metadata| memory.maps_file(&metadata));
-        let is_superseded = || !matches!(memory.get_words().acquire(header::SUPERSEDED), Ok(0));
-        let is_current = is_at_path || memory.has_writer() && !is_superseded();
+        let is_current = is_at_path || memory.has_writer() && !is_superseded(memory);
         if is_current {
             memory.extend_path_lease(start_ms + header::PATH_LEASE_MS);
         }
         is_current
+    }
+
+    /// Switches `current` from `memory` to its successor, if there is one. Returns false if a newer table may exist.
+    pub(super) fn find_newest_table(&self, current: &ArcSwap<Memory>, memory: &Arc<Memory>) -> bool {
+        // The path is checked first, so that a rename in between leads to the successor and not to a stale answer.
+        let has_lease = self.renew_path_lease(memory);
+        let is_path_unused = || self.awaits_rename() || matches!(self.path.try_exists(), Ok(false));
+        !is_superseded(memory) && (has_lease || is_path_unused())
+            || self.follow(current, memory) && (has_lease || self.renew_path_lease(&current.load()))
     }
 
     fn find_staged_table(&self, metadata: &fs::Metadata) -> Option<Arc<Memory>> {
@@ -86,6 +95,10 @@ impl PathSource {
         }
         true
     }
+}
+
+fn is_superseded(memory: &Memory) -> bool {
+    !matches!(memory.get_words().acquire(header::SUPERSEDED), Ok(0))
 }
 
 /// If the file has grown beyond the mapping `memory`, switches `current` to a larger one and returns true.
