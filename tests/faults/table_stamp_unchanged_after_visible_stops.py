@@ -35,13 +35,13 @@ with Fleet(1, extra_arguments=["--max-changes-per-second", "20000"]) as fleet:
         [program, node.table_path, str(APP_COUNT)], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, bufsize=1
     )
 
-    def read_table() -> tuple[str, int]:
-        """Return the stamp and the number of routed apps."""
+    def read_table(is_paused: bool = False) -> tuple[str, int]:
+        """Return the stamp and the number of routed apps. The stamp does not settle during a paused commit."""
         while True:
             client.stdin.write("\n")
             stamp, routed_count, later_stamp = client.stdout.readline().split()
-            if stamp == later_stamp:
-                return stamp, int(routed_count)
+            if is_paused or stamp == later_stamp:
+                return later_stamp, int(routed_count)
 
     body = json.dumps({"changes": create_changes("stopped")})
     request = f"POST /v1/transactions HTTP/1.1\r\nHost: {node.ip}\r\nContent-Length: {len(body)}\r\n\r\n{body}".encode()
@@ -57,10 +57,10 @@ with Fleet(1, extra_arguments=["--max-changes-per-second", "20000"]) as fleet:
             time.sleep(delay_s * random.uniform(0.9, 1.1))
             node.pause()
             time.sleep(0.07)
-            after = read_table()
+            after = read_table(is_paused=True)
             if after[0] == before[0] and after[1] != before[1]:
                 time.sleep(1)
-                if read_table() == after:
+                if read_table(is_paused=True) == after:
                     report_result(
                         True,
                         f"round {round_count}: routed apps went from {before[1]} to {after[1]}, "
