@@ -56,6 +56,8 @@ pub(super) struct Plan {
     listed_ids: Option<HashSet<u128>>,
     deletes: Option<Bytes>,
     changes: PlannedChanges,
+    /// The marker of a replacement that fills its transaction. It follows in the same log write.
+    separate_marker: Option<ChangeSet>,
     /// The entries of `changes` for `pending_rows`.
     rows: HashMap<u64, PendingRow>,
     block: BlockWriter,
@@ -74,15 +76,18 @@ impl Plan {
         self.changes.push(change);
     }
 
-    /// Adds the delete of an id that the replacement does not list, if the transaction has capacity for it.
+    /// Adds the delete of an id that the replacement does not list.
     ///
-    /// Peers then hold a version without a row, which is how a later recovery learns that rows may have been deleted.
+    /// Peers then record a delete, which is how a later recovery learns that rows may have been deleted.
     fn push_replacement_marker(&mut self) {
         let is_unlisted = |id: &String| self.listed_ids.iter().all(|ids| !ids.contains(&xxh3_128(id.as_bytes())));
         let id = (0..).map(|index: u32| format!("unlisted-{index}")).find(is_unlisted);
-        if let Some(id) = id.filter(|_| self.changes.change_count < MAX_TRANSACTION_CHANGES) {
-            let change = Change { id: &id, content: None };
+        let Some(id) = &id else { return };
+        let change = Change { id, content: None };
+        if self.changes.change_count < MAX_TRANSACTION_CHANGES {
             self.push_change(&change, PendingRow::new(0, &change));
+        } else {
+            self.separate_marker.get_or_insert_default().push(&change);
         }
     }
 }
@@ -283,16 +288,17 @@ impl LocalWriter {
         self.tombstone_floor < self.epochs.first_epoch
     }
 
-    fn accept_plan(&mut self, cx: &mut Context<'_>, queued: QueuedWrite, plan: Plan) {
+    fn accept_plan(&mut self, cx: &mut Context<'_>, queued: QueuedWrite, mut plan: Plan) {
+        let (start, epoch) = (self.next_version, cx.replicas[cx.env.own_index].replica.epoch.start);
+        let marker = plan.separate_marker.take();
+        let end = start + plan.changes.change_count as u64 + u64::from(marker.is_some());
         if plan.listed_ids.is_some() && self.may_recover_earlier_rows() {
             // The replacement also deletes any row that the disk has lost and a peer still holds.
-            let floor = std::mem::replace(&mut self.tombstone_floor, self.epochs.first_epoch);
+            let floor = std::mem::replace(&mut self.tombstone_floor, end);
             self.log.require_checkpoint_for_write();
             self.floor_before_replacement = Some((floor, self.log.get_checkpoint_write_count()));
         }
         let mut waiter = self.create_waiter(cx, queued);
-        let (start, epoch) = (self.next_version, cx.replicas[cx.env.own_index].replica.epoch.start);
-        let end = start + plan.changes.change_count as u64;
         waiter.versions = start..end;
         if let Some((low, high)) = plan.repeated_versions.filter(|(_, high)| *high >= epoch) {
             let is_pending = |PlannedTransaction { versions, .. }: &_| versions.start <= high && low < versions.end;
@@ -304,6 +310,9 @@ impl LocalWriter {
             waiter.highest_version = waiter.highest_version.max(waiter.versions.end - 1);
         }
         self.queue_plan(cx, plan);
+        if let Some(marker) = marker {
+            self.queue_changes(cx, marker, Growth::default(), false);
+        }
         self.waiters.push(waiter);
     }
 
