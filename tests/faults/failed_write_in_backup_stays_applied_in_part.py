@@ -6,6 +6,7 @@ deletes a row of another app, and then starts from the backup without its table 
 Expected: after the heal, either web-1 runs and web-2 is absent, or web-1 is stopped and web-2 runs.
 Got: web-1 is stopped and web-2 is absent, so the app has no route.
 --restarts has no cut and no delete, but 50 restarts with a write between the backup and its restore.
+--lagging lets the restored owner reach a peer that has missed everything since the failed write.
 --control takes the backup before the transaction. It needs strace.
 """
 
@@ -16,14 +17,18 @@ from concurrent.futures import ThreadPoolExecutor
 
 from harness import Fleet, make_upsert, report_result, wait_until
 from known_support import IS_CONTROL, back_up_disk, get_states, lose_disk_and_table, restart_node
+from recovery_support import isolate_holder, isolate_lagging_peer
 
+HAS_LAGGING_PEER = "--lagging" in sys.argv
 HAS_RESTARTS = "--restarts" in sys.argv
 VALID_STATES = [{"web-1": "running"}, {"web-1": "stopped", "web-2": "running"}]
 
 with Fleet(3) as fleet, ThreadPoolExecutor() as pool:
-    owner = fleet.nodes[0]
+    owner, lagging_peer, holder = fleet.nodes
     owner.commit_changes([make_upsert("web-1", "web"), make_upsert("job-1", "job")])
     time.sleep(2)
+    if HAS_LAGGING_PEER:
+        isolate_lagging_peer(fleet, lagging_peer)
     if IS_CONTROL:
         back_up_disk(owner)
     log_path = owner.data_directory / "rows.log"
@@ -62,9 +67,15 @@ with Fleet(3) as fleet, ThreadPoolExecutor() as pool:
     else:
         owner.commit_changes([{"op": "delete", "id": "job-1"}])
     owner.commit_changes([make_upsert("last-1", "last")])
-    fleet.wait_for_all(lambda node: node.get_route_ids("last") and node.get_route_ids("web") == ["web-1"], 20)
+    holders = [owner, holder] if HAS_LAGGING_PEER else fleet.nodes
+    wait_until(
+        lambda: all(node.get_route_ids("last") and node.get_route_ids("web") == ["web-1"] for node in holders), 20
+    )
 
-    if not HAS_RESTARTS:
+    if HAS_LAGGING_PEER:
+        owner.kill()
+        isolate_holder(fleet, holder)
+    elif not HAS_RESTARTS:
         fleet.cut_network([owner])
     lose_disk_and_table(owner, restores_backup=True)
     restart_node(owner)

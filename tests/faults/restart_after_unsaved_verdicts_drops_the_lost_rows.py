@@ -2,8 +2,8 @@
 
 Promises: after an old disk "the owner recovers what its peers hold" (P1, S10, S21); it "may restart any number of times before it
 reaches a peer" (S22); a full disk fails only that server's writes (G6).
-Trigger: n0 starts from a backup while cut off. Its disk is full while one instance's check fails and passes again. It restarts.
-Expected: after the heal all nodes have the 20 acknowledged rows, which n1 and n2 held throughout. No client has deleted any row.
+Trigger: n0 starts from a backup while n2, the only holder, is cut off. Its disk is full while one instance's check fails and passes again. It restarts.
+Expected: after the heal all nodes have the 20 acknowledged rows, which n2 held throughout. No client has deleted any row.
 Got: n0 takes the superseded verdict in its table for a possible delete, drops the 20 rows, and n1 and n2 follow.
 
 --control leaves the disk with free space. --no-restart leaves out the restart.
@@ -15,6 +15,7 @@ import sys
 import time
 
 from harness import Fleet, make_upsert, report_result, wait_until
+from recovery_support import isolate_holder, isolate_lagging_peer
 from storage_support import fill_file_system, mount_tmpfs, release_file_system, replace_directory, wait_for_writes
 
 
@@ -27,7 +28,8 @@ def wait_for_verdict(is_routable: bool) -> None:
 
 
 fleet = Fleet(3)
-owner, disk = fleet.nodes[0], mount_tmpfs(fleet.directory / "disk", "16m")
+owner, lagging_peer, holder = fleet.nodes
+disk = mount_tmpfs(fleet.directory / "disk", "16m")
 owner.data_directory = disk / "data"
 listener = socket.create_server(("127.0.0.2", 8080), backlog=1024)
 with fleet:
@@ -35,15 +37,17 @@ with fleet:
     wait_for_verdict(True)
     time.sleep(1)
     shutil.copytree(owner.data_directory, fleet.directory / "backup", ignore=shutil.ignore_patterns("*.tmp"))
+    isolate_lagging_peer(fleet, lagging_peer)
     owner.commit_changes([make_upsert(f"web-{index}", "web") for index in range(20)])
-    fleet.wait_for_all(lambda node: len(node.get_route_ids("web") or []) == 20, 20, "all nodes route the 20 rows")
+    wait_until(lambda: len(holder.get_route_ids("web") or []) == 20, 20, "the holder routes the 20 rows")
 
     owner.kill()
     owner.table_path.unlink()
     replace_directory(owner.data_directory, fleet.directory / "backup")
-    fleet.cut_network([owner])
+    isolate_holder(fleet, holder)
     owner.start()
     wait_for_writes(owner)
+    assert not owner.get_rows("app=web"), "the owner has recovered too early"
     if "--control" not in sys.argv:
         fill_file_system(disk)
         # The log's last page still has space, so only a larger write meets the full disk.

@@ -2,9 +2,9 @@
 
 Promises: after an old disk "the owner recovers what its peers hold" (P1), "except keys that it has written or deleted since" (S21);
 it may restart any number of times, "also if its clock is behind" (S22); clock steps have no effect (G7).
-Trigger: n0 starts from a backup, cut off and with its clock an hour behind, and a client deletes one row. It restarts into the healed
+Trigger: n0 starts from a backup, cut off from the holder n2 and with its clock an hour behind, and a client deletes one row. It restarts into the healed
 network, and restarts again while the lost rows arrive over a slow link. Its table survives both restarts.
-Expected: all nodes end with the 5,000 acknowledged rows, which n1 and n2 held throughout.
+Expected: all nodes end with the 5,000 acknowledged rows, which n2 held throughout.
 Got: none of them. The delete has moved above the lost versions, and the table keeps that version without its tombstone.
 
 --control leaves out the last restart.
@@ -15,14 +15,16 @@ import shutil
 import sys
 import time
 
-from harness import Fleet, make_upsert, report_result
+from harness import Fleet, make_upsert, report_result, wait_until
+from recovery_support import is_dead, isolate_holder, isolate_lagging_peer
 from storage_support import make_clock_prefix, replace_directory, wait_for_writes
 
 ROW_COUNT = 5000
 
 with Fleet(3) as fleet:
-    owner = fleet.nodes[0]
+    owner, lagging_peer, holder = fleet.nodes
     owner.commit_changes([make_upsert("obsolete", "other")])
+    isolate_lagging_peer(fleet, lagging_peer)
     owner.kill(15)
     shutil.copytree(owner.data_directory, fleet.directory / "backup")
     # An hour passes after the backup. The host that is restored from it has the backup's time.
@@ -35,21 +37,24 @@ with Fleet(3) as fleet:
             for index in range(ROW_COUNT)
         ]
     )
-    fleet.wait_for_equal_digests(30)
+    wait_until(lambda: len(holder.get_rows("app=web") or {}) == ROW_COUNT, 30, "the holder has the rows")
 
     owner.kill()
     owner.table_path.unlink()
     replace_directory(owner.data_directory, fleet.directory / "backup")
     owner.command_prefix = []
-    fleet.cut_network([owner])
+    isolate_holder(fleet, holder)
     owner.start()
     wait_for_writes(owner)
+    assert not owner.get_rows("app=web"), "the owner has recovered too early"
     owner.commit_changes([{"op": "delete", "id": "obsolete"}])
     owner.kill(15)
     fleet.heal_network()
+    wait_until(lambda: not is_dead(lagging_peer, holder), 30, "the holder returns")
     fleet.drop_packets(fleet.nodes[1:], [owner], "limit rate over 125 kbytes/second")
     owner.start()
     time.sleep(3)
+    assert not owner.get_rows("app=web"), "the recovery has ended before the restart"
     if "--control" not in sys.argv:
         owner.kill(15)
         owner.start()
