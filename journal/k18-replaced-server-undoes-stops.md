@@ -28,7 +28,7 @@ process. One case is worse than before: a disk loss that no reachable peer revea
 the time of the heal. That looks exactly like a replacement, so where both histories wrote one key, the lost write now wins.
 
 **What remains.** A drain state does not say which history it continues. If the replacement's clock is ahead by more than its run time, an
-earlier drain or undrain of the returning server wins. A delete on the replacement puts the rows that the other wrote during the cut
-[in doubt](k23-overwrites-taken-for-deletes.md).
+earlier drain or undrain of the returning server wins. Over 64 deletes on the replacement put the rows that the other wrote during the cut
+[in doubt](k25-failed-write-applied-in-part.md).
 
 **Tests.** The simulator's `regressions::replaced_hosts`, and `tests/faults/replaced_server_returns_and_undoes_stops.py`.

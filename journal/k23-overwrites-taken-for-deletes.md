@@ -15,10 +15,10 @@ that one function. The log does not store the value: replay derives it from the 
 
 The simulator excused any vanished row after two disk losses. It now also requires a delete or a replacement.
 
-**What remains.** A real delete in the other history still puts the earlier rows in doubt whose keys that history lacks. This takes rows that no
-peer of the second run had, and a return to their disk. Keeping them would route deleted instances. Tombstones on replicas would only move the
-bound, since memory cannot hold every deleted key. The owner logs the rows that it drops, and
-`delete_on_an_empty_disk_drops_no_other_row_of_a_backup` shows the case.
+**What remains.** A real delete whose key [no peer remembers](k25-failed-write-applied-in-part.md) still puts the earlier rows in doubt that the
+other history lacks. This takes rows that no peer of the second run had, and a return to their disk. Keeping them would route deleted instances, and
+memory cannot hold every deleted key. The owner logs the rows that it drops, and
+`delete_whose_key_peers_have_evicted_drops_no_other_row_of_a_backup` shows the case.
 
 **Cost.** Up to 8 bytes in each snapshot, and a write of a replica's saved state for each transaction with a delete.
 

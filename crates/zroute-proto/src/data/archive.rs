@@ -122,6 +122,6 @@ impl Archive {
         }
         replica.versions = versions;
         replica.versions.insert_all(&self.versions);
-        replica.delete_end = replica.delete_end.max(self.delete_end);
+        (replica.delete_end, replica.recent_deletes) = (replica.delete_end.max(self.delete_end), None);
     }
 }

@@ -18,6 +18,7 @@ pub(crate) mod order;
 pub(crate) mod page;
 pub(crate) mod pinned_rows;
 pub(crate) mod planned_changes;
+pub(crate) mod recent_deletes;
 pub(crate) mod recovery;
 pub(crate) mod replica;
 pub(crate) mod rope;

@@ -14,6 +14,7 @@ use zroute_table::{OwnerIndex, Row, RowSummary};
 
 use super::change::Change;
 use super::label::NodeId;
+use super::recent_deletes::RecentDeletes;
 use super::snapshot::{Epoch, Snapshot};
 use super::store::Store;
 use super::version_set::{Coverage, VersionSet};
@@ -37,6 +38,8 @@ pub(crate) struct Replica {
     pub tombstones: Tombstones,
     /// No delete among `versions` has this version or a later one.
     pub delete_end: u64,
+    /// It must be reset if versions are added other than by [`Self::apply_change`] or [`Self::finish_merge`].
+    pub recent_deletes: Option<Box<RecentDeletes>>,
     /// The owner's log may lack the tombstones from this version on, so its table keeps them also below the watermark.
     pub first_unlogged_version: u64,
     /// The table holds pages of a snapshot, whose versions are recorded with its last reply.
@@ -91,6 +94,7 @@ impl Replica {
             row_bytes: 0,
             tombstones,
             delete_end: 0,
+            recent_deletes: None,
             first_unlogged_version: VERSION_LIMIT,
             is_loading: false,
             withdrawals: None,
@@ -126,8 +130,8 @@ impl Replica {
     /// Applies `change` unless it was seen or its key has a later one. The caller then adds `version` to the set.
     #[inline]
     pub(crate) fn apply_change(&mut self, store: &mut Store, version: u64, change: Change<'_>) {
-        if change.content.is_none() {
-            self.delete_end = self.delete_end.max(version + 1);
+        if change.content.is_none() && !self.versions.contains(version) {
+            self.record_delete(version, change.id);
         }
         if self.versions.contains(version) || self.tombstones.get(change.id).is_some_and(|&later| later > version) {
             return;
@@ -273,8 +277,8 @@ impl Replica {
             |version| !snapshot.held.contains(version) && snapshot.versions.contains(version),
             |_| true,
         );
+        self.record_implied_deletes(snapshot);
         self.versions.insert_all(&snapshot.versions);
-        self.delete_end = self.delete_end.max(snapshot.delete_end);
         if snapshot.epoch.start > self.epoch.start {
             self.enter_epoch(store, snapshot.epoch);
         }
@@ -303,7 +307,7 @@ impl Replica {
             .map(|row| hash_row(row.summarize()))
             .fold(0, u64::wrapping_add);
         (self.versions, self.delete_end) = (snapshot.versions.clone(), snapshot.delete_end);
-        self.tombstones = Tombstones::default();
+        (self.tombstones, self.recent_deletes) = Default::default();
     }
 }
 

@@ -126,7 +126,13 @@ impl Model {
     }
 
     fn recover(&mut self, sender: usize) {
-        let snapshot = self.replicas[sender].build_snapshot(&self.owner);
+        let peer = &self.replicas[sender];
+        let mut snapshot = peer.build_snapshot(&self.owner);
+        // The first replica stands for one whose process has restarted.
+        if sender != 0 {
+            peer.replica.add_recent_deletes(&peer.store, &mut snapshot);
+            snapshot.validate().unwrap();
+        }
         if !self.owner.replica.versions.is_superset(&snapshot.versions) {
             self.owner.store.table.reserve(16, 1024).unwrap();
             let (held_ids, mut winners) = Default::default();

@@ -226,7 +226,12 @@ impl Synchronizer {
         };
         match reply {
             Some(PageReply::Page(page)) => self.send_routed(cx, &[source], Payload::SnapshotPage(page)),
-            Some(PageReply::Last(snapshot)) => self.send_routed(cx, &[source], Payload::SnapshotAnswer(snapshot)),
+            Some(PageReply::Last(mut snapshot)) => {
+                if source == owner {
+                    member.replica.add_recent_deletes(cx.replicas.get_store(), &mut snapshot);
+                }
+                self.send_routed(cx, &[source], Payload::SnapshotAnswer(snapshot))
+            }
             None => {}
         }
     }

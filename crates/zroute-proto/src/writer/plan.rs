@@ -12,6 +12,7 @@ use crate::data::compression::BlockWriter;
 use crate::data::health::Health;
 use crate::data::order::locate_changes;
 use crate::data::planned_changes::PlannedChanges;
+use crate::data::recent_deletes::REPLACEMENT_MARKER_PREFIX;
 use crate::data::transaction::TransactionHeader;
 use crate::encoding::{HashMap, HashSet};
 use crate::event::{Event, Write, WriteError};
@@ -56,6 +57,7 @@ pub(super) struct Plan {
     listed_ids: Option<HashSet<u128>>,
     deletes: Option<Bytes>,
     changes: PlannedChanges,
+    has_marker: bool,
     /// The marker of a replacement that fills its transaction. It follows in the same log write.
     separate_marker: Option<ChangeSet>,
     /// The entries of `changes` for `pending_rows`.
@@ -78,10 +80,10 @@ impl Plan {
 
     /// Adds the delete of an id that the replacement does not list.
     ///
-    /// Peers then record a delete, which is how a later recovery learns that rows may have been deleted.
+    /// Peers take it for a delete of unknown keys, which is how a later recovery learns that rows may have been deleted.
     fn push_replacement_marker(&mut self) {
         let is_unlisted = |id: &String| self.listed_ids.iter().all(|ids| !ids.contains(&xxh3_128(id.as_bytes())));
-        let id = (0..).map(|index: u32| format!("unlisted-{index}")).find(is_unlisted);
+        let id = (0..).map(|index: u32| format!("{REPLACEMENT_MARKER_PREFIX}{index}")).find(is_unlisted);
         let Some(id) = &id else { return };
         let change = Change { id, content: None };
         if self.changes.change_count < MAX_TRANSACTION_CHANGES {
@@ -268,13 +270,12 @@ impl LocalWriter {
         plan.planned_bytes += self.plan_slice(cx, &mut plan, remaining);
         let mut is_complete = plan.planned_bytes == changes.encoded.len();
         if is_complete && let Some(listed_ids) = &plan.listed_ids {
-            let is_first_slice = plan.deletes.is_none();
             let deletes = plan.deletes.get_or_insert_with(|| self.encode_unlisted_deletes(cx, listed_ids)).clone();
-            if is_first_slice && deletes.is_empty() && self.may_recover_earlier_rows() {
-                plan.push_replacement_marker();
-            }
             let length = self.plan_slice(cx, &mut plan, &deletes);
             (plan.deletes, is_complete) = (Some(deletes.slice(length..)), length == deletes.len());
+            if is_complete && self.may_recover_earlier_rows() && !std::mem::replace(&mut plan.has_marker, true) {
+                plan.push_replacement_marker();
+            }
         }
         if is_complete && plan.block.compress_frame(plan.changes.flush_pieces()) {
             return Some(plan);
@@ -294,7 +295,7 @@ impl LocalWriter {
         let end = start + plan.changes.change_count as u64 + u64::from(marker.is_some());
         if plan.listed_ids.is_some() && self.may_recover_earlier_rows() {
             // The replacement also deletes any row that the disk has lost and a peer still holds.
-            let floor = std::mem::replace(&mut self.tombstone_floor, end);
+            let floor = std::mem::replace(&mut self.tombstone_floor, self.epochs.first_epoch);
             self.log.require_checkpoint_for_write();
             self.floor_before_replacement = Some((floor, self.log.get_checkpoint_write_count()));
         }

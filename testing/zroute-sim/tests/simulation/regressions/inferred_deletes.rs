@@ -167,14 +167,64 @@ fn overwrite_on_an_empty_disk_drops_no_row_of_a_backup() -> TestResult {
     })
 }
 
-/// Peers do not know the key of a delete below their watermark, so it may be that of any row which they never had.
+#[test]
+fn deletes_on_an_empty_disk_drop_only_their_rows_of_a_backup() -> TestResult {
+    run_scenario(REGIONS, |simulation| {
+        restore_backup_after_empty_disk(simulation, &[1, 2, 4].map(ClientWrite::delete))?;
+        assert!(simulation.is_routed_everywhere(OWNER, &[3]));
+        Ok(())
+    })
+}
+
+#[test]
+fn replacement_that_deletes_known_rows_also_deletes_those_of_a_backup() -> TestResult {
+    run_scenario(REGIONS, |simulation| {
+        restore_backup_after_empty_disk(simulation, &[ClientWrite::Replace(vec![(4, State::Running)])])?;
+        assert!(simulation.is_routed_everywhere(OWNER, &[4]));
+        Ok(())
+    })
+}
+
+/// Deletes the row 2, and then more other keys than peers remember.
+fn create_excess_deletes() -> [ClientWrite; 2] {
+    [ClientWrite::delete(2), ClientWrite::Changes((10..74).map(|key| (key, None)).collect())]
+}
+
+#[test]
+fn delete_whose_key_peers_have_evicted_still_covers_its_row_of_a_backup() -> TestResult {
+    run_scenario(REGIONS, |simulation| {
+        restore_backup_after_empty_disk(simulation, &create_excess_deletes())?;
+        assert!(!simulation.get_held_keys(HOLDER, OWNER).contains(&2));
+        Ok(())
+    })
+}
+
 #[test]
 #[should_panic(expected = "rows in doubt were dropped")]
-fn delete_on_an_empty_disk_drops_no_other_row_of_a_backup() {
+fn delete_whose_key_peers_have_evicted_drops_no_other_row_of_a_backup() {
     let scenario = |simulation: &mut Simulation| {
-        restore_backup_after_empty_disk(simulation, &[ClientWrite::delete(4)])?;
-        assert!(simulation.is_routed_everywhere(OWNER, &[1, 2, 3]), "rows in doubt were dropped");
+        restore_backup_after_empty_disk(simulation, &create_excess_deletes())?;
+        assert!(simulation.is_routed_everywhere(OWNER, &[1, 3]), "rows in doubt were dropped");
         Ok(())
     };
     run_scenario(REGIONS, scenario).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "the recovered rows are lost")]
+fn rows_recovered_onto_a_stalled_disk_survive_the_loss_of_all_tables() {
+    let scenario = |simulation: &mut Simulation| {
+        simulation.apply_action(Action::SetDiskMode(OWNER, DiskMode::Stalled))?;
+        simulation.restart_agent(OWNER, DiskState::Empty)?;
+        simulation.wait_until(seconds(20.0), |simulation| simulation.is_fresh(OWNER))?;
+        assert_eq!(simulation.get_routed_keys(OWNER, OWNER), [0, 1]);
+        simulation.apply_to_hosts(&simulation.list_hosts(), Action::Reboot)?;
+        simulation.apply_action(Action::SetDiskMode(OWNER, DiskMode::Healthy))?;
+        simulation.apply_to_hosts(&simulation.list_hosts(), |host| Action::Start(host, DiskState::Current))?;
+        simulation.run_until_converged()?;
+        assert_eq!(simulation.get_held_keys(OWNER, OWNER), [0, 1], "the recovered rows are lost");
+        Ok(())
+    };
+    // The interrupted checkpoint reaches the disk in half of the seeds.
+    run_configured_scenario(REGIONS, 32, |_| {}, scenario).unwrap();
 }

@@ -39,8 +39,8 @@ fn failed_write_in_a_backup_does_not_take_effect_in_part() -> TestResult {
             fail_write(simulation, ClientWrite::set_state(0..20, State::Stopped))?;
             simulation.apply_action(Action::BackUpDisk(1))?;
             simulation.apply_action(Action::SetDiskMode(1, DiskMode::Healthy))?;
-            // Peers do not know which key this deletes, so it may be any that the failed write has added.
-            simulation.commit_write(1, ClientWrite::delete(20))?;
+            // Peers forget the first key that this deletes, so it may be any that the failed write has added.
+            simulation.commit_write(1, ClientWrite::Changes((20..85).map(|key| (key, None)).collect()))?;
             simulation.run_until_converged()?;
             if keeps_table {
                 simulation.apply_action(Action::KeepTable(1))?;

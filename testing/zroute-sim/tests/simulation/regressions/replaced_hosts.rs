@@ -79,9 +79,8 @@ fn check_return(writes: &[ClientWrite], expected_keys: &[usize]) -> TestResult {
 
 #[test]
 fn returning_host_undoes_no_stop_or_delete_of_its_replacement() -> TestResult {
-    // The delete puts the row 3 in doubt unless the replacement has its key.
-    let changes = vec![(0, Some(State::Stopped)), (1, None), (3, Some(State::Stopped)), (4, Some(State::Running))];
-    check_return(&[ClientWrite::Changes(changes)], &[2])
+    let changes = vec![(0, Some(State::Stopped)), (1, None), (4, Some(State::Running))];
+    check_return(&[ClientWrite::Changes(changes)], &[2, 3])
 }
 
 #[test]

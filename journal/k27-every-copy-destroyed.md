@@ -1,0 +1,20 @@
+# K27: a stop is undone once the owner's disk and every copy are gone
+
+It is a documented limit, which a model reproduced on real agents. It is not fixed.
+
+**Symptom.** An owner returns from a backup without its table, on the same boot, and all its peers have rebooted. An instance that every node
+had shown as stopped is routed again, and a later row is lost.
+
+**Cause.** The write was on one disk and in the peers' tables, and all of them are gone.
+
+**Why no recovery rule helps.** Every disk and table is then as it would be if the write had never been made. The fleet must answer the same in
+both cases, and in the second the instance is running.
+
+| Option | Why not |
+| --- | --- |
+| Unroute all rows after a start without a table | Every upgrade that changes the table's format would unroute all running instances |
+| Sync replicas to disk | It would narrow the case to the loss of several disks, but is a new storage path with a write on every server for each change |
+
+If the owner's host has rebooted too, its rows are unroutable until they are written again, so no stop is undone.
+
+**Test.** `tests/faults/stop_is_undone_after_disk_loss_and_peer_reboots.py` is expected to fail.
