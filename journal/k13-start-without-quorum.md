@@ -17,10 +17,11 @@ a live member is known to hold more, or while most of those asked are silent. It
 | Wait for every member | Not built: a large fleet always has a dead one |
 | Most of the fleet only | Not built: no server of a region could reboot during a cut of that region |
 | Wait for every live member that was asked | Built. Three tests of slow paths failed, and one unresponsive hub would block every reboot |
-| Most of the fleet, or most of the region's other servers | Chosen |
+| Most of the fleet, or most of the region's other servers | Built. In a region of two, one peer that had been down during the stop was a quorum |
+| The same, counting only regional servers that followed the owner to its end | Chosen |
 
-**Cost.** A server that reboots in a minority, or together with half of its cut-off region, is not ready until the heal. In a fleet
-of two, a reboot needs the other server or its removal. `zroute status` says so, and the runbook has the procedure for a last survivor.
+**Cost.** A server that reboots in a minority, or together with half of its cut-off region, is not ready until the heal. The same holds
+in a cut-off region of two. In a fleet of two, a reboot needs the other server or its earlier removal. `zroute status` says so, and the runbook has the procedure for a last survivor.
 
 **What remains.** A silent holder looks like a dead member that holds nothing. So a change that no member of the quorum has is
 missing until its holder returns. No rule that tolerates one dead member avoids that.

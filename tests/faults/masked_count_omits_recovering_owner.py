@@ -24,6 +24,9 @@ with Fleet(2) as fleet:
     fleet.wait_for_equal_digests(20)
     if not IS_CONTROL:
         lose_disk_and_table(owner, restores_backup=True)
+        # Only the start of a last survivor needs no peer.
+        (owner.data_directory / "members.json").unlink(missing_ok=True)
+        owner.extra_arguments.append("--bootstrap")
     fleet.cut_network([owner])
     assert restart_node(owner), "the owner is not ready"
     fleet.heal_network()

@@ -239,6 +239,8 @@ pub enum Payload {
         is_provisional: bool,
         /// The latest drain state of the receiver that the source knows.
         drain: DrainState,
+        /// The source has been current with the receiver, and has not restarted, paused for long or been isolated since.
+        is_witness: bool,
     },
     /// An answer to `SnapshotQuery` after which more remain.
     SnapshotPage(Box<Page>),

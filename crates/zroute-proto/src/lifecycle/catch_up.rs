@@ -82,6 +82,7 @@ impl Lifecycle {
                 cx.replicas.require_confirmation(cx.env, index, cx.env.now);
             }
         }
+        cx.replicas.clear_witnessed();
         self.query_start_times.clear();
         self.catch_up = (self.state.get_phase() != Phase::Joining).then(|| CatchUp::begin(cx));
         cx.env.timers.schedule(Timer::Startup, cx.env.now);
@@ -115,6 +116,10 @@ impl Lifecycle {
     pub(crate) fn advance_catch_up(&mut self, cx: &mut Context<'_>, own_rows: OwnRows) -> Vec<LifecycleEvent> {
         let (run_time, graph) = (cx.get_run_time(), cx.topology.get_graph());
         let publication = (self.state == LifecycleState::CatchingUp).then_some(LifecycleEvent::Published);
+        // A start from an empty disk can learn of its earlier run after it has opened an epoch.
+        if self.needs_quorum(cx.replicas) && !self.has_quorum(cx) {
+            return Vec::new();
+        }
         if !own_rows.is_unsaved {
             self.checkpoint_awaited_at = None;
         } else if publication.is_some()

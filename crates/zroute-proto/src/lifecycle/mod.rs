@@ -79,13 +79,17 @@ pub(crate) enum LifecycleEvent {
 pub(crate) struct Lifecycle {
     state: LifecycleState,
     name_conflict: Option<NameConflict>,
-    /// A peer has held a link record of an earlier process with this node's name.
+    /// A peer has held a link record or rows of an earlier process with this node's name.
     has_predecessor: bool,
     /// A check under a new name or with all members connected found the disk current, in this process or in one whose
     /// table it continues.
     has_all_own_rows: bool,
     /// The start has found no table with this node's rows, so nothing on the host shows whether the disk is current.
     has_lost_table: bool,
+    /// The start has had a quorum, or needs none because it may start alone.
+    has_passed_quorum: bool,
+    /// Members of this node's region that have followed its previous process to its end.
+    regional_witness_count: usize,
     /// Members that were not purged at the last run, or 0 for an empty disk.
     stored_member_count: usize,
     /// Live members at the last run, or `None` for an empty disk.
@@ -117,6 +121,8 @@ impl Lifecycle {
             has_predecessor: false,
             has_all_own_rows: false,
             has_lost_table: true,
+            has_passed_quorum: false,
+            regional_witness_count: 0,
             stored_member_count: contacts
                 .map_or(0, |contacts| contacts.member_count)
                 .max(stored_alive_count.unwrap_or(0)),
@@ -157,11 +163,6 @@ impl Lifecycle {
 
     pub(crate) fn has_lost_table(&self) -> bool {
         self.has_lost_table
-    }
-
-    /// Returns whether the first epoch of this process still waits for [`Self::has_quorum`].
-    pub(crate) fn needs_quorum(&self, replicas: &ReplicaStore) -> bool {
-        self.has_lost_table && self.is_restart(replicas) && self.state.get_phase() == Phase::Joining
     }
 
     /// Returns the address at which peers report this node's name as alive, while the start waits for that to end.
@@ -265,8 +266,10 @@ impl Lifecycle {
             None => false,
         };
         let has_waited_for_fleet = self.stored_member_count > 1 && cx.get_run_time() >= FLEET_TIMEOUT;
-        let has_fleet = (has_whole_map || has_waited_for_fleet) && reachable_count > 1 && self.has_quorum(cx);
-        (self.can_start_alone(cx) || has_fleet).then(|| {
+        let has_fleet = (has_whole_map || has_waited_for_fleet) && reachable_count > 1;
+        let has_passed_quorum = self.can_start_alone(cx) || (has_fleet && self.has_quorum(cx));
+        (has_passed_quorum || (has_fleet && !self.needs_quorum(cx.replicas))).then(|| {
+            self.has_passed_quorum = has_passed_quorum;
             self.state = LifecycleState::CatchingUp;
             LifecycleEvent::Established
         })

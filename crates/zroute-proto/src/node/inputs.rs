@@ -330,7 +330,10 @@ impl Node {
             Payload::HolderQuery(incarnation) => {
                 self.with_sync(|sync, cx| sync.handle_holder_query(cx, source, incarnation))
             }
-            Payload::HolderAnswer { incarnation, held, missing, is_provisional, drain } => {
+            Payload::HolderAnswer { incarnation, held, missing, is_provisional, drain, is_witness } => {
+                if is_witness && incarnation == self.env.incarnation {
+                    self.with_sync(|sync, cx| sync.record_witness(cx, source));
+                }
                 self.with_writer(|writer, cx| writer.recover_drain(cx, drain));
                 self.handle_holder_answer(source, incarnation, &held, &missing, is_provisional)
             }

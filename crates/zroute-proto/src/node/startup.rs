@@ -100,8 +100,9 @@ impl Node {
             self.dispatch_lifecycle_event(event);
         }
         self.with_lifecycle(Lifecycle::update_query_times);
+        self.lifecycle.observe_holders(self.writer.is_disk_behind(), self.sync.count_regional_witnesses());
         // Without evidence of an earlier process, the epoch does not wait for the holders. The fresh table still does.
-        let has_history = self.lifecycle.is_restart(&self.replicas) || self.writer.is_disk_behind();
+        let has_history = self.lifecycle.is_restart(&self.replicas);
         if self.get_state() == LifecycleState::Recovering
             && (!has_history || self.check_disk())
             && let Some(event) = self.with_lifecycle(Lifecycle::finish_recovery)
@@ -133,6 +134,9 @@ impl Node {
         let check = HolderCheck {
             may_lack_own_rows: !self.lifecycle.has_all_own_rows(),
             has_lost_table: self.lifecycle.has_lost_table(),
+            needs_witnesses: self.with_lifecycle(|lifecycle, cx| {
+                lifecycle.needs_quorum(cx.replicas) && !lifecycle.has_fleet_majority(cx)
+            }),
             is_disk_behind: self.writer.is_disk_behind(),
             is_recovering: self.writer.is_recovering(run_time),
             recovered_at: self.writer.get_recovery_time(),

@@ -159,8 +159,16 @@ impl ReplicaStore {
             && member.is_alive()
         {
             (member.confirmation, member.is_monotonic) = (Confirmation::Confirmed, true);
+            member.is_witnessed = true;
             self.update_visibility(env, index);
         }
+    }
+
+    /// Records that this node may have missed the last changes of any owner that has not answered since.
+    pub(crate) fn clear_witnessed(&mut self) {
+        self.members
+            .iter_mut()
+            .for_each(|member| member.is_witnessed &= member.confirmation == Confirmation::Confirmed);
     }
 
     /// Handles the return of an owner, which an answer after `valid_from` confirms.

@@ -65,6 +65,8 @@ pub(crate) struct OwnerState {
     pub is_established: bool,
     /// The boot ID in the last link record that the owner has issued. `None` for this node.
     pub(super) record_boot_id: Option<u64>,
+    /// The owner has confirmed the replica, and this node has not restarted, paused for long or been isolated since.
+    pub is_witnessed: bool,
     /// The node's start waits for this owner.
     pub is_awaited: bool,
     /// The failure detector's last verdict.
@@ -97,6 +99,7 @@ impl OwnerState {
             is_purged: false,
             is_established: false,
             record_boot_id: None,
+            is_witnessed: false,
             is_awaited: false,
             liveness,
             visibility: Visibility::HIDDEN,

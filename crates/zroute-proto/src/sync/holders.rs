@@ -43,6 +43,8 @@ pub(super) struct Holders {
     provisional_members: BTreeSet<NodeId>,
     /// Members whose last answer had versions which this node lacks.
     ahead_members: BTreeSet<NodeId>,
+    /// Members of this node's region that have followed its previous process to its end.
+    regional_witnesses: BTreeSet<NodeId>,
 }
 
 /// What the check reads of the node's start.
@@ -52,6 +54,8 @@ pub(crate) struct HolderCheck {
     pub may_lack_own_rows: bool,
     /// The start has found no table with this node's rows.
     pub has_lost_table: bool,
+    /// Only its region can give the start a quorum, so all established members of it are asked.
+    pub needs_witnesses: bool,
     /// A peer has held versions that the disk lacks.
     pub is_disk_behind: bool,
     /// A request for those is outstanding.
@@ -79,7 +83,10 @@ impl Synchronizer {
         };
         // The link map shows a path to a new neighbor only after this node's next record.
         let is_neighbor_responsive = |id: &NodeId| is_responsive(id) || cx.links.find_working_link(*id).is_some();
-        hubs.filter(is_responsive)
+        let own_region = usize::from(cx.replicas[cx.env.own_index].region.0);
+        let regional_ids = cx.topology.get_graph().ranked_members.get(own_region).filter(|_| check.needs_witnesses);
+        hubs.chain(regional_ids.into_iter().flatten().copied().filter(is_established))
+            .filter(is_responsive)
             .chain(cx.links.get_adjacencies().keys().copied().filter(is_neighbor_responsive))
             .collect()
     }
@@ -139,8 +146,10 @@ impl Synchronizer {
         let missing = member.map(|member| self.get_missing_coverage(member)).unwrap_or_default();
         // After a long pause this node cannot answer for its region until it has caught up, which needs the owner's epoch.
         let is_provisional = cx.replicas.is_frozen() && self.holders.is_finished;
+        let is_witness = member.is_some_and(|member| member.is_witnessed);
         let drain = member.map(|member| member.drain).unwrap_or_default();
-        let answer = Payload::HolderAnswer { incarnation, held, missing: Box::new(missing), is_provisional, drain };
+        let answer =
+            Payload::HolderAnswer { incarnation, held, missing: Box::new(missing), is_provisional, drain, is_witness };
         self.send_routed(cx, &[owner], answer);
     }
 
@@ -151,6 +160,21 @@ impl Synchronizer {
             fetch.get_targets().into_iter().for_each(|target| missing.extend(target));
         }
         missing
+    }
+
+    /// Records that `source` has followed this node's previous process to its end.
+    pub(crate) fn record_witness(&mut self, cx: &Context<'_>, source: NodeId) {
+        let own_region = cx.replicas[cx.env.own_index].region;
+        // Once this process has an epoch, `source` may only have followed that.
+        if cx.state.get_phase() == Phase::Joining
+            && cx.get_owner(source).is_some_and(|member| member.region == own_region)
+        {
+            self.holders.regional_witnesses.insert(source);
+        }
+    }
+
+    pub(crate) fn count_regional_witnesses(&self) -> usize {
+        self.holders.regional_witnesses.len()
     }
 
     /// Records that `source` holds versions which this node lacks.

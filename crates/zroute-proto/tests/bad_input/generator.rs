@@ -329,6 +329,7 @@ impl<'a> Generator<'a> {
                 held: self.draw_coverage(),
                 missing: Box::new(self.draw_coverage()),
                 is_provisional: self.draw_number().is_multiple_of(2),
+                is_witness: self.draw(),
                 drain: self.draw_drain(),
             },
             _ => {

@@ -1,6 +1,8 @@
 //! Starts without a table, which take no silence as proof that their disk is current.
 
-use zroute_sim::{Action, ClientWrite, DiskState, FleetOptions, HostIndex, Simulation, Topology, WriteOutcome};
+use zroute_sim::{
+    Action, ClientWrite, DiskState, FleetOptions, HostIndex, LinkEffect, LinkFault, Simulation, Topology, WriteOutcome,
+};
 use zroute_table::State;
 
 use crate::support::{
@@ -69,6 +71,57 @@ fn region_that_is_cut_off_admits_its_own_server() -> TestResult {
         }
         Ok(())
     })
+}
+
+#[test]
+fn regional_peer_that_has_missed_the_last_writes_is_no_quorum() -> TestResult {
+    const PEER: HostIndex = 0;
+    let cut = LinkFault::new(&[PEER], &[1, 2, 3, 4], LinkEffect::Cut);
+    let outages = [
+        (Action::Kill(PEER), Action::Start(PEER, DiskState::Current)),
+        (Action::Pause(PEER), Action::Resume(PEER)),
+        (Action::AddLinkFault(1, cut), Action::RemoveLinkFault(1)),
+    ];
+    for ((begin, end), disk) in outages.iter().flat_map(|outage| [(outage, DiskState::Old), (outage, DiskState::Empty)])
+    {
+        println!("{begin:?}, {disk:?}");
+        run_scenario(&[("nrt", 2), ("syd", 3)], |simulation| {
+            simulation.apply_action(Action::BackUpDisk(OWNER))?;
+            simulation.apply_action(Action::KeepTable(PEER))?;
+            simulation.apply_action(begin.clone())?;
+            simulation.run_for(seconds(12.0))?;
+            simulation.stop_instance(OWNER, 0)?;
+            simulation.run_for(seconds(2.0))?;
+            simulation.apply_action(Action::Kill(OWNER))?;
+            simulation.isolate_hosts(0, &[PEER, OWNER])?;
+            simulation.apply_action(end.clone())?;
+            simulation.apply_action(Action::Start(OWNER, disk))?;
+            assert_start_waits(simulation, OWNER)?;
+            simulation.heal_paths(0)?;
+            assert!(simulation.is_routed_everywhere(OWNER, &[1]));
+            Ok(())
+        })?;
+    }
+    Ok(())
+}
+
+/// Known issue: a holder that is down cannot be told from a dead member that holds nothing.
+#[test]
+#[should_panic(expected = "routes the stopped key 0")]
+fn old_disk_waits_for_the_only_holder_of_a_stop() {
+    let scenario = |simulation: &mut Simulation| {
+        simulation.apply_action(Action::BackUpDisk(OWNER))?;
+        simulation.apply_action(Action::Kill(0))?;
+        simulation.stop_instance(OWNER, 0)?;
+        simulation.run_for(seconds(2.0))?;
+        simulation.apply_to_hosts(&[OWNER, 2], Action::Kill)?;
+        simulation.apply_action(Action::Start(0, DiskState::Current))?;
+        simulation.apply_action(Action::Start(OWNER, DiskState::Old))?;
+        simulation.run_for(seconds(30.0))?;
+        assert!(!simulation.get_routed_keys(OWNER, OWNER).contains(&0), "n{OWNER} routes the stopped key 0");
+        Ok(())
+    };
+    run_scenario(&[("nrt", 3)], scenario).unwrap();
 }
 
 #[test]

@@ -35,8 +35,13 @@ fn node_with_an_empty_disk_finds_the_members_of_its_table_while_the_seeds_are_do
         simulation.apply_action(Action::KeepTable(hosts[0]))?;
         simulation.apply_to_hosts(&hosts[..2], |host| Action::Start(host, DiskState::Empty))?;
         simulation.wait_until(seconds(20.0), |simulation| {
-            hosts[..2].iter().all(|&host| simulation.is_fresh(host))
-                && simulation.is_routed_everywhere(hosts[0], &INITIAL_KEYS)
+            simulation.is_fresh(hosts[0]) && simulation.get_neighbors(hosts[0]) == [hosts[1]]
+        })?;
+        // The start without a table needs most of the members that remain.
+        let dead_hosts = simulation.get_topology().get_other_hosts(&hosts[..2]);
+        simulation.apply_to_hosts(&dead_hosts, |host| Action::RemoveMember(hosts[0], host))?;
+        simulation.wait_until(seconds(2.0), |simulation| {
+            simulation.is_fresh(hosts[1]) && simulation.is_routed_everywhere(hosts[0], &INITIAL_KEYS)
         })?;
         Ok(())
     })
