@@ -2,7 +2,7 @@
 
 Promises: an acknowledged write survives its owner's restart (P1, B1); a failed write "may still take effect" or not (EX15); a full
 or failing disk fails only that server's writes (G6). The disk loses nothing, and no client deletes a row.
-Trigger: an update of web-1 stalls for 2 s and reaches the log. The disk is full, so the update gets 507 and the log stays as it is.
+Trigger: an update of web-1 stalls for 4 s and reaches the log. The disk is full, so the update gets 507 and the log stays as it is.
 For half a minute a client's writes fail and 60 checks fail one after another. Then the host reboots.
 Expected: web-1 exists, with its acknowledged weight 100 or the failed update's 50.
 Got: no node has web-1. The owner closed its version gaps over the failed update, so the peers' state says that it was deleted.
@@ -51,7 +51,9 @@ with fleet:
     subprocess.run(["sync", "-f", disk], check=True)
     fill_file_system(disk)
     subprocess.run(["fsfreeze", "-f", disk], check=True)
-    threading.Timer(2, subprocess.run, [["fsfreeze", "-u", disk]]).start()
+    threading.Timer(4, subprocess.run, [["fsfreeze", "-u", disk]]).start()
+    # The owner abandons a stalled write only if a verdict waits for it.
+    threading.Timer(0.2, listeners[-1].close).start()
     status = submit_changes([make_upsert("web-1", "web", weight=50), make_checked_row(CHECK_COUNT - 1, weight=50)])
     assert status == 507, f"the update got {status}, expected 507"
     for listener in listeners[: 20 if "--control" in sys.argv else 60]:
