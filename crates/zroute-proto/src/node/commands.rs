@@ -29,6 +29,12 @@ impl Node {
         self.with_writer(|writer, cx| writer.submit_write(cx, id, write));
     }
 
+    /// Announces a write that is yet to be submitted. No lease that is running now ends until `token` is dropped.
+    pub fn expect_write(&mut self, now: Time, token: std::sync::Weak<()>) {
+        self.observe_time(now);
+        self.with_writer(|writer, cx| writer.expect_write(cx, token));
+    }
+
     /// Reports the outcome of the outstanding [`Event::WriteLog`](crate::Event::WriteLog).
     pub fn handle_log_result(&mut self, now: Time, result: Result<(), DiskError>) {
         self.observe_time(now);

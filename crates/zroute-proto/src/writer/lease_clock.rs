@@ -1,7 +1,8 @@
 //! Decides how far leases age, and up to when they end.
 //!
-//! A lease ends once its time has passed and every write that was submitted before then is planned.
+//! A lease ends once its time has passed and every write that had arrived by then is planned.
 
+use std::sync::Weak;
 use std::time::Duration;
 
 use super::{Context, LocalWriter};
@@ -12,12 +13,21 @@ use crate::timers::{Timer, millis};
 const MAX_AGING_PER_WRITE: Duration = millis(500);
 
 impl LocalWriter {
+    pub(crate) fn expect_write(&mut self, cx: &mut Context<'_>, token: Weak<()>) {
+        self.verdicts.expected_writes.push((self.verdicts.monitor.read_clock(cx.env.now), token));
+        cx.env.timers.schedule(Timer::Owner, cx.env.now);
+    }
+
     pub(super) fn age_leases(&mut self, cx: &mut Context<'_>) {
         if self.verdicts.monitor.get_tick_time().is_some_and(|time| time <= cx.env.now) {
             self.verdicts.monitor.tick(cx.env.now, self.get_max_lease_time(cx));
         }
         let unplanned = self.queue.iter().find(|queued| !queued.is_admitted);
-        self.verdicts.monitor.end_leases(unplanned.map(|queued| queued.submitted_at));
+        self.verdicts.expected_writes.retain(|(_, token)| token.strong_count() > 0);
+        let announced_at = self.verdicts.expected_writes.first().map(|(time, _)| *time);
+        self.verdicts
+            .monitor
+            .end_leases(unplanned.map(|queued| queued.submitted_at).into_iter().chain(announced_at).min());
         if let Some(time) = self.verdicts.monitor.get_tick_time() {
             cx.env.timers.schedule(Timer::Owner, time);
         }

@@ -134,6 +134,16 @@ fn lease_continues_while_its_renewal_is_queued() {
 }
 
 #[test]
+fn lease_continues_while_a_write_that_arrived_in_time_is_expected() {
+    let (mut owner, token) = (TestOwner::new(create_lease()), std::sync::Arc::new(()));
+    owner.call_writer(|writer, cx| writer.expect_write(cx, std::sync::Arc::downgrade(&token)));
+    owner.run_for(millis(3000), |owner| assert_eq!(owner.get_verdict(), HealthVerdict::Healthy));
+    drop(token);
+    owner.run_for(millis(200), |_| {});
+    assert_eq!(owner.get_verdict(), HealthVerdict::Expired);
+}
+
+#[test]
 fn only_a_write_of_the_running_instance_renews_its_lease_on_a_full_disk() {
     let cases = [
         (create_changes("b"), HealthVerdict::Expired),

@@ -4,6 +4,8 @@
 //! client's write nor depends on one that may fail.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Weak;
+use std::time::Duration;
 
 use bytes::Bytes;
 use zroute_table::State;
@@ -41,6 +43,8 @@ pub(super) struct VerdictState {
     /// What joins `untracked` once the transaction whose versions end at the key is applied or abandoned.
     deferred: BTreeMap<u64, Vec<(Bytes, Tracking)>>,
     tracked_epoch: u64,
+    /// The writes that the driver has announced, each with the reading of the lease clock at that time.
+    pub expected_writes: Vec<(Duration, Weak<()>)>,
     /// A verdict waits for an uncommitted write of its row. No further write is planned, since it could be of that row too.
     pub is_awaiting_commit: bool,
     /// Verdicts have been planned since a write last left the queue.

@@ -2,6 +2,7 @@
 
 mod data_directory;
 mod driver;
+mod expected_writes;
 mod feed;
 mod frontends;
 mod handle;
@@ -32,6 +33,7 @@ use zroute_table::Reader;
 
 pub(crate) use self::data_directory::{DataDirectory, MUTED_FILE};
 pub(crate) use self::driver::Driver;
+pub(crate) use self::expected_writes::ExpectedWrite;
 pub(crate) use self::feed::{FeedItem, FeedReceiver, Freshness, MAX_QUEUED_CHANGE_BYTES, Subscription};
 use self::frontends::Frontends;
 pub(crate) use self::handle::{ProtocolHandle, ProtocolStopped};

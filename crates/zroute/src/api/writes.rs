@@ -16,7 +16,7 @@ use super::client_connection::ClientConnection;
 use super::error::{ApiError, ApiResult};
 use super::parameters::Segment;
 use super::parse::{Form, parse_body};
-use crate::agent::{Agent, MAX_SAMPLE_BYTES, ProtocolStopped};
+use crate::agent::{Agent, ExpectedWrite, MAX_SAMPLE_BYTES, ProtocolStopped};
 
 /// Writes that the protocol holds, including those whose client has disconnected.
 pub(super) const MAX_PENDING_WRITES: u32 = 8192;
@@ -80,14 +80,14 @@ pub(super) async fn delete_instance(
     let mut builder = ChangeSetBuilder::default();
     let changes = builder.push_delete(&id).and_then(|()| builder.finish());
     let changes = changes.map_err(|error| quarantine_write(&api.agent, error.into(), id.as_bytes()))?;
-    submit_write(&api, &client, Write::Changes(changes), None).await
+    submit_write(&api, &client, Write::Changes(changes), None, None).await
 }
 
 /// Makes this node's instances unroutable in the whole fleet. It changes no row and survives restarts.
 #[utoipa::path(put, path = "/v1/drain", tag = "writes",
     responses((status = 200, description = "The drain is durable", body = WriteResult)))]
 pub(super) async fn drain_node(State(api): State<Arc<ApiState>>, client: Extension<ClientConnection>) -> WriteResponse {
-    submit_write(&api, &client, Write::Drain(true), None).await
+    submit_write(&api, &client, Write::Drain(true), None, None).await
 }
 
 /// Makes this node's instances routable again.
@@ -97,7 +97,7 @@ pub(super) async fn undrain_node(
     State(api): State<Arc<ApiState>>,
     client: Extension<ClientConnection>,
 ) -> WriteResponse {
-    submit_write(&api, &client, Write::Drain(false), None).await
+    submit_write(&api, &client, Write::Drain(false), None, None).await
 }
 
 async fn write_body(
@@ -109,8 +109,9 @@ async fn write_body(
 ) -> WriteResponse {
     let agent = &api.agent;
     agent.check_ready()?;
-    let body = api.body_budget.read_body(body).await;
-    let BudgetedBody { bytes, permit } = body.map_err(|error| quarantine_write(agent, error, b""))?;
+    let body = api.body_budget.read_body(agent, body).await;
+    let BudgetedBody { bytes, permit, expected_write, .. } =
+        body.map_err(|error| quarantine_write(agent, error, b""))?;
     let is_small = permit.is_none();
     let parsing_agent = agent.clone();
     // The permit moves with the work, which goes on if the client disconnects.
@@ -121,7 +122,7 @@ async fn write_body(
         (changes, permit)
     };
     let (changes, permit) = if is_small { parse() } else { tokio::task::spawn_blocking(parse).await? };
-    submit_write(&api, client, create_write(changes?), permit).await
+    submit_write(&api, client, create_write(changes?), permit, expected_write).await
 }
 
 async fn submit_write(
@@ -129,6 +130,7 @@ async fn submit_write(
     client: &ClientConnection,
     write: Write,
     body_permit: Option<OwnedSemaphorePermit>,
+    expected_write: Option<ExpectedWrite>,
 ) -> WriteResponse {
     let agent = &api.agent;
     let write_permit = api.write_permits.clone().try_acquire_owned().map_err(|_| {
@@ -141,7 +143,13 @@ async fn submit_write(
         let _ = sender.send(result);
     };
     let submission_guard = client.lock_if_connected(&api.submission_lock).await?;
-    agent.protocol.send_command(|driver| driver.submit_write(write, Box::new(report_result))).await?;
+    agent
+        .protocol
+        .send_command(|driver| {
+            driver.submit_write(write, Box::new(report_result));
+            drop(expected_write);
+        })
+        .await?;
     drop(submission_guard);
     let result = receiver.await.map_err(|_| ProtocolStopped)?;
     timer.observe_duration();
