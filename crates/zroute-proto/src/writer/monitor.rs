@@ -9,6 +9,8 @@ use std::ops::Bound::Included;
 use std::sync::Arc;
 use std::time::Duration;
 
+use xxhash_rust::xxh3::xxh3_64;
+
 use crate::data::change::Content;
 use crate::data::health::{CheckFailure, Health};
 use crate::timers::{Time, millis};
@@ -23,6 +25,8 @@ const MAX_TICK_DURATION: Duration = TICK_INTERVAL.saturating_mul(2);
 pub struct CheckTask {
     /// Identifies this task in [`crate::Node::handle_check_result`].
     pub generation: u64,
+    /// Is the same for the tasks of one app.
+    pub app_hash: u64,
     /// The row's address.
     pub address: SocketAddr,
     /// The path of an HTTP check, or `None` for a TCP check.
@@ -151,8 +155,15 @@ impl HealthMonitor {
             let (generation, initial_failure) = (self.task_count, stored.failure);
             row.failure = initial_failure;
             row.task = settings.map(|(address, http_path, interval)| {
-                CheckTask { generation, address, http_path: http_path.map(Into::into), interval, initial_failure }
-                    .into()
+                CheckTask {
+                    generation,
+                    app_hash: xxh3_64(content.app.as_bytes()),
+                    address,
+                    http_path: http_path.map(Into::into),
+                    interval,
+                    initial_failure,
+                }
+                .into()
             });
             self.check_updates.push((key.clone(), row.task.clone()));
         }

@@ -4,34 +4,37 @@
 
 mod damping;
 mod probe;
+mod ready_queue;
 mod schedule;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::sync::{Semaphore, mpsc};
+use rustix::process::{Resource, getrlimit};
+use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 use zroute_proto::{CheckFailure, CheckTask, CheckUpdate};
 
 use self::damping::Damper;
 use self::probe::run_probe;
+use self::ready_queue::ReadyQueue;
 use self::schedule::{CheckState, Schedule};
 use crate::agent::Agent;
 
-/// Open connections of checks. Further checks wait, and their timeout starts when they connect.
-const MAX_OPEN_PROBES: usize = 4096;
-/// Checks that have a connection, or wait for one or for their confirmation. Further ones stay in the schedule.
-const MAX_RUNNING_CHECKS: usize = 2 * MAX_OPEN_PROBES;
-/// The time between the first checks of two rows, so that a bulk write or a restart causes no burst of connections.
-const START_SPACING: Duration = Duration::from_micros(250);
+/// Each has at most one connection. Further checks wait, and their timeout starts when they run.
+const MAX_RUNNING_CHECKS: u64 = 4096;
 /// The least time from a failed attempt's start to the one that confirms it.
 const CONFIRMATION_DELAY: Duration = Duration::from_millis(250);
 const MAX_TIMEOUT: Duration = Duration::from_secs(10);
 
 struct Checker {
     agent: Arc<Agent>,
-    probe_permits: Semaphore,
+}
+
+/// An attempt and its confirmation fit in one interval.
+fn get_timeout(task: &CheckTask) -> Duration {
+    (task.interval / 2).min(MAX_TIMEOUT)
 }
 
 /// Starts and stops checks as `updates` say, until the protocol thread ends.
@@ -39,25 +42,30 @@ pub(crate) fn run_health_thread(
     agent: Arc<Agent>,
     mut updates: mpsc::UnboundedReceiver<Vec<CheckUpdate>>,
 ) -> anyhow::Result<()> {
-    let checker = Arc::new(Checker { agent, probe_permits: Semaphore::new(MAX_OPEN_PROBES) });
+    let checker = Arc::new(Checker { agent });
+    // The API and the log need the other descriptors.
+    let max_running_count = MAX_RUNNING_CHECKS.min(getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / 2);
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
-        let (mut schedule, mut running, mut start_time) = (Schedule::new(), JoinSet::new(), Instant::now());
+        let (mut schedule, mut running, mut ready) =
+            (Schedule::new(), JoinSet::new(), ReadyQueue::new(max_running_count as usize));
         loop {
             tokio::select! {
                 batch = updates.recv() => {
                     let Some(batch) = batch else { return Ok(()) };
                     for (id, task) in batch.into_iter().filter_map(|(id, task)| Some((id, task?))) {
-                        start_time = Instant::now().max(start_time + START_SPACING);
                         let damper = Damper::new(task.initial_failure);
-                        let check = CheckState { id, task: Arc::downgrade(&task), damper, has_run: false };
-                        schedule.insert_check(start_time, check);
+                        ready.push_check(CheckState { id, task: Arc::downgrade(&task), damper, has_run: false });
                     }
                 }
-                check = schedule.take_due_check(), if running.len() < MAX_RUNNING_CHECKS => {
-                    running.spawn(checker.clone().run_check(check));
+                check = schedule.take_due_check() => ready.push_check(check),
+                (class, check) = ready.start_check() => {
+                    let checker = checker.clone();
+                    running.spawn(async move { (class, checker.run_check(check).await) });
                 }
                 Some(result) = running.join_next() => {
-                    if let Some((next_time, check)) = result? {
+                    let (class, repetition) = result?;
+                    ready.finish_check(class);
+                    if let Some((next_time, check)) = repetition {
                         schedule.insert_check(next_time, check);
                     }
                 }
@@ -88,10 +96,7 @@ impl Checker {
 
     /// Returns `None` if this host lacked the resources to check the instance.
     async fn run_attempt(&self, task: &CheckTask) -> Option<Result<(), CheckFailure>> {
-        let _permit = self.probe_permits.acquire().await;
-        // An attempt and its confirmation fit in one interval.
-        let timeout = (task.interval / 2).min(MAX_TIMEOUT);
-        let result = Box::pin(run_probe(task.address, task.http_path.as_deref(), timeout)).await;
+        let result = Box::pin(run_probe(task.address, task.http_path.as_deref(), get_timeout(task))).await;
         let metrics = &self.agent.metrics;
         match result {
             Some(Ok(())) => metrics.passed_checks.increment(),

@@ -9,6 +9,7 @@ use hyper::client::conn::http1;
 use hyper::header::{CONNECTION, HOST, USER_AGENT};
 use hyper_util::rt::TokioIo;
 use rustix::io::Errno;
+use socket2::{Domain, SockRef, Socket, Type};
 use tokio::net::TcpStream;
 use zroute_proto::CheckFailure;
 
@@ -24,9 +25,15 @@ pub(super) async fn run_probe(
 ) -> Option<Result<(), CheckFailure>> {
     let probe = async {
         Some(match (TcpStream::connect(address).await, http_path) {
+            // A connection to a closed port of this host reaches itself if the kernel picks that port as its source.
+            (Ok(stream), _) if stream.local_addr().is_ok_and(|local| local == address) => {
+                // A regular close would keep the port from the instance for a minute.
+                let _ = SockRef::from(&stream).set_linger(Some(Duration::ZERO));
+                Err(CheckFailure::Refused)
+            }
             (Ok(stream), Some(path)) => send_request(stream, address, path).await,
             (Ok(_), None) => Ok(()),
-            (Err(error), _) => Err(classify_connect_error(&error)?),
+            (Err(error), _) => Err(classify_connect_error(&error, address)?),
         })
     };
     let wait_for_timeout = async {
@@ -41,8 +48,16 @@ pub(super) async fn run_probe(
     }
 }
 
-fn classify_connect_error(error: &io::Error) -> Option<CheckFailure> {
+/// Returns whether this host has no source address for `address`. Connecting a UDP socket takes no TCP port, and sends nothing.
+fn lacks_source_address(address: SocketAddr) -> bool {
+    let result =
+        Socket::new(Domain::for_address(address), Type::DGRAM, None).and_then(|socket| socket.connect(&address.into()));
+    result.is_err_and(|error| error.kind() == io::ErrorKind::AddrNotAvailable)
+}
+
+fn classify_connect_error(error: &io::Error, address: SocketAddr) -> Option<CheckFailure> {
     match Errno::from_io_error(error) {
+        Some(Errno::ADDRNOTAVAIL) if lacks_source_address(address) => Some(CheckFailure::Unreachable),
         Some(Errno::MFILE | Errno::NFILE | Errno::NOBUFS | Errno::NOMEM | Errno::NOSPC | Errno::ADDRNOTAVAIL) => None,
         Some(Errno::CONNREFUSED) => Some(CheckFailure::Refused),
         _ => Some(CheckFailure::Unreachable),
