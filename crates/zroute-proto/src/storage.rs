@@ -3,6 +3,9 @@
 //! Any owner may grow while the whole table is below its limit. Beyond that, only an owner within its fair share may.
 //! The shares add up to at most the limit again, and on a small file system to a part of it which other owners
 //! leave free. So no owner within its share is refused because of the others.
+//!
+//! Only owners apply the configured limits to the whole table. Each knows just the writes that have reached it, so together they
+//! may exceed them, and a receiver stores that as far as its capacity goes.
 
 use std::ops::Add;
 
@@ -10,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use zroute_table::MAX_ROWS;
 
 use crate::data::change::Change;
-use crate::limits::{MAX_OWNER_BYTES, MAX_OWNER_ROWS};
+use crate::limits::{MAX_ATOMIC_CHANGES, MAX_OWNER_BYTES, MAX_OWNER_ROWS};
 
 /// Bytes of the table that a row takes besides its id, app and metadata.
 const ROW_OVERHEAD_BYTES: usize = 64;
@@ -58,14 +61,9 @@ impl Add for Usage {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Role {
     Owner,
-    /// A receiver sees changes in any order, and may count other members, so its limits are a quarter higher.
+    /// A receiver allows each owner twice what that admits: it may see new rows before the deletes of old ones, and a
+    /// recovery unites two histories.
     Receiver,
-}
-
-impl Role {
-    fn scale_limit(self, limit: usize) -> usize {
-        limit.saturating_add(if self == Self::Receiver { limit / 4 } else { 0 })
-    }
 }
 
 /// A limit that a growth would exceed.
@@ -106,30 +104,55 @@ impl StorageBudget {
         }
     }
 
-    /// Returns the part of `capacity` that is open to all owners, and one owner's fair share. Scaled for a receiver,
-    /// that part and all shares together fit in `capacity`.
+    /// Returns the part of `capacity` that is open to all owners, and one owner's fair share. With a receiver's
+    /// margin, that part and all shares together fit in `capacity`.
     fn divide_capacity(&self, limit: usize, capacity: usize) -> (usize, usize) {
         let capacity = capacity / 5 * 4;
         let open = limit.min(capacity - capacity / HEADROOM_DIVISOR);
         (open, limit.min(capacity - open) / self.member_count)
     }
 
+    /// Returns what to reserve before a write that adds `added`. A reservation has the working space for one commit of all of it.
+    ///
+    /// The open part and the shares leave working space free, and the slices of a write reuse it. So within them one slice is enough.
+    pub(crate) fn get_reservation(&self, added: Usage) -> Usage {
+        let (open_bytes, byte_share) = self.divide_capacity(usize::MAX, self.get_row_capacity());
+        let is_within_quotas = self.with_table_growth(added).live_bytes <= open_bytes + byte_share * self.member_count;
+        let slice_count = if is_within_quotas { added.row_count.div_ceil(MAX_ATOMIC_CHANGES).max(1) } else { 1 };
+        Usage { row_count: added.row_count.div_ceil(slice_count), byte_count: added.byte_count.div_ceil(slice_count) }
+    }
+
+    /// Returns the bytes of the file system without the working space.
+    fn get_row_capacity(&self) -> usize {
+        self.capacity_bytes - self.capacity_bytes / WORKING_SPACE_DIVISOR
+    }
+
     /// Returns the limit that the owner would exceed if it grew by `added`.
     pub(crate) fn find_excess(&self, role: Role, added: Usage) -> Option<Excess> {
-        let scale = |limit| role.scale_limit(limit);
         let grown = self.with_owner_usage(self.owner + added);
+        // What the configured limits count, the factor on those, and the limits that divide the capacity.
+        let ((row_count, byte_count), factor, (max_rows, max_bytes)) = match role {
+            Role::Owner => ((grown.table_rows, grown.table_bytes), 1, (self.max_table_rows, self.max_table_bytes)),
+            Role::Receiver => {
+                ((grown.owner.row_count, grown.owner.estimate_table_bytes()), 2, (usize::MAX, usize::MAX))
+            }
+        };
+        // A receiver may count other members, and lay out its table differently.
+        let add_margin = |limit: usize| limit + if role == Role::Receiver { limit / 4 } else { 0 };
+        let (open_rows, row_share) = self.divide_capacity(max_rows, MAX_ROWS);
+        let (open_bytes, byte_share) = self.divide_capacity(max_bytes, self.get_row_capacity());
         let (adds_rows, adds_bytes) = (added.row_count > 0, added.byte_count > 0);
-        let (max_rows, row_share) = self.divide_capacity(self.max_table_rows, MAX_ROWS);
-        let capacity_bytes = self.capacity_bytes - self.capacity_bytes / WORKING_SPACE_DIVISOR;
-        let (max_live_bytes, byte_share) = self.divide_capacity(self.max_table_bytes, capacity_bytes);
-        let exceeds_row_share = grown.owner.row_count > scale(row_share);
-        let exceeds_byte_share = grown.owner.estimate_table_bytes() > scale(byte_share);
+        let exceeds_row_share = adds_rows && grown.owner.row_count > add_margin(row_share);
+        let exceeds_byte_share = adds_bytes && grown.owner.estimate_table_bytes() > add_margin(byte_share);
+        let (limits_rows, limits_bytes) =
+            if role == Role::Owner { (exceeds_row_share, exceeds_byte_share) } else { (adds_rows, adds_bytes) };
         let limits = [
-            ("owner rows", adds_rows, grown.owner.row_count, scale(MAX_OWNER_ROWS)),
-            ("owner bytes", adds_bytes, grown.owner.byte_count, scale(MAX_OWNER_BYTES)),
-            ("table rows", adds_rows && exceeds_row_share, grown.table_rows, scale(max_rows)),
-            ("table bytes", adds_bytes && exceeds_byte_share, grown.table_bytes, scale(self.max_table_bytes)),
-            ("table space", adds_bytes && exceeds_byte_share, grown.live_bytes, scale(max_live_bytes)),
+            ("owner rows", adds_rows, grown.owner.row_count, factor * MAX_OWNER_ROWS),
+            ("owner bytes", adds_bytes, grown.owner.byte_count, factor * MAX_OWNER_BYTES),
+            ("table rows", limits_rows, row_count, self.max_table_rows.saturating_mul(factor)),
+            ("table bytes", limits_bytes, byte_count, self.max_table_bytes.saturating_mul(factor)),
+            ("table rows", exceeds_row_share, grown.table_rows, add_margin(open_rows)),
+            ("table space", exceeds_byte_share, grown.live_bytes, add_margin(open_bytes)),
         ];
         let is_exceeded = |&(_, applies, total, limit): &(_, bool, usize, usize)| applies && total > limit;
         limits.into_iter().find(is_exceeded).map(|(budget, _, total, limit)| Excess { budget, total, limit })
@@ -166,8 +189,8 @@ mod tests {
     fn one_owner_may_use_the_whole_table() {
         assert_eq!(find_budget(EMPTY, Role::Owner, create_rows(13_000, 10)), None);
         assert_eq!(find_budget(EMPTY, Role::Owner, create_rows(13_001, 10)), Some("table rows"));
-        assert_eq!(find_budget(EMPTY, Role::Receiver, create_rows(16_250, 10)), None);
-        assert_eq!(find_budget(EMPTY, Role::Receiver, create_rows(16_251, 10)), Some("table rows"));
+        assert_eq!(find_budget(EMPTY, Role::Receiver, create_rows(26_000, 10)), None);
+        assert_eq!(find_budget(EMPTY, Role::Receiver, create_rows(26_001, 10)), Some("table rows"));
     }
 
     #[test]
@@ -177,6 +200,12 @@ mod tests {
         assert_eq!(find_budget(full, Role::Owner, create_rows(1001, 10)), Some("table rows"));
         assert_eq!(find_budget(full, Role::Owner, create_rows(1000, 250_000)), Some("table bytes"));
         assert_eq!(find_budget(full, Role::Receiver, create_rows(1250, 10)), None);
+    }
+
+    #[test]
+    fn receiver_stores_what_owners_have_admitted_at_the_same_time() {
+        let table = EMPTY.with_table_growth(create_rows(12 * 13_000, 10));
+        assert_eq!(find_budget(table, Role::Receiver, create_rows(13_000, 10)), None);
     }
 
     #[test]

@@ -97,13 +97,8 @@ impl Flooder {
             }
             return Ok(());
         }
-        let excess = if class == Class::Live && !cx.replicas.admit_live_bytes(cx.env.now, index, item.len()) {
-            Some("rate")
-        } else {
-            (is_staged && !cx.replicas.has_staging_capacity(index, staged_bytes)).then_some("staged bytes")
-        };
-        if let Some(budget) = excess {
-            cx.replicas.defer_transaction(cx.env, index, &header, budget);
+        if is_staged && !cx.replicas.has_staging_capacity(index, staged_bytes) {
+            cx.replicas.defer_transaction(cx.env, index, &header, "staged bytes");
             return Ok(());
         }
         // The size of a live item bounds its decompressed length.
@@ -117,6 +112,12 @@ impl Flooder {
         }
         match sealed.validate() {
             Ok(_) if detect_void_versions(cx, index, &header) => {}
+            Ok(transaction)
+                if class == Class::Live
+                    && !cx.replicas.admit_live_transaction(cx.env.now, index, &transaction, item.len()) =>
+            {
+                cx.replicas.defer_transaction(cx.env, index, &header, "rate");
+            }
             Ok(transaction) => {
                 self.forward_transaction(cx, &transaction, item.clone(), class, index, Some(connection));
                 cx.replicas.queue_transaction(cx.env, index, transaction, class);

@@ -4,7 +4,9 @@ use bytes::Bytes;
 use zroute_table::OwnerIndex;
 
 use super::ReplicaStore;
+use crate::data::change::{Change, ChangeIter};
 use crate::data::stream::Validation;
+use crate::data::transaction::Transaction;
 use crate::environment::Environment;
 use crate::limits::{MAX_OWNER_PENDING_BYTES, MAX_PENDING_BYTES, OWNER_LIVE_RATE};
 use crate::network::ConnectionId;
@@ -12,7 +14,7 @@ use crate::rate_limiter::Rate;
 use crate::storage::{Excess, Role, StorageBudget, Usage};
 use crate::timers::Time;
 
-/// Live bytes that a receiver takes from one owner. It leaves a margin for stops, which owners exempt, and for replays.
+/// Live bytes that a receiver takes from one owner. It leaves a margin for replays, and for stops that overtake their rows.
 const RECEIVER_LIVE_RATE: Rate = Rate { per_second: 4 * OWNER_LIVE_RATE.per_second, burst: 16 * OWNER_LIVE_RATE.burst };
 
 /// A large transaction whose validation has begun. Its bytes count as staged.
@@ -27,9 +29,24 @@ pub(crate) struct UnvalidatedTransaction {
 }
 
 impl ReplicaStore {
-    /// Charges an owner for `byte_count` bytes in the live class. Returns whether they are within its rate.
-    pub(crate) fn admit_live_bytes(&mut self, now: Time, index: OwnerIndex, byte_count: usize) -> bool {
-        self.members[index].live_limiter.admit(now, RECEIVER_LIVE_RATE, byte_count).is_ok()
+    /// Charges an owner for a live `transaction` of `byte_count` bytes. Returns whether it is within the owner's rate.
+    ///
+    /// As at the owner, one that only stops, drains, unroutes or deletes stored rows is exempt. The rows bound their number.
+    pub(crate) fn admit_live_transaction(
+        &mut self,
+        now: Time,
+        index: OwnerIndex,
+        transaction: &Transaction,
+        byte_count: usize,
+    ) -> bool {
+        let is_exempt = |change: Change<'_>| {
+            !change.is_routable()
+                && self.store.table.get_row(index, change.id).is_some_and(|row| {
+                    row.is_serving() || change.content.is_none_or(|content| content.state > row.state as u8)
+                })
+        };
+        ChangeIter(&transaction.changes).all(is_exempt)
+            || self.members[index].live_limiter.admit(now, RECEIVER_LIVE_RATE, byte_count).is_ok()
     }
 
     pub(crate) fn push_unvalidated(&mut self, pending: UnvalidatedTransaction) {

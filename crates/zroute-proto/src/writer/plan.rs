@@ -18,7 +18,7 @@ use crate::encoding::{HashMap, HashSet};
 use crate::event::{Event, Write, WriteError};
 use crate::limits::{MAX_ATOMIC_CHANGES, MAX_TRANSACTION_CHANGES};
 use crate::rate_limiter::Rate;
-use crate::storage::{Excess, Role, Usage};
+use crate::storage::{Excess, Role, StorageBudget, Usage};
 use crate::timers::Timer;
 use crate::wire::DrainState;
 
@@ -337,11 +337,11 @@ impl LocalWriter {
         if !is_within_limits(plan.changes.change_count, plan.changes.count_bytes()) {
             return Err(WriteError::TooLarge);
         }
-        if is_admitted || !plan.is_limited {
+        let added = plan.growth.to_usage();
+        if is_admitted || (!plan.is_limited && added == Usage::default()) {
             return Ok(());
         }
         let planned = self.get_planned_size(cx);
-        let added = plan.growth.to_usage();
         let budget = cx.replicas.get_storage_budget(cx.env, cx.env.own_index).with_owner_usage(planned.to_usage());
         if let Some(Excess { budget, total, limit }) = cx.replicas.find_current_excess(budget, Role::Owner, added) {
             let subject = match budget {
@@ -355,10 +355,19 @@ impl LocalWriter {
                 "the write would raise the {subject} to {total}; the limit is {limit}"
             )));
         }
+        let reservation = if added.row_count > MAX_ATOMIC_CHANGES {
+            StorageBudget { capacity_bytes: cx.replicas.get_table().measure_capacity(), ..budget }
+                .get_reservation(added)
+        } else {
+            added
+        };
         let config = &cx.env.config;
         cx.replicas
-            .check_capacity(added)
+            .check_capacity(reservation)
             .map_err(|error| WriteError::OverQuota(format!("the route table cannot grow: {error}")))?;
+        if !plan.is_limited {
+            return Ok(());
+        }
         let rate = Rate { per_second: config.max_changes_per_second.into(), burst: config.max_burst_changes.into() };
         let admission = self.change_limiter.admit(cx.env.now, rate, plan.changes.change_count);
         admission.map_err(|retry_after| WriteError::RateLimited { retry_after })

@@ -10,7 +10,7 @@ use crate::inputs::{create_ids, create_snapshot, create_upsert, create_upserts};
 
 /// Returns a node that defers rows above 1,250.
 fn start_with_small_table() -> Fixture {
-    Fixture::start_with(|config| config.max_table_rows = 1000)
+    Fixture::start_with(|config| config.max_table_rows = 625)
 }
 
 fn create_partial_snapshot(offset: u64, changes: &[Change<'_>]) -> Box<Snapshot> {
@@ -92,7 +92,7 @@ fn concurrent_large_transactions_stay_within_the_row_budget() {
         fixture.send_bytes(FAULTY, Channel::Bulk, create_transaction(FAULTY, round * 100_000, &create_upserts(&ids)));
     }
     fixture.run_for(0);
-    assert_eq!(fixture.count_rows(FAULTY), MAX_OWNER_ROWS + 50_000);
+    assert_eq!(fixture.count_rows(FAULTY), 2 * MAX_OWNER_ROWS);
     assert_deferred(&fixture, "owner rows");
 }
 
@@ -151,6 +151,20 @@ fn live_rate_of_one_owner_does_not_limit_another() {
     fixture.run_for(0);
     assert_deferred(&fixture, "rate");
     assert_eq!(fixture.count_rows(HEALTHY), 40);
+}
+
+#[test]
+fn stops_of_stored_rows_neither_have_a_live_rate_nor_use_it_up() {
+    let (mut fixture, ids) = (Fixture::start(), create_ids(&"x".repeat(50), 100_000));
+    fixture.send_bytes(HEALTHY, Channel::Bulk, create_transaction(HEALTHY, 0, &create_upserts(&ids)));
+    fixture.run_for(0);
+    for (offset, ids) in (100_000..).step_by(10).zip(ids.chunks(10)) {
+        let stops = Vec::from_iter(ids.iter().map(|id| create_upsert(id, State::Stopped, 1)));
+        fixture.send_item(HEALTHY, &create_transaction(HEALTHY, offset, &stops));
+    }
+    fixture.send_item(HEALTHY, &create_transaction(HEALTHY, 200_000, &create_upserts(&create_ids("new", 10))));
+    fixture.run_for(0);
+    assert_eq!((fixture.count_rows(HEALTHY), fixture.rejections.len()), (100_010, 0));
 }
 
 #[test]
