@@ -29,7 +29,9 @@ with Fleet(2) as fleet:
     owner.simulate_reboot()
     replace_directory(owner.data_directory, fleet.directory / "backup")
     fleet.cut_network([owner])
-    owner.start()
+    # Without a table or a peer, only the runbook's start of a last survivor accepts writes.
+    (owner.data_directory / "members.json").unlink(missing_ok=True)
+    owner.start(bootstrap=True)
     wait_for_writes(owner)
     owner.commit_changes(
         [make_upsert("web-1", "web")] + [make_upsert(f"new-{index}", "batch") for index in range(row_count)]

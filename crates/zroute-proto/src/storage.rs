@@ -79,8 +79,7 @@ pub(crate) struct Excess {
 pub(crate) struct StorageBudget {
     pub owner: Usage,
     pub table_rows: usize,
-    /// The table's memory, and the part of its file that is not free for reuse.
-    pub table_bytes: usize,
+    /// The part of the table's file that is not free for reuse.
     pub live_bytes: usize,
     pub max_table_rows: usize,
     pub max_table_bytes: usize,
@@ -98,7 +97,6 @@ impl StorageBudget {
     pub(crate) fn with_table_growth(self, pending: Usage) -> Self {
         Self {
             table_rows: self.table_rows.saturating_add(pending.row_count),
-            table_bytes: self.table_bytes.saturating_add(pending.estimate_table_bytes()),
             live_bytes: self.live_bytes.saturating_add(pending.estimate_table_bytes()),
             ..self
         }
@@ -132,7 +130,7 @@ impl StorageBudget {
         let grown = self.with_owner_usage(self.owner + added);
         // What the configured limits count, the factor on those, and the limits that divide the capacity.
         let ((row_count, byte_count), factor, (max_rows, max_bytes)) = match role {
-            Role::Owner => ((grown.table_rows, grown.table_bytes), 1, (self.max_table_rows, self.max_table_bytes)),
+            Role::Owner => ((grown.table_rows, grown.live_bytes), 1, (self.max_table_rows, self.max_table_bytes)),
             Role::Receiver => {
                 ((grown.owner.row_count, grown.owner.estimate_table_bytes()), 2, (usize::MAX, usize::MAX))
             }
@@ -169,7 +167,6 @@ mod tests {
     const EMPTY: StorageBudget = StorageBudget {
         owner: Usage { row_count: 0, byte_count: 0 },
         table_rows: 0,
-        table_bytes: 0,
         live_bytes: 0,
         max_table_rows: 13_000,
         max_table_bytes: 3 << 30,

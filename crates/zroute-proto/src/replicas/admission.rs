@@ -90,7 +90,6 @@ impl ReplicaStore {
         let budget = StorageBudget {
             owner: self.get_owner_usage(index),
             table_rows: self.store.table.get_total_row_count(),
-            table_bytes: self.store.table.get_used_bytes() + shared_bytes,
             live_bytes: self.store.table.get_live_bytes() + shared_bytes,
             max_table_rows: env.config.max_table_rows,
             max_table_bytes: env.config.max_table_bytes,
@@ -115,5 +114,33 @@ impl ReplicaStore {
         added: Usage,
     ) -> Option<&'static str> {
         self.find_current_excess(self.get_storage_budget(env, index), Role::Receiver, added).map(|excess| excess.budget)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::data::change::Content;
+    use crate::data::change_set::ChangeSet;
+    use crate::fixture::{Fixture, create_changes};
+
+    #[test]
+    fn deleted_rows_no_longer_count_against_the_byte_limit() {
+        let (Fixture { env, replicas, .. }, template) = (&mut Fixture::new(), create_changes("a"));
+        env.config.max_table_bytes = 4 << 20;
+        let steps = [(1..10_001, template.iter().next().unwrap().content), (10_001..20_001, None)];
+        let excesses = steps.map(|(versions, content)| {
+            let mut changes = ChangeSet::default();
+            for index in 0..10_000 {
+                let metadata = format!("{index:0800}");
+                let content = content.map(|content| Content { metadata: metadata.as_bytes(), ..content });
+                changes.push(&Change { id: &index.to_string(), content });
+            }
+            replicas.apply_changes(env, env.own_index, versions, &changes.encoded).unwrap();
+            replicas.store.table.commit();
+            let budget = StorageBudget { member_count: 3000, ..replicas.get_storage_budget(env, env.own_index) };
+            budget.find_excess(Role::Owner, Usage { row_count: 100, byte_count: 10_000 }).map(|excess| excess.budget)
+        });
+        assert_eq!(excesses, [Some("table bytes"), None]);
     }
 }

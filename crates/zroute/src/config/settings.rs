@@ -96,7 +96,7 @@ pub(crate) struct Settings {
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u32).range(1..))]
     pub(crate) max_burst_changes: Option<u32>,
 
-    /// Rows in the whole fleet above which this server refuses new rows; it bounds every server's memory
+    /// Rows in the whole fleet above which this server refuses new rows
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u32).range(1..))]
     pub(crate) max_table_rows: Option<u32>,
 
