@@ -39,7 +39,7 @@ pub struct Config {
     pub max_changes_per_second: u32,
     /// Number of changes that this node accepts at once above that rate.
     pub max_burst_changes: u32,
-    /// Fleet-wide row count above which this node refuses its own new rows beyond its fair share. It defers peers' rows at 1.25 times this.
+    /// Fleet-wide row count above which this node refuses its own new rows beyond its fair share. It defers a peer that alone has twice as many.
     pub max_table_rows: usize,
     /// The same limit in bytes of the route table.
     pub max_table_bytes: usize,
