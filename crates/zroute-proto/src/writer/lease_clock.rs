@@ -28,6 +28,11 @@ impl LocalWriter {
         self.verdicts
             .monitor
             .end_leases(unplanned.map(|queued| queued.submitted_at).into_iter().chain(announced_at).min());
+        if self.epochs.first_epoch != 0 {
+            let aging = self.verdicts.monitor.get_inherited_aging();
+            cx.replicas
+                .set_lease_ages(aging.map(|aging| self.verdicts.initial_ages.add_time(aging)).unwrap_or_default());
+        }
         if let Some(time) = self.verdicts.monitor.get_tick_time() {
             cx.env.timers.schedule(Timer::Owner, time);
         }

@@ -12,7 +12,7 @@ use std::time::Duration;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::data::change::Content;
-use crate::data::health::{CheckFailure, Health};
+use crate::data::health::{CheckFailure, Health, MAX_TTL_SECONDS};
 use crate::timers::{Time, millis};
 
 /// A lease expires at most this late.
@@ -40,12 +40,21 @@ pub struct CheckTask {
 /// The id of a row, and the task that replaces its previous one, if any.
 pub type CheckUpdate = (Arc<str>, Option<Arc<CheckTask>>);
 
+/// The first reading of the lease clock. Renewals in earlier processes lie before it.
+const CLOCK_START: Duration = Duration::from_secs(MAX_TTL_SECONDS as u64);
+
 /// Measures only the time in which the owner has accepted renewals.
-#[derive(Debug, Default)]
+#[derive(Debug)]
 struct LeaseClock {
     /// The reading at the last tick.
     ticked: Duration,
     ticked_at: Time,
+}
+
+impl Default for LeaseClock {
+    fn default() -> Self {
+        Self { ticked: CLOCK_START, ticked_at: Time::ZERO }
+    }
 }
 
 impl LeaseClock {
@@ -59,6 +68,8 @@ struct MonitoredRow {
     instance_hash: u64,
     /// A reading of the lease clock.
     renewed_at: Duration,
+    /// The row's last write is from before this process.
+    is_inherited: bool,
     /// `None` also once the stored row is expired.
     ttl_seconds: Option<u32>,
     task: Option<Arc<CheckTask>>,
@@ -101,6 +112,8 @@ pub(super) struct HealthMonitor {
     expiry_time: Duration,
     /// The rows whose stored check result is outdated.
     due_ids: BTreeSet<Arc<str>>,
+    /// The inherited rows with a renewal that is pending or was refused, so that their versions do not show it.
+    unstored_renewals: BTreeSet<Arc<str>>,
     check_updates: Vec<CheckUpdate>,
     task_count: u64,
 }
@@ -122,6 +135,11 @@ impl HealthMonitor {
         self.clock.read(now)
     }
 
+    /// Returns how much every inherited lease has aged in this process, or `None` if one has been renewed without a version.
+    pub(super) fn get_inherited_aging(&self) -> Option<Duration> {
+        self.unstored_renewals.is_empty().then(|| self.expiry_time.saturating_sub(CLOCK_START))
+    }
+
     /// Renews the lease of `id`, if `content` is of the stored instance.
     pub(super) fn renew_lease(&mut self, now: Time, id: &str, content: &Content<'_>) {
         if let Some((key, row)) = self.rows.range_mut::<str, _>((Included(id), Included(id))).next()
@@ -129,17 +147,23 @@ impl HealthMonitor {
         {
             row.get_deadline().inspect(|&deadline| _ = self.deadlines.remove(&(deadline, key.clone())));
             row.renewed_at = self.clock.read(now);
+            self.unstored_renewals.extend(row.is_inherited.then(|| key.clone()));
             self.deadlines.extend(row.get_deadline().map(|deadline| (deadline, key.clone())));
         }
     }
 
-    /// Adopts the stored `content` of a running row. The lease of an instance that is new here starts now.
-    pub(super) fn track_row(&mut self, now: Time, id: &str, content: &Content<'_>) {
+    /// Adopts the stored `content` of a running row. The lease of an instance that is new here starts now, or
+    /// `inherited_age` before this process.
+    pub(super) fn track_row(&mut self, now: Time, id: &str, content: &Content<'_>, inherited_age: Option<Duration>) {
         let (stored, instance_hash) = (Health::decode(content.health), hash_instance(content));
         let (key, mut row) = self.take_row(id).unwrap_or_else(|| (id.into(), MonitoredRow::default()));
         let is_new_instance = std::mem::replace(&mut row.instance_hash, instance_hash) != instance_hash;
         if is_new_instance {
-            row.renewed_at = self.clock.read(now);
+            row.renewed_at = inherited_age.map_or(self.clock.read(now), |age| CLOCK_START.saturating_sub(age));
+        }
+        row.is_inherited = inherited_age.is_some();
+        if !row.is_inherited {
+            self.unstored_renewals.remove(id);
         }
         row.ttl_seconds = stored.ttl_seconds.filter(|_| !stored.is_expired);
         self.deadlines.extend(row.get_deadline().map(|deadline| (deadline, key.clone())));
@@ -173,6 +197,7 @@ impl HealthMonitor {
 
     pub(super) fn forget_row(&mut self, id: &str) {
         self.due_ids.remove(id);
+        self.unstored_renewals.remove(id);
         if let Some((key, _)) = self.take_row(id).filter(|(_, row)| row.task.is_some()) {
             self.check_updates.push((key, None));
         }
@@ -268,7 +293,7 @@ mod tests {
     }
 
     fn track_row(monitor: &mut HealthMonitor, address: SocketAddr, stored: &Health<'_>) {
-        monitor.track_row(millis(0), "a", &create_content(address, &stored.encode()));
+        monitor.track_row(millis(0), "a", &create_content(address, &stored.encode()), None);
     }
 
     fn take_generation(monitor: &mut HealthMonitor) -> u64 {

@@ -8,7 +8,7 @@ use std::sync::Weak;
 use std::time::Duration;
 
 use bytes::Bytes;
-use zroute_table::State;
+use zroute_table::{Row, State};
 
 use super::monitor::{CheckUpdate, HealthMonitor, TICK_INTERVAL};
 use super::plan::Growth;
@@ -16,6 +16,7 @@ use super::{Context, LocalWriter, MAX_PENDING_BYTES};
 use crate::data::change::{Change, ChangeIter, Content};
 use crate::data::change_set::ChangeSet;
 use crate::data::health::{CheckFailure, Health};
+use crate::data::lease_ages::LeaseAges;
 use crate::data::planned_changes::MAX_COPIED_BYTES;
 use crate::data::rope::Rope;
 use crate::event::Write;
@@ -43,6 +44,8 @@ pub(super) struct VerdictState {
     /// What joins `untracked` once the transaction whose versions end at the key is applied or abandoned.
     deferred: BTreeMap<u64, Vec<(Bytes, Tracking)>>,
     tracked_epoch: u64,
+    /// The ages of the leases at this process's start.
+    pub initial_ages: LeaseAges,
     /// The writes that the driver has announced, each with the reading of the lease clock at that time.
     pub expected_writes: Vec<(Duration, Weak<()>)>,
     /// A verdict waits for an uncommitted write of its row. No further write is planned, since it could be of that row too.
@@ -71,6 +74,13 @@ impl VerdictState {
 /// Returns whether a row with `version` and `content` is running, and was written since the host's boot.
 fn is_running(cx: &Context<'_>, version: u64, content: &Content<'_>) -> bool {
     version >= cx.replicas[cx.env.own_index].replica.epoch.min_routable_version && content.state == State::Running as u8
+}
+
+/// Returns the version of the client's last write of `row`, if the row has a lease that has not ended.
+fn get_lease_version(row: &Row<'_>) -> Option<u64> {
+    let health = Health::decode(row.health);
+    let is_active = row.state == State::Running && health.ttl_seconds.is_some() && !health.is_expired;
+    is_active.then(|| health.write_version.unwrap_or(row.version))
 }
 
 /// Returns what a verdict depends on.
@@ -125,8 +135,9 @@ impl LocalWriter {
         let row = cx.replicas.get_own_table(cx.env).get_row(cx.env.own_index, id).filter(|row| !row.health.is_empty());
         let content =
             row.and_then(|row| Change::from(row).content.filter(|content| is_running(cx, row.version, content)));
+        let inherited_age = row.and_then(|row| self.verdicts.initial_ages.find_age(get_lease_version(&row)?));
         match &content {
-            Some(content) => self.verdicts.monitor.track_row(cx.env.now, id, content),
+            Some(content) => self.verdicts.monitor.track_row(cx.env.now, id, content, inherited_age),
             None => self.verdicts.monitor.forget_row(id),
         }
         content
@@ -135,6 +146,11 @@ impl LocalWriter {
     /// Shows the monitor one slice of the rows that have changed.
     pub(super) fn track_changed_rows(&mut self, cx: &mut Context<'_>) {
         let (verdicts, epoch) = (&mut self.verdicts, cx.replicas[cx.env.own_index].replica.epoch.start);
+        if self.epochs.first_epoch != 0 && verdicts.tracked_epoch == 0 {
+            let rows = cx.replicas.get_own_table(cx.env).iter_rows(cx.env.own_index);
+            let write_versions = rows.filter_map(|row| get_lease_version(&row));
+            verdicts.initial_ages = cx.replicas.get_lease_ages().add_process(self.epochs.first_epoch, write_versions);
+        }
         // Rows change without a plan only before an epoch opens: by replay, recovery, a reboot or a failed log write.
         if self.epochs.first_epoch != 0 && std::mem::replace(&mut verdicts.tracked_epoch, epoch) != epoch {
             let mut encoded = Vec::new();

@@ -20,6 +20,7 @@ pub use self::restore::{can_resume_table, hide_table_of_earlier_boot};
 use super::ReplicaStore;
 use super::owner_state::OwnerState;
 use crate::data::archive::delete_archive;
+use crate::data::lease_ages::LeaseAges;
 use crate::encoding::{append_checksum, encode_into, verify_checksum};
 use crate::environment::Environment;
 use crate::state::{Death, Liveness};
@@ -28,7 +29,8 @@ use crate::wire::DrainState;
 
 /// Version of [`NodeState`], [`SavedOwner`] and the journal's entries. A table with another one is not resumed.
 const FORMAT_VERSION: u8 = 2;
-/// The size to which a [`NodeState`] or [`SavedOwner`] is padded, so that a later one fits in its space on a full file system.
+/// The size to which a [`SavedOwner`], or a [`NodeState`] without its lease ages, is padded,
+/// so that a later one fits in its space on a full file system.
 const PADDED_STATE_BYTES: usize = 72;
 /// Interval at which the node records that it still runs.
 const RUN_TIME_INTERVAL: Duration = millis(1000);
@@ -51,6 +53,7 @@ struct NodeState {
     first_local_version: Option<u64>,
     /// See [`ReplicaStore::get_local_drain`].
     local_drain: Option<DrainState>,
+    lease_ages: LeaseAges,
 }
 
 /// One member, without its replica.
@@ -68,9 +71,9 @@ fn encode_state(state: &impl Serialize) -> Vec<u8> {
     append_checksum(encode_into(Vec::new(), state))
 }
 
-fn encode_padded_state(state: &impl Serialize) -> Vec<u8> {
+fn encode_padded_state(state: &impl Serialize, byte_count: usize) -> Vec<u8> {
     let mut encoded = encode_into(Vec::new(), state);
-    encoded.resize(PADDED_STATE_BYTES.max(encoded.len()), 0);
+    encoded.resize(byte_count.max(encoded.len()), 0);
     append_checksum(encoded)
 }
 
@@ -83,7 +86,7 @@ fn save_owner(table: &mut Writer, member: &OwnerState, address: SocketAddr, deat
     let OwnerState { index, drain, is_monotonic, ahead_of_epoch, .. } = *member;
     let death = death.filter(|_| member.liveness == Liveness::Dead);
     let state = SavedOwner { address, drain, death, is_monotonic, ahead_of_epoch };
-    let encoded = if member.is_purged { Vec::new() } else { encode_padded_state(&state) };
+    let encoded = if member.is_purged { Vec::new() } else { encode_padded_state(&state, PADDED_STATE_BYTES) };
     if encoded != table.get_owner_state(index) {
         // Only a member's first state can fail to fit.
         let _ = table.set_owner_state(index, &encoded);
@@ -117,6 +120,7 @@ pub(crate) struct SavedState {
     has_all_own_rows: bool,
     first_local_version: Option<u64>,
     local_drain: Option<DrainState>,
+    lease_ages: LeaseAges,
 }
 
 impl SavedState {
@@ -135,6 +139,7 @@ impl SavedState {
             has_all_own_rows: false,
             first_local_version: None,
             local_drain: None,
+            lease_ages: LeaseAges::default(),
         }
     }
 
@@ -195,9 +200,11 @@ impl ReplicaStore {
                 has_all_own_rows,
                 first_local_version: saved.first_local_version,
                 local_drain: saved.local_drain,
+                lease_ages: saved.lease_ages,
             };
             // Only a table's first state can fail to fit.
-            let _ = table.set_table_state(&encode_padded_state(&state));
+            let _ =
+                table.set_table_state(&encode_padded_state(&state, PADDED_STATE_BYTES + LeaseAges::MAX_ENCODED_BYTES));
         }
     }
 
@@ -235,6 +242,15 @@ impl ReplicaStore {
 
     pub(crate) fn set_local_drain(&mut self, drain: DrainState) {
         (self.saved_state.local_drain, self.saved_state.next_save_time) = (Some(drain), Time::ZERO);
+    }
+
+    pub(crate) fn get_lease_ages(&self) -> LeaseAges {
+        self.saved_state.lease_ages
+    }
+
+    /// They are saved within [`RUN_TIME_INTERVAL`].
+    pub(crate) fn set_lease_ages(&mut self, ages: LeaseAges) {
+        self.saved_state.lease_ages = ages;
     }
 
     /// Returns the process whose table this one has resumed.

@@ -54,7 +54,7 @@ fn hide_outdated_table(table: &mut Writer) {
     hide_all_owners(table);
     for index in Vec::from_iter(table.iter_owners().map(|owner| owner.index)) {
         if let Some(state) = load_owner(table, index) {
-            let encoded = encode_padded_state(&SavedOwner { is_monotonic: false, ..state });
+            let encoded = encode_padded_state(&SavedOwner { is_monotonic: false, ..state }, super::PADDED_STATE_BYTES);
             table.set_owner_state(index, &encoded).expect("a state of the same length needs no space");
         }
     }
@@ -166,6 +166,7 @@ impl ReplicaStore {
         self.saved_state.first_local_version = state.first_local_version;
         self.saved_state.creation_time = state.creation_time;
         self.saved_state.local_drain = state.local_drain;
+        self.saved_state.lease_ages = state.lease_ages;
         self.is_frozen = true;
         let copy_owner =
             |owner: OwnerInfo<'_>| (owner.index, owner.node.into(), owner.region, owner.region_name.into());
