@@ -11,7 +11,7 @@ fresh for 5 s after a reboot, when the uptime reached that of its last renewal.
 owners confirm them. It keeps them, since they may be the only copies. A start also expires and hides a table of an earlier boot, and a
 reader ignores a renewal that lay in the future when it opened the file. A boot ID in the header would fail in containers that replace it.
 
-**Cost.** One comparison for each lookup, and no last known routes after such a rollback.
+**Cost.** One comparison for each lookup, and after such a rollback no last known routes. That start also waits for its peers, like one without a table.
 
 **What remains.** A rollback of log and table together cannot be detected locally. A reader that opens a table on a disk within the
 5 s after the previous uptime, while no agent has started, takes it as fresh for the rest of them.

@@ -9,6 +9,7 @@ Got: HTTP and the library return its older, running version as last known, for a
 """
 
 import sys
+import time
 
 from harness import Fleet, make_upsert, report_result, wait_until
 from storage_support import TableReader, wait_for_writes
@@ -29,9 +30,17 @@ with Fleet(3) as fleet:
     observer.table_path = first_path
     fleet.cut_network([observer])
     observer.start()
-    wait_for_writes(observer)
-    routes = observer.get_json("/v1/routes/web?stale=true")["routes"]
-    table_routes = TableReader(observer.table_path).look_up_routes("web")[1]
+    # An outdated table counts as lost, so the start waits for its peers. The answers are sampled before and after that.
+    wait_until(lambda: observer.get_json("/v1/status"), 30, "n1 listens")
+    reader, routes, table_routes = TableReader(observer.table_path), [], {}
+    for sample_index in range(130):
+        if sample_index == 120:
+            fleet.heal_network()
+            wait_for_writes(observer)
+        if observer.send_request("GET", "/v1/routes/web?stale=true")[0] == 200:
+            routes = routes or observer.get_json("/v1/routes/web?stale=true")["routes"]
+        table_routes.update(reader.look_up_routes("web")[1])
+        time.sleep(0.1)
     report_result(
         bool(routes or table_routes),
         f"n1 showed the stop as version {stop_version}; after its restart HTTP gives "

@@ -41,7 +41,17 @@ struct WithdrawalVersions {
     failure: u64,
 }
 
-/// What a replica knows of its withdrawals besides the flags in the table. A full table has no space to save it.
+/// A change that withdraws a row, and that the replica has not applied.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct DeferredChange {
+    pub id: Box<str>,
+    pub epoch: u64,
+    pub version: u64,
+    /// It is a stop or a delete, and not a verdict.
+    pub is_stop: bool,
+}
+
+/// What a replica knows of its withdrawals besides the flags in the table.
 #[derive(Debug, Default)]
 pub(crate) struct Withdrawals {
     versions_by_id: HashMap<Box<str>, WithdrawalVersions>,
@@ -54,21 +64,33 @@ pub(crate) struct Withdrawals {
 }
 
 impl Replica {
-    /// Withdraws the row of `id`, and any other version of it, below the `version` of a deferred change of `epoch`.
-    pub(crate) fn withdraw_row(
-        &mut self,
-        store: &mut Store,
-        id: &str,
-        (epoch, version): (u64, u64),
-        reason: Withdrawal,
-    ) {
+    /// Withdraws the row of `change`, and any other version of it that is older than `change`.
+    pub(crate) fn withdraw_row(&mut self, store: &mut Store, change: DeferredChange) {
+        let DeferredChange { id, epoch, version, is_stop } = change;
         self.limit_withdrawals(epoch);
-        if let Some(withdrawals) = self.restore_withdrawal(store, id, version, reason) {
-            withdrawals.epoch = withdrawals.epoch.max(epoch);
-            let versions = withdrawals.versions_by_id.entry(id.into()).or_default();
-            let latest = if reason == Withdrawal::Stop { &mut versions.stop } else { &mut versions.failure };
-            *latest = version.max(*latest);
-        }
+        self.restore_withdrawal(store, &id, version, if is_stop { Withdrawal::Stop } else { Withdrawal::Failure });
+        let withdrawals = self.withdrawals.get_or_insert_default();
+        withdrawals.epoch = withdrawals.epoch.max(epoch);
+        let versions = withdrawals.versions_by_id.entry(id).or_default();
+        let latest = if is_stop { &mut versions.stop } else { &mut versions.failure };
+        *latest = version.max(*latest);
+    }
+
+    /// Returns the changes of [`Self::withdraw_row`] that an older one can still precede.
+    pub(crate) fn list_deferred_changes(&self) -> Vec<DeferredChange> {
+        let Some(Withdrawals { versions_by_id, epoch, .. }) = self.withdrawals.as_deref() else { return Vec::new() };
+        let watermark = self.get_watermark();
+        let changes =
+            versions_by_id.iter().flat_map(|(id, versions)| [(id, versions.stop, true), (id, versions.failure, false)]);
+        let changes = changes.filter(|(_, version, _)| *version >= watermark.max(1));
+        changes
+            .map(|(id, version, is_stop)| DeferredChange { id: id.clone(), epoch: *epoch, version, is_stop })
+            .collect()
+    }
+
+    /// Returns the number of ids that [`Self::withdraw_row`] has recorded.
+    pub(crate) fn count_withdrawn_ids(&self) -> usize {
+        self.withdrawals.as_ref().map_or(0, |withdrawals| withdrawals.versions_by_id.len())
     }
 
     /// Withdraws the row of `id` for a change of unknown version. Returns `None` unless the row is below `version_limit`.

@@ -1,6 +1,6 @@
 //! Committed changes that do not fit here. Their owner is masked until they do, and their stops take effect at once.
 
-use zroute_table::OwnerIndex;
+use zroute_table::{OwnerIndex, Withdrawal};
 
 use super::{Confirmation, ReplicaEvent, ReplicaStore};
 use crate::data::change::{Change, ChangeIter};
@@ -9,7 +9,7 @@ use crate::data::store::find_withdrawal_reason;
 use crate::data::stream::ChangeStream;
 use crate::data::transaction::TransactionHeader;
 use crate::data::version_set::Coverage;
-use crate::data::withdrawals::WithdrawnRows;
+use crate::data::withdrawals::{DeferredChange, WithdrawnRows};
 use crate::durations::FLOOD_GRACE;
 use crate::environment::Environment;
 use crate::rejection::{InputError, RejectionReason};
@@ -120,21 +120,25 @@ impl ReplicaStore {
     ) {
         // Watchers route no row of a masked owner, and get all of them again when it returns.
         let is_routable = self.members[index].get_unroutable_reason().is_none();
-        let replica = &mut self.members[index].replica;
-        for (version, change) in changes {
-            if let Some(reason) = find_withdrawal_reason(change.to_row(replica.owner, version).as_ref()) {
-                replica.withdraw_row(&mut self.store, change.id, (epoch, version), reason);
-                if is_routable {
-                    self.store.capture_row(index, change.id);
-                }
+        let to_deferred_change = |(version, change): (u64, Change<'_>)| {
+            let reason = find_withdrawal_reason(change.to_row(self.members[index].id, version).as_ref())?;
+            self.store.table.get_row_summary(index, change.id).filter(|row| row.version < version)?;
+            Some(DeferredChange { id: change.id.into(), epoch, version, is_stop: reason == Withdrawal::Stop })
+        };
+        let changes = Vec::from_iter(changes.into_iter().filter_map(to_deferred_change));
+        self.save_deferred_changes(index, &changes);
+        for change in changes {
+            if is_routable {
+                self.store.capture_row(index, &change.id);
             }
+            self.members[index].replica.withdraw_row(&mut self.store, change);
         }
         self.queue_row_events(env, index, []);
     }
 
     /// Hides an owner until it is confirmed, if uncommitted changes may be older than a stop that they undo.
     ///
-    /// That takes a withdrawal whose version is unknown, as after a restart. The owner's answer covers all of those.
+    /// That takes a withdrawal whose version is unknown, as after a restart with a full table. The owner's answer covers all of those.
     #[inline]
     pub(super) fn hide_undone_withdrawals(&mut self, env: &mut Environment, index: OwnerIndex) {
         let member = &mut self.members[index];

@@ -188,6 +188,16 @@ fn withdrawal_of_a_routable_owners_row_reaches_watchers_and_outlasts_a_restart()
     assert_eq!(*withdrawals.row_versions, [EPOCH.start].into());
 }
 
+#[test]
+fn restart_remembers_the_version_of_a_stop_of_a_later_epoch() {
+    let (mut receiver, mut delete) = (Receiver::new([create_upserts(0, 0..2)]), create_deletes(0, 0..1));
+    delete.header.epoch += 100;
+    receiver.apply_transaction(delete);
+    let mut receiver = receiver.restart();
+    receiver.apply_transaction(create_upserts(2, 0..1));
+    assert_eq!(receiver.count_routes(), 1);
+}
+
 /// Returns a node whose 1,000 of 1,001 rows are withdrawn for deletes from version 2,001 on, which did not fit.
 fn create_receiver_with_withdrawals() -> Receiver {
     let mut receiver = Receiver::new([create_upserts(0, 0..1001)]);

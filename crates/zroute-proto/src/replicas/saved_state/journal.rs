@@ -13,6 +13,7 @@ use crate::data::archive::Archive;
 use crate::data::change::Change;
 use crate::data::snapshot::{Epoch, Snapshot};
 use crate::data::version_set::VersionSet;
+use crate::data::withdrawals::DeferredChange;
 use crate::limits::VERSION_LIMIT;
 use crate::replicas::ReplicaStore;
 use crate::replicas::owner_state::OwnerState;
@@ -34,6 +35,8 @@ pub(super) struct SavedReplica {
     /// The deletes above the watermark, and those that the owner's log may lack.
     pub tombstones: Vec<(Box<str>, u64)>,
     pub delete_end: u64,
+    /// The changes that have withdrawn rows. They are left out while table space is short.
+    pub deferred_changes: Vec<DeferredChange>,
     pub lost_state: Option<Box<(u64, Archive)>>,
     /// The table's rows are those of an unfinished load. They are replaced by `state_before_load`, or else deleted.
     pub is_loading: bool,
@@ -55,6 +58,7 @@ impl SavedReplica {
             versions: replica.versions.difference(&(replica.epoch.start..watermark).into()),
             tombstones: tombstones.map(|(id, version)| (id.clone(), *version)).collect(),
             delete_end: replica.delete_end,
+            deferred_changes: if member.is_deferred() { Vec::new() } else { replica.list_deferred_changes() },
             ..saved
         }
     }
@@ -72,6 +76,7 @@ impl SavedReplica {
             let entry = entry?;
             saved.versions.insert_all(&entry.versions);
             saved.tombstones.extend(entry.tombstones);
+            saved.deferred_changes.extend(entry.deferred_changes);
             saved.delete_end = saved.delete_end.max(entry.delete_end);
         }
         saved.versions.insert(saved.epoch.start..table.get_owner_watermark(index).min(VERSION_LIMIT));
@@ -104,7 +109,9 @@ impl ReplicaStore {
             return;
         }
         let (member, table) = (&self.members[index], &mut self.store.table);
-        if table.replace_owner_journal(index, &encode_state(&SavedReplica::from_member(member))).is_err() {
+        let saved = SavedReplica::from_member(member);
+        let mut save = |saved: &SavedReplica| table.replace_owner_journal(index, &encode_state(saved));
+        if save(&saved).or_else(|_| save(&SavedReplica { deferred_changes: Vec::new(), ..saved })).is_err() {
             table.clear_owner_journal(index);
             self.saved_state.has_unsaved_replica = true;
         }
@@ -117,14 +124,35 @@ impl ReplicaStore {
         if replica.is_loading || self.has_overflow(index) {
             return;
         }
-        let table = &mut self.store.table;
-        table.set_owner_watermark(index, replica.get_watermark());
+        self.store.table.set_owner_watermark(index, replica.get_watermark());
         let Some(entry) = entry else { return };
-        let max_bytes = COMPACTION_BYTES_PER_ITEM * (replica.versions.get_ranges().len() + replica.tombstones.len());
-        let is_appendable = replica.has_gap() && (1..max_bytes).contains(&table.get_owner_journal_bytes(index));
-        if !is_appendable || table.append_owner_journal(index, entry).is_err() {
+        let is_appendable = replica.has_gap() && self.is_journal_appendable(index);
+        if !is_appendable || self.store.table.append_owner_journal(index, entry).is_err() {
             self.save_replica(index);
         }
+    }
+
+    /// Saves and commits `changes` before they withdraw their rows, since a restart rolls back no withdrawal.
+    pub(in crate::replicas) fn save_deferred_changes(&mut self, index: OwnerIndex, changes: &[DeferredChange]) {
+        let member = &self.members[index];
+        if changes.is_empty() || member.is_deferred() || member.replica.is_loading {
+            return;
+        }
+        if !self.is_journal_appendable(index) {
+            self.save_replica(index);
+        }
+        let entry = encode_state(&SavedReplica { deferred_changes: changes.to_vec(), ..SavedReplica::default() });
+        let table = &mut self.store.table;
+        if table.get_owner_journal_bytes(index) > 0 && table.append_owner_journal(index, &entry).is_ok() {
+            table.commit();
+        }
+    }
+
+    /// Returns false if the journal is empty, or due for compaction.
+    fn is_journal_appendable(&self, index: OwnerIndex) -> bool {
+        let replica = &self.members[index].replica;
+        let item_count = replica.versions.get_ranges().len() + replica.tombstones.len() + replica.count_withdrawn_ids();
+        (1..COMPACTION_BYTES_PER_ITEM * item_count).contains(&self.store.table.get_owner_journal_bytes(index))
     }
 
     /// Ensures that the replica can be saved after the merge of `snapshot`, whose pages and last reply have `entries`.

@@ -113,6 +113,7 @@ fn restore_replica(store: &mut Store, owner: NodeId, index: OwnerIndex, state: &
             *latest = (*latest).max(*version);
         }
     }
+    state.deferred_changes.iter().for_each(|change| replica.withdraw_row(store, change.clone()));
     Some(replica)
 }
 
