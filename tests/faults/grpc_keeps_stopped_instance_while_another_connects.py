@@ -7,6 +7,7 @@ Expected: no call that starts over 1.4 s after the agent has shown the stop reac
 Got: half of the calls do, until the attempt to reach i2 times out after 20 s. The round robin of grpcio 1.86 keeps its previous
 endpoint list meanwhile, and the agent sends all instances of one region and weight as one locality.
 --control drops no packets. --distinct-weights gives each instance its own weight, and so its own locality, to confirm the cause.
+--shared first adds 64 light instances, so that these three share a locality.
 """
 
 import sys
@@ -34,9 +35,14 @@ def write_instance(index: int, state: str) -> None:
 with create_fleet(["nrt", "nrt"]) as fleet:
     observer, owner = fleet.nodes
     start_backend()
+    client = start_grpc_client()
+    if "--shared" in sys.argv:
+        observer.commit_changes(
+            [make_upsert(f"light-{index}", APP, address=get_address(100 + index), weight=1) for index in range(64)]
+        )
+        wait_until(lambda: send_grpc_call(client).status == 200, 20, "gRPC calls a light instance")
     write_instance(0, "running")
     write_instance(1, "running")
-    client = start_grpc_client()
     wait_until(lambda: send_grpc_call(client).body == get_address(1), 20, "gRPC calls i1")
     if "--control" not in sys.argv:
         run_nft(f"add rule ip faults input ip daddr {get_address(2).split(':')[0]} drop")
@@ -44,7 +50,9 @@ with create_fleet(["nrt", "nrt"]) as fleet:
         write_instance(2, "running")
         time.sleep(1)
         write_instance(0, "stopped")
-        wait_until(lambda: sorted(observer.get_route_ids(APP) or []) == ["i1", "i2"], 10, "the stop is shown")
+        wait_until(
+            lambda: {"i0", "i1", "i2"} & set(observer.get_route_ids(APP) or []) == {"i1", "i2"}, 10, "the stop is shown"
+        )
         stop_time = time.monotonic()
         time.sleep(23)
     delays = [response.start_time - stop_time for response in responses if response.body == get_address(0)]

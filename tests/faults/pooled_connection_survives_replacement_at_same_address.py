@@ -3,7 +3,7 @@
 Promise (B6, P6, E6): a proxy follows a stop at most 1.4 s after its agent.
 Trigger: instance "old" passes its address to "new" and still serves its open connections. One transaction writes both.
 Expected: "new" answers every request that starts 1.4 s later.
-The argument is haproxy, nginx, caddy, envoy or grpc.
+The argument is haproxy, nginx, caddy, envoy or grpc. --shared first adds 64 light instances, so that xDS uses a shared locality.
 """
 
 import asyncio
@@ -13,11 +13,20 @@ import time
 from collections import Counter
 
 from connectors_backend import BackendProtocol
-from connectors_support import APP, create_fleet, record_grpc_load, record_load, start_grpc_client, start_proxy
+from connectors_support import (
+    APP,
+    create_fleet,
+    get_address,
+    record_grpc_load,
+    record_load,
+    start_backend,
+    start_grpc_client,
+    start_proxy,
+)
 from harness import make_upsert, report_result, wait_until
 
 MAX_DELAY_S = 1.4
-ADDRESS = "127.0.0.2:9001"
+ADDRESS = "127.0.0.2:9100"
 proxy_name, listening_id = sys.argv[1], "old"
 
 
@@ -34,10 +43,18 @@ loop.run_until_complete(loop.create_server(InstanceProtocol, *ADDRESS.split(":")
 threading.Thread(target=loop.run_forever, daemon=True).start()
 with create_fleet(["nrt"]) as fleet:
     node = fleet.nodes[0]
-    node.commit_changes([make_upsert("old", APP, address=ADDRESS)])
+    light_addresses = [get_address(index) for index in range(64 if "--shared" in sys.argv else 0)]
+    light_rows = [make_upsert(f"i{index}", APP, address=value, weight=1) for index, value in enumerate(light_addresses)]
+    start_backend()
+    node.commit_changes(light_rows or [make_upsert("old", APP, address=ADDRESS)])
     if proxy_name != "grpc":
         start_proxy(fleet, proxy_name)
     with record_grpc_load(start_grpc_client()) if proxy_name == "grpc" else record_load(proxy_name) as responses:
+        wait_until(lambda: responses, 30, "the client has its endpoints")
+        if light_rows:
+            # This instance keeps the shared locality, and so its name, through the replacement.
+            node.commit_changes([make_upsert("other", APP, address=get_address(64))])
+        node.commit_changes([make_upsert("old", APP, address=ADDRESS)])
         wait_until(lambda: sum(response.body == "old" for response in responses) > 100, 30, "the load runs")
         listening_id = "new"
         node.commit_changes(
@@ -47,4 +64,7 @@ with create_fleet(["nrt"]) as fleet:
         time.sleep(4)
     counts = Counter(response.body for response in responses if response.start_time > deadline)
     assert counts, "no request started after the deadline"
-    report_result(set(counts) != {"new"}, f"{proxy_name}'s later requests were answered by {dict(counts)}")
+    report_result(
+        set(counts) - {*light_addresses, get_address(64)} != {"new"},
+        f"{proxy_name}'s later requests were answered by {counts.most_common(3)}",
+    )

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError, Weak};
+use std::time::{Duration, Instant};
 
 use envoy_types::pb::google::protobuf::Any;
 use tokio::sync::Notify;
@@ -9,6 +10,10 @@ use zroute_table::{LastKnownReader, LookupError, Reader};
 
 use crate::endpoints::{Tier, read_tiers};
 use crate::resources::{build_load_assignment, parse_app};
+
+/// The least time between two changes of an assignment, for each endpoint. gRPC acknowledges an update before it applies
+/// it, which takes up to 0.3 ms for each endpoint, so faster updates would queue in the client and delay stops without bound.
+const UPDATE_INTERVAL_PER_ENDPOINT: Duration = Duration::from_micros(500);
 
 /// The result of [`Reader::get_app_stamp`].
 type Stamp = Result<u64, LookupError<u64>>;
@@ -41,6 +46,8 @@ struct Entry {
     assignment: Option<Arc<Assignment>>,
     /// The stamp that describes `assignment`.
     stamp: Option<Stamp>,
+    /// Polling does not replace `assignment` before this time.
+    next_update_time: Option<Instant>,
     /// The subscribed streams, by the address of their `Notify`.
     subscribers: HashMap<usize, Arc<Notify>>,
 }
@@ -76,8 +83,15 @@ impl AssignmentCache {
 
     /// Compares every subscribed resource with the table, and removes the others.
     pub(crate) fn refresh_assignments(&self) {
-        lock(&self.entries)
-            .retain(|_, entry| entry.upgrade().map(|entry| lock(&entry).refresh_assignment(&self.table)).is_some());
+        let now = Instant::now();
+        lock(&self.entries).retain(|_, entry| {
+            let Some(entry) = entry.upgrade() else { return false };
+            let mut entry = lock(&entry);
+            if entry.next_update_time.is_none_or(|time| now >= time) {
+                entry.refresh_assignment(&self.table);
+            }
+            true
+        });
     }
 }
 
@@ -92,6 +106,8 @@ impl Entry {
         let Ok(tiers) = result else { return };
         self.stamp = stamp;
         if self.assignment.as_ref().is_none_or(|previous| previous.tiers != tiers) {
+            let endpoint_count: usize = tiers.iter().map(|tier| tier.endpoints.len()).sum();
+            self.next_update_time = Some(Instant::now() + UPDATE_INTERVAL_PER_ENDPOINT * endpoint_count as u32);
             self.assignment = Some(Arc::new(Assignment { tiers, encoded: OnceLock::new() }));
             self.subscribers.values().for_each(|subscriber| subscriber.notify_one());
         }

@@ -133,15 +133,17 @@ pub(crate) fn build_cluster(name: &str) -> Any {
 
 /// Builds the endpoints of a cluster, with the index of a tier as its priority.
 ///
-/// Each endpoint has its own locality. gRPC reads only the weights of localities, and applies no change to a locality
-/// while one of its endpoints is connecting. Envoy keeps the connections to an address unless its locality changes.
+/// gRPC reads only the weights of localities and Envoy only those of endpoints. The two agree because a locality has the
+/// endpoints of one weight, and the sum of their weights. Most have one endpoint, because gRPC applies no change to a
+/// locality while one of its endpoints is connecting.
 pub(crate) fn build_load_assignment(name: &str, tiers: &[Tier]) -> Any {
     let localities = tiers.iter().zip(0..).flat_map(|(tier, priority)| {
-        tier.endpoints.iter().map(move |endpoint| {
+        tier.endpoints.chunk_by(|left, right| left.sub_zone == right.sub_zone).map(move |endpoints| {
+            let (weight, sub_zone) = (u32::from(endpoints[0].weight), endpoints[0].sub_zone.clone());
             message!(endpoint_config::LocalityLbEndpoints {
-                locality: Some(message!(Locality { region: tier.region.clone(), sub_zone: endpoint.format_name() })),
-                lb_endpoints: vec![build_endpoint(endpoint)],
-                load_balancing_weight: Some(message!(UInt32Value { value: endpoint.weight.into() })),
+                locality: Some(message!(Locality { region: tier.region.clone(), sub_zone: sub_zone })),
+                lb_endpoints: endpoints.iter().map(build_endpoint).collect(),
+                load_balancing_weight: Some(message!(UInt32Value { value: weight * endpoints.len() as u32 })),
                 priority: priority,
             })
         })

@@ -100,7 +100,11 @@ async fn endpoints_and_priorities_are_capped_at_the_nearest() {
     let mut client = AdsClient::connect(&server).await;
     client.subscribe(ENDPOINTS, &["large", "wide"]);
     let [large, wide] = &client.accept::<ClusterLoadAssignment>().await[..] else { panic!("expected two resources") };
-    assert!(large.endpoints.iter().map(|locality| locality.priority).eq([0; MAX_ENDPOINTS_PER_APP]));
+    assert!(large.endpoints.iter().map(|locality| locality.priority).eq([0; 65]));
+    assert_eq!(large.endpoints.iter().flat_map(|locality| &locality.lb_endpoints).count(), MAX_ENDPOINTS_PER_APP);
+    for locality in &large.endpoints {
+        assert_eq!(locality.load_balancing_weight.unwrap().value as usize, 100 * locality.lb_endpoints.len());
+    }
     assert!(wide.endpoints.iter().map(|locality| locality.priority).eq(0..128));
 }
 
@@ -216,7 +220,7 @@ async fn an_endpoint_has_its_id_and_metadata_and_large_metadata_fits_in_a_respon
     let metadata = (0..500).map(|key| (format!("{key:x}"), "")).collect();
     (2..=1001).for_each(|port| commit_row(port, "large", &metadata));
     client.subscribe(ENDPOINTS, &["large"]);
-    assert!(client.accept::<ClusterLoadAssignment>().await[0].endpoints.len() > 200);
+    assert!(client.accept::<ClusterLoadAssignment>().await[0].endpoints.last().unwrap().lb_endpoints.len() > 200 - 64);
 }
 
 #[tokio::test]
