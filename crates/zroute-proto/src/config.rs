@@ -213,6 +213,9 @@ pub struct Contacts {
     pub neighbors: Vec<SocketAddr>,
     /// A sample of the other members.
     pub others: Vec<SocketAddr>,
+    /// Former members that were not removed, latest first. They may be running across a long cut.
+    #[serde(default)]
+    pub purged: Vec<SocketAddr>,
     /// Number of live members, the node included. After a restart of the whole fleet it waits for as many.
     pub alive_count: usize,
     /// Number of members that are not purged, the node included. A start without a table must reach most of them.

@@ -77,7 +77,7 @@ pub(crate) fn create_entry(node: &str, region: &str, sequence: u64) -> MapEntry 
         drain: DrainState::default(),
         links: Vec::new(),
     };
-    MapEntry { record, is_removed: false, death: None }
+    MapEntry { record, is_removed: false, removed_version_end: 0, death: None }
 }
 
 /// Returns the upsert of one running row.

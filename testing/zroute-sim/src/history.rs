@@ -37,6 +37,8 @@ pub(crate) struct KeyHistory {
     pub(crate) revisions: Vec<Revision>,
     /// The revisions below this index may have lost a write with the owner's disk.
     pub(crate) lost_revision_count: usize,
+    /// The number of revisions when an operator last removed the owner.
+    removed_revision_count: usize,
 }
 
 impl KeyHistory {
@@ -58,6 +60,11 @@ impl KeyHistory {
     pub(crate) fn has_lost_stop(&self, revision: usize) -> bool {
         let mut later = self.revisions[..self.lost_revision_count].iter().skip(revision + 1);
         later.any(|later| later.state != Some(State::Running) && later.possible_write_count > 0)
+    }
+
+    /// Whether a removal of the owner has purged `revision`, and the owner's disk has lost it too.
+    pub(crate) fn is_removed(&self, revision: usize) -> bool {
+        revision < self.removed_revision_count.min(self.lost_revision_count)
     }
 
     /// Returns the first delete at or after `start` that may have taken effect.
@@ -210,6 +217,10 @@ impl OwnerHistory {
         }
     }
 
+    pub(crate) fn record_removal(&mut self) {
+        self.keys.iter_mut().for_each(|key| key.removed_revision_count = key.revisions.len());
+    }
+
     pub(crate) fn record_reboot(&mut self, now: Time) {
         self.boot += 1;
         self.attribute_change_time = now;
@@ -252,7 +263,11 @@ impl OwnerHistory {
     pub(crate) fn is_revision_reflected(&self, key: Key, observed: Option<usize>, expected: usize) -> bool {
         match observed {
             Some(observed) => observed >= expected,
-            None => self.keys[key].find_delete(expected).is_some() || self.may_drop_rows_in_doubt(),
+            None => {
+                self.keys[key].find_delete(expected).is_some()
+                    || self.keys[key].is_removed(expected)
+                    || self.may_drop_rows_in_doubt()
+            }
         }
     }
 }

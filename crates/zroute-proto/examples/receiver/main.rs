@@ -80,7 +80,8 @@ fn announce_owner(owner: usize) -> [Bytes; 2] {
         drain: Default::default(),
         links: Default::default(),
     };
-    let (owner, entry) = (NodeId::from_name(&record.node), MapEntry { record, is_removed: false, death: None });
+    let (owner, entry) =
+        (NodeId::from_name(&record.node), MapEntry { record, is_removed: false, removed_version_end: 0, death: None });
     let head = Head { owner, coverage: Coverage { epoch: EPOCH, ..Coverage::default() }, digest: 0 };
     let epoch = Epoch { start: EPOCH, ..Epoch::default() };
     [Notice::Record { origin: owner, entry }.encode(), Notice::EpochOpened { head, epoch }.encode()]

@@ -99,7 +99,7 @@ fn restart_waits_for_a_stored_neighbor_that_is_missing_from_the_link_map() {
         let Fixture { env, topology, detector, replicas, .. } = &mut fixture;
         let cx = &mut Context { env, topology, detector, replicas };
         let contacts =
-            Contacts { neighbors: vec![create_address(port)], others: Vec::new(), alive_count: 2, member_count: 2 };
+            Contacts { neighbors: vec![create_address(port)], alive_count: 2, member_count: 2, ..Contacts::default() };
         let mut lifecycle = Lifecycle::new(&cx.env.config, true, Some(&contacts));
         let started_at = cx.get_run_time();
         assert_eq!(lifecycle.extend_catch_up(cx, started_at), expected);

@@ -99,7 +99,7 @@ impl Node {
         self.observe_time(now);
         let index = self.topology.get_index(NodeId::from_name(node)).ok_or(RemoveError::Unknown)?;
         let death = self.detector.report_death(self.env.now, index).ok_or(RemoveError::Alive)?;
-        self.topology.mark_removed(index);
+        self.mark_removed(index, 0);
         let notice = Notice::Record { origin: self.env.id, entry: self.topology[index].to_map_entry(Some(death)) };
         self.flood_notice(&notice, self.env.id, None);
         self.update_topology();

@@ -10,7 +10,7 @@ use crate::detector::{DetectorEvent, MAX_RETURN_ANSWER_AGE, schedule_liveness};
 use crate::network::{ConnectionId, Network};
 use crate::rejection::{InputError, RejectionReason};
 use crate::state::{Death, Liveness};
-use crate::timers::{NEVER, Time, millis};
+use crate::timers::{NEVER, Time, Timer, millis};
 use crate::topology::{self, DuplicateName, EntryKind};
 use crate::wire::{LinkRecord, MapEntry, Notice};
 
@@ -132,6 +132,7 @@ impl Node {
                 self.topology.remember_address(self.topology[index].record.address);
             }
             self.replicas.purge_rows(&mut self.env, index);
+            self.env.timers.schedule(Timer::Contacts, self.env.now);
         }
         let expiry = if self.replicas[index].is_purged { retention.saturating_mul(2) } else { retention };
         if dead_for >= expiry {
@@ -139,6 +140,12 @@ impl Node {
             return Some(NEVER);
         }
         Some(self.env.now.saturating_add(expiry - dead_for))
+    }
+
+    /// Records a removal that purges the versions which this node holds, and those below `version_end`.
+    pub(super) fn mark_removed(&mut self, index: OwnerIndex, version_end: u64) {
+        let held_end = self.replicas[index].get_recoverable_coverage().versions.get_end();
+        self.topology.mark_removed(index, version_end.max(held_end));
     }
 
     fn forget_member(&mut self, index: OwnerIndex) {
@@ -218,8 +225,12 @@ impl Node {
 
     fn update_member(&mut self, index: OwnerIndex, entry: MapEntry) {
         self.revise_death(index, &entry);
+        let removed_version_end = entry.is_removed.then_some(entry.removed_version_end);
         if self.topology.replace_entry(&mut self.env, index, entry) {
             self.with_sync(|sync, cx| sync.retry_confirmation(cx, index));
+        }
+        if let Some(version_end) = removed_version_end {
+            self.mark_removed(index, version_end);
         }
         self.replicas.observe_record(&mut self.env, index, &self.topology[index].record);
     }
@@ -260,7 +271,7 @@ impl Node {
             return Ok(false);
         }
         let (region, index) = self.allocate_for_entry(&entry, Self::allocate_owner)?;
-        let MapEntry { record, is_removed, death } = entry;
+        let MapEntry { record, is_removed, removed_version_end, death } = entry;
         self.replicas.add_owner(&mut self.env, index, region, &record);
         let is_unverified = death.is_some_and(|death| death.is_unverified);
         self.detector.add_member(index, Death { as_of: self.env.now, dead_for }, is_unverified);
@@ -269,12 +280,18 @@ impl Node {
             self.detector.presume_alive(self.env.now, index);
         }
         self.topology.add_member(index, region, record, is_removed);
+        if is_removed {
+            self.mark_removed(index, removed_version_end);
+        }
         self.topology.schedule_update(&mut self.env);
         Ok(true)
     }
 
     fn handle_own_entry(&mut self, entry: &MapEntry) {
         self.with_lifecycle(|lifecycle, cx| lifecycle.observe_own_entry(cx, entry));
+        if entry.is_removed {
+            self.with_writer(|writer, cx| writer.observe_removal(cx, entry));
+        }
         self.with_writer(|writer, cx| writer.recover_drain(cx, entry.record.drain));
         if let Some(DuplicateName { must_fence }) =
             self.with_topology(|topology, cx| topology.supersede_entry(cx, entry))

@@ -23,7 +23,7 @@ use crate::writer::{self, LocalWriter};
 fn derive_contacts(members: &[RestoredMember]) -> Option<Contacts> {
     let others = members.iter().take(MAX_STORED_ADDRESSES).map(|member| member.record.address).collect();
     let member_count = 1 + members.len();
-    (member_count > 1).then(|| Contacts { neighbors: Vec::new(), others, alive_count: member_count, member_count })
+    (member_count > 1).then(|| Contacts { others, alive_count: member_count, member_count, ..Contacts::default() })
 }
 
 impl Node {

@@ -240,6 +240,11 @@ impl Synchronizer {
                 entry_stamps.push((member.id, member.sequence, member.is_removed));
             }
         }
+        // A process under a removed name needs the marker also in the second retention period, when it is not shared.
+        let has_expired = |index| cx.detector.get_dead_time(cx.env.now, index) >= Some(cx.env.config.retention);
+        let predecessor = requester.and_then(|id| cx.topology.get_member(id));
+        let marker = predecessor.filter(|member| member.is_removed && has_expired(member.index));
+        entries.extend(marker.map(|member| cx.create_map_entry(member.index)));
         let heads = (!head_buckets.is_empty()).then(|| {
             let own_buckets = self.hash_head_buckets(cx, head_buckets.len());
             let differs = |bucket: usize| head_buckets[bucket] != own_buckets[bucket];

@@ -303,16 +303,24 @@ impl Topology {
         2 * self.members.iter().filter(is_met).count() >= addresses.len()
     }
 
-    /// Forgets the stored addresses that members have, and all of them after the retention period.
+    /// Forgets the stored addresses that members have. After the retention period the others count as purged members'.
     fn prune_unmet_addresses(&mut self, cx: &mut Context<'_>) {
         let is_expired = cx.env.now - cx.env.started_at >= cx.env.config.retention;
         let is_member = |address: &SocketAddr| self.members.iter().any(|member| member.record.address == *address);
-        self.peering.unmet_addresses.retain(|address| !is_expired && !is_member(address));
+        self.peering.unmet_addresses.retain(|address| !is_member(address));
+        if is_expired {
+            std::mem::take(&mut self.peering.unmet_addresses)
+                .into_iter()
+                .for_each(|address| self.remember_address(address));
+        }
     }
 
     /// Emits the addresses to store, if they have changed and the node has a fleet to describe.
     pub(crate) fn save_contacts(&mut self, cx: &mut Context<'_>, is_purged: impl Fn(OwnerIndex) -> bool) {
         self.prune_unmet_addresses(cx);
+        for member in self.members.iter().filter(|member| member.is_removed || !is_purged(member.index)) {
+            self.peering.purged_addresses.retain(|address| *address != member.record.address);
+        }
         let get_address = |id| self.members.get(id).map(|member| member.record.address);
         let neighbors: Vec<_> =
             cx.links.get_adjacencies().keys().copied().filter_map(get_address).take(MAX_STORED_ADDRESSES).collect();
@@ -328,7 +336,8 @@ impl Topology {
         let known_ids = by_rank.chain(self.peering.dead_members.iter().map(|(_, id)| *id));
         let others = known_ids.filter(|id| *id != cx.env.id).filter_map(get_address);
         let others = others.chain(self.peering.unmet_addresses.iter().copied()).take(MAX_STORED_ADDRESSES).collect();
-        let contacts = Contacts { neighbors, others, alive_count: self.graph.count_reachable(), member_count };
+        let purged = self.peering.purged_addresses.clone();
+        let contacts = Contacts { neighbors, others, purged, alive_count: self.graph.count_reachable(), member_count };
         if contacts != self.peering.contacts {
             self.peering.contacts = contacts.clone();
             cx.env.events.push_back(Event::SaveContacts(contacts));

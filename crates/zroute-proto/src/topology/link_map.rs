@@ -20,6 +20,8 @@ pub(crate) struct Member {
     pub region: RegionIndex,
     /// An operator has removed the member. It takes effect only while the member is dead.
     pub is_removed: bool,
+    /// See [`MapEntry::removed_version_end`].
+    pub removed_version_end: u64,
     pub record: Arc<LinkRecord>,
     /// Equals `record.sequence`. Anti-entropy hashes it for all members, and each record would cost a cache miss.
     pub sequence: u64,
@@ -27,7 +29,8 @@ pub(crate) struct Member {
 
 impl Member {
     pub(crate) fn to_map_entry(&self, death: Option<ReportedDeath>) -> MapEntry {
-        MapEntry { record: LinkRecord::clone(&self.record), is_removed: self.is_removed, death }
+        let removed_version_end = if self.is_removed { self.removed_version_end } else { 0 };
+        MapEntry { record: LinkRecord::clone(&self.record), is_removed: self.is_removed, removed_version_end, death }
     }
 }
 

@@ -131,7 +131,15 @@ impl Topology {
 
     pub(crate) fn add_member(&mut self, index: OwnerIndex, region: RegionIndex, record: LinkRecord, is_removed: bool) {
         let (id, record) = (NodeId::from_name(&record.node), (self.record_interner)(record));
-        self.members.insert(Member { id, index, region, is_removed, sequence: record.sequence, record });
+        self.members.insert(Member {
+            id,
+            index,
+            region,
+            is_removed,
+            removed_version_end: 0,
+            sequence: record.sequence,
+            record,
+        });
         self.graph.invalidate_all_records();
     }
 
@@ -146,8 +154,9 @@ impl Topology {
         self.schedule_update(env);
     }
 
-    pub(crate) fn mark_removed(&mut self, index: OwnerIndex) {
-        self.members[index].is_removed = true;
+    pub(crate) fn mark_removed(&mut self, index: OwnerIndex, version_end: u64) {
+        let member = &mut self.members[index];
+        (member.is_removed, member.removed_version_end) = (true, member.removed_version_end.max(version_end));
     }
 
     pub(crate) fn get_index(&self, id: NodeId) -> Option<OwnerIndex> {

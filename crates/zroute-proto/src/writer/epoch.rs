@@ -14,7 +14,7 @@ use crate::data::withdrawals::WithdrawnRows;
 use crate::limits::{SEQUENCE_LIMIT, VERSION_LIMIT};
 use crate::network::ConnectionId;
 use crate::timers::{Time, Timer, millis};
-use crate::wire::{DrainState, Notice, Phase};
+use crate::wire::{DrainState, MapEntry, Notice, Phase};
 
 /// Time after which an overdue request for recovery is repeated, possibly to another peer.
 const RECOVERY_TIMEOUT: Duration = millis(3000);
@@ -67,6 +67,8 @@ pub(super) struct EpochState {
     first_outranked_version: Option<u64>,
     /// Rows that a peer has withdrawn for lost changes. The next epoch opens with their replacements.
     withdrawn_rows: WithdrawnRows,
+    /// A removal of this node's name before the start has purged the rows below this version.
+    removed_version_end: u64,
     /// A snapshot to recover before the next epoch.
     recovery_snapshot: Option<Snapshot>,
     recovery_request: Option<RecoveryRequest>,
@@ -159,6 +161,10 @@ impl LocalWriter {
     pub(crate) fn handle_ahead_peer(&mut self, cx: &mut Context<'_>, peer: NodeId, held: &Coverage) {
         if !self.observe_coverage(cx, held) {
             return;
+        }
+        // A later version shows that the name outlived its removal, as across a cut, so that its rows are still valid.
+        if (1..=self.epochs.removed_version_end).contains(&held.versions.get_end()) {
+            self.tombstone_floor = self.tombstone_floor.max(self.epochs.removed_version_end);
         }
         if let Some(version) = self.find_outranked_version(cx, held) {
             let outranked_version = self.epochs.first_outranked_version.get_or_insert(version);
@@ -267,6 +273,21 @@ impl LocalWriter {
         cx.replicas.commit_rows(cx.env, cx.env.own_index);
         cx.env.counters.recovered_snapshots += 1;
         tracing::warn!(entry_count = snapshot.held.count_versions(), "recovered changes that the log lacked");
+    }
+
+    /// Keeps a start from recovering the rows and the drain state that the removal `marker` of its name has purged.
+    pub(crate) fn observe_removal(&mut self, cx: &mut Context<'_>, marker: &MapEntry) {
+        if cx.state.get_phase() != Phase::Joining || marker.removed_version_end > MAX_PEER_VERSION {
+            return;
+        }
+        let epochs = &mut self.epochs;
+        epochs.removed_version_end = epochs.removed_version_end.max(marker.removed_version_end);
+        epochs.min_start = epochs.min_start.max(marker.removed_version_end);
+        // Peers keep the highest drain state, so this node's own must move above the marker's.
+        let drain = cx.replicas[cx.env.own_index].drain;
+        if marker.record.drain > drain {
+            self.recover_drain(cx, DrainState { sequence: marker.record.drain.sequence + 1, ..drain });
+        }
     }
 
     /// Adopts a drain state of this node that a peer holds, if its sequence is higher.
@@ -386,6 +407,7 @@ impl LocalWriter {
     /// The announcement does not wait for the disk, so that a node with a failed disk still serves. No write of the
     /// epoch is acknowledged before its checkpoint.
     pub(crate) fn open_epoch(&mut self, cx: &mut Context<'_>) {
+        self.tombstone_floor = self.tombstone_floor.max(self.epochs.removed_version_end);
         self.announce_bulk(cx);
         let epoch = self.prepare_epoch(cx);
         let (start, epochs) = (epoch.start, &mut self.epochs);

@@ -58,7 +58,7 @@ pub(crate) fn create_entry(node: &str, sequence: u64, neighbors: impl Iterator<I
         drain,
         links,
     };
-    MapEntry { record, is_removed: false, death: None }
+    MapEntry { record, is_removed: false, removed_version_end: 0, death: None }
 }
 
 pub(crate) fn create_header(owner: usize, offset: u64, change_count: usize) -> TransactionHeader {

@@ -188,7 +188,7 @@ impl<'a> Generator<'a> {
         let is_removed = self.draw();
         let death =
             self.draw::<bool>().then(|| ReportedDeath { dead_for_ms: self.draw_number(), is_unverified: self.draw() });
-        MapEntry { record, is_removed, death }
+        MapEntry { record, is_removed, removed_version_end: self.draw_number(), death }
     }
 
     pub(crate) fn draw_datagram<'b>(&mut self, kind: u8, items: &'b [u8]) -> Datagram<'b> {

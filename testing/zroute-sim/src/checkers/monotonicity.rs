@@ -49,7 +49,10 @@ impl Checker for MonotonicityChecker {
                 if let Some(SeenRow { row, generation, delete }) = seen {
                     *delete = history.keys[key].find_delete(row.revision);
                     *generation = view.generation;
-                    if delete.is_none() && !history.may_drop_rows_in_doubt() {
+                    if delete.is_none()
+                        && !history.keys[key].is_removed(row.revision)
+                        && !history.may_drop_rows_in_doubt()
+                    {
                         return Err(format!("n{observer} lost {row:?} of n{owner}/k{key}, which was not deleted"));
                     }
                 }

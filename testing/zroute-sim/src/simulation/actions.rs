@@ -72,6 +72,9 @@ impl Simulation {
                     // A refusal is a valid outcome.
                     let result = process.node.remove_member(process.read_clock(now), &format_node_name(member));
                     process.wake_up(now);
+                    if result.is_ok() {
+                        self.evidence.owners[member].record_removal();
+                    }
                     if result.is_ok() && !hosts[host].config.seeds.contains(&Topology::get_address(member)) {
                         // A removal makes the fleet forget the address. A node that still lists the member counts as having it.
                         let healths = self.evidence.health.hosts.iter_mut();

@@ -1,0 +1,26 @@
+# An agent that was down undid a removal
+
+**Found by** a model that tested the runbook's procedures.
+
+**Symptom.** While one agent was down, an owner stopped an instance, was removed, and joined again with an empty disk. When the absent
+agent started, the purged rows returned everywhere, and the stopped instance was routed.
+
+**Cause.** A removal was only a flag on the latest link record, which the new process replaced. The absent agent's copy then looked
+like rows that the owner's disk had lost, and the owner recovered them.
+
+**Fix.** The marker names the end of the versions that its holders purged. A process that starts under the name raises its tombstone
+floor to it, which the log keeps. Recovery already drops unknown rows below that floor, and the absent agent then drops them too.
+
+A marker can be outdated: one side of a cut may remove a server that runs on the other. So during the start the floor applies only once a
+peer turns up that holds nothing later than the marker. It applies to all from the first epoch on.
+
+**Rejected, by reasoning.** A floor at the new epoch would drop writes that were acknowledged across a cut after the removal. A floor
+after a purge by retention would drop the rows of an owner that was only cut off.
+
+**Cost.** A field in the wire protocol.
+
+**What remains.** The marker ends twice `retention` after the death, or with a restart of all agents. If the name is first reused after
+that, and a peer has been down with its table since before the removal, the rows return.
+
+**Tests.** `peer_that_missed_a_removal_brings_no_row_back`, and `tests/faults/removed_server_rows_return_from_absent_peer.py`. The
+simulator's checkers now let a row vanish if a removal has purged it and its owner's disk has lost it.

@@ -1,0 +1,18 @@
+# Survivors list a dead owner's rows differently
+
+**Found by** a model that reviewed the documented limits.
+
+**Symptom.** Two connected servers have equal digests. One lists a dead owner's rows. The other lists none, after it has rebooted, or has
+muted and unmuted that owner. Neither routes them.
+
+**Cause.** A node lists an owner's rows only if it knows that it has never shown later versions. A mute discarded that knowledge, and a
+reboot loses it with the table. Only the owner's answer restores it.
+
+**Fix.** A mute [no longer affects the replica](k1-mute-blocks-repair.md), so an unmute lists the rows at once.
+
+**What remains.** The case of the reboot. Take two runs: in one, the node alone received and showed the owner's last write before both
+failed; in the other, that write never happened. Afterwards every survivor has the same state in both, so a node that lists the peers' rows in the second run
+shows a version going backward in the first. Listings could agree only if no node listed a dead owner's rows, which an operator needs
+in order to start those instances elsewhere, or if replicas wrote every version to disk before showing it. Neither was built.
+
+**Test.** `tests/faults/dead_owner_rows_are_not_listed.py`, which holds with `--mute` and is expected to fail without.
