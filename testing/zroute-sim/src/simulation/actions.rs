@@ -1,6 +1,6 @@
 //! Applies an action to the fleet and records it as evidence.
 
-use zroute_proto::{PageLimits, WriteId};
+use zroute_proto::{CheckFailure, PageLimits, Time, WriteId};
 
 use super::Simulation;
 use crate::faulty_owner::FaultyOwner;
@@ -101,6 +101,12 @@ impl Simulation {
         self.fleet.hosts[host].push_write(WriteId(index as u64), write);
         self.fleet.schedule_host(host);
         Some(index)
+    }
+
+    /// Reports a check's result to the running agent of `host`. Its verdict has a write's time to reach the other nodes.
+    pub fn report_check_result(&mut self, host: HostIndex, id: &str, generation: u64, failure: Option<CheckFailure>) {
+        self.evidence.last_write_time = self.fleet.now;
+        self.get_node_mut(host).expect("the agent runs").handle_check_result(Time::ZERO, id, generation, failure);
     }
 
     /// Gives the stopped host `clone` the name of `original` and a copy of its disk.

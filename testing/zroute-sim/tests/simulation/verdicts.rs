@@ -7,7 +7,7 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use zroute_proto::log::{Damage, replay};
-use zroute_proto::{Check, CheckFailure, Health, Time};
+use zroute_proto::{Check, CheckFailure, Health};
 use zroute_sim::{Action, ClientWrite, DiskMode, DiskState, HostIndex, Key, Simulation};
 use zroute_table::State;
 
@@ -33,7 +33,7 @@ impl Instances {
         let get_failure = |key: &Key| self.failures.get(key).copied().flatten();
         for key in CHECKED_KEYS {
             let id = format!("k{key}");
-            node.handle_check_result(Time::ZERO, &id, self.generations[id.as_str()], get_failure(&key));
+            simulation.report_check_result(OWNER, &id, self.generations[id.as_str()], get_failure(&key));
         }
         let is_shown = |simulation: &Simulation, observer| {
             let routed_keys = simulation.get_routed_keys(observer, OWNER);
