@@ -9,7 +9,7 @@
 **Fix.** They are copied once their result fits, deletes first and row by row, like a [merge without space](k46-merge-needs-second-copy.md).
 A stop reserves no trie path, so it fits wherever the last running row did. An error instead of the reply would have been wrong, since the write is committed.
 
-**Cost.** While over 1,000 such changes are copied, lookups of the server's own rows are stale and empty.
+**Cost.** While over 1,000 such changes are copied, listings omit the server's own rows. Its stale answers can have a part of the changes.
 
 **What remains.** If a committed change adds bytes that the table does not have, it and later changes get no reply until space is freed, which deletes can do.
 

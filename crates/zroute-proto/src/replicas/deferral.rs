@@ -25,13 +25,15 @@ pub(crate) struct Deferral {
     pub budget: &'static str,
     /// The table's rows are neither read nor last known.
     pub hides_rows: bool,
+    /// The table may have a part of a small transaction, so its rows are last known but not read.
+    pub is_partly_copied: bool,
     /// A staged transaction has waited for space. Snapshots without it are refused meanwhile, so the replica may lack more than `target`.
     pub(super) has_blocked_merges: bool,
 }
 
 impl Deferral {
     fn new(target: Coverage, budget: &'static str) -> Self {
-        Self { target, budget, hides_rows: false, has_blocked_merges: false }
+        Self { target, budget, hides_rows: false, is_partly_copied: false, has_blocked_merges: false }
     }
 
     /// Returns the deferral of this node's own rows, which no version ends.

@@ -26,7 +26,7 @@ const SCAN_BASE_WORK: usize = 100;
 pub(super) enum MergeMode {
     /// In one commit, for which the table has reserved capacity.
     Atomic,
-    /// In several commits while the owner is hidden, because only the result fits.
+    /// In several commits while the owner is only last known, because only the result fits.
     Sliced,
 }
 

@@ -121,7 +121,6 @@ impl ReplicaStore {
         env.timers.schedule(Timer::Staged, env.now + FULL_TABLE_RETRY_INTERVAL);
         let is_due = |overflow: &mut Box<Overflow>| !overflow.drain_order.is_empty() || env.now >= overflow.retry_at;
         let Some(mut overflow) = self.store.overflow.take_if(is_due) else { return };
-        let mut is_atomic = false;
         if overflow.drain_order.is_empty() {
             let Usage { row_count, byte_count } = Usage::sum_upserts(overflow.iter_changes());
             let change_count = overflow.changed_ids.len();
@@ -130,19 +129,12 @@ impl ReplicaStore {
             if is_reserved || self.has_space_for_result(overflow.owner, overflow.iter_changes()) {
                 overflow.drain_order = self.plan_drain(&overflow);
             }
-            // Lookups have already seen each change that routes no row, as a withdrawal.
-            is_atomic = is_reserved
-                || (change_count <= MAX_ATOMIC_CHANGES && !overflow.iter_changes().any(|change| change.is_routable()));
             overflow.retry_at = env.now + MEASUREMENT_INTERVAL_PER_CHANGE * change_count as u32;
         }
-        let has_space = !overflow.drain_order.is_empty();
-        self.store.overflow = Some(overflow);
-        if !has_space {
+        if overflow.drain_order.is_empty() && !overflow.changed_ids.is_empty() {
+            self.store.overflow = Some(overflow);
             return;
         }
-        // A slice may hold a part of a small transaction.
-        self.mask_own_rows(env, !is_atomic);
-        let Some(mut overflow) = self.store.overflow.take() else { return };
         for _ in 0..MAX_ATOMIC_CHANGES {
             let Some(id) = overflow.drain_order.pop() else { break };
             if self.store.reserve_change(&overflow.get_change(&id)).is_err() {
@@ -161,7 +153,8 @@ impl ReplicaStore {
                 env.timers.schedule(Timer::Owner, env.now);
             }
         } else {
-            self.mask_own_rows(env, true);
+            self.members[env.own_index].deferral.iter_mut().for_each(|deferral| deferral.is_partly_copied = true);
+            self.update_visibility(env, env.own_index);
             env.timers.schedule(Timer::Staged, env.now);
         }
     }

@@ -91,7 +91,7 @@ impl ReplicaStore {
         self.members[index].replica.limit_withdrawals(snapshot.epoch.start);
         if self.store.table.reserve(entry_count, byte_count).is_ok() {
             self.members[index].replica.apply_entries(&mut self.store, entries.into_iter(), |_| true);
-        } else if self.store_entries_separately(index, entries).is_err() {
+        } else if self.store_entries_separately(env, index, entries).is_err() {
             self.commit_rows(env, index);
             self.defer_snapshot(env, index, snapshot, "table space");
             return Some(MergeOutcome::Refused);

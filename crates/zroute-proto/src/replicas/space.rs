@@ -1,8 +1,9 @@
 //! Changes whose result fits in the table, but not beside the rows that they replace.
 //!
-//! They are applied in several commits, those that free space first, while lookups do not see their owner.
+//! They are applied in several commits, those that free space first, while lookups get their owner's rows
+//! at most as last known.
 
-use zroute_table::{CapacityError, OwnerIndex};
+use zroute_table::{CapacityError, OwnerIndex, OwnerVisibility};
 
 use super::ReplicaStore;
 use crate::data::change::{Change, MAX_CHANGE_BYTES};
@@ -43,6 +44,7 @@ impl ReplicaStore {
     /// Stores `entries` of a loading owner in as many commits as the space requires. The last one is left to the caller.
     pub(super) fn store_entries_separately(
         &mut self,
+        env: &mut Environment,
         index: OwnerIndex,
         mut entries: Vec<(u64, Change<'_>)>,
     ) -> Result<(), CapacityError> {
@@ -50,11 +52,12 @@ impl ReplicaStore {
         for (version, change) in entries {
             self.store.reserve_change(&change)?;
             self.members[index].replica.apply_change(&mut self.store, version, change);
+            self.hide_undone_withdrawals(env, index);
         }
         Ok(())
     }
 
-    /// Merges `snapshot` and the pages of `transfer` as a load without an archive, which the caller completes.
+    /// Merges `snapshot` and the pages of `transfer` as a load without an archive, within one call.
     ///
     /// Returns false if the space has run out. The owner then stays hidden until another snapshot completes the load.
     pub(super) fn merge_in_slices(
@@ -65,18 +68,24 @@ impl ReplicaStore {
         transfer: &Transfer,
     ) -> bool {
         self.members[index].replica.is_loading = true;
-        self.update_visibility(env, index);
+        let table = &mut self.store.table;
+        table.set_rows_missing(true);
+        table.set_owner_visibility(index, self.members[index].visibility.routes.min(OwnerVisibility::LastKnown));
         self.commit_replica(index);
         for (_, id) in self.list_implied_deletes(index, snapshot, transfer) {
             self.store.reserve_change(&Change { id: &id, content: None }).expect("a delete needs no space");
             self.members[index].replica.write_row(&mut self.store, &id, None);
         }
         let entries = Vec::from_iter(transfer.iter_held_entries(snapshot).chain(snapshot.iter_entries()));
-        if self.store_entries_separately(index, entries).is_ok() {
+        if self.store_entries_separately(env, index, entries).is_ok() {
             let (sent, entries) = Default::default();
             self.members[index]
                 .replica
                 .merge(&mut self.store, &Snapshot { sent, entries, ..snapshot.clone() }, |_| true);
+            env.counters.sliced_merges += u64::from(self.members[index].complete_load());
+            self.commit_replica(index);
+            self.store.table.set_owner_visibility(index, self.members[index].visibility.routes);
+            self.update_rows_missing();
             return true;
         }
         let member = &mut self.members[index];
@@ -87,6 +96,7 @@ impl ReplicaStore {
                 self.mark_unconfirmed(index, env.now);
             }
         }
+        self.update_visibility(env, index);
         self.commit_rows(env, index);
         self.transfers.get_or_insert(index).basis = snapshot.get_coverage();
         self.defer_snapshot(env, index, snapshot, "table space");

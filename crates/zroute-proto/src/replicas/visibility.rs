@@ -84,7 +84,10 @@ impl OwnerState {
     }
 
     pub(crate) fn is_readable(&self) -> bool {
-        !self.is_masked() && !self.is_recovery_pending() && self.shows_rows()
+        self.deferral.as_ref().is_none_or(|deferral| !deferral.is_partly_copied)
+            && !self.is_masked()
+            && !self.is_recovery_pending()
+            && self.shows_rows()
     }
 
     /// Returns whether the rows could show a version going back, or a part of a transaction.
@@ -212,7 +215,7 @@ impl ReplicaStore {
         self.member_revision
     }
 
-    fn update_rows_missing(&mut self) {
+    pub(super) fn update_rows_missing(&mut self) {
         if !self.is_frozen {
             self.store.table.set_rows_missing(self.count_incomplete_owners() > 0);
         }
