@@ -97,7 +97,7 @@ impl Run<'_> {
 
     /// Returns whether no node that the owner can reach at `time` need hold `write`. That needs the loss of the owner's
     /// disk and table after the write, and that no node known to hold the write is up and connected with its table.
-    /// Besides, the write may not have left the owner, or all tables were lost, or the owner is still cut off.
+    /// Besides, the write may not have left the owner, or all tables were lost.
     pub(super) fn may_be_lost(&self, write: &Write, time: Time) -> bool {
         let mut losses = self.timeline.get_node(write.owner).copy_losses.iter();
         losses.any(|&loss| write.sent < loss && loss <= time && self.may_be_lost_at(write, loss, time))
@@ -122,6 +122,5 @@ impl Run<'_> {
             owner.impaired.iter().chain(network_faults.map(|(start, end)| (start, end + RECOVERY_TIME))).collect();
         unreachable.find_gap(write.finished, loss, REPLICATION_TIME).is_none()
             || self.timeline.are_all_tables_lost(write.sent.max(loss - RECOVERY_TIME), loss + RECOVERY_TIME)
-            || owner.cut_off.overlaps(time - RECOVERY_TIME, time)
     }
 }
