@@ -14,6 +14,9 @@ another peer's report that the process lives.
 
 Dropping the proof by address altogether was rejected: every start after a deleted or damaged table would then end the server's routes.
 
+The first version made a rebooted agent exit when its only peer paused, and so presumed the predecessor alive for 12 s (seed
+202106273). The exit now also needs a heartbeat of the other process.
+
 **Cost.** After a reboot, the agent is ready no sooner than 7 s after the previous one ended. Behind address translation, that also
 holds for a start without a table in the same boot.
 

@@ -244,7 +244,10 @@ impl Lifecycle {
         // A node that is cut off learns nothing more. If the other process lives, one of the two exits after the heal.
         self.name_conflict.take_if(|conflict| cx.get_run_time() >= conflict.last_reported_at + FLEET_TIMEOUT);
         if let Some(conflict) = self.name_conflict {
-            if conflict.last_reported_at >= conflict.first_reported_at + NAME_CONFLICT_TIMEOUT {
+            // A peer that has paused presumes its members alive, so its reports alone prove nothing.
+            if conflict.last_reported_at >= conflict.first_reported_at + NAME_CONFLICT_TIMEOUT
+                && cx.detector.has_duplicate_heartbeat(cx.env.now)
+            {
                 self.fence(cx.env, conflict.address);
             }
             return None;

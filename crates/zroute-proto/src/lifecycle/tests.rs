@@ -48,14 +48,20 @@ fn restart_without_its_fleet_publishes_a_stale_table_after_the_timeout() {
 
 #[test]
 fn name_that_stays_alive_at_another_address_fences_the_node() {
-    run_with_context(|cx| {
-        let mut lifecycle = Lifecycle::new(&cx.env.config, true, None);
-        for expected in [false, true] {
+    for has_heartbeat in [true, false] {
+        let mut fixture = Fixture::new();
+        let mut lifecycle = Lifecycle::new(&fixture.env.config, true, None);
+        for expected in [false, has_heartbeat] {
+            let Fixture { env, topology, detector, replicas, .. } = &mut fixture;
+            if has_heartbeat {
+                detector.record_own_heartbeat(env.now);
+            }
+            let cx = &mut Context { env, topology, detector, replicas };
             lifecycle.observe_own_entry(cx, &create_entry("local", "home", 9));
             assert_eq!((lifecycle.check_name(cx), lifecycle.get_state().is_fenced()), (None, expected));
             cx.env.now += NAME_CONFLICT_TIMEOUT;
         }
-    });
+    }
 }
 
 #[test]
