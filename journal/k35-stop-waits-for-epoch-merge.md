@@ -11,6 +11,7 @@ The variant with a reboot has [its own fix](k12-rebooted-host-stays-routed.md).
 
 Masking the owner at once was rejected: a transaction can overtake the announcement of its epoch, so ordinary restarts would flap.
 
-**Cost.** One pass over the transaction. Listings show the stop only after the merge.
+**Cost.** One pass over the transaction. Listings show the row as unroutable, and its new state only after the merge.
 
 **Tests.** `stop_after_a_restart_does_not_wait_for_an_earlier_write`, and `stop_after_owner_restart_waits_for_bulk_write.py`, also with `--reboot`.
+The simulator's checker of healthy routes now accepts a withdrawn row if a client has stopped it in a later write.

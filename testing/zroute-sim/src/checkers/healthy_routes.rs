@@ -50,7 +50,8 @@ fn check_pair(evidence: &Evidence, observer: HostIndex, owner: HostIndex) -> Che
         if row.is_routed && (is_drained || revision.last_boot < history.boot) {
             return Err(format!("n{observer} routes to {row:?} of n{owner}/k{key}, whose host is drained or rebooted"));
         }
-        let is_healthy = (row.is_healthy || !revision.is_monitored) && !row.has_lost_stop;
+        let is_healthy =
+            (row.is_healthy || !revision.is_monitored) && !row.has_lost_stop && !view.withdrawn_keys.contains(&key);
         if !row.is_routed && is_healthy && !is_drained && is_current && revision.state == Some(State::Running) {
             return Err(format!(
                 "n{observer} does not route to {row:?} of n{owner}/k{key}, which is healthy and connected"
