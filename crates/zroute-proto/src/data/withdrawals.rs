@@ -10,10 +10,11 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use zroute_table::{Row, State, Withdrawal, Writer};
 
-use super::change::{Change, Content};
+use super::change::{Change, ChangeIter, Content};
 use super::recovery::{Winners, get_row_write_version};
 use super::replica::Replica;
 use super::store::Store;
+use super::stream::ChangeStream;
 use super::version_set::VersionSet;
 use crate::encoding::HashMap;
 use crate::limits::MAX_VERSION_RANGES;
@@ -86,6 +87,19 @@ impl Replica {
         changes
             .map(|(id, version, is_stop)| DeferredChange { id: id.clone(), epoch: *epoch, version, is_stop })
             .collect()
+    }
+
+    /// Returns whether one of `changes` routes a row whose withdrawal has no known version.
+    pub(crate) fn may_undo_withdrawal(&self, store: &Store, changes: &ChangeStream) -> bool {
+        let Some(withdrawals) = &self.withdrawals else { return false };
+        let is_unknown = |id: &str| {
+            store.table.get_withdrawal(self.index, id).is_some() && !withdrawals.versions_by_id.contains_key(id)
+        };
+        let mut may_undo = false;
+        changes.visit_slices(|slice| {
+            may_undo |= ChangeIter(slice).any(|change| change.is_routable() && is_unknown(change.id))
+        });
+        may_undo
     }
 
     /// Returns the number of ids that [`Self::withdraw_row`] has recorded.

@@ -263,6 +263,12 @@ impl ReplicaStore {
         changes: &ChangeStream,
     ) -> Option<&'static str> {
         let (replica, change_count) = (&self.members[index].replica, header.change_count as usize);
+        // The merge that confirms the owner also has the stop that did not fit, so it need not hide the owner.
+        if self.members[index].confirmation != Confirmation::Confirmed
+            && replica.may_undo_withdrawal(&self.store, changes)
+        {
+            return Some("table space");
+        }
         if replica.versions.get_ranges().len() >= MAX_VERSION_RANGES - 1 {
             return Some("version gaps");
         }

@@ -218,10 +218,12 @@ fn older_write_keeps_a_deferred_stop_and_a_later_one_ends_it() {
 }
 
 #[test]
-fn older_write_after_a_restart_hides_the_owner_of_a_deferred_stop_until_it_is_confirmed() {
+fn older_merge_after_a_restart_hides_the_owner_of_a_deferred_stop_until_it_is_confirmed() {
     let mut receiver = create_receiver_with_withdrawals().restart();
     assert_eq!(receiver.count_routes(), 1);
     receiver.apply_transaction(create_upserts(1001, 0..1000));
+    assert_eq!(receiver.count_routes(), 1);
+    assert!(receiver.merge_replica(&Receiver::new([create_upserts(0, 0..1001), create_upserts(1001, 0..1000)])));
     let mut receiver = receiver.restart();
     receiver.accept_answer(3001);
     receiver.fixture.replicas.unfreeze_visibility(&mut receiver.fixture.env);
