@@ -17,6 +17,7 @@ can store twice its limit instead of 1.25 times.
 
 **What remains.** Writes that together exceed 75% of a receiver's file system, and repeated recoveries above 500,000 rows, stay
 masked until rows are deleted. Preventing the first would take an agreement before each write, which a network cut rules out.
+`tests/faults/writes_during_cut_exceed_the_file_system.py` is expected to fail.
 
 **Tests.** `receiver_stores_what_owners_have_admitted_at_the_same_time`. In `tests/faults`: `rebooted_server_never_loads_admitted_rows.py`,
 `admitted_writes_exceed_receiver_budgets_for_ever.py` and `recovery_above_the_row_limit_masks_the_owner_everywhere.py`. The tests in

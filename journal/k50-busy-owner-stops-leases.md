@@ -24,7 +24,7 @@ while any log write is 200 ms old would age leases again for each page and each 
 one that renews rows one by one behind bulk writes can fall behind. A renewal now moves its entry in the ordered set of deadlines.
 
 **What remains.** While a client's write waits for a disk that never responds, no lease ends. The agent cannot tell a writer that
-has died from one that waits for that reply.
+has died from one that waits for that reply. `tests/faults/lease_does_not_expire_on_stalled_disk.py` is expected to fail.
 
 **Tests.** In `writer/verdict_tests.rs`: `lease_ends_although_the_queue_is_never_empty`,
 `lease_continues_while_its_renewal_is_queued` and `only_a_write_of_the_running_instance_renews_its_lease_on_a_full_disk`. In
