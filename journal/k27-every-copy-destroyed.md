@@ -1,13 +1,17 @@
 # K27: a stop is undone once the owner's disk and every copy are gone
 
-It is a documented limit, which a model reproduced on real agents. It is not fixed.
+It is a documented limit, which a model reproduced on real agents. Only the case of a removal is fixed.
 
-**Symptom.** An owner returns from a backup without its table, on the same boot, and all its peers have rebooted. An instance that every node
+**Symptom.** An owner returns from a backup without its table, on the same boot, and all its peers have rebooted or removed it. An instance that every node
 had shown as stopped is routed again, and a later row is lost.
 
 **Cause.** The write was on one disk and in the peers' tables, and all of them are gone.
 
-**Why no recovery rule helps.** Every disk and table is then as it would be if the write had never been made. The fleet must answer the same in
+**Fix after a removal.** The removal's marker has the end of the purged versions. An owner whose versions end below it knows that it has lost
+changes, and keeps its rows unroutable until they are written again, as after a reboot. That costs the routes of instances that still run, and
+`zroute explain` gives a reboot as the reason.
+
+**Why no rule helps after reboots.** Every disk and table is then as it would be if the write had never been made. The fleet must answer the same in
 both cases, and in the second the instance is running.
 
 | Option | Why not |
@@ -17,4 +21,4 @@ both cases, and in the second the instance is running.
 
 If the owner's host has rebooted too, its rows are unroutable until they are written again, so no stop is undone.
 
-**Test.** `tests/faults/stop_is_undone_after_disk_loss_and_peer_reboots.py` is expected to fail.
+**Test.** `tests/faults/stop_is_undone_after_disk_loss_and_peer_reboots.py` holds with `--remove`, and is expected to fail without.

@@ -38,7 +38,7 @@ pub(crate) struct KeyHistory {
     /// The revisions below this index may have lost a write with the owner's disk.
     pub(crate) lost_revision_count: usize,
     /// The number of revisions when an operator last removed the owner.
-    removed_revision_count: usize,
+    pub(crate) removed_revision_count: usize,
 }
 
 impl KeyHistory {

@@ -283,6 +283,16 @@ impl LocalWriter {
         let epochs = &mut self.epochs;
         epochs.removed_version_end = epochs.removed_version_end.max(marker.removed_version_end);
         epochs.min_start = epochs.min_start.max(marker.removed_version_end);
+        let replica = &cx.replicas[cx.env.own_index].replica;
+        let min_routable_version = replica.versions.get_end();
+        if (replica.epoch.min_routable_version + 1..marker.removed_version_end).contains(&min_routable_version) {
+            // The removal has purged changes that the disk lacks, and they may have stopped any of its rows.
+            cx.replicas.set_own_epoch(cx.env, Epoch { min_routable_version, ..replica.epoch });
+            cx.replicas.commit_rows(cx.env, cx.env.own_index);
+            tracing::warn!(
+                "the log lacks changes that a removal has purged, so its rows are unroutable until written again"
+            );
+        }
         // Peers keep the highest drain state, so this node's own must move above the marker's.
         let drain = cx.replicas[cx.env.own_index].drain;
         if marker.record.drain > drain {

@@ -228,3 +228,25 @@ fn rows_recovered_onto_a_stalled_disk_survive_the_loss_of_all_tables() {
     // The interrupted checkpoint reaches the disk in half of the seeds.
     run_configured_scenario(REGIONS, 32, |_| {}, scenario).unwrap();
 }
+
+#[test]
+fn backup_of_a_removed_member_undoes_no_stop_that_the_removal_has_purged() -> TestResult {
+    run_scenario(REGIONS, |simulation| {
+        simulation.apply_action(Action::BackUpDisk(OWNER))?;
+        simulation.stop_instance(OWNER, 0)?;
+        simulation.run_until_converged()?;
+        simulation.apply_action(Action::Kill(OWNER))?;
+        simulation.run_for(seconds(10.0))?;
+        simulation.apply_action(Action::RemoveMember(HOLDER, OWNER))?;
+        simulation.run_for(seconds(2.0))?;
+        simulation.apply_action(Action::Start(OWNER, DiskState::Old))?;
+        simulation.run_until_converged()?;
+        simulation.run_for(seconds(30.0))?;
+        assert!(simulation.is_routed_everywhere(OWNER, &[]));
+
+        simulation.commit_write(OWNER, ClientWrite::Repeat(vec![1]))?;
+        simulation.run_until_converged()?;
+        assert!(simulation.is_routed_everywhere(OWNER, &[1]));
+        Ok(())
+    })
+}
