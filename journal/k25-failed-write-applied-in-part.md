@@ -14,10 +14,13 @@ So each replica keeps the keys of the last 64 deletes that it has applied, and a
 deletes put rows in doubt. The failed write then takes effect whole, as it already did without a delete. A replacement of all rows must still
 cover unknown keys, so the first one of a process now always has its marker, which replicas count as a delete without a key.
 
+A model that tested this fix found that it missed the likeliest case: a restart on the remounted volume, which unites the log with the owner's own
+table. So the owner keeps its own last 64 deletes in the table too, while they fit. `tests/faults/unrelated_delete_drops_restored_row.py` shows that.
+
 The variant with 50 restarts is [K22](k22-failed-write-in-closed-gap.md).
 
 **What remains.** Rows are still in doubt after more than 64 deletes, or if the peer that answers has restarted or has caught up by a snapshot
-since a delete. The keys are not in the table, where a delete must need no space.
+since a delete. A peer does not save the keys, which would take 4 KiB of table writes for each delete in the fleet.
 
 **Cost.** About 4 KiB of memory for each owner, so 12 MB at 3,000 servers, and one more version for a process's first replacement.
 

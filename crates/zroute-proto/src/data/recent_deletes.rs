@@ -1,8 +1,11 @@
-//! The keys of an owner's latest deletes, which a replica keeps in memory for that owner's recovery.
+//! The keys of an owner's latest deletes, which a replica keeps for that owner's recovery.
 //!
 //! A delete whose key is unknown puts all earlier rows of another history in doubt. One with a key deletes only that row.
+//! Peers keep them in memory. The owner also keeps them in its table, which it may have to unite with another log.
 
 use std::collections::{BTreeMap, VecDeque};
+
+use serde::{Deserialize, Serialize};
 
 use super::change::Change;
 use super::replica::Replica;
@@ -14,7 +17,7 @@ const MAX_RECENT_DELETES: usize = 64;
 /// Begins the id whose delete marks a replacement of all rows. That delete stands for those of all unknown keys.
 pub(crate) const REPLACEMENT_MARKER_PREFIX: &str = "unlisted-";
 
-#[derive(Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct RecentDeletes {
     /// Versions and ids, in the order of arrival.
     deletes: VecDeque<(u64, Box<str>)>,
@@ -50,20 +53,42 @@ impl Replica {
         }
     }
 
-    /// Adds the recent deletes as tombstones to `snapshot`, which is this replica's last reply to its owner.
-    pub(crate) fn add_recent_deletes(&self, store: &Store, snapshot: &mut Snapshot) {
-        let Some(recent) = &self.recent_deletes else { return };
+    /// Replaces the recent deletes with the latest of the owner's tombstones, which are complete from `tombstone_floor` on.
+    pub(crate) fn derive_recent_deletes(&mut self, tombstone_floor: u64) {
+        let mut tombstones = Vec::from_iter(self.tombstones.iter().map(|(id, version)| (*version, id.clone())));
+        tombstones.sort_unstable();
+        self.recent_deletes =
+            Some(Box::new(RecentDeletes { deletes: VecDeque::new(), first_version: tombstone_floor }));
+        tombstones.iter().for_each(|(version, id)| self.record_delete(*version, id));
+    }
+
+    /// Returns the versions of the recent deletes whose keys have neither a row nor a tombstone.
+    fn list_recent_deletes(&self, store: &Store) -> BTreeMap<&str, u64> {
         let mut latest_versions = BTreeMap::<&str, u64>::new();
-        for (version, id) in &recent.deletes {
+        for (version, id) in self.recent_deletes.iter().flat_map(|recent| &recent.deletes) {
             let has_entry =
                 self.tombstones.contains_key(id) || store.get_table(self.index).get_row(self.index, id).is_some();
-            if !has_entry && snapshot.versions.contains(*version) && !snapshot.held.contains(*version) {
+            if !has_entry && self.versions.contains(*version) {
                 let latest = latest_versions.entry(id).or_default();
                 *latest = (*latest).max(*version);
             }
         }
+        latest_versions
+    }
+
+    /// Turns the recent deletes of the owner's previous table into tombstones.
+    pub(crate) fn restore_recent_tombstones(&mut self, store: &Store) {
+        let tombstones =
+            Vec::from_iter(self.list_recent_deletes(store).into_iter().map(|(id, version)| (id.into(), version)));
+        self.tombstones.extend(tombstones);
+    }
+
+    /// Adds the recent deletes as tombstones to `snapshot`, which is this replica's last reply to its owner.
+    pub(crate) fn add_recent_deletes(&self, store: &Store, snapshot: &mut Snapshot) {
+        let Some(recent) = &self.recent_deletes else { return };
         let deletes =
-            Vec::from_iter(latest_versions.into_iter().map(|(id, version)| (version, Change { id, content: None })));
+            self.list_recent_deletes(store).into_iter().filter(|(_, version)| !snapshot.held.contains(*version));
+        let deletes = Vec::from_iter(deletes.map(|(id, version)| (version, Change { id, content: None })));
         let mut encoded = Vec::new();
         let entries = BTreeMap::from_iter(snapshot.iter_entries().chain(deletes.iter().copied()));
         entries.values().for_each(|change| change.encode(&mut encoded));

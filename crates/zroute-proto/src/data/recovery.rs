@@ -99,7 +99,9 @@ impl Snapshot {
 impl Replica {
     /// Like [`Snapshot::find_doubt_end`], with this replica as the sender.
     pub(crate) fn find_doubt_end(&self, store: &Store, known: &VersionSet) -> u64 {
-        self.build_snapshot(store, &self.versions, 0).find_doubt_end(known)
+        let mut snapshot = self.build_snapshot(store, &self.versions, 0);
+        self.add_recent_deletes(store, &mut snapshot);
+        snapshot.find_doubt_end(known)
     }
 
     /// Replaces a failed write with the `entry` of its key in the other history, which has seen `other_versions`.

@@ -168,6 +168,7 @@ impl Replay {
         let (_, versions) = self.get_versions();
         let log_floor = self.checkpoint.as_ref().map_or(0, |checkpoint| checkpoint.tombstone_floor);
         let shown_floor = (!replica.versions.is_empty()).then(|| replica.find_doubt_end(store, &versions));
+        replica.restore_recent_tombstones(store);
         let tombstones = self.latest_versions.values().filter(|tagged| *tagged & ROW_FLAG == 0);
         let log_delete_end = tombstones.map(|tagged| (tagged >> 1) + 1).fold(log_floor, u64::max);
         replica.delete_end = replica.delete_end.max(log_delete_end.min(VERSION_LIMIT));
@@ -202,6 +203,8 @@ impl Replay {
         }
         restoration.commit_batch()?;
         restoration.replica.versions.insert_all(&versions);
-        Ok((log_floor.max(shown_floor.unwrap_or(0)), restoration.winners))
+        let tombstone_floor = log_floor.max(shown_floor.unwrap_or(0));
+        restoration.replica.derive_recent_deletes(tombstone_floor);
+        Ok((tombstone_floor, restoration.winners))
     }
 }

@@ -113,7 +113,7 @@ impl ReplicaStore {
     pub(crate) fn record_own_unnamed_delete(&mut self, env: &Environment, version: u64) {
         let replica = &mut self.members[env.own_index].replica;
         replica.versions.insert(version..version + 1);
-        replica.delete_end = replica.delete_end.max(version + 1);
+        (replica.delete_end, replica.recent_deletes) = (replica.delete_end.max(version + 1), None);
     }
 
     /// Sets [`Replica::first_unlogged_version`].

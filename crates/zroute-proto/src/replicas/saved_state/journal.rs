@@ -11,6 +11,7 @@ use zroute_table::{CapacityError, OwnerIndex, Writer};
 use super::{decode_state, encode_state};
 use crate::data::archive::Archive;
 use crate::data::change::Change;
+use crate::data::recent_deletes::RecentDeletes;
 use crate::data::snapshot::{Epoch, Snapshot};
 use crate::data::version_set::VersionSet;
 use crate::data::withdrawals::DeferredChange;
@@ -35,6 +36,8 @@ pub(super) struct SavedReplica {
     /// The deletes above the watermark, and those that the owner's log may lack.
     pub tombstones: Vec<(Box<str>, u64)>,
     pub delete_end: u64,
+    /// Only of this node's own replica. They are left out while table space is short.
+    pub recent_deletes: Option<Box<RecentDeletes>>,
     /// The changes that have withdrawn rows. They are left out while table space is short.
     pub deferred_changes: Vec<DeferredChange>,
     pub lost_state: Option<Box<(u64, Archive)>>,
@@ -58,6 +61,7 @@ impl SavedReplica {
             versions: replica.versions.difference(&(replica.epoch.start..watermark).into()),
             tombstones: tombstones.map(|(id, version)| (id.clone(), *version)).collect(),
             delete_end: replica.delete_end,
+            recent_deletes: replica.recent_deletes.as_ref().filter(|_| member.index == OwnerIndex(0)).cloned(),
             deferred_changes: if member.is_deferred() { Vec::new() } else { replica.list_deferred_changes() },
             ..saved
         }
@@ -111,7 +115,10 @@ impl ReplicaStore {
         let (member, table) = (&self.members[index], &mut self.store.table);
         let saved = SavedReplica::from_member(member);
         let mut save = |saved: &SavedReplica| table.replace_owner_journal(index, &encode_state(saved));
-        if save(&saved).or_else(|_| save(&SavedReplica { deferred_changes: Vec::new(), ..saved })).is_err() {
+        if save(&saved)
+            .or_else(|_| save(&SavedReplica { deferred_changes: Vec::new(), recent_deletes: None, ..saved }))
+            .is_err()
+        {
             table.clear_owner_journal(index);
             self.saved_state.has_unsaved_replica = true;
         }

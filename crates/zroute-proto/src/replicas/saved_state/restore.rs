@@ -89,6 +89,7 @@ fn restore_replica(store: &mut Store, owner: NodeId, index: OwnerIndex, state: &
         return roll_back_load(store, replica, state.state_before_load.as_deref());
     }
     (replica.epoch, replica.versions, replica.delete_end) = (state.epoch, state.versions.clone(), state.delete_end);
+    replica.recent_deletes = state.recent_deletes.clone();
     // The replay of the log and the end of an overflow commit this node's rows in slices, and their versions last.
     let mut unrecorded_versions = Vec::new();
     // The table's index has one row for each id.

@@ -141,7 +141,11 @@ fn restart_between_a_restatement_and_its_checkpoint_drops_only_deleted_rows() ->
 }
 
 /// Backs up the rows 2 and 3, which no peer has, commits `writes` on an empty disk, and restores the backup.
-fn restore_backup_after_empty_disk(simulation: &mut Simulation, writes: &[ClientWrite]) -> TestResult {
+fn restore_backup_after_empty_disk(
+    simulation: &mut Simulation,
+    writes: &[ClientWrite],
+    keeps_table: bool,
+) -> TestResult {
     simulation.commit_write(OWNER, ClientWrite::delete(0))?;
     simulation.run_until_converged()?;
     simulation.isolate_hosts(0, &[OWNER])?;
@@ -153,61 +157,63 @@ fn restore_backup_after_empty_disk(simulation: &mut Simulation, writes: &[Client
     simulation.heal_paths(0)?;
     writes.iter().try_for_each(|write| simulation.commit_write(OWNER, write.clone()).map(drop))?;
     simulation.run_until_converged()?;
-    simulation.restart_agent(OWNER, DiskState::Old)?;
+    if keeps_table {
+        restart_with_table(simulation)?;
+    }
+    simulation.apply_action(Action::Kill(OWNER))?;
+    simulation.apply_action(if keeps_table { Action::KeepTable(OWNER) } else { Action::DeleteTable(OWNER) })?;
+    simulation.apply_action(Action::Start(OWNER, DiskState::Old))?;
     simulation.run_until_converged().map(drop)
+}
+
+/// Runs [`restore_backup_after_empty_disk`] with and without the owner's table, and then `check`.
+fn check_restored_backup(writes: &[ClientWrite], check: impl Fn(&Simulation)) -> TestResult {
+    [false, true].into_iter().try_for_each(|keeps_table| {
+        run_scenario(REGIONS, |simulation| {
+            restore_backup_after_empty_disk(simulation, writes, keeps_table)?;
+            check(simulation);
+            Ok(())
+        })
+    })
 }
 
 #[test]
 fn overwrite_on_an_empty_disk_drops_no_row_of_a_backup() -> TestResult {
-    run_scenario(REGIONS, |simulation| {
-        let writes = [State::Starting, State::Running].map(|state| ClientWrite::set_state([4], state));
-        restore_backup_after_empty_disk(simulation, &writes)?;
-        assert!(simulation.is_routed_everywhere(OWNER, &[1, 2, 3, 4]));
-        Ok(())
-    })
+    let writes = [State::Starting, State::Running].map(|state| ClientWrite::set_state([4], state));
+    check_restored_backup(&writes, |simulation| assert!(simulation.is_routed_everywhere(OWNER, &[1, 2, 3, 4])))
 }
 
 #[test]
 fn deletes_on_an_empty_disk_drop_only_their_rows_of_a_backup() -> TestResult {
-    run_scenario(REGIONS, |simulation| {
-        restore_backup_after_empty_disk(simulation, &[1, 2, 4].map(ClientWrite::delete))?;
-        assert!(simulation.is_routed_everywhere(OWNER, &[3]));
-        Ok(())
-    })
+    let writes = [1, 2, 4].map(ClientWrite::delete);
+    check_restored_backup(&writes, |simulation| assert!(simulation.is_routed_everywhere(OWNER, &[3])))
 }
 
 #[test]
 fn replacement_that_deletes_known_rows_also_deletes_those_of_a_backup() -> TestResult {
-    run_scenario(REGIONS, |simulation| {
-        restore_backup_after_empty_disk(simulation, &[ClientWrite::Replace(vec![(4, State::Running)])])?;
-        assert!(simulation.is_routed_everywhere(OWNER, &[4]));
-        Ok(())
-    })
+    let writes = [ClientWrite::Replace(vec![(4, State::Running)])];
+    check_restored_backup(&writes, |simulation| assert!(simulation.is_routed_everywhere(OWNER, &[4])))
 }
 
-/// Deletes the row 2, and then more other keys than peers remember.
+/// Deletes the row 2, and then more other keys than replicas remember.
 fn create_excess_deletes() -> [ClientWrite; 2] {
     [ClientWrite::delete(2), ClientWrite::Changes((10..74).map(|key| (key, None)).collect())]
 }
 
 #[test]
 fn delete_whose_key_peers_have_evicted_still_covers_its_row_of_a_backup() -> TestResult {
-    run_scenario(REGIONS, |simulation| {
-        restore_backup_after_empty_disk(simulation, &create_excess_deletes())?;
+    check_restored_backup(&create_excess_deletes(), |simulation| {
         assert!(!simulation.get_held_keys(HOLDER, OWNER).contains(&2));
-        Ok(())
     })
 }
 
 #[test]
 #[should_panic(expected = "rows in doubt were dropped")]
 fn delete_whose_key_peers_have_evicted_drops_no_other_row_of_a_backup() {
-    let scenario = |simulation: &mut Simulation| {
-        restore_backup_after_empty_disk(simulation, &create_excess_deletes())?;
+    let check = |simulation: &Simulation| {
         assert!(simulation.is_routed_everywhere(OWNER, &[1, 3]), "rows in doubt were dropped");
-        Ok(())
     };
-    run_scenario(REGIONS, scenario).unwrap();
+    check_restored_backup(&create_excess_deletes(), check).unwrap();
 }
 
 #[test]
