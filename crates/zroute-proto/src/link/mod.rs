@@ -173,7 +173,7 @@ impl LinkSet {
     /// Handles the end of a connection or a failed attempt.
     pub(crate) fn remove_link(&mut self, env: &mut Environment, connection: ConnectionId) {
         let Some(link) = self.links.remove(&connection) else {
-            self.standby.handle_closed(connection);
+            self.standby.handle_closed(env.now, connection);
             return self.link_events.push_back(LinkEvent::Aborted(connection));
         };
         if let Some(peer) = link.peer

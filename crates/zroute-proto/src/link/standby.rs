@@ -47,6 +47,9 @@ const SUBSCRIPTION_OVERLAP: Duration = millis(500);
 /// A reply is late this long after the round-trip time.
 const REPLY_MARGIN: Duration = millis(70);
 const FLUSH_INTERVAL: Duration = millis(5);
+/// After a link has closed without a reply, the next dial waits. The delay doubles between these bounds.
+const MIN_DIAL_BACKOFF: Duration = millis(100);
+const MAX_DIAL_BACKOFF: Duration = millis(10_000);
 
 /// The dialer's state of a link.
 #[derive(Debug)]
@@ -114,6 +117,9 @@ pub(crate) struct StandbyLinks {
     needed_until: Time,
     /// Some link carries items, in either direction.
     is_active: bool,
+    /// The last delay of a dial. A provider's first reply resets it.
+    dial_backoff: Duration,
+    next_dial_at: Time,
 }
 
 impl StandbyLinks {
@@ -130,7 +136,8 @@ impl StandbyLinks {
         let providers = || self.links.values().filter_map(|link| link.provider.as_ref());
         let has_failed = |provider: &Provider| provider.replay_from.is_some() && now >= provider.get_late_time();
         let provider_count = providers().count();
-        provider_count < STANDBY_LINK_COUNT || (provider_count < MAX_DIALED_LINKS && providers().all(has_failed))
+        let max_count = if providers().all(has_failed) { MAX_DIALED_LINKS } else { STANDBY_LINK_COUNT };
+        provider_count < max_count && now >= self.next_dial_at
     }
 
     pub(crate) fn contains(&self, connection: ConnectionId) -> bool {
@@ -186,8 +193,12 @@ impl StandbyLinks {
         true
     }
 
-    pub(super) fn handle_closed(&mut self, connection: ConnectionId) {
-        self.links.remove(&connection);
+    pub(super) fn handle_closed(&mut self, now: Time, connection: ConnectionId) {
+        if self.links.remove(&connection).and_then(|link| link.provider).is_some_and(|provider| provider.rtt.is_none())
+        {
+            self.dial_backoff = (2 * self.dial_backoff).clamp(MIN_DIAL_BACKOFF, MAX_DIAL_BACKOFF);
+            self.next_dial_at = now + self.dial_backoff;
+        }
     }
 
     /// Takes over an inbound connection whose peer has sent a standby hello. Returns false if there are too many.
@@ -207,6 +218,9 @@ impl StandbyLinks {
         link.receiver.observe_end(now, hello.next_sequence.min(VERSION_LIMIT - 1));
         if let Some(provider) = &mut link.provider {
             let elapsed = now - provider.asked_at.take()?;
+            if provider.rtt.is_none() {
+                self.dial_backoff = Duration::ZERO;
+            }
             // The hellos of a subscription overlap, so a reply may be to an earlier one.
             if provider.replay_from.is_none() {
                 provider.rtt = Some(provider.rtt.map_or(elapsed, |rtt| rtt.min(elapsed)));

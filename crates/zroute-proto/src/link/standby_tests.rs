@@ -57,3 +57,23 @@ fn provider_bounds_its_links_and_subscribers_and_replays_once_for_each() {
         || connections.iter().filter_map(|connection| standby.handle_hello(START, *connection, &hello)).count();
     assert_eq!([count_replays(), count_replays()], [MAX_SUBSCRIBERS, 0]);
 }
+
+#[test]
+fn refused_dials_back_off_until_a_provider_replies() {
+    let (mut standby, mut network) = (StandbyLinks::default(), crate::fixture::RecordingNetwork::default());
+    let mut dial_provider = |standby: &mut StandbyLinks, now| {
+        standby.dial(now, &mut network, NodeId(1), ([127, 0, 0, 1], 1).into());
+        *standby.links.last_key_value().unwrap().0
+    };
+    let mut now = START;
+    for expected_delay in [100, 200, 400, 800, 1600, 3200, 6400, 10_000, 10_000].map(millis) {
+        let connection = dial_provider(&mut standby, now);
+        standby.handle_closed(now, connection);
+        now += expected_delay;
+        assert_eq!([now - millis(1), now].map(|time| standby.needs_link(time)), [false, true]);
+    }
+    let [accepted, refused] = [(); 2].map(|()| dial_provider(&mut standby, now));
+    standby.handle_hello(now, accepted, &StandbyHello { next_sequence: 0, subscription_ms: None });
+    standby.handle_closed(now, refused);
+    assert!(standby.needs_link(now + MIN_DIAL_BACKOFF));
+}
