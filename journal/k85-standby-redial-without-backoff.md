@@ -11,3 +11,6 @@
 **Cost.** A node that was refused repeatedly gets its standby link up to 10 s after capacity appears.
 
 **Tests.** `tests/faults/refused_standby_links_are_redialed_without_backoff.py` and `refused_dials_back_off_until_a_provider_replies`.
+
+**A changed test.** `hosts_that_lose_only_their_own_region_stay_routed_through_few_links` failed on the changed history, although its trace ended with the usual 8 links.
+It counted distinct peers and subtracted all standby links, so one to a neighbor was subtracted without having been counted. That made its baseline 2. It now counts connections, with the same factors.

@@ -6,7 +6,8 @@ Trigger: the MTU between two regions falls to 1,200 bytes. An owner then stops a
 Expected: within 30 s the other region has the stop, or gives no fresh route to the instance.
 Got: fresh routes to it and fresh empty answers for the new app until the path is repaired. Hellos and heartbeats pass,
     the streams stall without a timeout, and an overdue fetch neither masks the owner nor appears in `zroute status`.
---control sets the MTU to 1,280 bytes.
+--one-way lowers it only toward the observers.
+--one-byte-short sets the MTU to 1,259 bytes, one below the largest packet. --control sets it to 1,280 bytes.
 """
 
 import os
@@ -17,7 +18,7 @@ from harness import Fleet, make_upsert, report_result
 from membership_delay import DelayedNetwork
 from membership_support import get_answers, measure_wait
 
-MTU = 1280 if "--control" in sys.argv else 1200
+MTU = 1280 if "--control" in sys.argv else 1259 if "--one-byte-short" in sys.argv else 1200
 
 # The TUN device segments the offloaded batches, so that nftables sees the length of each packet.
 DelayedNetwork()
@@ -26,7 +27,8 @@ with Fleet(4, ("nrt", "syd")) as fleet:
     owners[0].commit_changes([make_upsert("web-1", "web")])
     fleet.wait_for_all(lambda node: node.get_route_ids("web") == ["web-1"], 10)
     time.sleep(6)
-    fleet.drop_packets(observers, owners, f"meta length > {MTU}")
+    if "--one-way" not in sys.argv:
+        fleet.drop_packets(observers, owners, f"meta length > {MTU}")
     fleet.drop_packets(owners, observers, f"meta length > {MTU}")
     changes = [make_upsert(f"api-{index}", "api", metadata={"image": os.urandom(64).hex()}) for index in range(299)]
     owners[0].commit_changes([*changes, make_upsert("web-1", "web", "stopped")])

@@ -20,7 +20,7 @@ use crate::replicas::{ReplicaStore, SavedState};
 use crate::state::{Death, LifecycleState};
 use crate::timers::{Time, millis};
 use crate::topology::Topology;
-use crate::wire::{DrainState, Hello, LinkRecord, MapEntry, Message, Notice};
+use crate::wire::{DrainState, Hello, LinkRecord, MapEntry, Message, Notice, Padding};
 
 pub(crate) const START: Time = millis(100_000);
 pub(crate) const UNIX_TIME_US: u64 = 1 << 40;
@@ -75,6 +75,7 @@ pub(crate) fn create_entry(node: &str, region: &str, sequence: u64) -> MapEntry 
         boot_id: EPOCH.boot_id,
         is_established: true,
         drain: DrainState::default(),
+        committed_end: 0,
         links: Vec::new(),
     };
     MapEntry { record, is_removed: false, removed_version_end: 0, death: None }
@@ -162,6 +163,7 @@ impl Fixture {
             needs_reply: false,
             needs_redundancy: false,
             lacks_members,
+            padding: Padding { is_requested: false, is_present: true },
         };
         let (peer, confirmed_at) =
             self.links.handle_hello(&mut self.env, self.detector.get_clock(), connection, &hello).unwrap();
@@ -172,7 +174,7 @@ impl Fixture {
     pub(crate) fn publish_links(&mut self) -> Option<Notice> {
         let cx =
             &mut crate::topology::Context { env: &mut self.env, state: LifecycleState::Fresh, links: &mut self.links };
-        let notice = self.topology.issue_own_record(cx, DrainState::default(), |_| true);
+        let notice = self.topology.issue_own_record(cx, DrainState::default(), 0, |_| true);
         self.topology.update_graph(&mut self.env);
         notice
     }

@@ -16,7 +16,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-pub use self::datagram::{Congestion, Datagram, Hello, StandbyHello, split_items};
+pub use self::datagram::{Congestion, Datagram, Hello, Padding, StandbyHello, split_items};
 pub use self::fetch::{FetchReply, FetchRequest};
 pub use self::heartbeat::{DelayReport, HeartbeatPacket, HeartbeatSection, RosterId};
 pub(crate) use self::pack::{LENGTH_PREFIX_BYTES, MAX_PACK_BYTES, fits_pack};
@@ -83,6 +83,8 @@ pub struct LinkRecord {
     pub is_established: bool,
     /// The operator's drain switch.
     pub drain: DrainState,
+    /// The end of the node's committed versions, which must arrive before an undrain takes effect. 0 if it was never drained.
+    pub committed_end: u64,
     /// Neighbors, in ascending order of id.
     pub links: Vec<RecordLink>,
 }

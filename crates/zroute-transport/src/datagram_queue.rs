@@ -6,11 +6,11 @@ use zroute_network::{ConnectionId, MAX_DATAGRAM_BYTES};
 
 use crate::connection_table::ConnectionTable;
 use crate::egress::Egress;
-use crate::noise::OVERHEAD_BYTES;
+use crate::noise::{OVERHEAD_BYTES, PADDED_BYTES};
 
 /// The queue is flushed when it holds this many datagrams.
 const MAX_QUEUED_DATAGRAMS: usize = 512;
-/// A datagram of at least this size is padded to [`MAX_DATAGRAM_BYTES`] if another follows it to the same peer.
+/// A datagram of at least this size is padded to [`PADDED_BYTES`] if another follows it to the same peer.
 const MIN_PADDED_BYTES: usize = MAX_DATAGRAM_BYTES - 150;
 
 struct Entry {
@@ -51,10 +51,12 @@ impl DatagramQueue {
         for batch in batches {
             let Some(connection) = connections.get_mut(batch[0].connection) else { continue };
             for (index, entry) in batch.iter().enumerate() {
-                let length = if index + 1 < batch.len() { MAX_DATAGRAM_BYTES } else { entry.length };
+                // The protocol tests a path with its largest datagram, so that must be as large as any QUIC packet.
+                let is_padded = index + 1 < batch.len() || entry.length == MAX_DATAGRAM_BYTES;
+                let length = if is_padded { PADDED_BYTES } else { entry.length };
                 connection.noise.encrypt(&self.bytes[entry.offset..][..length], entry.length, &mut egress.buffer);
             }
-            egress.send_buffer(connection.route, MAX_DATAGRAM_BYTES + OVERHEAD_BYTES);
+            egress.send_buffer(connection.route, PADDED_BYTES + OVERHEAD_BYTES);
         }
         self.entries.clear();
         self.bytes.clear();
@@ -62,5 +64,5 @@ impl DatagramQueue {
 }
 
 fn get_padded_length(length: usize) -> usize {
-    if length >= MIN_PADDED_BYTES { MAX_DATAGRAM_BYTES } else { length }
+    if length >= MIN_PADDED_BYTES { PADDED_BYTES } else { length }
 }

@@ -24,8 +24,10 @@ const HEADER_BYTES: usize = 15;
 const TAG_BYTES: usize = 16;
 pub(crate) const OVERHEAD_BYTES: usize = HEADER_BYTES + TAG_BYTES;
 pub(crate) const MAX_HANDSHAKE_BYTES: usize = 128;
+/// The size of a datagram and its padding in a packet of [`MAX_PACKET_BYTES`].
+pub(crate) const PADDED_BYTES: usize = MAX_PACKET_BYTES - OVERHEAD_BYTES;
 
-const _: () = assert!(MAX_DATAGRAM_BYTES + OVERHEAD_BYTES <= MAX_PACKET_BYTES);
+const _: () = assert!(MAX_DATAGRAM_BYTES <= PADDED_BYTES);
 
 pub(crate) struct Header {
     pub(crate) session_index: u32,
@@ -119,7 +121,10 @@ impl Session {
     /// Returns the datagram in `packet`, unless it is forged, corrupt or replayed.
     pub(crate) fn decrypt<'a>(&mut self, header: &Header, packet: &[u8], output: &'a mut [u8]) -> Option<&'a [u8]> {
         let ciphers = self.ciphers.as_ref()?;
-        if header.session_index != self.local_index || packet.len() > MAX_DATAGRAM_BYTES + OVERHEAD_BYTES {
+        if header.session_index != self.local_index
+            || packet.len() > MAX_PACKET_BYTES
+            || header.datagram_bytes > MAX_DATAGRAM_BYTES
+        {
             return None;
         }
         let (header_bytes, body) = packet.split_at_checked(HEADER_BYTES)?;

@@ -221,6 +221,11 @@ pub struct Coverage {
 }
 
 impl Coverage {
+    /// Returns the watermark of a replica that has the epoch and all versions up to the highest.
+    pub(crate) fn get_end(&self) -> u64 {
+        self.epoch.max(self.versions.get_end())
+    }
+
     /// Returns whether `other` has neither a later epoch nor a version that this lacks.
     pub(crate) fn includes(&self, other: &Self) -> bool {
         other.epoch <= self.epoch && self.versions.is_superset(&other.versions)

@@ -130,6 +130,10 @@ impl Replica {
         }
     }
 
+    pub(crate) fn has_withdrawal_of_later_epoch(&self) -> bool {
+        self.withdrawals.as_ref().is_some_and(|withdrawals| withdrawals.epoch > self.epoch.start)
+    }
+
     /// Keeps the withdrawals of earlier epochs from applying to the versions of `epoch`, which may reuse lost ones.
     pub(crate) fn limit_withdrawals(&mut self, epoch: u64) {
         if let Some(withdrawals) = self.withdrawals.as_mut().filter(|withdrawals| withdrawals.epoch < epoch) {

@@ -275,7 +275,7 @@ impl FailureDetector {
             *member = MemberState { death: None, is_death_unverified: false };
             events.push((index, DetectorEvent::Returned));
         }
-        self.heartbeats.check_expiry(now, index).unwrap_or_else(|| {
+        self.heartbeats.check_expiry(now, index, is_reachable).unwrap_or_else(|| {
             *member =
                 MemberState { death: Some(Death { as_of: now, dead_for: Duration::ZERO }), is_death_unverified: true };
             events.push((index, DetectorEvent::Died));

@@ -1,7 +1,8 @@
 //! Items that a region floods on behalf of another, whose hubs have failed.
 //!
 //! They arrive over a standby link with a prefix. Each node handles such an item as usual, and then passes it on with
-//! the prefix toward the hubs, which send it to every other region.
+//! the prefix toward the hubs, which send it to every other region. Of the bulk class only whole transactions are adopted,
+//! since a region cannot send the parts of a large one to all others.
 
 use bytes::Bytes;
 
@@ -9,10 +10,12 @@ use super::path::Path;
 use super::{Context, Flooder};
 use crate::data::transaction::SealedTransaction;
 use crate::encoding::get_checksum;
+use crate::environment::Environment;
+use crate::limits::PART_BYTES;
 use crate::link::{Direction, Link, get_flush_timer};
 use crate::network::ConnectionId;
 use crate::state::{Class, Priority};
-use crate::timers::millis;
+use crate::timers::{Timer, millis};
 use crate::wire::{ADOPTED_KIND, NOTICE_KIND, Notice};
 
 /// Returns whether standby links carry `item`. Link records stay off them, since an outage causes a burst of those.
@@ -26,9 +29,9 @@ pub(super) fn add_adoption_prefix(item: &[u8]) -> Bytes {
 
 impl Flooder {
     /// Sends an item that this node has handled on its way to the other regions, once and only if it was valid.
-    pub(crate) fn adopt_item(&mut self, cx: &mut Context<'_>, item: &Bytes, source: ConnectionId) {
+    pub(crate) fn adopt_item(&mut self, cx: &mut Context<'_>, item: &Bytes, class: Class, source: ConnectionId) {
         let (now, adoption_id) = (cx.env.now, !get_checksum(item));
-        if !self.seen.contains(get_checksum(item)) || self.seen.contains(adoption_id) {
+        if item.len() > PART_BYTES || !self.seen.contains(get_checksum(item)) || self.seen.contains(adoption_id) {
             return;
         }
         self.seen.insert(now, &adoption_id.to_le_bytes());
@@ -42,9 +45,24 @@ impl Flooder {
         for (direction, item) in [(Direction::Up, &prefixed), (Direction::Across, item)] {
             let is_target =
                 |connection, link: &Link| link.get_direction() == Some(direction) && path.is_primary(connection, link);
+            if class == Class::Bulk {
+                for (connection, _) in cx.links.iter().filter(|(connection, link)| is_target(*connection, link)) {
+                    self.queue_adopted_transaction(cx.env, connection, item);
+                }
+                continue;
+            }
             let schedule = |_, _: &Link| cx.env.timers.schedule_throttled(get_flush_timer(direction), millis(5));
             cx.links.queue_item(item, priority, is_target, schedule);
         }
-        cx.links.queue_for_providers(cx.env, priority, || prefixed.clone());
+        if class == Class::Live {
+            cx.links.queue_for_providers(cx.env, priority, || prefixed.clone());
+        }
+    }
+
+    /// Queues a bulk transaction on its way to or from the adopting region. What does not fit is left to sync.
+    pub(super) fn queue_adopted_transaction(&mut self, env: &mut Environment, connection: ConnectionId, item: &Bytes) {
+        if self.bulk_queues.get_mut(&connection).is_some_and(|bulk_queue| bulk_queue.push(None, item, 0)) {
+            env.timers.schedule(Timer::Bulk, env.now);
+        }
     }
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use zroute_table::OwnerIndex;
 
+use super::adoption::add_adoption_prefix;
 use super::offers::OFFER_DELAY;
 use super::path::{Path, Role};
 use super::{Context, Flooder};
@@ -120,17 +121,22 @@ impl Flooder {
         if is_offered {
             cx.env.timers.schedule(Timer::BulkOffers, cx.env.now + OFFER_DELAY);
         }
+        let is_outbound = path.is_outbound() && transaction_bytes == 0;
+        if is_outbound {
+            for connection in standby.iter_subscriptions() {
+                self.queue_adopted_transaction(cx.env, connection, &add_adoption_prefix(item));
+            }
+        }
         // A subscription can begin after the item has passed.
-        if is_offered || standby.has_inbound_link() {
-            cx.env.timers.schedule(Timer::BulkExpiry, self.offers.retain_item(cx.env.now, item, origin));
+        if is_offered || is_outbound || standby.has_inbound_link() {
+            cx.env.timers.schedule(Timer::BulkExpiry, self.offers.retain_item(cx.env.now, item, origin, is_outbound));
         }
     }
 
-    /// Offers the bulk class to a new subscriber on a standby link, and drops the queues of such links that have closed.
+    /// Opens the queue of a standby link with a new subscription, and drops the queues of such links that have closed.
     pub(super) fn open_standby_queue(&mut self, cx: &mut Context<'_>, connection: ConnectionId) {
         self.bulk_queues.retain(|other, _| cx.links.contains(*other) || cx.links.get_standby().contains(*other));
         self.bulk_queues.entry(connection).or_default();
-        self.offer_retained_items(cx, connection);
     }
 
     pub(crate) fn remove_expired_bulk_items(&mut self, cx: &mut Context<'_>) {

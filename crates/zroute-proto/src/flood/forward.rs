@@ -105,7 +105,7 @@ impl Flooder {
                 FlushPolicy::Fixed => cx.env.timers.schedule(get_flush_timer(direction), now + interval),
             }
         });
-        let is_outbound = path.is_regional && !path.is_from_above && !path.is_down_only;
+        let is_outbound = path.is_outbound();
         if is_for_standby(item) && !path.is_down_only {
             cx.links.queue_for_subscribers(cx.env, path.source, item, priority);
             if is_outbound {
@@ -149,6 +149,12 @@ impl Flooder {
     pub(super) fn replay_outbound_items(&mut self, cx: &mut Context<'_>, connection: ConnectionId, window: Duration) {
         let is_standby = cx.links.get_standby().contains(connection);
         let window = if is_standby { window.max(REPLAY_WINDOW) } else { window };
+        if is_standby {
+            self.open_standby_queue(cx, connection);
+            for item in self.offers.list_outbound_items(cx.env.now.saturating_sub(window)) {
+                self.queue_adopted_transaction(cx.env, connection, &add_adoption_prefix(&item));
+            }
+        }
         let outbound = self.recent.copy_items(cx.env.now.saturating_sub(window), true);
         let items = outbound.filter(|(item, _)| !is_standby || is_for_standby(item));
         let items =

@@ -52,7 +52,7 @@ pub(crate) struct ReceivedNotice {
 pub(crate) struct Flooder {
     seen: SeenItems,
     recent: RecentItems,
-    /// One for each link, and for each standby link that has had a subscriber.
+    /// One for each link, and for each standby link that has had a subscription.
     bulk_queues: BTreeMap<ConnectionId, BulkQueue>,
     offers: Offers,
     partial: PartialTransactions,
@@ -74,6 +74,7 @@ impl Flooder {
                 self.replay_recent_items(cx, connection, replay_window);
                 if cx.links.get_standby().contains(connection) {
                     self.open_standby_queue(cx, connection);
+                    self.offer_retained_items(cx, connection);
                 }
             }
             LinkEvent::SubscriptionSent { connection, replay_window } => {

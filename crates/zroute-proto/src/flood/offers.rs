@@ -45,6 +45,8 @@ const MAX_ENTRIES: usize = 2 * MAX_MESSAGE_OFFERS;
 struct RetainedItem {
     item: Bytes,
     origin: Option<OwnerIndex>,
+    /// It is a whole transaction on its way out of this region, which another region can adopt.
+    is_outbound: bool,
 }
 
 #[derive(Debug)]
@@ -91,13 +93,26 @@ fn find_parent_failure_time(now: Time, links: &LinkSet) -> Option<Time> {
 
 impl Offers {
     /// Keeps an item for requests, and returns when to call [`Self::remove_expired`].
-    pub(super) fn retain_item(&mut self, now: Time, item: &Bytes, origin: Option<OwnerIndex>) -> Time {
+    pub(super) fn retain_item(
+        &mut self,
+        now: Time,
+        item: &Bytes,
+        origin: Option<OwnerIndex>,
+        is_outbound: bool,
+    ) -> Time {
         let checksum = get_checksum(item);
-        if self.retained.insert(checksum, RetainedItem { item: item.clone(), origin }).is_none() {
+        if self.retained.insert(checksum, RetainedItem { item: item.clone(), origin, is_outbound }).is_none() {
             self.expiries.push_back((now + RETENTION_TIME, checksum));
             self.retained_bytes += item.len() + RETAINED_OVERHEAD_BYTES;
         }
         self.remove_expired(now)
+    }
+
+    /// Returns the outbound transactions that were forwarded at `start` or later.
+    pub(super) fn list_outbound_items(&self, start: Time) -> Vec<Bytes> {
+        let recent = self.expiries.iter().filter(|(expires_at, _)| *expires_at >= start + RETENTION_TIME);
+        let items = recent.filter_map(|(_, checksum)| self.retained.get(checksum));
+        items.filter(|retained| retained.is_outbound).map(|retained| retained.item.clone()).collect()
     }
 
     /// Drops the items that are too old or too many, and returns when to call again.
@@ -213,7 +228,7 @@ impl Flooder {
             return;
         }
         let Some(bulk_queue) = self.bulk_queues.get_mut(&connection) else { return };
-        for RetainedItem { item, origin } in items.iter().filter_map(|id| self.offers.retained.get(&id.0)) {
+        for RetainedItem { item, origin, .. } in items.iter().filter_map(|id| self.offers.retained.get(&id.0)) {
             let is_queued = bulk_queue.push(*origin, item, byte_count.min(MAX_TRANSACTION_BYTES));
             cx.env.counters.dropped_bulk_transactions += u64::from(!is_queued);
         }

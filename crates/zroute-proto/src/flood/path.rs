@@ -78,6 +78,11 @@ impl Path {
         });
     }
 
+    /// Returns whether the item is on its way out of its origin's region.
+    pub(super) fn is_outbound(&self) -> bool {
+        self.is_regional && !self.is_from_above && !self.is_down_only
+    }
+
     pub(super) fn is_primary(&self, connection: ConnectionId, link: &Link) -> bool {
         self.find_role(connection, link) == Some(Role::Primary)
     }
@@ -85,7 +90,6 @@ impl Path {
     pub(super) fn find_role(&self, connection: ConnectionId, link: &Link) -> Option<Role> {
         let peer = link.peer.filter(|peer| peer.is_joined && self.source != Some(connection))?;
         let is_bulk = self.class == Class::Bulk;
-        let is_relayed = |segment| link.role.relayed_segments.binary_search(&segment).is_ok();
         let is_primary = match (peer.direction, self.topology) {
             (Direction::Up | Direction::Across, _) if self.is_down_only => return None,
             (_, FloodingTopology::Uniform) => true,
@@ -95,7 +99,9 @@ impl Path {
             // The tree has one link into each region, and the same failure can take the links from the origin.
             (Direction::Across, _) if self.relay_links.is_some() => false,
             (Direction::Across, _) if link.role.is_spare => return None,
-            (Direction::Across, _) if !self.is_regional && !self.origin_segment.is_some_and(is_relayed) => return None,
+            (Direction::Across, _) if !self.is_regional && !link.role.relays_segment(self.origin_segment) => {
+                return None;
+            }
             (Direction::Across, _) => !is_bulk || link.role.carries_bulk,
             (_, FloodingTopology::Regional) if !is_bulk => true,
             // A link between two trees of one region carries everything in both directions.

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use super::fragments::Reassembly;
 use super::messages::LinkBudgets;
+use super::padding::PaddingState;
 use super::parents::OverdueTimeout;
 use super::repair::LiveReceiver;
 use super::sender::LiveSender;
@@ -27,6 +28,12 @@ pub(crate) struct CrossRole {
     pub is_spare: bool,
     /// No other link joins the same segments, as between two regions of one server each.
     pub is_sole: bool,
+}
+
+impl CrossRole {
+    pub(crate) fn relays_segment(&self, segment: Option<u16>) -> bool {
+        segment.is_some_and(|segment| self.relayed_segments.binary_search(&segment).is_ok())
+    }
 }
 
 /// Where a neighbor stands relative to this node.
@@ -130,6 +137,7 @@ pub(crate) struct Link {
     pub(super) confirmed_at: Option<Time>,
     pub(super) hello_sent_at: Time,
     pub(super) hello_due_at: Time,
+    pub(super) padding: PaddingState,
     /// Until this time the node needs the link, whatever the topology selects.
     pub(super) retained_until: Time,
     /// Since when this node has not needed the link.
@@ -160,6 +168,7 @@ impl Link {
             confirmed_at: None,
             hello_sent_at: Time::ZERO,
             hello_due_at: now,
+            padding: PaddingState::default(),
             retained_until: now,
             unneeded_since: None,
 

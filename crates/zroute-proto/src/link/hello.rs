@@ -9,7 +9,7 @@ use crate::environment::Environment;
 use crate::network::ConnectionId;
 use crate::stall_clock::StallClock;
 use crate::timers::{Time, Timer, millis};
-use crate::wire::{Datagram, Hello};
+use crate::wire::{Datagram, Hello, Padding};
 
 /// Least time between hellos that are sent in reply, which ends any exchange in which both ends ask for one.
 const MIN_REPLY_INTERVAL: Duration = millis(20);
@@ -24,7 +24,14 @@ impl Link {
 }
 
 impl LinkSet {
-    pub(super) fn encode_hello(&self, env: &Environment, link: &Link, is_joined: bool, needs_reply: bool) -> Vec<u8> {
+    pub(super) fn encode_hello(
+        &self,
+        env: &Environment,
+        link: &Link,
+        is_joined: bool,
+        needs_reply: bool,
+        padding: Padding,
+    ) -> Vec<u8> {
         let since = |time: Time| env.now.saturating_sub(time);
         let recent_hello = link.last_hello.filter(|(_, received_at)| since(*received_at) < SILENCE_TIMEOUT);
         Datagram::Hello(Hello {
@@ -48,6 +55,7 @@ impl LinkSet {
             needs_redundancy: link.get_direction() == Some(Direction::Across)
                 && self.needs_redundancy(env, link.role.is_sole),
             lacks_members: self.lacks_members,
+            padding,
         })
         .encode()
     }
@@ -67,7 +75,10 @@ impl LinkSet {
         }
         let link = self.links.get_mut(&connection)?;
         let is_reordered = link.last_hello.is_some_and(|(sent_at_us, _)| hello.sent_at_us < sent_at_us);
-        if is_reordered || link.peer.is_some_and(|peer| peer.id != hello.id) {
+        if is_reordered
+            || link.peer.is_some_and(|peer| peer.id != hello.id)
+            || !link.padding.admit_hello(now, hello.padding)
+        {
             return None;
         }
         let peer = Peer {

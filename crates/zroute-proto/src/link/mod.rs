@@ -9,6 +9,7 @@ mod fragments;
 mod hello;
 mod messages;
 mod monitor;
+mod padding;
 mod parents;
 mod repair;
 mod send_queue;

@@ -8,7 +8,7 @@ use super::connection::{Direction, Link};
 use super::{LinkEvent, LinkSet, LocalView};
 use crate::durations::{HELLO_INTERVAL, PROBE_TIMEOUT, SILENCE_TIMEOUT, WITHDRAWAL_TIMEOUT};
 use crate::environment::Environment;
-use crate::network::{ConnectionId, Network};
+use crate::network::Network;
 use crate::stall_clock::StallClock;
 use crate::timers::{NEVER, Time, Timer, millis};
 
@@ -45,7 +45,7 @@ impl LinkSet {
         self.lacks_members = view.lacks_members;
         let mut deadline = self.expire_neighbors(env, view.clock).min(self.select_parents(env, view.uplink_candidates));
         env.timers.take_due(Timer::Links, now);
-        let (mut hello_links, mut lossy_link) = (SmallVec::<[ConnectionId; 8]>::new(), None);
+        let (mut hello_links, mut lossy_link) = (SmallVec::<[_; 8]>::new(), None);
         for (&connection, link) in &mut self.links {
             let mut send = |datagram: &[u8]| network.send_datagram(connection, datagram);
             env.counters.retransmitted_datagrams += link.sender.run_timers(now, link.rtt.get(), &mut send) as u64;
@@ -62,7 +62,7 @@ impl LinkSet {
                 deadline = deadline.min(confirmed_at + PROBE_TIMEOUT);
             }
             if link.hello_due_at <= now {
-                hello_links.push(connection);
+                hello_links.push((connection, link.padding.create_flags(now)));
                 link.hello_sent_at = now;
                 link.hello_due_at = if link.needs_reply(now) { now + PROBE_INTERVAL } else { NEVER };
             }
@@ -70,9 +70,12 @@ impl LinkSet {
             deadline =
                 deadline.min(link.hello_due_at).min(link.sender.get_deadline()).min(link.receiver.get_deadline());
         }
-        for connection in hello_links {
+        for (connection, padding) in hello_links {
             let link = &self.links[&connection];
-            network.send_datagram(connection, &self.encode_hello(env, link, view.is_joined, link.needs_reply(now)));
+            network.send_datagram(
+                connection,
+                &self.encode_hello(env, link, view.is_joined, link.needs_reply(now), padding),
+            );
         }
         self.link_events.extend(lossy_link.map(LinkEvent::DataLost));
         env.timers.schedule(Timer::Links, deadline);

@@ -16,6 +16,7 @@ use smallvec::SmallVec;
 use super::datagrams::REGION_TAIL_DELAY;
 use super::fragments::Reassembly;
 use super::messages::LinkBudgets;
+use super::padding::PaddingState;
 use super::parents::REPLAY_MARGIN;
 use super::repair::LiveReceiver;
 use super::sender::LiveSender;
@@ -26,7 +27,7 @@ use crate::limits::VERSION_LIMIT;
 use crate::network::{ConnectionId, Network};
 use crate::state::Priority;
 use crate::timers::{NEVER, Time, Timer, millis};
-use crate::wire::{Datagram, StandbyHello};
+use crate::wire::{Datagram, Padding, StandbyHello};
 
 /// Links that a node dials. The second is used only if the first is late too.
 const STANDBY_LINK_COUNT: usize = 2;
@@ -81,6 +82,10 @@ pub(super) struct StandbyLink {
     /// Until when the other end has subscribed.
     subscribed_until: Time,
     needs_reply: bool,
+    /// Only the hellos of a subscription and their replies take part, since an idle link carries nothing.
+    padding: PaddingState,
+    /// The other end's last hello has asked for a subscription.
+    is_subscription_requested: bool,
     last_heard_at: Time,
 }
 
@@ -94,8 +99,14 @@ impl StandbyLink {
             provider,
             subscribed_until: Time::ZERO,
             needs_reply: false,
+            padding: PaddingState::default(),
+            is_subscription_requested: false,
             last_heard_at: now,
         }
+    }
+
+    fn is_in_use(&self) -> bool {
+        self.is_subscription_requested || self.is_subscribed_here()
     }
 
     fn is_subscribed_here(&self) -> bool {
@@ -169,6 +180,11 @@ impl StandbyLinks {
         self.links.values().filter_map(|link| Some(link.provider.as_ref()?.id))
     }
 
+    /// Iterates over the links on which this node has subscribed.
+    pub(crate) fn iter_subscriptions(&self) -> impl Iterator<Item = ConnectionId> {
+        self.links.iter().filter(|(_, link)| link.is_subscribed_here()).map(|(connection, _)| *connection)
+    }
+
     /// Iterates over the links with a subscription whose other end is heard, and tells whether that end is the provider.
     pub(crate) fn iter_active(&self, now: Time) -> impl Iterator<Item = (ConnectionId, bool)> {
         let is_active = move |link: &StandbyLink| {
@@ -214,6 +230,11 @@ impl StandbyLinks {
     fn handle_hello(&mut self, now: Time, connection: ConnectionId, hello: &StandbyHello) -> Option<Replay> {
         let subscriber_count = self.links.values().filter(|link| link.subscribed_until > now).count();
         let link = self.links.get_mut(&connection)?;
+        link.is_subscription_requested = hello.subscription_ms.is_some();
+        if link.is_in_use() && !link.padding.admit_hello(now, hello.padding) {
+            link.needs_reply |= link.provider.is_none();
+            return None;
+        }
         link.last_heard_at = now;
         link.receiver.observe_end(now, hello.next_sequence.min(VERSION_LIMIT - 1));
         if let Some(provider) = &mut link.provider {
@@ -304,7 +325,11 @@ impl StandbyLinks {
             if link.sender.poll_shed_announcement(now) {
                 link.sender.take_shed_owners();
             }
-            let mut hello = StandbyHello { next_sequence: link.sender.get_transmitted_end(), subscription_ms: None };
+            let mut hello = StandbyHello {
+                next_sequence: link.sender.get_transmitted_end(),
+                subscription_ms: None,
+                padding: Padding::default(),
+            };
             if let Some(provider) = link.provider.as_mut().filter(|provider| provider.hello_due_at <= now) {
                 hello.subscription_ms = provider.replay_from.map(|from| (now - from).as_millis().min(10_000) as u32);
                 let is_urgent = provider.replay_from.is_some() || provider.asked_at.is_some();
@@ -313,6 +338,9 @@ impl StandbyLinks {
                 link.needs_reply = true;
             }
             if std::mem::take(&mut link.needs_reply) {
+                if link.is_in_use() {
+                    hello.padding = link.padding.create_flags(now);
+                }
                 send(&Datagram::StandbyHello(hello).encode());
             }
             if let Some(provider) = link.provider.as_ref().filter(|provider| provider.replay_from.is_some()) {
@@ -331,6 +359,14 @@ impl StandbyLinks {
 impl LinkSet {
     pub(crate) fn get_standby(&self) -> &StandbyLinks {
         &self.standby
+    }
+
+    /// Returns whether a full-size datagram has arrived on an ordinary or a standby link.
+    pub(crate) fn has_received_padding(&self, connection: ConnectionId) -> bool {
+        let padding = self.links.get(&connection).map(|link| &link.padding);
+        padding
+            .or_else(|| Some(&self.standby.links.get(&connection)?.padding))
+            .is_some_and(PaddingState::has_received_padding)
     }
 
     pub(crate) fn dial_standby(&mut self, now: Time, network: &mut dyn Network, id: NodeId, address: SocketAddr) {

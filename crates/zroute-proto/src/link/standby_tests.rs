@@ -52,7 +52,11 @@ fn provider_bounds_its_links_and_subscribers_and_replays_once_for_each() {
     let connections: Vec<_> =
         (0..100).map(ConnectionId).filter(|connection| standby.accept(START, *connection)).collect();
     assert_eq!(connections.len(), MAX_INBOUND_LINKS);
-    let hello = StandbyHello { next_sequence: 0, subscription_ms: Some(100) };
+    let hello = StandbyHello {
+        next_sequence: 0,
+        subscription_ms: Some(100),
+        padding: Padding { is_requested: false, is_present: true },
+    };
     let mut count_replays =
         || connections.iter().filter_map(|connection| standby.handle_hello(START, *connection, &hello)).count();
     assert_eq!([count_replays(), count_replays()], [MAX_SUBSCRIBERS, 0]);
@@ -73,7 +77,15 @@ fn refused_dials_back_off_until_a_provider_replies() {
         assert_eq!([now - millis(1), now].map(|time| standby.needs_link(time)), [false, true]);
     }
     let [accepted, refused] = [(); 2].map(|()| dial_provider(&mut standby, now));
-    standby.handle_hello(now, accepted, &StandbyHello { next_sequence: 0, subscription_ms: None });
+    standby.handle_hello(
+        now,
+        accepted,
+        &StandbyHello {
+            next_sequence: 0,
+            subscription_ms: None,
+            padding: Padding { is_requested: false, is_present: true },
+        },
+    );
     standby.handle_closed(now, refused);
     assert!(standby.needs_link(now + MIN_DIAL_BACKOFF));
 }

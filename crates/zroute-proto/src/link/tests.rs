@@ -1,8 +1,9 @@
+use super::padding::PADDING_INTERVAL;
 use super::{LinkEvent, LocalView};
 use crate::data::label::NodeId;
-use crate::durations::{SILENCE_TIMEOUT, TOLERATED_PAUSE, WITHDRAWAL_TIMEOUT};
+use crate::durations::{HELLO_INTERVAL, SILENCE_TIMEOUT, TOLERATED_PAUSE, WITHDRAWAL_TIMEOUT};
 use crate::fixture::{Fixture, RecordingNetwork, START};
-use crate::network::ConnectionId;
+use crate::network::{ConnectionId, MAX_DATAGRAM_BYTES};
 use crate::timers::millis;
 use crate::wire::Datagram;
 
@@ -88,4 +89,30 @@ fn hello_reports_that_the_table_lacks_members() {
     fixture.links.run_timers(&mut fixture.env, view, &mut network);
     let mut datagrams = network.datagrams.iter().map(|(_, bytes)| Datagram::decode(bytes).unwrap());
     assert!(datagrams.any(|datagram| matches!(datagram, Datagram::Hello(hello) if hello.lacks_members)));
+}
+
+#[test]
+fn link_that_drops_only_the_largest_datagrams_stops_working() {
+    let mut fixtures = [Fixture::new(), Fixture::new()];
+    fixtures[1].env.id = NodeId::from_name("peer");
+    fixtures.iter_mut().for_each(|fixture| fixture.links.open_link(&mut fixture.env, CONNECTION, None));
+    let (mut elapsed, step) = (millis(0), millis(10));
+    let detection_time = PADDING_INTERVAL + 2 * HELLO_INTERVAL + 2 * SILENCE_TIMEOUT;
+    for (max_bytes, is_working) in [(MAX_DATAGRAM_BYTES, true), (MAX_DATAGRAM_BYTES - 1, false)] {
+        let (end, mut padded_count) = (elapsed + detection_time, 0);
+        while elapsed < end {
+            elapsed += step;
+            for (source, max_bytes) in [(0, max_bytes), (1, MAX_DATAGRAM_BYTES)] {
+                let datagrams = fixtures[source].run_link_timers(elapsed).datagrams;
+                let Fixture { env, links, detector, .. } = &mut fixtures[1 - source];
+                for (_, bytes) in datagrams.iter().filter(|(_, bytes)| bytes.len() <= max_bytes) {
+                    let Ok(Datagram::Hello(hello)) = Datagram::decode(bytes) else { panic!("expected a hello") };
+                    padded_count += usize::from(hello.padding.is_present);
+                    links.handle_hello(env, detector.get_clock(), CONNECTION, &hello);
+                }
+            }
+        }
+        assert!(padded_count <= 10 || !is_working, "a healthy link has carried {padded_count} padded hellos");
+        assert_eq!(fixtures.each_ref().map(|fixture| fixture.links.is_link_working(CONNECTION)), [is_working; 2]);
+    }
 }

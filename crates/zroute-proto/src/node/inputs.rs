@@ -13,7 +13,7 @@ use crate::event::Event;
 use crate::flood::ReceivedNotice;
 use crate::network::{Channel, ConnectionId};
 use crate::rejection::{InputError, RejectionReason};
-use crate::state::Priority;
+use crate::state::{Class, Priority};
 use crate::sync::{OwnHeadDiffers, SnapshotQuery};
 use crate::timers::{Time, millis};
 use crate::wire::{
@@ -49,6 +49,8 @@ impl Node {
                 self.handle_data(connection, sequence, sent_at_ms, items)
             }
             Ok(Datagram::Tail { next_sequence }) => self.links.handle_tail(&mut self.env, connection, next_sequence),
+            // A link that may deliver no rows must keep no owner alive.
+            Ok(Datagram::Heartbeats(_)) if !self.links.has_received_padding(connection) => {}
             Ok(Datagram::Heartbeats(packet)) => {
                 self.detector.handle_heartbeats(&mut self.env, &self.links, connection, &packet)
             }
@@ -71,7 +73,7 @@ impl Node {
         if channel == Channel::Bulk && message.first() == Some(&PACK_KIND) {
             self.handle_pack(connection, &message, Self::handle_packed_bulk_item);
         } else if channel == Channel::Bulk {
-            self.handle_item(connection, &message, Some(channel));
+            self.handle_flooded_item(connection, &message, Class::Bulk);
         } else if self.links.admit_message(&mut self.env, connection) {
             match self.decode_message(connection, channel, &message) {
                 Ok(decoded) if is_standby && !matches!(decoded, Message::BulkOffer(_) | Message::BulkRequest(_)) => {}
@@ -137,16 +139,22 @@ impl Node {
 
     fn handle_packed_bulk_item(&mut self, connection: ConnectionId, item: &Bytes) {
         // The bulk queues count only the item's size, so it must not keep the whole pack in memory.
-        self.handle_item(connection, &Bytes::copy_from_slice(item), Some(Channel::Bulk));
+        self.handle_flooded_item(connection, &Bytes::copy_from_slice(item), Class::Bulk);
     }
 
     fn handle_live_item(&mut self, connection: ConnectionId, item: &Bytes) {
+        self.handle_flooded_item(connection, item, Class::Live);
+    }
+
+    /// Handles a live or bulk item, which may have the prefix for adoption.
+    fn handle_flooded_item(&mut self, connection: ConnectionId, item: &Bytes, class: Class) {
+        let channel = (class == Class::Bulk).then_some(Channel::Bulk);
         if item.first() != Some(&ADOPTED_KIND) {
-            return self.handle_item(connection, item, None);
+            return self.handle_item(connection, item, channel);
         }
         let item = item.slice(1..);
-        self.handle_item(connection, &item, None);
-        self.with_flooder(|flooder, cx| flooder.adopt_item(cx, &item, connection));
+        self.handle_item(connection, &item, channel);
+        self.with_flooder(|flooder, cx| flooder.adopt_item(cx, &item, class, connection));
     }
 
     fn handle_item(&mut self, connection: ConnectionId, item: &Bytes, channel: Option<Channel>) {

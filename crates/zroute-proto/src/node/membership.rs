@@ -19,10 +19,13 @@ const MAX_DEATH_TIME_SKEW: Duration = millis(9000);
 
 impl Node {
     pub(super) fn issue_own_record(&mut self) {
+        let committed_end = self.with_writer(|writer, cx| writer.get_committed_coverage(cx)).get_end();
         let Self { env, links, topology, replicas, lifecycle, .. } = self;
         let drain = replicas[env.own_index].drain;
         let cx = &mut topology::Context { env, state: lifecycle.get_state(), links };
-        if let Some(notice) = topology.issue_own_record(cx, drain, |index| replicas[index].visibility.is_routable()) {
+        if let Some(notice) =
+            topology.issue_own_record(cx, drain, committed_end, |index| replicas[index].visibility.is_routable())
+        {
             self.flood_notice(&notice, self.env.id, None);
         }
     }

@@ -107,6 +107,7 @@ impl ReplicaStore {
         self.unvalidated.retain(|pending| pending.index != index);
         self.staged.retain(|staged| staged.index != index);
         self.sliced_owners.remove(&index);
+        self.members[index].sliced_end = 0;
         self.staged_bytes -= std::mem::take(&mut self.members[index].staged_bytes);
     }
 
@@ -166,8 +167,12 @@ impl ReplicaStore {
         if staged.is_started() && self.members[staged.index].replica.versions.contains_range(&(versions.start..end)) {
             // A merge has delivered the rest.
             self.sliced_owners.remove(&staged.index);
+            self.members[staged.index].sliced_end = 0;
         } else if staged.is_started() || self.admit_transaction(env, staged.index, &staged.header, &staged.changes) {
             let previous_row_count = self.store.table.get_row_count(staged.index);
+            if is_large {
+                self.members[staged.index].sliced_end = end;
+            }
             match self.apply_changes(env, staged.index, versions.clone(), staged.changes.peek_slice()) {
                 Some(length) => {
                     staged.next_version = versions.end;
@@ -191,6 +196,7 @@ impl ReplicaStore {
             }
             if is_large {
                 self.sliced_owners.remove(&staged.index);
+                self.members[staged.index].sliced_end = 0;
             }
         }
         self.members[staged.index].staged_bytes -= staged.staged_bytes;
@@ -352,6 +358,7 @@ impl ReplicaStore {
         } else {
             self.save_changes(index, journal_entry.as_deref());
         }
+        self.update_gap(index);
         self.hide_undone_withdrawals(env, index);
         self.queue_row_events(env, index, [versions.clone()]);
         self.check_deferral(env, index);
@@ -366,13 +373,15 @@ impl ReplicaStore {
                 let (epoch, end) = (replica.epoch.start, replica.versions.get_end());
                 self.request_fetch(index, Coverage { epoch, versions: (epoch..end).into() }, FLOOD_GRACE);
             }
-            if matches!(self.members[index].confirmation, Confirmation::Answered { .. }) {
+            let member = &self.members[index];
+            let completes_undrain = watermark < member.undrain_end && !member.is_undrain_pending();
+            if completes_undrain || matches!(member.confirmation, Confirmation::Answered { .. }) {
                 // Lookups must not see a newly routable owner before its rows.
                 self.store.table.commit();
                 self.check_confirmation(env, index);
             }
-            if is_first_change {
-                // An unconfirmed owner makes the table incomplete once it has versions.
+            // An unconfirmed owner makes the table incomplete once it has versions.
+            if is_first_change || completes_undrain {
                 self.update_visibility(env, index);
             }
         }

@@ -133,8 +133,11 @@ impl ReplicaStore {
             if is_routable {
                 self.store.capture_row(index, &change.id);
             }
+            // Lookups see a withdrawal without a commit.
+            self.publish_gap();
             self.members[index].replica.withdraw_row(&mut self.store, change);
         }
+        self.update_gap(index);
         self.queue_row_events(env, index, []);
     }
 
@@ -166,16 +169,18 @@ impl ReplicaStore {
 
     /// Returns the rows that are still withdrawn although their replicas are current, so that the owners have lost the change.
     pub(crate) fn find_lost_withdrawals(&mut self, env: &Environment) -> Vec<(NodeId, WithdrawnRows)> {
-        let mut reports = Vec::new();
+        let (mut reports, mut settled_owners) = (Vec::new(), Vec::new());
         for member in self.members.iter_mut().filter(|member| member.replica.withdrawals.is_some()) {
             if member.is_current() && member.is_alive() && member.index != env.own_index {
                 let report = member.replica.find_withdrawn_rows(&self.store);
                 if report.is_none() && !member.replica.has_gap() {
                     member.replica.withdrawals = None;
+                    settled_owners.push(member.index);
                 }
                 reports.extend(report.map(|report| (member.id, report)));
             }
         }
+        settled_owners.into_iter().for_each(|index| self.update_gap(index));
         reports
     }
 

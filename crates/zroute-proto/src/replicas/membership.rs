@@ -113,7 +113,10 @@ impl ReplicaStore {
     pub(crate) fn observe_record(&mut self, env: &mut Environment, index: OwnerIndex, record: &LinkRecord) {
         self.members[index].is_established = record.is_established;
         self.members[index].record_boot_id = get_issued_boot_id(record);
-        self.raise_drain(env, index, record.drain);
+        // Until it has opened an epoch, the owner may still recover changes that precede an undrain.
+        let committed_end = if record.is_established { record.committed_end } else { u64::MAX };
+        self.members[index].observe_drain(record.drain, committed_end);
+        self.update_visibility(env, index);
     }
 
     /// Adopts `drain` unless a later drain state is known.
@@ -144,7 +147,7 @@ impl ReplicaStore {
     /// Records an owner's answer, which confirms it once the replica covers it.
     pub(crate) fn accept_head(&mut self, env: &mut Environment, index: OwnerIndex, head: OwnerHead) {
         let member = &mut self.members[index];
-        member.drain = member.drain.max(head.drain);
+        member.observe_drain(head.drain, head.coverage.get_end());
         member.confirmation = Confirmation::Answered { target: Box::new(head.coverage) };
         self.check_confirmation(env, index);
         self.update_visibility(env, index);

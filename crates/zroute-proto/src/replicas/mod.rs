@@ -5,6 +5,7 @@
 mod admission;
 mod apply;
 mod deferral;
+mod gaps;
 mod lost_state;
 mod membership;
 mod merge;
@@ -32,6 +33,7 @@ use zroute_table::{CapacityError, OwnerIndex, Writer};
 pub(crate) use self::admission::UnvalidatedTransaction;
 pub(crate) use self::apply::StagedSlice;
 use self::apply::StagedTransaction;
+use self::gaps::Gaps;
 pub(crate) use self::overflow::ChangeSource;
 pub(crate) use self::owner_state::{Confirmation, OwnerState};
 pub(crate) use self::replies::{MERGED_SLICE_ENTRIES, MergeOutcome};
@@ -80,6 +82,7 @@ pub(crate) struct ReplicaStore {
     is_frozen: bool,
     /// The members whose [`Visibility::may_lack_rows`](visibility::Visibility) is set.
     incomplete_owner_count: usize,
+    gaps: Gaps,
     /// The members whose rows are routed as last known.
     last_known_owner_count: usize,
     /// Rises whenever a member is added or removed, or its liveness or routability may have changed.
@@ -123,6 +126,7 @@ impl ReplicaStore {
             muted: HashSet::default(),
             is_frozen: false,
             incomplete_owner_count: 0,
+            gaps: Gaps::default(),
             last_known_owner_count: 0,
             member_revision: 0,
             refused_members: HashSet::default(),
@@ -195,6 +199,7 @@ impl ReplicaStore {
 
     /// Does one step of the table's deferred work. Returns whether more remains.
     pub(crate) fn run_maintenance(&mut self) -> bool {
+        self.publish_closed_gaps();
         self.store.table.run_maintenance()
     }
 
@@ -207,6 +212,7 @@ impl ReplicaStore {
     /// Commits an owner's rows together with its epoch, versions and tombstones.
     fn commit_replica(&mut self, index: OwnerIndex) {
         self.save_replica(index);
+        self.update_gap(index);
         self.store.table.commit();
     }
 

@@ -44,6 +44,10 @@ pub(crate) struct OwnerState {
     pub change_count: u64,
     /// Size of the transactions that are being applied in slices.
     pub staged_bytes: usize,
+    /// The end of the versions of the transaction that is partly applied, or 0.
+    pub(super) sliced_end: u64,
+    /// Lookups see a change without an earlier one, which makes the table incomplete.
+    pub(super) has_visible_gap: bool,
     /// Versions that the owner sealed with invalid content. Only a merge delivers them.
     pub quarantined: Option<Box<Coverage>>,
     /// Committed changes that do not fit here.
@@ -74,6 +78,8 @@ pub(crate) struct OwnerState {
     pub visibility: Visibility,
     /// The latest of the drain states in the record and in the owner's answers.
     pub drain: DrainState,
+    /// After an undrain, the rows stay hidden until the watermark reaches this version.
+    pub(super) undrain_end: u64,
 }
 
 impl OwnerState {
@@ -88,6 +94,8 @@ impl OwnerState {
             live_limiter: RateLimiter::default(),
             change_count: 0,
             staged_bytes: 0,
+            sliced_end: 0,
+            has_visible_gap: false,
             quarantined: None,
             deferral: None,
             is_monotonic: false,
@@ -104,11 +112,27 @@ impl OwnerState {
             liveness,
             visibility: Visibility::HIDDEN,
             drain: DrainState::default(),
+            undrain_end: 0,
         }
     }
 
     pub(crate) fn is_alive(&self) -> bool {
         self.liveness == Liveness::Alive
+    }
+
+    /// Adopts `drain` unless a later state is known. The owner had it when its committed versions ended at `committed_end`.
+    pub(super) fn observe_drain(&mut self, drain: DrainState, committed_end: u64) {
+        if drain > self.drain {
+            let ends_drain = !drain.is_drained && (self.drain.is_drained || self.is_undrain_pending());
+            (self.drain, self.undrain_end) = (drain, if ends_drain { committed_end } else { 0 });
+        } else if drain == self.drain {
+            self.undrain_end = self.undrain_end.min(committed_end);
+        }
+    }
+
+    /// Returns whether an undrain has overtaken changes that the owner committed before it.
+    pub(super) fn is_undrain_pending(&self) -> bool {
+        self.replica.get_watermark() < self.undrain_end
     }
 
     /// Returns whether a transaction or a snapshot is being applied in slices.

@@ -71,6 +71,7 @@ impl OwnerState {
             && self.deferral.is_none()
             && self.region == self.table_region
             && !self.replica.is_loading
+            && !self.is_undrain_pending()
     }
 
     /// Returns whether the member is alive, or counts as dead only because this node has heard no peer.
@@ -79,7 +80,7 @@ impl OwnerState {
     }
 
     /// Returns whether this node's answers are meant to include the owner's rows.
-    fn shows_rows(&self) -> bool {
+    pub(super) fn shows_rows(&self) -> bool {
         self.accepts_rows() && !self.is_muted
     }
 
@@ -110,6 +111,7 @@ impl OwnerState {
             || self.predates_reboot()
             || self.lost_state.is_some()
             || self.drain.is_drained
+            || self.is_undrain_pending()
     }
 
     /// Returns why none of the owner's rows is routed.
@@ -162,6 +164,7 @@ impl ReplicaStore {
     /// Publishes whether an owner's rows are routed and read.
     pub(super) fn update_visibility(&mut self, env: &mut Environment, index: OwnerIndex) {
         self.saved_state.mark_changed(index);
+        self.update_gap(index);
         let member = &mut self.members[index];
         // A routable member that stays so is the common case: it has issued a link record.
         self.member_revision += u64::from(!member.visibility.is_routable() || member.get_unroutable_reason().is_some());
@@ -217,7 +220,7 @@ impl ReplicaStore {
 
     pub(super) fn update_rows_missing(&mut self) {
         if !self.is_frozen {
-            self.store.table.set_rows_missing(self.count_incomplete_owners() > 0);
+            self.store.table.set_rows_missing(self.count_incomplete_owners() > 0 || self.gaps.is_any_visible);
         }
     }
 

@@ -107,10 +107,11 @@ impl Synchronizer {
         }
     }
 
-    /// Returns whether other regions rely on this one for `member`'s changes, and this node is current with them.
-    pub(super) fn is_regional_source(&self, cx: &Context<'_>, member: &OwnerState) -> bool {
+    /// Returns whether the region behind `link` relies on this one for `member`'s changes, and this node is current with them.
+    pub(super) fn is_regional_source(cx: &Context<'_>, link: &Link, member: &OwnerState) -> bool {
+        let segment = cx.topology.get_graph().get_known_segment(member.index);
         cx.state.is_fresh()
-            && member.region == cx.replicas[cx.env.own_index].region
+            && (member.region == cx.replicas[cx.env.own_index].region || link.role.relays_segment(segment))
             && member.is_monotonic
             && member.can_serve()
     }
@@ -118,11 +119,13 @@ impl Synchronizer {
     /// Tells a neighbor in another region what this region's owners have committed, since a link that this one replaces
     /// may have lost their last changes. A neighbor that was dead or is starting asks the live owners themselves.
     pub(crate) fn offer_regional_owners(&mut self, cx: &mut Context<'_>, connection: ConnectionId) {
-        let peer = cx.links.get(connection).and_then(|link| cx.get_owner(link.peer?.id));
+        let Some(link) = cx.links.get(connection) else { return };
+        let peer = link.peer.and_then(|peer| cx.get_owner(peer.id));
         let is_peer_current = peer.is_some_and(|peer| peer.confirmation == Confirmation::Confirmed);
         // After a heal, old records of the other side can make a dead owner look alive. It is unconfirmed even then.
         let is_offered = |member: &&OwnerState| {
-            self.is_regional_source(cx, member) && (is_peer_current || member.confirmation != Confirmation::Confirmed)
+            Self::is_regional_source(cx, link, member)
+                && (is_peer_current || member.confirmation != Confirmation::Confirmed)
         };
         let members = cx.replicas.iter().filter(is_offered);
         let owners: Vec<_> = members.map(|member| (member.id, member.replica.get_coverage())).collect();
@@ -161,9 +164,9 @@ impl Synchronizer {
             self.send_routed(cx, &[owner], Payload::Withdrawn(Box::new(rows)));
         }
         self.offer_own_versions(cx);
-        // News comes from above, so most rounds go up, or across on a hub. The rest go to any neighbor.
-        let is_upstream =
-            |link: &Link| if cx.topology.is_hub() { !link.is_in_region() } else { link.subscription.is_some() };
+        // News comes from above or from another region, whose only link can end at any node in a partial cut. Most rounds
+        // go there, and the rest to any neighbor in the region.
+        let is_upstream = |link: &Link| !link.is_in_region() || (!cx.topology.is_hub() && link.subscription.is_some());
         let mut candidates = cx.links.list_working_links(is_upstream);
         if candidates.is_empty() || cx.env.rng.random_ratio(1, 3) {
             candidates = cx.links.list_working_links(Link::is_in_region);

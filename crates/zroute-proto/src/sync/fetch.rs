@@ -61,6 +61,8 @@ pub(super) struct Fetch {
     in_flight: Option<ConnectionId>,
     /// The reply to the request in flight is a snapshot or a page, which is in the merge queue.
     is_merging: bool,
+    /// A neighbor has reported a merge since the request in flight was sent, so a refusal is outdated.
+    has_new_report: bool,
     /// An uplink has asked this node for the owner, so waiting for the parent could close a cycle.
     pub(super) is_awaited_by_uplink: bool,
     /// The last request asked within the region whether the rows are on their way in, so the next may leave it.
@@ -131,6 +133,7 @@ impl Synchronizer {
             waiting_links: BTreeSet::new(),
             in_flight: None,
             is_merging: false,
+            has_new_report: false,
             is_awaited_by_uplink: false,
             has_asked_region: false,
             attempt_count: 0,
@@ -186,7 +189,10 @@ impl Synchronizer {
                 continue;
             }
             self.request_fetch(cx, index, coverage, MERGE_GRACE, Some(connection));
-            self.fetches.entry(index).and_modify(|fetch| _ = fetch.asked_links.remove(&connection));
+            self.fetches.entry(index).and_modify(|fetch| {
+                fetch.asked_links.remove(&connection);
+                fetch.has_new_report = true;
+            });
             if let Some(fetch) = self.fetches.get_mut(&index).filter(|fetch| fetch.in_flight.is_none()) {
                 fetch.target.extend(coverage);
                 fetch.trim_targets(&cx.replicas[index].replica.versions);
@@ -336,6 +342,7 @@ impl Synchronizer {
                 let bypass = self.find_bypass(cx, index, usual_link).filter(|_| !fetch.is_rotating());
                 let connection = bypass.unwrap_or(usual_link);
                 (fetch.in_flight, fetch.due_at) = (Some(connection), now + REPLY_TIMEOUT);
+                fetch.has_new_report = false;
                 requests.entry(connection).or_default().push(request);
             }
             None => fetch.due_at = now + BACKOFF_STEP,

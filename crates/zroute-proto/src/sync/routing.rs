@@ -182,9 +182,6 @@ impl Synchronizer {
     /// Sends the routed messages, reports of merges and head replies that have accumulated.
     pub(crate) fn send_batched_messages(&mut self, cx: &mut Context<'_>) {
         let merged_owners = std::mem::take(&mut self.merged_owners);
-        let is_regional =
-            |(id, _): &&(NodeId, Coverage)| cx.get_owner(*id).is_some_and(|member| self.is_regional_source(cx, member));
-        let regional_owners: Vec<_> = merged_owners.iter().filter(is_regional).cloned().collect();
         self.send_head_replies(cx);
         let mut messages = Vec::new();
         for (&connection, session) in &mut self.sessions {
@@ -202,13 +199,16 @@ impl Synchronizer {
             messages.extend((!batch.is_empty()).then_some((connection, Message::Routed(batch))));
             let Some(peer) = link.peer.filter(|_| link.is_working) else { continue };
             let is_tree_link = peer.is_subscribed || link.subscription.is_some() || peer.root != cx.links.get_root();
+            let is_source = |(id, _): &&(NodeId, Coverage)| {
+                cx.get_owner(*id).is_some_and(|member| Self::is_regional_source(cx, link, member))
+            };
             let owners = match peer.direction {
-                // What this region's hub had to fetch has not been flooded to the other regions either.
-                Direction::Across if !link.role.is_spare => &regional_owners,
-                Direction::Up | Direction::Down if is_tree_link => &merged_owners,
+                // What this node had to fetch has not been flooded or relayed to the other regions either.
+                Direction::Across if !link.role.is_spare => merged_owners.iter().filter(is_source).cloned().collect(),
+                Direction::Up | Direction::Down if is_tree_link => merged_owners.clone(),
                 _ => continue,
             };
-            messages.extend((!owners.is_empty()).then(|| (connection, Message::Merged(owners.clone()))));
+            messages.extend((!owners.is_empty()).then_some((connection, Message::Merged(owners))));
         }
         messages.iter().for_each(|(connection, message)| cx.links.send_message(*connection, Channel::Control, message));
     }

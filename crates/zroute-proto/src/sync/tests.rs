@@ -8,7 +8,7 @@ use crate::data::page::PageRequest;
 use crate::data::stream::ChangeStream;
 use crate::data::transaction::TransactionHeader;
 use crate::data::version_set::Coverage;
-use crate::durations::FLOOD_GRACE;
+use crate::durations::{FLOOD_GRACE, MERGE_GRACE};
 use crate::fixture::{EPOCH, Fixture, RecordingNetwork, START, create_changes, create_transaction};
 use crate::link::LinkEvent;
 use crate::network::ConnectionId;
@@ -122,4 +122,24 @@ fn owner_whose_staged_transaction_has_no_table_space_is_unavailable() {
         assert!(cx.replicas[index].staged_bytes > 0);
         assert_eq!(sync.build_fetch_reply(cx, CONNECTION, &request), FetchReply::Unavailable);
     });
+}
+
+#[test]
+fn refusal_that_a_report_of_a_merge_has_overtaken_delays_no_request() {
+    for (is_overtaken, refusal) in
+        [(true, FetchReply::InProgress), (true, FetchReply::Incoming), (false, FetchReply::InProgress)]
+    {
+        run_with_neighbor(|sync, cx, index| {
+            let (owner, grace) = (NodeId::from_name("peer"), Duration::ZERO);
+            let target = Coverage { epoch: EPOCH.start, versions: (EPOCH.start..EPOCH.start + 1).into() };
+            sync.handle_replica_event(cx, ReplicaEvent::FetchNeeded { index, target: target.clone(), grace });
+            assert_eq!(count_fetch_requests(sync, cx), 1);
+            if is_overtaken {
+                sync.handle_merged(cx, CONNECTION, &[(owner, target)]);
+            }
+            sync.handle_fetch_replies(cx, CONNECTION, vec![(owner, refusal)]);
+            cx.env.now += MERGE_GRACE;
+            assert_eq!(count_fetch_requests(sync, cx), usize::from(is_overtaken));
+        });
+    }
 }

@@ -102,6 +102,7 @@ impl Topology {
             sequence: first_sequence,
             is_established: false,
             drain: DrainState::default(),
+            committed_end: 0,
             links: Vec::new(),
         };
         let mut topology = Self {

@@ -139,6 +139,7 @@ impl Topology {
         &mut self,
         cx: &mut Context<'_>,
         drain: DrainState,
+        committed_end: u64,
         is_routable: impl Fn(OwnerIndex) -> bool,
     ) -> Option<Notice> {
         if !cx.state.is_joined() {
@@ -172,7 +173,8 @@ impl Topology {
         pacing.clear_change(Some(cx.env.now));
         self.own_record.is_outdated = false;
         let sequence = member.record.sequence + 1;
-        let record = LinkRecord { links, drain, sequence, ..LinkRecord::clone(&member.record) };
+        let committed_end = if drain == DrainState::default() { 0 } else { committed_end };
+        let record = LinkRecord { links, drain, committed_end, sequence, ..LinkRecord::clone(&member.record) };
         self.members.replace_record(cx.env.own_index, record.into());
         cx.env.counters.issued_records += 1;
         self.schedule_update(cx.env);

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::HeartbeatPacket;
 use crate::data::label::NodeId;
 use crate::data::version_set::VersionSet;
-use crate::encoding::{append_checksum, decode, encode_into, serialize_bytes, verify_checksum};
+use crate::encoding::{CHECKSUM_BYTES, append_checksum, decode, encode_into, serialize_bytes, verify_checksum};
 use crate::network::MAX_DATAGRAM_BYTES;
 use crate::rejection::{InputError, contain_panic};
 
@@ -56,6 +56,8 @@ pub struct StandbyHello {
     pub next_sequence: u64,
     /// The dialer subscribes to all live items, starting this many milliseconds in the past.
     pub subscription_ms: Option<u32>,
+    /// The test of the path's MTU.
+    pub padding: Padding,
 }
 
 /// The sender's identity and its view of one link.
@@ -93,18 +95,44 @@ pub struct Hello<'a> {
     pub needs_redundancy: bool,
     /// The sender's table has no space for some live members, so it forwards none of their transactions and queries.
     pub lacks_members: bool,
+    /// The test of the path's MTU.
+    pub padding: Padding,
+}
+
+/// The flags with which hellos test that a link carries the largest datagrams.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Padding {
+    /// The sender asks for padding in all hellos, until it receives a padded one.
+    pub is_requested: bool,
+    /// Zeros follow the hello, so that the datagram has [`MAX_DATAGRAM_BYTES`].
+    pub is_present: bool,
 }
 
 impl<'a> Datagram<'a> {
     /// Returns the encoding with its checksum.
     pub fn encode(&self) -> Vec<u8> {
         let capacity = if let Self::Data { items, .. } = self { MAX_DATAGRAM_BYTES.min(items.len() + 24) } else { 96 };
-        append_checksum(encode_into(Vec::with_capacity(capacity), self))
+        let mut encoded = encode_into(Vec::with_capacity(capacity), self);
+        if self.is_padded() {
+            encoded.resize(encoded.len().max(MAX_DATAGRAM_BYTES - CHECKSUM_BYTES), 0);
+        }
+        append_checksum(encoded)
+    }
+
+    fn is_padded(&self) -> bool {
+        matches!(self, Self::Hello(Hello { padding, .. }) | Self::StandbyHello(StandbyHello { padding, .. }) if padding.is_present)
     }
 
     /// Verifies the checksum and decodes.
     pub fn decode(bytes: &'a [u8]) -> Result<Self, InputError> {
-        contain_panic(|| decode(verify_checksum(bytes)?))
+        contain_panic(|| {
+            let content = verify_checksum(bytes)?;
+            // `decode` rejects trailing bytes, which only a padded hello may have.
+            decode(content).or_else(|error| {
+                let padded = postcard::from_bytes(content).ok().filter(Self::is_padded);
+                padded.filter(|_| bytes.len() == MAX_DATAGRAM_BYTES).ok_or(error)
+            })
+        })
     }
 }
 

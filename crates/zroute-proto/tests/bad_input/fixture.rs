@@ -7,8 +7,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use zroute_proto::log::Replay;
 use zroute_proto::wire::{
-    Datagram, Head, Hello, LinkRecord, MapEntry, Message, Notice, PACK_KIND, Part, Payload, RecordLink, Routed,
-    split_items, unpack_items,
+    Datagram, Head, Hello, LinkRecord, MapEntry, Message, Notice, PACK_KIND, Padding, Part, Payload, RecordLink,
+    Routed, split_items, unpack_items,
 };
 use zroute_proto::{
     Change, ChangeSetBuilder, Channel, Config, ConnectionId, Coverage, Epoch, Event, Network, Node, NodeId, Rejection,
@@ -56,6 +56,7 @@ pub(crate) fn create_entry(node: &str, sequence: u64, neighbors: impl Iterator<I
         sequence,
         is_established: true,
         drain,
+        committed_end: 0,
         links,
     };
     MapEntry { record, is_removed: false, removed_version_end: 0, death: None }
@@ -237,6 +238,7 @@ impl Fixture {
             needs_reply: false,
             needs_redundancy: false,
             lacks_members: false,
+            padding: Padding { is_requested: false, is_present: true },
         };
         self.send_datagram(peer, &Datagram::Hello(hello).encode());
     }

@@ -183,6 +183,7 @@ impl<'a> Generator<'a> {
             boot_id: self.draw_below(2).into(),
             is_established: self.draw(),
             drain: self.draw_drain(),
+            committed_end: self.draw_number(),
             links,
         };
         let is_removed = self.draw();
@@ -210,13 +211,16 @@ impl<'a> Generator<'a> {
                 needs_reply: self.draw(),
                 needs_redundancy: self.draw(),
                 lacks_members: self.draw(),
+                padding: Padding { is_requested: self.draw(), is_present: self.draw() },
             }),
             1 => Datagram::Data { sequence: self.draw_number(), sent_at_ms: self.draw_number() as u32, items },
             2 => Datagram::Tail { next_sequence: self.draw_number() },
             3 => Datagram::Nack(self.draw_versions()),
-            4 => {
-                Datagram::StandbyHello(StandbyHello { next_sequence: self.draw_number(), subscription_ms: self.draw() })
-            }
+            4 => Datagram::StandbyHello(StandbyHello {
+                next_sequence: self.draw_number(),
+                subscription_ms: self.draw(),
+                padding: Padding { is_requested: self.draw(), is_present: self.draw() },
+            }),
             5 => Datagram::Heartbeats(self.draw_heartbeats(items)),
             _ => Datagram::Congestion(Congestion {
                 bytes_per_second: self.draw_number() as u32,

@@ -63,8 +63,8 @@ impl Driver {
         }
     }
 
-    /// Publishes the changes of `owners`. Subscribers learn that the table is incomplete before they lose a route to that.
-    pub(super) fn publish_owners(&mut self, owners: Vec<NodeId>) {
+    /// Tells subscribers that the table has become incomplete, which they must learn before they lose a route to that.
+    fn publish_incompleteness(&mut self) {
         let feed = &mut self.outputs.feed;
         let Some(published) = &mut feed.published else { return };
         let freshness = get_freshness(&self.node, &self.agent.table);
@@ -72,6 +72,11 @@ impl Driver {
             published.freshness = freshness;
             feed.publish_item(FeedItem::Freshness(freshness));
         }
+    }
+
+    /// Publishes the changes of `owners`.
+    pub(super) fn publish_owners(&mut self, owners: Vec<NodeId>) {
+        self.publish_incompleteness();
         // A new member may have added a region.
         self.publish_region_order();
         owners.into_iter().for_each(|id| self.publish_owner(id));
@@ -79,6 +84,7 @@ impl Driver {
 
     /// Publishes `changes`. The rows of an owner that subscribers do not know as readable follow later, as a page.
     pub(super) fn publish_changes(&mut self, id: NodeId, changes: CapturedChanges) {
+        self.publish_incompleteness();
         let Some(published) = &self.outputs.feed.published else { return };
         let known = published.owners.get(&id);
         let current = self.node.get_member(id).map(|member| create_owner_view(&member));

@@ -76,12 +76,11 @@ impl VirtualNetwork {
         }
     }
 
-    /// Returns the hosts to which `host` has an open connection, in ascending order.
+    /// Returns the peer of each open connection of `host`, in ascending order.
     pub(crate) fn get_connected_hosts(&self, host: HostIndex) -> Vec<HostIndex> {
         let sockets = self.sockets.values().filter(|socket| socket.host == host && socket.is_open);
         let mut hosts: Vec<_> = sockets.map(|socket| socket.peer_host).collect();
         hosts.sort_unstable();
-        hosts.dedup();
         hosts
     }
 

@@ -83,6 +83,13 @@ impl Simulation {
 
     /// Returns the hosts to which `host` has an open connection.
     pub fn get_neighbors(&self, host: HostIndex) -> Vec<HostIndex> {
+        let mut hosts = self.list_connection_peers(host);
+        hosts.dedup();
+        hosts
+    }
+
+    /// Returns the peer of each open connection of `host`. A standby link and an ordinary one can have the same.
+    pub fn list_connection_peers(&self, host: HostIndex) -> Vec<HostIndex> {
         self.fleet.network.get_connected_hosts(host)
     }
 

@@ -36,7 +36,7 @@ const OVERDUE_AGE: Millis = to_millis(OVERDUE_LAG);
 const RETURN_AGE: Millis = 5500;
 /// A member is dead at this age, not counting this node's own stalls.
 const DEAD_AGE: Millis = 6900;
-/// Stalls extend that to this age at most, and so does a working path in the link map. No older heartbeat keeps a member
+/// Stalls extend that to this age at most, and so does a path in the link map. No older heartbeat keeps a member
 /// alive, so even the table of an agent that hangs just before is stale within 14 s of the death.
 const MAX_AGE: Millis = 9000;
 /// While the fleet has a slow link, a path may have this many.
@@ -198,7 +198,9 @@ impl Heartbeats {
     }
 
     /// Returns when a live member can next expire, or `None` if it has.
-    pub(crate) fn check_expiry(&self, now: Time, index: OwnerIndex) -> Option<Time> {
+    ///
+    /// A member `is_reachable` until its neighbors withdraw it. One that has not done so may be paused with newer heartbeats.
+    pub(crate) fn check_expiry(&self, now: Time, index: OwnerIndex, is_reachable: bool) -> Option<Time> {
         let (now, alive_at) = (to_millis(now), self.get_evidence_time(index));
         let stalled_time: Millis = self.stalls.iter().map(|stall| (stall.end - stall.start.max(alive_at)).max(0)).sum();
         let earliest_time = alive_at + MAX_AGE.min(DEAD_AGE + stalled_time);
@@ -207,7 +209,7 @@ impl Heartbeats {
         }
         let path_ends_at =
             self.get_state(index.0.into()).path_lost_at.saturating_add(self.path_delay.min(MAX_PATH_GRACE));
-        let expires_at = path_ends_at.min(alive_at + MAX_AGE);
+        let expires_at = (alive_at + MAX_AGE).min(if is_reachable { Millis::MAX } else { path_ends_at });
         (now < expires_at).then(|| to_time(expires_at.min(now + RECHECK_INTERVAL)))
     }
 

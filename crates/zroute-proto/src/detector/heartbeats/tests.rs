@@ -89,7 +89,7 @@ impl Line {
         let (mut now, index) = (self.read_clock(observer), get_index(observer, member));
         let heartbeats = &mut self.nodes[observer];
         heartbeats.observe_path(now, index, has_working_path);
-        while let Some(time) = heartbeats.check_expiry(now, index) {
+        while let Some(time) = heartbeats.check_expiry(now, index, has_working_path) {
             now = time;
         }
         heartbeats.get_lag(now, index).unwrap()
@@ -113,7 +113,7 @@ fn heartbeat_that_circulates_never_gets_younger() {
         line.run_for(millis(69));
         assert!(line.get_lag(0, 2) >= elapsed && line.get_lag(1, 2) >= elapsed);
     }
-    assert_eq!(line.nodes[0].check_expiry(line.read_clock(0), get_index(0, 2)), None);
+    assert_eq!(line.nodes[0].check_expiry(line.read_clock(0), get_index(0, 2), false), None);
 }
 
 #[test]

@@ -31,7 +31,7 @@ use crate::wire::DrainState;
 const FORMAT_VERSION: u8 = 2;
 /// The size to which a [`SavedOwner`], or a [`NodeState`] without its lease ages, is padded,
 /// so that a later one fits in its space on a full file system.
-const PADDED_STATE_BYTES: usize = 72;
+const PADDED_STATE_BYTES: usize = 88;
 /// Interval at which the node records that it still runs.
 const RUN_TIME_INTERVAL: Duration = millis(1000);
 
@@ -61,6 +61,7 @@ struct NodeState {
 struct SavedOwner {
     address: SocketAddr,
     drain: DrainState,
+    undrain_end: u64,
     /// A verified death, on the host's clock.
     death: Option<Death>,
     is_monotonic: bool,
@@ -83,9 +84,9 @@ fn decode_state<T: for<'a> Deserialize<'a>>(bytes: &[u8]) -> Option<T> {
 
 /// Saves `member`, with its `death` on the host's clock. The next process discards a member that is purged.
 fn save_owner(table: &mut Writer, member: &OwnerState, address: SocketAddr, death: Option<Death>) {
-    let OwnerState { index, drain, is_monotonic, ahead_of_epoch, .. } = *member;
+    let OwnerState { index, drain, undrain_end, is_monotonic, ahead_of_epoch, .. } = *member;
     let death = death.filter(|_| member.liveness == Liveness::Dead);
-    let state = SavedOwner { address, drain, death, is_monotonic, ahead_of_epoch };
+    let state = SavedOwner { address, drain, undrain_end, death, is_monotonic, ahead_of_epoch };
     let encoded = if member.is_purged { Vec::new() } else { encode_padded_state(&state, PADDED_STATE_BYTES) };
     if encoded != table.get_owner_state(index) {
         // Only a member's first state can fail to fit.

@@ -242,6 +242,7 @@ impl ReplicaStore {
             sequence: RESTORED_SEQUENCE,
             is_established: replica.epoch.start != 0,
             drain: state.drain,
+            committed_end: replica.get_watermark().max(state.undrain_end),
             links: Vec::new(),
         };
         let death = state.death.unwrap_or(Death { as_of: node_state.run_time, dead_for: Default::default() });
@@ -251,6 +252,7 @@ impl ReplicaStore {
         (member.replica, member.is_monotonic) = (replica, state.is_monotonic);
         (member.ahead_of_epoch, member.lost_state) = (state.ahead_of_epoch, saved.lost_state);
         (member.is_established, member.drain) = (record.is_established, record.drain);
+        member.undrain_end = state.undrain_end;
         member.visibility = Visibility {
             routes,
             is_readable: member.is_readable(),

@@ -7,6 +7,7 @@ use zroute_table::OwnerIndex;
 use super::source::MAX_COORDINATED_ATTEMPT;
 use crate::data::label::NodeId;
 use crate::data::page::PageReply;
+use crate::durations::MERGE_GRACE;
 use crate::link::Direction;
 use crate::network::{Channel, ConnectionId};
 use crate::replicas::{MERGED_SLICE_ENTRIES, MergeOutcome};
@@ -148,6 +149,9 @@ impl Synchronizer {
             fetch.due_at = cx.env.now;
         } else {
             fetch.back_off(cx.env.now);
+        }
+        if fetch.has_new_report {
+            fetch.due_at = fetch.due_at.min(cx.env.now + MERGE_GRACE);
         }
         let due_at = fetch.due_at;
         self.schedule_fetch_pass(cx, due_at);

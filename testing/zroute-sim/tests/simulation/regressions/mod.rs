@@ -5,6 +5,7 @@
 mod answers;
 mod confirmations;
 mod deaths;
+mod delivery;
 mod first_tables;
 mod flooding;
 mod full_tables;

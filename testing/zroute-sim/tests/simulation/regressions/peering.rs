@@ -112,7 +112,7 @@ fn check_region_outage(effect: LinkEffect, duration: Duration, includes_other_re
             region.iter().map(|&host| simulation.get_node(host).unwrap().get_status().standby_link_count).sum()
         };
         let count_cross_links = |simulation: &Simulation| {
-            let neighbors = region.iter().flat_map(|&host| simulation.get_neighbors(host));
+            let neighbors = region.iter().flat_map(|&host| simulation.list_connection_peers(host));
             neighbors.filter(|host| !region.contains(host)).count().saturating_sub(count_standby_links(simulation))
         };
         simulation.run_for(seconds(5.0))?;

@@ -1,0 +1,97 @@
+//! Changes and heartbeats that depend on one relay, or that overtake each other.
+
+use zroute_sim::{Action, ClientWrite, DiskState, FleetOptions, LinkEffect, LinkFault, Simulation};
+use zroute_table::State;
+
+use crate::support::{
+    Scenario, TestResult, assert_no_flaps, list_ranked_hosts, run_configured_scenario, run_scenario, seconds,
+};
+
+#[test]
+fn missed_stop_reaches_a_region_over_its_only_link_whichever_node_has_it() -> TestResult {
+    for gateway_rank in 0..4 {
+        run_scenario(&[("nrt", 4), ("syd", 1), ("iad", 1)], |simulation| {
+            let (mut local_hosts, relay, owner) = (list_ranked_hosts(simulation, 0), 4, 5);
+            simulation.cut_paths(0, &local_hosts, &[owner])?;
+            local_hosts.remove(gateway_rank);
+            simulation.cut_paths(1, &local_hosts, &[relay])?;
+            simulation.run_for(seconds(30.0))?;
+            simulation.isolate_hosts(2, &[owner])?;
+            simulation.stop_instance(owner, 0)?;
+            simulation.run_for(seconds(4.0))?;
+            simulation.apply_action(Action::RemoveLinkFault(2))?;
+            simulation.wait_until(seconds(10.0), |simulation| simulation.get_routed_keys(relay, owner) == [1])?;
+            simulation.wait_until(seconds(1.5), |simulation| simulation.is_routed_everywhere(owner, &[1])).map(drop)
+        })?;
+    }
+    Ok(())
+}
+
+#[test]
+fn undrain_routes_no_row_that_an_earlier_write_has_stopped() -> TestResult {
+    let configure = |options: &mut FleetOptions| options.profile.region_bits_per_second = Some(4_000_000);
+    for restarts_observer in [false, true] {
+        run_configured_scenario(&[("nrt", 1), ("syd", 2)], 2, configure, |simulation| {
+            let (owner, observer) = (0, 1);
+            simulation.commit_write(owner, ClientWrite::Drain(true))?;
+            simulation.run_until_converged()?;
+            // The checker of P3 applies only while the network has no fault.
+            let fault = LinkFault::new(&[owner], &[1, 2], LinkEffect::Delay(seconds(0.02)));
+            simulation.apply_action(Action::AddLinkFault(0, fault))?;
+            let correction = ClientWrite::Padded { keys: 1..2000, state: State::Stopped, padding_bytes: 1000 };
+            simulation.commit_write(owner, correction)?;
+            simulation.commit_write(owner, ClientWrite::Drain(false))?;
+            simulation.run_for(seconds(1.0))?;
+            assert!(!simulation.find_member(observer, owner).unwrap().is_drained);
+            assert_eq!(simulation.find_row(observer, owner, 1).unwrap().state, State::Running);
+            if restarts_observer {
+                simulation.restart_agent(observer, DiskState::Current)?;
+            }
+            simulation
+                .wait_until(seconds(30.0), |simulation| !simulation.get_routed_keys(observer, owner).is_empty())?;
+            assert_eq!(simulation.get_routed_keys(observer, owner), [0]);
+            Ok(())
+        })?;
+    }
+    Ok(())
+}
+
+#[test]
+fn consecutive_pauses_of_a_server_and_its_only_relay_change_no_route() -> TestResult {
+    run_configured_scenario(
+        &[("nrt", 1), ("syd", 1), ("iad", 3)],
+        12,
+        |_| {},
+        |simulation| {
+            simulation.cut_paths(0, &[0], &[2, 3, 4])?;
+            simulation.run_for(seconds(20.0))?;
+            for host in [0, 1] {
+                simulation.apply_action(Action::Pause(host))?;
+                simulation.run_for(seconds(4.0))?;
+                simulation.apply_action(Action::Resume(host))?;
+            }
+            simulation.run_for(seconds(10.0))?;
+            assert_no_flaps(simulation, &[]);
+            Ok(())
+        },
+    )
+}
+
+#[test]
+fn small_bulk_transaction_leaves_its_region_before_the_paused_hubs_are_replaced() -> TestResult {
+    for (owner_rank, write_delay) in [(2, 0.0), (5, 0.0), (5, 0.8)] {
+        run_scenario(&[("nrt", 6), ("syd", 3), ("gru", 2)], |simulation| {
+            simulation.run_for(seconds(6.0))?;
+            let region = list_ranked_hosts(simulation, 0);
+            let (hubs, owner) = (&region[..2], region[owner_rank]);
+            simulation.apply_to_hosts(hubs, Action::Pause)?;
+            simulation.run_for(seconds(write_delay))?;
+            simulation.commit_write(owner, ClientWrite::set_state(2..102, State::Running))?;
+            let hosts = simulation.get_topology().get_other_hosts(hubs);
+            let has_arrived =
+                |simulation: &Simulation| hosts.iter().all(|&host| simulation.find_row(host, owner, 2).is_some());
+            simulation.wait_until(seconds(1.5 - write_delay), has_arrived).map(drop)
+        })?;
+    }
+    Ok(())
+}
