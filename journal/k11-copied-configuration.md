@@ -17,6 +17,9 @@ Dropping the proof by address altogether was rejected: every start after a delet
 The first version made a rebooted agent exit when its only peer paused, and so presumed the predecessor alive for 12 s (seed
 202106273). The exit now also needs a heartbeat of the other process.
 
+It also let a clone join through a rebooted seed, which reported every member as dead during its own wait. A waiting node now answers no
+digest, and a starting one verifies no death for a name check (`namesake_passes_name_check_when_seed_reboots.py`).
+
 **Cost.** After a reboot, the agent is ready no sooner than 7 s after the previous one ended. Behind address translation, that also
 holds for a start without a table in the same boot.
 

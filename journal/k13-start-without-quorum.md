@@ -20,6 +20,10 @@ a live member is known to hold more, or while most of those asked are silent. It
 | Most of the fleet, or most of the region's other servers | Built. In a region of two, one peer that had been down during the stop was a quorum |
 | The same, counting only regional servers that followed the owner to its end | Chosen |
 
+A model that tested the fix found two more faults. A backup from a smaller fleet lowered the quorum, so starting peers now
+exchange their stored counts (`backup_of_smaller_fleet_passes_quorum.py`). A waiting server made its peers' tables incomplete, which
+it no longer does after a reboot, since none of its rows is routable (`start_without_quorum_makes_peers_stale.py`).
+
 **Cost.** A server that reboots in a minority, or together with half of its cut-off region, is not ready until the heal. The same holds
 in a cut-off region of two. In a fleet of two, a reboot needs the other server or its earlier removal. `zroute status` says so, and the runbook has the procedure for a last survivor.
 

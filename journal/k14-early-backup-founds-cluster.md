@@ -10,7 +10,8 @@ state machine learned of them only after their resolution.
 **Fix.** Without a table, that count is trusted only with `bootstrap` or without `join`. `Config::has_seed_names` covers the names.
 See [the quorum](k13-start-without-quorum.md).
 
-**Cost.** A fleet of one whose `join` lists servers that do not exist yet needs `bootstrap` after a reboot.
+**Cost.** A fleet of one whose `join` lists servers that do not exist yet needs `bootstrap` after a reboot, and so does
+the last server after removals. Its disk looks like the early backup, so `only_member_never_ready_after_reboot.py` is expected to fail.
 
 **What remains.** Without `join`, such a backup cannot be told from a fleet of one.
 

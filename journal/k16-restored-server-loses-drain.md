@@ -8,4 +8,4 @@
 
 **Fix.** The answer to the holder query carries the drain state, and restarting neighbors are asked too. It costs a few bytes.
 
-**Tests.** `lost_drain_is_recovered_before_the_first_table_although_all_peers_restart` and `restored_drained_server_routes_to_itself.py`.
+**Tests.** `restored_drained_server_routes_to_itself.py`. The simulator does not produce the race: its test of these restarts also passes without the field.

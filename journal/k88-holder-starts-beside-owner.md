@@ -11,5 +11,5 @@
 **What remains.** A holder that starts a moment later is still missed, since until then it is a dead member. No further query closes
 that window; see [the quorum](k13-start-without-quorum.md). The owner recovers the rows when the holder reports them.
 
-**Tests.** `lost_drain_is_recovered_before_the_first_table_although_all_peers_restart` covers restarting neighbors.
+**Tests.** `restored_drained_server_routes_to_itself.py` covers restarting neighbors.
 `old_disk_waits_for_the_only_holder_of_a_stop` is expected to fail, and shows what remains.

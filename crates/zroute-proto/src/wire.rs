@@ -245,6 +245,8 @@ pub enum Payload {
         drain: DrainState,
         /// The source has been current with the receiver, and has not restarted, paused for long or been isolated since.
         is_witness: bool,
+        /// The size of the fleet that the source expects during its own start, or 0.
+        member_count: usize,
     },
     /// An answer to `SnapshotQuery` after which more remain.
     SnapshotPage(Box<Page>),

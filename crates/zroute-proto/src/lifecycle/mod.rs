@@ -92,6 +92,8 @@ pub(crate) struct Lifecycle {
     regional_witness_count: usize,
     /// Members that were not purged at the last run, or 0 for an empty disk.
     stored_member_count: usize,
+    /// The highest such count of the starting peers that have answered. Their disks may be later than this node's.
+    reported_member_count: usize,
     /// Live members at the last run, or `None` for an empty disk.
     stored_alive_count: Option<usize>,
     /// Addresses of the last run's neighbors that belong to no known member. Empty once the table has been fresh.
@@ -123,6 +125,7 @@ impl Lifecycle {
             has_lost_table: true,
             has_passed_quorum: false,
             regional_witness_count: 0,
+            reported_member_count: 0,
             stored_member_count: contacts
                 .map_or(0, |contacts| contacts.member_count)
                 .max(stored_alive_count.unwrap_or(0)),
@@ -242,7 +245,14 @@ impl Lifecycle {
     /// Takes the step from [`LifecycleState::CheckingName`] if it is due.
     pub(crate) fn check_name(&mut self, cx: &mut Context<'_>) -> Option<LifecycleEvent> {
         // A node that is cut off learns nothing more. If the other process lives, one of the two exits after the heal.
-        self.name_conflict.take_if(|conflict| cx.get_run_time() >= conflict.last_reported_at + FLEET_TIMEOUT);
+        if self
+            .name_conflict
+            .take_if(|conflict| cx.get_run_time() >= conflict.last_reported_at + FLEET_TIMEOUT)
+            .is_some()
+        {
+            // The link maps so far had the other process, so none of them shows that the name is free.
+            self.best_neighbor_phase = None;
+        }
         if let Some(conflict) = self.name_conflict {
             // A peer that has paused presumes its members alive, so its reports alone prove nothing.
             if conflict.last_reported_at >= conflict.first_reported_at + NAME_CONFLICT_TIMEOUT

@@ -22,6 +22,20 @@ impl Lifecycle {
         self.regional_witness_count = regional_witness_count;
     }
 
+    /// Returns the size of the fleet by this node's disk and those of its starting peers, or 0 once it is ready.
+    pub(crate) fn get_expected_member_count(&self) -> usize {
+        if self.state.get_phase() == Phase::Ready {
+            0
+        } else {
+            self.stored_member_count.max(self.reported_member_count)
+        }
+    }
+
+    /// Records a peer's [`Self::get_expected_member_count`].
+    pub(crate) fn observe_member_count(&mut self, member_count: usize) {
+        self.reported_member_count = self.reported_member_count.max(member_count);
+    }
+
     /// Returns whether the link map is that of an established neighbor, and so reflects all removals.
     fn has_established_map(&self) -> bool {
         self.best_neighbor_phase > Some(Phase::Joining) && !self.awaits_entries
@@ -32,7 +46,7 @@ impl Lifecycle {
         let members = || cx.replicas.iter().filter(|member| !member.is_purged);
         let is_connected =
             |member: &&OwnerState| member.is_alive() && cx.topology.get_graph().has_working_path(member.index);
-        let stored_count = if self.has_established_map() { 0 } else { self.stored_member_count };
+        let stored_count = if self.has_established_map() { 0 } else { self.get_expected_member_count() };
         2 * members().filter(is_connected).count() > members().count().max(stored_count)
     }
 

@@ -233,6 +233,8 @@ impl Node {
 
     fn dispatch_message(&mut self, connection: ConnectionId, channel: Channel, message: Message) {
         match message {
+            // A node that waits for its name has no path to any member, so it would report all of them as dead.
+            Message::Digest { .. } if self.lifecycle.get_conflicting_address().is_some() => {}
             Message::Digest { map_buckets, head_buckets } => {
                 self.with_sync(|sync, cx| sync.handle_digest(cx, connection, &map_buckets, &head_buckets))
             }
@@ -336,9 +338,11 @@ impl Node {
                 self.with_writer(|writer, cx| writer.handle_quarantine_report(cx, coverage))
             }
             Payload::HolderQuery(incarnation) => {
-                self.with_sync(|sync, cx| sync.handle_holder_query(cx, source, incarnation))
+                let member_count = self.lifecycle.get_expected_member_count();
+                self.with_sync(|sync, cx| sync.handle_holder_query(cx, source, incarnation, member_count))
             }
-            Payload::HolderAnswer { incarnation, held, missing, is_provisional, drain, is_witness } => {
+            Payload::HolderAnswer { incarnation, held, missing, is_provisional, drain, is_witness, member_count } => {
+                self.lifecycle.observe_member_count(member_count);
                 if is_witness && incarnation == self.env.incarnation {
                     self.with_sync(|sync, cx| sync.record_witness(cx, source));
                 }

@@ -238,7 +238,12 @@ impl Synchronizer {
             let bucket = get_bucket(member.id, map_buckets.len());
             if requester == Some(member.id) || (map_buckets[bucket] == 0 && link_count < MAX_MESSAGE_LINKS) {
                 link_count += member.record.links.len() + 10;
-                entries.push(cx.create_map_entry(member.index));
+                let mut entry = cx.create_map_entry(member.index);
+                if let Some(death) = entry.death.as_mut().filter(|_| requester == Some(member.id)) {
+                    // A starting node counts each member as dead until it has a path to it.
+                    death.is_unverified |= cx.state.get_phase() != Phase::Ready;
+                }
+                entries.push(entry);
             } else if map_buckets[bucket] != own_buckets[bucket] {
                 entry_stamps.push((member.id, member.sequence, member.is_removed));
             }

@@ -136,7 +136,13 @@ impl Synchronizer {
         asked_at.is_none_or(|asked_at| run_time >= asked_at.max(check.recovered_at) + ANSWER_TIMEOUT)
     }
 
-    pub(crate) fn handle_holder_query(&mut self, cx: &mut Context<'_>, owner: NodeId, incarnation: u64) {
+    pub(crate) fn handle_holder_query(
+        &mut self,
+        cx: &mut Context<'_>,
+        owner: NodeId,
+        incarnation: u64,
+        member_count: usize,
+    ) {
         // State that it has saved outside the table is restored as soon as it sees the owner alive.
         if cx.get_owner(owner).is_some_and(|member| member.lost_state.is_some()) {
             return;
@@ -148,8 +154,15 @@ impl Synchronizer {
         let is_provisional = cx.replicas.is_frozen() && self.holders.is_finished;
         let is_witness = member.is_some_and(|member| member.is_witnessed);
         let drain = member.map(|member| member.drain).unwrap_or_default();
-        let answer =
-            Payload::HolderAnswer { incarnation, held, missing: Box::new(missing), is_provisional, drain, is_witness };
+        let answer = Payload::HolderAnswer {
+            incarnation,
+            held,
+            missing: Box::new(missing),
+            is_provisional,
+            drain,
+            is_witness,
+            member_count,
+        };
         self.send_routed(cx, &[owner], answer);
     }
 

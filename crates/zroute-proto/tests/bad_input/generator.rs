@@ -334,6 +334,7 @@ impl<'a> Generator<'a> {
                 missing: Box::new(self.draw_coverage()),
                 is_provisional: self.draw_number().is_multiple_of(2),
                 is_witness: self.draw(),
+                member_count: self.draw_number() as usize,
                 drain: self.draw_drain(),
             },
             _ => {

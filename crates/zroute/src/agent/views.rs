@@ -48,7 +48,7 @@ fn describe_blocked_start(status: &zroute_proto::Status) -> Option<String> {
     status.awaits_quorum.then(|| {
         format!(
             "this node has started without its route table, and waits to recover its rows from most servers of the \
-             fleet or of its region; it reaches {} other servers",
+             fleet or of its region; it reaches {} other servers; a server that is the whole fleet needs `bootstrap`",
             status.alive_count - 1
         )
     })

@@ -30,8 +30,12 @@ impl Checker for AnswerChecker {
         if !evidence.is_fresh(observer) || evidence.views[observer].is_incomplete || view.is_routable {
             return Ok(());
         }
-        let is_running =
-            |(key, row): (usize, ObservedRow)| history.keys[key].revisions[row.revision].state == Some(State::Running);
+        let is_running = |(key, row): (usize, ObservedRow)| {
+            let revision = &history.keys[key].revisions[row.revision];
+            revision.state == Some(State::Running)
+                && (revision.first_boot == history.boot
+                    || revision.boot_acknowledgment.is_some_and(|(boot, _)| boot == history.boot))
+        };
         if view.is_alive && !view.is_drained && view.iter_rows().any(is_running) {
             return Err(format!("n{observer} has a complete table without the live n{owner}: {view}"));
         }
