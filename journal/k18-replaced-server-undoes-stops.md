@@ -17,6 +17,9 @@ rows: it gave them versions above that history.
 Otherwise the owner opens an epoch above the other history and moves no row. Writes wait for that epoch, or the other history would win over
 them too. The second condition also decides between two drain states.
 
+A model that tested this fix found that the original still acknowledged writes in its old epoch for a second after the replacement's exit, until a peer
+reported the other history. The replacement's older writes then won. Writes now wait from the first link record of a later process.
+
 | Option | Why not |
 | --- | --- |
 | Delete restatement, since a start now waits for most of the fleet | After a forced start, or beside a lagging majority, a lost write would undo a newer acknowledged stop if the clock was behind. Five simulator tests cover that |
@@ -27,7 +30,11 @@ them too. The second condition also decides between two drain states.
 process. One case is worse than before: a disk loss that no reachable peer reveals, with a clock so little behind that it has passed the lost epoch by
 the time of the heal. That looks exactly like a replacement, so where both histories wrote one key, the lost write now wins.
 
-**What remains.** A drain state does not say which history it continues. If the replacement's clock is ahead by more than its run time, an
+**What remains.** A version tells when its epoch began, not when it was written. So where both wrote one key during the cut, the replacement wins even
+if the original wrote later; before, the original always won. Ordering those needs a time in every row and tombstone, which was not built.
+`write_after_replacement_has_exited_is_undone.py --during-cut` shows it.
+
+A drain state does not say which history it continues. If the replacement's clock is ahead by more than its run time, an
 earlier drain or undrain of the returning server wins. Over 64 deletes on the replacement put the rows that the other wrote during the cut
 [in doubt](k25-failed-write-applied-in-part.md).
 

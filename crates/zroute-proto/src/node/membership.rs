@@ -299,7 +299,7 @@ impl Node {
         if let Some(DuplicateName { must_fence }) =
             self.with_topology(|topology, cx| topology.supersede_entry(cx, entry))
         {
-            self.writer.observe_duplicate(self.env.now);
+            self.with_writer(|writer, cx| writer.observe_duplicate(cx, entry.record.incarnation));
             if must_fence {
                 self.lifecycle.fence(&mut self.env, entry.record.address);
             }

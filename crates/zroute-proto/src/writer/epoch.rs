@@ -103,9 +103,14 @@ impl LocalWriter {
         self.epochs.is_disk_behind
     }
 
-    /// Records that another process issues link records under this node's name.
-    pub(crate) fn observe_duplicate(&mut self, now: Time) {
-        self.epochs.duplicate_wait_end = now + DUPLICATE_WAIT;
+    /// Records that the process `incarnation` issues link records under this node's name.
+    pub(crate) fn observe_duplicate(&mut self, cx: &mut Context<'_>, incarnation: u64) {
+        self.epochs.duplicate_wait_end = cx.env.now + DUPLICATE_WAIT;
+        if self.epochs.first_epoch != 0 && incarnation > cx.env.incarnation {
+            // It has started later, so its writes would win over any further one in the current epoch.
+            self.epochs.is_outranked = true;
+            self.request_epoch(cx);
+        }
     }
 
     /// Records the link on which the last [`WriterEvent::RecoveryNeeded`] was sent.
