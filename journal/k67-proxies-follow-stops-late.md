@@ -4,18 +4,18 @@ Found by a model that tested the example proxies on real agents.
 
 ## gRPC
 
-It called a stopped instance for 19 s. Its round robin keeps a locality's previous list while a new endpoint is connecting. Up to 64 endpoints now have
-their own locality. The name includes the row's version at its entry, because gRPC keeps a removed locality for a while, and a restarted instance
-must not inherit its backoff. It does not follow later versions, which would reconnect at each change of a weight.
+It called a stopped instance for 19 s. Its round robin keeps a locality's previous list while a new endpoint is connecting. This is still open, and
+`grpc_keeps_stopped_instance_while_another_connects.py` is expected to fail. Two attempts were undone:
 
-The first version had no such limit, and gRPC followed stops 9 s late with 1,000 instances that changed often. Spacing the updates did not help,
-because one update took it 2.5 s with 1,000 localities, 0.26 s with 256 and 17 ms with 64. So the further endpoints share localities, and keep the bug.
-The spacing stays, since gRPC acknowledges an update before it applies it. Test: `grpc_falls_behind_changes_of_large_app.py`.
-`grpc_keeps_stopped_instance_while_another_connects.py --shared` is expected to fail.
+| Attempt | Result |
+| --- | --- |
+| A locality for each endpoint | One update took gRPC 2.5 s with 1,000 localities, 0.26 s with 256 and 17 ms with 64 |
+| The same for up to 64 endpoints | gRPC retains a removed locality with its connection. Calls failed at the descriptor limit after about 1,000 stops. A server that returned from a drain resumed its backoff, and calls failed for 8 to 13 s |
 
-Cost: gRPC picks at random instead of in turn, and keeps idle connections to removed instances. Assignments are larger, and a change that closely follows
-another waits up to 0.5 s in an app of 1,000, also for Envoy. Tests: `an_instance_keeps_its_own_locality_until_it_stops` and
-`grpc_keeps_stopped_instance_while_another_connects.py`.
+A model that tested the second attempt found its failures. Tests: `grpc_keeps_connections_to_stopped_instances.py` and `grpc_fails_calls_to_returned_server.py`.
+
+gRPC also acknowledges an update before it applies it, and fell 2 s behind in an app of 1,000 that changed often. An app's updates are now spaced, which gave 0.54 s.
+Cost: a change that closely follows another waits up to 0.5 s in an app of 1,000, also for Envoy. Test: `grpc_falls_behind_changes_of_large_app.py`.
 
 ## nginx
 

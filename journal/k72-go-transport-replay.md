@@ -8,4 +8,6 @@ stopped meanwhile got the request.
 The transport has no switch for that, but calls its `Proxy` hook before each transmission. The hook now fails the second call, and the proxy picks
 again. The instance is not excluded, since a healthy one may close an idle connection. The cost is one context for each attempt.
 
-Test: `go_proxy_retries_on_stopped_instance.py`.
+The first version did not count those picks, and a model that tested it crashed up to 17 instances with one GET. A request now reaches at most four addresses.
+
+Tests: `go_proxy_retries_on_stopped_instance.py` and `proxy_repeats_crashing_get_on_every_instance.py`.

@@ -100,6 +100,7 @@ func (r *router) RoundTrip(request *http.Request) (*http.Response, error) {
 	query := createQuery(request)
 	var failedRoutes []zroute.Route
 	var failure error
+	triedAddresses := map[netip.AddrPort]bool{}
 	for len(failedRoutes) < maxAttempts {
 		// Each attempt reads the table again, so a retry never goes to an instance that has stopped meanwhile.
 		route, err := r.table.PickNext(app, query, failedRoutes)
@@ -111,10 +112,12 @@ func (r *router) RoundTrip(request *http.Request) (*http.Response, error) {
 			}
 			break
 		}
-		response, err := r.transport.RoundTrip(addressRequest(request, app, &route))
-		if errors.Is(err, errReplay) {
-			continue
+		// An instance also counts after errReplay, since the request may have crashed it.
+		triedAddresses[route.Address()] = true
+		if len(triedAddresses) > maxAttempts {
+			break
 		}
+		response, err := r.transport.RoundTrip(addressRequest(request, app, &route))
 		if err == nil {
 			if isStale {
 				response.Header.Set("X-Zroute-Stale", "true")
@@ -122,6 +125,9 @@ func (r *router) RoundTrip(request *http.Request) (*http.Response, error) {
 			return response, nil
 		}
 		failure = fmt.Errorf("instance %s failed: %w", route.ID(), err)
+		if errors.Is(err, errReplay) {
+			continue
+		}
 		if !canRetry(request, err) {
 			break
 		}

@@ -7,7 +7,6 @@ Expected: no call that starts over 1.4 s after the agent has shown the stop reac
 Got: half of the calls do, until the attempt to reach i2 times out after 20 s. The round robin of grpcio 1.86 keeps its previous
 endpoint list meanwhile, and the agent sends all instances of one region and weight as one locality.
 --control drops no packets. --distinct-weights gives each instance its own weight, and so its own locality, to confirm the cause.
---shared first adds 64 light instances, so that these three share a locality.
 """
 
 import sys
@@ -36,11 +35,6 @@ with create_fleet(["nrt", "nrt"]) as fleet:
     observer, owner = fleet.nodes
     start_backend()
     client = start_grpc_client()
-    if "--shared" in sys.argv:
-        observer.commit_changes(
-            [make_upsert(f"light-{index}", APP, address=get_address(100 + index), weight=1) for index in range(64)]
-        )
-        wait_until(lambda: send_grpc_call(client).status == 200, 20, "gRPC calls a light instance")
     write_instance(0, "running")
     write_instance(1, "running")
     wait_until(lambda: send_grpc_call(client).body == get_address(1), 20, "gRPC calls i1")

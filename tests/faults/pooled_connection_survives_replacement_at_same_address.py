@@ -3,7 +3,7 @@
 Promise (B6, P6, E6): a proxy follows a stop at most 1.4 s after its agent.
 Trigger: instance "old" passes its address to "new" and still serves its open connections. One transaction writes both.
 Expected: "new" answers every request that starts 1.4 s later.
-The argument is haproxy, nginx, caddy, envoy or grpc. --shared first adds 64 light instances, so that xDS uses a shared locality.
+The argument is haproxy, nginx, caddy, envoy or grpc. --shared first adds 64 light instances, and one that stays in the locality.
 """
 
 import asyncio
@@ -52,7 +52,7 @@ with create_fleet(["nrt"]) as fleet:
     with record_grpc_load(start_grpc_client()) if proxy_name == "grpc" else record_load(proxy_name) as responses:
         wait_until(lambda: responses, 30, "the client has its endpoints")
         if light_rows:
-            # This instance keeps the shared locality, and so its name, through the replacement.
+            # This instance stays in the locality through the replacement.
             node.commit_changes([make_upsert("other", APP, address=get_address(64))])
         node.commit_changes([make_upsert("old", APP, address=ADDRESS)])
         wait_until(lambda: sum(response.body == "old" for response in responses) > 100, 30, "the load runs")

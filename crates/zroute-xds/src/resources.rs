@@ -134,14 +134,16 @@ pub(crate) fn build_cluster(name: &str) -> Any {
 /// Builds the endpoints of a cluster, with the index of a tier as its priority.
 ///
 /// gRPC reads only the weights of localities and Envoy only those of endpoints. The two agree because a locality has the
-/// endpoints of one weight, and the sum of their weights. Most have one endpoint, because gRPC applies no change to a
-/// locality while one of its endpoints is connecting.
+/// endpoints of one weight, and the sum of their weights.
 pub(crate) fn build_load_assignment(name: &str, tiers: &[Tier]) -> Any {
     let localities = tiers.iter().zip(0..).flat_map(|(tier, priority)| {
-        tier.endpoints.chunk_by(|left, right| left.sub_zone == right.sub_zone).map(move |endpoints| {
-            let (weight, sub_zone) = (u32::from(endpoints[0].weight), endpoints[0].sub_zone.clone());
+        tier.endpoints.chunk_by(|left, right| left.weight == right.weight).map(move |endpoints| {
+            let weight = u32::from(endpoints[0].weight);
             message!(endpoint_config::LocalityLbEndpoints {
-                locality: Some(message!(Locality { region: tier.region.clone(), sub_zone: sub_zone })),
+                locality: Some(message!(Locality {
+                    region: tier.region.clone(),
+                    sub_zone: format!("weight-{weight}")
+                })),
                 lb_endpoints: endpoints.iter().map(build_endpoint).collect(),
                 load_balancing_weight: Some(message!(UInt32Value { value: weight * endpoints.len() as u32 })),
                 priority: priority,

@@ -123,13 +123,10 @@ pub(crate) fn decode_resources<T: Message + Default>(response: &DiscoveryRespons
 /// Returns `NAME; PRIORITY REGION IP:PORT*WEIGHT ...; ...`.
 pub(crate) fn describe_assignment(assignment: &ClusterLoadAssignment) -> String {
     let mut text = assignment.cluster_name.clone();
-    for tier in assignment.endpoints.chunk_by(|left, right| left.priority == right.priority) {
-        text += &format!("; {} {}", tier[0].priority, tier[0].locality.as_ref().unwrap().region);
-        for locality in tier {
-            let [endpoint] = &locality.lb_endpoints[..] else { panic!("expected one endpoint in {locality:?}") };
-            assert_eq!(locality.load_balancing_weight, endpoint.load_balancing_weight);
-            text += &describe_endpoint(endpoint);
-        }
+    for locality in &assignment.endpoints {
+        assert!(locality.load_balancing_weight.unwrap().value > 0);
+        text += &format!("; {} {}", locality.priority, locality.locality.as_ref().unwrap().region);
+        text.extend(locality.lb_endpoints.iter().map(describe_endpoint));
     }
     text
 }

@@ -5,6 +5,7 @@ use std::net::TcpListener;
 
 use envoy_types::pb::envoy::config::cluster::v3::Cluster;
 use envoy_types::pb::envoy::config::endpoint::v3::ClusterLoadAssignment;
+use envoy_types::pb::envoy::config::endpoint::v3::lb_endpoint::HostIdentifier;
 use envoy_types::pb::envoy::config::listener::v3::Listener;
 use envoy_types::pb::envoy::config::route::v3::{RouteConfiguration, route, route_action};
 use envoy_types::pb::envoy::extensions::filters::network::http_connection_manager::v3::{
@@ -100,11 +101,7 @@ async fn endpoints_and_priorities_are_capped_at_the_nearest() {
     let mut client = AdsClient::connect(&server).await;
     client.subscribe(ENDPOINTS, &["large", "wide"]);
     let [large, wide] = &client.accept::<ClusterLoadAssignment>().await[..] else { panic!("expected two resources") };
-    assert!(large.endpoints.iter().map(|locality| locality.priority).eq([0; 65]));
-    assert_eq!(large.endpoints.iter().flat_map(|locality| &locality.lb_endpoints).count(), MAX_ENDPOINTS_PER_APP);
-    for locality in &large.endpoints {
-        assert_eq!(locality.load_balancing_weight.unwrap().value as usize, 100 * locality.lb_endpoints.len());
-    }
+    assert_eq!((large.endpoints.len(), large.endpoints[0].lb_endpoints.len()), (1, MAX_ENDPOINTS_PER_APP));
     assert!(wide.endpoints.iter().map(|locality| locality.priority).eq(0..128));
 }
 
@@ -173,24 +170,44 @@ async fn a_wildcard_over_too_many_apps_needs_the_list_in_the_node_metadata() {
 }
 
 #[tokio::test]
-async fn an_instance_keeps_its_own_locality_until_it_stops() {
+async fn a_locality_has_the_endpoints_of_one_weight_and_the_sum_of_their_weights() {
+    let table = TestTable::create();
+    for (port, weight) in [(1, 99), (2, 1), (3, 99)] {
+        table.write_row("nrt-1", &format!("i{port}"), "shop", &format!("10.0.0.1:{port}"), State::Running, weight);
+    }
+    let server = start_server(&table);
+    let mut client = AdsClient::connect(&server).await;
+    client.subscribe(ENDPOINTS, &["shop"]);
+    let assignment = client.accept::<ClusterLoadAssignment>().await.remove(0);
+    assert_eq!(describe_assignment(&assignment), "shop; 0 nrt 10.0.0.1:2*1; 0 nrt 10.0.0.1:1*99 10.0.0.1:3*99");
+    let [light, heavy] = &assignment.endpoints[..] else { panic!("expected two localities") };
+    assert_eq!([light, heavy].map(|locality| locality.load_balancing_weight.unwrap().value), [1, 198]);
+    assert_ne!(light.locality, heavy.locality);
+}
+
+#[tokio::test]
+async fn an_instance_keeps_its_hostname_until_it_stops() {
     let table = TestTable::create();
     table.start_instance("nrt-1", "a", "shop", "10.0.0.1:80");
     table.start_instance("nrt-1", "b", "shop", "10.0.0.2:80");
     let server = start_server(&table);
     let mut client = AdsClient::connect(&server).await;
     client.subscribe(ENDPOINTS, &["shop"]);
-    let mut accept_sub_zones = async || {
+    let mut accept_hostnames = async || {
         let localities = client.accept::<ClusterLoadAssignment>().await.remove(0).endpoints;
-        Vec::from_iter(localities.into_iter().map(|locality| locality.locality.unwrap().sub_zone))
+        let endpoints = localities.into_iter().flat_map(|locality| locality.lb_endpoints);
+        Vec::from_iter(endpoints.map(|endpoint| match endpoint.host_identifier {
+            Some(HostIdentifier::Endpoint(endpoint)) => endpoint.hostname,
+            other => panic!("expected an endpoint, got {other:?}"),
+        }))
     };
-    assert_eq!(accept_sub_zones().await, ["1.a.nrt-1", "2.b.nrt-1"]);
+    assert_eq!(accept_hostnames().await, ["1.a.nrt-1", "2.b.nrt-1"]);
     table.write_row("nrt-1", "b", "shop", "10.0.0.2:80", State::Running, 200);
-    assert_eq!(accept_sub_zones().await, ["1.a.nrt-1", "2.b.nrt-1"]);
+    assert_eq!(accept_hostnames().await, ["1.a.nrt-1", "2.b.nrt-1"]);
     table.stop_instance("nrt-1", "b", "shop");
-    assert_eq!(accept_sub_zones().await, ["1.a.nrt-1"]);
+    assert_eq!(accept_hostnames().await, ["1.a.nrt-1"]);
     table.start_instance("nrt-1", "b", "shop", "10.0.0.2:80");
-    assert_eq!(accept_sub_zones().await, ["1.a.nrt-1", "5.b.nrt-1"]);
+    assert_eq!(accept_hostnames().await, ["1.a.nrt-1", "5.b.nrt-1"]);
 }
 
 #[tokio::test]
@@ -220,7 +237,7 @@ async fn an_endpoint_has_its_id_and_metadata_and_large_metadata_fits_in_a_respon
     let metadata = (0..500).map(|key| (format!("{key:x}"), "")).collect();
     (2..=1001).for_each(|port| commit_row(port, "large", &metadata));
     client.subscribe(ENDPOINTS, &["large"]);
-    assert!(client.accept::<ClusterLoadAssignment>().await[0].endpoints.last().unwrap().lb_endpoints.len() > 200 - 64);
+    assert!(client.accept::<ClusterLoadAssignment>().await[0].endpoints[0].lb_endpoints.len() > 200);
 }
 
 #[tokio::test]
