@@ -14,7 +14,7 @@ use crate::data::label::NodeId;
 use crate::data::version_set::{Coverage, VersionSet};
 use crate::durations::{FLOOD_GRACE, MERGE_GRACE};
 use crate::environment::Environment;
-use crate::link::Link;
+use crate::link::{Direction, Link};
 use crate::network::{Channel, ConnectionId};
 use crate::replicas::Confirmation;
 use crate::timers::{NEVER, Time, Timer, millis};
@@ -63,6 +63,9 @@ pub(super) struct Fetch {
     is_merging: bool,
     /// A neighbor has reported a merge since the request in flight was sent, so a refusal is outdated.
     has_new_report: bool,
+    /// Until these times, the last `Incoming` from a higher and from a lower rank is passed on.
+    incoming_below_until: Time,
+    incoming_above_until: Time,
     /// An uplink has asked this node for the owner, so waiting for the parent could close a cycle.
     pub(super) is_awaited_by_uplink: bool,
     /// The last request asked within the region whether the rows are on their way in, so the next may leave it.
@@ -134,6 +137,8 @@ impl Synchronizer {
             in_flight: None,
             is_merging: false,
             has_new_report: false,
+            incoming_below_until: Time::ZERO,
+            incoming_above_until: Time::ZERO,
             is_awaited_by_uplink: false,
             has_asked_region: false,
             attempt_count: 0,
@@ -239,7 +244,14 @@ impl Synchronizer {
         }
         let is_receiving = fetch.is_merging
             || (fetch.attempt_count <= 1 && fetch.wait_count == 0 && cx.replicas.get_transfer(index).is_some());
-        let is_crossing = source.is_some_and(|link| !link.is_in_region());
+        // After a heal any node may be the one that fetches. That news travels up and then down, so it closes no cycle.
+        let is_awaiting_region = match cx.links.get(requester).and_then(Link::get_direction) {
+            Some(Direction::Up) => cx.env.now < fetch.incoming_below_until,
+            Some(Direction::Down) => cx.env.now < fetch.incoming_below_until.max(fetch.incoming_above_until),
+            _ => false,
+        };
+        let is_crossing =
+            source.is_some_and(|link| !link.is_in_region()) || (is_awaiting_region && fetch.wait_count > 0);
         if is_receiving || (fetch.attempt_count <= MAX_COORDINATED_ATTEMPT && is_crossing) {
             FetchReply::Incoming
         } else if fetch.attempt_count == 1 && (source.is_some() || fetch.wait_count > 0) {

@@ -142,6 +142,12 @@ impl Synchronizer {
             if *reply == FetchReply::Incoming {
                 // The next hop may be this node's own link to the other region, which would carry a second copy.
                 fetch.hint = Some(connection);
+                let expires_at = cx.env.now + WAIT_TIME + MERGE_GRACE;
+                match cx.links.get(connection).and_then(|link| link.get_direction()) {
+                    Some(Direction::Down) => fetch.incoming_below_until = expires_at,
+                    Some(Direction::Up) => fetch.incoming_above_until = expires_at,
+                    _ => {}
+                }
             }
             fetch.page_source = is_loading.then_some(connection);
             (fetch.due_at, fetch.attempt_count, fetch.wait_count) = (cx.env.now + WAIT_TIME, 1, fetch.wait_count + 1);
