@@ -12,6 +12,9 @@ the member and adding it again. The record arrived before the owner had recovere
 changes the region, and inserts them again. The records themselves stay, so a kill at any store loses no row. Without table space, or
 while the [pass budget](k39-purge-stalls-every-agent.md) is spent, the node accepts the record, masks the owner and moves the rows later.
 
+The first version of the fix covered only the peers. Another model then showed that the moved agent discarded its own table, which can
+hold the only copy of writes that an old disk lacks. It now resumes that table, and moves its own rows in the same way.
+
 **Rejected, by reasoning.**
 
 - Holding the record back until the recovery ends still purges a holder that returns later.
@@ -22,5 +25,7 @@ while the [pass budget](k39-purge-stalls-every-agent.md) is spent, the node acce
 
 **Tests.** `lost_disk_in_another_region_recovers_all_rows_and_stops`,
 `full_table_keeps_the_rows_of_a_moved_owner_and_masks_it_until_it_has_space` and `kill_after_any_store_of_a_region_change_loses_no_row`.
-In `tests/faults/`: `region_change_after_disk_loss_deletes_rows.py`, `lost_disk_with_other_region_loses_all_rows.py` and
+`start_in_another_region_recovers_the_writes_that_only_its_table_holds` covers the agent's own table.
+In `tests/faults/`: `region_change_discards_table_and_undoes_stop.py`,
+`region_change_after_disk_loss_deletes_rows.py`, `lost_disk_with_other_region_loses_all_rows.py` and
 `region_change_with_old_disk_loses_acknowledged_writes.py`.

@@ -16,4 +16,7 @@ merges wait for the budget delays stops.
 
 **Cost.** With millions of rows, the last of the rebooted owners stays masked for some seconds longer.
 
+**What remains.** One owner is still one step. The script's longest write took 0.8 to 1.0 s in three runs. In a fourth, at low priority
+and a load average of up to 85 on 32 cores, it took 2.4 s, above the script's limit of 2 s. That run was not traced. No lookup failed in any.
+
 **Tests.** `reboots_of_large_owners_are_applied_with_pauses_between_them`, and `tests/faults/reboot_of_a_region_stalls_every_agent.py`.

@@ -37,9 +37,7 @@ with Fleet(3) as fleet:
     if "--control" not in sys.argv:
         owner.region = "iad"
     fleet.cut_network([owner])
-    # Another region means a new table, and only a forced start becomes ready without one while it reaches no peer.
-    (owner.data_directory / "members.json").unlink(missing_ok=True)
-    owner.start(bootstrap=True)
+    owner.start()
     wait_until(
         lambda: not owner.is_running() or owner.get_json("/v1/status")["ready"], 40, "the owner is ready or has exited"
     )

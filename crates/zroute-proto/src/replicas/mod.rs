@@ -117,8 +117,13 @@ impl ReplicaStore {
         saved_state: SavedState,
     ) -> Result<(Self, OwnerIndex), CapacityError> {
         let region = table.add_region(&config.region)?;
-        let resumed_index = table.iter_owners().next().map(|owner| owner.index);
-        let own_index = resumed_index.map_or_else(|| table.add_owner(&config.node, region), Ok)?;
+        table.set_region_order(&[region]);
+        // If the region has changed, the first update of liveness moves the rows.
+        let resumed_owner = table.iter_owners().next().map(|owner| (owner.index, owner.region));
+        let (own_index, table_region) = match resumed_owner {
+            Some(owner) => owner,
+            None => (table.add_owner(&config.node, region)?, region),
+        };
         let mut replicas = Self {
             store: Store::new(table),
             members: OwnerMap::default(),
@@ -140,7 +145,7 @@ impl ReplicaStore {
             replica_events: VecDeque::new(),
         };
         let own = OwnerState::new(NodeId::from_name(&config.node), own_index, region, Liveness::Alive);
-        replicas.insert_owner(OwnerState { confirmation: Confirmation::OwnRecovery, ..own });
+        replicas.insert_owner(OwnerState { confirmation: Confirmation::OwnRecovery, table_region, ..own });
         Ok((replicas, own_index))
     }
 

@@ -51,6 +51,27 @@ fn lost_disk_in_another_region_recovers_all_rows_and_stops() -> TestResult {
 }
 
 #[test]
+fn start_in_another_region_recovers_the_writes_that_only_its_table_holds() -> TestResult {
+    for region in ["gru", "ams"] {
+        run_scenario(THREE_REGIONS, |simulation| {
+            simulation.apply_action(Action::BackUpDisk(OWNER))?;
+            simulation.isolate_hosts(0, &[OWNER])?;
+            simulation.stop_instance(OWNER, 0)?;
+            simulation.start_instance(OWNER, 2)?;
+            simulation.get_config_mut(OWNER).region = region.into();
+            simulation.apply_action(Action::KeepTable(OWNER))?;
+            simulation.restart_agent(OWNER, DiskState::Old)?;
+            simulation.heal_paths(0)?;
+            assert!(simulation.is_routed_everywhere(OWNER, &[1, 2]));
+            assert_eq!(get_table_region(simulation, OWNER), region);
+            assert_eq!(simulation.get_node(OWNER).unwrap().table().iter_regions().next().unwrap().1, region);
+            Ok(())
+        })?;
+    }
+    Ok(())
+}
+
+#[test]
 fn full_table_keeps_the_rows_of_a_moved_owner_and_masks_it_until_it_has_space() -> TestResult {
     run_scenario(THREE_REGIONS, |simulation| {
         simulation.commit_write(OWNER, ClientWrite::set_state(0..20_000, State::Running))?;

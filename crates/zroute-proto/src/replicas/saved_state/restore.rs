@@ -32,11 +32,10 @@ fn load_node_state(table: &Writer) -> Option<NodeState> {
 /// Returns whether a reopened `table` was written by this node since the host's last boot, so that it can be passed as
 /// [`Startup::table`](crate::Startup::table).
 pub fn can_resume_table(table: &Writer, config: &Config, boot_id: u64) -> bool {
-    let is_this_node = table.iter_owners().next().is_some_and(|owner| {
-        owner.index == OwnerIndex(0)
-            && owner.node.eq_ignore_ascii_case(&config.node)
-            && owner.region_name.eq_ignore_ascii_case(&config.region)
-    });
+    let is_this_node = table
+        .iter_owners()
+        .next()
+        .is_some_and(|owner| owner.index == OwnerIndex(0) && owner.node.eq_ignore_ascii_case(&config.node));
     is_this_node
         && table.iter_owners().all(|owner| is_label(owner.node) && is_label(owner.region_name))
         && load_node_state(table).is_some_and(|state| state.boot_id == boot_id)
