@@ -19,8 +19,13 @@ The monitor also knows a row's app now, so a first check that is in flight no lo
 **Rejected.** Publishing the verdict on the old content above the pending write would abandon nothing. But the write would then need
 a second version for that row, and peers would see its transaction in parts.
 
-**Cost.** Writes wait for up to two syncs behind a blocked verdict. If every sync takes over 1 s and a written row's check changes
-during each one, the write never completes. Writes of checked rows on a slow disk are no longer repeated without a reason.
+**Regression.** A model that tested the fix found that, with syncs of 1.5 s, a stream of verdicts abandoned one write of many checked
+rows without end, and held every later write behind it. After three abandonments, a write now gets as long as all its earlier attempts
+took together. `write_completes_although_a_verdict_is_due_during_each_repetition` and
+`tests/faults/verdicts_starve_writes_on_slow_disk.py` show it.
+
+**Cost.** Writes wait for up to two syncs behind a blocked verdict. From a write's fourth attempt on, verdicts on its rows wait
+for the disk or for that backoff. Writes of checked rows on a slow disk are no longer repeated without a reason.
 
 **Tests.** In `writer/verdict_tests.rs`: `failed_check_takes_effect_while_its_row_is_written_without_a_pause`,
 `verdict_interrupts_each_repetition_of_a_stalled_write` and `first_check_does_not_pass_a_row_whose_app_has_changed_since`. In

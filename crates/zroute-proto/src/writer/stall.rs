@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use super::{Context, LocalWriter, QueuedWrite, Waiter};
+use super::{Context, LocalWriter, QueuedWrite, Waiter, WriteId};
 use crate::timers::{Time, Timer, millis};
 
 /// A log write counts as stalled after this long.
@@ -14,6 +14,8 @@ const MIN_STALL_TIMEOUT: Duration = millis(1000);
 const VERDICT_BLOCK_TIMEOUT: Duration = millis(500);
 /// Interval at which the writer checks whether anything waits for a stalled log write.
 const CHECK_INTERVAL: Duration = millis(250);
+/// A client's write that has been abandoned this often gets a backoff even while a verdict waits.
+const MAX_ABANDONMENTS_WITHOUT_BACKOFF: u32 = 3;
 
 #[derive(Debug, Default)]
 pub(super) struct StallState {
@@ -24,6 +26,16 @@ pub(super) struct StallState {
     /// How long the disk took for an abandoned write, until a later write succeeds. Unless a verdict waits, a slow disk
     /// gets twice as long for the repetition, which would otherwise never complete.
     pub abandoned_duration: Duration,
+    /// The oldest of the clients' writes that were abandoned last.
+    repeated_write: Option<RepeatedWrite>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct RepeatedWrite {
+    id: WriteId,
+    abandoned_count: u32,
+    /// [`StallState::started_at`] at its first abandonment.
+    first_started_at: Time,
 }
 
 impl LocalWriter {
@@ -34,7 +46,7 @@ impl LocalWriter {
         }
         let blocks_verdict = self.committed_end < self.next_version
             && self.verdicts.blocked_since.is_some_and(|time| time + VERDICT_BLOCK_TIMEOUT <= cx.env.now);
-        let backoff = if blocks_verdict { Duration::ZERO } else { 2 * stall.abandoned_duration };
+        let backoff = if blocks_verdict { self.compute_verdict_backoff() } else { 2 * stall.abandoned_duration };
         if cx.env.now < stall.started_at + MIN_STALL_TIMEOUT.max(backoff)
             || !(blocks_verdict || self.is_blocked_by_log_write(cx))
         {
@@ -44,12 +56,29 @@ impl LocalWriter {
         tracing::warn!("a log write is stalled, so its changes will be written again under new versions");
         self.publish_waiting_verdicts(cx);
         let waiters = self.abandon_uncommitted_versions();
+        if let Some(oldest) = waiters.first() {
+            self.stall.repeated_write.take_if(|write| write.id != oldest.id);
+            let initial = RepeatedWrite { id: oldest.id, abandoned_count: 0, first_started_at: self.stall.started_at };
+            self.stall.repeated_write.get_or_insert(initial).abandoned_count += 1;
+        }
         for Waiter { id, write, started_at, .. } in waiters.into_iter().rev() {
             let (submitted_at, started_at) = (started_at, Some(started_at));
             self.queue.push_front(QueuedWrite { id, write, is_admitted: true, submitted_at, started_at });
         }
         (self.plan, self.stall.is_abandoned) = (None, true);
         cx.env.timers.schedule(Timer::Owner, cx.env.now);
+    }
+
+    /// Returns how long the outstanding log write may block a verdict.
+    ///
+    /// From [`MAX_ABANDONMENTS_WITHOUT_BACKOFF`] on, that is the duration of all earlier attempts of the oldest write. It
+    /// doubles with each further attempt, so the write completes on a disk of any latency.
+    fn compute_verdict_backoff(&self) -> Duration {
+        self.stall
+            .repeated_write
+            .filter(|write| write.abandoned_count >= MAX_ABANDONMENTS_WITHOUT_BACKOFF)
+            .filter(|write| self.waiters.iter().any(|waiter| waiter.id == write.id))
+            .map_or(Duration::ZERO, |write| self.stall.started_at - write.first_started_at)
     }
 
     /// Returns whether an epoch or a recovery waits for the outstanding log write.

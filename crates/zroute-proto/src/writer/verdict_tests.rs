@@ -190,6 +190,19 @@ fn verdict_interrupts_each_repetition_of_a_stalled_write() {
 }
 
 #[test]
+fn write_completes_although_a_verdict_is_due_during_each_repetition() {
+    let mut owner = TestOwner { disk_delay: millis(3000), ..TestOwner::new(create_check()) };
+    owner.submit_write(Write::Changes(create_upsert(create_check(), |row| row.weight = 9)));
+    owner.run_for(millis(20_000), |owner| {
+        let is_healthy = owner.get_verdict() == HealthVerdict::Healthy;
+        if !owner.writer.waiters.is_empty() {
+            owner.report_result(is_healthy.then_some(CheckFailure::Refused));
+        }
+    });
+    assert_eq!(owner.acknowledged_count, 1);
+}
+
+#[test]
 fn failed_write_leaves_the_verdict_and_the_check_of_its_row() {
     let mut owner = TestOwner { is_disk_full: true, disk_delay: millis(300), ..TestOwner::new(create_check()) };
     let generation = owner.check_generation;
