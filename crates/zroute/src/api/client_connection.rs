@@ -23,8 +23,9 @@ use tokio::time::sleep;
 use super::access::SocketKind;
 use super::error::{ApiError, ApiResult};
 
-const RESPONSE_PREFIX: &[u8; 1] = b"H";
-/// Bounds how long a probe keeps other writes waiting. It allows for a delayed acknowledgement and one retransmission.
+/// One byte for the probe before the lock, and one for the probe under it.
+const RESPONSE_PREFIX: &[u8; 2] = b"HT";
+/// Bounds how long a request waits for its probe. It allows for a delayed acknowledgement and one retransmission.
 /// Unlike a deadline, a count does not run out while the agent is paused.
 const MAX_PROBE_POLLS: usize = 500;
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
@@ -38,15 +39,16 @@ struct ConnectionState {
     kind: SocketKind,
     /// A part of an earlier response may still be in hyper's buffer.
     has_unflushed_output: bool,
-    /// [`RESPONSE_PREFIX`] of the next response has been sent.
-    has_sent_prefix: bool,
+    /// How many bytes of the next response's [`RESPONSE_PREFIX`] have been sent.
+    sent_prefix_length: usize,
 }
 
 impl ConnectionState {
     /// Returns whether the client's socket is open, or `None` until the client's host has answered the probe.
     fn probe_client(&mut self) -> io::Result<Option<bool>> {
         // A reset also ends the count, so this is read before the events.
-        let is_acknowledged = self.has_sent_prefix && zroute_sys::count_unacknowledged_bytes(self.socket.as_fd())? == 0;
+        let is_acknowledged =
+            self.sent_prefix_length > 0 && zroute_sys::count_unacknowledged_bytes(self.socket.as_fd())? == 0;
         let mut descriptors = [PollFd::new(&self.socket, PollFlags::RDHUP)];
         rustix::io::retry_on_intr(|| poll(&mut descriptors, Some(&Timespec::default())))?;
         let events = descriptors[0].revents();
@@ -57,10 +59,20 @@ impl ConnectionState {
         if events.is_empty() || is_acknowledged || matches!(self.kind, SocketKind::Unix) {
             return Ok(Some(true));
         }
-        if !self.has_sent_prefix {
-            self.has_sent_prefix = rustix::io::write(&self.socket, RESPONSE_PREFIX).is_ok();
+        if self.sent_prefix_length == 0 {
+            self.sent_prefix_length = rustix::io::write(&self.socket, &RESPONSE_PREFIX[..1]).unwrap_or(0);
         }
         Ok(None)
+    }
+
+    /// Repeats a successful [`Self::probe_client`] without waiting for an acknowledgement.
+    fn is_still_connected(&mut self) -> bool {
+        let was_probed = self.sent_prefix_length > 0;
+        if self.sent_prefix_length == 1 {
+            // Closing a half-closed socket sends nothing. On loopback, the reset arrives during this write.
+            self.sent_prefix_length += rustix::io::write(&self.socket, &RESPONSE_PREFIX[1..]).unwrap_or(0);
+        }
+        self.probe_client().is_ok_and(|is_open| is_open.unwrap_or(was_probed))
     }
 }
 
@@ -71,7 +83,7 @@ pub(super) struct ClientConnection(Arc<Mutex<ConnectionState>>);
 impl ClientConnection {
     pub(super) fn new(socket: impl Socket, kind: SocketKind) -> Self {
         let socket = Box::new(socket);
-        Self(Mutex::new(ConnectionState { socket, kind, has_unflushed_output: false, has_sent_prefix: false }).into())
+        Self(Mutex::new(ConnectionState { socket, kind, has_unflushed_output: false, sent_prefix_length: 0 }).into())
     }
 
     fn lock_state(&self) -> MutexGuard<'_, ConnectionState> {
@@ -86,7 +98,7 @@ impl ClientConnection {
 
     /// Locks `mutex`, unless the client has disconnected. Whatever it sends after disconnecting thus gets `mutex` later.
     ///
-    /// A request may call it once.
+    /// It never holds `mutex` while it waits for the answer to a probe. A request may call it once.
     pub(super) async fn lock_if_connected<T>(
         &self,
         mutex: &Arc<tokio::sync::Mutex<T>>,
@@ -95,11 +107,16 @@ impl ClientConnection {
         while self.lock_state().has_unflushed_output {
             sleep(POLL_INTERVAL).await;
         }
-        let guard = mutex.clone().lock_owned().await;
         for _ in 0..MAX_PROBE_POLLS {
             let result = self.lock_state().probe_client();
             match result {
-                Ok(Some(true)) => return Ok(guard),
+                Ok(Some(true)) => {
+                    let guard = mutex.clone().lock_owned().await;
+                    // The client may have disconnected during the wait for `mutex`.
+                    if self.lock_state().is_still_connected() {
+                        return Ok(guard);
+                    }
+                }
                 Ok(None) => sleep(POLL_INTERVAL).await,
                 Ok(Some(false)) | Err(_) => break,
             }
@@ -131,8 +148,8 @@ impl AsyncWrite for ClientConnection {
     ) -> Poll<io::Result<usize>> {
         let mut state = self.lock_state();
         state.has_unflushed_output = true;
-        if slices.iter().any(|slice| !slice.is_empty()) && std::mem::take(&mut state.has_sent_prefix) {
-            return Poll::Ready(Ok(RESPONSE_PREFIX.len()));
+        if slices.iter().any(|slice| !slice.is_empty()) && state.sent_prefix_length > 0 {
+            return Poll::Ready(Ok(std::mem::take(&mut state.sent_prefix_length)));
         }
         Pin::new(&mut state.socket).poll_write_vectored(cx, slices)
     }
