@@ -11,6 +11,9 @@ The kernel reports a closed socket as root's, and falls back to a listener on th
 A Unix socket by default was rejected, because it would break every documented `curl` command and Prometheus. `/proc/net/tcp` has the same
 information, but lists every socket of a busy proxy host for each connection.
 
-**Cost.** One netlink exchange for each connection that sends anything but plain lookups. An orchestrator that runs as another user must join the group.
+The first version checked each connection at its start. A model that tested it showed that a hanging user database then blocked reads, and filled the pool
+that parses writes. Only writes are now checked, and only one group lookup runs at a time (`stalled_user_database_stops_lease_expiry.py`).
+
+**Cost.** One netlink exchange for each write over TCP without a token. An orchestrator that runs as another user must join the group.
 
 **Tests.** `tests/faults/any_local_user_can_take_over_an_app.py`, `tests/faults/api_group_member_cannot_write.py`, and the unit tests of `api/loopback_user.rs`.

@@ -20,28 +20,6 @@ pub(super) enum SocketKind {
     Unix,
 }
 
-/// What the user at the other end of one connection may do.
-pub(super) enum UserAccess {
-    Unrestricted,
-    ReadOnly {
-        cause: anyhow::Error,
-    },
-    /// The client has closed its socket, which then has no user.
-    Disconnected,
-}
-
-impl UserAccess {
-    pub(super) fn check_method(&self, method: &Method) -> ApiResult<()> {
-        match self {
-            Self::ReadOnly { cause } if !method.is_safe() => Err(create_forbidden_error(format!(
-                "without api-token-file, only root, the agent's user and the members of its primary group may write: {cause:#}"
-            ))),
-            Self::Disconnected if !method.is_safe() => Err(create_disconnected_error()),
-            _ => Ok(()),
-        }
-    }
-}
-
 pub(crate) struct AccessPolicy {
     tokens: RwLock<BTreeMap<TokenScope, String>>,
 }
@@ -57,16 +35,21 @@ impl AccessPolicy {
         tokens.insert(scope, token.to_owned()).as_deref() != Some(token)
     }
 
-    /// Checks the user of a TCP connection if no token is set. The file's mode has admitted the user of a Unix socket.
-    pub(super) async fn authorize_connection(&self, tcp_addresses: Option<(SocketAddr, SocketAddr)>) -> UserAccess {
-        let has_tokens = !self.tokens.read().unwrap_or_else(PoisonError::into_inner).is_empty();
-        let Some((client, server)) = tcp_addresses.filter(|_| !has_tokens) else { return UserAccess::Unrestricted };
-        let result = match find_socket_owner(client, server) {
-            Ok(Some(user_id)) => authorize_user(user_id).await,
-            Ok(None) => return UserAccess::Disconnected,
-            Err(error) => Err(error),
+    /// Checks the user who writes over TCP if no token is set. The file's mode has admitted the user of a Unix socket.
+    pub(super) async fn check_user(
+        &self,
+        method: &Method,
+        tcp_addresses: Option<(SocketAddr, SocketAddr)>,
+    ) -> ApiResult<()> {
+        let needs_user = !method.is_safe() && self.tokens.read().unwrap_or_else(PoisonError::into_inner).is_empty();
+        let Some((client, server)) = tcp_addresses.filter(|_| needs_user) else { return Ok(()) };
+        let refuse = |cause: anyhow::Error| {
+            create_forbidden_error(format!(
+                "without api-token-file, only root, the agent's user and the members of its primary group may write: {cause:#}"
+            ))
         };
-        result.map_or_else(|cause| UserAccess::ReadOnly { cause }, |()| UserAccess::Unrestricted)
+        let user_id = find_socket_owner(client, server).map_err(refuse)?.ok_or_else(create_disconnected_error)?;
+        authorize_user(user_id).await.map_err(refuse)
     }
 
     pub(super) fn check_request<B>(&self, request: &Request<B>, socket_kind: SocketKind) -> ApiResult<()> {

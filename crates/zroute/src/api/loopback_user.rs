@@ -11,21 +11,27 @@ use netlink_packet_sock_diag::constants::{AF_INET, AF_INET6, IPPROTO_TCP};
 use netlink_packet_sock_diag::inet::{ExtensionFlags, InetRequest, SocketId, StateFlags};
 use nix::libc::NETLINK_SOCK_DIAG;
 use nix::unistd::{Gid, Uid, User, getgrouplist};
+use tokio::sync::Semaphore;
 
 /// The same in every network namespace.
 const LOOPBACK_INTERFACE_INDEX: u32 = 1;
 /// `INET_DIAG_NOCOOKIE`, which matches any socket.
 const ANY_COOKIE: [u8; 8] = [0xff; 8];
 
+/// A user database that hangs must not occupy the blocking pool, which also parses writes.
+static USER_DATABASE_PERMIT: Semaphore = Semaphore::const_new(1);
+
 /// Fails unless `user_id` is root, the agent's user or a member of the agent's primary group.
 pub(super) async fn authorize_user(user_id: Uid) -> anyhow::Result<()> {
-    let group_id = Gid::effective();
-    ensure!(
-        user_id.is_root()
-            || user_id == Uid::effective()
-            || tokio::task::spawn_blocking(move || is_group_member(user_id, group_id)).await??,
-        "user {user_id} is not in the agent's primary group {group_id}"
-    );
+    if user_id.is_root() || user_id == Uid::effective() {
+        return Ok(());
+    }
+    let (group_id, permit) = (Gid::effective(), USER_DATABASE_PERMIT.acquire().await?);
+    let lookup = tokio::task::spawn_blocking(move || {
+        let _permit = permit;
+        is_group_member(user_id, group_id)
+    });
+    ensure!(lookup.await??, "user {user_id} is not in the agent's primary group {group_id}");
     Ok(())
 }
 

@@ -220,13 +220,11 @@ impl Connection {
     async fn serve_requests<S: Stream>(self, stream: S, unanswered: Vec<u8>) {
         // A connection that its client has reset has no peer address.
         let Ok(addresses) = stream.get_tcp_addresses() else { return };
-        let user_access = self.api.access.authorize_connection(addresses).await;
         let client = ClientConnection::new(stream, S::KIND);
         let mut stream = tokio::io::join(io::Cursor::new(unanswered).chain(client.clone()), client.clone());
-        let router = TowerToHyperService::new(self.router);
+        let (router, access) = (&TowerToHyperService::new(self.router), &self.api.access);
         let service = service_fn(|mut request: Request<Incoming>| {
-            let access = self.api.access.check_request(&request, S::KIND);
-            let response = match access.and_then(|()| user_access.check_method(request.method())) {
+            let response = match access.check_request(&request, S::KIND) {
                 Ok(()) => routes::try_fast_lookup(&self.api.agent, &request),
                 Err(error) => Some(error.into_response()),
             };
@@ -238,7 +236,13 @@ impl Connection {
                         client.enable_reset_on_close();
                     }
                     request.extensions_mut().insert(client.clone());
-                    router.call(request).right_future()
+                    let respond = async move {
+                        match access.check_user(request.method(), addresses).await {
+                            Ok(()) => router.call(request).await,
+                            Err(error) => Ok(error.into_response()),
+                        }
+                    };
+                    respond.right_future()
                 }
             };
             future.inspect_ok(|response| self.api.agent.metrics.count_response(response.status()))

@@ -1,0 +1,28 @@
+"""On a full tmpfs, expiring leases mask the owner's own rows, and a later stop gets no reply (K48).
+
+Promise: stops need no space (S17) and pass every limit (Q1).
+Trigger: another program fills the table's file system. Then 900 leases expire, and a client stops an unrelated row.
+No client adds anything. Expected: 200, and a fresh route for the remaining instance. Got: no reply, and stale answers.
+--control writes the 900 rows without leases.
+"""
+
+import os
+import time
+
+from harness import Fleet, make_upsert, report_result
+from known_support import IS_CONTROL, fill_file_system
+from stress_support import mount_table_file_system, send_changes
+
+fleet = Fleet(2)
+owner = fleet.nodes[0]
+mount_table_file_system(owner, "16m")
+with fleet:
+    lease = {} if IS_CONTROL else {"ttl_seconds": 2}
+    rows = [make_upsert(f"j{index}", "job", metadata={"k": os.urandom(100).hex()}, **lease) for index in range(900)]
+    owner.commit_changes([*rows, make_upsert("web-1", "web"), make_upsert("web-2", "web")])
+    fill_file_system(owner.table_path.parent)
+    time.sleep(5)
+    status, _ = send_changes(owner, [make_upsert("web-1", "web", "stopped")], timeout_s=20)
+    report_result(
+        status != 200, f"the stop got {status or 'no reply in 20 s'}; fresh routes: {owner.get_route_ids('web')}"
+    )
