@@ -1,5 +1,6 @@
 """Runs the fault scripts that cases.toml lists."""
 
+import re
 import subprocess
 import sys
 import tomllib
@@ -58,3 +59,9 @@ def test_promise_holds(command: str) -> None:
             return
         warnings.warn(f"{command} exited with {process.returncode} and no verdict:\n{process.stdout[-1000:]}")
     pytest.fail(f"{command} gave no verdict in {MAX_SETUP_ATTEMPTS} attempts")
+
+
+def test_every_open_bug_is_a_known_issue() -> None:
+    section = (REPOSITORY / "README.md").read_text().split("## Known issues")[1].split("\n## ")[0]
+    open_ids = {bug_id for bug_id, commands in CASES.items() if "open" in commands.values()}
+    assert open_ids - set(re.findall(r"K\d+", section)) == set()

@@ -1,0 +1,15 @@
+# Checks of the fixes in 0.3.0
+
+| Run | Commit | Result |
+| --- | --- | --- |
+| The 162 fault cases of that time | 26a8a18 | 159 showed their bug. One each of K4, K41 and K78 held |
+| `cargo test --workspace` | 79eb692 | `stops_beyond_the_link_capacity_cause_no_congestion_collapse` failed. It fails on 1 of 20 seeds, also on 26a8a18, and later changes moved the failure off its seed. That is no fix (K93) |
+| The lab, 70 agents, seed 401, three times in turn with 26a8a18 | 4b3078e | Every check passed. CPU time 385, 347 and 340 s, against 388, 349 and 337 |
+
+Models that wrote none of the fixes then tried to break them, and about two thirds of their finds were regressions. The scripts are in
+`tests/faults`, listed under the bug whose fix they concern.
+
+## K127: a kill on a full tmpfs loses last known routes
+
+A model that fixed K28 saw it with `storage_kill_load.py 50 1000 --full`: 7 of 21 kills of a receiver left a healthy owner without a route until the catch-up, against 1 of 12 on
+26a8a18, in one run each. The answers were stale. It is not traced.
