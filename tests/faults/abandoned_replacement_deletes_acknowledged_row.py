@@ -1,8 +1,9 @@
 """A timed-out PUT /v1/instances commits after the same client's later write, and deletes that acknowledged row.
 
-Promise (P1, R1, R3): an acknowledged write is not lost, and a pause costs only time. The cause is that of K57.
-Trigger: while the agent is paused for 0.4 s, a sequential client replaces all rows, times out, closes its connection, and then
-writes another row on a new one.
+Promise (P1, docs/guarantees.md): an acknowledged write is not lost, and a pause costs only time. The cause is that of
+K57.
+Trigger: while the agent is paused for 0.4 s, a sequential client replaces all rows, times out, closes its connection,
+and then writes another row on a new one.
 Expected: the acknowledged row exists. Got: it is deleted. --control leaves out the pause.
 """
 

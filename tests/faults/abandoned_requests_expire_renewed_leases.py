@@ -1,11 +1,14 @@
-"""After a pause of the agent, the probes of abandoned writes keep a punctual renewal waiting until its lease has expired.
+"""After a pause of the agent, the probes of abandoned writes keep a punctual renewal waiting until its lease has
+expired.
 
-Promise: a pause of up to 4 s changes no route (G1) and ages leases by at most 200 ms (H14); a renewal that waits in the agent counts.
-Trigger: the API has a token. The agent is paused for about 2 s, in which 3,000 writes time out and close their connections.
-One client renews a lease of 3 s every second, and waits for each reply.
+Promise: a pause of up to 4 s changes no route (docs/guarantees.md) and ages leases by at most 200 ms (docs/health.md);
+a renewal that waits in the agent counts.
+Trigger: the API has a token. The agent is paused for about 2 s, in which 3,000 writes time out and close their
+connections. One client renews a lease of 3 s every second, and waits for each reply.
 Expected: the route stays. Got: the lease expires. Each closed connection holds the submission lock for a timer tick,
 and the lease clock does not know of a small renewal that waits for that lock.
---control leaves the abandoned writes out. --keep-alive uses no token, and connections that have carried a request before.
+--control leaves the abandoned writes out. --keep-alive uses no token, and connections that have carried a request
+before.
 """
 
 import http.client

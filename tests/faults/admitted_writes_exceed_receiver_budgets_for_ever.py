@@ -1,9 +1,9 @@
 """Writes that correct owners acknowledge exceed the receivers' budget together, and the tables never converge.
 
-Promise (B1, B8, B10, P1, P8): an acknowledged write reaches every connected server, and all tables are equal within
-2 minutes after a cut ends. docs/quarantine.md gives receivers' budgets only as a defense against faulty owners.
-Trigger: `max-table-rows` is 10,000. During a cut of about a second, n0 and n1 each write 7,000 rows and get 200.
-With --concurrent there is no cut, and the two writes are sent at the same time.
+Promise (P1, P8, docs/guarantees.md): an acknowledged write reaches every connected server, and all tables are equal
+within 2 minutes after a cut ends. docs/quarantine.md gives receivers' budgets only as a defense against faulty owners.
+Trigger: `max-table-rows` is 10,000. During a cut of about a second, n0 and n1 each write 7,000 rows and get 200. With
+--concurrent there is no cut, and the two writes are sent at the same time.
 Expected: every acknowledged row reaches every server.
 Got: each server defers one of the two owners for ever, no longer routes that owner's earlier instances, and answers 503
 for every app without a live route.

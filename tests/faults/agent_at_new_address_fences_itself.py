@@ -1,12 +1,14 @@
-"""An agent that starts at a new address takes its own heartbeats for a live namesake, exits, and keeps the dead host routed.
+"""An agent that starts at a new address takes its own heartbeats for a live namesake, exits, and keeps the dead host
+routed.
 
-Promise: P7 and M3, a dead server's instances are unroutable within 15 s; G8; M15 and O10, an agent exits only if its name is
-alive at another address; M17.
-Trigger: a host reboots and comes back with another IP address, 3 s later (or as many seconds as the first argument says). A
-supervisor restarts the agent when it exits, as the package's unit does.
+Promise: P7, crates/zroute-proto/README.md, a dead server's instances are unroutable within 15 s; docs/guarantees.md;
+crates/zroute-proto/README.md, docs/configuration.md, an agent exits only if its name is alive at another address;
+docs/deployment.md.
+Trigger: a host reboots and comes back with another IP address, 3 s later (or as many seconds as the first argument
+says). A supervisor restarts the agent when it exits, as the package's unit does.
 Expected: the agent becomes ready, and web-1, which ended with the reboot, is unrouted within 15 s.
-Got: every 12 s the agent exits with "another live agent has the node name", although no other runs. Meanwhile all peers give
-web-1 as a fresh route.
+Got: every 12 s the agent exits with "another live agent has the node name", although no other runs. Meanwhile all peers
+give web-1 as a fresh route.
 --control keeps the address.
 """
 

@@ -1,7 +1,9 @@
-"""B15, Z: with the package's default `api-addr`, a local user outside every zroute group writes routes for the whole fleet.
+"""docs/guarantees.md, Z: with the package's default `api-addr`, a local user outside every zroute group writes routes
+for the whole fleet.
 
-Expected: the user `nobody` is refused. Got: its row is a route of another owner's app on every server.
-The control uses a Unix socket. The script reads only `api-addr` from packaging/zroute.toml, and moves it to its own address or directory.
+Expected: the user `nobody` is refused. Got: its row is a route of another owner's app on every server. The control uses
+a Unix socket. The script reads only `api-addr` from packaging/zroute.toml, and moves it to its own address or
+directory.
 """
 
 import subprocess

@@ -1,7 +1,7 @@
 """A backup from when the fleet was smaller passes the quorum with two of seven servers, and undoes a stop.
 
-Promises: R2, P6, and guarantees.md: a start without a table that reaches neither most of the fleet nor most of its
-region is not ready.
+Promises: P6, docs/guarantees.md, and guarantees.md: a start without a table that reaches neither most of the fleet nor
+most of its region is not ready.
 Trigger: the owner's disk is backed up in a fleet of three, which then grows to seven. The owner stops an instance. It
 and a peer of another region are cut off and lose their tables; the owner starts from the backup.
 Expected: neither routes to the stopped instance. The peer's current disk says that the fleet has seven members.

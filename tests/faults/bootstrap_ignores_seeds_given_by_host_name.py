@@ -1,8 +1,10 @@
-"""A first server with an empty disk does not wait for seeds that `join` gives by host name, and serves fresh empty answers.
+"""A first server with an empty disk does not wait for seeds that `join` gives by host name, and serves fresh empty
+answers.
 
-Promises: R2 (a node with an empty disk catches up before it answers), G2, S18.
-Trigger: the first server still has `bootstrap`, loses its disk, and starts on a healthy network. `join` has a host name, as in
-configuration.md. --control gives the same seed by its IP address.
+Promises: docs/guarantees.md (a node with an empty disk catches up before it answers), docs/guarantees.md,
+docs/protocol.md.
+Trigger: the first server still has `bootstrap`, loses its disk, and starts on a healthy network. `join` has a host
+name, as in configuration.md. --control gives the same seed by its IP address.
 Expected: no fresh answer until it has the peer's route.
 Got: it founds a cluster at once, and says for about 0.5 s that the running app has no instance.
 """

@@ -1,6 +1,6 @@
 """A transaction of 17 changes takes over 2 s to leave its region while both hubs of that region are paused.
 
-Promise: P3, 99% of servers route by a change within 2 s; G18, "no role affects correctness".
+Promise: P3, 99% of servers route by a change within 2 s; docs/protocol.md, "no role affects correctness".
 Trigger: both hubs of the owner's region are paused for up to 4 s. Round trips between regions take 110 to 310 ms.
 Expected: every running node routes by the write within 2 s, in the median of 5 writes.
 Got: over 2 s.

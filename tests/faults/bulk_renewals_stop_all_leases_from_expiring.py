@@ -1,7 +1,9 @@
 """While clients keep an owner's write queue busy, no lease of that owner ends, on a healthy disk.
 
-Promise (H7, B5, B11): a lease ends the route when its row is not written for `ttl_seconds`; a bulk write blocks no other update.
-Trigger: clients repeat an unchanged write of 5,000 other rows without a pause. That takes no version, so no rate limit applies.
+Promise (P5, docs/guarantees.md, docs/health.md): a lease ends the route when its row is not written for `ttl_seconds`;
+a bulk write blocks no other update.
+Trigger: clients repeat an unchanged write of 5,000 other rows without a pause. That takes no version, so no rate limit
+applies.
 Expected: an instance with `ttl_seconds` 2 that is never renewed is unroutable within a few seconds.
 Got: it has a fresh route on every server for as long as the writes go on.
 --control leaves the clients out.

@@ -1,11 +1,12 @@
 """A correct owner's stops, below the write rate, take all of its running instances out of routing on every server.
 
-Promise (G1, G19, G20, Q1, B14): stops pass every limit and go first, and a healthy server's routes do not change.
+Promise (docs/guarantees.md, docs/protocol.md, docs/quarantine.md): stops pass every limit and go first, and a healthy
+server's routes do not change.
 Trigger: with default settings, clients stop 40,000 of n0's instances, which have 1,000 bytes of metadata, 10 in each
 transaction and at most 8,000 a second.
 Expected: the route of n0's other, running instance stays fresh.
-Got: the owner exempts stops from its live rate, and receivers do not. They list `over_budget`, drop the stops until sync
-repeats them, and mask n0, so lookups get 503.
+Got: the owner exempts stops from its live rate, and receivers do not. They list `over_budget`, drop the stops until
+sync repeats them, and mask n0, so lookups get 503.
 --control changes the weight instead of the state, at the same rate.
 """
 

@@ -1,11 +1,13 @@
 """The Caddy example answers 502 during the six-step replacement of docs/deployment.md, with no fault.
 
-Promise: the replacement loses no request (O15), and the example fails no request while a healthy instance exists (E4).
+Promise: the replacement loses no request (docs/deployment.md), and the example fails no request while a healthy
+instance exists (docs/proxies.md).
 Trigger: an instance is written as `draining` while its successor runs. Both accept connections throughout, and close
 each after one response.
 Expected: every request gets 200.
-Got: 502 "lookup HASH.nrt.checkout.zroute.internal: no such host" for up to 250 ms after each drain. Caddy keeps the SRV answer
-for 250 ms but resolves the target for every new connection, and the agent answers NXDOMAIN for the target of a draining instance.
+Got: 502 "lookup HASH.nrt.checkout.zroute.internal: no such host" for up to 250 ms after each drain. Caddy keeps the SRV
+answer for 250 ms but resolves the target for every new connection, and the agent answers NXDOMAIN for the target of a
+draining instance.
 --control leaves out the drain.
 """
 

@@ -1,8 +1,9 @@
 """A first check that is in progress when its row gets another app makes the new app routable, although nothing listens.
 
-Promise (H9, G10): a checked row that gets another app is `unhealthy` until its first check, run at once, passes.
-Trigger: no fault. The first HTTP check of a row takes 1 s. Meanwhile the instance closes its listening socket, and the row is
-written with another app, whose process does not listen yet. The previous process then answers the check.
+Promise (docs/concepts.md, docs/health.md): a checked row that gets another app is `unhealthy` until its first check,
+run at once, passes.
+Trigger: no fault. The first HTTP check of a row takes 1 s. Meanwhile the instance closes its listening socket, and the
+row is written with another app, whose process does not listen yet. The previous process then answers the check.
 Expected: the new app has no route. Got: a fresh route on a peer, until the next check (the interval is 60 s).
 --control also changes the check's path, which replaces the check.
 """

@@ -1,8 +1,8 @@
 """A check never fails once the host has lost its IPv6 address, so the unreachable instance stays routed.
 
-Promise: H3, H10 (two failed attempts make a row unhealthy). H12 skips an attempt only for lack of a descriptor or port.
-The instance listens on the host's only IPv6 address. It exits, and the address is removed, as when an interface goes down.
-connect() then returns EADDRNOTAVAIL, which the agent takes for a lack of ports.
+Promise: docs/health.md (two failed attempts make a row unhealthy). docs/health.md skips an attempt only for lack of a
+descriptor or port. The instance listens on the host's only IPv6 address. It exits, and the address is removed, as when
+an interface goes down. connect() then returns EADDRNOTAVAIL, which the agent takes for a lack of ports.
 Expected: `unhealthy` within 2 s. Got: still routed on every server after 20 s, and `explain` says `routable`.
 --control: the address stays.
 """

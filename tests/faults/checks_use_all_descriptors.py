@@ -1,6 +1,7 @@
 """Checks of an unresponsive app use all of an agent's descriptors, so that its API and its log stop working.
 
-Promise (B5, H12, Q1): one update blocks no other; a check without a free descriptor is skipped; stops pass every limit.
+Promise (P5, docs/health.md, docs/quarantine.md): one update blocks no other; a check without a free descriptor is
+skipped; stops pass every limit.
 Trigger: the agent's hard limit is 1,024 descriptors. 3,000 of its instances have a TCP check and drop all packets.
 Expected: other writes get 200 within 2 s.
 Got: new API connections wait for up to 10 s, and a write can get 507.

@@ -1,8 +1,8 @@
 """A negative answer exits with 0 if the reader of standard output has closed it, as `head` and `grep -q` do.
 
-Promise: C8 (1 for not ready, not routed or not consistent; 5 if the output could not be written).
-Trigger: `verify` with a paused server, `explain` of a stopped instance and `status` of an agent that is not ready, each into a
-closed pipe, and `explain --limit 2000 | head -1` under pipefail. --control reads all output.
+Promise: docs/cli.md (1 for not ready, not routed or not consistent; 5 if the output could not be written).
+Trigger: `verify` with a paused server, `explain` of a stopped instance and `status` of an agent that is not ready, each
+into a closed pipe, and `explain --limit 2000 | head -1` under pipefail. --control reads all output.
 Expected: a nonzero exit status. Got: 0, so a deploy script that waits for `verify` or `explain` continues.
 """
 

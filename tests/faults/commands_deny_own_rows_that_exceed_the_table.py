@@ -1,10 +1,12 @@
 """After a recovery that does not fit the owner's table, `zroute stop` denies a routed instance, and `verify` passes.
 
-Promises: C3 and Q1 (stops pass every limit), S14 (its own reads are stale), S26, O26; with --verify, C2 and C8.
+Promises: docs/cli.md, docs/quarantine.md (stops pass every limit), docs/storage.md (its own reads are stale),
+CHANGELOG.md, docs/runbook.md; with --verify, docs/cli.md.
 Trigger: the owner loses its disk, and its table's tmpfs is now too small for its 3,000 rows. --control keeps the size.
-Expected: `stop` stops the instance, or fails with a status that asks for a retry. `verify` fails while the tables differ.
-Got: "n0 has no instance with id job-5" (status 2) while the peer routes to it; `instances --node` is empty with status 0; and
-`verify` says "tables agree" on both servers, beside 1,000 and 3,000 rows.
+Expected: `stop` stops the instance, or fails with a status that asks for a retry. `verify` fails while the tables
+differ.
+Got: "n0 has no instance with id job-5" (status 2) while the peer routes to it; `instances --node` is empty with status
+0; and `verify` says "tables agree" on both servers, beside 1,000 and 3,000 rows.
 """
 
 import os

@@ -1,10 +1,11 @@
 """`zroute verify` fails on a healthy, idle fleet while more than four servers run it.
 
-Promises: C2 (verify names servers that lag, differ or do not answer, and is valid under load), C8, O15 (each deploy waits by
-repeating verify on the server that took the write).
+Promises: docs/cli.md (verify names servers that lag, differ or do not answer, and is valid under load), docs/cli.md,
+docs/deployment.md (each deploy waits by repeating verify on the server that took the write).
 Trigger: 8 servers repeat `zroute verify` for 20 s. --control uses 3 of them.
 Expected: no run reports "Inconsistent" (exit status 1).
-Got: about half of the servers get "no answer" from every server, themselves included, for as long as the others continue.
+Got: about half of the servers get "no answer" from every server, themselves included, for as long as the others
+continue.
 """
 
 import time

@@ -1,6 +1,8 @@
-"""Two pauses of under 4 s, of a server and then of its only relay, make other nodes give a fresh empty answer for its app.
+"""Two pauses of under 4 s, of a server and then of its only relay, make other nodes give a fresh empty answer for its
+app.
 
-Promise: G1, a pause of up to 4 s changes no route; G2; B14; R1.
+Promise: docs/guarantees.md, a pause of up to 4 s changes no route; docs/guarantees.md; docs/guarantees.md;
+docs/guarantees.md.
 Trigger: two observers reach the server only through one relay. The server is paused for 3.9 s, and then the relay.
 Expected: the observers never give a fresh empty answer.
 Got: they do until the relay continues.

@@ -1,11 +1,12 @@
 """A second host that starts with a copy of a live server's configuration unroutes that server in the whole fleet.
 
-Promise: G2, G9, G1, M15 and O10 (a namesake of a live server exits at its start), G8.
-Trigger: a cloned host has the same `node` and `advertise-addr` as a live server, and its own socket. As under the packaged
-    unit, its agent is restarted 0.5 s after each exit. Nobody writes to it.
+Promise: crates/zroute-proto/README.md, docs/concepts.md, docs/configuration.md, docs/guarantees.md (a namesake of a
+live server exits at its start), docs/guarantees.md.
+Trigger: a cloned host has the same `node` and `advertise-addr` as a live server, and its own socket. As under the
+packaged unit, its agent is restarted 0.5 s after each exit. Nobody writes to it.
 Expected: the clone is refused, and the original server's instance stays routed.
-Got: the name check compares only addresses, so the clone becomes ready and opens an epoch with its own boot ID. It exits
-    after 3 s, but is back before the original may open an epoch. All other servers answer fresh and empty throughout.
+Got: the name check compares only addresses, so the clone becomes ready and opens an epoch with its own boot ID. It
+exits after 3 s, but is back before the original may open an epoch. All other servers answer fresh and empty throughout.
 --same-boot gives the clone the original's boot ID, as in a second container on one host.
 --control gives the clone its own `advertise-addr`.
 """

@@ -1,7 +1,7 @@
 """A cut that outlasts `retention` never heals if the agents restart meanwhile and the seed is down.
 
 Promise: a cut of any length heals by itself, parts of a fleet that restart apart merge without a seed, and an empty
-answer is fresh only if no instance runs (M8, S20, P8, G2).
+answer is fresh only if no instance runs (P8, crates/zroute-proto/README.md, docs/guarantees.md, docs/protocol.md).
 Trigger: the only seed is down, two regions are cut for over twice `retention`, and each agent restarts after the purge.
 Expected: every server routes to both instances 30 s after the heal (125 s with --full).
 --control: no agent restarts.

@@ -1,6 +1,6 @@
 """An empty identity.json keeps the agent from starting, although its intact log names the node and holds its rows.
 
-Promise: G6, "A full or failing disk fails only that server's writes"; P1.
+Promise: docs/guarantees.md, "A full or failing disk fails only that server's writes"; P1.
 Trigger: identity.json, or with --muted muted.json, is truncated while the agent is down.
 Expected: the agent starts, and its instance stays routed.
 Got: every start exits, so the running instance is unrouted everywhere until an operator deletes the file.

@@ -1,7 +1,7 @@
 """A receiver that has run out of space within a bulk write stays stuck after the owner has deleted all of its rows.
 
-Promise (Q6, P5, P8, G19, S17): a receiver masks an owner only until its changes fit, a change never waits for an earlier
-bulk write, and the space of deleted rows is reused.
+Promise (P5, P8, crates/zroute-table/README.md, docs/protocol.md, docs/quarantine.md): a receiver masks an owner only
+until its changes fit, a change never waits for an earlier bulk write, and the space of deleted rows is reused.
 Trigger: n1's table is on a 64 MiB tmpfs, of which another program takes all but 6 MiB just before n0 writes 20,000 rows
 of 500 bytes. The operator reverts the write by deleting those rows, so the fleet has 3 rows again.
 Expected: n1 converges, since 3 rows fit in 6 MiB.

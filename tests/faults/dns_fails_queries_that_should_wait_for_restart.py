@@ -1,12 +1,12 @@
 """With retained sockets, a restarting agent answers SERVFAIL within its first 5 s, and Caddy fails requests.
 
-Promise: during a restart, requests wait in the retained sockets until the agent is ready, or for 5 s after its start (O18), so
-Caddy fails no request (E5).
-Trigger: the agent is unresponsive for 2.5 s, is killed, and starts again 0.5 s later (RestartSec). An unrelated server has just
-died, so that the start takes 3 s.
+Promise: during a restart, requests wait in the retained sockets until the agent is ready, or for 5 s after its start
+(docs/deployment.md), so Caddy fails no request (docs/proxies.md).
+Trigger: the agent is unresponsive for 2.5 s, is killed, and starts again 0.5 s later (RestartSec). An unrelated server
+has just died, so that the start takes 3 s.
 Expected: no SERVFAIL and no failed request, since the agent is ready within 5 s of its start.
-Got: SERVFAIL and 503 from 2 s after the start until it is ready. The DNS threads wait only if the table is stale when they start;
-the previous table is fresh then, and expires later.
+Got: SERVFAIL and 503 from 2 s after the start until it is ready. The DNS threads wait only if the table is stale when
+they start; the previous table is fresh then, and expires later.
 --control stays unresponsive for 5.5 s: that longer outage fails no request.
 """
 

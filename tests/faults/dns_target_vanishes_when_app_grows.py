@@ -1,7 +1,8 @@
-"""When an app grows past 512 instances in a region, the SRV targets of its running instances get NXDOMAIN, and Caddy fails requests.
+"""When an app grows past 512 instances in a region, the SRV targets of its running instances get NXDOMAIN, and Caddy
+fails requests.
 
-Promise: a name with a route gets NOERROR, and NXDOMAIN without an extended error is fresh (D4, D8, D12). The example fails no
-request while a healthy instance exists (E4).
+Promise: a name with a route gets NOERROR, and NXDOMAIN without an extended error is fresh (docs/dns.md). The example
+fails no request while a healthy instance exists (docs/proxies.md).
 Trigger: no fault and no stop. One transaction scales an app from 10 to 1,000 instances.
 Expected: the ten targets that the agent gave a moment before still resolve, and every request gets 200.
 Got: about half of them get NXDOMAIN, since a target without an ID is searched among 512 instances only.

@@ -1,10 +1,11 @@
 """Forms of settings and change files that the documents allow are refused or misread.
 
-Promises: O2 (paths are relative to the config file), O1 and C7 (an empty variable is unset), C12 (field names in any letter
-case, `null` for absent), O8 (a secret file that turns invalid leaves the loaded secret in use, with a warning).
+Promises: docs/configuration.md (paths are relative to the config file), docs/cli.md, docs/configuration.md (an empty
+variable is unset), docs/cli.md (field names in any letter case, `null` for absent), docs/configuration.md (a secret
+file that turns invalid leaves the loaded secret in use, with a warning).
 --control uses the plain form of each input.
-Expected: the result of the plain form. Got: `unix:api.sock` is created in the working directory, the commands exit with 2, and
-a read token file that gets the write token's content revokes all write access without a warning.
+Expected: the result of the plain form. Got: `unix:api.sock` is created in the working directory, the commands exit with
+2, and a read token file that gets the write token's content revokes all write access without a warning.
 """
 
 import json

@@ -1,9 +1,9 @@
 """A server routes again to instances that it has seen stop, when an earlier write is applied after their deferred stop.
 
-Promise (B6, P6, G10, G19, Q6): once a server has shown that an instance stopped, no answer has it, not even a stale one;
-the highest version wins in any order of arrival.
-Trigger: another program fills n1's tmpfs. n0 changes the weight of its `web` instances, which waits for space on n1, and
-then stops them. n1 removes them from its answers. Then the other program frees its space.
+Promise (P6, docs/concepts.md, docs/protocol.md, docs/quarantine.md): once a server has shown that an instance stopped,
+no answer has it, not even a stale one; the highest version wins in any order of arrival.
+Trigger: another program fills n1's tmpfs. n0 changes the weight of its `web` instances, which waits for space on n1,
+and then stops them. n1 removes them from its answers. Then the other program frees its space.
 Expected: no later answer of n1 has a stopped instance.
 Got: n1 applies the older write over the withdrawn rows, and serves them as last known routes until its next merge.
 --lasting adds rows to the first write and frees too little for those, so that HTTP and DNS have the stopped instances

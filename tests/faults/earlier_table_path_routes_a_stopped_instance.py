@@ -1,9 +1,12 @@
-"""After a change of table-path and its rollback, the agent resumes the outdated table and routes an instance that it saw stop.
+"""After a change of table-path and its rollback, the agent resumes the outdated table and routes an instance that it
+saw stop.
 
-Promises: a server never routes to an instance that it has shown as stopped, "also across its own restart" (P6), not even in a
-stale answer (G10); no version goes backward (P2). A move of data-dir and back does the same with the default table-path.
+Promises: a server never routes to an instance that it has shown as stopped, "also across its own restart" (P6), not
+even in a stale answer (docs/concepts.md); no version goes backward (P2). A move of data-dir and back does the same with
+the default table-path.
 Expected: n1 does not return web-1 after the rollback.
-Got: HTTP and the library return its older, running version as last known, for as long as n1 does not hear the owner's rows.
+Got: HTTP and the library return its older, running version as last known, for as long as n1 does not hear the owner's
+rows.
 
 --control keeps one table-path.
 """

@@ -1,12 +1,12 @@
 """While the table is incomplete, one app without instances keeps a starting Envoy from serving any app for 15 s.
 
-Promise: in an incomplete table, an app with a live route still gets it (G12), and the example fails no request while a healthy
-instance exists (E4).
-Trigger: `zroute.apps` lists `checkout`, which runs on the local server, and `idle`, which has no instance. The server is cut
-off, and Envoy is started.
+Promise: in an incomplete table, an app with a live route still gets it (docs/concepts.md), and the example fails no
+request while a healthy instance exists (docs/proxies.md).
+Trigger: `zroute.apps` lists `checkout`, which runs on the local server, and `idle`, which has no instance. The server
+is cut off, and Envoy is started.
 Expected: Envoy routes `checkout` within a few seconds, as it does with a complete table.
-Got: its port refuses connections for 15 s. The agent sends the cluster `idle` but never its endpoints, and the cluster has no
-`initial_fetch_timeout`, so Envoy waits the default time before it opens its listeners.
+Got: its port refuses connections for 15 s. The agent sends the cluster `idle` but never its endpoints, and the cluster
+has no `initial_fetch_timeout`, so Envoy waits the default time before it opens its listeners.
 --control lists only `checkout`.
 """
 

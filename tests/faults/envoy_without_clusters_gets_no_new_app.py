@@ -1,8 +1,9 @@
 """An Envoy that reconnects while it has no cluster gets no app for as long as the table is incomplete.
 
-Promise (X5, G12): without `zroute.apps`, every app with a running instance is a cluster within 1 s, and in an incomplete table
-an app with a live route still gets it.
-Trigger: Envoy runs while no app does. Its agent restarts, and is later cut off from its peers. A local instance then starts.
+Promise (docs/concepts.md, docs/xds.md): without `zroute.apps`, every app with a running instance is a cluster within 1
+s, and in an incomplete table an app with a live route still gets it.
+Trigger: Envoy runs while no app does. Its agent restarts, and is later cut off from its peers. A local instance then
+starts.
 Expected: Envoy routes to it within seconds. Got: 503 until the cut ends, while /v1/routes gives the route as fresh.
 --control leaves out the restart.
 """

@@ -1,8 +1,8 @@
 """Half of a failed transaction that a backup holds stays applied on every node.
 
-Promise: A5 and P5, a write "is applied whole or not at all"; P2; with --restarts also P1 and R3.
-Trigger: one transaction stops web-1 and starts web-2. A backup copies the log before its fdatasync fails. The owner later
-deletes a row of another app, and then starts from the backup without its table during a cut.
+Promise: P5, docs/api.md, a write "is applied whole or not at all"; P2; with --restarts also P1, docs/guarantees.md.
+Trigger: one transaction stops web-1 and starts web-2. A backup copies the log before its fdatasync fails. The owner
+later deletes a row of another app, and then starts from the backup without its table during a cut.
 Expected: after the heal, either web-1 runs and web-2 is absent, or web-1 is stopped and web-2 runs.
 Got: web-1 is stopped and web-2 is absent, so the app has no route.
 --restarts has no cut and no delete, but 50 restarts with a write between the backup and its restore.

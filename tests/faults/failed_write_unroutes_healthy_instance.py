@@ -1,10 +1,12 @@
-"""A write that the disk fails leaves its `no check has finished yet` on the unchanged, healthy row, which loses its route.
+"""A write that the disk fails leaves its `no check has finished yet` on the unchanged, healthy row, which loses its
+route.
 
-Promise: A5 (a write is applied whole or not at all), G6 (a failing disk fails only writes), G1, H10 (unhealthy only after
-two failed attempts), G2 (the empty answer is fresh).
-Each fsync fails with EIO after 300 ms. The owner has a leased row, and a checked row whose check always passes, in 1.5 s.
-A write that moves the checked row to another app gets 507.
-Expected: the row stays as it was. Got: it stays in its app, but is `unhealthy` on every server until a new check passes.
+Promise: docs/api.md (a write is applied whole or not at all), docs/guarantees.md (a failing disk fails only writes),
+docs/guarantees.md, docs/health.md (unhealthy only after two failed attempts), docs/guarantees.md (the empty answer is
+fresh). Each fsync fails with EIO after 300 ms. The owner has a leased row, and a checked row whose check always passes,
+in 1.5 s. A write that moves the checked row to another app gets 507.
+Expected: the row stays as it was. Got: it stays in its app, but is `unhealthy` on every server until a new check
+passes.
 --control: the failed write changes the weight.
 """
 

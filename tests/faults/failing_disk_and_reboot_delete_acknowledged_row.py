@@ -1,12 +1,14 @@
 """After its disk has failed for a while, an owner's next start deletes an acknowledged row from every node.
 
-Promise: P1, an acknowledged write survives its owner's restart; G6, a failing disk "fails only that server's writes"; R3.
-Trigger: every sync and truncation of the owner fails. An update of web-1 gets 507 and stays in the log. A client repeats it
-while 80 other instances fail their checks in turn. The host then reboots with the same disk, which works again. There is no
-backup, cut or delete, and both peers hold web-1.
+Promise: P1, an acknowledged write survives its owner's restart; docs/guarantees.md, a failing disk "fails only that
+server's writes"; docs/guarantees.md.
+Trigger: every sync and truncation of the owner fails. An update of web-1 gets 507 and stays in the log. A client
+repeats it while 80 other instances fail their checks in turn. The host then reboots with the same disk, which works
+again. There is no backup, cut or delete, and both peers hold web-1.
 Expected: every node has web-1, with or without the update.
 Got: no node has it.
---control has 8 such instances. --restart keeps the table and the boot ID. --delete-table keeps only the boot ID. It needs strace.
+--control has 8 such instances. --restart keeps the table and the boot ID. --delete-table keeps only the boot ID. It
+needs strace.
 """
 
 import socket

@@ -1,11 +1,13 @@
-"""With a filter and a key, the start of one instance that the filter rejects moves many keys between unchanged instances.
+"""With a filter and a key, the start of one instance that the filter rejects moves many keys between unchanged
+instances.
 
-Promise (L32): with over 256 routes in a region, a change moves up to twice the keys that go to or from the changed
-instance (and between 256 and 1,024 routes a further 0.13%).
+Promise (docs/selection.md): with over 256 routes in a region, a change moves up to twice the keys that go to or from
+the changed instance (and between 256 and 1,024 routes a further 0.13%).
 
-Trigger: an app has 1,100 instances of release v41 on n0 and n1, and one of v42 on each of n2 and n3. One more v41 starts
-on n2. Lookups are those of docs/selection.md: metadata.release=v42 with a key.
-Expected: no v42 key moves, since none goes to the new instance. At most twice its unfiltered share of 0.09% is accepted.
+Trigger: an app has 1,100 instances of release v41 on n0 and n1, and one of v42 on each of n2 and n3. One more v41
+starts on n2. Lookups are those of docs/selection.md: metadata.release=v42 with a key.
+Expected: no v42 key moves, since none goes to the new instance. At most twice its unfiltered share of 0.09% is
+accepted.
 Got: about a quarter of the keys move from one unchanged v42 instance to the other.
 --control has 200 instances of v41 instead of 1,100.
 """

@@ -1,6 +1,6 @@
 """The first check of a new row waits 250 us for every checked row written before it, even after those are deleted.
 
-Promise: H9 (the first check runs at once), P3 (a change is routed within 2 s, everywhere within 10 s).
+Promise: docs/health.md (the first check runs at once), P3 (a change is routed within 2 s, everywhere within 10 s).
 100,000 rows with an hourly check are written and deleted again. Then one healthy instance with a 1 s check is written.
 Expected: it is routed within 2 s. Got: it is `unhealthy`, and unchecked, for about 24 s on an idle agent with one row.
 --control: the 100,000 rows have no check.

@@ -1,8 +1,9 @@
 """A healthy new instance waits about 9 s for its first check behind another app's hanging checks (K55, K116).
 
-Promise: H9, the first check runs at once; docs/health.md: up to 4,096 checks run at a time.
-Trigger: 3,500 instances of one app accept no request; their checks have an interval of 30 s. Then a healthy instance of another
-app is written with an interval of 60 s. All intervals from 20 s up have the same timeout, and so share 3,072 connections.
+Promise: docs/health.md, the first check runs at once; docs/health.md: up to 4,096 checks run at a time.
+Trigger: 3,500 instances of one app accept no request; their checks have an interval of 30 s. Then a healthy instance of
+another app is written with an interval of 60 s. All intervals from 20 s up have the same timeout, and so share 3,072
+connections.
 Expected: it is routed within 3 s.
 --control has 3,000 hanging instances.
 """

@@ -1,7 +1,8 @@
 """On a full disk, the first expiry keeps all later leases from expiring, although no client writes. A variant of K50.
 
-Promises: H7, G6 (a full disk fails only that server's writes), B11.
-Trigger: the owner's disk fills. Leases of 2 s expire, and their verdicts cannot be logged. --control does not fill the disk.
+Promises: docs/guarantees.md, docs/health.md (a full disk fails only that server's writes), docs/guarantees.md.
+Trigger: the owner's disk fills. Leases of 2 s expire, and their verdicts cannot be logged. --control does not fill the
+disk.
 Expected: another lease, of 6 s, expires too.
 Got: its instance is a fresh route on the peer after 15 s.
 """

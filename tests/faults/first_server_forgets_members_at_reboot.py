@@ -1,9 +1,11 @@
-"""The first server, with an intact disk, takes itself for the whole fleet after a reboot and serves fresh empty answers.
+"""The first server, with an intact disk, takes itself for the whole fleet after a reboot and serves fresh empty
+answers.
 
-Promises: G2, G12, S20 (a node whose members are out of reach serves lookups only as stale), R1.
-Trigger: it stops (SIGTERM) within 1 s of the second server's join, after it has routed to that server, and reboots into a cut.
-With --full-disk there is no race: its disk is full from before the join until the reboot. --control waits until members.json
-has the peer.
+Promises: crates/zroute-proto/README.md, docs/concepts.md, docs/guarantees.md (a node whose members are out of reach
+serves lookups only as stale), docs/guarantees.md.
+Trigger: it stops (SIGTERM) within 1 s of the second server's join, after it has routed to that server, and reboots into
+a cut. With --full-disk there is no race: its disk is full from before the join until the reboot. --control waits until
+members.json has the peer.
 Expected: stale answers for the peer's app.
 Got: fresh empty answers from 3 s after the start until the cut ends.
 """

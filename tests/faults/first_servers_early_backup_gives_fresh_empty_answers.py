@@ -1,7 +1,9 @@
-"""The first server, restored from a backup made before others joined, answers fresh and empty for every app of the fleet.
+"""The first server, restored from a backup made before others joined, answers fresh and empty for every app of the
+fleet.
 
-Promises: "A node that comes back with an old or empty disk catches up before it votes or answers" (R2); an empty answer is fresh
-only if the agent knows that no instance runs (G2); without a peer, an app without a live route is stale (G12).
+Promises: "A node that comes back with an old or empty disk catches up before it votes or answers" (docs/guarantees.md);
+an empty answer is fresh only if the agent knows that no instance runs (docs/guarantees.md); without a peer, an app
+without a live route is stale (docs/concepts.md).
 Expected: n0, which has `join` addresses and no `bootstrap`, answers 503 for web while it reaches no peer.
 Got: after 3 s it is ready and answers 200 with no route, because the backup's members.json says that it was alone.
 

@@ -1,9 +1,10 @@
 """On a full file system, a bulk stop makes a lookup of an unrelated, small app spin until all stops are applied.
 
-Promise (P4, B4, B12, L12): a shared-memory lookup never waits for the agent, and answers within 5 ms during bulk updates.
+Promise (P4, docs/guarantees.md, docs/route-table.md): a shared-memory lookup never waits for the agent, and answers
+within 5 ms during bulk updates.
 
-Trigger: the file system of n0's table is full. n1 stops its 100,000 instances of "job" in one transaction, while a proxy on
-n0 picks with a key among the 1,000 unchanged instances of "web".
+Trigger: the file system of n0's table is full. n1 stops its 100,000 instances of "job" in one transaction, while a
+proxy on n0 picks with a key among the 1,000 unchanged instances of "web".
 Expected: each pick takes about 0.03 ms. The thread's CPU time is measured, and 25 ms are accepted.
 Got: in about a third of the rounds one pick takes 50 to 350 ms, because each stop restarts every read in progress.
 --control leaves space on the file system.

@@ -1,6 +1,6 @@
 """The Go example proxy sends a failed GET again to the same instance, after its agent has seen that instance stop.
 
-Promise (E16, P6): the proxy "never retries on one that has stopped meanwhile".
+Promise (P6, docs/guarantees.md): the proxy "never retries on one that has stopped meanwhile".
 
 Trigger: a GET is in progress on a kept-alive connection to instance "old". The orchestrator writes "old" as stopped and
 "new" as running, the write is acknowledged, and "old" then closes the connection without a response.

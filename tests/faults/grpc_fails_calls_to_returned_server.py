@@ -1,8 +1,9 @@
 """gRPC fails every call although the agent routes to a healthy instance, whose server was drained and has returned.
 
-Promise (B11, E4, EX9): an example fails no request while a healthy instance is routed, and follows a change within 1.4 s.
-Trigger: two servers of one region have one instance each. The first is drained, and its instance refuses connections for 30 s.
-It listens again, its server is undrained, and 2 s later the second server is drained.
+Promise (docs/guarantees.md, docs/proxies.md): an example fails no request while a healthy instance is routed, and
+follows a change within 1.4 s.
+Trigger: two servers of one region have one instance each. The first is drained, and its instance refuses connections
+for 30 s. It listens again, its server is undrained, and 2 s later the second server is drained.
 Expected: no call fails.
 --control keeps the instance listening. --cut cuts the first server off instead of draining it.
 """

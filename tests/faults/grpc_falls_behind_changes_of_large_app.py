@@ -1,6 +1,6 @@
 """A gRPC client falls ever further behind while a large app changes often.
 
-Promise (E6): an xDS client follows stops at most 1.4 s after its agent.
+Promise (docs/guarantees.md): an xDS client follows stops at most 1.4 s after its agent.
 Trigger: ten of 1,000 instances are replaced each second.
 Got: calls to a stopped instance for 8 s, since the client acknowledged updates faster than it applied them.
 """

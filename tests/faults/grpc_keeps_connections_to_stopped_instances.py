@@ -1,8 +1,9 @@
 """A gRPC client keeps a connection to every instance that has stopped, and dials its address again when that closes.
 
-Promise (B6, E4): once its agent has seen a stop, a proxy leaves the instance alone, and it fails no request in plain use.
-Trigger: an app of 50 instances is deployed 30 times, each time to new addresses. The client has the usual limit of 1,024
-descriptors. A stopped instance's address still accepts connections, as when another app has taken it.
+Promise (P6, docs/proxies.md): once its agent has seen a stop, a proxy leaves the instance alone, and it fails no
+request in plain use.
+Trigger: an app of 50 instances is deployed 30 times, each time to new addresses. The client has the usual limit of
+1,024 descriptors. A stopped instance's address still accepts connections, as when another app has taken it.
 Expected: no call fails, and the client's descriptors stay in proportion to the running instances.
 --control deploys twice.
 """

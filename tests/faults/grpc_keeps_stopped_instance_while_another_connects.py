@@ -1,12 +1,15 @@
-"""While one instance of a region does not answer its connection attempt, the gRPC example misses the stops of the others.
+"""While one instance of a region does not answer its connection attempt, the gRPC example misses the stops of the
+others.
 
-Promise: once a node has seen that an instance stopped, it never routes to it (B6, P6); an xDS client follows within 1.4 s (E6).
-Trigger: i0 and i1 are healthy. i2 is written as `running`, but packets to it are dropped, as for a VM whose network is not up.
-Then i0 is written as `stopped`; its process has not yet closed its connections.
+Promise: once a node has seen that an instance stopped, it never routes to it (P6); an xDS client follows within 1.4 s
+(docs/guarantees.md).
+Trigger: i0 and i1 are healthy. i2 is written as `running`, but packets to it are dropped, as for a VM whose network is
+not up. Then i0 is written as `stopped`; its process has not yet closed its connections.
 Expected: no call that starts over 1.4 s after the agent has shown the stop reaches i0.
-Got: half of the calls do, until the attempt to reach i2 times out after 20 s. The round robin of grpcio 1.86 keeps its previous
-endpoint list meanwhile, and the agent sends all instances of one region and weight as one locality.
---control drops no packets. --distinct-weights gives each instance its own weight, and so its own locality, to confirm the cause.
+Got: half of the calls do, until the attempt to reach i2 times out after 20 s. The round robin of grpcio 1.86 keeps its
+previous endpoint list meanwhile, and the agent sends all instances of one region and weight as one locality.
+--control drops no packets. --distinct-weights gives each instance its own weight, and so its own locality, to confirm
+the cause.
 """
 
 import sys

@@ -1,9 +1,11 @@
 """Checks of one app that hang keep another app's crashed instance routed.
 
-Promise (H10, G10): a row whose check and its confirmation fail is `unhealthy`, so with an interval of 1 s within about 2 s.
-Trigger: 12,000 instances of one app accept connections but do not answer; their HTTP checks have an interval of 20 s, and so a
-timeout of 10 s. Then an instance of another app, checked each second, exits.
-Expected: it is unrouted within 5 s. Got: it stays a fresh route, since all checks share one queue and 4,096 connections.
+Promise (docs/concepts.md, docs/health.md): a row whose check and its confirmation fail is `unhealthy`, so with an
+interval of 1 s within about 2 s.
+Trigger: 12,000 instances of one app accept connections but do not answer; their HTTP checks have an interval of 20 s,
+and so a timeout of 10 s. Then an instance of another app, checked each second, exits.
+Expected: it is unrouted within 5 s. Got: it stays a fresh route, since all checks share one queue and 4,096
+connections.
 --control has 3,000 hanging instances.
 """
 

@@ -1,9 +1,9 @@
 """HAProxy keeps routing to an instance that its agent lists as stopped, for as long as an unrelated owner is masked.
 
-Promise: B6 and P6; E6, a DNS proxy follows a stop at most 1.4 s later.
-Trigger: an owner of another app does not fit in the observer's tmpfs. The operator stops the agent and deletes the table, as
-docs/storage.md advises. The app's only instance stops meanwhile.
-With --keep-table nothing is deleted: the agent is killed just after it has shown the stop, before HAProxy's next query.
+Promise: P6; docs/guarantees.md, a DNS proxy follows a stop at most 1.4 s later.
+Trigger: an owner of another app does not fit in the observer's tmpfs. The operator stops the agent and deletes the
+table, as docs/storage.md advises. The app's only instance stops meanwhile. With --keep-table nothing is deleted: the
+agent is killed just after it has shown the stop, before HAProxy's next query.
 Expected: no request reaches the instance 3 s after the restarted agent lists it as stopped.
 Got: DNS answers SERVFAIL, and every request reaches it.
 --control leaves the restart out. It needs haproxy and dig.

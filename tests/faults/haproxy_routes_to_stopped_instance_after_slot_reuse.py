@@ -1,14 +1,17 @@
-"""With more instances than template slots, the HAProxy example keeps sending new requests to stopped instances, without end.
+"""With more instances than template slots, the HAProxy example keeps sending new requests to stopped instances, without
+end.
 
-Promise: once a node has seen that an instance stopped, it never routes to it (B6, P6). With the example settings, a DNS proxy
-follows a stop within 1.4 s (E6) and keeps no stopped instance (E4).
-Trigger: no fault. An app has 70 instances in the nearest region, and requests take 200 ms. Five instances are written as
-`stopped`, and their processes have not yet closed their connections.
+Promise: once a node has seen that an instance stopped, it never routes to it (P6). With the example settings, a DNS
+proxy follows a stop within 1.4 s (docs/guarantees.md) and keeps no stopped instance (docs/proxies.md).
+Trigger: no fault. An app has 70 instances in the nearest region, and requests take 200 ms. Five instances are written
+as `stopped`, and their processes have not yet closed their connections.
 Expected: no request that starts over 1.4 s after the agent has shown the stops reaches those instances.
-Got: they get requests until the end of the run. HAProxy 2.6 gives each free `server-template` slot to another instance, but a
-connection that was busy returns to that slot's pool, and is reused although it leads to the previous address.
---control has 30 instances, so that no slot is reused. --draining writes `draining`, whose open requests then never end (O15).
---no-pool adds `pool-max-conn 0` and `option http-server-close` to the example, to confirm the cause. --long observes for 120 s.
+Got: they get requests until the end of the run. HAProxy 2.6 gives each free `server-template` slot to another instance,
+but a connection that was busy returns to that slot's pool, and is reused although it leads to the previous address.
+--control has 30 instances, so that no slot is reused. --draining writes `draining`, whose open requests then never end
+(docs/deployment.md).
+--no-pool adds `pool-max-conn 0` and `option http-server-close` to the example, to confirm the cause. --long observes
+for 120 s.
 """
 
 import sys

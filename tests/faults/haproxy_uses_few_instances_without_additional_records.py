@@ -1,11 +1,12 @@
-"""For an app of 101 to 124 instances in one region, the HAProxy example sends all requests to a few of them, down to one.
+"""For an app of 101 to 124 instances in one region, the HAProxy example sends all requests to a few of them, down to
+one.
 
-Promise: the example routes to up to 64 nearest instances (E8), and has the settings without which HAProxy "uses few of the
-instances" (E4, docs/proxies.md).
+Promise: the example routes to up to 64 nearest instances (examples/haproxy/haproxy.cfg), and has the settings without
+which HAProxy "uses few of the instances" (docs/proxies.md).
 Trigger: no fault. The app grows from 100 to 124 instances. Then HAProxy is started again three times.
 Expected: about 64 instances get requests, as with 100 or 125.
-Got: 1 to about 30 after the growth, and after some starts, for as long as the app has that size. In this range all SRV records
-fit in 8,192 bytes, so the agent does not truncate, and leaves out nearly all of their addresses instead.
+Got: 1 to about 30 after the growth, and after some starts, for as long as the app has that size. In this range all SRV
+records fit in 8,192 bytes, so the agent does not truncate, and leaves out nearly all of their addresses instead.
 --control grows from 126 to 150 instances.
 """
 

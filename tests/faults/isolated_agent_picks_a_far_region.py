@@ -1,7 +1,7 @@
 """About 15 s after an agent has lost its peers, it reorders the regions, and last known picks leave the nearest one.
 
-Promise (L2, L4, B11, G10): a pick is from the nearest region that has a route, lookups list the nearest region first, and a
-stale answer carries the last known routes.
+Promise (docs/concepts.md, docs/guarantees.md, docs/route-table.md): a pick is from the nearest region that has a route,
+lookups list the nearest region first, and a stale answer carries the last known routes.
 
 Trigger: an app runs in four regions at 20, 100, 200 and 300 ms from n0. The gossip of n0 is dropped for 22 s.
 Expected: the stale answers keep the order sin, syd, iad, fra.

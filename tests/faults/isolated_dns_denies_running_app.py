@@ -1,6 +1,7 @@
 """DNS answers a plain NXDOMAIN for a running app, although the agent hears no peer and cannot know.
 
-Promise: G2, "An empty answer is fresh only if the agent knows that no instance runs"; R1.
+Promise: docs/guarantees.md, "An empty answer is fresh only if the agent knows that no instance runs";
+docs/guarantees.md.
 Trigger: the observer counts the owner as dead and is then cut off, while the owner returns. The query has no EDNS.
 Expected: SERVFAIL or the last known route, since HTTP calls the same answer stale.
 Got: NXDOMAIN, which is indistinguishable from a fresh one.

@@ -1,6 +1,7 @@
-"""A pick with a key allocates again after each lookup of its thread that returned over 512 instances with a key or filter.
+"""A pick with a key allocates again after each lookup of its thread that returned over 512 instances with a key or
+filter.
 
-Promise (L20): zroute_pick "allocates only during a thread's first calls".
+Promise (crates/zroute-c/include/zroute.h): zroute_pick "allocates only during a thread's first calls".
 
 Trigger: one thread alternates zroute_lookup (key, limit 1,000) and zroute_pick (key) on an app of 600 instances.
 Expected: no allocation in picks 1,001 to 2,000.

@@ -1,6 +1,7 @@
 """A pick with a key or filter panics in an atexit handler or a thread's destructor, if that thread has made one before.
 
-Promise (L17, L15): every C function is thread-safe until zroute_close; ZROUTE_ERROR_INTERNAL is "a bug in the library".
+Promise (crates/zroute-c/include/zroute.h, docs/libzroute.md): every C function is thread-safe until zroute_close;
+ZROUTE_ERROR_INTERNAL is "a bug in the library".
 
 Trigger: a program picks with a key in main, and again in an atexit handler (to flush its logs to an app, say).
 Expected: ZROUTE_OK twice.

@@ -1,9 +1,11 @@
-"""An owner that is killed while it applies a bulk write, and restarts without its log, publishes a part of that write for good.
+"""An owner that is killed while it applies a bulk write, and restarts without its log, publishes a part of that write
+for good.
 
-Promise: a write "is applied whole or not at all" (A5); a large one "is validated whole" and only becomes visible in slices (G4).
+Promise: a write "is applied whole or not at all" (docs/api.md); a large one "is validated whole" and only becomes
+visible in slices (docs/guarantees.md).
 Expected: after the restart every node has all 100,000 rows of the unanswered transaction, or none.
-Got: the table's slices count as committed, so all nodes converge on some thousands of them. The owner is cut off during the write,
-so that no peer has the rest.
+Got: the table's slices count as committed, so all nodes converge on some thousands of them. The owner is cut off during
+the write, so that no peer has the rest.
 
 --control keeps the data directory.
 """

@@ -1,7 +1,8 @@
 """An agent that is killed while it applies over 1,000 changes of a peer deletes all routes of that peer at its restart.
 
-Promise (G3, G1, G10, L12): a restarted agent continues from its previous table and remembers every row; it may be killed at
-any instruction; a restart within 4 s changes no healthy server's routes; a stale answer carries the last known routes.
+Promise (docs/concepts.md, docs/guarantees.md, docs/route-table.md): a restarted agent continues from its previous table
+and remembers every row; it may be killed at any instruction; a restart within 4 s changes no healthy server's routes; a
+stale answer carries the last known routes.
 
 Trigger: n1 has one instance of "db", which never changes. While n0 is down, n1 writes 100,000 rows of another app. n0
 starts, gets SIGKILL while it stores those rows, and starts again at once. With --cut, it then cannot reach n1.

@@ -1,8 +1,10 @@
 """A kill during a catch-up of over 1,000 rows makes the next start delete all of that owner's rows from the table.
 
-Promises: "A restarted agent continues from its previous table, so it remembers every row and every stop" (G3), "after a kill at
-any instruction" (S16); until it is ready "lookups keep their routes" (S19); a restart within 4 s changes no route (G1).
-Expected: a proxy beside n1 always has a route, fresh or last known, to an instance of the healthy n0 that never changed.
+Promises: "A restarted agent continues from its previous table, so it remembers every row and every stop"
+(docs/guarantees.md), "after a kill at any instruction" (crates/zroute-table/README.md); until it is ready "lookups keep
+their routes" (crates/zroute-proto/README.md); a restart within 4 s changes no route (docs/guarantees.md).
+Expected: a proxy beside n1 always has a route, fresh or last known, to an instance of the healthy n0 that never
+changed.
 Got: the start removes n0 from the table, so the proxy has no route until n1 has loaded all of n0's rows again.
 
 --control kills n1 after the merge. --isolate also cuts n1 off at the kill, and the route then stays away.

@@ -1,7 +1,8 @@
 """An agent that is killed while it applies a peer's transactions deletes all routes of that peer at its restart.
 
-Promise (G3, G1, G10, L12): a restarted agent continues from its previous table and remembers every row; it may be killed at
-any instruction; a restart within 4 s changes no healthy server's routes; a stale answer carries the last known routes.
+Promise (docs/concepts.md, docs/guarantees.md, docs/route-table.md): a restarted agent continues from its previous table
+and remembers every row; it may be killed at any instruction; a restart within 4 s changes no healthy server's routes; a
+stale answer carries the last known routes.
 
 Trigger: n1 has one instance of "db", which never changes. n1 commits 30 transactions of 900 rows of another app, and n0
 gets SIGKILL while it applies them. n0 restarts at once. With --cut, it cannot reach n1 after the restart.

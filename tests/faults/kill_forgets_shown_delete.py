@@ -1,10 +1,12 @@
 """An agent that is killed just after it has shown a delete forgets it, and routes to the deleted instance again.
 
-Promise: P6 and B6, "Once a server has shown that an instance stopped, it never routes to it, also across its own restart";
-S16, "After a kill at any instruction ... no row that a reader saw replaced or deleted comes back"; G3; G10.
-Trigger: no disk or table is lost. The observer loses an update of web-1 and gets its later delete; a third node gets only the
-update. The observer, busy with writes of its own, is killed as soon as a lookup shows the delete, and the owner fails too.
-With --no-update there is only the delete, and the check is P8: the two survivors must reach equal digests.
+Promise: P6, "Once a server has shown that an instance stopped, it never routes to it, also across its own restart";
+crates/zroute-table/README.md, "After a kill at any instruction ... no row that a reader saw replaced or deleted comes
+back"; docs/guarantees.md; docs/concepts.md.
+Trigger: no disk or table is lost. The observer loses an update of web-1 and gets its later delete; a third node gets
+only the update. The observer, busy with writes of its own, is killed as soon as a lookup shows the delete, and the
+owner fails too. With --no-update there is only the delete, and the check is P8: the two survivors must reach equal
+digests.
 Expected: no later lookup on the observer has web-1.
 Got: the restarted observer fetches the update from the third node, and gives web-1 as a fresh route.
 --control kills the observer 0.2 s later.

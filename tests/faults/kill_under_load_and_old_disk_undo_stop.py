@@ -1,7 +1,7 @@
 """After a kill under write load, an old log replaces the rows of an intact table, and an acknowledged stop is undone.
 
-Promise: with an old directory the rows are recovered from the table, also after a kill at any instruction, and a
-server never routes to an instance that it has shown stopped (S10, S16, P1, P6).
+Promise: with an old directory the rows are recovered from the table, also after a kill at any instruction, and a server
+never routes to an instance that it has shown stopped (P1, P6, crates/zroute-table/README.md, docs/storage.md).
 Trigger: a cut-off owner stops an instance, is killed while 16 clients write, and starts from a backup with its table.
 Expected: no server routes to the instance after the heal. The kill is a race, so there are several attempts.
 --control: the clients finish before the kill.

@@ -1,6 +1,7 @@
 """An owner's own listing cannot be applied again above 64 MiB, although an owner may hold 300 MiB.
 
-Promises: C11 (the output of `instances --node NODE --json` can be applied again), O26 and O28, which need `apply --replace`.
+Promises: docs/cli.md (the output of `instances --node NODE --json` can be applied again), docs/runbook.md, which need
+`apply --replace`.
 Trigger: 70,000 rows with 1,000 bytes of metadata. --control uses 30,000.
 Expected: exit status 0. Got: exit status 2, and a replacement cannot be split.
 """

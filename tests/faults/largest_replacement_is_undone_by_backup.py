@@ -1,8 +1,8 @@
 """A row that a replacement of exactly 250,000 rows has deleted returns on every node after a backup is restored.
 
-Promise: P1; S21, "replacing all rows also deletes rows that the disk has lost".
-Trigger: web-1 is only in a backup. The owner starts from an empty disk and replaces its rows with 250,000 others. Later it
-starts from the backup.
+Promise: P1; crates/zroute-proto/README.md, "replacing all rows also deletes rows that the disk has lost".
+Trigger: web-1 is only in a backup. The owner starts from an empty disk and replaces its rows with 250,000 others. Later
+it starts from the backup.
 Expected: web-1 stays deleted.
 Got: every node routes to it.
 --control replaces with 249,999 rows.

@@ -1,8 +1,10 @@
 """The last server of a fleet never becomes ready again after a restart, although its dead peer has been removed.
 
-Promise: M12 (removing a dead member purges it), M9 (so does `retention`), G13 (staleness ends by itself), G3, O24.
-Trigger: one of two servers dies for good. The other agent restarts, and the operator follows the runbook's "Dead server"
-    with `zroute member remove`. With --retention, nobody removes it: the retention period ends, and then the agent restarts.
+Promise: docs/runbook.md (removing a dead member purges it), docs/protocol.md (so does `retention`), docs/concepts.md
+(staleness ends by itself), docs/guarantees.md, docs/runbook.md.
+Trigger: one of two servers dies for good. The other agent restarts, and the operator follows the runbook's "Dead
+server" with `zroute member remove`. With --retention, nobody removes it: the retention period ends, and then the agent
+restarts.
 Expected: the survivor, now the only member, is ready and gives fresh routes to its own instance.
 Got: /v1/ready and every lookup return 503 without end, also after another restart with --bootstrap.
 --control removes the member before the restart.

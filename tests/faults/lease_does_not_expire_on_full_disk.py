@@ -1,6 +1,7 @@
 """On a full disk, the lease of a crashed instance never expires, so every node keeps it as a fresh route.
 
-Promise: H7, a lease ends the route when its writer stops; G6, "A full or failing disk fails only that server's writes"; B11.
+Promise: docs/health.md, a lease ends the route when its writer stops; docs/guarantees.md, "A full or failing disk fails
+only that server's writes"; docs/guarantees.md.
 Trigger: the owner's disk is full, and one write of another row fails. Nothing renews the lease of 5 s.
 Expected: a peer has no route after 25 s.
 Got: a fresh route.

@@ -1,6 +1,6 @@
 """A lease does not expire while other clients keep its owner busy with large writes, on a healthy disk.
 
-Promise: H7, "A lease ends the route when the row is not written for ttl_seconds"; B11.
+Promise: docs/health.md, "A lease ends the route when the row is not written for ttl_seconds"; docs/guarantees.md.
 Trigger: no fault. Four clients repeat transactions of 20,000 unchanged rows, which take no version and use no disk.
 Expected: web-1, with ttl_seconds 2 and no renewal, is unrouted after about 2 s.
 Got: it stays a fresh route for many times that.

@@ -1,10 +1,11 @@
 """Leases of running instances expire while their punctual renewal waits inside the agent for another client's upload.
 
-Promise (H7, G2, P5): a lease ends only if its row is not written for `ttl_seconds`, and one client's update blocks no other.
-Trigger: no fault. An orchestrator renews 12,000 leases of 5 s each second, in one request of 1.3 MiB. Another client streams
-a transaction of 1.1 MiB with chunked encoding, and takes 8 s for it, well within the API's limits.
-Expected: the app keeps its routes. Got: all leases expire, and peers give a fresh empty answer. A chunked body above 1 MiB takes
-the whole budget of 64 MiB, and the lease clock runs while the renewal waits for it.
+Promise (P5, docs/guarantees.md, docs/health.md): a lease ends only if its row is not written for `ttl_seconds`, and one
+client's update blocks no other.
+Trigger: no fault. An orchestrator renews 12,000 leases of 5 s each second, in one request of 1.3 MiB. Another client
+streams a transaction of 1.1 MiB with chunked encoding, and takes 8 s for it, well within the API's limits.
+Expected: the app keeps its routes. Got: all leases expire, and peers give a fresh empty answer. A chunked body above 1
+MiB takes the whole budget of 64 MiB, and the lease clock runs while the renewal waits for it.
 --control sends the same upload with Content-Length.
 """
 

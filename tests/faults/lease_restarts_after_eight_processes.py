@@ -1,8 +1,9 @@
 """Each restart renews a short lease again (K52) once long leases remain from eight earlier processes.
 
-Promise: H7, R1; docs/health.md: a lease "keeps its age over further [restarts] that keep the table".
-Trigger: the agent restarts repeatedly, and each of its first 8 processes gets one new row with a lease of an hour.
-Then an instance with a lease of 5 s crashes, and the agent goes on restarting every 3 s.
+Promise: docs/guarantees.md, docs/health.md; docs/health.md: a lease "keeps its age over further [restarts] that keep
+the table".
+Trigger: the agent restarts repeatedly, and each of its first 8 processes gets one new row with a lease of an hour. Then
+an instance with a lease of 5 s crashes, and the agent goes on restarting every 3 s.
 Expected: no route after 18 s of accepted renewals. Got: a fresh route.
 --control writes the 8 rows without leases.
 """

@@ -1,10 +1,10 @@
 """After another program overwrites rows.log in place, the agent acknowledges writes that no start can read.
 
-Promises: "If another program deletes or replaces the log, one write fails and the next creates it again" (S7); an acknowledged
-write survives its owner's restart and power loss (P1, B1).
+Promises: "If another program deletes or replaces the log, one write fails and the next creates it again"
+(docs/storage.md); an acknowledged write survives its owner's restart and power loss (P1).
 Expected: the writes that were acknowledged after `cp OLD_COPY rows.log` exist after a reboot.
-Got: no write fails, and all are lost. The agent compares only the inode, and appends beyond a hole. The start takes the hole for
-corruption. The owner is cut off meanwhile, so that no peer can return the rows.
+Got: no write fails, and all are lost. The agent compares only the inode, and appends beyond a hole. The start takes the
+hole for corruption. The owner is cut off meanwhile, so that no peer can return the rows.
 
 --truncate empties the file instead, as logrotate's copytruncate does. --control replaces it by a rename.
 """

@@ -1,11 +1,14 @@
-"""After a long outage of an intact disk, a reboot deletes everywhere an acknowledged row that a failed write had updated.
+"""After a long outage of an intact disk, a reboot deletes everywhere an acknowledged row that a failed write had
+updated.
 
-Promises: an acknowledged write survives its owner's restart (P1, B1); a failed write "may still take effect" or not (EX15); a full
-or failing disk fails only that server's writes (G6). The disk loses nothing, and no client deletes a row.
-Trigger: an update of web-1 stalls for 4 s and reaches the log. The disk is full, so the update gets 507 and the log stays as it is.
-For half a minute a client's writes fail and 60 checks fail one after another. Then the host reboots.
+Promises: an acknowledged write survives its owner's restart (P1); a failed write "may still take effect" or not
+(docs/guarantees.md); a full or failing disk fails only that server's writes (docs/guarantees.md). The disk loses
+nothing, and no client deletes a row.
+Trigger: an update of web-1 stalls for 4 s and reaches the log. The disk is full, so the update gets 507 and the log
+stays as it is. For half a minute a client's writes fail and 60 checks fail one after another. Then the host reboots.
 Expected: web-1 exists, with its acknowledged weight 100 or the failed update's 50.
-Got: no node has web-1. The owner closed its version gaps over the failed update, so the peers' state says that it was deleted.
+Got: no node has web-1. The owner closed its version gaps over the failed update, so the peers' state says that it was
+deleted.
 
 --control lets only 20 checks fail.
 """

@@ -1,7 +1,10 @@
-"""If a server returns on an empty disk with another `region`, its peers delete the only copies of its rows during its recovery.
+"""If a server returns on an empty disk with another `region`, its peers delete the only copies of its rows during its
+recovery.
 
-Promises: P1, S1, S10, O26 (an agent with the same name recovers its rows from its peers), R3.
-Trigger: "Lost disk" with a mistyped or corrected region, and a recovery that takes over about 0.1 s: 60,000 rows, or with
+Promises: P1, docs/runbook.md, docs/storage.md (an agent with the same name recovers its rows from its peers),
+docs/guarantees.md.
+Trigger: "Lost disk" with a mistyped or corrected region, and a recovery that takes over about 0.1 s: 60,000 rows, or
+with
 --slow-link 3,000 rows at 1 Mbit/s. The operator then restarts it with the previous region. --control keeps the region.
 Expected: all rows are recovered. Got: every server has 0 rows, and `verify` passes.
 """

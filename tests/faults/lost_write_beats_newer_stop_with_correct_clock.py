@@ -1,6 +1,6 @@
 """A recovery puts an owner's versions minutes ahead of its clock, so after another disk loss an older write wins.
 
-Promise: an owner's new writes win over those that its disk has lost, and a shown stop stays (S22, P1, P6).
+Promise: an owner's new writes win over those that its disk has lost, and a shown stop stays (CHANGELOG.md, P1, P6).
 Trigger: the owner starts from a backup during a cut, and a lease expires on a row that a lost write had changed. Within
 two minutes of that recovery it starts from the backup in a cut again, stops an instance, and loses its table.
 Expected: the instance stays stopped after the heal. Every clock is correct throughout.

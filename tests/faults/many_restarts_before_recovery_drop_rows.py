@@ -1,11 +1,11 @@
 """A late recovery deletes an acknowledged row from the peers that hold it, after many restarts of its owner.
 
-Promise: P1, "after an old or empty disk the owner recovers what its peers hold"; S22; R3.
-Trigger: an owner with 25 earlier restarts starts from a backup while the holder of web-1 is down. It restarts 25 more times
-with one write each, and then loses its table. A peer that has missed web-1 stays up, which keeps the restarts short.
+Promise: P1, "after an old or empty disk the owner recovers what its peers hold"; CHANGELOG.md; docs/guarantees.md.
+Trigger: an owner with 25 earlier restarts starts from a backup while the holder of web-1 is down. It restarts 25 more
+times with one write each, and then loses its table. A peer that has missed web-1 stays up, which keeps the restarts
+short.
 Expected: every node has web-1 after the holder's return.
-Got: no node has it.
-With --stop the lost write is a stop of web-1, which must then be stopped on every node.
+Got: no node has it. With --stop the lost write is a stop of web-1, which must then be stopped on every node.
 --control restarts 5 times.
 """
 

@@ -1,7 +1,9 @@
-"""`status` and `zroute_masked_members` omit an owner that is masked until it recovers, so ZrouteOwnersMasked cannot fire.
+"""`status` and `zroute_masked_members` omit an owner that is masked until it recovers, so ZrouteOwnersMasked cannot
+fire.
 
-Promises: N5, N8, C1.
-Trigger: an owner starts from a backup in a cut, and after the heal recovers over a link of 60 kB/s. --control keeps its disk.
+Promises: docs/cli.md, docs/monitoring.md.
+Trigger: an owner starts from a backup in a cut, and after the heal recovers over a link of 60 kB/s. --control keeps its
+disk.
 Expected: the peer's metric equals the number of members that it lists as masked.
 Got: `members` lists 1, and the metric is 0.
 """

@@ -1,9 +1,10 @@
 """Load, random membership faults and a checker. Usage: SEED DURATION_S NODE_COUNT REGION_COUNT [FAULT,FAULT...]
 
-Every owner rewrites one row of the app "clock" with the current time, in small and bulk transactions, and every agent is
-polled for that app. The record is checked after each fault for versions that go back (P2), routes that end between
-servers that stayed connected (G1, M7), fresh routes to dead or cut-off owners (P7), late changes (P3), unequal digests
-(P8) and agents that exit. LIVE_TRANSPORTS is a comma-separated list from which each agent's `live-transport` is drawn.
+Every owner rewrites one row of the app "clock" with the current time, in small and bulk transactions, and every agent
+is polled for that app. The record is checked after each fault for versions that go back (P2), routes that end between
+servers that stayed connected (docs/guarantees.md, docs/protocol.md), fresh routes to dead or cut-off owners (P7), late
+changes (P3), unequal digests (P8) and agents that exit. LIVE_TRANSPORTS is a comma-separated list from which each
+agent's `live-transport` is drawn.
 """
 
 import itertools

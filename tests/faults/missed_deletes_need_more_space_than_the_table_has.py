@@ -1,12 +1,14 @@
-"""A server that misses a bulk delete never merges it, because the merge reserves space for every row that it would delete.
+"""A server that misses a bulk delete never merges it, because the merge reserves space for every row that it would
+delete.
 
-Promises: all connected servers have the same rows within 2 minutes of a heal (P8, B8); "the space of deleted rows serves rows of
-any size, and stops need no space" (S17). The documents excuse only a change that does not fit. This table uses under half of its
-tmpfs, and the result would be 2 rows.
+Promises: all connected servers have the same rows within 2 minutes of a heal (P8); "the space of deleted rows serves
+rows of any size, and stops need no space" (crates/zroute-table/README.md). The documents excuse only a change that does
+not fit. This table uses under half of its tmpfs, and the result would be 2 rows.
 Expected: after the heal n1 has n0's two rows, and routes to both.
 Got: n1 keeps all deleted rows, masks the healthy n0 for good, never gets web-2, and answers 503 for web.
 
---control leaves out the cut, so that the same deletes arrive as a transaction. --update changes each row's weight instead.
+--control leaves out the cut, so that the same deletes arrive as a transaction. --update changes each row's weight
+instead.
 """
 
 import sys

@@ -1,8 +1,10 @@
 """A server that has missed a rewrite of an owner's rows never catches up, although the result has the same size.
 
-Promise (B8, P8, R1, G21): after a cut or a restart all servers have the same rows within 2 minutes.
-Trigger: all tables are on 64 MiB file systems, the default of a container's /dev/shm, and nothing else uses those. n0 has
-rows that fill under half of it, well within the quota of 60%. While n2's agent restarts, n0 changes the weight of each row.
+Promise (P8, docs/guarantees.md, docs/protocol.md): after a cut or a restart all servers have the same rows within 2
+minutes.
+Trigger: all tables are on 64 MiB file systems, the default of a container's /dev/shm, and nothing else uses those. n0
+has rows that fill under half of it, well within the quota of 60%. While n2's agent restarts, n0 changes the weight of
+each row.
 Expected: n2 catches up like n1, which applies the same write without trouble.
 Got: n2 defers n0 for ever ("over the budget for table space"), and answers 503 for its apps and for every unknown app.
 --control restarts n2 before the write.

@@ -1,8 +1,10 @@
 """A mute on the two hubs of a region stops all repair of that owner's rows on the region's other servers.
 
-Promises: Q16 and C4 (a mute acts on one agent alone), P1, P3, P8, G10 (a fresh answer's routes are running).
-Trigger: `zroute mute OWNER` on two servers that are hubs. Then the owner stops one instance and starts another during a network
-cut of 0.5 s, and its agent restarts. --cut-only uses a cut of 4 s and no restart, which shows it in about half of the runs.
+Promises: docs/cli.md, docs/quarantine.md (a mute acts on one agent alone), P1, P3, P8, docs/concepts.md (a fresh
+answer's routes are running).
+Trigger: `zroute mute OWNER` on two servers that are hubs. Then the owner stops one instance and starts another during a
+network cut of 0.5 s, and its agent restarts. --cut-only uses a cut of 4 s and no restart, which shows it in about half
+of the runs.
 --control mutes on two servers that are no hubs.
 Expected: after the heal, the servers that have muted nobody route only to the new instance.
 Got: they give the stopped instance as a fresh route for as long as the mutes last (--full-wait waits 130 s).

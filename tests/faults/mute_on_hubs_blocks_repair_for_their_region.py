@@ -1,10 +1,12 @@
 """If a region's two hubs mute an owner, the region's other servers, which do not mute it, never get its missed changes.
 
-Promise: Q16 and C4, a mute acts "on this agent alone"; P8; G21; G18, "no role affects correctness"; G10.
-Trigger: two of a region's five servers, which happen to be its hubs, mute an owner in another region. The regions are cut for
-2 s (or as many seconds as the first argument says), during which the owner stops web-1 and starts web-2.
+Promise: docs/cli.md, docs/quarantine.md, a mute acts "on this agent alone"; P8; docs/protocol.md; docs/protocol.md, "no
+role affects correctness"; docs/concepts.md.
+Trigger: two of a region's five servers, which happen to be its hubs, mute an owner in another region. The regions are
+cut for 2 s (or as many seconds as the first argument says), during which the owner stops web-1 and starts web-2.
 Expected: soon after the heal, the other three route to web-2 and not to web-1.
-Got: they give web-1 as a fresh route, with no warning, until a hub unmutes the owner. After a cut of 10 s they mask the owner.
+Got: they give web-1 as a fresh route, with no warning, until a hub unmutes the owner. After a cut of 10 s they mask the
+owner.
 --long waits 125 s.
 --control mutes the owner on two servers that are no hubs.
 """

@@ -1,8 +1,9 @@
 """A mute on a region's two hubs ends the repair of that owner's rows on a server that has muted nobody.
 
-Promise: P8, B8, P1 (a change reaches every connected server), G10, G21, Q16 (a mute acts on one agent).
+Promise: P1, P8 (a change reaches every connected server), docs/concepts.md, docs/protocol.md, docs/quarantine.md (a
+mute acts on one agent).
 Trigger: the two hubs of a region of three mute an owner in another region. The third server is cut off for 3 s, and
-    meanwhile the owner stops an instance. With --reboot, the third server reboots instead.
+meanwhile the owner stops an instance. With --reboot, the third server reboots instead.
 Expected: the third server has the owner's rows soon after the heal.
 Got: it gives fresh routes to the stopped instance until the hubs unmute. After --reboot it never routes to the owner.
 --control leaves the mutes out. --full waits for P8's whole 120 s.

@@ -1,8 +1,9 @@
 """Peers that have muted an owner tell it that they hold none of its rows, so it turns ready without recovering them.
 
-Promises: P1 (after an old or empty disk the owner recovers what its peers hold), P6, R2, S10, S18, O26.
-Trigger: the runbook's "Bad update" step 2 (the owner's agent does not answer, so it is muted on every other server), then
-"Lost disk" for that owner, from a backup or, with --empty-disk, from nothing. --control leaves out the mutes.
+Promises: P1 (after an old or empty disk the owner recovers what its peers hold), P6, docs/guarantees.md,
+docs/protocol.md, docs/runbook.md, docs/storage.md.
+Trigger: the runbook's "Bad update" step 2 (the owner's agent does not answer, so it is muted on every other server),
+then "Lost disk" for that owner, from a backup or, with --empty-disk, from nothing. --control leaves out the mutes.
 Expected: the ready owner has the rows that its connected peers hold, and the procedure keeps them.
 Got: it is ready and fresh with the backup's rows and no warning, and routes to a stopped instance. The procedure's
 `apply --replace` then deletes the acknowledged rows for good, in the whole fleet.

@@ -1,10 +1,13 @@
-"""An owner with an empty disk turns ready and fresh without its rows, although all its peers are up, connected and hold them.
+"""An owner with an empty disk turns ready and fresh without its rows, although all its peers are up, connected and hold
+them.
 
-Promise: P1, "after an old or empty disk the owner recovers what its peers hold"; R2; S18; G2.
+Promise: P1, "after an old or empty disk the owner recovers what its peers hold"; docs/guarantees.md; docs/protocol.md;
+docs/guarantees.md.
 Trigger: the runbook's "run zroute mute on every other server" for an owner whose agent does not answer, followed by its
 "Lost disk" procedure.
 Expected: the owner recovers web-1 before its first fresh answer.
-Got: the peers answer that they hold nothing. The owner lists no row and answers fresh and empty, until a peer unmutes it.
+Got: the peers answer that they hold nothing. The owner lists no row and answers fresh and empty, until a peer unmutes
+it.
 --control leaves the mutes out.
 """
 

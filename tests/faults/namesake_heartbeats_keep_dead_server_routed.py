@@ -1,12 +1,13 @@
 """A starting agent sends heartbeats for a name that it has not been granted, which keeps a dead server routed.
 
-Promise: P7, B7, M3 (a dead server's instances are unroutable everywhere within 15 s), G8, M15, O26.
+Promise: P7, crates/zroute-proto/README.md (a dead server's instances are unroutable everywhere within 15 s),
+crates/zroute-proto/README.md, docs/guarantees.md, docs/runbook.md.
 Trigger: a server dies, and within 7 s an agent with its name starts at another address (a replacement host, or the same
-    disk after a reboot with a new address). As under the packaged unit, that agent is restarted whenever it exits.
-    With --namesake-first, the second agent is a misconfigured one that is already in that loop when the server dies.
+disk after a reboot with a new address). As under the packaged unit, that agent is restarted whenever it exits. With
+--namesake-first, the second agent is a misconfigured one that is already in that loop when the server dies.
 Expected: the dead server's instance is unrouted within 15 s, and the new agent joins.
-Got: all servers give fresh routes to the dead instance for as long as the loop runs. The new agent exits every 12 s with
-    "another live agent has the node name", although it is the only process with that name.
+Got: all servers give fresh routes to the dead instance for as long as the loop runs. The new agent exits every 12 s
+with "another live agent has the node name", although it is the only process with that name.
 --control starts the second agent 10 s after the death.
 """
 

@@ -1,6 +1,7 @@
 """A second agent with a live server's name passes the name check when its seed reboots, and unroutes the original.
 
-Promises: G1 (a healthy server's routes do not change), and that an agent whose name is alive does not join.
+Promises: docs/guarantees.md (a healthy server's routes do not change), and that an agent whose name is alive does not
+join.
 Trigger: a host with a copied `node` setting waits in its name check. Its seed, a third server, reboots meanwhile.
 --restart only restarts the seed's agent.
 Expected: the original's instance stays routed on an uninvolved server until the namesake exits.

@@ -1,11 +1,13 @@
-"""After two agents with one name have met, the survivor's running instances are unrouted for a reboot that never happened.
+"""After two agents with one name have met, the survivor's running instances are unrouted for a reboot that never
+happened.
 
-Promise: R1, G2, G9, M15 (the later process exits), G8 (only a host's reboot unroutes its rows), A27.
+Promise: crates/zroute-proto/README.md, docs/concepts.md, docs/guarantees.md (the later process exits),
+docs/guarantees.md (only a host's reboot unroutes its rows), docs/api.md.
 Trigger: a server, whose agent has restarted once since it wrote its rows, is cut off. Meanwhile an agent with the same
-    name starts on another host and writes one row. The cut heals, and the later agent exits as documented.
+name starts on another host and writes one row. The cut heals, and the later agent exits as documented.
 Expected: the survivor's two instances, which ran throughout, are routed again.
-Got: every server, the survivor included, answers fresh and empty until a client writes each row again.
-    `zroute explain` says that the host has rebooted.
+Got: every server, the survivor included, answers fresh and empty until a client writes each row again. `zroute explain`
+says that the host has rebooted.
 --control leaves the second agent's write out.
 """
 

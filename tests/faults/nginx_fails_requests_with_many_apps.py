@@ -1,9 +1,10 @@
 """With the example's upstream repeated for 300 apps, nginx keeps failing requests for healthy apps.
 
-Promise (E4, E10): with the example's settings no request fails while a healthy instance exists.
+Promise (docs/proxies.md, examples/nginx/nginx.conf): with the example's settings no request fails while a healthy
+instance exists.
 Trigger: no fault and no change. 300 apps have 4 instances each, and nginx has run for 15 s.
-Expected: no failure. Got: 502. nginx sends the queries of all names and targets together, its socket drops responses, and it
-removes the servers whose targets timed out.
+Expected: no failure. Got: 502. nginx sends the queries of all names and targets together, its socket drops responses,
+and it removes the servers whose targets timed out.
 --control has 3 apps.
 """
 

@@ -1,9 +1,9 @@
 """nginx answers 502 instead of retrying if the app's routes change while it waits for a connection.
 
-Promise (E4, E10): the example fails no request while a healthy instance exists.
+Promise (docs/proxies.md, examples/nginx/nginx.conf): the example fails no request while a healthy instance exists.
 Trigger: four of eight instances drop all packets, as on a server that has just died. Other instances start meanwhile.
-Expected: each request that times out is sent to a healthy instance. Got: 502, "no live upstreams", since nginx ends the retries
-of a request once a DNS answer has changed the upstream's servers.
+Expected: each request that times out is sent to a healthy instance. Got: 502, "no live upstreams", since nginx ends the
+retries of a request once a DNS answer has changed the upstream's servers.
 --control starts no instance.
 """
 

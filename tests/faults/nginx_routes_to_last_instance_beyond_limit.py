@@ -1,6 +1,6 @@
 """The nginx example sends requests to an app's last instance for up to 2 s after its stop.
 
-Promise (E6): a DNS proxy follows stops at most 1.4 s after its agent.
+Promise (docs/guarantees.md): a DNS proxy follows stops at most 1.4 s after its agent.
 Trigger: the only instance stops just after nginx has resolved it.
 Got: up to 2 s, through the fallback upstream, whose `valid=1s` resolves every 2 s.
 --control uses HAProxy.

@@ -1,6 +1,7 @@
 """The nginx example sends requests to a stopped instance for 2 s, and for 3 s if the app is large.
 
-Promise: with the example settings, a DNS proxy follows stops at most 1.4 s after its agent (E6, the limit on P6).
+Promise: with the example settings, a DNS proxy follows stops at most 1.4 s after its agent (docs/guarantees.md, the
+limit on P6).
 Trigger: plain stops, at times that are spread over nginx's refresh period.
 Expected: no request that starts over 1.4 s after the local agent has shown a stop reaches that instance.
 Got: up to 2.0 s. nginx counts `valid=1s` in whole seconds and adds one, so it resolves every 2 s.

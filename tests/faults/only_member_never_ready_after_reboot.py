@@ -1,7 +1,9 @@
 """The only member of a fleet never becomes ready after a reboot.
 
-Promises: R1, P1, and the runbook: an agent without a table "is ready once it reaches over half of the fleet".
-Trigger: the other servers die and are removed with `member remove`, and the last one reboots with its usual `join` list.
+Promises: P1, docs/guarantees.md, and the runbook: an agent without a table "is ready once it reaches over half of the
+fleet".
+Trigger: the other servers die and are removed with `member remove`, and the last one reboots with its usual `join`
+list.
 --first-server instead reboots a first server after step 3 of deployment.md, before any other is installed.
 Expected: the agent is ready within 20 s, since it is the whole fleet.
 --control restarts the agent without a reboot.

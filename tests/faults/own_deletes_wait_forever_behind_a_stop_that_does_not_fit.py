@@ -1,7 +1,8 @@
 """On a full tmpfs, an owner's deletes wait for an earlier stop, which waits for the space that they would free.
 
-Promises: "the space of deleted rows serves rows of any size" (S17); stops and deletes of existing rows pass every limit but that
-of writes waiting for the disk (Q1); a write is acknowledged once it fits (S14).
+Promises: "the space of deleted rows serves rows of any size" (crates/zroute-table/README.md); stops and deletes of
+existing rows pass every limit but that of writes waiting for the disk (docs/quarantine.md); a write is acknowledged
+once it fits (docs/storage.md).
 Expected: deleting all other rows, about 18,000, is acknowledged, and then so are the 1,000 stops.
 Got: neither is ever acknowledged, and the server's lookups of its own rows stay stale.
 

@@ -1,6 +1,6 @@
 """A part of a transaction, left by a kill, spreads to a server that was never killed, and stays. A variant of K33.
 
-Promises: G4, A5, G14, R1.
+Promises: ARCHITECTURE.md, docs/api.md, docs/guarantees.md.
 Trigger: the observer is killed while it stores a transaction that a third server has missed, and the owner dies.
 --control kills the observer after the transaction is visible.
 Expected: the third server lists all of the transaction's rows or none.

@@ -1,6 +1,7 @@
 """After a short pause, a reader gives a fresh route from a deleted table to an instance whose stop was acknowledged.
 
-Promise: G5, "No interface reports a change before lookups on that server see it"; P6; R1.
+Promise: docs/guarantees.md, "No interface reports a change before lookups on that server see it"; P6;
+docs/guarantees.md.
 Trigger: a reader is paused for under 5 s. Meanwhile the agent restarts without its table and acknowledges a stop.
 Expected: no lookup that starts after the acknowledgement has a fresh route.
 Got: lookups return ZROUTE_OK until the reader's thread has mapped the new file.

@@ -1,11 +1,12 @@
 """After the agent has replaced its table, pick_next returns the failed route and leaves out a healthy one.
 
-Promise (L3, L7, L25): pick_next leaves out the failed routes and takes the rest; a reader follows restarts; a route
-stays valid however the table changes.
+Promise (docs/guarantees.md, docs/route-table.md): pick_next leaves out the failed routes and takes the rest; a reader
+follows restarts; a route stays valid however the table changes.
 
 Trigger: a proxy holds a failed route while its agent restarts without the previous table. An exclusion identifies the
 server by its index in the table that it came from, and the new table assigns other indexes.
-Expected: with one server's web-1 excluded, picks give the other four, and an app whose only route is excluded gives none.
+Expected: with one server's web-1 excluded, picks give the other four, and an app whose only route is excluded gives
+none.
 Got: the excluded route itself, as a fresh answer, and never one of the healthy ones.
 --control restarts the agent with its table kept.
 """

@@ -1,8 +1,8 @@
 """A connection that has carried only successful lookups moves for good to the threads of writes, listings and watches.
 
-Promise: A16 (such a connection has separate threads, and waits for no write, listing or watch).
-One burst of 64 pipelined lookups (3,072 bytes) exceeds the read buffer of 2,048 bytes, which splits a request.
-Then 20,000 single lookups follow on the same connection. The threads' CPU times show which ones served them.
+Promise: docs/api.md (such a connection has separate threads, and waits for no write, listing or watch). One burst of 64
+pipelined lookups (3,072 bytes) exceeds the read buffer of 2,048 bytes, which splits a request. Then 20,000 single
+lookups follow on the same connection. The threads' CPU times show which ones served them.
 Expected: the lookup threads. Got: the request threads.
 --control: the burst has 32 lookups.
 """

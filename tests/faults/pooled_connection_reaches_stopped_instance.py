@@ -1,11 +1,13 @@
 """The example proxies send one app's requests to a stopped instance of another app, after its address was reused.
 
-Promise (B6, P6, E4, E6): once a server has seen that an instance stopped, it never routes to it.
-Trigger: no fault. Instance "old" is written as stopped. It closes its listening socket, but still serves its open connections,
-as in a graceful shutdown. 3 s later instance "new" starts on the same address: of another app for the Rust and Go proxies, and
-of the same app for the others, whose examples route one app.
+Promise (P6, docs/guarantees.md, docs/proxies.md): once a server has seen that an instance stopped, it never routes to
+it.
+Trigger: no fault. Instance "old" is written as stopped. It closes its listening socket, but still serves its open
+connections, as in a graceful shutdown. 3 s later instance "new" starts on the same address: of another app for the Rust
+and Go proxies, and of the same app for the others, whose examples route one app.
 Expected: "new" answers every later request. Got: "old" does, on a connection that the proxy pools by address.
---control gives "new" another port. --go, --nginx, --haproxy, --caddy and --envoy select a proxy other than the Rust one.
+--control gives "new" another port. --go, --nginx, --haproxy, --caddy and --envoy select a proxy other than the Rust
+one.
 """
 
 import http.client

@@ -1,9 +1,9 @@
 """A proxy under load keeps its connection to an instance that one transaction replaced at the same address.
 
-Promise (B6, P6, E6): a proxy follows a stop at most 1.4 s after its agent.
+Promise (P6, docs/guarantees.md): a proxy follows a stop at most 1.4 s after its agent.
 Trigger: instance "old" passes its address to "new" and still serves its open connections. One transaction writes both.
-Expected: "new" answers every request that starts 1.4 s later.
-The argument is haproxy, nginx, caddy, envoy or grpc. --shared first adds 64 light instances, and one that stays in the locality.
+Expected: "new" answers every request that starts 1.4 s later. The argument is haproxy, nginx, caddy, envoy or grpc.
+--shared first adds 64 light instances, and one that stays in the locality.
 """
 
 import asyncio

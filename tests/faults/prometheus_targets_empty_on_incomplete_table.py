@@ -1,8 +1,8 @@
 """An agent that hears no peer tells Prometheus, with status 200, that a running app has no instance.
 
-Promise: G2 (an empty answer is fresh only if the agent knows that no instance runs), G12, docs/concepts.md (HTTP reports
-a stale answer as 503). Prometheus keeps its targets after an error, and drops them after an empty list.
-The agent is cut off for 10 s. Expected: 503, as /v1/routes gives, or the last known instance. Got: 200 and [].
+Promise: docs/guarantees.md (an empty answer is fresh only if the agent knows that no instance runs), docs/concepts.md (HTTP reports a stale answer as 503). Prometheus keeps its targets after an error, and drops them after
+an empty list. The agent is cut off for 10 s. Expected: 503, as /v1/routes gives, or the last known instance. Got: 200
+and [].
 --control: no cut.
 """
 

@@ -1,7 +1,8 @@
 """An agent that hears no peer tells Prometheus, with status 200, that a running app has no instance.
 
-Promise: an empty answer is fresh only if the agent knows that no instance runs (G2). While an owner is masked or no peer is
-heard, an app without a live route is stale (G12), and a stale answer over HTTP is a 503 (A12).
+Promise: an empty answer is fresh only if the agent knows that no instance runs (docs/guarantees.md). While an owner is
+masked or no peer is heard, an app without a live route is stale (docs/concepts.md), and a stale answer over HTTP is a
+503 (docs/api.md).
 Trigger: the gossip of the agent that Prometheus asks is cut for 10 s. The instances and their owners keep running.
 Expected: an error status, on which Prometheus keeps its targets, or the last known instances.
 Got: `200 []` while /v1/routes gives 503. Prometheus drops every target, and counts no discovery failure.

@@ -1,8 +1,9 @@
 """One masked owner makes Prometheus discovery fail for all targets, also with a filter for another node.
 
-Promise: A14 (the endpoint lists routable instances); P5, B10 (one bad update blocks no other).
+Promise: docs/api.md (the endpoint lists routable instances); P5, docs/guarantees.md (one bad update blocks no other).
 Trigger: n0 masks n1, whose rows exceed n0's budget. Prometheus asks n0 for `node=n0`.
-Expected: 200 with n0's row. Got: 503 for as long as the mask lasts, so Prometheus keeps stopped targets and finds no new ones.
+Expected: 200 with n0's row. Got: 503 for as long as the mask lasts, so Prometheus keeps stopped targets and finds no
+new ones.
 --control leaves the mask out.
 """
 

@@ -1,6 +1,7 @@
 """Proxies drop a healthy instance when their agent starts without a table while the owner's agent restarts.
 
-Promise (G1, D11, X9): a healthy server's routes do not change because of an agent restart that reaches its peers within 4 s.
+Promise (docs/dns.md, docs/guarantees.md, docs/xds.md): a healthy server's routes do not change because of an agent
+restart that reaches its peers within 4 s.
 Trigger: the owner's agent is down for 3.5 s. At the same time the proxies' agent restarts with its table deleted.
 Expected: no request fails. --control keeps the table. --pause pauses the owner's agent instead.
 """

@@ -1,12 +1,15 @@
-"""The Caddy example fails requests while one of two instances refuses connections, and HAProxy's when a whole region does.
+"""The Caddy example fails requests while one of two instances refuses connections, and HAProxy's when a whole region
+does.
 
-Promise: with the example settings a proxy fails no request while a healthy instance exists (E4). Caddy tries another instance
-after a failed connection (E11), and HAProxy fails over to the next region (E7).
-Trigger: instances crash, and their rows are not yet changed. For Caddy one of two does, under 16 clients. With --haproxy all
-10 of the nearest region do, under one client, and the next region is healthy.
+Promise: with the example settings a proxy fails no request while a healthy instance exists (docs/proxies.md). Caddy
+tries another instance after a failed connection (docs/guarantees.md), and HAProxy fails over to the next region
+(CHANGELOG.md).
+Trigger: instances crash, and their rows are not yet changed. For Caddy one of two does, under 16 clients. With
+--haproxy all 10 of the nearest region do, under one client, and the next region is healthy.
 Expected: every request gets 200.
-Got: Caddy answers 502 to about a tenth of them. Its three attempts share the round-robin counter with other requests, and nothing
-marks the instance as failed. HAProxy answers 503 once for each event, since `retries 4` ends before the region does.
+Got: Caddy answers 502 to about a tenth of them. Its three attempts share the round-robin counter with other requests,
+and nothing marks the instance as failed. HAProxy answers 503 once for each event, since `retries 4` ends before the
+region does.
 --control leaves out the refusals.
 """
 

@@ -1,13 +1,15 @@
-"""After an agent restarts during a network cut, its proxies keep routing to a local instance whose stop it has acknowledged.
+"""After an agent restarts during a network cut, its proxies keep routing to a local instance whose stop it has
+acknowledged.
 
-Promise: once a node has seen that an instance stopped, it never routes to it (B6, P6); a DNS or xDS proxy follows at most 1.4 s
-later (E6); while the whole table is stale, xDS still removes endpoints (X9), and clients learn of stops when they reconnect (X10).
-Trigger: a server with two local instances is cut off, and its agent is restarted with its disk and table intact. Once it accepts
-writes again, one instance is written as `stopped`. The other keeps running.
+Promise: once a node has seen that an instance stopped, it never routes to it (P6); a DNS or xDS proxy follows at most
+1.4 s later (docs/guarantees.md); while the whole table is stale, xDS still removes endpoints (docs/xds.md), and clients
+learn of stops when they reconnect (docs/xds.md).
+Trigger: a server with two local instances is cut off, and its agent is restarted with its disk and table intact. Once
+it accepts writes again, one instance is written as `stopped`. The other keeps running.
 Expected: no request reaches the stopped instance 3 s after the acknowledgement.
 Got: HAProxy, nginx, Envoy and gRPC send it half of their requests for as long as the cut lasts.
---control leaves out the restart. --immediate starts the agent again at once and not after 6 s, which spares the xDS clients.
-Other arguments select proxies; the default is those that are installed.
+--control leaves out the restart. --immediate starts the agent again at once and not after 6 s, which spares the xDS
+clients. Other arguments select proxies; the default is those that are installed.
 """
 
 import contextlib

@@ -1,11 +1,13 @@
 """With no fault, a proxy uses up its source ports toward a healthy instance on another host, and fails requests.
 
-Promise (E4): the examples have every required setting, and fail no request while a healthy instance exists.
-Trigger: 60 clients send about 290 requests/s to one instance that answers in 200 ms. The instance is in a second network
-namespace behind a veth pair, because Linux reuses ports in TIME_WAIT only on loopback. The range has 4,000 source ports.
+Promise (docs/proxies.md): the examples have every required setting, and fail no request while a healthy instance
+exists.
+Trigger: 60 clients send about 290 requests/s to one instance that answers in 200 ms. The instance is in a second
+network namespace behind a veth pair, because Linux reuses ports in TIME_WAIT only on loopback. The range has 4,000
+source ports.
 Expected: no request fails in 25 s.
---default-range keeps the kernel's 28,232 ports and uses 200 clients for 50 s. The limit is then 470 connections/s.
-The argument is nginx, caddy, haproxy or envoy. --control puts the instance on loopback.
+--default-range keeps the kernel's 28,232 ports and uses 200 clients for 50 s. The limit is then 470 connections/s. The
+argument is nginx, caddy, haproxy or envoy. --control puts the instance on loopback.
 """
 
 import subprocess

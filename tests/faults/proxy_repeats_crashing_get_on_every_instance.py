@@ -1,9 +1,11 @@
 """One GET that crashes its instance is repeated on more than four instances, up to all of the app.
 
-Promise (E16, E4): the Go proxy tries at most four instances for a request (maxAttempts); an example's retries are safe.
-Trigger: 12 or 40 instances have served requests. One GET makes each instance that receives it close its connections and its listener.
-Expected: at most MAX_ATTEMPTS instances receive it, and the next request succeeds.
-The argument is go, rust or caddy. --control answers the GET with 500 instead of crashing.
+Promise (docs/guarantees.md, docs/proxies.md): the Go proxy tries at most four instances for a request (maxAttempts); an
+example's retries are safe.
+Trigger: 12 or 40 instances have served requests. One GET makes each instance that receives it close its connections and
+its listener.
+Expected: at most MAX_ATTEMPTS instances receive it, and the next request succeeds. The argument is go, rust or caddy.
+--control answers the GET with 500 instead of crashing.
 """
 
 import asyncio

@@ -1,9 +1,11 @@
 """A proxy's retries must deliver a POST whole, and never repeat one that an instance has received.
 
-Promise (E4, E10, E11): an example fails no request while a healthy instance exists, and its retries are safe.
-Trigger: an app starts after it had no instance; the nearest region refuses connections; an instance closes one after a request.
-Expected: 200 with the body in the first two cases, and one delivery in the third.
-The argument is haproxy, nginx or caddy.
+Promise (docs/guarantees.md, docs/proxies.md, examples/nginx/nginx.conf): an example fails no request while a healthy
+instance exists, and its retries are safe.
+Trigger: an app starts after it had no instance; the nearest region refuses connections; an instance closes one after a
+request.
+Expected: 200 with the body in the first two cases, and one delivery in the third. The argument is haproxy, nginx or
+caddy.
 """
 
 import contextlib

@@ -1,8 +1,9 @@
 """A reader whose mount of the table's directory is outdated gives fresh answers with a stopped instance for up to 5 s.
 
-Promise (G10, P6): a fresh answer never has an instance that this server has seen stop.
-Trigger: the reader opens the table through a bind mount of its directory, as docs/route-table.md prescribes for a container.
-The agent is stopped, the directory is deleted and created again, and the agent starts and acknowledges the stop of web-1.
+Promise (P6, docs/concepts.md): a fresh answer never has an instance that this server has seen stop.
+Trigger: the reader opens the table through a bind mount of its directory, as docs/route-table.md prescribes for a
+container. The agent is stopped, the directory is deleted and created again, and the agent starts and acknowledges the
+stop of web-1.
 Expected: 0.5 s later a pick is stale, or lacks web-1.
 --control deletes only the table.
 """

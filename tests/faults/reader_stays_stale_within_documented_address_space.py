@@ -1,10 +1,11 @@
 """A reader with the documented address space never follows a replaced table, and routes to a stopped instance forever.
 
-Promise (L7, L14, G10, G13): a reader needs "8 GiB of address space for each Reader::open", or else open fails; deleting
-the file is safe; staleness ends by itself; a stale answer never has an instance that this server has seen stop.
+Promise (docs/concepts.md, docs/route-table.md): a reader needs "8 GiB of address space for each Reader::open", or else
+open fails; deleting the file is safe; staleness ends by itself; a stale answer never has an instance that this server
+has seen stop.
 
-Trigger: examples/c runs with RLIMIT_AS of 12 GiB (LimitAS=12G), and the table file is deleted. The agent recreates it, and
-then acknowledges the stop of "old" and the start of "new".
+Trigger: examples/c runs with RLIMIT_AS of 12 GiB (LimitAS=12G), and the table file is deleted. The agent recreates it,
+and then acknowledges the stop of "old" and the start of "new".
 Expected: "new on n0 in nrt" (or a failure of zroute_open).
 Got: "old on n0 in nrt (stale)" without end, because the reader maps the successor before it unmaps the previous table.
 --control does not delete the file.

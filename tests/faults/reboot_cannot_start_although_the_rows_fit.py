@@ -1,7 +1,9 @@
-"""After a reboot the agent exits at every start, because it reserves twice the log's size, although its rows fit as before.
+"""After a reboot the agent exits at every start, because it reserves twice the log's size, although its rows fit as
+before.
 
-Promises: an acknowledged write survives its owner's restart (P1, B1); a restart "may cost time" only (R1). docs/storage.md excuses
-a start on a full file system. Here that is empty, and the same rows took less than half of it before the reboot.
+Promises: an acknowledged write survives its owner's restart (P1); a restart "may cost time" only (docs/guarantees.md).
+docs/storage.md excuses a start on a full file system. Here that is empty, and the same rows took less than half of it
+before the reboot.
 Expected: the agent starts with its rows on the same tmpfs of 64 MiB, which is a container's default /dev/shm.
 Got: exit status 1, "No space left on device". Only a running agent compacts the log, so no later start succeeds.
 

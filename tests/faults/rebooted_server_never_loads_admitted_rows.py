@@ -1,6 +1,7 @@
 """A rebooted server never loads an owner whose rows all servers had accepted.
 
-Promise (B1, B8, P1, P8, R1, G13): an acknowledged write reaches every connected server, and a restart costs only time.
+Promise (P1, P8, docs/concepts.md, docs/guarantees.md): an acknowledged write reaches every connected server, and a
+restart costs only time.
 Trigger: `max-table-rows` is 10,000 on 5 servers, so a fair share is 2,000 rows. n0 writes 9,900 rows. Then each other
 owner writes 1,900, within its share. All writes are sequential, get 200 and reach every server. Then n4 reboots.
 Expected: n4 has the same table as the others again.

@@ -1,6 +1,7 @@
 """The first server of a second region gets an endless stream of TLS handshakes from a region of more than 64 servers.
 
-Promise: M10 and crates/zroute-proto/README.md (standby links are idle); M16 (no limit on the sizes of regions).
+Promise: docs/protocol.md and crates/zroute-proto/README.md (standby links are idle); README.md (no limit on the sizes
+of regions).
 Trigger: no fault. One region has 90 servers and 30 changes a second, and one server joins in a second region.
 Expected: a fleet in a steady state opens almost no connections.
 Got: that server accepts 64 standby links and closes the rest after their handshakes. Their dialers try again at once.

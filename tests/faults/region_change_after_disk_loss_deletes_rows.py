@@ -1,8 +1,9 @@
 """A server that returns with a lost disk and another `region` makes every peer delete its rows before it recovers them.
 
-Promise: P1, R3, S10, O26 (after an old or empty disk the owner recovers what its peers hold), P2, P6.
+Promise: P1, docs/guarantees.md, docs/runbook.md, docs/storage.md (after an old or empty disk the owner recovers what
+its peers hold), P2, P6.
 Trigger: a server dies, and is started again under its name with an empty disk and another region, as when a host is
-    rebuilt at another site. All peers stay up and connected, 80 to 280 ms away. With --old-disk it starts from a backup.
+rebuilt at another site. All peers stay up and connected, 80 to 280 ms away. With --old-disk it starts from a backup.
 Expected: it recovers its 500 rows, and the stopped instance stays unrouted.
 Got: the rows are gone from every server. With --old-disk every server routes to the instance that it has shown stopped.
 --control keeps the region name, with the same delays.

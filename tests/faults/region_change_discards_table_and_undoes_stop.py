@@ -1,8 +1,9 @@
 """A start with another `region` discards the agent's own valid table, and with it the only copy of acknowledged writes.
 
-Promise: P1, P2, P6, G3, S10 (with an old directory the rows are recovered from the table); docs/configuration.md ("A server
-that restarts in another region keeps its rows").
-Trigger: during a cut the owner stops web-1 and starts web-2. Its agent restarts from a backup, with a corrected region name.
+Promise: P1, P2, P6, docs/guarantees.md, docs/storage.md (with an old directory the rows are recovered from the table);
+docs/configuration.md ("A server that restarts in another region keeps its rows").
+Trigger: during a cut the owner stops web-1 and starts web-2. Its agent restarts from a backup, with a corrected region
+name.
 Expected: every node routes only web-2, as the table in shared memory has both writes.
 Got: every node routes the stopped web-1 as fresh, and web-2 is lost.
 --control keeps the region.

@@ -1,11 +1,12 @@
 """A server that returns with an old disk in another region makes its peers delete the only copies of its rows.
 
-Promise (P1, P2, P6, R3, S1): after an old or empty disk the owner recovers what its peers hold; no version goes backward;
-a server that has shown a stop never routes to the instance; a data directory needs no backup while the fleet is up.
+Promise (P1, P2, P6, docs/guarantees.md, docs/storage.md): after an old or empty disk the owner recovers what its peers
+hold; no version goes backward; a server that has shown a stop never routes to the instance; a data directory needs no
+backup while the fleet is up.
 
-Trigger: n1 acknowledges the stop of web-1 and the start of web-2, and n0 and n2 show both. n1 then starts from an earlier
-copy of its data directory, with region "iad" instead of "syd", and reaches no peer until it is ready (10 s). Its peers run
-throughout, and its own table is left in place.
+Trigger: n1 acknowledges the stop of web-1 and the start of web-2, and n0 and n2 show both. n1 then starts from an
+earlier copy of its data directory, with region "iad" instead of "syd", and reaches no peer until it is ready (10 s).
+Its peers run throughout, and its own table is left in place.
 Expected: every server routes to web-2 only. An agent that refuses the new region is accepted too.
 Got: every server routes to the stopped web-1 with a lower version, and web-2 is gone for good.
 --control keeps the region.

@@ -1,7 +1,7 @@
 """A region whose only link to the fleet ends at a server that is no hub never repairs a missed stop.
 
-Promise: an acknowledged write reaches every connected server, a comparison every 2 s repairs what flooding missed,
-no role affects correctness, and a fresh answer's routes are running (P1, P8, G21, G18, G10).
+Promise: an acknowledged write reaches every connected server, a comparison every 2 s repairs what flooding missed, no
+role affects correctness, and a fresh answer's routes are running (P1, P8, docs/concepts.md, docs/protocol.md).
 Trigger: in a partial cut only one server of nrt, which is no hub, reaches syd, and only syd reaches iad. The owner in
 iad is then cut off for 3 s, and stops an instance meanwhile.
 Expected: no server routes to the instance 20 s after the owner's cut has ended (125 s with --full).

@@ -1,11 +1,13 @@
-"""Leases stop aging while other clients' large writes keep the write queue non-empty, even if all of those are rejected.
+"""Leases stop aging while other clients' large writes keep the write queue non-empty, even if all of those are
+rejected.
 
-Promise: H7 (a lease ends the route when the row is not written for ttl_seconds), P5 (a rejected update blocks no other).
-docs/health.md stops the lease clock only for a stalled, full or failing disk, or a pause.
-Six clients retry, without a delay, a transaction of other rows that gets 507 over_quota. The disk is idle and healthy.
-A row with ttl_seconds 2 is written once.
+Promise: docs/health.md (a lease ends the route when the row is not written for ttl_seconds), P5 (a rejected update
+blocks no other). docs/health.md stops the lease clock only for a stalled, full or failing disk, or a pause. Six clients
+retry, without a delay, a transaction of other rows that gets 507 over_quota. The disk is idle and healthy. A row with
+ttl_seconds 2 is written once.
 Expected: its route ends after about 2 s. Got: it stays routed on every server for as long as the retries last.
---control: no retrying clients. --accepted: default settings, so the transaction is an accepted renewal of the other rows.
+--control: no retrying clients. --accepted: default settings, so the transaction is an accepted renewal of the other
+rows.
 """
 
 import collections

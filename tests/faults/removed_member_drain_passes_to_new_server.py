@@ -1,8 +1,9 @@
 """A new server that reuses a removed server's name starts drained.
 
-Promise: M12 (removing a dead member purges it everywhere), B11, A9 (a drain is requested on that server).
-Trigger: a server is retired in the usual way: `zroute drain`, stop, `zroute member remove`. A new host with an empty disk
-    then joins under the same name, and writes a running instance.
+Promise: docs/runbook.md (removing a dead member purges it everywhere), docs/api.md, docs/guarantees.md (a drain is
+requested on that server).
+Trigger: a server is retired in the usual way: `zroute drain`, stop, `zroute member remove`. A new host with an empty
+disk then joins under the same name, and writes a running instance.
 Expected: the instance is routed.
 Got: every server answers fresh and empty, because the new server has adopted the drain from the hidden removal marker.
 --control leaves the drain out.

@@ -1,8 +1,10 @@
-"""An owner on an old disk lists a stopped instance as running and accepts its renewal, which undoes the stop on every node.
+"""An owner on an old disk lists a stopped instance as running and accepts its renewal, which undoes the stop on every
+node.
 
-Promise: R2, "A node that comes back with an old or empty disk catches up before it votes or answers"; B6; P2.
-Trigger: a client renews the rows that its agent lists as running. web-1 is stopped. The owner then starts from an earlier
-backup without its table during a cut.
+Promise: docs/guarantees.md, "A node that comes back with an old or empty disk catches up before it votes or answers";
+P6; P2.
+Trigger: a client renews the rows that its agent lists as running. web-1 is stopped. The owner then starts from an
+earlier backup without its table during a cut.
 Expected: web-1 stays stopped.
 Got: the listing has web-1 as running with status 200, the client renews it, and the peers route to it after the heal.
 --control leaves the cut out. A client that renews without reading undoes a stop with no fault at all, which P6 allows.

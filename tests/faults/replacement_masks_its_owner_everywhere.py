@@ -1,6 +1,7 @@
 """A valid replacement that leaves the row count unchanged takes all of its owner's instances out of routing everywhere.
 
-Promise (B10, B12, B14, G1, P3): a bulk write of a healthy, correct owner does not change the routes of its other instances.
+Promise (P3, docs/guarantees.md): a bulk write of a healthy, correct owner does not change the routes of its other
+instances.
 Trigger: with default settings, n0 has 220,000 rows and redeploys 100,000 of them under new ids in one transaction.
 Expected: the route of n0's unchanged instance stays fresh on every server.
 Got: every receiver lists `over_budget` and masks n0 until sync has repeated the write, and lookups get 503 meanwhile.

@@ -1,9 +1,13 @@
-"""After one disk loss, a restart that follows two unsaved health verdicts makes the recovery delete the lost rows everywhere.
+"""After one disk loss, a restart that follows two unsaved health verdicts makes the recovery delete the lost rows
+everywhere.
 
-Promises: after an old disk "the owner recovers what its peers hold" (P1, S10, S21); it "may restart any number of times before it
-reaches a peer" (S22); a full disk fails only that server's writes (G6).
-Trigger: n0 starts from a backup while n2, the only holder, is cut off. Its disk is full while one instance's check fails and passes again. It restarts.
-Expected: after the heal all nodes have the 20 acknowledged rows, which n2 held throughout. No client has deleted any row.
+Promises: after an old disk "the owner recovers what its peers hold" (P1, crates/zroute-proto/README.md,
+docs/storage.md); it "may restart any number of times before it reaches a peer" (CHANGELOG.md); a full disk fails only
+that server's writes (docs/guarantees.md).
+Trigger: n0 starts from a backup while n2, the only holder, is cut off. Its disk is full while one instance's check
+fails and passes again. It restarts.
+Expected: after the heal all nodes have the 20 acknowledged rows, which n2 held throughout. No client has deleted any
+row.
 Got: n0 takes the superseded verdict in its table for a possible delete, drops the 20 rows, and n1 and n2 follow.
 
 --control leaves the disk with free space. --no-restart leaves out the restart.

@@ -1,8 +1,11 @@
-"""A regular restart deletes all of an owner's rows from the table if over 1,000 of its deletes have overtaken a bulk write.
+"""A regular restart deletes all of an owner's rows from the table if over 1,000 of its deletes have overtaken a bulk
+write.
 
-Promises: "A restarted agent continues from its previous table, so it remembers every row and every stop" (G3); until it is ready
-"lookups keep their routes" (S19); a restart within 4 s changes no route (G1).
-Expected: a proxy beside n1 always has a route, fresh or last known, to an instance of the healthy n0 that never changed.
+Promises: "A restarted agent continues from its previous table, so it remembers every row and every stop"
+(docs/guarantees.md); until it is ready "lookups keep their routes" (crates/zroute-proto/README.md); a restart within 4
+s changes no route (docs/guarantees.md).
+Expected: a proxy beside n1 always has a route, fresh or last known, to an instance of the healthy n0 that never
+changed.
 Got: after SIGTERM and a start, the proxy has no route until n1 has loaded all of n0's rows again over its slow link.
 
 --control deletes 900 rows instead of 1,200.

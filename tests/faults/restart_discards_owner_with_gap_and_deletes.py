@@ -1,9 +1,11 @@
-"""A restart of an agent discards all rows of a healthy owner, if it lacks one of its writes and holds over 1,000 later deletes.
+"""A restart of an agent discards all rows of a healthy owner, if it lacks one of its writes and holds over 1,000 later
+deletes.
 
-Promise: G3, "A restarted agent continues from its previous table, so it remembers every row and every stop"; S19 and O29,
-"lookups keep their routes" and "a restart within 4 s changes no route".
-Trigger: the observer's link carries 8 Mbit/s. The owner commits 20 MB of rows and then deletes 1,200 others. The deletes
-overtake the bulk write, and the observer's agent restarts (SIGTERM) before that has arrived.
+Promise: docs/guarantees.md, "A restarted agent continues from its previous table, so it remembers every row and every
+stop"; crates/zroute-proto/README.md, docs/runbook.md, "lookups keep their routes" and "a restart within 4 s changes no
+route".
+Trigger: the observer's link carries 8 Mbit/s. The owner commits 20 MB of rows and then deletes 1,200 others. The
+deletes overtake the bulk write, and the observer's agent restarts (SIGTERM) before that has arrived.
 Expected: web-1, which has not changed, stays a route on the observer, at least as a last known one.
 Got: the observer has no route for it, not even a stale one, until it has fetched the whole owner again.
 --control deletes 900 rows.

@@ -1,9 +1,11 @@
 """With the clock behind, one delete and a restart during the recovery make the owner delete all lost rows everywhere.
 
-Promises: after an old disk "the owner recovers what its peers hold" (P1), "except keys that it has written or deleted since" (S21);
-it may restart any number of times, "also if its clock is behind" (S22); clock steps have no effect (G7).
-Trigger: n0 starts from a backup, cut off from the holder n2 and with its clock an hour behind, and a client deletes one row. It restarts into the healed
-network, and restarts again while the lost rows arrive over a slow link. Its table survives both restarts.
+Promises: after an old disk "the owner recovers what its peers hold" (P1), "except keys that it has written or deleted
+since" (crates/zroute-proto/README.md); it may restart any number of times, "also if its clock is behind"
+(CHANGELOG.md); clock steps have no effect (docs/guarantees.md).
+Trigger: n0 starts from a backup, cut off from the holder n2 and with its clock an hour behind, and a client deletes one
+row. It restarts into the healed network, and restarts again while the lost rows arrive over a slow link. Its table
+survives both restarts.
 Expected: all nodes end with the 5,000 acknowledged rows, which n2 held throughout.
 Got: none of them. The delete has moved above the lost versions, and the table keeps that version without its tombstone.
 

@@ -1,8 +1,10 @@
 """An agent that is killed while it stores a peer's transaction gives a part of it as a fresh answer after its restart.
 
-Promise: G4, "In a transaction of up to 1,000 changes, those to one app become visible together"; R1.
-Trigger: each transaction stops 500 instances of web and starts 500 others. The observer gets SIGKILL when its table file has
-the first change and lookups do not; short pauses find that moment. With --cut it restarts without a path to the owner.
+Promise: docs/guarantees.md, "In a transaction of up to 1,000 changes, those to one app become visible together";
+docs/guarantees.md.
+Trigger: each transaction stops 500 instances of web and starts 500 others. The observer gets SIGKILL when its table
+file has the first change and lookups do not; short pauses find that moment. With --cut it restarts without a path to
+the owner.
 Expected: every lookup has exactly 500 routes, or none and is stale.
 Got: fewer routes, marked fresh, until the observer has fetched the rest.
 --control kills it after the transaction is visible.

@@ -1,10 +1,12 @@
 """A restored data directory brings back a mute that was lifted, and every check of the runbook's "Lost disk" passes.
 
-Promises: R2 (a node with an old disk catches up before it answers), O26, P1, P8, B11.
-Trigger: a backup taken during a mute, an acknowledged `unmute`, then "Lost disk" from that backup. --control takes the backup
-after the unmute.
+Promises: docs/guarantees.md (a node with an old disk catches up before it answers), P1, P8, docs/guarantees.md,
+docs/runbook.md.
+Trigger: a backup taken during a mute, an acknowledged `unmute`, then "Lost disk" from that backup. --control takes the
+backup after the unmute.
 Expected: the restored server routes to the healthy owner, or `status` warns, or `verify` fails.
-Got: it gives a fresh empty answer for a running app for good; `status` has no warning, and `verify` prints "Consistent".
+Got: it gives a fresh empty answer for a running app for good; `status` has no warning, and `verify` prints
+"Consistent".
 """
 
 from harness import Fleet, make_upsert, report_result

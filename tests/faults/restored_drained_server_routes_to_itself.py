@@ -1,8 +1,9 @@
 """A drained server that starts from a backup while its peers restart turns fresh before it has recovered its drain.
 
-Promises: A9 (a drain survives restarts), G9, P1 and R2 (the owner recovers what its peers hold before it answers).
-Trigger: backup, acknowledged drain, restore without the table, and an ordinary restart of the peers' agents at the same time.
-The peers keep their tables and so the drain. --control does not restart the peers.
+Promises: docs/api.md (a drain survives restarts), P1, docs/concepts.md, docs/guarantees.md (the owner recovers what its
+peers hold before it answers).
+Trigger: backup, acknowledged drain, restore without the table, and an ordinary restart of the peers' agents at the same
+time. The peers keep their tables and so the drain. --control does not restart the peers.
 Expected: no fresh answer has the drained server's instance.
 Got: the restored server routes to it until a peer's next anti-entropy round reports the drain.
 """

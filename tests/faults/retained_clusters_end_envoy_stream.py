@@ -1,9 +1,13 @@
-"""In an incomplete table the agent sends Envoy over 10,000 clusters, then refuses its stream, so Envoy misses every stop.
+"""In an incomplete table the agent sends Envoy over 10,000 clusters, then refuses its stream, so Envoy misses every
+stop.
 
-Promise (B6, E6, X5): Envoy follows a stop at most 1.4 s after its agent. The table never has more than 5,101 apps.
-Trigger: Envoy without `zroute.apps`; its server is cut off; 5,100 apps end and 5,100 others start; an instance of another app stops.
-Expected: no request reaches the stopped instance. Got: half of them do, for as long as the table is incomplete. The agent keeps
-the clusters of the ended apps, and answers Envoy's endpoint request for all of them with RESOURCE_EXHAUSTED, on each new stream.
+Promise (P6, docs/guarantees.md, docs/xds.md): Envoy follows a stop at most 1.4 s after its agent. The table never has
+more than 5,101 apps.
+Trigger: Envoy without `zroute.apps`; its server is cut off; 5,100 apps end and 5,100 others start; an instance of
+another app stops.
+Expected: no request reaches the stopped instance. Got: half of them do, for as long as the table is incomplete. The
+agent keeps the clusters of the ended apps, and answers Envoy's endpoint request for all of them with
+RESOURCE_EXHAUSTED, on each new stream.
 --control starts 4,800 apps, so that the sum stays below 10,000.
 """
 

@@ -1,8 +1,8 @@
 """On a full disk, a client that repeats its failed write of a row keeps that row's failed check from taking effect.
 
-Promise: H15 (on a full disk a verdict takes effect after 250 ms, or about 1 s if the row's own write waits), H10, G6.
-docs/api.md says to repeat a write after a disk error. The owner's disk fills, a checked instance crashes, and the
-orchestrator repeats its stop, which gets 507, every 100 ms.
+Promise: docs/health.md (on a full disk a verdict takes effect after 250 ms, or about 1 s if the row's own write waits),
+docs/guarantees.md, docs/health.md. docs/api.md says to repeat a write after a disk error. The owner's disk fills, a
+checked instance crashes, and the orchestrator repeats its stop, which gets 507, every 100 ms.
 Expected: the check unroutes the instance within about 2 s, as it does without the retries.
 Got: every server routes to the crashed instance, fresh, for as long as the retries last.
 --control: the stop is sent once. --weight: the repeated write changes the weight. RETRY_DELAY_S sets the delay.

@@ -1,8 +1,8 @@
 """After one long disk stall, a verdict waits twice that stall's length for the next log write.
 
-Promise: H15 (on a stalled disk a verdict takes effect after 250 ms, or about 1 s if the row's own write waits).
-Each fsync of the owner takes 12 s. A client sends one write that changes the weight of a checked row. The agent abandons
-that log write after 1 s and repeats it once the disk has answered. The instance crashes during the repetition.
+Promise: docs/health.md (on a stalled disk a verdict takes effect after 250 ms, or about 1 s if the row's own write
+waits). Each fsync of the owner takes 12 s. A client sends one write that changes the weight of a checked row. The agent
+abandons that log write after 1 s and repeats it once the disk has answered. The instance crashes during the repetition.
 Expected: unrouted within about 3 s (interval, confirmation, 1 s). Got: routed on every server for over 20 s.
 --control: the instance crashes during the first log write.
 """

@@ -1,10 +1,12 @@
-"""A shared-memory pick with a key or a filter takes over 5 ms of CPU time in an app of 100,000 instances, with no fault or write.
+"""A shared-memory pick with a key or a filter takes over 5 ms of CPU time in an app of 100,000 instances, with no fault
+or write.
 
-Promise: B4 and P4, lookups answer within 5 ms.
+Promise: P4, lookups answer within 5 ms.
 Trigger: one owner has all instances of the app. The pick has a key, or a filter that one row matches.
 Expected: a median of at most 5 ms. The thread's CPU time is measured, so waiting for a core does not count.
 Got: more.
---control has 1,000 instances. --largest has 250,000, the limit of one owner. --rewrite takes the maximum during a bulk write.
+--control has 1,000 instances. --largest has 250,000, the limit of one owner. --rewrite takes the maximum during a bulk
+write.
 """
 
 import os

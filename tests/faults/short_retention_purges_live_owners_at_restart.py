@@ -1,6 +1,7 @@
 """With a `retention` below its downtime, a restarted agent purges all live owners from a table that is still fresh.
 
-Promise: G1, G2, G3, O29 (a restart within 4 s changes no route), M9 (only a dead owner's rows are purged).
+Promise: docs/guarantees.md, docs/runbook.md (a restart within 4 s changes no route), docs/protocol.md (only a dead
+owner's rows are purged).
 Trigger: `--retention=1s`, which the agent accepts, and an agent restart with 1.5 s of downtime.
 Expected: shared-memory lookups keep their route.
 Got: ZROUTE_NO_ROUTE, which is fresh and empty, for a healthy owner's instance until the agent has fetched it again.

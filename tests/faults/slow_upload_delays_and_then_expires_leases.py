@@ -1,8 +1,10 @@
-"""Another client's upload of 36 s first keeps a crashed instance routed, and then expires punctually renewed leases (K111, K50).
+"""Another client's upload of 36 s first keeps a crashed instance routed, and then expires punctually renewed leases
+(K111, K50).
 
-Promise (H7, G2, P5): a lease ends if and only if its row is not written for `ttl_seconds`, and one update blocks no other.
-Trigger: no fault. A client renews 12,000 leases of 10 s each second in one request. Another streams a chunked transaction of
-1.1 MiB for 36 s, within the limit of 120 s. Nothing renews the lease of 2 s of a third app.
+Promise (P5, docs/guarantees.md, docs/health.md): a lease ends if and only if its row is not written for `ttl_seconds`,
+and one update blocks no other.
+Trigger: no fault. A client renews 12,000 leases of 10 s each second in one request. Another streams a chunked
+transaction of 1.1 MiB for 36 s, within the limit of 120 s. Nothing renews the lease of 2 s of a third app.
 Expected: "web" keeps its routes, and "crashed" loses its route after about 2 s.
 Got: "crashed" is routed for 30 s. Then the renewal gets 503, and all leases of "web" expire at once.
 --control sends the same upload with Content-Length.

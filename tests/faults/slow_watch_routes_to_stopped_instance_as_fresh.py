@@ -1,10 +1,12 @@
 """A watcher that is far behind cannot tell, so it routes to a stopped instance as fresh.
 
-Promise (P6, G10, G11, A20): a fresh answer's routes are running, and 5 s after the agent's end all answers are stale. By
-docs/api.md a watcher's rows are stale only after a `freshness` line that says so, or after 5 s without any line.
-Trigger: a watcher of all apps handles 1,000 lines per second. One write changes 40,000 rows of another app; then an instance stops.
-Expected: 15 s later the watcher has the stop, a `reset` or a stale state. Got: a fresh route to the stopped instance, since the
-stop waits behind up to 32 MiB, and no line carries a time.
+Promise (P6, docs/api.md, docs/concepts.md): a fresh answer's routes are running, and 5 s after the agent's end all
+answers are stale. By docs/api.md a watcher's rows are stale only after a `freshness` line that says so, or after 5 s
+without any line.
+Trigger: a watcher of all apps handles 1,000 lines per second. One write changes 40,000 rows of another app; then an
+instance stops.
+Expected: 15 s later the watcher has the stop, a `reset` or a stale state. Got: a fresh route to the stopped instance,
+since the stop waits behind up to 32 MiB, and no line carries a time.
 --control leaves out the large write.
 """
 

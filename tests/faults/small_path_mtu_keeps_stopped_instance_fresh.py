@@ -1,11 +1,12 @@
 """A path that drops only full-size packets leaves a stopped instance in fresh answers without a bound or a warning.
 
-Promise: G10 (a fresh answer's routes are running), G2, G12, R1. The path is below the documented MTU of 1,280 bytes, so
-    no delivery is promised: the script accepts stale answers, or a death of the owner, as after any other cut.
+Promise: docs/concepts.md (a fresh answer's routes are running), docs/concepts.md, docs/guarantees.md. The path is below
+the documented MTU of 1,280 bytes, so no delivery is promised: the script accepts stale answers, or a death of the
+owner, as after any other cut.
 Trigger: the MTU between two regions falls to 1,200 bytes. An owner then stops an instance in a transaction of 300 rows.
 Expected: within 30 s the other region has the stop, or gives no fresh route to the instance.
 Got: fresh routes to it and fresh empty answers for the new app until the path is repaired. Hellos and heartbeats pass,
-    the streams stall without a timeout, and an overdue fetch neither masks the owner nor appears in `zroute status`.
+the streams stall without a timeout, and an overdue fetch neither masks the owner nor appears in `zroute status`.
 --one-way lowers it only toward the observers.
 --one-byte-short sets the MTU to 1,259 bytes, one below the largest packet. --control sets it to 1,280 bytes.
 """

@@ -1,9 +1,10 @@
 """While the host's user database hangs, reads by an unprivileged user block root's writes, and no lease expires.
 
-Promise: a lease ends the route when its row is not written (H7); a slow client never delays the agent (A22); nothing central
-is in the path (B9), such as a directory server.
-Trigger: group lookups hang, as with an unreachable LDAP server. Here /etc/group is a FIFO in the script's own mount namespace.
-The user `nobody` requests /metrics a few times, as Prometheus does. Root then stops 300 rows in one transaction above 16 KiB.
+Promise: a lease ends the route when its row is not written (docs/health.md); a slow client never delays the agent
+(docs/api.md); nothing central is in the path (docs/guarantees.md), such as a directory server.
+Trigger: group lookups hang, as with an unreachable LDAP server. Here /etc/group is a FIFO in the script's own mount
+namespace. The user `nobody` requests /metrics a few times, as Prometheus does. Root then stops 300 rows in one
+transaction above 16 KiB.
 Expected: all are answered, and an unrenewed lease of 3 s ends. Got: none is answered, and the lease never ends.
 --control leaves the user database alone.
 """

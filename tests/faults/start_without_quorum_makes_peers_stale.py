@@ -1,6 +1,7 @@
 """A rebooted server that waits for a quorum makes every healthy server on its side of a cut answer stale.
 
-Promises: M11 (each side of a cut keeps working), G13 (staleness ends by itself), R1.
+Promises: docs/runbook.md (each side of a cut keeps working), docs/concepts.md (staleness ends by itself),
+docs/guarantees.md.
 Trigger: three of seven servers are cut off. One of them reboots, and cannot become ready.
 Expected: the other two keep giving fresh empty answers, since no row of a rebooted host is routable.
 Got: they count it as a masked owner until the cut ends, so an app without a route gets HTTP 503.

@@ -1,7 +1,9 @@
 """`zroute status` has no warning for two causes that the documents say it names, and `explain` then states a falsehood.
 
-Promises: O24 (status shows why an agent is not ready, "first server" included), G12 (it warns while no peer is heard), C1.
-Trigger 1: all servers start with the same `join` and none has `bootstrap`. Trigger 2: a server reboots during a network cut.
+Promises: docs/runbook.md (status shows why an agent is not ready, "first server" included), docs/concepts.md (it warns
+while no peer is heard), docs/cli.md.
+Trigger 1: all servers start with the same `join` and none has `bootstrap`. Trigger 2: a server reboots during a network
+cut.
 --control uses a wrong key and a cut without a reboot instead, for which there are warnings.
 Expected: a warning in both cases, and no claim that a running app was never written.
 Got: no warning; `explain web` prints "It was never written, or was deleted."

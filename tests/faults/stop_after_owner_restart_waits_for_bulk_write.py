@@ -1,8 +1,9 @@
 """After a short restart of an owner, its stops wait on every peer until an earlier bulk write has been fetched.
 
-Promise: G19, "a stop never waits for an earlier bulk write or a lost packet"; G20, "stops go first"; G10; with --reboot, G8.
-Trigger: the owner's uplink carries 8 Mbit/s. It commits 20 MB of rows, its agent restarts before they have left, and then it
-stops web-1. With --reboot the host reboots instead, which must unroute web-1 without a write.
+Promise: docs/protocol.md, "a stop never waits for an earlier bulk write or a lost packet"; docs/protocol.md, "stops go
+first"; docs/concepts.md; with --reboot, docs/guarantees.md.
+Trigger: the owner's uplink carries 8 Mbit/s. It commits 20 MB of rows, its agent restarts before they have left, and
+then it stops web-1. With --reboot the host reboots instead, which must unroute web-1 without a write.
 Expected: peers stop routing to web-1 within 2 s, or at least no longer call the route fresh.
 Got: they give web-1 as a fresh route until the whole bulk write has arrived.
 --control leaves the restart out.

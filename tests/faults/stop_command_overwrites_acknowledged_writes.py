@@ -1,8 +1,8 @@
 """`zroute stop` reads each row and later writes the whole copy back, which undoes writes acknowledged in between.
 
-Promises: C3 (`stop ID...` is one transaction), B1 and R3 (an acknowledged change is saved).
-Trigger: while `zroute stop` runs for 200 ids, the orchestrator gives the first row another address and release, and deletes the
-second. --control makes those writes after the command has ended.
+Promises: docs/cli.md (`stop ID...` is one transaction), P1, docs/guarantees.md (an acknowledged change is saved).
+Trigger: while `zroute stop` runs for 200 ids, the orchestrator gives the first row another address and release, and
+deletes the second. --control makes those writes after the command has ended.
 Expected, in either order of the two: the first row has the new address, and the second stays deleted.
 Got: the old address and metadata return on every server, and so does the deleted row.
 """

@@ -1,8 +1,8 @@
 """On a full tmpfs, expiring leases mask the owner's own rows, and a later stop gets no reply (K48).
 
-Promise: stops need no space (S17) and pass every limit (Q1).
-Trigger: another program fills the table's file system. Then 900 leases expire, and a client stops an unrelated row.
-No client adds anything. Expected: 200, and a fresh route for the remaining instance. Got: no reply, and stale answers.
+Promise: stops need no space (crates/zroute-table/README.md) and pass every limit (docs/quarantine.md).
+Trigger: another program fills the table's file system. Then 900 leases expire, and a client stops an unrelated row. No
+client adds anything. Expected: 200, and a fresh route for the remaining instance. Got: no reply, and stale answers.
 --control writes the 900 rows without leases.
 """
 

@@ -1,8 +1,8 @@
 """An acknowledged write is lost, and a stopped instance is routed again, if the owner's disk and every table are lost.
 
-Promise: B1, B2, B6, R3 (P1, P2, P6).
-Trigger: the owner returns from a backup without its table, and its peers have rebooted meanwhile. With --remove they keep
-running, and the operator has run zroute member remove instead.
+Promise: P1, P2, P6, docs/guarantees.md (P1, P2, P6).
+Trigger: the owner returns from a backup without its table, and its peers have rebooted meanwhile. With --remove they
+keep running, and the operator has run zroute member remove instead.
 Expected: web-1, which every node has shown as stopped, is never routed again, and web-2 is not lost.
 Got: every node gives web-1 as a fresh route, and none has web-2.
 --control only restarts the peers' agents.

@@ -1,8 +1,10 @@
-"""After an owner's restart behind a bulk write, a peer applies a deploy's stop without its start, and answers fresh and empty.
+"""After an owner's restart behind a bulk write, a peer applies a deploy's stop without its start, and answers fresh and
+empty.
 
-Promises: G2 (an empty answer is fresh only if no instance runs), G4 (changes to one app become visible together).
-Trigger: a bulk write is on its way over a slow link when its owner's agent restarts. One transaction then starts
-web-2 and stops web-1.
+Promises: docs/guarantees.md (an empty answer is fresh only if no instance runs), docs/guarantees.md (changes to one app
+become visible together).
+Trigger: a bulk write is on its way over a slow link when its owner's agent restarts. One transaction then starts web-2
+and stops web-1.
 Expected: the peer answers with web-1 or web-2, or as stale.
 --control omits the restart.
 """

@@ -1,9 +1,10 @@
 """A peer answers "fresh, no instance runs" for an app that has had a running instance at every moment.
 
-Promise: G2, "An empty answer is fresh only if the agent knows that no instance runs".
+Promise: docs/guarantees.md, "An empty answer is fresh only if the agent knows that no instance runs".
 Trigger: no fault. One client starts web-2 in a large transaction, waits for the acknowledgement, and then stops web-1.
-With --loss the transaction has only 20 rows, and the network loses 20% of its packets, which G1 tolerates.
-With --swap the second transaction repeats the start beside the stop, so G4 requires both to become visible together.
+With --loss the transaction has only 20 rows, and the network loses 20% of its packets, which docs/guarantees.md
+tolerates. With --swap the second transaction repeats the start beside the stop, so docs/guarantees.md requires both to
+become visible together.
 Expected: every answer of a peer has web-1 or web-2, or is stale.
 Got: the stop overtakes the start, and the peer, which knows that it lacks earlier versions, answers fresh and empty.
 --control starts web-2 in a transaction of its own, before the large one.

@@ -1,6 +1,7 @@
 """`zroute stop ""` stops an instance that the command does not name, and exits with 0.
 
-Promises: C8 (an invalid argument exits with 2 and changes nothing), C3, A2 (an id has 1 to 63 characters), B11.
+Promises: docs/cli.md (an invalid argument exits with 2 and changes nothing), docs/api.md, docs/cli.md (an id has 1 to
+63 characters), docs/guarantees.md.
 Trigger: `zroute stop "$ID"` with an unset variable. --control passes another invalid id, "_".
 Expected: exit status 2, and both instances stay routed.
 Got: "Stopped 1 instance", and one of them is unrouted on every server.

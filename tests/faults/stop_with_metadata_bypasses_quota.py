@@ -1,8 +1,11 @@
-"""A write that stops rows and adds metadata to them passes all quotas, makes every table incomplete, and prevents a restart.
+"""A write that stops rows and adds metadata to them passes all quotas, makes every table incomplete, and prevents a
+restart.
 
-Promise (B1, B10, P1, P8, Q3, Q4): one oversized update does not affect every proxy; beyond 60% of the table's file system
-an owner above its fair share gets 507; what an owner commits reaches every server and survives its restart.
-Trigger: all tables are on 64 MiB file systems. n0 has 70,000 small rows, and stops them with 1,000 bytes of metadata each.
+Promise (P1, P8, docs/guarantees.md, docs/quarantine.md): one oversized update does not affect every proxy; beyond 60%
+of the table's file system an owner above its fair share gets 507; what an owner commits reaches every server and
+survives its restart.
+Trigger: all tables are on 64 MiB file systems. n0 has 70,000 small rows, and stops them with 1,000 bytes of metadata
+each.
 Expected: the growth is refused, or it fits everywhere.
 Got: n0 commits and floods it, and never answers. Every server masks n0 and answers 503 for its other apps and for every
 unknown app, until the rows are deleted. With --restart, n0 then exits at each start, so that they cannot be deleted.

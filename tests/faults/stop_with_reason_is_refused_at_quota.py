@@ -1,7 +1,9 @@
 """A stop that adds a few bytes of metadata gets 507 at the table's quota, so the stopped instance stays routed.
 
-Promise: Q1, stops, drains and deletes of existing rows pass every limit but that of writes waiting for the disk.
-Trigger: an owner fills its table's 16 MiB file system up to the quota. It then stops a row with the metadata {"reason": "oom"}.
+Promise: docs/quarantine.md, stops, drains and deletes of existing rows pass every limit but that of writes waiting for
+the disk.
+Trigger: an owner fills its table's 16 MiB file system up to the quota. It then stops a row with the metadata {"reason":
+"oom"}.
 Expected: 200 and no route. --control stops it without the metadata.
 """
 

@@ -1,7 +1,9 @@
 """On a full table file system, a write of stops gets neither an acknowledgement nor an error, and blocks later writes.
 
-Promise: G6, "A full or failing disk fails only that server's writes, and the error names the cause"; Q1.
-Trigger: another file fills the tmpfs, and new rows fill the table until one is refused. One write then stops 2,000 rows.
+Promise: docs/guarantees.md, "A full or failing disk fails only that server's writes, and the error names the cause";
+docs/quarantine.md.
+Trigger: another file fills the tmpfs, and new rows fill the table until one is refused. One write then stops 2,000
+rows.
 Expected: a reply within 20 s, both to that write and to a later stop of one row.
 Got: no reply to either, and the server's lookups of an unchanged local app are stale.
 --control frees the space before the stops.

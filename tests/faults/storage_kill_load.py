@@ -1,6 +1,8 @@
-"""Kills agents hundreds of times under a continuous write load. Usage: storage_kill_load.py SECONDS CHANGES_PER_WRITE [--full]
+"""Kills agents hundreds of times under a continuous write load. Usage: storage_kill_load.py SECONDS CHANGES_PER_WRITE
+[--full]
 
-Counts the starts that reject their table (S16) or lose a route that never changed (G3), and the agents that exit by themselves.
+Counts the starts that reject their table (crates/zroute-table/README.md) or lose a route that never changed
+(docs/guarantees.md), and the agents that exit by themselves.
 --full keeps both tables' file systems full, so that the kills also meet compactions and removals in place.
 """
 

@@ -1,4 +1,5 @@
-"""Interrupts recoveries and catch-ups above 48 MiB with kills and cuts, while clients write (P1, S25). Usage: SCRIPT SEED SECONDS"""
+"""Interrupts recoveries and catch-ups above 48 MiB with kills and cuts, while clients write (CHANGELOG.md, P1). Usage:
+SCRIPT SEED SECONDS"""
 
 import random
 import shutil

@@ -1,9 +1,9 @@
 """Random writes under storage faults, with a checker. Usage: storage_load.py SEED SECONDS [FAULT,...]
 
-Every node has several clients, each sequential on its own ids. After each round the faults end, and every node must list,
-for each id, its last acknowledged write or a later one without an acknowledgement (P1, P8), whole transactions only (A5).
-Shared-memory readers check throughout that no version decreases and no ended instance returns (P2, P6), and that no fresh
-answer lacks the rows that never change (G2). No agent may exit by itself.
+Every node has several clients, each sequential on its own ids. After each round the faults end, and every node must
+list, for each id, its last acknowledged write or a later one without an acknowledgement (P1, P8), whole transactions
+only (docs/api.md). Shared-memory readers check throughout that no version decreases and no ended instance returns (P2,
+P6), and that no fresh answer lacks the rows that never change (docs/guarantees.md). No agent may exit by itself.
 """
 
 import json

@@ -1,4 +1,5 @@
-"""Cuts the power of a lone agent's ext4 under load, and checks its acknowledged writes (P1, S5). Usage: storage_power_loss.py SECONDS"""
+"""Cuts the power of a lone agent's ext4 under load, and checks its acknowledged writes (P1, docs/storage.md). Usage:
+storage_power_loss.py SECONDS"""
 
 import fcntl
 import os

@@ -1,8 +1,9 @@
 """Random sequences around one disk loss of an owner, with a checker. Usage: storage_recovery_load.py FIRST_SEED SECONDS
 
-In each episode n2 holds every acknowledged write before the loss, and n1 may lag. The owner may then write, restart and suffer
-disk faults before it reaches n2. The documented limits (two losses, a lost table with the clock behind) are avoided. After the
-heal every node must list the last acknowledged write of each id, and route exactly those of the current boot (P1, G8, S21, S22).
+In each episode n2 holds every acknowledged write before the loss, and n1 may lag. The owner may then write, restart and
+suffer disk faults before it reaches n2. The documented limits (two losses, a lost table with the clock behind) are
+avoided. After the heal every node must list the last acknowledged write of each id, and route exactly those of the
+current boot (CHANGELOG.md, P1, crates/zroute-proto/README.md, docs/guarantees.md).
 """
 
 import random

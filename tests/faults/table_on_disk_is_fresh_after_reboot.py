@@ -1,8 +1,9 @@
 """A table that is not on tmpfs turns fresh again after a reboot, when the new uptime reaches that of its last renewal.
 
-Promise: G8, "After a host's reboot, its rows are unroutable until they are written again"; G11.
-Trigger: table-path is on a disk, which the agent accepts. The host reboots, and its new agent reaches no peer. A time namespace
-gives the new agent and the reader a monotonic clock that starts 3 s below the previous boot's last value.
+Promise: docs/guarantees.md, "After a host's reboot, its rows are unroutable until they are written again";
+docs/concepts.md.
+Trigger: table-path is on a disk, which the agent accepts. The host reboots, and its new agent reaches no peer. A time
+namespace gives the new agent and the reader a monotonic clock that starts 3 s below the previous boot's last value.
 Expected: no fresh route to the instance of the previous boot, or an agent that refuses the path.
 Got: ZROUTE_OK for 5 s.
 --control has the table on tmpfs, so that the reboot deletes it. TMPDIR must not be on tmpfs.

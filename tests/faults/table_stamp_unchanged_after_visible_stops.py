@@ -1,7 +1,8 @@
 """get_table_stamp keeps its value while lookups already show a transaction's stops.
 
-Promise (L5, L12): the stamp "changes whenever an answer may have changed", and the agent "may be paused or killed at
-any instruction". A proxy that caches routes under the stamp otherwise routes to instances that its server shows as stopped.
+Promise (docs/route-table.md): the stamp "changes whenever an answer may have changed", and the agent "may be paused or
+killed at any instruction". A proxy that caches routes under the stamp otherwise routes to instances that its server
+shows as stopped.
 
 Trigger: the agent is paused while it commits a transaction that stops 1,000 instances, each of its own app.
 Expected: if any answer differs from that before the transaction, so does the stamp.

@@ -1,9 +1,11 @@
 """A TCP check of a closed port on the agent's own address passes when the probe connects to itself.
 
-Promise: H3 (a tcp check passes if the address accepts a connection), H9 (unhealthy until a check passes), G10.
-2,000 rows have ports in the kernel's default ephemeral range, from which Docker also assigns host ports. Nothing listens.
-When the kernel picks the row's port as the probe's source port, TCP's simultaneous open succeeds.
-Expected: no route, ever. Got: about one check in 14,000 passes, and every server routes to the closed port for a second.
+Promise: docs/health.md (a tcp check passes if the address accepts a connection), docs/health.md (unhealthy until a
+check passes), docs/concepts.md. 2,000 rows have ports in the kernel's default ephemeral range, from which Docker also
+assigns host ports. Nothing listens. When the kernel picks the row's port as the probe's source port, TCP's simultaneous
+open succeeds.
+Expected: no route, ever. Got: about one check in 14,000 passes, and every server routes to the closed port for a
+second.
 --control: the ports are below the ephemeral range.
 """
 

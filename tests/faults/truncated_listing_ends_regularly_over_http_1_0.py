@@ -1,9 +1,11 @@
 """A listing that the agent cannot complete looks complete to an HTTP/1.0 client.
 
-Promise: A15 (a stream that the agent cannot complete ends with a broken connection, never with a regular end).
-HTTP/1.0 has no chunks, and the agent ends a failed stream with FIN instead of RST, after a whole line. It is the default
-of nginx's proxy_pass before 1.29.7, and docs/security.md advises a TLS proxy. The agent is stopped during the listing.
-Expected: an error status, a reset connection, or all 100,000 rows. Got: 200, a regular end, and only a part of the rows.
+Promise: docs/api.md (a stream that the agent cannot complete ends with a broken connection, never with a regular end).
+HTTP/1.0 has no chunks, and the agent ends a failed stream with FIN instead of RST, after a whole line. It is the
+default of nginx's proxy_pass before 1.29.7, and docs/security.md advises a TLS proxy. The agent is stopped during the
+listing.
+Expected: an error status, a reset connection, or all 100,000 rows. Got: 200, a regular end, and only a part of the
+rows.
 --control: HTTP/1.1.
 """
 

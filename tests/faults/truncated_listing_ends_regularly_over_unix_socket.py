@@ -1,8 +1,10 @@
 """A listing that the agent cannot complete looks complete to an HTTP/1.0 client on the Unix socket (K60).
 
-Promise: A15 (a stream that the agent cannot complete ends with a broken connection, never with a regular end).
-Trigger: the agent is stopped during a listing that is requested with HTTP/1.0, as by nginx's proxy_pass, over `api-addr = unix:PATH`.
-Expected: an error, or all 100,000 rows. Got: 200, a regular end and a part of the rows. SO_LINGER has no effect on a Unix socket.
+Promise: docs/api.md (a stream that the agent cannot complete ends with a broken connection, never with a regular end).
+Trigger: the agent is stopped during a listing that is requested with HTTP/1.0, as by nginx's proxy_pass, over `api-addr
+= unix:PATH`.
+Expected: an error, or all 100,000 rows. Got: 200, a regular end and a part of the rows. SO_LINGER has no effect on a
+Unix socket.
 --control: HTTP/1.1.
 """
 

@@ -1,7 +1,8 @@
 """Two starts in a row that are killed while they restore a valid table make the third start discard it.
 
-Promises: "A restarted agent validates the file and continues in it, after a kill at any instruction" (S16); it "remembers every
-row and every stop" (G3); only a table that is "invalid, or of another node, boot or format" is rebuilt (S12).
+Promises: "A restarted agent validates the file and continues in it, after a kill at any instruction"
+(crates/zroute-table/README.md); it "remembers every row and every stop" (docs/guarantees.md); only a table that is
+"invalid, or of another node, boot or format" is rebuilt (docs/storage.md).
 Expected: n1, which is cut off, keeps its last known route to web-1.
 Got: it logs that the table "is of another node or boot", and publishes one without any other server's rows.
 

@@ -1,9 +1,10 @@
 """Two kills during an agent's start make the third start discard a valid table.
 
-Promise: G3, "A restarted agent continues from its previous table"; S16, "After a kill at any instruction the agent continues in
-its table"; G10, a stale answer carries the last known routes.
-Trigger: an agent whose table has 400,000 rows is killed twice while it reads that table. It is cut off, so it cannot hide the
-loss by fetching the rows again.
+Promise: docs/guarantees.md, "A restarted agent continues from its previous table"; crates/zroute-table/README.md,
+"After a kill at any instruction the agent continues in its table"; docs/concepts.md, a stale answer carries the last
+known routes.
+Trigger: an agent whose table has 400,000 rows is killed twice while it reads that table. It is cut off, so it cannot
+hide the loss by fetching the rows again.
 Expected: the third start has all rows, and web-1 as a last known route.
 Got: it has no rows, and lookups have no route.
 --control kills only one start.

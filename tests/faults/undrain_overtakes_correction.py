@@ -1,9 +1,11 @@
-"""In the runbook's "Bad update", the undrain reaches peers before the correction, so they route to the wrong rows again.
+"""In the runbook's "Bad update", the undrain reaches peers before the correction, so they route to the wrong rows
+again.
 
-Promises: O28 (drain, correct, then undrain removes a faulty writer's rows from routing), G10.
+Promises: docs/runbook.md (drain, correct, then undrain removes a faulty writer's rows from routing), docs/concepts.md.
 Trigger: drain, `apply --replace` of 20,000 rows over a link of 10 Mbit/s, `undrain`, `verify`, in the runbook's order.
 --control also waits for a passing verify before the undrain.
-Expected: once a peer has seen the drain, none of its fresh answers has a wrong row, since the owner corrected all before the undrain.
+Expected: once a peer has seen the drain, none of its fresh answers has a wrong row, since the owner corrected all
+before the undrain.
 Got: every peer gives the wrong rows as fresh routes until the correction has arrived.
 """
 

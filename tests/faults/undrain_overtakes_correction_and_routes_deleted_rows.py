@@ -1,9 +1,9 @@
 """The runbook's drain, correct, undrain routes the wrong rows again on every peer.
 
-Promise: O28, drain, correct and undrain "removes a faulty writer's rows from routing"; G9 and G10, a fresh route is a running
-row of an owner that is not drained.
-Trigger: no fault. One client drains the owner, replaces its rows in one large write, and undrains it, each after the previous
-acknowledgement. So bad-1 is never routable on the owner after the drain. The owner's uplink carries 8 Mbit/s;
+Promise: docs/runbook.md, drain, correct and undrain "removes a faulty writer's rows from routing"; docs/concepts.md, a
+fresh route is a running row of an owner that is not drained.
+Trigger: no fault. One client drains the owner, replaces its rows in one large write, and undrains it, each after the
+previous acknowledgement. So bad-1 is never routable on the owner after the drain. The owner's uplink carries 8 Mbit/s;
 with --unlimited it has no limit, and only some undrains show the bug.
 Expected: a peer that has unrouted bad-1 for the drain never routes it again.
 Got: the undrain overtakes the replacement, and the peer gives bad-1 as a fresh route until the replacement has arrived.

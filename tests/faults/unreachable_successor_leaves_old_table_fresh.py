@@ -1,7 +1,7 @@
 """A reader that cannot reach the successor of its table gives fresh answers with a stopped instance for up to 5 s.
 
-Promise (G10, P6, and docs/route-table.md, Requirements): if a container mounts the file and not its directory, "the reader
-stays stale once the file is replaced"; a fresh answer's routes are running.
+Promise (P6, docs/concepts.md, and docs/route-table.md, Requirements): if a container mounts the file and not its
+directory, "the reader stays stale once the file is replaced"; a fresh answer's routes are running.
 
 Trigger: the reader opens a bind mount of the file. The agent is stopped, its table is deleted (docs/storage.md, to free
 space), and it starts again. It acknowledges the stop of web-1.

@@ -1,8 +1,9 @@
 """A recovery deletes an acknowledged row that the owner's disk holds, because a client has deleted another row.
 
-Promise: P1; R3; S21 (recovery restores rows "except keys written or deleted since").
-Trigger: web-1 is written during a cut. The owner starts once on an unmounted volume, where a client writes and deletes job-2.
-The owner then restarts on its volume.
+Promise: P1; docs/guarantees.md; crates/zroute-proto/README.md (recovery restores rows "except keys written or deleted
+since").
+Trigger: web-1 is written during a cut. The owner starts once on an unmounted volume, where a client writes and deletes
+job-2. The owner then restarts on its volume.
 Expected: every node has web-1, which no client has deleted.
 Got: no node has it.
 --control stops job-2 instead of deleting it.

@@ -1,6 +1,7 @@
-"""While the name server does not answer, seed lookups occupy the threads that reload secrets, so a replaced token still writes.
+"""While the name server does not answer, seed lookups occupy the threads that reload secrets, so a replaced token still
+writes.
 
-Promises: Z11 (a replaced token stops working within 2 s), O8, O30.
+Promises: docs/security.md (a replaced token stops working within 2 s), docs/configuration.md, docs/runbook.md.
 Trigger: `join` has 35 host names, one per region, and the name server is silent. --control has 3 names.
 Expected: the old token gets 401 within 2 s.
 Got: it is accepted until the lookups time out, about 20 s with the resolver's defaults.

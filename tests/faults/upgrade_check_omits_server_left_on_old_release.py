@@ -1,9 +1,13 @@
-"""After the upgrade from 0.1.0, a server that missed its restart is neither alive nor dead, so the procedure's checks pass.
+"""After the upgrade from 0.1.0, a server that missed its restart is neither alive nor dead, so the procedure's checks
+pass.
 
-Promises: O33 and the runbook ("A server that restarts later counts as dead until it does"), O27 and C2 (verify counts unchecked servers).
-Trigger: 3 of 4 agents restart with the new release. --control upgrades all 4 and then kills one. It needs ZROUTE_OLD_BIN_DIR.
+Promises: docs/runbook.md and the runbook ("A server that restarts later counts as dead until it does"), docs/cli.md,
+docs/runbook.md (verify counts unchecked servers).
+Trigger: 3 of 4 agents restart with the new release. --control upgrades all 4 and then kills one. It needs
+ZROUTE_OLD_BIN_DIR.
 Expected: `verify --all` fails or mentions an unchecked server.
-Got: "Consistent: tables agree on 3 of 3", and `members --dead` is empty. Only `status` has a warning, and it exits with 0.
+Got: "Consistent: tables agree on 3 of 3", and `members --dead` is empty. Only `status` has a warning, and it exits with
+0.
 """
 
 import os

@@ -1,7 +1,9 @@
-"""A start of a new release that fails on a full tmpfs has already overwritten the table, so a running proxy fails every request.
+"""A start of a new release that fails on a full tmpfs has already overwritten the table, so a running proxy fails every
+request.
 
-Promise (L16, S11, R1): after a change of the table's format a reader's answers are stale, and an agent that refuses a log of
-a newer format changes nothing. docs/route-table.md admits `Corrupt` for an overwritten table; the table's README does not.
+Promise (docs/guarantees.md, docs/libzroute.md, docs/storage.md): after a change of the table's format a reader's
+answers are stale, and an agent that refuses a log of a newer format changes nothing. docs/route-table.md admits
+`Corrupt` for an overwritten table; the table's README does not.
 Trigger: the table's file system is full. The new release starts with a DNS port that is in use, and exits.
 Expected: the proxy of the previous release serves its last known routes. Got: 503 "the route table is corrupt".
 --start lets the start succeed, with the same result. --control leaves space. It needs ZROUTE_OLD_BIN_DIR.

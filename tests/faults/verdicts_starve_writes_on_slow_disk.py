@@ -1,9 +1,11 @@
 """On a slow disk, a stream of verdicts makes the owner abandon the same write without end, so no write or stop commits.
 
-Promise: a stalled disk costs time, and an abandoned write is repeated (H15, G6); one update blocks no other (P5).
-Trigger: each fsync takes 1.5 s. One transaction changes the weight of 160 checked rows, of which four crash each second.
-A second client stops an unrelated row.
-Expected: both writes are acknowledged after a few fsyncs. Got: neither is until the verdicts end, and the stopped row stays routed.
+Promise: a stalled disk costs time, and an abandoned write is repeated (docs/guarantees.md, docs/health.md); one update
+blocks no other (P5).
+Trigger: each fsync takes 1.5 s. One transaction changes the weight of 160 checked rows, of which four crash each
+second. A second client stops an unrelated row.
+Expected: both writes are acknowledged after a few fsyncs. Got: neither is until the verdicts end, and the stopped row
+stays routed.
 --control leaves the crashes out.
 """
 

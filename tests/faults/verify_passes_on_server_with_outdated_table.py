@@ -1,7 +1,9 @@
 """`zroute verify` prints "Consistent: tables agree" on a server whose own table lacks an owner's rows.
 
-Promises: C8 (exit status 1 if not consistent), C2, O28 (the "Bad update" procedure is checked by verify).
-Trigger: that procedure with the `unmute` missed on one server, where verify then runs. --control runs verify on the owner.
+Promises: docs/cli.md (exit status 1 if not consistent), docs/cli.md, docs/runbook.md (the "Bad update" procedure is
+checked by verify).
+Trigger: that procedure with the `unmute` missed on one server, where verify then runs. --control runs verify on the
+owner.
 Expected: exit status 1, since the digests and row counts that the servers report to verify differ on an idle fleet.
 Got: exit status 0, and "agrees" for every server.
 """

@@ -1,11 +1,11 @@
 """A watch and a listing call an instance routable again after their own server has removed it for its stop.
 
-Promise (P6, S23, A17, E1): once a server has shown that an instance stopped, it never routes to it; a watch's `routable`
-rows are the app's routes.
-Trigger: the receiver's tmpfs is full, so of a large transaction it applies only the stop. The owner then starts from a backup
-that lacks this transaction.
-Expected: the row stays unroutable on the receiver, as it does in /v1/routes. Got: a fresh `upsert` with `routable: true`, and
-the same in /v1/instances, until the owner has rewritten the row.
+Promise (CHANGELOG.md, P6, docs/api.md, docs/proxies.md): once a server has shown that an instance stopped, it never
+routes to it; a watch's `routable` rows are the app's routes.
+Trigger: the receiver's tmpfs is full, so of a large transaction it applies only the stop. The owner then starts from a
+backup that lacks this transaction.
+Expected: the row stays unroutable on the receiver, as it does in /v1/routes. Got: a fresh `upsert` with `routable:
+true`, and the same in /v1/instances, until the owner has rewritten the row.
 --control restarts the owner with its current disk.
 """
 

@@ -1,9 +1,9 @@
 """A watch has no boundary between transactions, so a mirror has no route in the middle of an atomic swap.
 
-Promise: G4 (in a transaction of up to 1,000 changes, those to one app become visible together), G2 (a fresh empty
-answer means that no instance runs), A17 (a watch's routable rows are the app's routes).
-Each transaction stops the app's 100 instances and starts 100 others. The mirror applies all lines of each HTTP chunk
-together, which is more than docs/api.md asks for.
+Promise: docs/guarantees.md (in a transaction of up to 1,000 changes, those to one app become visible together),
+docs/guarantees.md (a fresh empty answer means that no instance runs), docs/api.md (a watch's routable rows are the
+app's routes). Each transaction stops the app's 100 instances and starts 100 others. The mirror applies all lines of
+each HTTP chunk together, which is more than docs/api.md asks for.
 Expected: 100 routes after every chunk, as in /v1/routes, or a line or field that marks the boundary.
 Got: in each swap the mirror passes through partial sets, down to no or few routes, while fresh and complete.
 --control: the transactions change only weights.

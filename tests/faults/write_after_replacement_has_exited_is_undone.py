@@ -1,6 +1,6 @@
 """A replaced server's write is undone although it is acknowledged after the heal and after its replacement has exited.
 
-Promises: P1, P6, R3. All clocks are correct, and no disk or table is lost.
+Promises: P1, P6, docs/guarantees.md. All clocks are correct, and no disk or table is lost.
 Trigger: a server is cut off, and its name starts on another host, which writes web-1. The cut heals, and the
 replacement exits as documented. A client then stops web-1 on the original.
 --same-boot gives both processes one boot ID, as in two containers, so that the stopped instance is also routed again.

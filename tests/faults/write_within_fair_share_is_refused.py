@@ -1,8 +1,8 @@
 """An owner within its fair share gets 507 because of the rows of another owner.
 
-Promise (Q5): "An owner within its fair share is never refused because of what others hold."
-Trigger: both tables are on 16 MiB file systems, so a share is 10% / 2 = 819 KiB. n0 writes small rows up to its quota of
-60%. n1, which has no rows, writes 9,000 rows that count as about 630 KiB.
+Promise (docs/quarantine.md): "An owner within its fair share is never refused because of what others hold."
+Trigger: both tables are on 16 MiB file systems, so a share is 10% / 2 = 819 KiB. n0 writes small rows up to its quota
+of 60%. n1, which has no rows, writes 9,000 rows that count as about 630 KiB.
 Expected: 200.
 Got: 507 "the route table cannot grow", although the rows fill only 60% of the file system.
 --control leaves n0's rows out.

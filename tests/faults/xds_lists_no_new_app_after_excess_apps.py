@@ -1,6 +1,7 @@
 """After the table has had over 10,000 apps for a moment, Envoy gets no cluster for a new app for 5 minutes.
 
-Promise: without `zroute.apps`, every app with a running instance is a cluster within 1 s, unless the table has over 10,000 apps (X5).
+Promise: without `zroute.apps`, every app with a running instance is a cluster within 1 s, unless the table has over
+10,000 apps (docs/xds.md).
 Trigger: one write adds 10,000 apps, and is undone 3 s later. Then the app `search` starts, and the table has two apps.
 Expected: Envoy routes `search` within a few seconds.
 Got: 503 for 300 s, since the agent does not list the apps again for that stream.
