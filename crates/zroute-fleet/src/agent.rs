@@ -2,6 +2,7 @@
 
 use std::ffi::OsString;
 use std::fs::{self, File};
+use std::io;
 use std::net::SocketAddr;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
@@ -80,6 +81,18 @@ pub struct Agent {
     pub(crate) launch: Mutex<Launch>,
 }
 
+/// Spawns `command`, and returns once the child has its own address space.
+///
+/// [`Command::spawn`] can return earlier, while `/proc` still reports this process's memory as the child's. The kernel
+/// closes the child's close-on-exec descriptors only after it has replaced the address space.
+fn spawn_and_wait_for_exec(command: &mut Command) -> io::Result<Child> {
+    let (mut reader, writer) = io::pipe()?;
+    let child = command.spawn()?;
+    drop(writer);
+    io::copy(&mut reader, &mut io::sink())?;
+    Ok(child)
+}
+
 impl Agent {
     /// Starts the process without waiting for it to become ready.
     pub fn start(&self) -> Result<()> {
@@ -93,7 +106,8 @@ impl Agent {
             command.env_remove(name);
         }
         command.process_group(launch.process_group).stdin(Stdio::null()).stdout(Stdio::null()).stderr(log);
-        launch.child = Some(command.spawn().with_context(|| format!("cannot start {}", launch.binary.display()))?);
+        let child = spawn_and_wait_for_exec(&mut command);
+        launch.child = Some(child.with_context(|| format!("cannot start {}", launch.binary.display()))?);
         launch.bootstrap = false;
         Ok(())
     }
