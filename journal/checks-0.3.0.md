@@ -5,6 +5,7 @@
 | The 162 fault cases of that time | 26a8a18 | 159 showed their bug. One each of K4, K41 and K78 held |
 | `cargo test --workspace` | 79eb692 | `stops_beyond_the_link_capacity_cause_no_congestion_collapse` failed. It fails on 1 of 20 seeds, also on 26a8a18, and later changes moved the failure off its seed. That is no fix (K93) |
 | The lab, 70 agents, seed 401, three times in turn with 26a8a18 | 4b3078e | Every check passed. CPU time 385, 347 and 340 s, against 388, 349 and 337 |
+| Simulator seeds 210,000,000 to 210,029,999 | e0a2d93 | None failed |
 
 Models that wrote none of the fixes then tried to break them, and about two thirds of their finds were regressions. The scripts are in
 `tests/faults`, listed under the bug whose fix they concern.
@@ -13,3 +14,11 @@ Models that wrote none of the fixes then tried to break them, and about two thir
 
 A model that fixed K28 saw it with `storage_kill_load.py 50 1000 --full`: 7 of 21 kills of a receiver left a healthy owner without a route until the catch-up, against 1 of 12 on
 26a8a18, in one run each. The answers were stale. It is not traced.
+
+## K128: gaps make empty answers stale under plain load
+
+A model that tested the fix of K36 found it, with `steady_writes_keep_tables_incomplete.py`. Larger transactions travel in the bulk class, so single changes overtake them, and any
+owner's gap sets the one flag of the whole table. Prometheus discovery failed on that flag too, and now ignores gaps. The stale answers are open. The fix of K36 stays, since a stale answer
+is better than a wrong one.
+
+That fix also broke a setup check of `kill_forgets_shown_delete.py`, which required a fresh empty answer behind a lost update. It now also accepts a stale empty one; its verdict is unchanged.

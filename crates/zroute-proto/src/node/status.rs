@@ -207,6 +207,11 @@ impl Node {
         self.replicas.has_last_known_owner()
     }
 
+    /// Returns whether the table lacks a member's rows, apart from changes that are still in flight.
+    pub fn has_incomplete_member(&self) -> bool {
+        self.replicas.count_incomplete_owners() > 0
+    }
+
     /// Returns a member, unless it is unknown or purged.
     pub fn get_member(&self, id: NodeId) -> Option<MemberView<'_>> {
         self.get_member_by_index(self.topology.get_index(id)?)

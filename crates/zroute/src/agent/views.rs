@@ -165,6 +165,10 @@ impl Driver {
         self.node.iter_members().map(convert_member).collect()
     }
 
+    pub(crate) fn has_incomplete_member(&self) -> bool {
+        self.node.has_incomplete_member()
+    }
+
     /// Returns the first owners by name whose changes this node does not have or does not use.
     pub(crate) fn list_missing_owners(&self) -> BTreeMap<String, Verdict> {
         let owners =

@@ -87,9 +87,9 @@ fn write_target_group(output: &mut Vec<u8>, owner: &OwnerView, row: &Row<'_>) {
 }
 
 /// Prometheus drops the targets that a response omits, and keeps all of them after an error.
-fn check_complete(agent: &Agent) -> ApiResult<()> {
+async fn check_complete(agent: &Agent) -> ApiResult<()> {
     agent.check_fresh()?;
-    if agent.table.are_rows_missing() {
+    if agent.protocol.run_query(|driver| driver.has_incomplete_member()).await? {
         return Err(ApiError::unavailable("stale", "the route table is incomplete: `zroute status` has the cause"));
     }
     Ok(())
@@ -103,7 +103,7 @@ pub(super) async fn list_prometheus_targets(
     Query(filter): Query<InstanceFilter>,
 ) -> ApiResult<Response> {
     let filter = parse_filter(filter)?;
-    check_complete(&api.agent)?;
+    check_complete(&api.agent).await?;
     let (sender, response) = StreamSender::create(&api, "application/json")?;
     let mut scan = Scan::start(api.agent.clone(), RowFilter { requires_routable: filter.state.is_none(), ..filter })?;
     tokio::spawn(async move {
@@ -113,7 +113,7 @@ pub(super) async fn list_prometheus_targets(
             let skipped_byte_count = usize::from(std::mem::take(&mut is_first));
             sender.send_batch(batch, write_target_group, skipped_byte_count).await?;
         }
-        check_complete(&api.agent)?;
+        check_complete(&api.agent).await?;
         sender.send_chunk(b"]".into()).await?;
         sender.finish().await;
         Ok::<_, StreamError>(())
