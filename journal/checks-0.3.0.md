@@ -22,3 +22,5 @@ owner's gap sets the one flag of the whole table. Prometheus discovery failed on
 is better than a wrong one.
 
 That fix also broke a setup check of `kill_forgets_shown_delete.py`, which required a fresh empty answer behind a lost update. It now also accepts a stale empty one; its verdict is unchanged.
+The proxy lab's `traffic` likewise took a stale empty answer during a bulk write for a partly applied malformed one. It now requires that the malformed write's app has no route, fresh or
+last known, and that the table is renewed. It no longer requires the empty answer to be fresh.
