@@ -6,6 +6,7 @@
 | `cargo test --workspace` | 79eb692 | `stops_beyond_the_link_capacity_cause_no_congestion_collapse` failed. It fails on 1 of 20 seeds, also on 26a8a18, and later changes moved the failure off its seed. That is no fix (K93) |
 | The lab, 70 agents, seed 401, three times in turn with 26a8a18 | 4b3078e | Every check passed. CPU time 385, 347 and 340 s, against 388, 349 and 337 |
 | Simulator seeds 210,000,000 to 210,029,999 | e0a2d93 | None failed |
+| The audit, 16 agents, seed 541 | 573827e | No violation. It counted 7 cases of P1 and 3 flaps as limits |
 
 Models that wrote none of the fixes then tried to break them, and about two thirds of their finds were regressions. The scripts are in
 `tests/faults`, listed under the bug whose fix they concern.
@@ -24,3 +25,5 @@ is better than a wrong one.
 That fix also broke a setup check of `kill_forgets_shown_delete.py`, which required a fresh empty answer behind a lost update. It now also accepts a stale empty one; its verdict is unchanged.
 The proxy lab's `traffic` likewise took a stale empty answer during a bulk write for a partly applied malformed one. It now requires that the malformed write's app has no route, fresh or
 last known, and that the table is renewed. It no longer requires the empty answer to be fresh.
+`p6_stopped_instance_stays_unrouted_across_restarts_until_its_owner_writes_it` failed on a stale answer in 3 of 24 runs. It and the runbook's test of a mute now fail on any route, and wait for the
+empty answer to be fresh. The last check of the proxy lab's `lookups/isolation.rs` still requires a fresh one at once.
