@@ -215,6 +215,34 @@ def test_quarantine_count_agrees_with_its_list(page: Page, agent: Agent) -> None
     expect(page.locator("#quarantine code").first).to_contain_text("sampled-app")
 
 
+def test_top_requests_follow_each_other_without_a_delay(page: Page, agent: Agent) -> None:
+    # Only a timer without a delay fires.
+    page.add_init_script("const start = setTimeout; setTimeout = (callback, delay) => (delay ? 0 : start(callback))")
+    page.goto(agent.get_url())
+    expect(page.locator("#top-note")).to_have_text("none in the last 2 s")
+    with write_continuously(agent, {"db-1": "db"}):
+        expect(page.locator("#top-apps button")).to_have_text(["db"])
+
+
+def test_search_shows_the_rejected_update_of_an_absent_instance(page: Page, agent: Agent) -> None:
+    with pytest.raises(urllib.error.HTTPError):
+        put_instances(agent, {"web-1": "web"}, "läuft")
+    page.goto(agent.get_url("?search=web-1"))
+    page.locator("#apps button").click()
+    expect(page.locator("#app-rejections")).to_contain_text('state "läuft" is invalid')
+
+
+def test_apps_are_marked_outdated_while_their_requests_fail(page: Page, agent: Agent) -> None:
+    put_instances(agent, {"web-1": "web"})
+    page.goto(agent.get_url("?open=app:web"))
+    expect(page.locator("#instances .verdict")).to_have_text(["routable"])
+    error = {"error": {"code": "not_ready", "message": "the agent is not ready"}}
+    page.route("**/v1/apps?*", lambda route: route.fulfill(status=503, json=error))
+    expect(page.locator("#app-detail")).to_have_css("opacity", "0.45")
+    page.unroute("**/v1/apps?*")
+    expect(page.locator("#app-detail")).to_have_css("opacity", "1")
+
+
 def test_rejected_markup_stays_text(page: Page, agent: Agent) -> None:
     with pytest.raises(urllib.error.HTTPError):
         agent.fetch_text("v1/instances/a", "PUT", {"app": MARKUP, "address": "10.0.0.1:80", "state": "running"})

@@ -73,7 +73,7 @@ impl Client {
 
     /// Creates or replaces one row.
     pub async fn put_instance(&self, row: &Row) -> Result<u64, Error> {
-        self.write(self.build_request(Method::PUT, &["v1", "instances", &row.id]).json(row)).await
+        self.write(self.build_request(Method::PUT, &["v1", "instances", check_segment(&row.id)?]).json(row)).await
     }
 
     /// Deletes one row if it exists.
@@ -120,7 +120,8 @@ impl Client {
         limit: usize,
         allow_stale: bool,
     ) -> Result<Routes, Error> {
-        let request = self.build_request(Method::GET, &["v1", "routes", app]).query(&selection.to_parameters());
+        let request =
+            self.build_request(Method::GET, &["v1", "routes", check_segment(app)?]).query(&selection.to_parameters());
         self.fetch(request.query(&[("limit", limit)]).query(&[("stale", allow_stale)])).await
     }
 
@@ -152,12 +153,14 @@ impl Client {
 
     /// Purges a dead member and its rows from the whole fleet.
     pub async fn remove_member(&self, node: &str) -> Result<(), Error> {
-        self.send(self.build_request(Method::DELETE, &["v1", "members", node])).await.map(drop)
+        self.send(self.build_request(Method::DELETE, &["v1", "members", check_segment(node)?])).await.map(drop)
     }
 
     /// Makes this agent ignore the rows of `node`, or use them again.
     pub async fn set_muted(&self, node: &str, muted: bool) -> Result<(), Error> {
-        self.send(self.build_request(get_switch_method(muted), &["v1", "members", node, "mute"])).await.map(drop)
+        self.send(self.build_request(get_switch_method(muted), &["v1", "members", check_segment(node)?, "mute"]))
+            .await
+            .map(drop)
     }
 
     /// Returns all known regions with their links, nearest first.
@@ -172,12 +175,15 @@ impl Client {
 
     /// Explains why the instances with `id` are or are not routed.
     pub async fn explain_instance(&self, id: &str) -> Result<Explanation, Error> {
-        self.fetch(self.build_request(Method::GET, &["v1", "explain", id])).await
+        self.fetch(self.build_request(Method::GET, &["v1", "explain", check_segment(id)?])).await
     }
 
     /// Explains why up to `limit` instances of `app` are or are not routed.
     pub async fn explain_app(&self, app: &str, limit: usize) -> Result<Explanation, Error> {
-        self.fetch(self.build_request(Method::GET, &["v1", "apps", app, "explain"]).query(&[("limit", limit)])).await
+        self.fetch(
+            self.build_request(Method::GET, &["v1", "apps", check_segment(app)?, "explain"]).query(&[("limit", limit)]),
+        )
+        .await
     }
 
     /// Returns up to `limit` apps whose name contains `search`.
@@ -189,19 +195,26 @@ impl Client {
     /// Counts changes for `duration` and returns the `limit` owners and apps with the most.
     pub async fn get_top(&self, duration: Duration, limit: usize) -> Result<Top, Error> {
         let request = self.build_request(Method::GET, &["v1", "top"]);
-        self.fetch(request.query(&[("seconds", duration.as_secs_f64())]).query(&[("limit", limit)])).await
+        self.extend_timeout(duration)
+            .fetch(request.query(&[("seconds", duration.as_secs_f64())]).query(&[("limit", limit)]))
+            .await
     }
 
     /// Asks every live node to compare its table with this agent's, and waits up to `timeout` for the answers.
     pub async fn run_survey(&self, timeout: Duration) -> Result<Survey, Error> {
         let request = self.build_request(Method::POST, &["v1", "survey"]);
-        self.fetch(request.query(&[("seconds", timeout.as_secs_f64())])).await
+        self.extend_timeout(timeout).fetch(request.query(&[("seconds", timeout.as_secs_f64())])).await
     }
 
     /// Returns the metrics in the Prometheus text format.
     pub async fn get_metrics(&self) -> Result<String, Error> {
         let response = self.send(self.build_request(Method::GET, &["metrics"])).await?;
         Ok(String::from_utf8_lossy(&self.read_body(response).await?).into_owned())
+    }
+
+    /// Returns a client for a request that the agent answers only after `delay`.
+    fn extend_timeout(&self, delay: Duration) -> Self {
+        self.clone().with_timeout(self.timeout.saturating_add(delay))
     }
 
     fn build_request(&self, method: Method, path_segments: &[&str]) -> RequestBuilder {
@@ -255,6 +268,16 @@ impl Client {
         let retry_after = retry_after.map(Duration::from_secs);
         Err(Error::Api { status: status.as_u16(), code: error.code, message: error.message, retry_after })
     }
+}
+
+/// Refuses, as the agent would, a `name` that cannot be a path segment. A URL drops `.`, `..`, tabs and line ends, so the
+/// request would reach another endpoint or name.
+fn check_segment(name: &str) -> Result<&str, Error> {
+    if matches!(name, "." | "..") || name.contains(['\t', '\n', '\r']) {
+        let message = format!("name {name:?} is invalid: expected letters, digits and hyphens");
+        return Err(Error::Api { status: 400, code: "invalid".into(), message, retry_after: None });
+    }
+    Ok(name)
 }
 
 fn get_switch_method(enabled: bool) -> Method {

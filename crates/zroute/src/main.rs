@@ -4,7 +4,7 @@
 
 use std::process::ExitCode;
 
-use clap::{Parser, Subcommand};
+use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 
 /// A routing state store: every server writes its own rows and reads the whole fleet's locally.
 #[derive(Parser)]
@@ -36,8 +36,18 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     }
 }
 
+/// Makes an empty variable count as unset, since service managers and shells commonly produce them.
+fn ignore_empty_variables(command: clap::Command) -> clap::Command {
+    command.mut_subcommands(ignore_empty_variables).mut_args(|argument| {
+        let is_empty = argument.get_env().and_then(std::env::var_os).is_some_and(|value| value.is_empty());
+        if is_empty { argument.env(None::<&str>) } else { argument }
+    })
+}
+
 fn main() -> ExitCode {
-    run_command(Arguments::parse().command).unwrap_or_else(|error| {
+    let matches = ignore_empty_variables(Arguments::command()).get_matches();
+    let arguments = Arguments::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
+    run_command(arguments.command).unwrap_or_else(|error| {
         eprintln!("error: {error:#}");
         ExitCode::FAILURE
     })

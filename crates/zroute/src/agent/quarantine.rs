@@ -42,7 +42,7 @@ impl Quarantine {
 
     pub(crate) fn record_rejection(&self, reason: &'static str, source: &str, detail: &str, sample: &[u8]) {
         let detail = &detail[..detail.floor_char_boundary(MAX_DETAIL_BYTES)];
-        let sample = sample[..sample.len().min(MAX_SAMPLE_BYTES)].escape_ascii().to_string().replace("\\\"", "\"");
+        let sample = escape_sample(&sample[..sample.len().min(MAX_SAMPLE_BYTES)]);
         let time = humantime::format_rfc3339_millis(SystemTime::now().max(SystemTime::UNIX_EPOCH)).to_string();
         let mut state = self.lock_state();
         *state.counts_by_reason.entry(reason).or_default() += 1;
@@ -119,9 +119,31 @@ impl State {
     }
 }
 
+/// Keeps printable UTF-8 text, and escapes all other bytes.
+fn escape_sample(sample: &[u8]) -> String {
+    let mut text = String::new();
+    for chunk in sample.utf8_chunks() {
+        for character in chunk.valid().chars() {
+            match character {
+                '"' => text.push(character),
+                _ if character.is_ascii() => text.extend((character as u8).escape_ascii().map(char::from)),
+                _ => text.extend(character.escape_debug()),
+            }
+        }
+        text.extend(chunk.invalid().escape_ascii().map(char::from));
+    }
+    text
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn sample_keeps_printable_text_and_escapes_the_rest() {
+        let sample = ["\"Zürich\"\n\u{202e}".as_bytes(), b"\xff"].concat();
+        assert_eq!(escape_sample(&sample), r#""Zürich"\n\u{202e}\xff"#);
+    }
 
     #[test]
     fn one_source_cannot_displace_another() {

@@ -1,6 +1,5 @@
 //! Decides which requests are served: the bearer tokens, the client's user, and the checks that keep foreign web pages out.
 
-use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::{PoisonError, RwLock};
 
@@ -11,7 +10,7 @@ use subtle::ConstantTimeEq;
 use super::client_connection::create_disconnected_error;
 use super::error::{ApiError, ApiResult, quote_value};
 use super::loopback_user::{authorize_user, find_socket_owner};
-use crate::config::TokenScope;
+use crate::config::{TokenScope, Tokens};
 
 /// The type of socket on which a request arrived.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -21,18 +20,20 @@ pub(super) enum SocketKind {
 }
 
 pub(crate) struct AccessPolicy {
-    tokens: RwLock<BTreeMap<TokenScope, String>>,
+    tokens: RwLock<Tokens>,
 }
 
 impl AccessPolicy {
-    pub(crate) fn new(tokens: BTreeMap<TokenScope, String>) -> Self {
+    pub(crate) fn new(tokens: Tokens) -> Self {
         Self { tokens: RwLock::new(tokens) }
     }
 
-    /// Replaces the token of `scope`, and returns whether it differs from the previous one.
-    pub(crate) fn replace_token(&self, scope: TokenScope, token: &str) -> bool {
-        let mut tokens = self.tokens.write().unwrap_or_else(PoisonError::into_inner);
-        tokens.insert(scope, token.to_owned()).as_deref() != Some(token)
+    pub(crate) fn get_tokens(&self) -> Tokens {
+        self.tokens.read().unwrap_or_else(PoisonError::into_inner).clone()
+    }
+
+    pub(crate) fn set_tokens(&self, tokens: Tokens) {
+        *self.tokens.write().unwrap_or_else(PoisonError::into_inner) = tokens;
     }
 
     /// Checks the user who writes over TCP if no token is set. The file's mode has admitted the user of a Unix socket.
@@ -78,11 +79,7 @@ impl AccessPolicy {
 }
 
 /// Returns the scope of the request's token. The lowest scope applies if a reload has made two tokens equal.
-fn authenticate_request(
-    tokens: &BTreeMap<TokenScope, String>,
-    headers: &HeaderMap,
-    socket_kind: SocketKind,
-) -> ApiResult<TokenScope> {
+fn authenticate_request(tokens: &Tokens, headers: &HeaderMap, socket_kind: SocketKind) -> ApiResult<TokenScope> {
     let credentials = headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok()?.split_once(' '));
     let actual = credentials.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer")).map(|(_, token)| token.trim());
     let is_match = |expected: &str| actual.is_some_and(|actual| actual.as_bytes().ct_eq(expected.as_bytes()).into());

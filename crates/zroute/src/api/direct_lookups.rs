@@ -1,6 +1,6 @@
 //! Answers a connection's requests without hyper for as long as they are plain, successful lookups.
 //!
-//! Anything else, such as another endpoint, a body, an error or a request that is split over reads, passes the connection to
+//! Anything else, such as another endpoint, a body, an error or a very long request, passes the connection to
 //! hyper for good, together with the unanswered bytes. `journal/frontends.md` has the gain.
 
 use std::cell::RefCell;
@@ -9,12 +9,14 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use axum::http::{Request, StatusCode};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout_at};
 
 use super::access::SocketKind;
 use super::{ApiState, routes};
 
 const READ_BUFFER_BYTES: usize = 2048;
+/// hyper applies the limits to an incomplete request of this length.
+const MAX_PARTIAL_REQUEST_BYTES: usize = 16 << 10;
 const MAX_HEADERS: usize = 24;
 /// Responses to pipelined requests are written once they have this size.
 const MAX_PENDING_OUTPUT_BYTES: usize = 16 << 10;
@@ -29,23 +31,42 @@ pub(super) async fn serve_lookups(
     idle_timeout: Duration,
 ) -> io::Result<Option<Vec<u8>>> {
     let (mut input, mut output, mut known_headers) = (Vec::with_capacity(READ_BUFFER_BYTES), Vec::new(), None);
-    while timeout(idle_timeout, stream.read_buf(&mut input)).await?? > 0 {
+    let mut deadline = Instant::now() + idle_timeout;
+    while timeout_at(deadline, stream.read_buf(&mut input)).await?? > 0 {
         let mut offset = 0;
-        while offset < input.len() {
-            let answered_length = answer_lookup(api, socket_kind, &input[offset..], &mut known_headers, &mut output);
-            offset += answered_length.unwrap_or(0);
-            if answered_length.is_none() || offset == input.len() || output.len() >= MAX_PENDING_OUTPUT_BYTES {
-                stream.write_all(&output).await?;
-                output.clear();
-                output.shrink_to(2 * MAX_PENDING_OUTPUT_BYTES);
-            }
-            if answered_length.is_none() {
-                return Ok(Some(input.split_off(offset)));
+        while offset < input.len()
+            && let Some(length) = answer_lookup(api, socket_kind, &input[offset..], &mut known_headers, &mut output)
+        {
+            offset += length;
+            if output.len() >= MAX_PENDING_OUTPUT_BYTES {
+                flush_output(stream, &mut output).await?;
             }
         }
-        input.clear();
+        flush_output(stream, &mut output).await?;
+        if offset > 0 {
+            input.drain(..offset);
+            deadline = Instant::now() + idle_timeout;
+        }
+        if !input.is_empty() && !is_partial_request(&input) {
+            return Ok(Some(input));
+        }
     }
     Ok(None)
+}
+
+async fn flush_output(stream: &mut (impl AsyncWrite + Unpin), output: &mut Vec<u8>) -> io::Result<()> {
+    stream.write_all(output).await?;
+    output.clear();
+    output.shrink_to(2 * MAX_PENDING_OUTPUT_BYTES);
+    Ok(())
+}
+
+/// Returns whether further bytes may complete `input` to a plain lookup.
+fn is_partial_request(input: &[u8]) -> bool {
+    let mut headers = [httparse::EMPTY_HEADER; MAX_HEADERS];
+    input.len() < MAX_PARTIAL_REQUEST_BYTES
+        && b"GET ".iter().chain(routes::PATH_PREFIX.as_bytes()).zip(input).all(|(expected, byte)| expected == byte)
+        && httparse::Request::new(&mut headers).parse(input).is_ok_and(|status| status.is_partial())
 }
 
 /// The headers of a connection's previous lookup, which the next one usually repeats.

@@ -143,7 +143,7 @@ pub(super) async fn print_quarantine(session: &mut Session, arguments: Quarantin
 }
 
 pub(super) async fn verify_fleet(session: &mut Session, arguments: VerifyArguments) -> Result<Outcome, Error> {
-    let survey = session.create_delayed_client(arguments.wait).run_survey(arguments.wait).await?;
+    let survey = session.client.run_survey(arguments.wait).await?;
     // A server behind a cut is dead here and is not surveyed, so agreement without this count would mislead.
     let dead_count = session.client.get_status().await?.dead_count;
     session.output.print_result(&survey, |output| print_survey(output, &survey, dead_count, arguments.all))?;
@@ -192,7 +192,7 @@ fn print_survey(output: &mut Output, survey: &Survey, dead_count: u64, list_all:
 }
 
 pub(super) async fn print_top(session: &mut Session, arguments: TopArguments) -> Result<Outcome, Error> {
-    let top = session.create_delayed_client(arguments.seconds).get_top(arguments.seconds, arguments.limit).await?;
+    let top = session.client.get_top(arguments.seconds, arguments.limit).await?;
     let format_rate = |change_count: u64| format!("{:.1}", change_count as f64 / top.seconds);
     let build_table = |title: &str, counts: &[ChangeCount]| {
         let mut table = Table::with_header(&[title, "CHANGES/S", "SHARE"]);

@@ -40,7 +40,6 @@ pub(super) fn parse_seconds(text: &str) -> Result<Duration, String> {
 pub(super) struct Session {
     pub(super) client: Client,
     pub(super) output: Output,
-    timeout: Duration,
 }
 
 impl Session {
@@ -48,11 +47,6 @@ impl Session {
         let token = arguments.api_token_file.as_deref().map(crate::config::read_token_file).transpose();
         let token = token.map_err(|error| Error::Invalid(format!("{error:#}")))?;
         let client = Client::new(&arguments.api_addr, token.as_deref())?.with_timeout(arguments.timeout);
-        Ok(Self { client, output: Output::new(arguments.json), timeout: arguments.timeout })
-    }
-
-    /// Returns a client for a request that the agent answers only after `delay`.
-    pub(super) fn create_delayed_client(&self, delay: Duration) -> Client {
-        self.client.clone().with_timeout(self.timeout + delay)
+        Ok(Self { client, output: Output::new(arguments.json) })
     }
 }

@@ -8,6 +8,7 @@ use std::path::Path;
 use anyhow::{anyhow, bail, ensure};
 use clap::{Arg, ArgAction, Command};
 use toml::de::{DeTable, DeValue};
+use zroute_client::ApiAddress;
 
 use super::sources::{Assignment, get_key};
 
@@ -69,7 +70,12 @@ fn convert_value(value: &DeValue<'_>, argument: &Arg, directory: &Path) -> anyho
     Ok(match value {
         DeValue::String(text) if text.contains(char::REPLACEMENT_CHARACTER) => bail!("the value is not valid UTF-8"),
         DeValue::String(text) if is_path && !text.is_empty() => vec![directory.join(text.as_ref()).into()],
-        DeValue::String(text) => vec![text.as_ref().into()],
+        DeValue::String(text) => match text.parse() {
+            Ok(ApiAddress::Unix(path)) if get_key(argument) == "api-addr" => {
+                vec![[OsString::from("unix:"), directory.join(path).into()].into_iter().collect()]
+            }
+            _ => vec![text.as_ref().into()],
+        },
         DeValue::Integer(number) if !is_path => vec![number.to_string().into()],
         DeValue::Boolean(flag) if !is_path => vec![flag.to_string().into()],
         DeValue::Array(items) if items.is_empty() && !argument.get_default_values().is_empty() => {

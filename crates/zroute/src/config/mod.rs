@@ -6,7 +6,7 @@ mod settings;
 mod sources;
 
 pub use secrets::read_token_file;
-pub(crate) use secrets::{TokenScope, read_tokens};
+pub(crate) use secrets::{TokenScope, Tokens, check_distinct_tokens, read_tokens};
 pub(crate) use settings::{ApiListenAddress, LogFormat, Settings};
 pub use sources::AgentArguments;
 

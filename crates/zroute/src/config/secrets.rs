@@ -26,17 +26,20 @@ impl TokenScope {
     }
 }
 
+pub(crate) type Tokens = BTreeMap<TokenScope, String>;
+
 /// Reads the token of each scope in `files`.
-pub(crate) fn read_tokens(files: &[(TokenScope, PathBuf)]) -> anyhow::Result<BTreeMap<TokenScope, String>> {
-    let mut tokens = BTreeMap::new();
-    for (scope, path) in files {
-        let token = read_token_file(path)?;
-        ensure!(
-            tokens.values().all(|other| *other != token),
-            "api-token-file and api-read-token-file hold the same token: expected two different tokens"
-        );
-        tokens.insert(*scope, token);
-    }
+pub(crate) fn read_tokens(files: &[(TokenScope, PathBuf)]) -> anyhow::Result<Tokens> {
+    let tokens = files.iter().map(|(scope, path)| Ok((*scope, read_token_file(path)?)));
+    check_distinct_tokens(tokens.collect::<anyhow::Result<_>>()?)
+}
+
+/// Returns `tokens` unless two scopes have the same token.
+pub(crate) fn check_distinct_tokens(tokens: Tokens) -> anyhow::Result<Tokens> {
+    ensure!(
+        tokens.is_empty() || tokens.get(&TokenScope::Read) != tokens.get(&TokenScope::Write),
+        "api-token-file and api-read-token-file hold the same token: expected two different tokens"
+    );
     Ok(tokens)
 }
 

@@ -133,8 +133,7 @@ impl AgentArguments {
             let create_assignment = |origin| Assignment { key: key.to_owned(), values: values.clone(), origin };
             let assignment = match self.matches.value_source(id) {
                 Some(ValueSource::CommandLine) => Some(create_assignment(format!("--{key}"))),
-                // An empty variable counts as unset, as service managers and shells commonly produce them.
-                Some(ValueSource::EnvVariable) if values != [""] => Some(create_assignment(get_variable_name(key))),
+                Some(ValueSource::EnvVariable) => Some(create_assignment(get_variable_name(key))),
                 Some(ValueSource::DefaultValue) => from_file.or_else(|| Some(create_assignment(key.to_owned()))),
                 _ => from_file,
             };

@@ -11,7 +11,7 @@ use zroute_transport::ClusterKeys;
 
 use crate::agent::Agent;
 use crate::api::ApiState;
-use crate::config::{TokenScope, read_token_file};
+use crate::config::{TokenScope, check_distinct_tokens, read_token_file};
 
 const RELOAD_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -35,11 +35,17 @@ pub(super) async fn reload_secrets(
             loaded_keys = keys.clone();
             let _ = agent.protocol.send_command(|driver| driver.set_keys(keys)).await;
         }
+        let loaded_tokens = api.access.get_tokens();
+        let mut tokens = loaded_tokens.clone();
         for (scope, path) in token_files.clone() {
-            let (setting, token) = (scope.get_setting_name(), spawn_blocking(move || read_token_file(&path)).await?);
-            if check_reload(agent, setting, token).is_some_and(|token| api.access.replace_token(scope, &token)) {
-                tracing::info!(setting, "loaded a new API token");
+            let token = spawn_blocking(move || read_token_file(&path)).await?;
+            tokens.extend(check_reload(agent, scope.get_setting_name(), token).map(|token| (scope, token)));
+        }
+        if let Some(tokens) = check_reload(agent, "api-tokens", check_distinct_tokens(tokens)) {
+            for (scope, _) in tokens.iter().filter(|&(scope, token)| loaded_tokens.get(scope) != Some(token)) {
+                tracing::info!(setting = scope.get_setting_name(), "loaded a new API token");
             }
+            api.access.set_tokens(tokens);
         }
     }
 }

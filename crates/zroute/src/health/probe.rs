@@ -16,6 +16,8 @@ use zroute_proto::CheckFailure;
 /// A timeout runs as this many consecutive sleeps, so that a pause of the agent uses up only one of them.
 const TIMEOUT_STEPS: u32 = 4;
 const MAX_RESPONSE_HEAD_BYTES: usize = 64 << 10;
+/// As many of the shortest header line as fit.
+const MAX_RESPONSE_HEADERS: usize = MAX_RESPONSE_HEAD_BYTES / "a:\r\n".len();
 
 /// Returns `None` if this host lacked the resources to connect, which says nothing about the instance.
 pub(super) async fn run_probe(
@@ -70,6 +72,7 @@ async fn send_request(stream: TcpStream, address: SocketAddr, path: &str) -> Res
         let request = Request::get(path).header(HOST, address.to_string()).header(CONNECTION, "close");
         let request = request.header(USER_AGENT, "zroute-check").body(String::new()).ok()?;
         let mut builder = http1::Builder::new();
+        builder.max_headers(MAX_RESPONSE_HEADERS).allow_obsolete_multiline_headers_in_responses(true);
         let (mut sender, connection) =
             builder.max_buf_size(MAX_RESPONSE_HEAD_BYTES).handshake(TokioIo::new(stream)).await.ok()?;
         let mut response = std::pin::pin!(sender.send_request(request));
@@ -81,4 +84,27 @@ async fn send_request(stream: TcpStream, address: SocketAddr, path: &str) -> Res
     };
     let status = exchange.await.ok_or(CheckFailure::InvalidResponse)?.status();
     if status.is_success() { Ok(()) } else { Err(CheckFailure::Status(status.as_u16())) }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn response_with_many_or_folded_headers_passes() {
+        for headers in ["set-cookie: a\r\n".repeat(3000), "warning: a\r\n b\r\n".to_owned()] {
+            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let respond = async {
+                let (mut stream, _) = listener.accept().await.unwrap();
+                stream.read_u8().await.unwrap();
+                stream.write_all(format!("HTTP/1.1 200 OK\r\n{headers}\r\n").as_bytes()).await.unwrap();
+                stream
+            };
+            let probe = run_probe(listener.local_addr().unwrap(), Some("/"), Duration::from_secs(60));
+            assert_eq!(tokio::join!(probe, respond).0, Some(Ok(())));
+        }
+    }
 }

@@ -2,6 +2,7 @@
 
 mod abandoned_writes;
 mod access;
+mod client;
 mod configuration;
 mod connections;
 mod diagnostics;

@@ -6,10 +6,10 @@ use std::fmt;
 use std::num::NonZeroU16;
 use std::str::FromStr;
 
-use serde::Deserialize;
 use serde::de::{Deserializer, MapAccess, Visitor};
+use serde::{Deserialize, Serializer};
 use serde_json::value::RawValue;
-use zroute_client::{Change, DEFAULT_WEIGHT, Row};
+use zroute_client::{Change, Check, DEFAULT_WEIGHT, Row};
 
 use super::{ParseError, Source};
 use crate::api::{WRITABLE_FIELDS, parse_check};
@@ -93,6 +93,9 @@ impl<'a> Entry<'a> {
     fn parse_metadata(&self) -> Result<BTreeMap<String, String>, ParseError> {
         let mut metadata = BTreeMap::new();
         for (key, value) in self.decode_optional("metadata", "an object")?.map_or(Vec::new(), |Fields(fields)| fields) {
+            if value.get() == "null" {
+                continue;
+            }
             let name = format_args!("metadata key {key:?}");
             if metadata.insert(key.to_string(), self.source.decode(value, name, "a string in quotes")?).is_some() {
                 return Err(self.source.create_error(value, format!("{name} is repeated")));
@@ -101,9 +104,19 @@ impl<'a> Entry<'a> {
         Ok(metadata)
     }
 
+    /// Parses `field` as the API does, but with names in any letter case and with `null` for an absent value.
+    fn parse_check(&self, field: &'a RawValue) -> Result<Check, ParseError> {
+        let normalized = serde_json::from_str(field.get()).and_then(|Fields(fields)| {
+            let fields = fields.into_iter().filter(|(_, value)| value.get() != "null");
+            let mut serializer = serde_json::Serializer::new(Vec::new());
+            serializer.collect_map(fields.map(|(name, value)| (name.to_ascii_lowercase(), value)))?;
+            serde_json::from_slice::<Box<RawValue>>(&serializer.into_inner())
+        });
+        parse_check(normalized.as_deref().unwrap_or(field)).map_err(|cause| self.source.create_error(field, cause))
+    }
+
     fn parse_row(&self, id: String) -> Result<Row, ParseError> {
         let weight = self.decode_optional("weight", "an integer from 1 to 65535, without quotes")?;
-        let parse_check = |field| parse_check(field).map_err(|cause| self.source.create_error(field, cause));
         Ok(Row {
             id,
             app: self.parse_string("app", "a string")?,
@@ -112,7 +125,7 @@ impl<'a> Entry<'a> {
             weight: weight.map_or(DEFAULT_WEIGHT, NonZeroU16::get),
             metadata: self.parse_metadata()?,
             ttl_seconds: self.decode_optional("ttl_seconds", "a positive integer, without quotes")?,
-            check: self.find_field("check").map(parse_check).transpose()?,
+            check: self.find_field("check").map(|field| self.parse_check(field)).transpose()?,
         })
     }
 }

@@ -49,6 +49,15 @@ fn field_names_and_keywords_ignore_case_but_metadata_does_not() {
 }
 
 #[test]
+fn nested_fields_ignore_case_and_null() {
+    let plain = ROW.replace('}', r#", "check": {"type": "tcp"}}"#);
+    let variant = ROW.replace('}', r#", "Check": {"Type": "tcp", "path": null}, "metadata": {"release": null}}"#);
+    assert_eq!(parse_text(variant), Ok(parse_text(plain).unwrap()));
+    let repeated = ROW.replace('}', r#", "check": {"type": "tcp", "TYPE": "tcp"}}"#);
+    assert!(parse_text(repeated).unwrap_err().contains("the field is repeated"));
+}
+
+#[test]
 fn listed_rows_are_accepted_only_by_their_owner() {
     let text = ROW.replace('}', r#", "node": "nrt-1", "region": "nrt", "version": 7, "routable": true}"#);
     assert_eq!(parse_text(&text).unwrap(), create_expected_changes()[..1]);

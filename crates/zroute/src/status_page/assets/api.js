@@ -14,7 +14,8 @@
  * @typedef {{apps: AppSummary[], truncated: boolean, missing_owners: Record<string, string>}} Apps
  * @typedef {{node: string, routable: boolean, verdict: string, reason: string, warning?: string,
  *   row: {id: string, app: string, address: string, state: string} | null}} ExplainedInstance
- * @typedef {{instances: ExplainedInstance[], instance_count: number, routable_count: number}} Explanation
+ * @typedef {{instances: ExplainedInstance[], instance_count: number, routable_count: number,
+ *   quarantine: QuarantineEntry[]}} Explanation
  * @typedef {{name: string, change_count: number}} ChangeCount
  * @typedef {{change_count: number, owners: ChangeCount[], apps: ChangeCount[]}} Top
  */

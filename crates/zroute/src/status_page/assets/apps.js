@@ -52,7 +52,7 @@ async function fetchMatches(text) {
   ]);
   /** @type {Match[]} */
   const matches = apps.map((app) => ({ ...app, target: `app:${app.app}`, label: app.app }));
-  if (byId?.instance_count) {
+  if (byId?.instance_count || (apps.length === 0 && byId?.quarantine.length)) {
     matches.splice(apps[0]?.app === text ? 1 : 0, 0, { ...byId, target: `instance:${text}`, label: `instance ${text}` });
   }
   const notes = [matches.length === 0 ? "No app name or instance id matches." : truncated ? "More apps match." : ""];
@@ -94,11 +94,13 @@ function createInstanceCells({ node, routable, verdict, reason, warning, row }) 
 function renderInstances(target, explanation) {
   getElement("app-detail").hidden = !explanation;
   if (!explanation) return;
-  const { instances, instance_count, routable_count } = explanation;
+  const { instances, instance_count, routable_count, quarantine } = explanation;
   const counts = `${formatNumber(routable_count)} of ${formatNumber(instance_count)} routable`;
   const limitNote = instances.length < instance_count ? ` (first ${instances.length} shown, unroutable first)` : "";
   getElement("app-title").textContent = `${target.replace(":", " ")}: ${counts}${limitNote}`;
   renderTable("instances", COLUMNS, instances.map(createInstanceCells));
+  const rejections = quarantine.map(({ source, detail }) => `Rejected update from ${source}: ${detail}`);
+  updateChildren(getElement("app-rejections"), rejections.map((text) => createElement("p", "reason note warning", text)));
 }
 
 /**
@@ -115,6 +117,7 @@ export async function refreshApps(opensFirstMatch = false) {
   if (startInputCount !== inputCount || target !== getParameter("open")) return;
   updateChildren(getElement("apps"), matches.map(createMatchButton));
   getElement("apps-note").textContent = note;
+  markOutdated(false);
   renderInstances(target, explanation);
 }
 
@@ -129,8 +132,14 @@ function handleInput(target, { delayMs = 0, opensFirstMatch = false } = {}) {
   searchTimer = setTimeout(() => refreshApps(opensFirstMatch).catch(renderFailure), delayMs);
 }
 
+/** @param {boolean} isOutdated */
+function markOutdated(isOutdated) {
+  for (const id of ["apps", "app-detail"]) getElement(id).classList.toggle("outdated", isOutdated);
+}
+
 /** @param {Error} error */
-function renderFailure(error) {
+export function renderFailure(error) {
+  markOutdated(true);
   getElement("apps-note").textContent = `Not updated: ${error.message}`;
 }
 

@@ -2,7 +2,7 @@
 
 /** @import {Status} from "./api.js" */
 import { ApiError, fetchJson, hasToken, storeToken } from "./api.js";
-import { openApp, refreshApps } from "./apps.js";
+import { openApp, refreshApps, renderFailure as renderAppsFailure } from "./apps.js";
 import { formatDuration, getElement, getInput, handleButtonClicks } from "./dom.js";
 import { startPolling } from "./polling.js";
 import { renderRegions } from "./regions.js";
@@ -93,8 +93,9 @@ function pollPart(refresh, intervalMs, noteId) {
 
 const requestMembers = pollPart(refreshMembers, LIST_INTERVAL_MS, "servers-note");
 const requestQuarantine = pollPart(refreshQuarantine, LIST_INTERVAL_MS, "quarantine-note");
-const requestApps = pollPart(refreshApps, LIST_INTERVAL_MS, "apps-note");
-pollPart(refreshTop, STATUS_INTERVAL_MS, "top-note");
+const requestApps = startPolling(refreshApps, LIST_INTERVAL_MS, renderAppsFailure);
+// The agent counts only during a request, so the next one follows at once.
+pollPart(refreshTop, 0, "top-note");
 startPolling(refreshStatus, STATUS_INTERVAL_MS, renderStatusFailure);
 setInterval(renderAge, AGE_INTERVAL_MS);
 

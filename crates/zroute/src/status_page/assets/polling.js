@@ -1,5 +1,7 @@
 // Repeated refreshes. Each part of the page has its own, so that a slow one does not delay the others.
 
+const MIN_RETRY_DELAY_MS = 1000;
+
 /**
  * Calls `refresh` while the page is visible, `intervalMs` after the previous call has ended, so that requests to a slow
  * agent do not accumulate.
@@ -18,9 +20,13 @@ export function startPolling(refresh, intervalMs, handleFailure) {
     if (isRunning || document.hidden) return;
     clearTimeout(timer);
     [isRunning, isRequested] = [true, false];
-    await refresh().catch(handleFailure);
+    let delayMs = intervalMs;
+    await refresh().catch((error) => {
+      delayMs = Math.max(intervalMs, MIN_RETRY_DELAY_MS);
+      handleFailure(error);
+    });
     isRunning = false;
-    timer = setTimeout(runRefresh, isRequested ? 0 : intervalMs);
+    timer = setTimeout(runRefresh, isRequested ? 0 : delayMs);
   }
 
   document.addEventListener("visibilitychange", runRefresh);
