@@ -16,3 +16,5 @@
 **Open.** A listing above 64 MiB cannot be applied again (`large_listing_cannot_be_applied.py`). `apply` promises one transaction,
 and 64 MiB is the protocol's bound on what a receiver holds of one. Splitting in the command would leave a part applied after an
 error, and a bound of 300 MiB would multiply every receiver's memory bound by five. Neither was built. The refusal is quick and changes nothing.
+
+**Changed test.** The script ran `config check` while the two tokens were still equal, which must fail. It now restores the read token first.

@@ -59,6 +59,8 @@ with Fleet(1) as fleet:
         failures.append("equal tokens are loaded: writes are refused and status has no warning")
     agent.terminate()
     agent.wait()
+    # `config check` must refuse equal tokens, whatever the variables are.
+    (directory / "read.token").write_text("r" * 20)
 
     for variable, arguments in [
         ("ZROUTE_CONFIG", ["config", "check", config_path]),
