@@ -38,8 +38,7 @@ groups:
           summary: "Dead servers, as most agents see it: {{ $value }}."
           runbook: runbook.md#dead-server
       - alert: ZrouteOwnersMasked
-        expr: count by (job) (zroute_masked_members > 0)
-        for: 5m
+        expr: count by (job) (min_over_time(zroute_masked_members[5m]) > 0 and zroute_masked_members offset 5m > 0)
         labels: { severity: warning }
         annotations:
           summary: "Agents that cannot catch up with a live server and do not route to it: {{ $value }}."

@@ -1,6 +1,7 @@
 // Package zroute reads the route table that a zroute agent keeps in shared memory on this host.
 //
-// It calls libzroute through cgo. A pick takes no lock, does not allocate and never waits for the agent.
+// It calls libzroute through cgo. A pick takes no lock and never waits for the agent. It allocates only for a query with
+// over 8 metadata entries or 256 bytes of them.
 package zroute
 
 /*

@@ -15,6 +15,14 @@ tests:
     promql_expr_test:
       - { expr: 'count_over_time(ALERTS{alertstate="firing"}[40m])', eval_time: 40m, exp_samples: [] }
 
+  - name: agents that each mask an owner briefly, in turn, raise no alert
+    interval: 1m
+    input_series:
+      - { series: 'zroute_masked_members{job="zroute", instance="a"}', values: 1x2 0x2 1x2 0x2 }
+      - { series: 'zroute_masked_members{job="zroute", instance="b"}', values: 0x2 1x2 0x2 1x2 }
+    promql_expr_test:
+      - { expr: 'count_over_time(ALERTS{alertstate="firing"}[11m])', eval_time: 11m, exp_samples: [] }
+
   - name: a cut raises one alert for the fleet and one for the isolated node
     interval: 1m
     input_series:
