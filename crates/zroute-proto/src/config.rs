@@ -221,6 +221,16 @@ pub struct Contacts {
     /// Number of members that are not purged, the node included. A start without a table must reach most of them.
     #[serde(default)]
     pub member_count: usize,
+    /// The driver has read these from a copy of the file that it wrote, so the disk may be a backup.
+    #[serde(skip)]
+    pub is_copy: bool,
+}
+
+impl Contacts {
+    /// Returns whether the node was the whole fleet, which lets it start without a peer.
+    pub fn is_sole_member(&self) -> bool {
+        self.alive_count <= 1 && self.neighbors.is_empty()
+    }
 }
 
 /// What the driver read from its environment before the start.

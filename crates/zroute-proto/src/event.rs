@@ -95,7 +95,8 @@ pub enum Event {
         /// The owner's highest version as of the write.
         result: Result<u64, WriteError>,
     },
-    /// Store this for the next start. It need not be durable.
+    /// Store this for the next start. If it ends [`Contacts::is_sole_member`], first delete the stored value, which
+    /// succeeds on a full disk.
     SaveContacts(Contacts),
     /// Publish the table. Emitted once.
     Ready,

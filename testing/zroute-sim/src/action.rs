@@ -32,6 +32,8 @@ pub enum Action {
     SetDiskMode(HostIndex, DiskMode),
     /// Takes the backup that [`DiskState::Old`] restores.
     BackUpDisk(HostIndex),
+    /// Like [`Self::BackUpDisk`], of the whole device, so that the agent cannot recognize the files as copies.
+    SnapshotDisk(HostIndex),
     /// Adds this number of seconds to the wall clock.
     StepClock(HostIndex, i64),
     /// Begins a link fault under an identifier.

@@ -48,6 +48,14 @@ pub(crate) struct Files {
     pub(crate) contacts: Option<Contacts>,
 }
 
+impl Files {
+    /// Returns the files as a backup program copies them.
+    pub(crate) fn create_copy(&self) -> Self {
+        let contacts = self.contacts.clone().map(|contacts| Contacts { is_copy: true, ..contacts });
+        Self { log: self.log.clone(), contacts }
+    }
+}
+
 struct PendingWrite {
     replace: bool,
     /// `None` for a page that does not complete its file.
@@ -101,6 +109,8 @@ impl Disk {
     pub(crate) fn save_contacts(&mut self, contacts: Contacts) {
         if self.mode == DiskMode::Healthy {
             self.files.contacts = Some(contacts);
+        } else if self.mode == DiskMode::Full && !contacts.is_sole_member() {
+            self.files.contacts.take_if(|stored| stored.is_sole_member());
         }
     }
 
@@ -133,6 +143,10 @@ impl Disk {
     }
 
     pub(crate) fn create_backup(&mut self, now: Time) {
+        (self.backup, self.backup_time) = (self.files.create_copy(), now);
+    }
+
+    pub(crate) fn create_snapshot(&mut self, now: Time) {
         (self.backup, self.backup_time) = (self.files.clone(), now);
     }
 

@@ -86,6 +86,8 @@ pub(crate) struct Lifecycle {
     has_all_own_rows: bool,
     /// The start has found no table with this node's rows, so nothing on the host shows whether the disk is current.
     has_lost_table: bool,
+    /// The stored contacts are the file that an earlier process wrote, and not a copy of it.
+    has_original_disk: bool,
     /// The start has had a quorum, or needs none because it may start alone.
     has_passed_quorum: bool,
     /// Members of this node's region that have followed its previous process to its end.
@@ -123,6 +125,7 @@ impl Lifecycle {
             has_predecessor: false,
             has_all_own_rows: false,
             has_lost_table: true,
+            has_original_disk: contacts.is_some_and(|contacts| !contacts.is_copy),
             has_passed_quorum: false,
             regional_witness_count: 0,
             reported_member_count: 0,
@@ -236,7 +239,10 @@ impl Lifecycle {
             !has_seeds || run_time.min(cx.env.now - cx.detector.get_clock().get_resume_time()) >= BOOTSTRAP_WAIT;
         match self.stored_alive_count {
             // A backup can predate the other members.
-            Some(1) => has_waited_for_seeds && (!self.has_lost_table || config.bootstrap || !has_seeds),
+            Some(1) => {
+                has_waited_for_seeds
+                    && (!self.has_lost_table || self.has_original_disk || config.bootstrap || !has_seeds)
+            }
             Some(_) => !self.has_lost_table && run_time >= FLEET_TIMEOUT,
             None => config.bootstrap && has_waited_for_seeds,
         }

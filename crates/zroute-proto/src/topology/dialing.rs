@@ -337,7 +337,8 @@ impl Topology {
         let others = known_ids.filter(|id| *id != cx.env.id).filter_map(get_address);
         let others = others.chain(self.peering.unmet_addresses.iter().copied()).take(MAX_STORED_ADDRESSES).collect();
         let purged = self.peering.purged_addresses.clone();
-        let contacts = Contacts { neighbors, others, purged, alive_count: self.graph.count_reachable(), member_count };
+        let alive_count = self.graph.count_reachable();
+        let contacts = Contacts { neighbors, others, purged, alive_count, member_count, is_copy: false };
         if contacts != self.peering.contacts {
             self.peering.contacts = contacts.clone();
             cx.env.events.push_back(Event::SaveContacts(contacts));

@@ -265,7 +265,10 @@ impl Topology {
         }
         cx.env.timers.schedule(Timer::Links, cx.env.now);
         cx.env.timers.schedule(Timer::Peering, cx.env.now);
-        cx.env.timers.schedule_throttled(Timer::Contacts, CONTACTS_INTERVAL);
+        // Until the first peer is stored, the next start would not wait for it.
+        let contacts_interval =
+            if self.peering.contacts.member_count == 1 { Duration::ZERO } else { CONTACTS_INTERVAL };
+        cx.env.timers.schedule_throttled(Timer::Contacts, contacts_interval);
         self.assign_cross_link_roles(cx)
     }
 }

@@ -181,7 +181,11 @@ fn answer_to_many_destinations_is_rejected() {
     );
     fixture.run_for(0);
     assert_eq!(fixture.rejections.len(), 1);
-    assert!(fixture.network.messages.iter().all(|(peer, ..)| *peer == FAULTY));
+    // The rejection makes the node repeat its own head queries.
+    let is_own_query = |routed: &Routed| routed.hop_count == 0 && matches!(routed.payload, Payload::HeadQuery(_));
+    for (peer, message) in fixture.take_sent_messages() {
+        assert!(peer == FAULTY || matches!(message, Message::Routed(messages) if messages.iter().all(is_own_query)));
+    }
 }
 
 /// Owners with many gaps, or a large fleet after many restarts, make this reply exceed the control channel's limit.

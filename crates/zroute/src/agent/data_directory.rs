@@ -6,10 +6,12 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
+use std::time::SystemTime;
 
 use anyhow::{Context, bail, ensure};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use zroute_proto::Contacts;
 
 use super::log_file::{archive_foreign_log, read_log_node};
 
@@ -28,6 +30,9 @@ pub(super) const STATUS_FILE: &str = "agent.json";
 #[derive(Serialize, Deserialize)]
 struct StateFile<T> {
     format: u32,
+    /// The birth time of the file, if its file system records one. No program can set it, so a copy has another.
+    #[serde(default)]
+    birth_time: Option<SystemTime>,
     content: T,
 }
 
@@ -86,21 +91,39 @@ impl DataDirectory {
 
     /// Reads a state file, or returns `None` if it does not exist.
     pub(super) fn load_state<T: DeserializeOwned>(&self, file_name: &str) -> anyhow::Result<Option<T>> {
+        Ok(self.load_state_file(file_name)?.map(|file| file.content))
+    }
+
+    fn load_state_file<T: DeserializeOwned>(&self, file_name: &str) -> anyhow::Result<Option<StateFile<T>>> {
         let load = || {
             let Some(bytes) = read_if_present(&self.get_file_path(file_name))? else { return Ok(None) };
             let StateFile::<serde::de::IgnoredAny> { format, .. } = serde_json::from_slice(&bytes)?;
             ensure!(format == STATE_FORMAT_VERSION, "format {format} is not the supported {STATE_FORMAT_VERSION}");
-            Ok(Some(serde_json::from_slice::<StateFile<T>>(&bytes)?.content))
+            Ok(Some(serde_json::from_slice(&bytes)?))
         };
         load().with_context(|| format!("cannot read {file_name}"))
     }
 
     /// Like [`Self::load_state`], for state that the agent can run without: an unreadable file is logged and ignored.
     pub(super) fn load_replaceable_state<T: DeserializeOwned>(&self, file_name: &str) -> Option<T> {
-        self.load_state(file_name).unwrap_or_else(|error| {
-            tracing::warn!(error = ?format!("{error:#}"), "ignoring an unreadable state file");
-            None
-        })
+        ignore_unreadable_file(self.load_state(file_name))
+    }
+
+    /// Reads [`CONTACTS_FILE`] like [`Self::load_replaceable_state`], and sets [`Contacts::is_copy`].
+    pub(super) fn load_contacts(&self) -> Option<Contacts> {
+        let file: StateFile<Contacts> = ignore_unreadable_file(self.load_state_file(CONTACTS_FILE))?;
+        let birth_time = self.get_file_path(CONTACTS_FILE).metadata().and_then(|metadata| metadata.created()).ok();
+        Some(Contacts { is_copy: file.birth_time.is_some() && file.birth_time != birth_time, ..file.content })
+    }
+
+    /// Durably replaces [`CONTACTS_FILE`]. After a failure, the file does not wrongly describe a fleet of one.
+    pub(super) fn save_contacts(&self, contacts: &Contacts) -> io::Result<()> {
+        if !contacts.is_sole_member() && self.load_contacts().is_some_and(|stored| stored.is_sole_member()) {
+            let path = self.get_file_path(CONTACTS_FILE);
+            // If this fails, the save below still replaces the file or reports the disk's error.
+            let _ = fs::remove_file(&path).and_then(|()| sync_parent_directory(&path));
+        }
+        self.save_state(CONTACTS_FILE, contacts)
     }
 
     /// Atomically writes [`STATUS_FILE`], which need not survive a power loss.
@@ -113,12 +136,23 @@ impl DataDirectory {
 
     /// Durably replaces a state file.
     pub(crate) fn save_state(&self, file_name: &str, content: &impl Serialize) -> io::Result<()> {
-        let bytes = serde_json::to_vec(&StateFile { format: STATE_FORMAT_VERSION, content })?;
         let _guard = self.save_lock.lock();
         let mut staged = StagedFile::create(&self.get_file_path(file_name))?;
-        staged.file.write_all(&bytes)?;
+        let birth_time = staged.file.metadata()?.created().ok();
+        staged.file.write_all(&serde_json::to_vec(&StateFile {
+            format: STATE_FORMAT_VERSION,
+            birth_time,
+            content,
+        })?)?;
         staged.commit().map(drop)
     }
+}
+
+fn ignore_unreadable_file<T>(result: anyhow::Result<Option<T>>) -> Option<T> {
+    result.unwrap_or_else(|error| {
+        tracing::warn!(error = ?format!("{error:#}"), "ignoring an unreadable state file");
+        None
+    })
 }
 
 /// Locks `path` until the returned file is closed or the process ends.

@@ -3,17 +3,16 @@
 use std::collections::BTreeMap;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::Arc;
-use std::thread;
 use std::time::Duration;
+use std::{io, thread};
 
-use serde::Serialize;
 use tokio::sync::{oneshot, watch};
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::sleep;
 use zroute_proto::Contacts;
 
 use super::Agent;
-use super::data_directory::{CONTACTS_FILE, QUARANTINE_FILE};
+use super::data_directory::{CONTACTS_FILE, DataDirectory, QUARANTINE_FILE};
 
 const SEED_INTERVAL: Duration = Duration::from_secs(30);
 const SEED_RETRY_INTERVAL: Duration = Duration::from_secs(2);
@@ -56,11 +55,15 @@ pub(super) async fn resolve_seeds(agent: Arc<Agent>, seeds: Vec<String>) -> anyh
     }
 }
 
-/// Returns whether the file was saved.
-async fn save_state(agent: &Arc<Agent>, file_name: &'static str, content: impl Serialize + Send + 'static) -> bool {
+/// Runs `save_file` in the blocking pool, and reports its failure as a warning. Returns whether it succeeded.
+async fn save_state(
+    agent: &Arc<Agent>,
+    file_name: &'static str,
+    save_file: impl FnOnce(&DataDirectory) -> io::Result<()> + Send + 'static,
+) -> bool {
     let agent = agent.clone();
     let save = move || {
-        let error = agent.directory.save_state(file_name, &content).err();
+        let error = save_file(&agent.directory).err();
         agent.set_warning(file_name, error.as_ref().map(|error| format!("cannot save {file_name}: {error}")));
         error.is_none()
     };
@@ -68,7 +71,8 @@ async fn save_state(agent: &Arc<Agent>, file_name: &'static str, content: impl S
 }
 
 pub(super) async fn save_quarantine(agent: &Arc<Agent>) -> bool {
-    save_state(agent, QUARANTINE_FILE, agent.quarantine.list_entries()).await
+    let entries = agent.quarantine.list_entries();
+    save_state(agent, QUARANTINE_FILE, move |directory| directory.save_state(QUARANTINE_FILE, &entries)).await
 }
 
 pub(super) async fn persist_quarantine(agent: Arc<Agent>) -> anyhow::Result<()> {
@@ -87,8 +91,8 @@ pub(super) async fn persist_contacts(
 ) -> anyhow::Result<()> {
     while contacts.changed().await.is_ok() {
         loop {
-            let latest = contacts.borrow_and_update().clone();
-            if save_state(&agent, CONTACTS_FILE, latest).await {
+            let Some(latest) = contacts.borrow_and_update().clone() else { break };
+            if save_state(&agent, CONTACTS_FILE, move |directory| directory.save_contacts(&latest)).await {
                 break;
             }
             sleep(MIN_SAVE_INTERVAL).await;

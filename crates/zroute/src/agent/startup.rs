@@ -22,7 +22,7 @@ use zroute_proto::{
 use zroute_table::Writer;
 use zroute_transport::{ClusterKeys, Transport, TransportConfig};
 
-use super::data_directory::{CONTACTS_FILE, LOG_FILE, QUARANTINE_FILE, STATUS_FILE, lock_file};
+use super::data_directory::{LOG_FILE, QUARANTINE_FILE, STATUS_FILE, lock_file};
 use super::driver::{Driver, DriverOutputs};
 use super::feed::{Feed, FeedReceiver};
 use super::frontends::FrontendSockets;
@@ -268,7 +268,7 @@ fn create_node(
     let startup = Startup {
         table,
         replay,
-        contacts: directory.load_replaceable_state(CONTACTS_FILE),
+        contacts: directory.load_contacts(),
         unix_time_us: get_unix_time().as_micros() as u64,
         host_time: clock_gettime(ClockId::Boottime).try_into()?,
         boot_id,

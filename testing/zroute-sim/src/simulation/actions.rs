@@ -47,6 +47,7 @@ impl Simulation {
                 self.fleet.schedule_host(host);
             }
             Action::BackUpDisk(host) => hosts[host].disk.create_backup(now),
+            Action::SnapshotDisk(host) => hosts[host].disk.create_snapshot(now),
             Action::StepClock(host, seconds) => hosts[host].clock_offset_us += seconds * 1_000_000,
             Action::AddLinkFault(id, fault) => {
                 network.faults.insert(id, fault, hosts.len());

@@ -1,7 +1,8 @@
 //! Starts without a table, which take no silence as proof that their disk is current.
 
 use zroute_sim::{
-    Action, ClientWrite, DiskState, FleetOptions, HostIndex, LinkEffect, LinkFault, Simulation, Topology, WriteOutcome,
+    Action, ClientWrite, DiskMode, DiskState, FleetOptions, HostIndex, LinkEffect, LinkFault, Simulation, Topology,
+    WriteOutcome,
 };
 use zroute_table::State;
 
@@ -185,4 +186,60 @@ fn last_member_turns_fresh_once_its_dead_peer_is_removed() -> TestResult {
         }
         Ok(())
     })
+}
+
+#[test]
+fn sole_member_with_seeds_starts_after_each_reboot() -> TestResult {
+    run_scenario(&[("nrt", 2)], |simulation| {
+        simulation.apply_action(Action::Kill(0))?;
+        simulation.run_for(seconds(15.0))?;
+        simulation.apply_action(Action::RemoveMember(OWNER, 0))?;
+        for _ in 0..2 {
+            simulation.run_for(seconds(1.0))?;
+            simulation.apply_action(Action::Reboot(OWNER))?;
+            simulation.apply_action(Action::Start(OWNER, DiskState::Current))?;
+            simulation.wait_until(seconds(5.0), |simulation| simulation.is_fresh(OWNER))?;
+        }
+        Ok(())
+    })
+}
+
+#[test]
+fn first_server_that_reboots_right_after_the_second_has_joined_waits_for_it() -> TestResult {
+    for disk_mode in [DiskMode::Healthy, DiskMode::Full] {
+        let mut simulation = Simulation::new(&FleetOptions::new(0, Topology::new(&[("nrt", 2)])));
+        simulation.apply_action(Action::Start(0, DiskState::Empty))?;
+        simulation.wait_until(seconds(5.0), |simulation| simulation.is_fresh(0))?;
+        simulation.start_instance(0, 0)?;
+        simulation.apply_action(Action::SetDiskMode(0, disk_mode))?;
+        simulation.apply_action(Action::Start(1, DiskState::Empty))?;
+        simulation.wait_until(seconds(5.0), |simulation| simulation.is_fresh(1))?;
+        simulation.apply_action(Action::Reboot(0))?;
+        simulation.apply_action(Action::SetDiskMode(0, DiskMode::Healthy))?;
+        simulation.get_config_mut(0).bootstrap = false;
+        simulation.isolate_hosts(0, &[0])?;
+        simulation.apply_action(Action::Start(0, DiskState::Current))?;
+        assert_start_waits(&mut simulation, 0)?;
+        simulation.heal_paths(0)?;
+    }
+    Ok(())
+}
+
+/// Known issue: the snapshot has the same bits as the current disk of a fleet of one.
+#[test]
+#[should_panic(expected = "is fresh without its peers")]
+fn disk_snapshot_from_before_the_other_members_founds_no_cluster() {
+    let scenario = |simulation: &mut Simulation| {
+        simulation.form_fleet(&[0])?;
+        simulation.apply_action(Action::SnapshotDisk(0))?;
+        simulation.apply_action(Action::Start(1, DiskState::Empty))?;
+        simulation.run_until_converged()?;
+        simulation.get_config_mut(0).bootstrap = false;
+        simulation.isolate_hosts(0, &[0])?;
+        simulation.restart_agent(0, DiskState::Old)?;
+        simulation.run_for(seconds(5.0))
+    };
+    let mut simulation = Simulation::new(&FleetOptions::new(0, Topology::new(&[("nrt", 2)])));
+    scenario(&mut simulation).unwrap();
+    assert!(!simulation.is_fresh(0), "n0 is fresh without its peers");
 }
