@@ -8,25 +8,31 @@ One write that a full disk refused stopped all leases until the disk was repaire
 **Cause.** The lease clock ticked only with an empty write queue, between two plans, and with no checkpoint owed. Those conditions
 protected queued renewals and blocked clients, but any client could keep them false.
 
-**Fix.** `writer/lease_clock.rs` separates the two protections from the clock, which now ticks in every step of the writer.
+**First fix.** The clock ticked in every step, but stopped 500 ms into any unapplied write, whose client might be unable to renew. So no
+lease ended while one write waited for a disk that never responded.
 
-- Each queued write has the clock's reading at its submission, and leases end only up to the oldest such reading.
-- The clock stops 500 ms after the planning of the oldest unapplied write began. A failed write has been answered, so it stops nothing.
+**Fix.** No write stops the clock. `writer/lease_clock.rs` reads each write's rows when it arrives, apart from the queue of writes, and
+again every third of their lease while the client waits. So a stalled write protects its own rows and no others, and only while its
+client is connected. One that commits long after its client has gone leaves its rows expired.
+
+An expiry that overtakes a stalled write leaves a gap in the versions, and that made every server's empty answers stale for the whole
+stall. Such a write is now abandoned after 1 s, so that a new epoch closes the gap. Renewals then had to pass the abandoned write, or a
+client that renews row by row would wait for it. They do, unless a queued write changes one of their rows.
 
 Two neighbors of the same kind went with it. A refused stop, or a refused move to another address, no longer renews the stored
 row, which an orchestrator's retries on a full disk did without end. And a step now ends with the last slice of a large plan, so that
 verdicts get a turn in a series of such writes.
 
-**Rejected.** Real time would end every lease of a sequential client whose one request waits for a stalled disk. Stopping the clock
-while any log write is 200 ms old would age leases again for each page and each repetition of one client's write.
+**Rejected.** Holding a row until its write completes would let the queued renewals of a dead client hold it for the whole stall.
+Holding the rows that were last renewed on a blocked connection would again keep crashed instances routed without end.
 
-**Cost.** A lease ends late by the queue's delay. A client that stops renewing after a 507 loses its routes until the disk works, and
-one that renews rows one by one behind bulk writes can fall behind. A renewal now moves its entry in the ordered set of deadlines.
-
-**What remains.** While a client's write waits for a disk that never responds, no lease ends. The agent cannot tell a writer that
-has died from one that waits for that reply. `tests/faults/lease_does_not_expire_on_stalled_disk.py` is expected to fail.
+**Cost.** A client that sends no renewal while it waits for another reply loses its routes once a stall outlasts the lease, until the disk
+works. So does one that stops renewing after a 507. Each write's changes are read once more, and it sends one more command to the protocol thread.
 
 **Tests.** In `writer/verdict_tests.rs`: `lease_ends_although_the_queue_is_never_empty`,
+`lease_ends_while_a_write_of_another_row_or_its_stop_waits_for_the_disk`, `stalled_write_renews_its_rows_until_its_client_disconnects`,
+`renewal_is_acknowledged_during_an_abandoned_write_unless_a_queued_write_changes_its_row`,
 `lease_continues_while_its_renewal_is_queued` and `only_a_write_of_the_running_instance_renews_its_lease_on_a_full_disk`. In
-`tests/faults`: `lease_does_not_expire_while_owner_is_busy.py`, `bulk_renewals_stop_all_leases_from_expiring.py`,
+`tests/faults`: `lease_does_not_expire_on_stalled_disk.py`, which failed with the first fix,
+`lease_does_not_expire_while_owner_is_busy.py`, `bulk_renewals_stop_all_leases_from_expiring.py`,
 `rejected_writes_keep_lease_alive.py` and `lease_does_not_expire_on_full_disk.py`.

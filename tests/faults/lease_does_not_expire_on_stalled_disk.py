@@ -23,5 +23,5 @@ with fleet:
     with contextlib.suppress(TimeoutError):
         owner.send_request("POST", "/v1/transactions", {"changes": [make_upsert("job-1", "job")]}, timeout_s=1)
     wait_until(lambda: peer.get_route_ids("web"), 4, "the route arrives")
-    has_expired = is_true_within(lambda: not peer.get_route_ids("web"), 20)
+    has_expired = is_true_within(lambda: peer.get_route_ids("web") == [], 20)
     report_result(not has_expired, f"the peer's fresh routes after up to 20 s: {peer.get_route_ids('web')}")

@@ -68,6 +68,8 @@ pub(super) struct LogState {
     pub completed_count: u64,
     /// State other than transactions has changed, or the file is in doubt after a failure.
     pub needs_checkpoint: bool,
+    /// The file may hold changes whose clients have got an error.
+    pub may_hold_failed_writes: bool,
     /// The value that `completed_count` has once the last change to such state that a client asked for is durable.
     checkpoint_write_count: u64,
     pub planned_drain: DrainState,
@@ -201,6 +203,7 @@ impl LocalWriter {
         cx.env.timers.schedule(Timer::Owner, cx.env.now);
         if std::mem::take(&mut self.stall.is_abandoned) {
             self.stall.abandoned_duration = cx.env.now - self.stall.started_at;
+            (self.plan, self.stall.blocked_writes) = Default::default();
         }
         if let Err(error) = result {
             return self.fail_uncommitted_writes(cx, &error);
@@ -210,6 +213,7 @@ impl LocalWriter {
             return self.continue_log_write(cx, write);
         }
         self.log.completed_count += 1;
+        self.log.may_hold_failed_writes = false;
         if !self.log.needs_checkpoint {
             cx.replicas.set_first_unlogged_version(cx.env, None);
         }
@@ -307,6 +311,7 @@ impl LocalWriter {
         self.log.retry_at = cx.env.now + RETRY_INTERVAL;
         for Waiter { id, write, .. } in self.abandon_uncommitted_versions() {
             self.unanswered_bytes -= write.count_bytes();
+            self.log.may_hold_failed_writes = true;
             cx.env.events.push_back(Event::WriteDone { id, result: Err(WriteError::Disk(error.clone())) });
         }
     }

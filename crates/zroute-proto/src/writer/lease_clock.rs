@@ -1,54 +1,140 @@
-//! Decides how far leases age, and up to when they end.
+//! Renews leases as writes arrive, apart from the queue of writes, and decides up to when leases end.
 //!
-//! A lease ends once its time has passed and every write that had arrived by then is planned.
+//! A lease ends once its time has passed and every renewal that was due by then has been read.
 
+use std::collections::VecDeque;
 use std::sync::Weak;
 use std::time::Duration;
 
-use super::{Context, LocalWriter};
-use crate::timers::{Timer, millis};
+use zroute_table::State;
 
-/// The most that leases age while one write is planned, logged and applied, since its client may send no renewal until
-/// the reply. The shortest lease, renewed at a third of its duration, outlasts that.
-const MAX_AGING_PER_WRITE: Duration = millis(500);
+use super::monitor::TICK_INTERVAL;
+use super::verdicts::TRACKED_SLICE_CHANGES;
+use super::{Context, LocalWriter, MAX_PENDING_BYTES};
+use crate::data::change::{Change, ChangeIter};
+use crate::data::change_set::ChangeSet;
+use crate::data::health::Health;
+use crate::timers::{Time, Timer};
+
+/// The owner renews for a waiting client this often in each lease's duration, as the client itself would.
+const RENEWALS_PER_LEASE: u32 = 3;
+
+/// The changes of a write, as far as they renew leases.
+#[derive(Debug)]
+struct Renewal {
+    changes: ChangeSet,
+    /// Is alive while the client waits for the reply.
+    token: Weak<()>,
+    /// The reading of the lease clock at its arrival, or at its next repetition.
+    due_at: Duration,
+    /// The length of the encoded changes that have been read since `due_at`.
+    read_bytes: usize,
+    min_ttl_seconds: Option<u32>,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct RenewalState {
+    /// The renewals to read, in the order of `due_at`, and their size.
+    due: VecDeque<Renewal>,
+    due_bytes: usize,
+    /// The renewals that are repeated unless their client has stopped waiting.
+    waiting: Vec<Renewal>,
+    next_poll_time: Time,
+    /// The writes whose rows are still unknown, each with the reading of the lease clock at its announcement.
+    expected_writes: Vec<(Duration, Weak<()>)>,
+}
+
+impl RenewalState {
+    pub(super) fn has_due_renewals(&self) -> bool {
+        !self.due.is_empty()
+    }
+
+    fn push_due(&mut self, renewal: Renewal) {
+        self.due_bytes += renewal.changes.encoded.len();
+        self.due.push_back(renewal);
+    }
+
+    /// Queues the repetitions that are due at `lease_time`, a reading of the lease clock.
+    fn queue_repetitions(&mut self, lease_time: Duration) {
+        self.waiting.retain(|renewal| renewal.token.strong_count() > 0);
+        for renewal in self.waiting.extract_if(.., |renewal| renewal.due_at <= lease_time).collect::<Vec<_>>() {
+            self.push_due(Renewal { due_at: lease_time, read_bytes: 0, ..renewal });
+        }
+    }
+}
 
 impl LocalWriter {
     pub(crate) fn expect_write(&mut self, cx: &mut Context<'_>, token: Weak<()>) {
-        self.verdicts.expected_writes.push((self.verdicts.monitor.read_clock(cx.env.now), token));
+        self.renewals.expected_writes.push((self.verdicts.monitor.read_clock(cx.env.now), token));
         cx.env.timers.schedule(Timer::Owner, cx.env.now);
     }
 
-    pub(super) fn age_leases(&mut self, cx: &mut Context<'_>) {
-        if self.verdicts.monitor.get_tick_time().is_some_and(|time| time <= cx.env.now) {
-            self.verdicts.monitor.tick(cx.env.now, self.get_max_lease_time(cx));
+    pub(crate) fn renew_leases(&mut self, cx: &mut Context<'_>, changes: ChangeSet, token: Weak<()>) {
+        if cx.state.accepts_writes() {
+            let due_at = self.verdicts.monitor.read_clock(cx.env.now);
+            self.renewals.push_due(Renewal { changes, token, due_at, read_bytes: 0, min_ttl_seconds: None });
+            cx.env.timers.schedule(Timer::Owner, cx.env.now);
         }
-        let unplanned = self.queue.iter().find(|queued| !queued.is_admitted);
-        self.verdicts.expected_writes.retain(|(_, token)| token.strong_count() > 0);
-        let announced_at = self.verdicts.expected_writes.first().map(|(time, _)| *time);
-        self.verdicts
-            .monitor
-            .end_leases(unplanned.map(|queued| queued.submitted_at).into_iter().chain(announced_at).min());
+    }
+
+    pub(super) fn age_leases(&mut self, cx: &mut Context<'_>) {
+        let now = cx.env.now;
+        if self.verdicts.monitor.get_tick_time().is_some_and(|time| time <= now) {
+            self.verdicts.monitor.tick(now, self.allows_verdicts(cx));
+        }
+        if self.renewals.next_poll_time <= now {
+            self.renewals.next_poll_time = now + TICK_INTERVAL;
+            self.renewals.queue_repetitions(self.verdicts.monitor.read_clock(now));
+        }
+        self.read_due_renewals(cx);
+        // Refused writes renew too, so no admission limit bounds this queue.
+        while self.renewals.due_bytes > MAX_PENDING_BYTES {
+            self.read_due_renewals(cx);
+        }
+        let renewals = &mut self.renewals;
+        renewals.expected_writes.retain(|(_, token)| token.strong_count() > 0);
+        let announced_at = renewals.expected_writes.first().map(|(time, _)| *time);
+        let due_at = renewals.due.front().map(|renewal| renewal.due_at);
+        self.verdicts.monitor.end_leases(due_at.into_iter().chain(announced_at).min());
         if self.epochs.first_epoch != 0 {
             let aging = self.verdicts.monitor.get_inherited_aging();
             cx.replicas
                 .set_lease_ages(aging.map(|aging| self.verdicts.initial_ages.add_time(aging)).unwrap_or_default());
         }
-        if let Some(time) = self.verdicts.monitor.get_tick_time() {
+        let poll_time = (!renewals.waiting.is_empty()).then_some(renewals.next_poll_time);
+        for time in [self.verdicts.monitor.get_tick_time(), poll_time, due_at.map(|_| now)].into_iter().flatten() {
             cx.env.timers.schedule(Timer::Owner, time);
         }
     }
 
-    /// Returns the reading at which the lease clock stops.
-    fn get_max_lease_time(&self, cx: &Context<'_>) -> Duration {
-        let member = &cx.replicas[cx.env.own_index];
-        if !self.allows_verdicts(cx) || !member.visibility.is_readable {
-            return Duration::ZERO;
+    /// Renews the leases of one slice of changes.
+    fn read_due_renewals(&mut self, cx: &Context<'_>) {
+        let mut remaining_count = TRACKED_SLICE_CHANGES;
+        while let Some(mut renewal) = self.renewals.due.pop_front() {
+            let encoded = &renewal.changes.encoded;
+            let mut changes = ChangeIter(&encoded[renewal.read_bytes..]);
+            for change in changes.by_ref().take(remaining_count) {
+                remaining_count -= 1;
+                renewal.min_ttl_seconds =
+                    self.renew_lease(cx, &change).into_iter().chain(renewal.min_ttl_seconds).min();
+            }
+            renewal.read_bytes = encoded.len() - changes.0.len();
+            if renewal.read_bytes < encoded.len() {
+                return self.renewals.due.push_front(renewal);
+            }
+            self.renewals.due_bytes -= encoded.len();
+            if let Some(seconds) = renewal.min_ttl_seconds {
+                renewal.due_at += Duration::from_secs(seconds.into()) / RENEWALS_PER_LEASE;
+                self.renewals.waiting.push(renewal);
+            }
         }
-        let waiter = self.waiters.iter().find(|waiter| !waiter.is_applied(&self.log, &member.replica.versions));
-        let started_at = waiter.map(|waiter| waiter.started_at).or_else(|| {
-            let queued = self.queue.front()?;
-            queued.started_at.or(self.stall.is_abandoned.then_some(queued.submitted_at))
-        });
-        started_at.map_or(Duration::MAX, |time| time + MAX_AGING_PER_WRITE)
+    }
+
+    /// Returns the shorter of the stored and the written `ttl_seconds`, if `change` is of a running row.
+    fn renew_lease(&mut self, cx: &Context<'_>, change: &Change<'_>) -> Option<u32> {
+        let content = change.content.filter(|content| content.state == State::Running as u8)?;
+        self.track_unread_row(cx, change.id);
+        let stored_seconds = self.verdicts.monitor.renew_lease(cx.env.now, change.id, &content);
+        stored_seconds.into_iter().chain(Health::decode(content.health).ttl_seconds).min()
     }
 }

@@ -26,6 +26,7 @@ use bytes::Bytes;
 
 use self::commit::LogState;
 use self::epoch::EpochState;
+use self::lease_clock::RenewalState;
 pub use self::monitor::{CheckTask, CheckUpdate};
 use self::pending::{PendingRow, PlannedTransaction};
 use self::plan::{Growth, Plan};
@@ -56,9 +57,6 @@ struct QueuedWrite {
     write: Write,
     /// An abandoned log write may store it, so it can no longer be refused.
     is_admitted: bool,
-    /// The readings of the lease clock at its submission, and when its planning first began.
-    submitted_at: Duration,
-    started_at: Option<Duration>,
 }
 
 /// A planned write that awaits its acknowledgement.
@@ -71,8 +69,6 @@ struct Waiter {
     /// Number of log writes that must have succeeded.
     log_write_count: u64,
     highest_version: u64,
-    /// The reading of the lease clock when its planning first began.
-    started_at: Duration,
 }
 
 impl Waiter {
@@ -129,7 +125,7 @@ pub(crate) struct LocalWriter {
     queue: VecDeque<QueuedWrite>,
     /// The size of the writes in `queue` and `waiters`.
     unanswered_bytes: usize,
-    /// The incomplete plan of the first write in `queue`.
+    /// The incomplete plan of the first write in `queue` that is not among [`StallState::blocked_writes`].
     plan: Option<Plan>,
     waiters: Vec<Waiter>,
     next_version: u64,
@@ -154,6 +150,7 @@ pub(crate) struct LocalWriter {
     epochs: EpochState,
     recovery: RecoveryTransfer,
     verdicts: VerdictState,
+    renewals: RenewalState,
 }
 
 impl Write {
@@ -183,8 +180,7 @@ impl LocalWriter {
         } else {
             self.predict_check_results(cx, &mut write);
             self.unanswered_bytes += write.count_bytes();
-            let submitted_at = self.verdicts.monitor.read_clock(cx.env.now);
-            self.queue.push_back(QueuedWrite { id, write, is_admitted: false, submitted_at, started_at: None });
+            self.queue.push_back(QueuedWrite { id, write, is_admitted: false });
             return cx.env.timers.schedule(Timer::Owner, cx.env.now);
         };
         cx.env.events.push_back(Event::WriteDone { id, result: Err(error) });

@@ -108,7 +108,7 @@ pub(super) struct HealthMonitor {
     rows: BTreeMap<Arc<str>, MonitoredRow>,
     clock: LeaseClock,
     deadlines: BTreeSet<(Duration, Arc<str>)>,
-    /// Leases have ended up to this reading. Every write that was submitted before it has renewed its rows.
+    /// Leases have ended up to this reading. Every write that arrived before it has renewed its rows.
     expiry_time: Duration,
     /// The rows whose stored check result is outdated.
     due_ids: BTreeSet<Arc<str>>,
@@ -140,16 +140,23 @@ impl HealthMonitor {
         self.unstored_renewals.is_empty().then(|| self.expiry_time.saturating_sub(CLOCK_START))
     }
 
-    /// Renews the lease of `id`, if `content` is of the stored instance.
-    pub(super) fn renew_lease(&mut self, now: Time, id: &str, content: &Content<'_>) {
-        if let Some((key, row)) = self.rows.range_mut::<str, _>((Included(id), Included(id))).next()
-            && row.instance_hash == hash_instance(content)
-        {
-            row.get_deadline().inspect(|&deadline| _ = self.deadlines.remove(&(deadline, key.clone())));
-            row.renewed_at = self.clock.read(now);
-            self.unstored_renewals.extend(row.is_inherited.then(|| key.clone()));
-            self.deadlines.extend(row.get_deadline().map(|deadline| (deadline, key.clone())));
-        }
+    /// Renews the lease of `id`, if `content` is of the stored instance. Returns the `ttl_seconds` of a running lease.
+    pub(super) fn renew_lease(&mut self, now: Time, id: &str, content: &Content<'_>) -> Option<u32> {
+        let entry = self.rows.range_mut::<str, _>((Included(id), Included(id))).next();
+        let (key, row) = entry.filter(|(_, row)| row.instance_hash == hash_instance(content))?;
+        row.get_deadline().inspect(|&deadline| _ = self.deadlines.remove(&(deadline, key.clone())));
+        row.renewed_at = self.clock.read(now);
+        self.unstored_renewals.extend(row.is_inherited.then(|| key.clone()));
+        self.deadlines.extend(row.get_deadline().map(|deadline| (deadline, key.clone())));
+        row.ttl_seconds
+    }
+
+    /// Returns whether `content` is of a stored instance without a running lease, and its own lease has ended too.
+    pub(super) fn is_still_expired(&self, id: &str, content: &Content<'_>) -> bool {
+        let row =
+            self.rows.get(id).filter(|row| row.ttl_seconds.is_none() && row.instance_hash == hash_instance(content));
+        row.zip(Health::decode(content.health).ttl_seconds)
+            .is_some_and(|(row, seconds)| row.renewed_at + Duration::from_secs(seconds.into()) <= self.expiry_time)
     }
 
     /// Adopts the stored `content` of a running row. The lease of an instance that is new here starts now, or
@@ -228,15 +235,15 @@ impl HealthMonitor {
         (!self.deadlines.is_empty()).then(|| self.clock.ticked_at + TICK_INTERVAL)
     }
 
-    /// Ages the leases, but not beyond the reading `max_time`.
-    pub(super) fn tick(&mut self, now: Time, max_time: Duration) {
-        let ticked = self.clock.read(now).min(max_time).max(self.clock.ticked);
+    /// Ages the leases by the time since the last tick, if `is_running`.
+    pub(super) fn tick(&mut self, now: Time, is_running: bool) {
+        let ticked = if is_running { self.clock.read(now) } else { self.clock.ticked };
         self.clock = LeaseClock { ticked, ticked_at: now };
     }
 
-    /// Ends leases up to the last tick, or up to `submitted_at`, the reading for the oldest write that is not planned.
-    pub(super) fn end_leases(&mut self, submitted_at: Option<Duration>) {
-        self.expiry_time = self.clock.ticked.min(submitted_at.unwrap_or(Duration::MAX));
+    /// Ends leases up to the last tick, or up to `due_at`, the reading for the oldest unread renewal.
+    pub(super) fn end_leases(&mut self, due_at: Option<Duration>) {
+        self.expiry_time = self.clock.ticked.min(due_at.unwrap_or(Duration::MAX));
     }
 
     fn iter_expired_ids(&self) -> impl Iterator<Item = &Arc<str>> {
@@ -282,7 +289,7 @@ mod tests {
     /// Ticks from `start` on, and returns the time at which the lease of `a` expires.
     fn find_expiry_time(monitor: &mut HealthMonitor, start: Time) -> Option<Time> {
         (0..100).map(|index| start + index * TICK_INTERVAL).find(|&now| {
-            monitor.tick(now, Duration::MAX);
+            monitor.tick(now, true);
             monitor.end_leases(None);
             monitor.list_due_ids(1).iter().any(|id| monitor.get_verdict(id, LEASED).is_expired)
         })
@@ -304,7 +311,7 @@ mod tests {
     fn lease_ends_one_ttl_after_its_last_renewal() {
         let mut monitor = HealthMonitor::default();
         track_row(&mut monitor, ADDRESS, &LEASED);
-        monitor.tick(millis(100), Duration::MAX);
+        monitor.tick(millis(100), true);
         monitor.renew_lease(millis(150), "a", &create_content(ADDRESS, &[]));
         assert_eq!(find_expiry_time(&mut monitor, millis(200)), Some(millis(1200)));
     }

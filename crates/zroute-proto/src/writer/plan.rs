@@ -106,11 +106,47 @@ impl LocalWriter {
         // A verdict would void a partial plan.
         if self.plan.is_none() && !is_replacement_next {
             self.plan_verdicts(cx);
-            if self.stall.is_abandoned || self.verdicts.is_awaiting_commit {
+            if self.verdicts.is_awaiting_commit {
                 return;
             }
         }
-        self.plan_client_writes(cx);
+        if self.stall.is_abandoned { self.plan_repeated_writes(cx) } else { self.plan_client_writes(cx) }
+    }
+
+    /// Accepts the queued writes that change nothing whatever becomes of the earlier ones, up to about one slice.
+    fn plan_repeated_writes(&mut self, cx: &mut Context<'_>) {
+        if self.log.may_hold_failed_writes || cx.replicas[cx.env.own_index].replica.is_loading {
+            return;
+        }
+        let mut change_count = 0;
+        while let Some(write) = self.queue.get(self.stall.blocked_writes.count).map(|queued| queued.write.clone()) {
+            if change_count >= MAX_ATOMIC_CHANGES {
+                return cx.env.timers.schedule(Timer::Owner, cx.env.now);
+            }
+            if let Write::Changes(changes) | Write::Replace(changes) | Write::Stop(changes) = &write {
+                change_count += if self.plan.is_some() { MAX_ATOMIC_CHANGES } else { changes.change_count };
+                let Some(plan) = self.advance_plan(cx, changes, &write) else {
+                    return cx.env.timers.schedule(Timer::Owner, cx.env.now);
+                };
+                let blocked = &mut self.stall.blocked_writes;
+                blocked.changed_id_hashes.extend(plan.rows.keys());
+                // A replacement also deletes the rows that the earlier writes add.
+                let is_independent = blocked.changed_id_hashes.is_empty()
+                    || (plan.listed_ids.is_none()
+                        && !changes
+                            .iter()
+                            .any(|change| blocked.changed_id_hashes.contains(&xxh3_64(change.id.as_bytes()))));
+                if is_independent
+                    && plan.changes.change_count == 0
+                    && plan.invalid_change.is_none()
+                    && let Some(queued) = self.queue.remove(blocked.count)
+                {
+                    self.waiters.push(Waiter { log_write_count: 0, ..self.create_waiter(cx, queued) });
+                    continue;
+                }
+            }
+            self.stall.blocked_writes.count += 1;
+        }
     }
 
     fn plan_client_writes(&mut self, cx: &mut Context<'_>) {
@@ -125,8 +161,7 @@ impl LocalWriter {
             if change_count >= MAX_ATOMIC_CHANGES {
                 return cx.env.timers.schedule(Timer::Owner, cx.env.now);
             }
-            let Some(mut queued) = self.queue.pop_front() else { return };
-            queued.started_at.get_or_insert(self.verdicts.monitor.read_clock(cx.env.now));
+            let Some(queued) = self.queue.pop_front() else { return };
             self.verdicts.has_delayed_queue = false;
             let changes = match &queued.write {
                 Write::Changes(changes) | Write::Replace(changes) | Write::Stop(changes) => changes,
@@ -152,10 +187,10 @@ impl LocalWriter {
         }
     }
 
-    fn create_waiter(&self, cx: &Context<'_>, QueuedWrite { id, write, started_at, .. }: QueuedWrite) -> Waiter {
+    fn create_waiter(&self, cx: &Context<'_>, QueuedWrite { id, write, .. }: QueuedWrite) -> Waiter {
         let highest_version = self.get_committed_coverage(cx).versions.get_end().saturating_sub(1);
-        let (log_write_count, started_at) = (self.log.get_checkpoint_write_count(), started_at.unwrap_or_default());
-        Waiter { id, write, versions: 0..0, log_write_count, highest_version, started_at }
+        let log_write_count = self.log.get_checkpoint_write_count();
+        Waiter { id, write, versions: 0..0, log_write_count, highest_version }
     }
 
     fn plan_drain(&mut self, cx: &mut Context<'_>, is_drained: bool) {
@@ -170,7 +205,7 @@ impl LocalWriter {
         }
     }
 
-    fn plan_change(&mut self, cx: &mut Context<'_>, plan: &mut Plan, change: &Change<'_>) {
+    fn plan_change(&self, cx: &Context<'_>, plan: &mut Plan, change: &Change<'_>) {
         let Change { id, content: Some(content) } = change else { return self.add_to_plan(cx, plan, change) };
         if let Err(error) = check_address_is_specified(plan.planned_count, content.address)
             && self.find_latest_content(cx, id).is_none_or(|(_, latest)| latest.address != content.address)
@@ -179,10 +214,6 @@ impl LocalWriter {
         }
         if content.health.is_empty() {
             return self.add_to_plan(cx, plan, change);
-        }
-        if content.state == State::Running as u8 {
-            // The instance is alive even if the rate, a quota or the disk then refuses the write.
-            self.verdicts.monitor.renew_lease(cx.env.now, id, content);
         }
         let health = &self.inherit_health(cx, id, content);
         self.add_to_plan(cx, plan, &Change { id, content: Some(Content { health, ..*content }) });
@@ -227,7 +258,7 @@ impl LocalWriter {
     }
 
     /// Plans the first slice of `encoded`, and returns its length.
-    fn plan_slice(&mut self, cx: &mut Context<'_>, plan: &mut Plan, encoded: &[u8]) -> usize {
+    fn plan_slice(&self, cx: &Context<'_>, plan: &mut Plan, encoded: &[u8]) -> usize {
         let slice: Vec<_> = locate_changes(encoded).take(MAX_ATOMIC_CHANGES).collect();
         cx.replicas.get_own_table(cx.env).prefetch_rows(slice.iter().map(|(change, _)| (cx.env.own_index, change.id)));
         for (change, range) in &slice {

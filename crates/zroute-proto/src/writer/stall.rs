@@ -1,11 +1,13 @@
 //! Abandons a log write that keeps a verdict or an epoch waiting.
 //!
 //! Its versions are given up as after a failure, since the disk may still store them. The clients' writes return to the
-//! queue, and are planned again once the disk has responded. Until then the owner's rows are only its committed ones.
+//! queue, and are planned again once the disk has responded. Until then the owner's rows are only its committed ones,
+//! and a write that only repeats those, such as a renewal, is acknowledged ahead of the queue.
 
 use std::time::Duration;
 
 use super::{Context, LocalWriter, QueuedWrite, Waiter, WriteId};
+use crate::encoding::HashSet;
 use crate::timers::{Time, Timer, millis};
 
 /// A log write counts as stalled after this long.
@@ -28,6 +30,15 @@ pub(super) struct StallState {
     pub abandoned_duration: Duration,
     /// The oldest of the clients' writes that were abandoned last.
     repeated_write: Option<RepeatedWrite>,
+    pub blocked_writes: BlockedWrites,
+}
+
+/// The writes at the front of the queue that are known to need the disk, while a log write is abandoned.
+#[derive(Debug, Default)]
+pub(super) struct BlockedWrites {
+    pub count: usize,
+    /// The hashes of the ids whose rows they change.
+    pub changed_id_hashes: HashSet<u64>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -61,9 +72,8 @@ impl LocalWriter {
             let initial = RepeatedWrite { id: oldest.id, abandoned_count: 0, first_started_at: self.stall.started_at };
             self.stall.repeated_write.get_or_insert(initial).abandoned_count += 1;
         }
-        for Waiter { id, write, started_at, .. } in waiters.into_iter().rev() {
-            let (submitted_at, started_at) = (started_at, Some(started_at));
-            self.queue.push_front(QueuedWrite { id, write, is_admitted: true, submitted_at, started_at });
+        for Waiter { id, write, .. } in waiters.into_iter().rev() {
+            self.queue.push_front(QueuedWrite { id, write, is_admitted: true });
         }
         (self.plan, self.stall.is_abandoned) = (None, true);
         cx.env.timers.schedule(Timer::Owner, cx.env.now);
@@ -81,9 +91,11 @@ impl LocalWriter {
             .map_or(Duration::ZERO, |write| self.stall.started_at - write.first_started_at)
     }
 
-    /// Returns whether an epoch or a recovery waits for the outstanding log write.
+    /// Returns whether an epoch or a recovery waits for the outstanding log write, or the gap below a published verdict.
+    /// That gap makes every table incomplete.
     fn is_blocked_by_log_write(&self, cx: &Context<'_>) -> bool {
-        (self.committed_end < self.next_version && self.epochs.is_epoch_requested)
+        let has_gap = cx.replicas[cx.env.own_index].replica.has_gap();
+        (self.committed_end < self.next_version && (self.epochs.is_epoch_requested || has_gap))
             || (self.is_recovering(cx.run_time) && self.log.is_copying_rows())
     }
 }

@@ -1,5 +1,7 @@
 //! Leases and checks beside writes that keep the owner busy, wait for the disk, or fail.
 
+use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use zroute_table::{HealthVerdict, State};
@@ -25,6 +27,8 @@ struct TestOwner {
     log_done_at: Option<Time>,
     check_generation: u64,
     acknowledged_count: usize,
+    /// One token for each client that waits for a reply, oldest first.
+    client_tokens: VecDeque<Arc<()>>,
 }
 
 /// Returns the upsert of the row `a`, after `edit` has changed it.
@@ -56,8 +60,17 @@ impl TestOwner {
     fn new(health: Health<'_>) -> Self {
         let (disk_delay, is_disk_full, log_done_at, check_generation, acknowledged_count) = Default::default();
         let (fixture, writer) = (Fixture::new(), LocalWriter::new(1));
-        let mut owner =
-            Self { fixture, writer, disk_delay, is_disk_full, log_done_at, check_generation, acknowledged_count };
+        let client_tokens = VecDeque::new();
+        let mut owner = Self {
+            fixture,
+            writer,
+            disk_delay,
+            is_disk_full,
+            log_done_at,
+            check_generation,
+            acknowledged_count,
+            client_tokens,
+        };
         owner.call_writer(LocalWriter::open_epoch);
         owner.submit_write(Write::Changes(create_upsert(health, |_| {})));
         owner.run_for(millis(150), |_| {});
@@ -73,6 +86,11 @@ impl TestOwner {
     }
 
     fn submit_write(&mut self, write: Write) {
+        let token = Arc::new(());
+        if let Write::Changes(changes) | Write::Replace(changes) = &write {
+            self.call_writer(|writer, cx| writer.renew_leases(cx, changes.clone(), Arc::downgrade(&token)));
+        }
+        self.client_tokens.push_back(token);
         self.call_writer(|writer, cx| writer.submit_write(cx, WriteId(1), write));
     }
 
@@ -96,7 +114,10 @@ impl TestOwner {
             for event in self.fixture.env.events.drain(..) {
                 match event {
                     Event::WriteLog { .. } => self.log_done_at = Some(now + self.disk_delay),
-                    Event::WriteDone { result: Ok(_), .. } => self.acknowledged_count += 1,
+                    Event::WriteDone { result, .. } => {
+                        self.acknowledged_count += usize::from(result.is_ok());
+                        self.client_tokens.pop_front();
+                    }
                     _ => {}
                 }
             }
@@ -125,6 +146,52 @@ fn lease_ends_although_the_queue_is_never_empty() {
 }
 
 #[test]
+fn lease_ends_while_a_write_of_another_row_or_its_stop_waits_for_the_disk() {
+    for changes in [create_changes("b"), create_upsert(create_lease(), |row| row.state = State::Stopped as u8)] {
+        let mut owner = TestOwner { disk_delay: millis(60_000), ..TestOwner::new(create_lease()) };
+        owner.submit_write(Write::Changes(changes));
+        owner.run_for(millis(2000), |_| {});
+        assert_eq!(owner.get_verdict(), HealthVerdict::Expired);
+        assert!(!owner.fixture.replicas[owner.fixture.env.own_index].replica.has_gap());
+    }
+}
+
+#[test]
+fn renewal_is_acknowledged_during_an_abandoned_write_unless_a_queued_write_changes_its_row() {
+    let mut owner = TestOwner::new(Health { ttl_seconds: Some(60), ..create_check() });
+    let renewal = create_upsert(Health { ttl_seconds: Some(60), ..create_check() }, |_| {});
+    owner.disk_delay = millis(10_000);
+    owner.submit_write(Write::Changes(create_changes("b")));
+    owner.run_for(millis(100), |_| {});
+    owner.report_result(Some(CheckFailure::Refused));
+    owner.run_for(millis(2000), |_| {});
+    assert!(owner.writer.stall.is_abandoned);
+    for create_write in [Write::Changes, Write::Stop, Write::Changes] {
+        owner.submit_write(create_write(renewal.clone()));
+        owner.run_for(millis(200), |_| {});
+        assert_eq!(owner.acknowledged_count, 1);
+    }
+    owner.disk_delay = Duration::ZERO;
+    owner.run_for(millis(10_000), |_| {});
+    assert_eq!(owner.acknowledged_count, 4);
+}
+
+#[test]
+fn stalled_write_renews_its_rows_until_its_client_disconnects() {
+    for create_write in [Write::Changes, Write::Replace] {
+        let mut owner = TestOwner { disk_delay: millis(10_000), ..TestOwner::new(create_lease()) };
+        owner.submit_write(Write::Changes(create_changes("b")));
+        owner.submit_write(create_write(create_upsert(create_lease(), |row| row.weight = 9)));
+        owner.run_for(millis(5000), |owner| assert_eq!(owner.get_verdict(), HealthVerdict::Healthy));
+        owner.client_tokens.clear();
+        owner.run_for(millis(2200), |_| {});
+        owner.disk_delay = Duration::ZERO;
+        owner.run_for(millis(5000), |owner| assert_eq!(owner.get_verdict(), HealthVerdict::Expired));
+        assert_eq!(owner.acknowledged_count, 2);
+    }
+}
+
+#[test]
 fn lease_continues_while_its_renewal_is_queued() {
     let (mut owner, write) = (TestOwner::new(create_lease()), create_bulk_write());
     (0..30).for_each(|_| owner.submit_write(write.clone()));
@@ -135,8 +202,8 @@ fn lease_continues_while_its_renewal_is_queued() {
 
 #[test]
 fn lease_continues_while_a_write_that_arrived_in_time_is_expected() {
-    let (mut owner, token) = (TestOwner::new(create_lease()), std::sync::Arc::new(()));
-    owner.call_writer(|writer, cx| writer.expect_write(cx, std::sync::Arc::downgrade(&token)));
+    let (mut owner, token) = (TestOwner::new(create_lease()), Arc::new(()));
+    owner.call_writer(|writer, cx| writer.expect_write(cx, Arc::downgrade(&token)));
     owner.run_for(millis(3000), |owner| assert_eq!(owner.get_verdict(), HealthVerdict::Healthy));
     drop(token);
     owner.run_for(millis(200), |_| {});

@@ -4,8 +4,6 @@
 //! client's write nor depends on one that may fail.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Weak;
-use std::time::Duration;
 
 use bytes::Bytes;
 use zroute_table::{Row, State};
@@ -24,7 +22,7 @@ use crate::limits::MAX_ATOMIC_CHANGES;
 use crate::timers::{Time, Timer};
 
 /// Changes that the monitor reads in one step. A step plans fewer, so the monitor keeps up.
-const TRACKED_SLICE_CHANGES: usize = 3 * MAX_ATOMIC_CHANGES;
+pub(super) const TRACKED_SLICE_CHANGES: usize = 3 * MAX_ATOMIC_CHANGES;
 
 /// Which of the rows that some encoded changes name are shown to the monitor, beside those that it already follows.
 #[derive(Clone, Copy, Debug)]
@@ -46,8 +44,6 @@ pub(super) struct VerdictState {
     tracked_epoch: u64,
     /// The ages of the leases at this process's start.
     pub initial_ages: LeaseAges,
-    /// The writes that the driver has announced, each with the reading of the lease clock at that time.
-    pub expected_writes: Vec<(Duration, Weak<()>)>,
     /// A verdict waits for an uncommitted write of its row. No further write is planned, since it could be of that row too.
     pub is_awaiting_commit: bool,
     /// Verdicts have been planned since a write last left the queue.
@@ -99,7 +95,10 @@ impl LocalWriter {
     ///
     /// If it repeats a write of this process, they are the row's own, so that it takes no version.
     pub(super) fn inherit_health(&self, cx: &Context<'_>, id: &str, content: &Content<'_>) -> Vec<u8> {
-        let health = Health { failure: self.inherit_check_result(cx, id, content), ..Health::decode(content.health) };
+        // A write that has waited for longer than the lease since its client disconnected does not end an expiry.
+        let is_expired = !self.renewals.has_due_renewals() && self.verdicts.monitor.is_still_expired(id, content);
+        let failure = self.inherit_check_result(cx, id, content);
+        let health = Health { is_expired, failure, ..Health::decode(content.health) };
         let is_repeated = |latest: &Content<'_>| {
             let stored = Health::decode(latest.health);
             stored.write_version >= Some(self.epochs.first_epoch)
@@ -141,6 +140,13 @@ impl LocalWriter {
             None => self.verdicts.monitor.forget_row(id),
         }
         content
+    }
+
+    /// Shows the monitor a row that it may not have read yet, as just after a start.
+    pub(super) fn track_unread_row(&mut self, cx: &Context<'_>, id: &str) {
+        if !self.verdicts.untracked.is_empty() && !self.verdicts.monitor.contains_row(id) {
+            self.track_row(cx, id);
+        }
     }
 
     /// Shows the monitor one slice of the rows that have changed.

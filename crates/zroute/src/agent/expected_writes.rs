@@ -1,6 +1,8 @@
-//! Announces writes that have reached the agent but not yet the protocol, since they may renew leases.
+//! Keeps leases from ending while a write that renews them, or may do so, waits in the agent.
 
 use std::sync::Arc;
+
+use zroute_proto::ChangeSet;
 
 use super::{Agent, ProtocolStopped};
 
@@ -15,5 +17,20 @@ impl Agent {
         let weak_token = Arc::downgrade(&token);
         self.protocol.send_command(|driver| driver.node.expect_write(driver.get_time(), weak_token)).await?;
         Ok(ExpectedWrite { _token: token })
+    }
+
+    /// Renews the leases in `changes` until the returned token is dropped. That replaces `expected_write`.
+    pub(crate) async fn renew_leases(
+        &self,
+        changes: ChangeSet,
+        expected_write: Option<ExpectedWrite>,
+    ) -> Result<Arc<()>, ProtocolStopped> {
+        let token = Arc::new(());
+        let weak_token = Arc::downgrade(&token);
+        let command = self.protocol.send_command(|driver| {
+            driver.node.renew_leases(driver.get_time(), changes, weak_token);
+            drop(expected_write);
+        });
+        command.await.map(|()| token)
     }
 }

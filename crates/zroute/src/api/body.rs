@@ -1,14 +1,15 @@
 //! Reads request bodies within a fixed memory budget.
+//!
+//! An upload is charged only for the bytes that have arrived, so a slow one delays no other request.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::body::{Body, Bytes, HttpBody};
+use axum::body::{Body, HttpBody};
 use axum::http::StatusCode;
 use http_body_util::BodyExt;
-use hyper::body::Frame;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::error::{ApiError, ApiResult};
 use crate::agent::{Agent, ExpectedWrite};
@@ -20,16 +21,47 @@ const MAX_SMALL_BODY_BYTES: usize = 16 << 10;
 const MAX_MEDIUM_BODY_BYTES: usize = 1 << 20;
 const MEDIUM_BUDGET_BYTES: usize = 16 << 20;
 const LARGE_BUDGET_BYTES: usize = MAX_BODY_BYTES;
-const BUDGET_TIMEOUT: Duration = Duration::from_secs(30);
-/// Limits on how long a stalled or slow client can hold its part of the budget.
+const UPLOAD_BUDGET_BYTES: usize = MAX_BODY_BYTES;
+/// Limits on how long a stalled or slow client can hold its part of the upload budget.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 const TOTAL_TIMEOUT: Duration = Duration::from_secs(120);
-/// An upload that takes longer than this after it has its budget no longer keeps leases from ending.
-const PROMPT_UPLOAD_TIMEOUT: Duration = Duration::from_secs(1);
+/// An upload with a reservation may keep other requests waiting for this many polls. Unlike a deadline, a count does
+/// not run out while the agent is paused.
+const MAX_CONTENDED_POLLS: usize = 30;
+const CONTENTION_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(super) struct BodyBudget {
-    medium: Arc<Semaphore>,
-    large: Arc<Semaphore>,
+    /// Covers the received bytes of each body that has no permit of its size class yet. Nothing waits for it.
+    uploads: Semaphore,
+    medium: SizeClass,
+    large: SizeClass,
+}
+
+/// The budget for parsing and committing the bodies of one range of sizes.
+struct SizeClass {
+    semaphore: Arc<Semaphore>,
+    /// Each request that waits for `semaphore` holds a clone.
+    waiter_token: Arc<()>,
+}
+
+impl SizeClass {
+    fn new(budget_bytes: usize) -> Self {
+        Self { semaphore: Semaphore::new(budget_bytes).into(), waiter_token: Arc::default() }
+    }
+
+    /// It needs no timeout, since every holder of a permit has one.
+    async fn acquire_permit(&self, size: usize) -> OwnedSemaphorePermit {
+        let _token = self.waiter_token.clone();
+        self.semaphore.clone().acquire_many_owned(size as u32).await.expect("the semaphore is never closed")
+    }
+
+    async fn wait_for_contention_timeout(&self) {
+        let mut contended_count = 0;
+        while contended_count < MAX_CONTENDED_POLLS {
+            sleep(CONTENTION_POLL_INTERVAL).await;
+            contended_count += usize::from(Arc::strong_count(&self.waiter_token) > 1);
+        }
+    }
 }
 
 /// A complete body, and the budget that covers it and whatever is built from it.
@@ -37,76 +69,90 @@ pub(super) struct BudgetedBody {
     pub(super) bytes: Vec<u8>,
     /// `None` for a small body.
     pub(super) permit: Option<OwnedSemaphorePermit>,
-    /// Covers the wait for the budget and the parse. It is `None` for a small body, and after a slow upload.
+    /// Covers the wait for `permit` and the parse. It is `None` for a small body.
     pub(super) expected_write: Option<ExpectedWrite>,
-    budgeted_at: Instant,
 }
 
-impl BudgetedBody {
-    async fn read_frame(&mut self, body: &mut Body) -> Option<Result<Frame<Bytes>, axum::Error>> {
-        if self.expected_write.is_some()
-            && let Ok(frame) = timeout_at(self.budgeted_at + PROMPT_UPLOAD_TIMEOUT, body.frame()).await
-        {
-            return frame;
+struct Upload {
+    body: Body,
+    bytes: Vec<u8>,
+    deadline: Instant,
+}
+
+impl Upload {
+    /// Reads while `is_allowed` accepts the number of received bytes. Returns whether the body has ended.
+    async fn read_while(&mut self, mut is_allowed: impl FnMut(usize) -> bool) -> ApiResult<bool> {
+        while is_allowed(self.bytes.len()) {
+            let frame = timeout_at(self.deadline.min(Instant::now() + IDLE_TIMEOUT), self.body.frame()).await;
+            let frame = frame.map_err(|_| {
+                ApiError::new(StatusCode::REQUEST_TIMEOUT, "timeout", "the request body arrived too slowly")
+            })?;
+            let Some(frame) = frame else { return Ok(true) };
+            let frame = frame.map_err(|error| ApiError::invalid(format!("cannot read the request body: {error}")))?;
+            let Ok(data) = frame.into_data() else { continue };
+            check_body_size((self.bytes.len() + data.len()) as u64)?;
+            self.bytes.extend_from_slice(&data);
+            if self.bytes.len() > MAX_SMALL_BODY_BYTES {
+                tokio::task::yield_now().await;
+            }
         }
-        self.expected_write = None;
-        body.frame().await
+        Ok(false)
     }
+}
+
+fn check_body_size(size: u64) -> ApiResult<usize> {
+    if size > MAX_BODY_BYTES as u64 {
+        return Err(ApiError::too_large(format!("the request body exceeds the limit of {MAX_BODY_BYTES} bytes")));
+    }
+    Ok(size as usize)
 }
 
 impl BodyBudget {
     pub(super) fn new() -> Self {
-        Self { medium: Semaphore::new(MEDIUM_BUDGET_BYTES).into(), large: Semaphore::new(LARGE_BUDGET_BYTES).into() }
+        Self {
+            uploads: Semaphore::new(UPLOAD_BUDGET_BYTES),
+            medium: SizeClass::new(MEDIUM_BUDGET_BYTES),
+            large: SizeClass::new(LARGE_BUDGET_BYTES),
+        }
     }
 
-    pub(super) async fn read_body(&self, agent: &Agent, mut body: Body) -> ApiResult<BudgetedBody> {
-        let declared_size = usize::try_from(body.size_hint().lower()).unwrap_or(usize::MAX);
-        let mut output =
-            BudgetedBody { bytes: Vec::new(), permit: None, expected_write: None, budgeted_at: Instant::now() };
-        self.grow_budget(agent, &mut output, declared_size, declared_size).await?;
-        let deadline = Instant::now() + TOTAL_TIMEOUT;
-        while let Some(frame) = timeout_at(deadline.min(Instant::now() + IDLE_TIMEOUT), output.read_frame(&mut body))
-            .await
-            .map_err(|_| ApiError::new(StatusCode::REQUEST_TIMEOUT, "timeout", "the request body arrived too slowly"))?
-        {
-            let frame = frame.map_err(|error| ApiError::invalid(format!("cannot read the request body: {error}")))?;
-            let Ok(data) = frame.into_data() else { continue };
-            // Only a chunked body outgrows its budget. It takes all that its size class allows.
-            let size = output.bytes.len() + data.len();
-            let class_size = if size <= MAX_MEDIUM_BODY_BYTES { MAX_MEDIUM_BODY_BYTES } else { MAX_BODY_BYTES };
-            self.grow_budget(agent, &mut output, size, class_size).await?;
-            output.bytes.extend_from_slice(&data);
-            if output.permit.is_some() {
-                tokio::task::yield_now().await;
+    pub(super) async fn read_body(&self, agent: &Agent, body: Body) -> ApiResult<BudgetedBody> {
+        let declared_size = body.size_hint().exact().map(check_body_size).transpose()?;
+        let mut upload = Upload { body, bytes: Vec::new(), deadline: Instant::now() + TOTAL_TIMEOUT };
+        if upload.read_while(|size| size <= MAX_SMALL_BODY_BYTES).await? {
+            return Ok(BudgetedBody { bytes: upload.bytes, permit: None, expected_write: None });
+        }
+        let mut upload_permit = self.uploads.try_acquire_many(0).expect("the semaphore is never closed");
+        let charge_bytes = |size: usize| {
+            let added = self.uploads.try_acquire_many((size - upload_permit.num_permits()) as u32);
+            added.map(|added| upload_permit.merge(added)).is_ok()
+        };
+        let mut is_complete = upload.read_while(charge_bytes).await?;
+        let size = if is_complete { Some(upload.bytes.len()) } else { declared_size };
+
+        // An upload that has exhausted the upload budget reserves all that it may need, so that it can complete.
+        let expected_write = Some(agent.expect_write().await?);
+        let (mut upload_permit, mut permit) = (Some(upload_permit), None);
+        loop {
+            let (class, max_size) = match size.unwrap_or(upload.bytes.len()) {
+                ..=MAX_MEDIUM_BODY_BYTES => (&self.medium, size.unwrap_or(MAX_MEDIUM_BODY_BYTES)),
+                _ => (&self.large, size.unwrap_or(MAX_BODY_BYTES)),
+            };
+            let wait_start = Instant::now();
+            drop((permit.replace(class.acquire_permit(max_size).await), upload_permit.take()));
+            upload.deadline += wait_start.elapsed();
+            if !is_complete {
+                is_complete = tokio::select! {
+                    result = upload.read_while(|size| size <= max_size) => result?,
+                    () = class.wait_for_contention_timeout() => {
+                        let message = "uploads use the whole memory budget, and other requests wait for this one";
+                        return Err(ApiError::unavailable("overloaded", message));
+                    }
+                };
+            }
+            if is_complete {
+                return Ok(BudgetedBody { bytes: upload.bytes, permit, expected_write });
             }
         }
-        Ok(output)
-    }
-
-    /// Acquires `budget_size` bytes for `body`, unless its budget already covers `size`.
-    async fn grow_budget(
-        &self,
-        agent: &Agent,
-        body: &mut BudgetedBody,
-        size: usize,
-        budget_size: usize,
-    ) -> ApiResult<()> {
-        if size > MAX_BODY_BYTES {
-            return Err(ApiError::too_large(format!("the request body exceeds the limit of {MAX_BODY_BYTES} bytes")));
-        }
-        if size <= body.permit.as_ref().map_or(MAX_SMALL_BODY_BYTES, OwnedSemaphorePermit::num_permits) {
-            return Ok(());
-        }
-        if body.expected_write.is_none() {
-            body.expected_write = Some(agent.expect_write().await?);
-        }
-        let semaphore = if budget_size <= MAX_MEDIUM_BODY_BYTES { &self.medium } else { &self.large };
-        let Ok(Ok(permit)) = timeout(BUDGET_TIMEOUT, semaphore.clone().acquire_many_owned(budget_size as u32)).await
-        else {
-            return Err(ApiError::unavailable("overloaded", "other large requests use the whole memory budget"));
-        };
-        (body.permit, body.budgeted_at) = (Some(permit), Instant::now());
-        body.bytes.reserve_exact(budget_size - body.bytes.len());
-        Ok(())
     }
 }

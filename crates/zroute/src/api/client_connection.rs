@@ -29,6 +29,7 @@ const RESPONSE_PREFIX: &[u8; 2] = b"HT";
 /// Unlike a deadline, a count does not run out while the agent is paused.
 const MAX_PROBE_POLLS: usize = 500;
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
+const END_OF_INPUT_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 pub(super) trait Socket: AsyncRead + AsyncWrite + AsFd + Unpin + Send + 'static {}
 
@@ -44,14 +45,19 @@ struct ConnectionState {
 }
 
 impl ConnectionState {
+    /// Returns no event while the client has closed neither side.
+    fn poll_events(&self) -> io::Result<PollFlags> {
+        let mut descriptors = [PollFd::new(&self.socket, PollFlags::RDHUP)];
+        rustix::io::retry_on_intr(|| poll(&mut descriptors, Some(&Timespec::default())))?;
+        Ok(descriptors[0].revents())
+    }
+
     /// Returns whether the client's socket is open, or `None` until the client's host has answered the probe.
     fn probe_client(&mut self) -> io::Result<Option<bool>> {
         // A reset also ends the count, so this is read before the events.
         let is_acknowledged =
             self.sent_prefix_length > 0 && zroute_sys::count_unacknowledged_bytes(self.socket.as_fd())? == 0;
-        let mut descriptors = [PollFd::new(&self.socket, PollFlags::RDHUP)];
-        rustix::io::retry_on_intr(|| poll(&mut descriptors, Some(&Timespec::default())))?;
-        let events = descriptors[0].revents();
+        let events = self.poll_events()?;
         if events.intersects(PollFlags::HUP | PollFlags::ERR) {
             return Ok(Some(false));
         }
@@ -94,6 +100,16 @@ impl ClientConnection {
     pub(super) fn enable_reset_on_close(&self) {
         // It fails only for a descriptor that is not a socket.
         let _ = set_socket_linger(&self.lock_state().socket, Some(Duration::ZERO));
+    }
+
+    /// Returns soon after the client has closed the connection, or its sending side.
+    pub(super) async fn wait_for_end_of_input(&self) {
+        loop {
+            sleep(END_OF_INPUT_POLL_INTERVAL).await;
+            if !self.lock_state().poll_events().is_ok_and(|events| events.is_empty()) {
+                return;
+            }
+        }
     }
 
     /// Locks `mutex`, unless the client has disconnected. Whatever it sends after disconnecting thus gets `mutex` later.

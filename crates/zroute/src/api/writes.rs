@@ -1,12 +1,15 @@
 //! Endpoints that change this node's own rows.
 
+use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::{Extension, Json};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
+use tokio::time::sleep;
 use zroute_client::{IdList, InstanceList, Row, Transaction, WriteResult};
 use zroute_proto::{ChangeSet, ChangeSetBuilder, Write, WriteError};
 
@@ -16,10 +19,12 @@ use super::client_connection::ClientConnection;
 use super::error::{ApiError, ApiResult};
 use super::parameters::Segment;
 use super::parse::{Form, parse_body};
-use crate::agent::{Agent, ExpectedWrite, MAX_SAMPLE_BYTES, ProtocolStopped};
+use crate::agent::{Agent, MAX_SAMPLE_BYTES, ProtocolStopped};
 
 /// Writes that the protocol holds, including those whose client has disconnected.
 pub(super) const MAX_PENDING_WRITES: u32 = 8192;
+/// A submitted write returns its body's budget after this long, as when the disk stalls. The protocol has its own bound.
+const BODY_PERMIT_TIMEOUT: Duration = Duration::from_secs(1);
 const LOCAL_SOURCE: &str = "local";
 
 type WriteResponse = ApiResult<Json<WriteResult>>;
@@ -80,14 +85,14 @@ pub(super) async fn delete_instance(
     let mut builder = ChangeSetBuilder::default();
     let changes = builder.push_delete(&id).and_then(|()| builder.finish());
     let changes = changes.map_err(|error| quarantine_write(&api.agent, error.into(), id.as_bytes()))?;
-    submit_write(&api, &client, Write::Changes(changes), None, None).await
+    submit_write(&api, &client, Write::Changes(changes), None).await
 }
 
 /// Makes this node's instances unroutable in the whole fleet. It changes no row and survives restarts.
 #[utoipa::path(put, path = "/v1/drain", tag = "writes",
     responses((status = 200, description = "The drain is durable", body = WriteResult)))]
 pub(super) async fn drain_node(State(api): State<Arc<ApiState>>, client: Extension<ClientConnection>) -> WriteResponse {
-    submit_write(&api, &client, Write::Drain(true), None, None).await
+    submit_write(&api, &client, Write::Drain(true), None).await
 }
 
 /// Makes this node's instances routable again.
@@ -97,7 +102,7 @@ pub(super) async fn undrain_node(
     State(api): State<Arc<ApiState>>,
     client: Extension<ClientConnection>,
 ) -> WriteResponse {
-    submit_write(&api, &client, Write::Drain(false), None, None).await
+    submit_write(&api, &client, Write::Drain(false), None).await
 }
 
 async fn write_body(
@@ -110,8 +115,7 @@ async fn write_body(
     let agent = &api.agent;
     agent.check_ready()?;
     let body = api.body_budget.read_body(agent, body).await;
-    let BudgetedBody { bytes, permit, expected_write, .. } =
-        body.map_err(|error| quarantine_write(agent, error, b""))?;
+    let BudgetedBody { bytes, permit, expected_write } = body.map_err(|error| quarantine_write(agent, error, b""))?;
     let is_small = permit.is_none();
     let parsing_agent = agent.clone();
     // The permit moves with the work, which goes on if the client disconnects.
@@ -122,7 +126,20 @@ async fn write_body(
         (changes, permit)
     };
     let (changes, permit) = if is_small { parse() } else { tokio::task::spawn_blocking(parse).await? };
-    submit_write(&api, client, create_write(changes?), permit, expected_write).await
+    let changes = changes?;
+    let token = agent.renew_leases(changes.clone(), expected_write).await?;
+    let reply = submit_write(&api, client, create_write(changes), permit);
+    run_with_guard(reply, token, client.wait_for_end_of_input()).await
+}
+
+/// Runs `task`, and drops `guard` as soon as `task` or `release` completes.
+async fn run_with_guard<T>(task: impl Future<Output = T>, guard: impl Sized, release: impl Future<Output = ()>) -> T {
+    let mut task = pin!(task);
+    tokio::select! {
+        output = &mut task => return output,
+        () = release => drop(guard),
+    }
+    task.await
 }
 
 async fn submit_write(
@@ -130,7 +147,6 @@ async fn submit_write(
     client: &ClientConnection,
     write: Write,
     body_permit: Option<OwnedSemaphorePermit>,
-    expected_write: Option<ExpectedWrite>,
 ) -> WriteResponse {
     let agent = &api.agent;
     let write_permit = api.write_permits.clone().try_acquire_owned().map_err(|_| {
@@ -139,19 +155,14 @@ async fn submit_write(
     let timer = agent.metrics.write_duration.start_timer();
     let (sender, receiver) = oneshot::channel();
     let report_result = move |result| {
-        drop((write_permit, body_permit));
+        drop(write_permit);
         let _ = sender.send(result);
     };
     let submission_guard = client.lock_if_connected(&api.submission_lock).await?;
-    agent
-        .protocol
-        .send_command(|driver| {
-            driver.submit_write(write, Box::new(report_result));
-            drop(expected_write);
-        })
-        .await?;
+    agent.protocol.send_command(|driver| driver.submit_write(write, Box::new(report_result))).await?;
     drop(submission_guard);
-    let result = receiver.await.map_err(|_| ProtocolStopped)?;
+    let result =
+        run_with_guard(receiver, body_permit, sleep(BODY_PERMIT_TIMEOUT)).await.map_err(|_| ProtocolStopped)?;
     timer.observe_duration();
     let version = result.map_err(|error| quarantine_write(agent, convert_write_error(error), b""))?;
     Ok(Json(WriteResult { version }))

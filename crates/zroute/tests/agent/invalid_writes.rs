@@ -132,22 +132,25 @@ async fn endless_chunked_body_is_refused() {
 }
 
 #[tokio::test]
-async fn large_bodies_wait_for_the_budget_and_smaller_writes_do_not() {
+async fn stalled_uploads_have_a_bounded_budget_and_block_no_other_write() {
+    const BODY_BYTES: usize = 60_000_000;
     let agent = TestAgent::start_single().await;
+    let head = format!("POST /v1/transactions HTTP/1.1\r\nhost: localhost\r\ncontent-length: {BODY_BYTES}\r\n\r\n");
+    let incomplete_request = [head.into_bytes(), vec![b' '; BODY_BYTES - 1]].concat();
     let mut uploads = Vec::new();
     for _ in 0..3 {
         let mut stream = TcpStream::connect(&agent.status.api_address).await.unwrap();
-        let head = "POST /v1/transactions HTTP/1.1\r\nhost: localhost\r\nexpect: 100-continue\r\ncontent-length: 60000000\r\n\r\n";
-        stream.write_all(head.as_bytes()).await.unwrap();
-        if uploads.is_empty() {
-            stream.read_exact(&mut [0; 25]).await.unwrap();
-        }
-        uploads.push(stream);
+        stream.write_all(&incomplete_request).await.unwrap();
+        uploads.push(stream.into_std().unwrap());
     }
+    // The budgets cover two of these bodies, so the third was read only after the second had been refused.
+    let mut status_line = [0; 12];
+    uploads[1].set_nonblocking(false).unwrap();
+    std::io::Read::read_exact(&mut uploads[1], &mut status_line).unwrap();
+    assert_eq!(&status_line, b"HTTP/1.1 503");
     agent.client.commit_transaction(&create_upserts(1000, "web", 1)).await.unwrap();
     agent.client.put_instance(&create_stopped_row("i0", "web")).await.unwrap();
-    assert!(uploads[2].try_read(&mut [0]).is_err(), "a second large body was invited while the first is incomplete");
-    drop(uploads);
+    assert!(uploads[2].peek(&mut [0]).is_err(), "the smaller writes have waited for the budget of a large one");
     agent.client.commit_transaction(&create_upserts(50_000, "web", 2)).await.unwrap();
 }
 
