@@ -14,7 +14,7 @@ slices of a large transaction, and while a stop of a later epoch has withdrawn a
 would keep a busy fleet's tables incomplete all the time, and a replica without a gap shows a state that its owner really had.
 
 **Cost.** Apps without a live route get stale answers while any owner has a gap: during the repair of a lost packet, the slices of a bulk write, and
-throughout an overload that sheds changes. `zroute status` does not warn of gaps.
+throughout an overload that sheds changes. `zroute status` does not warn of gaps. That cost was too high, and [the mark is now for each app](k128-gaps-make-all-apps-stale.md).
 
 **What remains.** Changes of different owners have no order, so a stop on one server can still precede a start on another. A transaction that
 repeats an unchanged row gives it no new version, so its other changes can appear before that row.

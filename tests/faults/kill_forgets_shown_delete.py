@@ -70,8 +70,8 @@ def run_attempt() -> str | None:
         owner.kill()
         for client in clients:
             client.kill()
-        # Behind the lost update, an answer without routes is stale.
-        assert reader.look_up_routes("web") in ([(1, []), (3, [])] if HAS_UPDATE else [(1, [])])
+        # The delete has overtaken the lost update, so the answer for its app is stale.
+        assert reader.look_up_routes("web") == (3 if HAS_UPDATE else 1, [])
         fleet.heal_network()
         observer.start()
         if not HAS_UPDATE:

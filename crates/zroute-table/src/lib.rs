@@ -67,4 +67,4 @@ pub use row::{
     Row, RowSummary, State, Withdrawal,
 };
 pub use visibility::OwnerVisibility;
-pub use writer::{OwnerInfo, RowCursor, Writer};
+pub use writer::{GapApps, OwnerInfo, RowCursor, Writer};

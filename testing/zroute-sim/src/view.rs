@@ -96,6 +96,8 @@ pub(crate) struct NodeView {
     pub(crate) digest: u64,
     /// Whether an app without a route gets a stale answer, and not a fresh empty one.
     pub(crate) is_incomplete: bool,
+    /// Some app has lost a route to a change that overtook another.
+    pub(crate) has_gap_apps: bool,
     pub(crate) owners: Vec<OwnerView>,
     /// The table's mutation count at the last scan, or `None` if a member has changed since.
     pub(crate) mutation_count: Option<u64>,
@@ -195,6 +197,7 @@ impl Scanner {
             owner.generation += u32::from(previous.is_known && !owner.is_known);
         }
         view.is_incomplete = process.reader.are_rows_missing();
+        view.has_gap_apps = !process.node.table().get_gap_apps().is_empty();
         view.digest = process.node.get_status().digest;
         view.mutation_count = Some(process.node.table().get_mutation_count());
         (0..view.owners.len()).filter(|&owner| is_first_scan || view.owners[owner] != self.previous[owner]).collect()

@@ -128,13 +128,12 @@ impl ReplicaStore {
             Some(DeferredChange { id: change.id.into(), epoch, version, is_stop: reason == Withdrawal::Stop })
         };
         let changes = Vec::from_iter(changes.into_iter().filter_map(to_deferred_change));
+        self.store.table.open_gap_for_rows(index, changes.iter().map(|change| &*change.id));
         self.save_deferred_changes(index, &changes);
         for change in changes {
             if is_routable {
                 self.store.capture_row(index, &change.id);
             }
-            // Lookups see a withdrawal without a commit.
-            self.publish_gap();
             self.members[index].replica.withdraw_row(&mut self.store, change);
         }
         self.update_gap(index);

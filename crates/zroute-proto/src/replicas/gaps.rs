@@ -1,19 +1,11 @@
 //! Changes that lookups see before earlier ones of their owner, or before the rest of their transaction.
 //!
 //! A stop can overtake the start that replaces its instance, and the app then looks empty although it never was. So the
-//! table is incomplete while a replica has such a gap. The owner's routes stay fresh.
+//! table learns which replicas have such a gap, and gives no fresh empty answer for an app that loses a route during one.
 
 use zroute_table::OwnerIndex;
 
 use super::{OwnerState, ReplicaStore};
-
-#[derive(Debug, Default)]
-pub(super) struct Gaps {
-    /// The members whose [`OwnerState::has_visible_gap`] is set.
-    owner_count: usize,
-    /// Lookups may see a gap. It stays set until the changes that close the last one are committed.
-    pub(super) is_any_visible: bool,
-}
 
 impl OwnerState {
     fn lacks_earlier_changes(&self) -> bool {
@@ -26,42 +18,40 @@ impl OwnerState {
 impl ReplicaStore {
     /// Records whether an owner has a gap. Call it before the commit that may open one.
     pub(super) fn update_gap(&mut self, index: OwnerIndex) {
-        let member = &mut self.members[index];
+        let member = &self.members[index];
         let has_gap =
             member.lacks_earlier_changes() && member.may_be_alive() && member.shows_rows() && !member.drain.is_drained;
-        self.gaps.owner_count += usize::from(has_gap);
-        self.gaps.owner_count -= usize::from(std::mem::replace(&mut member.has_visible_gap, has_gap));
-        if has_gap {
-            self.publish_gap();
-        }
+        self.store.table.set_owner_gap(index, has_gap);
     }
 
-    /// Makes the table incomplete, at least until the next [`Self::publish_closed_gaps`].
-    pub(super) fn publish_gap(&mut self) {
-        self.gaps.is_any_visible = true;
-        self.store.table.set_rows_missing(true);
-    }
-
-    /// Lets empty answers be fresh again if no gap remains. The table must have no uncommitted rows.
+    /// Lets empty answers be fresh again where no gap remains. The table must have no uncommitted rows.
     pub(super) fn publish_closed_gaps(&mut self) {
-        if self.gaps.owner_count == 0 && std::mem::take(&mut self.gaps.is_any_visible) {
-            self.update_rows_missing();
+        // A restarted node does not know which transactions it had applied in part, until it has caught up.
+        if !self.is_frozen {
+            self.store.table.release_closed_gaps();
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use zroute_table::{OwnerIndex, OwnerVisibility};
+    use zroute_table::{LookupError, OwnerIndex};
 
-    use crate::data::change::Change;
+    use crate::data::change::{Change, ChangeIter};
     use crate::data::change_set::ChangeSet;
     use crate::data::transaction::{Transaction, TransactionHeader};
-    use crate::fixture::{Fixture, START, create_transaction};
+    use crate::fixture::{Fixture, START, create_changes, create_transaction};
     use crate::limits::MAX_ATOMIC_CHANGES;
     use crate::replicas::StagedSlice;
     use crate::state::{Class, Liveness};
     use crate::wire::{DrainState, OwnerHead};
+
+    #[derive(Clone, Copy, Debug, PartialEq)]
+    enum Answer {
+        Route,
+        FreshEmpty,
+        StaleEmpty,
+    }
 
     fn create_confirmed_owner() -> (Fixture, OwnerIndex) {
         let mut fixture = Fixture::new();
@@ -73,44 +63,80 @@ mod tests {
         (fixture, index)
     }
 
-    fn apply_transaction(Fixture { env, replicas, .. }: &mut Fixture, index: OwnerIndex, transaction: Transaction) {
-        replicas.queue_transaction(env, index, transaction, Class::Live);
+    /// Applies a transaction at `offset` that starts each row whose flag is true, and deletes the others.
+    fn apply_transaction(fixture: &mut Fixture, index: OwnerIndex, offset: usize, rows: &[(usize, bool)]) {
+        let mut changes = ChangeSet::default();
+        for (number, is_running) in rows {
+            let upsert = create_changes(&format!("row-{number}")).share_encoding();
+            let change = ChangeIter(&upsert).next().unwrap();
+            changes.push(&Change { content: change.content.filter(|_| *is_running), ..change });
+        }
+        let header = TransactionHeader { change_count: rows.len() as u32, ..create_transaction(offset as u64).header };
+        let Fixture { env, replicas, .. } = fixture;
+        replicas.queue_transaction(env, index, Transaction { header, changes: changes.share_encoding() }, Class::Live);
         while replicas.apply_next_live(env) {}
     }
 
-    /// Returns a transaction at offset 0 that deletes the rows of the first `row_count` offsets.
-    fn create_deletes(row_count: usize) -> Transaction {
-        let mut changes = ChangeSet::default();
-        (0..row_count).for_each(|offset| changes.push(&Change { id: &format!("row-{offset}"), content: None }));
-        let header = TransactionHeader { change_count: row_count as u32, ..create_transaction(0).header };
-        Transaction { header, changes: changes.share_encoding() }
-    }
-
-    fn is_table_incomplete(fixture: &mut Fixture) -> bool {
+    /// Returns the answer for the app `web`, and checks that an unchanged app has a fresh one.
+    fn look_up_answer(fixture: &mut Fixture) -> Answer {
         fixture.replicas.run_maintenance();
-        fixture.replicas.get_table().create_reader().unwrap().are_rows_missing()
+        fixture.replicas.lend_table().renew_freshness();
+        let reader = fixture.replicas.get_table().create_reader().unwrap();
+        assert_eq!(reader.pick("absent", 0), Ok(None));
+        match reader.pick("web", 0) {
+            Ok(Some(_)) => Answer::Route,
+            Ok(None) => Answer::FreshEmpty,
+            Err(LookupError::Stale(None)) => Answer::StaleEmpty,
+            Err(error) => panic!("{error:?}"),
+        }
     }
 
     #[test]
-    fn change_that_overtakes_another_makes_the_table_incomplete_and_keeps_the_routes() {
+    fn only_an_app_that_loses_a_route_during_a_gap_gets_stale_answers() {
         let (mut fixture, index) = create_confirmed_owner();
-        for (offset, is_incomplete) in [(0, false), (3, true), (1, true), (2, false), (5, true)] {
-            apply_transaction(&mut fixture, index, create_transaction(offset));
-            assert_eq!(is_table_incomplete(&mut fixture), is_incomplete, "after offset {offset}");
-            assert_eq!(fixture.replicas.get_table().get_owner_visibility(index), OwnerVisibility::Routable);
+        for (offset, row, expected) in [
+            (1, (9, false), Answer::FreshEmpty),
+            (0, (0, true), Answer::Route),
+            (4, (0, false), Answer::StaleEmpty),
+            (2, (8, false), Answer::StaleEmpty),
+            (3, (7, false), Answer::FreshEmpty),
+            (5, (0, true), Answer::Route),
+            (7, (0, false), Answer::StaleEmpty),
+        ] {
+            apply_transaction(&mut fixture, index, offset, &[row]);
+            assert_eq!(look_up_answer(&mut fixture), expected, "after offset {offset}");
         }
         fixture.replicas.mark_dead(&mut fixture.env, index, Liveness::Dead);
-        assert!(!is_table_incomplete(&mut fixture));
+        assert_eq!(look_up_answer(&mut fixture), Answer::FreshEmpty);
     }
 
     #[test]
-    fn table_is_incomplete_between_the_slices_of_a_transaction() {
+    fn no_order_of_three_replacements_gives_a_fresh_empty_answer() {
+        let rows = [(0, true), (1, true), (0, false), (2, true), (1, false), (3, true), (2, false)];
+        for permutation in 0..720 {
+            let (mut fixture, index) = create_confirmed_owner();
+            apply_transaction(&mut fixture, index, 0, &rows[..1]);
+            let (mut offsets, mut digits) = (Vec::from_iter(1..rows.len()), permutation);
+            for count in (1..rows.len()).rev() {
+                let offset = offsets.remove(digits % count);
+                digits /= count;
+                apply_transaction(&mut fixture, index, offset, &[rows[offset]]);
+                assert_ne!(look_up_answer(&mut fixture), Answer::FreshEmpty, "permutation {permutation}");
+            }
+            assert!(fixture.replicas.get_table().get_gap_apps().is_empty());
+        }
+    }
+
+    #[test]
+    fn app_is_stale_from_the_slice_that_removes_its_route_until_the_last_slice() {
         let (mut fixture, index) = create_confirmed_owner();
-        apply_transaction(&mut fixture, index, create_deletes(2 * MAX_ATOMIC_CHANGES + 1));
-        for is_incomplete in [false, true, true, false] {
-            assert_eq!(is_table_incomplete(&mut fixture), is_incomplete);
+        apply_transaction(&mut fixture, index, 0, &[(MAX_ATOMIC_CHANGES, true)]);
+        let deletes = Vec::from_iter((0..=3 * MAX_ATOMIC_CHANGES).map(|number| (number, false)));
+        apply_transaction(&mut fixture, index, 1, &deletes);
+        for expected in [Answer::Route, Answer::StaleEmpty, Answer::StaleEmpty, Answer::FreshEmpty] {
             let mut slice = StagedSlice::default();
             while fixture.replicas.apply_next_staged(&mut fixture.env, &mut slice) {}
+            assert_eq!(look_up_answer(&mut fixture), expected);
         }
     }
 }

@@ -33,7 +33,6 @@ use zroute_table::{CapacityError, OwnerIndex, Writer};
 pub(crate) use self::admission::UnvalidatedTransaction;
 pub(crate) use self::apply::StagedSlice;
 use self::apply::StagedTransaction;
-use self::gaps::Gaps;
 pub(crate) use self::overflow::ChangeSource;
 pub(crate) use self::owner_state::{Confirmation, OwnerState};
 pub(crate) use self::replies::{MERGED_SLICE_ENTRIES, MergeOutcome};
@@ -82,7 +81,6 @@ pub(crate) struct ReplicaStore {
     is_frozen: bool,
     /// The members whose [`Visibility::may_lack_rows`](visibility::Visibility) is set.
     incomplete_owner_count: usize,
-    gaps: Gaps,
     /// The members whose rows are routed as last known.
     last_known_owner_count: usize,
     /// Rises whenever a member is added or removed, or its liveness or routability may have changed.
@@ -131,7 +129,6 @@ impl ReplicaStore {
             muted: HashSet::default(),
             is_frozen: false,
             incomplete_owner_count: 0,
-            gaps: Gaps::default(),
             last_known_owner_count: 0,
             member_revision: 0,
             refused_members: HashSet::default(),

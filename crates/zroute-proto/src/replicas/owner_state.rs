@@ -46,8 +46,6 @@ pub(crate) struct OwnerState {
     pub staged_bytes: usize,
     /// The end of the versions of the transaction that is partly applied, or 0.
     pub(super) sliced_end: u64,
-    /// Lookups see a change without an earlier one, which makes the table incomplete.
-    pub(super) has_visible_gap: bool,
     /// Versions that the owner sealed with invalid content. Only a merge delivers them.
     pub quarantined: Option<Box<Coverage>>,
     /// Committed changes that do not fit here.
@@ -95,7 +93,6 @@ impl OwnerState {
             change_count: 0,
             staged_bytes: 0,
             sliced_end: 0,
-            has_visible_gap: false,
             quarantined: None,
             deferral: None,
             is_monotonic: false,

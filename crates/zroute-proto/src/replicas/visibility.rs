@@ -222,7 +222,7 @@ impl ReplicaStore {
 
     pub(super) fn update_rows_missing(&mut self) {
         if !self.is_frozen {
-            self.store.table.set_rows_missing(self.count_incomplete_owners() > 0 || self.gaps.is_any_visible);
+            self.store.table.set_rows_missing(self.count_incomplete_owners() > 0);
         }
     }
 

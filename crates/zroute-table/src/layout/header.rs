@@ -17,13 +17,17 @@ pub(crate) const SUPERSEDED: usize = 2;
 pub(crate) const SEED: usize = 3;
 /// [`read_clock_ms`] at the last renewal, or zero before the first and after an expiry.
 pub(crate) const RENEWAL_TIME: usize = 4;
-/// Always `u64::MAX`. Format 1 had its directory here, so its readers get an error from a file that was overwritten.
-pub(crate) const FORMAT_1_DIRECTORY: usize = 5;
+/// The [`GapList`](super::gaps::GapList), or [`NO_GAP_LIST`]. Format 1 had its directory here, and its readers get an
+/// error from any of these values.
+pub(crate) const GAP_LIST: usize = 5;
+/// The value of a new table, which earlier writers of this format never change.
+pub(crate) const NO_GAP_LIST: u64 = u64::MAX;
 /// The [`Span`](super::Span) of the owner table.
 pub(crate) const OWNERS: usize = 6;
 /// The [`Span`](super::Span) of the region table.
 pub(crate) const REGIONS: usize = 7;
-/// Rises with each change to an owner's visibility or to the region order. It is odd while rows are missing.
+/// Rises with each change to an owner's visibility or to the region order. It is odd while rows are missing, or
+/// [`GAP_LIST`] has an app.
 pub(crate) const TOPOLOGY_SEQUENCE: usize = 8;
 /// Blocks are numbered in the order of their retirement. Those below this number are unreachable from the header.
 pub(crate) const UNLINKED_COUNT: usize = 9;

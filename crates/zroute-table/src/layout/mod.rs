@@ -1,5 +1,5 @@
 //! The file format, shared by the writer and readers. A change here needs a new [`header::FORMAT_VERSION`], or a new
-//! [`header::WRITER_FORMAT_VERSION`] if no reader can observe it.
+//! [`header::WRITER_FORMAT_VERSION`] if the readers of the same version can ignore it.
 //!
 //! The file is an array of 64-bit words, and an offset is an index into it. The [`header`] points to the app
 //! [`directory`] and to the owner and region tables ([`topology`]). A directory slot links to an app's [`trie`], whose
@@ -7,6 +7,7 @@
 //! replaces one slot for each app, so the file is valid after every store.
 
 pub(crate) mod directory;
+pub(crate) mod gaps;
 pub(crate) mod header;
 pub(crate) mod record;
 pub(crate) mod template;

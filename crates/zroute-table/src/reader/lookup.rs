@@ -85,10 +85,10 @@ pub(super) fn fill_buffer(
     buffer: &mut InstanceBuffer,
 ) -> ReadResult<Certainty> {
     buffer.answer.clear();
-    let Some(root) = snapshot.find_root(app)? else { return snapshot.get_certainty_of_absence() };
+    let Some(root) = snapshot.find_root(app)? else { return snapshot.get_certainty_of_absence(app) };
     // The certainty of an answer does not depend on its limit.
     let probing_query = Query { limit: query.limit.max(1), ..query };
-    let (_, certainty) = snapshot.select_routes(|snapshot| {
+    let (_, certainty) = snapshot.select_routes(app, |snapshot| {
         select_items(snapshot, app, root, probing_query, buffer)?;
         Ok((!buffer.is_empty()).then_some(()))
     })?;

@@ -155,7 +155,9 @@ impl Reader {
     /// it before the lookups whose answers it is to cover. It is stale only if [`Self::is_fresh`] is false.
     pub fn get_table_stamp(&self) -> Result<u64, LookupError<u64>> {
         self.read(|snapshot| {
-            compute_stamp(snapshot, load_sequence(snapshot, header::IS_CHANGING_ROUTES, header::COMMIT_SEQUENCE)?)
+            let load_commit_sequence = || snapshot.words.acquire(header::COMMIT_SEQUENCE);
+            let commit_sequence = load_sequence(snapshot, header::IS_CHANGING_ROUTES, load_commit_sequence)?;
+            compute_stamp(snapshot, mix_bits(commit_sequence) ^ u64::from(snapshot.gap_list.revision))
         })
     }
 
@@ -168,8 +170,8 @@ impl Reader {
         let mut stamp = 0;
         let status = self.read_routes(|snapshot| {
             let Some(subtree @ Subtree { link: root, .. }) = snapshot.find_root(app)? else {
-                stamp = u64::from(snapshot.are_rows_missing());
-                return snapshot.get_certainty_of_absence();
+                stamp = u64::from(snapshot.are_rows_missing() || snapshot.is_in_gap_list(app)?);
+                return snapshot.get_certainty_of_absence(app);
             };
             let content = match root.get_kind() {
                 Kind::Record => {
@@ -178,14 +180,14 @@ impl Reader {
                 }
                 Kind::List | Kind::Branch => mix_bits(snapshot.words.load(root.get_offset())?),
             };
-            stamp = compute_stamp(snapshot, content)?;
-            pick::get_certainty(snapshot, subtree)
+            stamp = compute_stamp(snapshot, content ^ u64::from(snapshot.is_in_gap_list(app)?))?;
+            pick::get_certainty(snapshot, app, subtree)
         });
         attach_answer(status, stamp)
     }
 
     /// Returns the sorted names of the apps that have a running instance, on a routable owner or not. The list is stale
-    /// while [`Self::are_rows_missing`], since it may then lack apps.
+    /// while it may lack an app, as while [`Self::are_rows_missing`].
     ///
     /// It reads the whole directory, and is not atomic: an app that comes or goes meanwhile may be included or not.
     pub fn list_apps(&self) -> Result<Vec<String>, LookupError<Vec<String>>> {
@@ -209,7 +211,10 @@ impl Reader {
                     }
                     end_slot += 1;
                 }
-                Ok((identity, first_slot..end_slot, batch, snapshot.get_certainty_of_absence()?))
+                let is_first_or_last = first_slot == 0 || end_slot - first_slot < BATCH_SLOTS;
+                let lacks_app = is_first_or_last && snapshot.lacks_app_of_gap_list()?;
+                let certainty = if lacks_app { Certainty::Unknown } else { snapshot.get_certainty_of_owners()? };
+                Ok((identity, first_slot..end_slot, batch, certainty))
             });
             is_fresh &= matches!(result, Ok((.., Certainty::Known)));
             let Ok((identity, slots, batch, _)) = result.or_else(LookupError::into_last_known) else {
@@ -266,9 +271,11 @@ impl Reader {
         let mut unlinked_count = begin_read(memory.get_words());
         loop {
             let words = memory.get_words();
-            let mut has_topology_changed = false;
+            let mut has_header_changed = false;
             let result = Snapshot::load(words, unlinked_count).and_then(|snapshot| {
-                attempt(&snapshot).inspect_err(|_| has_topology_changed = snapshot.has_topology_changed())
+                attempt(&snapshot).inspect_err(|_| {
+                    has_header_changed = snapshot.has_topology_changed() || snapshot.has_gap_list_changed()
+                })
             });
             if is_overtaken(words, unlinked_count) {
                 // The writer publishes the unlinked count first, so in a valid table it has advanced.
@@ -277,7 +284,7 @@ impl Reader {
                 }
             } else if let Ok(answer) = result {
                 return if is_fresh { Ok(answer) } else { Err(LookupError::Stale(answer)) };
-            } else if !has_topology_changed
+            } else if !has_header_changed
                 && (memory.refresh_length().is_err() || memory.get_words().len() == words.len())
             {
                 if !remap_grown_table(&self.current, &memory) {
@@ -347,12 +354,13 @@ fn attach_answer<T>(status: Result<(), LookupError<()>>, answer: T) -> Result<T,
     }
 }
 
-/// Returns the header word `sequence`, or a new value in each call while the word `flag` says that answers are ahead of it.
-fn load_sequence(snapshot: &Snapshot<'_>, flag: usize, sequence: usize) -> ReadResult<u64> {
-    if snapshot.words.acquire(flag)? == 0 { snapshot.words.acquire(sequence) } else { Ok(generate_seed()) }
+/// Returns the result of `load`, or a new value in each call while the header word `flag` says that answers are ahead of it.
+fn load_sequence(snapshot: &Snapshot<'_>, flag: usize, load: impl FnOnce() -> ReadResult<u64>) -> ReadResult<u64> {
+    if snapshot.words.acquire(flag)? == 0 { load() } else { Ok(generate_seed()) }
 }
 
 fn compute_stamp(snapshot: &Snapshot<'_>, content: u64) -> ReadResult<u64> {
-    let topology_sequence = load_sequence(snapshot, header::IS_CHANGING_TOPOLOGY, header::TOPOLOGY_SEQUENCE)?;
+    let topology_sequence =
+        load_sequence(snapshot, header::IS_CHANGING_TOPOLOGY, || snapshot.load_topology_sequence())?;
     Ok(mix_bits(mix_bits(mix_bits(snapshot.seed) ^ topology_sequence) ^ content))
 }

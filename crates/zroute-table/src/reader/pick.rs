@@ -43,9 +43,8 @@ pub(super) fn pick_route(
         // The name is compared in the picked record, which saves reading another one.
         let (picked, certainty) = match pick_entry(snapshot, root, random, excluded, keys)? {
             Some(picked) => (Some(picked), Certainty::Known),
-            None => {
-                snapshot.select_last_known_routes(move |snapshot| pick_entry(snapshot, root, random, excluded, keys))?
-            }
+            None => snapshot
+                .select_last_known_routes(app, move |snapshot| pick_entry(snapshot, root, random, excluded, keys))?,
         };
         let Some((region, entry)) = picked else {
             return Ok(snapshot.load_first_record(link)?.has_app(app)?.then_some(None));
@@ -56,7 +55,7 @@ pub(super) fn pick_route(
     })?;
     let Some((region, owner, record, certainty)) = found.flatten() else {
         *result = None;
-        return snapshot.get_certainty_of_absence();
+        return if snapshot.has_gap_list_changed() { Err(InvalidRead) } else { snapshot.get_certainty_of_absence(app) };
     };
     load_route(snapshot, region, owner, record, result)?;
     Ok(certainty)
@@ -92,8 +91,8 @@ pub(super) fn sample_entry(snapshot: &Snapshot<'_>, rows: RegionSubtree, random:
 }
 
 /// Returns the certainty of a lookup of all the routes below `root`.
-pub(super) fn get_certainty(snapshot: &Snapshot<'_>, root: Subtree) -> ReadResult<Certainty> {
-    Ok(snapshot.select_routes(|snapshot| pick_entry(snapshot, root, 0, &[], &[]))?.1)
+pub(super) fn get_certainty(snapshot: &Snapshot<'_>, app: &[u8], root: Subtree) -> ReadResult<Certainty> {
+    Ok(snapshot.select_routes(app, |snapshot| pick_entry(snapshot, root, 0, &[], &[]))?.1)
 }
 
 /// Returns the key of an excluded route. Its region digit is never compared.

@@ -9,6 +9,7 @@ use crate::{
     layout::{
         Span,
         directory::find_slot,
+        gaps::{GapList, decode_gap_entry},
         hash_label, header,
         record::{Record, prefetch_record},
         topology::{OwnerFilter, OwnerState, RegionEntry, get_name_slot, load_name},
@@ -27,6 +28,7 @@ pub(super) struct Snapshot<'a> {
     pub(super) seed: u64,
     pub(super) topology_sequence: u64,
     pub(super) directory: Span,
+    pub(super) gap_list: GapList,
     unlinked_count: u64,
     /// The owners that this snapshot calls routable.
     owner_filter: OwnerFilter,
@@ -47,7 +49,7 @@ pub(super) struct RegionSubtree {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Certainty {
     Known,
-    /// The answer has last known routes, or it is empty while rows are missing.
+    /// The answer has last known routes, or it is empty while rows are missing or its app is in the gap list.
     Unknown,
 }
 
@@ -68,8 +70,9 @@ impl<'a> Snapshot<'a> {
     #[inline]
     pub(super) fn load(words: Words<'a>, unlinked_count: u64) -> ReadResult<Self> {
         let header = words.slice(0, header::WORD_COUNT)?;
-        // The sequence comes first, so that the tables include every owner that is routable at it, and its region.
-        let topology_sequence = header.acquire(header::TOPOLOGY_SEQUENCE)?;
+        let gap_list = GapList::load(header)?;
+        // The sequence precedes the tables, so that they include every owner that is routable at it, and its region.
+        let topology_sequence = gap_list.load_topology_sequence(header)?;
         let owners = Span::decode(header.acquire(header::OWNERS)?);
         let regions = Span::decode(header.acquire(header::REGIONS)?);
         Ok(Self {
@@ -77,6 +80,7 @@ impl<'a> Snapshot<'a> {
             seed: header.load(header::SEED)?,
             topology_sequence,
             directory: Span::decode(header.acquire(header::DIRECTORY)?),
+            gap_list,
             unlinked_count,
             owner_filter: OwnerFilter::new_routable(topology_sequence),
             owner_states: words.slice(owners.offset, owners.count)?,
@@ -96,11 +100,12 @@ impl<'a> Snapshot<'a> {
     #[inline(always)]
     pub(super) fn select_routes<T>(
         &self,
+        app: &[u8],
         mut select: impl FnMut(&Self) -> ReadResult<Option<T>>,
     ) -> ReadResult<(Option<T>, Certainty)> {
         match select(self)? {
             Some(found) => Ok((Some(found), Certainty::Known)),
-            None => self.select_last_known_routes(select),
+            None => self.select_last_known_routes(app, select),
         }
     }
 
@@ -109,18 +114,39 @@ impl<'a> Snapshot<'a> {
     #[inline(never)]
     pub(super) fn select_last_known_routes<T>(
         &self,
+        app: &[u8],
         select: impl FnOnce(&Self) -> ReadResult<Option<T>>,
     ) -> ReadResult<(Option<T>, Certainty)> {
         // An owner that was just seen to be no longer routable must be seen as last known, with its region's flag.
         fence(Ordering::Acquire);
         let found = select(&Self { owner_filter: OwnerFilter::LAST_KNOWN, ..*self })?;
-        let certainty = self.get_certainty_of_absence()?;
+        let certainty = self.get_certainty_of_absence(app)?;
         let certainty = if found.is_some() { Certainty::Unknown } else { certainty };
         Ok((found, certainty))
     }
 
     /// Call it after finding no live route. It fails, so that the read is repeated, if a visibility changed meanwhile.
-    pub(super) fn get_certainty_of_absence(&self) -> ReadResult<Certainty> {
+    pub(super) fn get_certainty_of_absence(&self, app: &[u8]) -> ReadResult<Certainty> {
+        let certainty = self.get_certainty_of_owners()?;
+        Ok(if self.is_in_gap_list(app)? { Certainty::Unknown } else { certainty })
+    }
+
+    pub(super) fn is_in_gap_list(&self, app: &[u8]) -> ReadResult<bool> {
+        Ok(!self.gap_list.is_empty() && self.gap_list.contains_app(self.words, hash_label(app, self.seed))?)
+    }
+
+    /// Returns whether the directory may lack an app of the gap list.
+    pub(super) fn lacks_app_of_gap_list(&self) -> ReadResult<bool> {
+        for (app_hash, _) in self.gap_list.load_entries(self.words)?.iter().map(decode_gap_entry) {
+            if find_slot(self.words, self.directory, app_hash, |_, _| Ok(Some(())))?.is_none() {
+                return Ok(true);
+            }
+        }
+        Ok(self.gap_list.covers_all_apps)
+    }
+
+    /// The part of [`Self::get_certainty_of_absence`] that is the same for all apps.
+    pub(super) fn get_certainty_of_owners(&self) -> ReadResult<Certainty> {
         if self.has_topology_changed() {
             return Err(InvalidRead);
         }
@@ -133,16 +159,28 @@ impl<'a> Snapshot<'a> {
         self.topology_sequence & 1 != 0
     }
 
+    pub(super) fn load_topology_sequence(&self) -> ReadResult<u64> {
+        GapList::load(self.words)?.load_topology_sequence(self.words)
+    }
+
     pub(super) fn has_topology_changed(&self) -> bool {
         fence(Ordering::Acquire);
-        self.words.load(header::TOPOLOGY_SEQUENCE).is_ok_and(|sequence| sequence != self.topology_sequence)
+        self.load_topology_sequence().is_ok_and(|sequence| sequence != self.topology_sequence)
+    }
+
+    /// If it returns false, the gap list belongs to every root that has been loaded. Only that short part of a read is
+    /// checked, so that frequent gaps cannot starve a long one.
+    pub(super) fn has_gap_list_changed(&self) -> bool {
+        fence(Ordering::Acquire);
+        GapList::load(self.words).is_ok_and(|list| list.revision != self.gap_list.revision)
     }
 
     pub(super) fn find_root(&self, app: &[u8]) -> ReadResult<Option<Subtree>> {
-        find_slot(self.words, self.directory, hash_label(app, self.seed), |_, link| {
+        let root = find_slot(self.words, self.directory, hash_label(app, self.seed), |_, link| {
             let root = self.load_root(link)?;
             Ok(self.load_first_record(link)?.has_app(app)?.then_some(root))
-        })
+        })?;
+        if self.has_gap_list_changed() { Err(InvalidRead) } else { Ok(root) }
     }
 
     /// Also prefetches all that a lookup may need of a small app, so that it waits for one cache miss and not for four.

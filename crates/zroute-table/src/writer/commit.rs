@@ -59,6 +59,7 @@ impl Writer {
     /// If removals that were not reserved leave no space for that, each of them becomes visible by itself, after the
     /// other changes.
     pub fn commit(&mut self) {
+        self.record_removals_in_gaps();
         self.persist_changes();
         let mut toggles = std::mem::take(&mut self.rows.toggles);
         self.rows.pending_insertion_count = 0;

@@ -80,8 +80,11 @@ impl Writer {
     }
 
     fn list_other_blocks(&self) -> OtherBlocks {
-        let tables =
-            self.topology.list_table_blocks().into_iter().chain([self.directory.block, self.rows.templates.slots]);
+        let tables = self.topology.list_table_blocks().into_iter().chain([
+            self.directory.block,
+            self.rows.templates.slots,
+            self.topology.gap_list.entries,
+        ]);
         let pointers =
             self.topology.iter_byte_pointers(&self.heap).chain([header::TABLE_STATE, header::PENDING_WRITES]);
         let bytes = pointers.map(|pointer| {

@@ -59,7 +59,7 @@ impl Writer {
         heap.memory.store(header::TEMPLATES, 0);
         heap.memory.store(header::SEED, seed);
         heap.memory.store(header::WRITER_VERSION, header::WRITER_FORMAT_VERSION);
-        heap.memory.store(header::FORMAT_1_DIRECTORY, u64::MAX);
+        heap.memory.store(header::GAP_LIST, header::NO_GAP_LIST);
         heap.memory.store(header::MAGIC, u64::from_le_bytes(header::MAGIC_BYTES));
         heap.memory.publish(header::VERSION, header::FORMAT_VERSION);
         Ok(Self::from_heap(heap))
@@ -121,7 +121,7 @@ fn empty_previous_table(mut memory: MemoryWriter) -> Option<MemoryWriter> {
         return None;
     }
     memory.publish(header::RENEWAL_TIME, 0);
-    memory.publish(header::FORMAT_1_DIRECTORY, u64::MAX);
+    memory.publish(header::GAP_LIST, header::NO_GAP_LIST);
     // A table that is only partly emptied must not be reopened.
     memory.publish(header::WRITER_VERSION, 0);
     let words = [

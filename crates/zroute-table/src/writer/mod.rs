@@ -10,6 +10,7 @@ mod creation;
 mod directory;
 mod file;
 mod free_space;
+mod gaps;
 mod heap;
 mod id_index;
 mod journal;
@@ -31,10 +32,10 @@ mod validation;
 
 use std::{fmt, io, path::PathBuf, time::Instant};
 
-pub use self::{app_rows::RowCursor, topology::OwnerInfo};
+pub use self::{app_rows::RowCursor, gaps::GapApps, topology::OwnerInfo};
 use self::{
-    directory::Directory, heap::Heap, prefetch::PathScratch, rows::RowStore, templates::MAX_TEMPLATE_OVERHEAD_WORDS,
-    topology::Topology, trie::Tries,
+    directory::Directory, gaps::Gaps, heap::Heap, prefetch::PathScratch, rows::RowStore,
+    templates::MAX_TEMPLATE_OVERHEAD_WORDS, topology::Topology, trie::Tries,
 };
 use crate::{
     CapacityError, MAX_OWNERS, MAX_ROWS, OwnerIndex, OwnerVisibility, Reader, RegionIndex, Row, RowSummary, Withdrawal,
@@ -55,6 +56,7 @@ pub struct Writer {
     tries: Tries,
     directory: Directory,
     topology: Topology,
+    gaps: Gaps,
     path_scratch: PathScratch,
     /// The owners whose transactional fields have changed since the last commit, possibly repeated.
     uncommitted_owners: Vec<OwnerIndex>,
@@ -75,6 +77,7 @@ impl Writer {
             tries,
             directory,
             topology,
+            gaps: Gaps::default(),
             path_scratch,
             uncommitted_owners: Vec::new(),
             sweep_cursor: None,
@@ -148,6 +151,7 @@ impl Writer {
     pub fn remove_owner(&mut self, owner: OwnerIndex) {
         self.set_owner_visibility(owner, OwnerVisibility::Hidden);
         self.heap.memory.publish(self.get_field_offset(owner, OwnerField::IsRemoved), 1);
+        self.set_owner_gap(owner, false);
         self.rows.delete_all_rows(&mut self.heap, owner);
         self.commit();
         self.rows.remove_owner(owner);
@@ -263,7 +267,7 @@ impl Writer {
 
     /// Returns a counter that rises with every change that a lookup could observe.
     pub fn get_mutation_count(&self) -> u64 {
-        self.tries.commit_sequence + self.heap.memory.load(header::TOPOLOGY_SEQUENCE)
+        self.tries.commit_sequence + self.topology.get_mutation_count()
     }
 
     /// Ensures that the next `change_count` changes and their commit succeed. `byte_count` is at least the sum of the

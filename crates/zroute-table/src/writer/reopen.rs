@@ -118,6 +118,7 @@ impl Writer {
             let version = heap.memory.load(self.topology.get_field_offset(owner.index, version_field));
             self.rows.add_owner(owner.index, owner.region, version);
         }
+        self.gaps = self.load_gaps(&mut blocks)?;
 
         let (mut current_offsets, mut current_records) = (Vec::new(), BitSet::new(end));
         let (mut row_counts, mut obsolete_offsets) = (vec![0; MAX_OWNERS], Vec::new());

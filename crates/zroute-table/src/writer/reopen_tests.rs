@@ -308,3 +308,49 @@ proptest! {
         check_damaged_table(&words);
     }
 }
+
+#[test]
+fn kill_after_any_store_of_a_removal_in_a_gap_leaves_no_fresh_empty_answer() {
+    for is_withdrawal in [false, true] {
+        let mut writer = Writer::create_anonymous().unwrap();
+        let region = writer.add_region("region").unwrap();
+        let owner = writer.add_owner("node", region).unwrap();
+        writer.set_owner_visibility(owner, OwnerVisibility::Routable);
+        let (address, state) = (([127, 0, 0, 1], 80).into(), State::Running);
+        let row =
+            Row { id: "a", app: "web", address, state, weight: 1, metadata: &[], health: &[], version: 1, checksum: 0 };
+        writer.upsert_row(owner, &row);
+        writer.commit();
+        let memory = writer.heap.current_memory.clone();
+        STORE_HOOK.set(Some(Box::new(move || {
+            let mut reopened = reopen_words(&Vec::from_iter(memory.load().get_words().iter())).unwrap();
+            reopened.release_closed_gaps();
+            reopened.renew_freshness();
+            let answer = reopened.create_reader().unwrap().pick("web", 0);
+            assert_ne!(answer, Ok(None));
+            // Readers that do not know the gap list rely on this bit.
+            assert!(answer.is_ok() || reopened.heap.memory.load(header::TOPOLOGY_SEQUENCE) % 2 == 1);
+        })));
+        if is_withdrawal {
+            writer.open_gap_for_rows(owner, ["a"]);
+            writer.withdraw_row(owner, "a", Withdrawal::Stop);
+        } else {
+            writer.delete_row(owner, "a");
+            writer.set_owner_gap(owner, true);
+        }
+        writer.commit();
+        STORE_HOOK.set(None);
+    }
+}
+
+#[test]
+fn kill_after_any_store_loses_nothing_while_gaps_open_and_close() {
+    let mut writer = create_table(300);
+    for step in 300..600 {
+        check_kills(&mut writer, |writer| {
+            writer.set_owner_gap(OwnerIndex(0), step % 50 < 40);
+            apply_step(writer, step);
+            writer.release_closed_gaps();
+        });
+    }
+}

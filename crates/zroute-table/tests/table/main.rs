@@ -5,6 +5,7 @@ mod capacity;
 mod files;
 mod fixture;
 mod full;
+mod gaps;
 mod health;
 mod id_ranks;
 mod incomplete;

@@ -207,7 +207,11 @@ impl Driver {
         let mut changed_members = Vec::new();
         // All transactions of these events are visible already.
         let visibility_time = LazyCell::new(get_unix_time);
+        let mut is_first_event = true;
         while let Some(event) = self.node.poll_event() {
+            if std::mem::take(&mut is_first_event) {
+                self.publish_incompleteness();
+            }
             match event {
                 Event::WriteLog { replace, content } => {
                     self.log_write_time = Some(self.get_time());

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, mpsc};
 
 use zroute_proto::{CapturedChanges, NodeId, OmittedApps, Time};
+use zroute_table::GapApps;
 
 use super::page::{OwnerView, RowPage};
 
@@ -13,12 +14,27 @@ const MAX_QUEUED_ROWS: usize = 300_000;
 /// The memory of the changes that wait for the watch thread or for watchers.
 pub(crate) const MAX_QUEUED_CHANGE_BYTES: usize = 64 << 20;
 
-/// How far subscribers can rely on the rows.
+/// How far a watcher can rely on its rows.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Freshness {
     pub(crate) stale: bool,
     /// Whether a lookup that finds no route may be stale.
     pub(crate) incomplete: bool,
+}
+
+/// The [`Freshness`] of every app.
+#[derive(Clone, PartialEq, Eq)]
+pub(crate) struct TableFreshness {
+    pub(super) all_apps: Freshness,
+    pub(super) gap_apps: GapApps,
+}
+
+impl TableFreshness {
+    /// Returns the freshness of `app`, or of all apps together if it is `None`.
+    pub(crate) fn select_app(&self, app: Option<&str>) -> Freshness {
+        let has_gap = app.map_or(!self.gap_apps.is_empty(), |app| self.gap_apps.contains(app));
+        Freshness { incomplete: self.all_apps.incomplete || has_gap, ..self.all_apps }
+    }
 }
 
 pub(crate) enum FeedItem {
@@ -29,7 +45,11 @@ pub(crate) enum FeedItem {
     Page(RowPage, OmittedApps),
     Member(OwnerView),
     Regions(Vec<String>),
-    Freshness(Freshness),
+    /// For the watchers whose freshness differs from `previous`, or for all if that is `None`.
+    Freshness {
+        previous: Option<TableFreshness>,
+        current: TableFreshness,
+    },
     /// The table is fresh.
     Heartbeat,
     /// Items were dropped.
@@ -87,7 +107,7 @@ pub(super) struct PublishedState {
     /// The owners whose rows have yet to be sent again.
     pub(super) pending_pages: BTreeSet<NodeId>,
     pub(super) regions: Vec<String>,
-    pub(super) freshness: Freshness,
+    pub(super) freshness: TableFreshness,
     /// When they were last told whether the table is fresh.
     pub(super) freshness_time: Time,
 }
@@ -131,6 +151,16 @@ impl Feed {
 
     pub(super) fn has_subscribers(&self) -> bool {
         Arc::strong_count(&self.subscription_token) > 1
+    }
+
+    /// Publishes `current` if it has changed, or if `is_repeated`.
+    pub(super) fn publish_freshness(&mut self, current: TableFreshness, is_repeated: bool) {
+        if let Some(published) =
+            self.published.as_mut().filter(|published| is_repeated || published.freshness != current)
+        {
+            let previous = std::mem::replace(&mut published.freshness, current.clone());
+            self.publish_item(FeedItem::Freshness { previous: (!is_repeated).then_some(previous), current });
+        }
     }
 
     pub(super) fn publish_item(&mut self, item: FeedItem) {

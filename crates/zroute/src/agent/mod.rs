@@ -34,7 +34,7 @@ use zroute_table::Reader;
 pub(crate) use self::data_directory::{DataDirectory, MUTED_FILE};
 pub(crate) use self::driver::Driver;
 pub(crate) use self::expected_writes::ExpectedWrite;
-pub(crate) use self::feed::{FeedItem, FeedReceiver, Freshness, MAX_QUEUED_CHANGE_BYTES, Subscription};
+pub(crate) use self::feed::{FeedItem, FeedReceiver, Freshness, MAX_QUEUED_CHANGE_BYTES, Subscription, TableFreshness};
 use self::frontends::Frontends;
 pub(crate) use self::handle::{ProtocolHandle, ProtocolStopped};
 pub(crate) use self::metrics::{Metrics, Sample};

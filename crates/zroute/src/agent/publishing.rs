@@ -8,7 +8,7 @@ use zroute_proto::{CapturedChanges, MAX_CAPTURED_BYTES, Node, NodeId, OmittedApp
 use zroute_table::Reader;
 
 use super::Driver;
-use super::feed::{FeedItem, Freshness, PublishedState, Subscription};
+use super::feed::{FeedItem, Freshness, PublishedState, Subscription, TableFreshness};
 use super::page::{OwnerView, RowPage};
 use super::views::create_owner_view;
 
@@ -18,14 +18,17 @@ const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
 /// A call of [`Driver::publish_pages`] copies no further owner once it has visited this many rows.
 const MAX_SLICE_ROWS: usize = 50_000;
 
-fn get_freshness(node: &Node, table: &Reader) -> Freshness {
+fn get_freshness(node: &Node, table: &Reader) -> TableFreshness {
     let incomplete = table.are_rows_missing() || node.has_last_known_member();
-    Freshness { stale: !table.is_fresh(), incomplete }
+    TableFreshness {
+        all_apps: Freshness { stale: !table.is_fresh(), incomplete },
+        gap_apps: node.table().get_gap_apps(),
+    }
 }
 
 impl Driver {
     /// Publishes [`FeedItem::Subscribe`]. Also returns the `synced` line for the state from which the feed continues.
-    pub(crate) fn subscribe_to_changes(&mut self) -> (Subscription, WatchEvent) {
+    pub(crate) fn subscribe_to_changes(&mut self, app: Option<&str>) -> (Subscription, WatchEvent) {
         let (regions, now) = (self.list_region_order(), self.get_time());
         let published = self.outputs.feed.published.get_or_insert_with(|| {
             let freshness = get_freshness(&self.node, &self.agent.table);
@@ -39,7 +42,7 @@ impl Driver {
                 freshness_time: now,
             }
         });
-        let Freshness { stale, incomplete } = published.freshness;
+        let Freshness { stale, incomplete } = published.freshness.select_app(app);
         let synced = WatchEvent::Synced { regions: published.regions.clone(), stale, incomplete };
         (self.outputs.feed.add_subscriber(), synced)
     }
@@ -53,30 +56,32 @@ impl Driver {
         }
         let Some(published) = &mut feed.published else { return };
         let mut freshness = get_freshness(&self.node, &self.agent.table);
-        freshness.incomplete |= !published.pending_pages.is_empty();
-        let has_changed = std::mem::replace(&mut published.freshness, freshness) != freshness;
-        if has_changed || now >= published.freshness_time + HEARTBEAT_INTERVAL {
-            published.freshness_time = now;
-            // A stale stream has lines too, because only a write detects a client that has closed its socket.
-            let is_heartbeat = !has_changed && !freshness.stale;
-            feed.publish_item(if is_heartbeat { FeedItem::Heartbeat } else { FeedItem::Freshness(freshness) });
+        freshness.all_apps.incomplete |= !published.pending_pages.is_empty();
+        if now < published.freshness_time + HEARTBEAT_INTERVAL {
+            return feed.publish_freshness(freshness, false);
+        }
+        published.freshness_time = now;
+        // A stale stream has lines too, because only a write detects a client that has closed its socket.
+        let is_stale = freshness.all_apps.stale;
+        feed.publish_freshness(freshness, is_stale);
+        if !is_stale {
+            feed.publish_item(FeedItem::Heartbeat);
         }
     }
 
-    /// Tells subscribers that the table has become incomplete, which they must learn before they lose a route to that.
-    fn publish_incompleteness(&mut self) {
+    /// Tells subscribers which apps have become incomplete, which they must learn before they lose a route to that.
+    pub(super) fn publish_incompleteness(&mut self) {
         let feed = &mut self.outputs.feed;
-        let Some(published) = &mut feed.published else { return };
-        let freshness = get_freshness(&self.node, &self.agent.table);
-        if freshness.incomplete && !published.freshness.incomplete {
-            published.freshness = freshness;
-            feed.publish_item(FeedItem::Freshness(freshness));
-        }
+        let Some(PublishedState { freshness: previous, .. }) = &feed.published else { return };
+        let mut freshness = get_freshness(&self.node, &self.agent.table);
+        freshness.all_apps.stale = previous.all_apps.stale;
+        freshness.all_apps.incomplete |= previous.all_apps.incomplete;
+        freshness.gap_apps.insert_all(&previous.gap_apps);
+        feed.publish_freshness(freshness, false);
     }
 
     /// Publishes the changes of `owners`.
     pub(super) fn publish_owners(&mut self, owners: Vec<NodeId>) {
-        self.publish_incompleteness();
         // A new member may have added a region.
         self.publish_region_order();
         owners.into_iter().for_each(|id| self.publish_owner(id));
@@ -84,7 +89,6 @@ impl Driver {
 
     /// Publishes `changes`. The rows of an owner that subscribers do not know as readable follow later, as a page.
     pub(super) fn publish_changes(&mut self, id: NodeId, changes: CapturedChanges) {
-        self.publish_incompleteness();
         let Some(published) = &self.outputs.feed.published else { return };
         let known = published.owners.get(&id);
         let current = self.node.get_member(id).map(|member| create_owner_view(&member));

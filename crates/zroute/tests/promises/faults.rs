@@ -118,17 +118,17 @@ async fn p6_stopped_instance_stays_unrouted_across_restarts_until_its_owner_writ
     harness.put_row("syd-1", "web-1", State::Running).await?;
     harness.wait_for_routes(&NODES, "web", &["web-1"], PROPAGATION_LIMIT).await?;
     harness.put_row("syd-1", "web-1", State::Stopped).await?;
-    harness.assert_no_route("syd-1", "web").await?;
+    assert!(harness.lookup_ids("syd-1", "web")?.is_empty());
     for node in NODES {
         harness.wait_for_verdict(&[node], "web-1", Some(Verdict::NotRunning)).await?;
-        harness.assert_no_route(node, "web").await?;
+        assert!(harness.lookup_ids(node, "web")?.is_empty(), "{node} reported the stop before lookups saw it");
     }
     for table in [TableState::Deleted, TableState::Kept] {
         for node in ["iad-2", "syd-1"] {
             harness.restart_agent_with_table(node, Disk::Current, table).await?;
             // A reader can still have the deleted table open, so the agent is asked too.
             assert!(harness.get_agent(node).client.get_routes("web", 8, true).await?.routes.is_empty());
-            harness.assert_no_route(node, "web").await?;
+            assert!(harness.lookup_ids(node, "web")?.is_empty(), "{node} routes to the instance after a restart");
         }
     }
     harness.put_row("syd-1", "web-1", State::Running).await?;

@@ -140,19 +140,6 @@ impl Harness {
         Ok(routes.iter().map(|instance| instance.route.id().to_owned()).collect())
     }
 
-    /// Waits for a fresh, empty answer for `app` on `observer`. Fails at once on any route, even a last known one.
-    ///
-    /// An empty answer is stale while a change of the load has overtaken another.
-    pub(crate) async fn assert_no_route(&self, observer: &str, app: &str) -> Result<()> {
-        wait_until(PROPAGATION_LIMIT, async || {
-            let answer = self.get_load(observer).table.pick(app, 0);
-            let is_empty = matches!(answer, Ok(None) | Err(zroute_table::LookupError::Stale(None)));
-            assert!(is_empty, "{observer} has a route for {app}: {answer:?}");
-            answer.map(drop).map_err(|error| anyhow!("{observer}: {error}"))
-        })
-        .await
-    }
-
     /// Waits until proxies on each of `observers` route `app` to exactly `ids`.
     pub(crate) async fn wait_for_routes(
         &self,

@@ -152,7 +152,7 @@ async fn bad_update_is_traced_muted_and_corrected() -> Result<()> {
     harness.wait_for_routes(&others, "web", &NO_IDS, PROPAGATION_LIMIT).await?;
     harness.run_cli("nrt-1", "members").assert_output(0, "alive muted");
     restart_service(&harness, "nrt-1").await?;
-    harness.assert_no_route("nrt-1", "web").await?;
+    assert!(harness.lookup_ids("nrt-1", "web")?.is_empty(), "the restart undid the mute");
 
     faulty_writer.abort();
     harness.wait_for_writes().await?;

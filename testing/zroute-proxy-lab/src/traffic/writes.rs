@@ -8,7 +8,6 @@ use futures_util::future::try_join_all;
 use zroute_client::{Change, Row};
 use zroute_fleet::Agent;
 use zroute_lab::{CANARY_APP, build_malformed_body};
-use zroute_table::LookupError;
 
 use crate::dataset::{ROUTABLE_KIND, create_row};
 use crate::testbed::Testbed;
@@ -49,10 +48,7 @@ pub(super) async fn write_malformed_transactions(testbed: &Testbed, count: usize
     for (name, body) in (0..count).map(build_malformed_body) {
         let result = testbed.get_local_agent().client.commit_json(body).await;
         ensure!(matches!(&result, Err(error) if error.get_status() == Some(400)), "{name} gave {result:?}");
-        // An empty answer is stale while a concurrent bulk write is partly applied.
-        let answer = testbed.table.pick(CANARY_APP, 0);
-        ensure!(matches!(answer, Ok(None) | Err(LookupError::Stale(None))), "{name} was partly applied: {answer:?}");
-        ensure!(testbed.table.is_fresh(), "the table is stale after {name}");
+        ensure!(matches!(testbed.table.pick(CANARY_APP, 0), Ok(None)), "{name} was partly applied");
         tokio::time::sleep(WRITE_INTERVAL).await;
     }
     Ok(())

@@ -71,7 +71,7 @@ pub(crate) fn find_divergence(evidence: &Evidence) -> Option<String> {
                 return Some(format!("n{owner}/k{key} is {row:?} on n{host} and {first_row:?} on n{first_host}"));
             }
         }
-        if view.is_incomplete && view.owners.iter().all(|owner| owner.is_alive) {
+        if (view.is_incomplete || view.has_gap_apps) && view.owners.iter().all(|owner| owner.is_alive) {
             return Some(format!("n{host} has an incomplete table, although all owners are alive"));
         }
         if view.digest != evidence.views[first_host].digest {

@@ -182,9 +182,12 @@ impl Search<'_> {
     /// Also returns whether the search ended within `max_visit_count`.
     fn run(&self, snapshot: &Snapshot<'_>, handle_region: &mut RegionHandler<'_>) -> ReadResult<(bool, Certainty)> {
         thread_local!(static SCRATCH: RefCell<Scratch> = RefCell::default());
-        let Some(root) = snapshot.find_root(self.app)? else { return Ok((true, snapshot.get_certainty_of_absence()?)) };
+        let Some(root) = snapshot.find_root(self.app)? else {
+            return Ok((true, snapshot.get_certainty_of_absence(self.app)?));
+        };
         with_thread_buffer(&SCRATCH, |scratch| {
-            let result = snapshot.select_routes(|snapshot| self.search_regions(snapshot, root, scratch, handle_region));
+            let result = snapshot
+                .select_routes(self.app, |snapshot| self.search_regions(snapshot, root, scratch, handle_region));
             scratch.release_excess_memory();
             result.map(|(is_complete, certainty)| (is_complete.unwrap_or(true), certainty))
         })

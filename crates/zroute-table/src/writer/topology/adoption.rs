@@ -5,7 +5,9 @@ use crate::{
     MAX_OWNERS, MAX_REGIONS, OwnerIndex, OwnerVisibility,
     label::MAX_LABEL_BYTES,
     layout::{
-        Span, header,
+        Span,
+        gaps::GapList,
+        header,
         topology::{
             NAME_SLOT_WORDS, OWNER_BYTE_FIELDS, OwnerField, OwnerFilter, OwnerState, RegionEntry, get_name_slot,
         },
@@ -27,7 +29,9 @@ fn load_name(heap: &Heap, name: Span) -> Validation<&str> {
 impl Topology {
     /// Reads both tables and claims their blocks. It stores nothing.
     pub(in crate::writer) fn load(heap: &Heap, blocks: &mut Blocks) -> Validation<Self> {
-        let mut topology = Self { sequence: heap.memory.load(header::TOPOLOGY_SEQUENCE), ..Self::default() };
+        let gap_list = GapList::load(heap.memory.get_words())?;
+        let sequence = gap_list.load_topology_sequence(heap.memory.get_words())?;
+        let mut topology = Self { sequence, gap_list, ..Self::default() };
         require(topology.sequence < MAX_COUNTER, "the topology sequence is out of range")?;
         topology.load_regions(heap, blocks)?;
         topology.load_owners(heap, blocks)?;

@@ -10,7 +10,9 @@ use crate::{
     CapacityError, MAX_OWNERS, MAX_REGIONS, OwnerIndex, OwnerVisibility, RegionIndex,
     label::{MAX_LABEL_BYTES, decode_text, pack_words},
     layout::{
-        Span, header,
+        Span,
+        gaps::GapList,
+        header,
         topology::{
             NAME_SLOT_WORDS, OWNER_BYTE_FIELDS, OWNER_FIELD_COUNT, OwnerField, OwnerState, RegionEntry, get_name_slot,
             get_owner_fields,
@@ -70,6 +72,8 @@ pub(super) struct Topology {
     assigned_owner_count: usize,
     released_owners: Vec<OwnerIndex>,
     sequence: u64,
+    pub(super) gap_list: GapList,
+    gap_change_count: u64,
 }
 
 fn check_name(name: &str) {
@@ -282,8 +286,27 @@ impl Topology {
 
     pub(super) fn set_rows_missing(&mut self, heap: &mut Heap, are_missing: bool) {
         if self.are_rows_missing() != are_missing {
+            self.publish_has_all_owners(heap, false);
             self.advance_sequence(heap, 1);
+            self.publish_has_all_owners(heap, !are_missing);
         }
+    }
+
+    fn publish_has_all_owners(&mut self, heap: &mut Heap, has_all_owners: bool) {
+        self.gap_list.has_all_owners = has_all_owners;
+        heap.memory.publish(header::GAP_LIST, self.gap_list.encode());
+    }
+
+    pub(super) fn set_gap_list(&mut self, heap: &mut Heap, entries: Span, covers_all_apps: bool) {
+        self.gap_change_count += 1;
+        let revision = self.gap_list.revision.wrapping_add(1);
+        self.gap_list = GapList { entries, covers_all_apps, revision, has_all_owners: !self.are_rows_missing() };
+        heap.memory.publish(header::GAP_LIST, self.gap_list.encode());
+        self.advance_sequence(heap, 0);
+    }
+
+    pub(super) fn get_mutation_count(&self) -> u64 {
+        self.sequence + self.gap_change_count
     }
 
     fn publish_region_flags(&self, heap: &mut Heap, region: usize) {
@@ -299,7 +322,7 @@ impl Topology {
 
     fn advance_sequence(&mut self, heap: &mut Heap, step: u64) {
         self.sequence += step;
-        heap.memory.publish(header::TOPOLOGY_SEQUENCE, self.sequence);
+        heap.memory.publish(header::TOPOLOGY_SEQUENCE, self.sequence | u64::from(!self.gap_list.is_empty()));
     }
 
     fn grow_owner_table(&mut self, heap: &mut Heap, capacity: usize) {

@@ -12,7 +12,7 @@ use super::queue::{Chunk, WatchQueue};
 use super::top::ChangeCounts;
 use crate::agent::{
     FeedItem, FeedReceiver, Freshness, MAX_QUEUED_CHANGE_BYTES, OwnerView, ProtocolHandle, ProtocolStopped, RowPage,
-    Subscription,
+    Subscription, TableFreshness,
 };
 use crate::api::json::{encode_event_line, encode_member_line, write_delete_line, write_upsert_line};
 use crate::api::stream::CHUNK_BYTES;
@@ -46,8 +46,9 @@ impl DispatcherHandle {
         let new_subscribers = self.new_subscribers.clone();
         // The protocol thread does both steps, so subscribers have the order of their items in the feed.
         let subscribe = protocol.run_query(move |driver| {
+            let app = if let Subscriber::Watcher { app, .. } = &subscriber { app.clone() } else { None };
             let _ = new_subscribers.send(subscriber);
-            driver.subscribe_to_changes()
+            driver.subscribe_to_changes(app.as_deref())
         });
         subscribe.await
     }
@@ -98,9 +99,7 @@ impl Dispatcher {
             FeedItem::Page(page, omitted_apps) => self.dispatch_page(&page, &omitted_apps),
             FeedItem::Member(owner) => self.broadcast_line(Some(owner.id), &encode_member_line(&owner)),
             FeedItem::Regions(order) => self.broadcast_line(None, &encode_event_line(&WatchEvent::Regions { order })),
-            FeedItem::Freshness(Freshness { stale, incomplete }) => {
-                self.broadcast_line(None, &encode_event_line(&WatchEvent::Freshness { stale, incomplete }));
-            }
+            FeedItem::Freshness { previous, current } => self.dispatch_freshness(previous.as_ref(), &current),
             FeedItem::Heartbeat => self.broadcast_line(None, &encode_event_line(&WatchEvent::Heartbeat)),
             FeedItem::Overflow => self.iter_queues().for_each(|queue| queue.mark_lagged()),
         }
@@ -147,6 +146,16 @@ impl Dispatcher {
             }
         }
         self.queue_pending_text(owner.id);
+    }
+
+    fn dispatch_freshness(&self, previous: Option<&TableFreshness>, current: &TableFreshness) {
+        for (app, queues) in &self.watchers_by_app {
+            let app = Some(app.as_str()).filter(|app| *app != ALL_APPS);
+            let freshness @ Freshness { stale, incomplete } = current.select_app(app);
+            if previous.is_none_or(|previous| previous.select_app(app) != freshness) {
+                self.queue_text(None, &encode_event_line(&WatchEvent::Freshness { stale, incomplete }), queues);
+            }
+        }
     }
 
     fn dispatch_page(&mut self, page: &RowPage, omitted_apps: &OmittedApps) {
