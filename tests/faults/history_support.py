@@ -1,14 +1,15 @@
 """Small helpers for the scripts that show one defect each."""
 
 import os
-import shutil
 import subprocess
 import sys
-import time
-from collections.abc import Callable
 from typing import Any
 
-from harness import REQUEST_ERRORS, Node, make_upsert, wait_until
+from harness import Node, make_upsert, wait_until
+from known_support import back_up_disk as back_up_disk
+from known_support import is_true_within as is_true_within
+from known_support import lose_disk_and_table as lose_disk_and_table
+from known_support import sample_values as sample_values
 
 IS_CONTROL = "--control" in sys.argv
 
@@ -28,18 +29,6 @@ def restart_node(node: Node, timeout_s: float = 40) -> float:
     return wait_until(lambda: node.get_json("/v1/status")["ready"], timeout_s, f"{node.name} is ready")
 
 
-def back_up_disk(node: Node) -> None:
-    shutil.copytree(node.data_directory, f"{node.data_directory}.backup")
-
-
-def lose_disk_and_table(node: Node, restores_backup: bool = False) -> None:
-    node.kill()
-    node.table_path.unlink(missing_ok=True)
-    shutil.rmtree(node.data_directory)
-    if restores_backup:
-        shutil.copytree(f"{node.data_directory}.backup", node.data_directory)
-
-
 def get_clock_prefix(offset: str) -> list[str]:
     """Return a command prefix that shifts only the wall clock of a process, by an offset such as "-2d". It needs faketime."""
     library = subprocess.check_output(["faketime", "-m", "now", "printenv", "LD_PRELOAD"], text=True).strip()
@@ -50,27 +39,3 @@ def get_clock_prefix(offset: str) -> list[str]:
         "FAKETIME_DONT_FAKE_MONOTONIC=1",
         "FAKETIME_DISABLE_SHM=1",
     ]
-
-
-def is_true_within(predicate: Callable[[], Any], timeout_s: float) -> bool:
-    try:
-        wait_until(predicate, timeout_s)
-    except TimeoutError:
-        return False
-    return True
-
-
-def sample_values(
-    read_value: Callable[[], Any], duration_s: float, interval_s: float = 0.02
-) -> list[tuple[float, Any]]:
-    """Return (seconds since the call, value) for each change of read_value()."""
-    start, samples = time.monotonic(), []
-    while (elapsed_s := time.monotonic() - start) < duration_s:
-        try:
-            value = read_value()
-            if not samples or samples[-1][1] != value:
-                samples.append((round(elapsed_s, 3), value))
-        except REQUEST_ERRORS:
-            pass
-        time.sleep(interval_s)
-    return samples

@@ -33,7 +33,7 @@ def sample_values(
         try:
             value = read_value()
             if not samples or samples[-1][1] != value:
-                samples.append((round(elapsed_s, 2), value))
+                samples.append((round(elapsed_s, 3), value))
         except REQUEST_ERRORS:
             pass
         time.sleep(interval_s)

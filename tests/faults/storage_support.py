@@ -4,10 +4,10 @@ import ctypes
 import glob
 import os
 import shutil
-import subprocess
 from pathlib import Path
 
 from harness import BIN_DIRECTORY, Node, wait_until
+from known_support import mount_tmpfs as mount_tmpfs
 
 STATUS_NAMES = {0: "OK", 1: "NO_ROUTE", 2: "STALE", 3: "STALE_NO_ROUTE"}
 OK, NO_ROUTE, STALE, STALE_NO_ROUTE = range(4)
@@ -63,12 +63,6 @@ class TableReader:
 
     def close(self) -> None:
         self.library.zroute_close(self.handle)
-
-
-def mount_tmpfs(path: Path, size: str) -> Path:
-    path.mkdir(parents=True, exist_ok=True)
-    subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={size}", "tmpfs", path], check=True)
-    return path
 
 
 def fill_file_system(directory: Path, free_bytes: int = 0) -> None:
