@@ -16,7 +16,7 @@ Counting stopped rows as history was rejected, since a delete leaves no row.
 **Cost.** An agent that has lost its table, and becomes ready while an owner is masked, tells proxies that the apps of only that owner have no route. They
 used to keep them. Neither protocol can remove one instance and leave the rest unknown, and a seen stop ranks above a healthy route. A client with
 two name servers no longer moves to the second when the first agent's table is stale.
-`proxies_drop_healthy_instance_after_start_without_table.py` shows the lost route, and is expected to fail.
+[K69](k69-no-route-from-incomplete-table.md) removed that cost for an owner whose agent is only restarting.
 
 **Tests.** `proxies_keep_stopped_instance_after_restart_in_cut.py` and `haproxy_keeps_stopped_instance_behind_servfail.py` in `tests/faults`, with their variants, and
 `an_unpublished_table_gives_servfail_and_a_published_stale_one_follows_stops`. Five tests of `zroute-dns` and `zroute-xds` required the SERVFAIL or silence

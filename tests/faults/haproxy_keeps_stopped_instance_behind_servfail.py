@@ -6,7 +6,7 @@ table, as docs/storage.md advises. The app's only instance stops meanwhile. With
 agent is killed just after it has shown the stop, before HAProxy's next query.
 Expected: no request reaches the instance 3 s after the restarted agent lists it as stopped.
 Got: DNS answers SERVFAIL, and every request reaches it.
---control leaves the restart out. It needs haproxy and dig.
+--control leaves the restart out. --delete deletes the row instead. It needs haproxy and dig.
 """
 
 import http.client
@@ -54,12 +54,15 @@ with fleet:
     if not IS_CONTROL and not keeps_table:
         observer.kill(signal.SIGTERM)
         observer.table_path.unlink()
-    owner.commit_changes([make_upsert("web-1", "checkout", "stopped")])
+    deletes_row = "--delete" in sys.argv
+    stop = make_upsert("web-1", "checkout", "stopped")
+    owner.commit_changes([{"op": "delete", "id": "web-1"} if deletes_row else stop])
     if keeps_table:
         wait_until(lambda: not observer.get_route_ids("checkout"), 10, "the stop arrives")
     if not IS_CONTROL:
         assert restart_node(observer)
-    wait_until(lambda: get_states(observer, "checkout") == {"web-1": "stopped"}, 20, "the observer lists the stop")
+    expected_states = {} if deletes_row else {"web-1": "stopped"}
+    wait_until(lambda: get_states(observer, "checkout") == expected_states, 20, "the observer lists the stop")
     time.sleep(3)
     reached_count = 0
     for _ in range(100):

@@ -29,8 +29,12 @@ const TTL_SECONDS: u32 = 0;
 const NAME_SERVER_WIRE_NAME: &[u8] = b"\x09localhost\x00";
 const MAILBOX_WIRE_NAME: &[u8] = b"\x06nobody\x07invalid\x00";
 
-/// Serial, refresh, retry, expire and negative TTL. The zone has no secondaries, so only the last has an effect.
-const SOA_NUMBERS: [u32; 5] = [1, 3600, 1200, 604_800, TTL_SECONDS];
+/// The SOA serial numbers that mark a negative answer, also without EDNS and through a forwarder.
+const FRESH_SERIAL: u32 = 1;
+const STALE_SERIAL: u32 = 0;
+
+/// Refresh, retry, expire and negative TTL. The zone has no secondaries, so only the last has an effect.
+const SOA_TIMES: [u32; 4] = [3600, 1200, 604_800, TTL_SECONDS];
 
 /// The section in which the SOA record is written.
 #[derive(Clone, Copy)]
@@ -150,13 +154,14 @@ impl ResponseWriter {
     }
 
     /// Adds the zone's SOA record. The question must be inside the zone. The record always fits in 512 bytes.
-    pub(crate) fn add_start_of_authority(&mut self, section: Section) {
+    pub(crate) fn add_start_of_authority(&mut self, section: Section, is_stale: bool) {
         const TYPE_AND_CLASS_LENGTH: usize = 4;
         write_pointer(&mut self.message, self.question_end - TYPE_AND_CLASS_LENGTH - ZONE_WIRE_NAME.len());
         write_record(&mut self.message, RecordType::SOA, |output| {
             output.extend_from_slice(NAME_SERVER_WIRE_NAME);
             output.extend_from_slice(MAILBOX_WIRE_NAME);
-            output.extend(SOA_NUMBERS.iter().flat_map(|number| number.to_be_bytes()));
+            output.extend(if is_stale { STALE_SERIAL } else { FRESH_SERIAL }.to_be_bytes());
+            output.extend(SOA_TIMES.iter().flat_map(|number| number.to_be_bytes()));
         });
         match section {
             Section::Answer => self.counts.answers += 1,

@@ -53,7 +53,7 @@ impl Zone {
             ParsedName::Nonexistent => Ok(false),
             ParsedName::Apex => {
                 match record_type {
-                    RecordType::SOA | RecordType::ANY => writer.add_start_of_authority(Section::Answer),
+                    RecordType::SOA | RecordType::ANY => writer.add_start_of_authority(Section::Answer, false),
                     RecordType::NS => writer.add_name_server(),
                     _ => {}
                 }
@@ -66,7 +66,7 @@ impl Zone {
         };
         // RFC 2308, section 3: both kinds of negative answer carry the SOA record.
         if !writer.has_answers() && !writer.is_truncated() {
-            writer.add_start_of_authority(Section::Authority);
+            writer.add_start_of_authority(Section::Authority, self.apps.is_stale);
         }
         if exists { ResponseCode::NoError } else { ResponseCode::NXDomain }
     }

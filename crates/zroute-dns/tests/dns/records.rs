@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use hickory_proto::op::ResponseCode::{NXDomain, NoError, ServFail};
+use hickory_proto::rr::RData;
 use hickory_proto::rr::RecordType::{A, AAAA, ANY, MX, NS, SOA, SRV};
 use hickory_proto::rr::rdata::opt::{EdnsCode, EdnsOption};
 use zroute_table::{LastKnownReader, State, Writer};
@@ -254,4 +255,21 @@ fn a_stale_answer_has_an_extended_error_and_a_fresh_one_has_none() {
     );
     fixture.table.set_fresh(false);
     assert_eq!(["live", "other"].map(query_codes), [(NoError, Some(3)), (NXDomain, Some(19))]);
+}
+
+#[test]
+fn a_stale_negative_answer_differs_from_a_fresh_one_without_edns() {
+    let fixture = Fixture::start();
+    let query_serial = |name: &str| match &fixture.query(name, AAAA).authorities[0].data {
+        RData::SOA(record) => record.serial,
+        other => panic!("expected SOA, found {other:?}"),
+    };
+    fixture.table.start_instance("nrt-1", "a", "shop", "10.0.0.1:80");
+    let names = ["other", "ams.shop", "shop"];
+    assert_eq!(names.map(query_serial), [1, 1, 1]);
+    fixture.table.set_rows_missing(true);
+    assert_eq!(names.map(query_serial), [0, 0, 1]);
+    fixture.table.set_rows_missing(false);
+    fixture.table.set_fresh(false);
+    assert_eq!(names.map(query_serial), [0, 0, 0]);
 }

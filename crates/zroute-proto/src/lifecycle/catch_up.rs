@@ -153,7 +153,12 @@ impl Lifecycle {
         let deadline = last_wait_start.filter(|_| is_map_complete).unwrap_or(catch_up.started_at) + ANSWER_TIMEOUT;
         let is_progressing = run_time < catch_up.last_progress_at + PROGRESS_TIMEOUT;
         let should_wait = if run_time < deadline {
-            is_progressing || cx.replicas.iter().filter(is_remaining).any(|member| can_progress(cx, member))
+            // Without a table there is no last known route to serve while a live owner's agent restarts.
+            let needs_live_owners = publication.is_some() && self.has_lost_table && self.is_restart(cx.replicas);
+            let is_required = |member: &OwnerState| {
+                can_progress(cx, member) || (needs_live_owners && member.is_alive() && !member.is_deferred())
+            };
+            is_progressing || cx.replicas.iter().filter(is_remaining).any(is_required)
         } else {
             let is_fetched = |member: &OwnerState| matches!(member.confirmation, Confirmation::Answered { .. });
             is_progressing && !cx.replicas.is_frozen() && cx.replicas.iter().filter(is_remaining).all(is_fetched)

@@ -26,9 +26,11 @@ pub(super) async fn check_missing_rows(mut testbed: Testbed, client: Client) -> 
         anyhow::Ok((dns_server, XdsServer::start(TcpListener::bind(testbed.xds_address)?, table.clone())?))
     };
     let (table, mut processes, mut app) = (TestTable::create(), Vec::new(), String::new());
+    let mut address = String::new();
     for name in ["a", "b"] {
         let row = start_backend_for_client(client, name, &mut processes).await?;
-        table.start_instance("syd-1", name, &row.app, &row.address.to_string());
+        address = row.address.to_string();
+        table.start_instance("syd-1", name, &row.app, &address);
         app = row.app;
     }
     let servers = start_servers(&LastKnownReader::new(table.reader.clone()))?;
@@ -43,11 +45,16 @@ pub(super) async fn check_missing_rows(mut testbed: Testbed, client: Client) -> 
     drop(servers);
     let empty_table = TestTable::create();
     empty_table.set_rows_missing(true);
-    let servers = start_servers(&LastKnownReader::new_unpublished(empty_table.reader.clone()))?;
+    let reader = LastKnownReader::new_unpublished(empty_table.reader.clone());
+    let servers = start_servers(&reader)?;
     if matches!(client, Client::Envoy | Client::Grpc) {
         wait_until("the client has reconnected", async || servers.1.get_statistics().response_count > 0).await?;
     }
     expect_instances(&monitor, client, &["b"]).await.context("during a start without a table")?;
+    empty_table.start_instance("syd-1", "b", &app, &address);
+    empty_table.set_node_unconfirmed("syd-1");
+    reader.mark_published();
+    expect_instances(&monitor, client, &["b"]).await.context("after a restart without a table")?;
 
     drop(servers);
     table.stop_instance("syd-1", "b", &app);

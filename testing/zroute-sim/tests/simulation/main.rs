@@ -5,6 +5,7 @@ mod failover;
 mod identity;
 mod large_owners;
 mod load;
+mod overlapping_restarts;
 mod overload;
 mod partitions;
 mod planted_faults;
