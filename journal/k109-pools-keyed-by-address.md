@@ -10,14 +10,18 @@ only if the stop and the start were in one update.
 | --- | --- | --- |
 | Rust, Go | The pool key has the node, ID and app | Instances at one address share no connections |
 | Envoy, gRPC | The endpoint's host name identifies the instance | Larger assignments |
-| nginx, Caddy | Idle connections close after 2 s | More connections under sparse load |
+| Caddy | It pools by SRV target. Under `_proxy.zroute.internal` a target identifies the instance | A second set of names. Renaming the existing targets would fail HAProxy's requests at the upgrade |
+| nginx | A connection is reused for 1 s, and is idle for at most 300 ms | One connection a second for each concurrent request: 1,447 sockets in `TIME_WAIT` after 25 s with 60 clients. By calculation, over 470 clients of one instance need `tcp_tw_reuse` |
 
-nginx and Caddy keep the bug if the address passes on before its connections have been idle for 2 s. `keepalive_time 200ms` and `keepalive off` fixed that, and were
-undone: a model that tested them exhausted the source ports at about 470 connections/s to one instance off loopback. `Connection: close` leaves `TIME_WAIT` to the instance only
-if that closes first, which a proxy cannot ensure. HAProxy's `pool-max-conn 0` passes the same test, `proxy_exhausts_source_ports.py`.
+Two earlier settings failed. An idle timeout alone does nothing under load. `keepalive_time 200ms` and Caddy's `keepalive off` made one connection for each slow request, and a
+model that tested them exhausted the source ports. `Connection: close` leaves `TIME_WAIT` to the instance only if that closes first, which a proxy cannot ensure.
+
+nginx matches pooled connections by socket address, so no DNS answer separates two instances there. Its 1.3 s therefore count from when the old instance
+closes its listener. If that is after the stop, they add to nginx's refresh of 1 s. Only a lifetime of 0.4 s would keep the sum within 1.4 s, and that is the setting that failed.
 
 The row's version in the key of the Rust and Go pools would also separate two processes with one ID. It is left out because each change of a weight
 would then leave idle connections behind, and a row that its owner has written again is the same instance.
 
 Tests: `an_instance_keeps_its_hostname_until_it_stops`, `pooled_connection_reaches_stopped_instance.py` and `pooled_connection_survives_replacement_at_same_address.py`.
-The last is expected to fail for nginx and Caddy.
+The last failed for nginx and Caddy before these settings, and is expected to fail with `nginx --late`. `instances_at_one_address_have_different_targets` covers
+the targets, and `proxy_exhausts_source_ports.py` the cost.

@@ -4,8 +4,12 @@ Found by a model that tested the example proxies on real agents.
 
 ## gRPC
 
-It called a stopped instance for 19 s. Its round robin keeps a locality's previous list while a new endpoint is connecting. This is still open, and
-`grpc_keeps_stopped_instance_while_another_connects.py` is expected to fail. Two attempts were undone:
+It called a stopped instance for 19 s. Its round robin keeps a locality's previous list while a new endpoint is connecting. An attempt lasts 20 s by default, and the example now
+limits it to 1 s. That also limits the backoff to 0.8 s. With the [interval between updates](k130-grpc-rolling-deploy.md), a stop can still take 2 s. A timeout of 0.7 s for both would fail
+connections over paths with a round trip of 350 ms. `grpc_keeps_stopped_instance_while_another_connects.py` failed before, and is expected to fail with `--default-timeout`.
+`grpc_misses_stops_while_reconnecting_to_crashed_instance.py` covers a reconnection.
+
+Two attempts to fix it in the server were undone:
 
 | Attempt | Result |
 | --- | --- |
@@ -14,20 +18,18 @@ It called a stopped instance for 19 s. Its round robin keeps a locality's previo
 
 A model that tested the second attempt found its failures. Tests: `grpc_keeps_connections_to_stopped_instances.py` and `grpc_fails_calls_to_returned_server.py`.
 
-gRPC also acknowledges an update before it applies it, and fell 2 s behind in an app of 1,000 that changed often. An app's updates are now spaced, which gave 0.54 s.
-Cost: a change that closely follows another waits up to 0.5 s in an app of 1,000, also for Envoy. Test: `grpc_falls_behind_changes_of_large_app.py`.
+gRPC also acknowledges an update before it applies it, and fell 2 s behind in an app of 1,000 that changed often. The same interval fixes that. Test: `grpc_falls_behind_changes_of_large_app.py`.
 
 ## nginx
 
 It followed stops after 2 s, or 2.9 s in a large app, and with 300 apps it failed 4 to 7% of the requests.
 
 nginx resolves one second after an answer expires, so `valid=1s` means 2 s. Without `valid=`, the TTL of 0 gives 1 s, but an error is kept for 10 s.
-The example now has one upstream of each kind, and uses the slower one only when the other has no server. The agent drops nginx's queries instead of
-answering SERVFAIL, which would freeze the main upstream. The other two symptoms were overflows of nginx's one resolver socket, so each upstream now has four.
+Under `_proxy.zroute.internal`, an app without a route therefore has a placeholder address instead of an error. The agent drops nginx's queries instead of
+answering SERVFAIL, which would freeze the upstream. The other two symptoms were overflows of nginx's one resolver socket, so each upstream now has four.
 The longest delay fell to 0.99 s, and to 0.94 s with 250 instances.
 
-The fallback still takes 2 s, which affects an app's last instance. `valid=` counts whole seconds and is the only control over errors, so the
-alternative is 11 s of failed requests after each start from zero.
+The first fix was a second upstream with `valid=1s` for when the main one had no server. It kept an app's last instance for 2 s, which now takes 0.97 s.
 
-Cost: three times the DNS queries. Tests: `nginx_routes_to_stopped_instance_beyond_limit.py` and `nginx_fails_requests_with_many_apps.py`.
-`nginx_routes_to_last_instance_beyond_limit.py` is expected to fail.
+Cost: twice the DNS queries, and nginx logs a failed connection for each request to an app without instances. Tests, which each failed before:
+`nginx_routes_to_stopped_instance_beyond_limit.py`, `nginx_fails_requests_with_many_apps.py` and `nginx_routes_to_last_instance_beyond_limit.py`.

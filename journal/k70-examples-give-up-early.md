@@ -6,11 +6,13 @@ Caddy's three attempts shared a round-robin counter with other requests, and cou
 had no next region. HAProxy's four retries ended before a region of ten did. Caddy now spaces its attempts by 150 ms and then makes three in the next region, or again in
 the only one. HAProxy has one retry for each slot. A request that no instance accepts fails later than before.
 
-All six of Caddy's attempts can still reach a refusing instance, although no run has shown it. `lb_retries 30` was undone: a model that tested it crashed 12 of 12 instances with one GET.
-`lb_retry_match` did not prevent that. Go's transport replays a GET after a pooled connection closes, so Caddy sees only the refused connection. Passive health checks were
-not tried, since a request that makes an instance close its connection would then take that instance out of use.
+In an app with one region, all six attempts could still reach refusing instances. The last three now skip an instance for 3 s after a failure.
+The first three do not, or a request that makes an instance close its connection would take that instance out of use.
 
-Tests: `proxy_retries_only_unsent_posts.py`, `proxy_repeats_crashing_get_on_every_instance.py` and `proxies_fail_requests_while_instances_refuse.py`, which may fail for Caddy.
+`lb_retries 30` was undone: a model that tested it crashed 12 of 12 instances with one GET.
+`lb_retry_match` did not prevent that. Go's transport replays a GET after a pooled connection closes, so Caddy sees only the refused connection.
+
+Tests: `proxy_retries_only_unsent_posts.py`, `proxy_repeats_crashing_get_on_every_instance.py` and `proxies_fail_requests_while_instances_refuse.py`, with `--majority` for one region.
 
 Caddy also got SERVFAIL during a restart, when the previous table expired. That ended when DNS began to serve last known routes from any
 published table. Test: `dns_fails_queries_that_should_wait_for_restart.py`.

@@ -11,6 +11,13 @@ import sys
 import grpc
 
 CALL_TIMEOUT_SECONDS = 2.0
+# gRPC applies no stop until each pending connection attempt has ended, by default after 20 s.
+# An attempt's timeout is the greater of the first value and the current backoff.
+CHANNEL_OPTIONS = [
+    ("grpc.min_reconnect_backoff_ms", 1000),
+    ("grpc.initial_reconnect_backoff_ms", 800),
+    ("grpc.max_reconnect_backoff_ms", 800),
+]
 
 
 def main() -> None:
@@ -18,7 +25,7 @@ def main() -> None:
     parser.add_argument("app")
     arguments = parser.parse_args()
 
-    with grpc.insecure_channel(f"xds:///{arguments.app}") as channel:
+    with grpc.insecure_channel(f"xds:///{arguments.app}", CHANNEL_OPTIONS) as channel:
         get_name: grpc.UnaryUnaryMultiCallable[bytes, bytes] = channel.unary_unary("/example.Instance/GetName")
         for _ in sys.stdin:
             try:

@@ -134,11 +134,13 @@ def count_failures(responses: Sequence[Response]) -> dict[int, int]:
     return dict(collections.Counter(response.status for response in responses if response.status != 200))
 
 
-def start_grpc_client(app: str = APP) -> "subprocess.Popen[str]":
+def start_grpc_client(app: str = APP, has_options: bool = True) -> "subprocess.Popen[str]":
     """Start the example gRPC client. The Python interpreter needs grpcio."""
     directory = SOURCE_DIRECTORY / "examples" / "grpc"
+    program = ["client.py"] if has_options else ["-Bc", "import client; client.CHANNEL_OPTIONS.clear(); client.main()"]
     return subprocess.Popen(
-        [sys.executable, directory / "client.py", app],
+        [sys.executable, *program, app],
+        cwd=directory,
         stdin=subprocess.PIPE,
         stdout=subprocess.PIPE,
         text=True,

@@ -9,7 +9,7 @@ Expected: no call that starts over 1.4 s after the agent has shown the stop reac
 Got: half of the calls do, until the attempt to reach i2 times out after 20 s. The round robin of grpcio 1.86 keeps its
 previous endpoint list meanwhile, and the agent sends all instances of one region and weight as one locality.
 --control drops no packets. --distinct-weights gives each instance its own weight, and so its own locality, to confirm
-the cause.
+the cause. --default-timeout runs the client without the example's channel options.
 """
 
 import sys
@@ -37,7 +37,7 @@ def write_instance(index: int, state: str) -> None:
 with create_fleet(["nrt", "nrt"]) as fleet:
     observer, owner = fleet.nodes
     start_backend()
-    client = start_grpc_client()
+    client = start_grpc_client(has_options="--default-timeout" not in sys.argv)
     write_instance(0, "running")
     write_instance(1, "running")
     wait_until(lambda: send_grpc_call(client).body == get_address(1), 20, "gRPC calls i1")

@@ -4,6 +4,7 @@ Promise (P6, docs/guarantees.md): a proxy follows a stop at most 1.4 s after its
 Trigger: instance "old" passes its address to "new" and still serves its open connections. One transaction writes both.
 Expected: "new" answers every request that starts 1.4 s later. The argument is haproxy, nginx, caddy, envoy or grpc.
 --shared first adds 64 light instances, and one that stays in the locality.
+--late lets "old" accept connections for 0.9 s after its stop.
 """
 
 import asyncio
@@ -56,12 +57,14 @@ with create_fleet(["nrt"]) as fleet:
             node.commit_changes([make_upsert("other", APP, address=get_address(64))])
         node.commit_changes([make_upsert("old", APP, address=ADDRESS)])
         wait_until(lambda: sum(response.body == "old" for response in responses) > 100, 30, "the load runs")
-        listening_id = "new"
+        listening_id = "old" if "--late" in sys.argv else "new"
         node.commit_changes(
             [make_upsert("old", APP, "stopped", address=ADDRESS), make_upsert("new", APP, address=ADDRESS)]
         )
         deadline = time.monotonic() + MAX_DELAY_S
-        time.sleep(4)
+        time.sleep(0.9)
+        listening_id = "new"
+        time.sleep(3.1)
     counts = Counter(response.body for response in responses if response.start_time > deadline)
     assert counts, "no request started after the deadline"
     report_result(

@@ -10,7 +10,7 @@ Expected: every request gets 200.
 Got: Caddy answers 502 to about a tenth of them. Its three attempts share the round-robin counter with other requests,
 and nothing marks the instance as failed. HAProxy answers 503 once for each event, since `retries 4` ends before the
 region does.
---control leaves out the refusals.
+--control leaves out the refusals. With --majority the app has only three instances, and two refuse Caddy.
 """
 
 import sys
@@ -32,13 +32,18 @@ EVENT_COUNT = 3
 proxy_name, nearest_count, refusing_count, client_count = (
     ("haproxy", 10, 10, 1) if "--haproxy" in sys.argv else ("caddy", 2, 1, 16)
 )
+distant_indexes = [100, 101]
+if "--majority" in sys.argv:
+    nearest_count, refusing_count, client_count, distant_indexes = 3, 2, 128, []
 
 with create_fleet(["nrt", "nrt", "syd"]) as fleet:
     observer, nearest_owner, distant_owner = fleet.nodes
     start_backend()
     write_instances(nearest_owner, range(nearest_count))
-    write_instances(distant_owner, [100, 101])
-    wait_until(lambda: len(observer.get_route_ids(APP) or []) == nearest_count + 2, 10, "the instances are routed")
+    if distant_indexes:
+        write_instances(distant_owner, distant_indexes)
+    route_count = nearest_count + len(distant_indexes)
+    wait_until(lambda: len(observer.get_route_ids(APP) or []) == route_count, 10, "the instances are routed")
     start_proxy(fleet, proxy_name)
     refusing_ips = ", ".join(get_address(index).split(":")[0] for index in range(refusing_count))
     with record_load(proxy_name, client_count, path="/close") as responses:

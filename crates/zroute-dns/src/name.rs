@@ -9,10 +9,32 @@ use zroute_table::{InstanceRef, Scope};
 /// `zroute.internal.` in wire format.
 pub(crate) const ZONE_WIRE_NAME: &[u8] = b"\x06zroute\x08internal\x00";
 
-/// Labels in the longest name of the zone, `_http._tcp.backup.all.APP`, without the zone's own.
-const MAX_RELATIVE_LABELS: usize = 5;
+/// Labels in the longest name of the zone, `_http._tcp.backup.all.APP._proxy`, without the zone's own.
+const MAX_RELATIVE_LABELS: usize = 6;
 
 const HASH_LABEL_LENGTH: usize = 16;
+
+const PROXY_LABEL: &str = "_proxy";
+
+/// The subtree of the zone that a name is in. Both have the same names and routes.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum View {
+    Standard,
+    /// `_proxy.zroute.internal`: a target identifies an instance, and a name without a route has a placeholder.
+    Proxy,
+}
+
+impl View {
+    /// Returns the identity of the SRV target of `instance`.
+    pub(crate) fn hash_target(self, instance: &InstanceRef<'_>) -> u64 {
+        let hash = hash_address(instance.address);
+        match self {
+            Self::Standard => hash,
+            // Caddy pools connections by target, so the next instance at an address must have another.
+            Self::Proxy => xxh3_64_with_seed(instance.id.as_bytes(), xxh3_64_with_seed(instance.node.as_bytes(), hash)),
+        }
+    }
+}
 
 /// What precedes `[REGION.]APP` in a name.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -25,7 +47,7 @@ pub(crate) enum Prefix<'a> {
     Protocol,
     /// `HASH`, an SRV target with one address record, or `ID`, the empty non-terminal above a [`Self::TargetWithId`].
     Label { label: &'a str, region: &'a str },
-    /// `HASH.ID`, an SRV target of a large app. `hash` is from [`hash_address`].
+    /// `HASH.ID`, an SRV target of a large app. `hash` is from [`View::hash_target`].
     TargetWithId { id: &'a str, region: &'a str, hash: u64 },
 }
 
@@ -34,12 +56,15 @@ pub(crate) enum Prefix<'a> {
 pub(crate) enum ParsedName<'a> {
     OutsideZone,
     Apex,
+    /// The empty non-terminal above the names of [`View::Proxy`].
+    ProxyRoot,
     /// Inside the zone, but no content of the table can make the name exist.
     Nonexistent,
     App {
         app: &'a str,
         scope: Scope<'a>,
         prefix: Prefix<'a>,
+        view: View,
     },
 }
 
@@ -71,6 +96,11 @@ pub(crate) fn parse_name<'a>(name: &Name, buffer: &'a mut String) -> ParsedName<
 }
 
 fn classify_labels<'a>(reversed_labels: &[&'a str]) -> ParsedName<'a> {
+    let (view, reversed_labels) = match reversed_labels {
+        [PROXY_LABEL] => return ParsedName::ProxyRoot,
+        [PROXY_LABEL, rest @ ..] => (View::Proxy, rest),
+        _ => (View::Standard, reversed_labels),
+    };
     let (app, scope, rest) = match reversed_labels {
         [] => return ParsedName::Apex,
         [app, "all", "backup", rest @ ..] => (*app, Scope::Backup, rest),
@@ -86,17 +116,17 @@ fn classify_labels<'a>(reversed_labels: &[&'a str]) -> ParsedName<'a> {
         ([id, label], Scope::Region(region)) => parse_hash(label).map(|hash| Prefix::TargetWithId { id, region, hash }),
         _ => None,
     };
-    prefix.map_or(ParsedName::Nonexistent, |prefix| ParsedName::App { app, scope, prefix })
+    prefix.map_or(ParsedName::Nonexistent, |prefix| ParsedName::App { app, scope, prefix, view })
 }
 
-/// Returns the value of [`hash_address`] that `label` spells, if it is such a label.
+/// Returns the value of [`View::hash_target`] that `label` spells, if it is such a label.
 pub(crate) fn parse_hash(label: &str) -> Option<u64> {
     u64::from_str_radix(label, 16).ok().filter(|_| label.len() == HASH_LABEL_LENGTH)
 }
 
-/// Returns the identity of an SRV target. It depends on `address` alone, so a name never changes its address. It must not
+/// Returns the identity of a target in [`View::Standard`]. It depends on `address` alone. It must not
 /// change between releases: HAProxy replaces a server whose target is renamed, and fails the requests in between.
-pub(crate) fn hash_address(address: SocketAddr) -> u64 {
+fn hash_address(address: SocketAddr) -> u64 {
     let port = u64::from(address.port());
     match address.ip() {
         IpAddr::V4(ip) => xxh3_64_with_seed(&ip.octets(), port),
@@ -104,13 +134,22 @@ pub(crate) fn hash_address(address: SocketAddr) -> u64 {
     }
 }
 
-/// Appends `HASH.REGION.APP.zroute.internal.` to `output` in wire format, with the instance's ID after `HASH` if `has_id`.
-pub(crate) fn write_target_name(output: &mut Vec<u8>, instance: &InstanceRef<'_>, app: &str, has_id: bool) {
-    let hash = hash_address(instance.address);
+/// The name `HASH.[ID.]REGION.APP` in `view`.
+pub(crate) struct TargetName<'a> {
+    pub(crate) hash: u64,
+    pub(crate) id: Option<&'a str>,
+    pub(crate) region: &'a str,
+    pub(crate) app: &'a str,
+    pub(crate) view: View,
+}
+
+/// Appends `target` to `output` in wire format.
+pub(crate) fn write_target_name(output: &mut Vec<u8>, target: &TargetName<'_>) {
     let digits: [u8; HASH_LABEL_LENGTH] =
-        std::array::from_fn(|index| b"0123456789abcdef"[(hash >> (60 - 4 * index)) as usize & 0xf]);
-    let id = has_id.then_some(instance.id.as_bytes());
-    for label in [Some(&digits[..]), id, Some(instance.region.as_bytes()), Some(app.as_bytes())].into_iter().flatten() {
+        std::array::from_fn(|index| b"0123456789abcdef"[(target.hash >> (60 - 4 * index)) as usize & 0xf]);
+    let labels =
+        [target.id, Some(target.region), Some(target.app), (target.view == View::Proxy).then_some(PROXY_LABEL)];
+    for label in std::iter::once(&digits[..]).chain(labels.into_iter().flatten().map(str::as_bytes)) {
         output.push(label.len() as u8);
         output.extend_from_slice(label);
     }

@@ -4,15 +4,14 @@
 //! because every owner name is at a known offset, which avoids a search and an allocation per label
 //! (see `journal/frontends.md`).
 
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use hickory_proto::ProtoError;
 use hickory_proto::op::{Edns, Header, HeaderCounts, Metadata, Query};
 use hickory_proto::rr::{DNSClass, Record, RecordType};
 use hickory_proto::serialize::binary::{BinEncodable, BinEncoder};
-use zroute_table::InstanceRef;
 
-use crate::name::{ZONE_WIRE_NAME, write_target_name};
+use crate::name::{TargetName, ZONE_WIRE_NAME, write_target_name};
 
 const HEADER_LENGTH: usize = 12;
 
@@ -116,15 +115,7 @@ impl ResponseWriter {
 
     /// Adds an SRV answer, and its target's address to the additional section, if both fit. HAProxy disables a server
     /// whose address is missing.
-    pub(crate) fn add_service(
-        &mut self,
-        priority: u16,
-        weight: u16,
-        instance: &InstanceRef<'_>,
-        app: &str,
-        has_id: bool,
-    ) {
-        let address = instance.address;
+    pub(crate) fn add_service(&mut self, priority: u16, weight: u16, target: &TargetName<'_>, address: SocketAddr) {
         let mut target_offset = 0;
         write_pointer(&mut self.message, HEADER_LENGTH);
         write_record(&mut self.message, RecordType::SRV, |output| {
@@ -133,7 +124,7 @@ impl ResponseWriter {
             }
             target_offset = output.len();
             // RFC 2782 forbids compression of the target.
-            write_target_name(output, instance, app, has_id);
+            write_target_name(output, target);
         });
 
         if target_offset <= MAX_POINTER_OFFSET {

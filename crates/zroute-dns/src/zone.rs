@@ -1,13 +1,13 @@
 //! The content of the zone: which records a question gets from the route table.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
 use foldhash::HashSet;
 use hickory_proto::op::{Query as Question, ResponseCode};
 use hickory_proto::rr::{DNSClass, RecordType};
 use zroute_table::{Freshness, InstanceBuffer, LastKnownReader, LookupError, Order, Query, Scope};
 
-use crate::name::{ParsedName, Prefix, hash_address, parse_hash, parse_name};
+use crate::name::{ParsedName, Prefix, TargetName, View, parse_hash, parse_name};
 use crate::response::{ResponseWriter, Section};
 
 /// Most instances that an answer is drawn from, also over TCP. It bounds the work per query.
@@ -15,6 +15,9 @@ pub const MAX_ANSWER_INSTANCES: usize = 256;
 
 /// HAProxy divides an SRV weight by this, rounding up.
 const WEIGHT_SCALE: u16 = 256;
+
+/// The address of a placeholder. The kernel refuses a TCP connection to it without sending a packet.
+const PLACEHOLDER_ADDRESS: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::BROADCAST), 1);
 
 /// Whether the queried name exists, or an error if the table cannot tell.
 type NameResult = Result<bool, LookupError<()>>;
@@ -46,11 +49,19 @@ impl Zone {
         }
         let exists = match parse_name(&question.name, &mut self.name_buffer) {
             ParsedName::OutsideZone => return ResponseCode::Refused,
-            ParsedName::App { app, scope, prefix } => {
-                self.apps.write_answers(&AppQuestion { app, scope, prefix, record_type, rotation }, writer)
+            ParsedName::App { app, scope, prefix, view } => {
+                let question = AppQuestion { app, scope, prefix, view, record_type, rotation };
+                match self.apps.write_answers(&question, writer) {
+                    Ok(false) if view == View::Proxy => {
+                        write_placeholder(&question, writer);
+                        Ok(true)
+                    }
+                    result => result,
+                }
             }
             _ if !self.apps.table.is_published() => return ResponseCode::ServFail,
             ParsedName::Nonexistent => Ok(false),
+            ParsedName::ProxyRoot => Ok(true),
             ParsedName::Apex => {
                 match record_type {
                     RecordType::SOA | RecordType::ANY => writer.add_start_of_authority(Section::Answer, false),
@@ -81,6 +92,7 @@ struct AppQuestion<'a> {
     app: &'a str,
     scope: Scope<'a>,
     prefix: Prefix<'a>,
+    view: View,
     record_type: RecordType,
     rotation: u16,
 }
@@ -89,6 +101,18 @@ impl AppQuestion<'_> {
     fn accepts_address(&self, address: SocketAddr) -> bool {
         self.record_type == RecordType::ANY
             || self.record_type == if address.is_ipv4() { RecordType::A } else { RecordType::AAAA }
+    }
+}
+
+/// Answers for a name without a route. After an answer without any address, nginx would not ask again for 11 s.
+fn write_placeholder(question: &AppQuestion<'_>, writer: &mut ResponseWriter) {
+    match question.record_type {
+        RecordType::A | RecordType::ANY => writer.add_address(PLACEHOLDER_ADDRESS.ip()),
+        RecordType::SRV => {
+            let target = TargetName { hash: 0, id: None, region: "none", app: question.app, view: question.view };
+            writer.add_service(0, 1, &target, PLACEHOLDER_ADDRESS);
+        }
+        _ => {}
     }
 }
 
@@ -179,7 +203,9 @@ impl AppRecords {
             if previous_rank.replace(instance.region_rank).is_some_and(|rank| rank != instance.region_rank) {
                 priority += 1;
             }
-            writer.add_service(priority, instance.weight * weight_scale, &instance, question.app, has_ids);
+            let (hash, id) = (question.view.hash_target(&instance), has_ids.then_some(instance.id));
+            let target = TargetName { hash, id, region: instance.region, app: question.app, view: question.view };
+            writer.add_service(priority, instance.weight * weight_scale, &target, instance.address);
             if writer.is_truncated() {
                 break;
             }
@@ -187,10 +213,10 @@ impl AppRecords {
         Ok(exists)
     }
 
-    /// Returns whether one of the loaded instances has the address with this `hash`.
+    /// Returns whether one of the loaded instances has the target with this `hash`.
     fn write_target(&self, question: &AppQuestion<'_>, hash: u64, writer: &mut ResponseWriter) -> bool {
-        let address =
-            self.instances.iter().map(|instance| instance.address).find(|&address| hash_address(address) == hash);
+        let instance = self.instances.iter().find(|instance| question.view.hash_target(instance) == hash);
+        let address = instance.map(|instance| instance.address);
         if let Some(address) = address.filter(|&address| question.accepts_address(address)) {
             writer.add_address(address.ip());
         }

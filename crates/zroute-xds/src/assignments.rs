@@ -1,19 +1,15 @@
 //! Endpoint resources, which are polled, read and encoded once for all the streams that subscribe to them.
 
 use std::collections::HashMap;
+use std::hash::{BuildHasher, RandomState};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError, Weak};
-use std::time::{Duration, Instant};
 
 use envoy_types::pb::google::protobuf::Any;
 use tokio::sync::Notify;
 use zroute_table::{LastKnownReader, LookupError, Reader};
 
-use crate::endpoints::{Tier, read_tiers};
+use crate::endpoints::{Tier, has_removed_endpoint, read_tiers, set_locality_generations};
 use crate::resources::{build_load_assignment, parse_app};
-
-/// The least time between two changes of an assignment, for each endpoint. gRPC acknowledges an update before it applies
-/// it, which takes up to 0.3 ms for each endpoint, so faster updates would queue in the client and delay stops without bound.
-const UPDATE_INTERVAL_PER_ENDPOINT: Duration = Duration::from_micros(500);
 
 /// The result of [`Reader::get_app_stamp`].
 type Stamp = Result<u64, LookupError<u64>>;
@@ -46,8 +42,8 @@ struct Entry {
     assignment: Option<Arc<Assignment>>,
     /// The stamp that describes `assignment`.
     stamp: Option<Stamp>,
-    /// Polling does not replace `assignment` before this time.
-    next_update_time: Option<Instant>,
+    /// The generation of new localities. It is random, so that no later process repeats it, and ends with each removal.
+    locality_generation: Option<u64>,
     /// The subscribed streams, by the address of their `Notify`.
     subscribers: HashMap<usize, Arc<Notify>>,
 }
@@ -83,13 +79,9 @@ impl AssignmentCache {
 
     /// Compares every subscribed resource with the table, and removes the others.
     pub(crate) fn refresh_assignments(&self) {
-        let now = Instant::now();
         lock(&self.entries).retain(|_, entry| {
             let Some(entry) = entry.upgrade() else { return false };
-            let mut entry = lock(&entry);
-            if entry.next_update_time.is_none_or(|time| now >= time) {
-                entry.refresh_assignment(&self.table);
-            }
+            lock(&entry).refresh_assignment(&self.table);
             true
         });
     }
@@ -103,11 +95,14 @@ impl Entry {
         let previous_tiers = self.assignment.as_ref().map_or(&[][..], |assignment| &assignment.tiers);
         let (result, stamp) =
             read_with_stamp(table.get_table(), &self.app, || read_tiers(table, &self.app, previous_tiers));
-        let Ok(tiers) = result else { return };
+        let Ok(mut tiers) = result else { return };
+        if has_removed_endpoint(previous_tiers, &tiers) {
+            self.locality_generation = None;
+        }
+        let generation = *self.locality_generation.get_or_insert_with(|| RandomState::new().hash_one(&self.app));
+        set_locality_generations(&mut tiers, previous_tiers, generation);
         self.stamp = stamp;
         if self.assignment.as_ref().is_none_or(|previous| previous.tiers != tiers) {
-            let endpoint_count: usize = tiers.iter().map(|tier| tier.endpoints.len()).sum();
-            self.next_update_time = Some(Instant::now() + UPDATE_INTERVAL_PER_ENDPOINT * endpoint_count as u32);
             self.assignment = Some(Arc::new(Assignment { tiers, encoded: OnceLock::new() }));
             self.subscribers.values().for_each(|subscriber| subscriber.notify_one());
         }

@@ -2,14 +2,22 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use envoy_types::pb::google::protobuf::Any;
 use tokio::sync::Notify;
+use tokio::time::Instant;
 
 use crate::assignments::{Assignment, AssignmentCache, AssignmentHandle};
 
 /// A response ends after this many bytes, well below gRPC's default limit of 4 MiB. The rest follows.
 const MAX_RESPONSE_BYTES: usize = 1 << 20;
+
+/// After two updates within this time, a gRPC client gets none for as long. It is the example's connection timeout.
+///
+/// gRPC acknowledges an update at once, but applies it only when the connection attempts from earlier ones have ended,
+/// and discards it if another arrives first. Faster updates would delay stops without bound.
+const GRPC_UPDATE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// One subscribed resource name.
 struct Resource {
@@ -18,6 +26,9 @@ struct Resource {
     sent: Option<Arc<Assignment>>,
     /// Set after the rejection of a response with several resources. This one may be the cause.
     needs_own_response: bool,
+    last_update_time: Option<Instant>,
+    /// No update is sent before this time.
+    next_update_time: Option<Instant>,
 }
 
 impl Resource {
@@ -39,9 +50,21 @@ pub(crate) struct EndpointUpdates {
     /// The name at which the current scan continues.
     scan_cursor: Option<String>,
     last_response_names: Vec<String>,
+    is_grpc: bool,
+    /// The earliest `next_update_time` of the resources that a scan has skipped.
+    next_scan_time: Option<Instant>,
 }
 
 impl EndpointUpdates {
+    pub(crate) fn set_user_agent(&mut self, user_agent_name: &str) {
+        self.is_grpc = user_agent_name.starts_with("gRPC");
+    }
+
+    /// Returns the time at which [`Self::schedule_scan`] must be called even without a change.
+    pub(crate) fn get_next_scan_time(&self) -> Option<Instant> {
+        self.next_scan_time
+    }
+
     /// `changes` is notified when a scan should be scheduled.
     pub(crate) fn set_names(&mut self, names: &BTreeSet<String>, cache: &AssignmentCache, changes: &Arc<Notify>) {
         self.resources.retain(|name, _| names.contains(name));
@@ -49,7 +72,13 @@ impl EndpointUpdates {
             if !self.resources.contains_key(name) {
                 self.resources.insert(
                     name.clone(),
-                    Resource { handle: cache.subscribe(name, changes), sent: None, needs_own_response: false },
+                    Resource {
+                        handle: cache.subscribe(name, changes),
+                        sent: None,
+                        needs_own_response: false,
+                        last_update_time: None,
+                        next_update_time: None,
+                    },
                 );
                 self.is_scan_due = true;
             }
@@ -57,6 +86,7 @@ impl EndpointUpdates {
     }
 
     pub(crate) fn schedule_scan(&mut self) {
+        self.next_scan_time = None;
         self.is_scan_due = true;
     }
 
@@ -82,7 +112,7 @@ impl EndpointUpdates {
 
     /// Returns the resources of the next response, or none if the client is up to date.
     pub(crate) fn collect_updates(&mut self) -> Vec<Any> {
-        let (mut updates, mut byte_count) = (Vec::new(), 0);
+        let (mut updates, mut byte_count, now) = (Vec::new(), 0, Instant::now());
         while updates.is_empty()
             && let Some(cursor) =
                 self.scan_cursor.take().or_else(|| std::mem::take(&mut self.is_scan_due).then(String::new))
@@ -93,7 +123,16 @@ impl EndpointUpdates {
                     self.scan_cursor = Some(name.clone());
                     break;
                 }
+                if let Some(time) = resource.next_update_time.filter(|time| now < *time) {
+                    self.next_scan_time = Some(self.next_scan_time.unwrap_or(time).min(time));
+                    continue;
+                }
                 let Some(assignment) = resource.take_update() else { continue };
+                let is_burst =
+                    resource.last_update_time.replace(now).is_some_and(|time| now < time + GRPC_UPDATE_INTERVAL);
+                // gRPC applies an empty assignment at once.
+                resource.next_update_time =
+                    (self.is_grpc && is_burst && !assignment.tiers.is_empty()).then_some(now + GRPC_UPDATE_INTERVAL);
                 let update = assignment.encode(name);
                 byte_count += if resource.needs_own_response { MAX_RESPONSE_BYTES } else { update.value.len() };
                 updates.push(update);

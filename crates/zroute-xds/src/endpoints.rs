@@ -26,6 +26,8 @@ pub(crate) struct Endpoint {
     /// The row's version when it entered the assignment.
     pub(crate) first_version: u64,
     pub(crate) metadata: Vec<(String, String)>,
+    /// See [`set_locality_generations`].
+    pub(crate) locality_generation: u64,
 }
 
 impl Endpoint {
@@ -70,7 +72,8 @@ pub(crate) fn read_tiers(table: &LastKnownReader, app: &str, previous: &[Tier]) 
         }
         let first_version = *first_versions.get(&(instance.node, instance.id, address)).unwrap_or(&instance.version);
         let (id, node) = (instance.id.into(), instance.node.into());
-        let endpoint = Endpoint { weight: instance.weight, address, id, node, first_version, metadata };
+        let endpoint =
+            Endpoint { weight: instance.weight, address, id, node, first_version, metadata, locality_generation: 0 };
         match tiers.last_mut() {
             Some(tier) if tier.region == instance.region => tier.endpoints.push(endpoint),
             _ => tiers.push(Tier { region: instance.region.to_owned(), endpoints: vec![endpoint] }),
@@ -79,4 +82,27 @@ pub(crate) fn read_tiers(table: &LastKnownReader, app: &str, previous: &[Tier]) 
     tiers.truncate(MAX_TIERS);
     tiers.iter_mut().for_each(|tier| tier.endpoints.sort_unstable());
     Ok(tiers)
+}
+
+/// Returns whether an endpoint of `previous` is missing from `tiers`.
+pub(crate) fn has_removed_endpoint(previous: &[Tier], tiers: &[Tier]) -> bool {
+    let [previous, current] = [previous, tiers].map(|tiers| {
+        let endpoints = tiers.iter().flat_map(|tier| &tier.endpoints);
+        endpoints.map(|endpoint| (&endpoint.node, &endpoint.id, endpoint.address)).collect::<HashSet<_>>()
+    });
+    !previous.is_subset(&current)
+}
+
+/// Gives each locality of `tiers` its generation in `previous`, or `generation` if it is new.
+///
+/// gRPC retains a removed locality for 15 minutes, and calls its last endpoints again if the name returns. So a name must
+/// not return once any endpoint has been removed.
+pub(crate) fn set_locality_generations(tiers: &mut [Tier], previous: &[Tier], generation: u64) {
+    for Tier { region, endpoints } in tiers {
+        let previous = previous.iter().find(|tier| tier.region == *region).map_or(&[][..], |tier| &tier.endpoints);
+        for endpoint in endpoints {
+            let index = previous.binary_search_by_key(&endpoint.weight, |endpoint| endpoint.weight);
+            endpoint.locality_generation = index.map_or(generation, |index| previous[index].locality_generation);
+        }
+    }
 }

@@ -15,7 +15,7 @@ use envoy_types::pb::envoy::extensions::filters::network::http_connection_manage
     HttpConnectionManager, HttpFilter, Rds, http_connection_manager, http_filter,
 };
 use envoy_types::pb::envoy::r#type::v3::Percent;
-use envoy_types::pb::google::protobuf::{Any, Struct, UInt32Value, Value, value::Kind};
+use envoy_types::pb::google::protobuf::{Any, Duration, Struct, UInt32Value, Value, value::Kind};
 use envoy_types::util::pack_any;
 
 use crate::endpoints::{Endpoint, Tier};
@@ -119,6 +119,8 @@ pub(crate) fn build_cluster(name: &str) -> Any {
     pack_any(message!(Cluster {
         // By default a client fails requests beyond 1,024 in progress, and retries beyond 3.
         circuit_breakers: Some(message!(CircuitBreakers { thresholds: vec![thresholds] })),
+        // With Envoy's default of 5 s, three attempts use up its route timeout.
+        connect_timeout: Some(message!(Duration { seconds: 1 })),
         name: name.to_owned(),
         cluster_discovery_type: Some(cluster::ClusterDiscoveryType::Type(cluster::DiscoveryType::Eds.into())),
         eds_cluster_config: Some(message!(cluster::EdsClusterConfig { eds_config: Some(build_config_source()) })),
@@ -142,7 +144,7 @@ pub(crate) fn build_load_assignment(name: &str, tiers: &[Tier]) -> Any {
             message!(endpoint_config::LocalityLbEndpoints {
                 locality: Some(message!(Locality {
                     region: tier.region.clone(),
-                    sub_zone: format!("weight-{weight}")
+                    sub_zone: format!("weight-{weight}-{:x}", endpoints[0].locality_generation)
                 })),
                 lb_endpoints: endpoints.iter().map(build_endpoint).collect(),
                 load_balancing_weight: Some(message!(UInt32Value { value: weight * endpoints.len() as u32 })),

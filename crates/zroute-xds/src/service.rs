@@ -10,7 +10,7 @@ use envoy_types::pb::envoy::service::discovery::v3::{
     DeltaDiscoveryRequest, DeltaDiscoveryResponse, DiscoveryRequest, DiscoveryResponse,
 };
 use tokio::sync::{Notify, mpsc};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, sleep_until};
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::{Request, Response, Status, Streaming};
 
@@ -103,9 +103,13 @@ impl DiscoveryService {
                 while let Some(response) = session.poll_response() {
                     sender.send(Ok(response)).await.map_err(|_| Status::cancelled("the client closed the stream"))?;
                 }
+                let scan_time = session.get_next_scan_time();
                 tokio::select! {
                     request = receive_request(&mut requests) => session.handle_request(&request?)?,
                     () = changes.notified() => session.handle_change(),
+                    () = sleep_until(scan_time.unwrap_or_else(Instant::now)), if scan_time.is_some() => {
+                        session.handle_change();
+                    }
                     () = sleep(POLL_INTERVAL), if session.lists_apps() => {}
                 }
             }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use envoy_types::pb::envoy::service::discovery::v3::{DiscoveryRequest, DiscoveryResponse};
 use envoy_types::pb::google::protobuf::Any;
 use tokio::sync::Notify;
+use tokio::time::Instant;
 use tonic::Status;
 
 use crate::assignments::AssignmentCache;
@@ -18,8 +19,9 @@ use crate::subscription::{Acknowledgement, Subscription};
 /// Most characters of a client's node ID or error message that are logged.
 const MAX_QUOTED_CHARACTERS: usize = 512;
 
-/// Pass each request to `handle_request` and call `handle_change` when `changes` is notified. After either, and periodically
-/// while `lists_apps`, call `poll_response` until it returns `None`. An error is the final status of the stream.
+/// Pass each request to `handle_request`, and call `handle_change` when `changes` is notified and at `get_next_scan_time`.
+/// After either, and periodically while `lists_apps`, call `poll_response` until it returns `None`. An error is the final
+/// status of the stream.
 pub(crate) struct Session {
     cache: AssignmentCache,
     changes: Arc<Notify>,
@@ -52,6 +54,7 @@ impl Session {
             && let Some(node) = &request.node
         {
             self.node_id = Some(quote_text(&node.id));
+            self.endpoints.set_user_agent(&node.user_agent_name);
             self.wildcard_clusters = WildcardClusters::from_node(node)?;
         }
         // Envoy sends every type on its one ADS stream, so an unknown type must not end the stream.
@@ -79,6 +82,10 @@ impl Session {
 
     pub(crate) fn handle_change(&mut self) {
         self.endpoints.schedule_scan();
+    }
+
+    pub(crate) fn get_next_scan_time(&self) -> Option<Instant> {
+        self.endpoints.get_next_scan_time()
     }
 
     /// Returns the client's node ID in quotes.

@@ -2,6 +2,7 @@
 
 mod client;
 mod protocol;
+mod proxy_view;
 mod records;
 #[path = "../../../../tests/support/table.rs"]
 mod table;
