@@ -21,8 +21,11 @@ a quick restart. Such a table is fresh while each lookup finds the path unused.
 Cost: a start without a table takes 60 ms longer. A reader that cannot
 open the successor at all, such as at its descriptor limit, still has only stale answers from the previous table.
 
-That exception leaves one case open, which a model found when it tested the fix. If the table's directory is deleted and created again, the path stays unused in a bind mount
-of the old one, and the old table is fresh for up to 5 s. `reader_of_recreated_directory_routes_stopped_instance.py` is expected to fail.
+A model that tested the fix found a gap in that exception. If the table's directory is deleted and created again, the path stays unused in a bind mount
+of the old one, and the old table was fresh for 5 s. An unused path now counts only outside a deleted directory, which has a link count of 0.
+`reader_of_recreated_directory_routes_stopped_instance.py` and `table_without_a_writer_is_stale_if_its_path_leads_to_a_deleted_directory` failed before.
+A mount of a directory that was renamed still shows nothing, as if the agent had been given another `table-path`. Only a wait of 5 s in every start without a table would
+cover that, so the script is expected to fail with `--rename`.
 
-Tests: the last three of `crates/zroute-table/src/reader/tests.rs`, `reader_stays_stale_within_documented_address_space.py`,
+Tests: `crates/zroute-table/src/reader/tests.rs`, `reader_stays_stale_within_documented_address_space.py`,
 `unreachable_successor_leaves_old_table_fresh.py` and `paused_reader_routes_from_deleted_table.py`.

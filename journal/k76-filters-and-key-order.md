@@ -18,9 +18,9 @@ depends on all of its rows.
 No fix keeps the other two guarantees. The order must be that of earlier releases, and a filtered pick must be the first admitted instance in it.
 Together they determine the answer for each key before and after the start, and so the 20%.
 
-| Option, not built | Breaks |
+| Option | Breaks |
 | --- | --- |
-| No shift with a metadata filter | The filtered order differs from the unfiltered one, and filtered keys move at the upgrade |
-| No shift at all | Nearly all keys of every large app move at the upgrade, and differ between releases until it ends. A pick among 100,000 takes 5.9 ms instead of 0.19 ms |
+| No shift with a metadata filter | It was built, and the script held with 0.00%. But the filtered order differs from the unfiltered one. With 100,000 instances on 10 servers and half of them matching, 80% of 500 keys moved at the upgrade, and a pick through Python took 1.72 ms instead of 0.31 ms |
+| No shift at all, not built | Nearly all keys of every large app move at the upgrade, and differ between releases until it ends. A pick among 100,000 takes 5.9 ms instead of 0.19 ms |
 
 Either moves more sessions than the bug does. `filtered_keys_move_when_other_release_changes.py` is expected to fail.

@@ -5,7 +5,7 @@ Trigger: the reader opens the table through a bind mount of its directory, as do
 container. The agent is stopped, the directory is deleted and created again, and the agent starts and acknowledges the
 stop of web-1.
 Expected: 0.5 s later a pick is stale, or lacks web-1.
---control deletes only the table.
+--control deletes only the table. --rename renames the directory instead of deleting it.
 """
 
 import shutil
@@ -29,7 +29,7 @@ with fleet:
     node.kill(signal.SIGTERM)
     node.table_path.unlink()
     if "--control" not in sys.argv:
-        shutil.rmtree(table_directory)
+        table_directory.rename("/dev/shm/renamed") if "--rename" in sys.argv else shutil.rmtree(table_directory)
         table_directory.mkdir()
     node.start(bootstrap=True)
     wait_until(node.is_ready, 20, "the restarted agent is ready")

@@ -3,7 +3,7 @@
 use std::{
     fs::{self, OpenOptions},
     io,
-    os::unix::fs::{FileExt, OpenOptionsExt},
+    os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt},
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -64,9 +64,18 @@ impl PathSource {
     pub(super) fn find_newest_table(&self, current: &ArcSwap<Memory>, memory: &Arc<Memory>) -> bool {
         // The path is checked first, so that a rename in between leads to the successor and not to a stale answer.
         let has_lease = self.renew_path_lease(memory);
-        let is_path_unused = || self.awaits_rename() || matches!(self.path.try_exists(), Ok(false));
+        let is_path_unused =
+            || self.awaits_rename() || matches!(self.path.try_exists(), Ok(false)) && !self.is_directory_deleted();
         !is_superseded(memory) && (has_lease || is_path_unused())
             || self.follow(current, memory) && (has_lease || self.renew_path_lease(&current.load()))
+    }
+
+    /// Returns whether the path leads into a deleted directory, as through a bind mount. No successor can appear there.
+    fn is_directory_deleted(&self) -> bool {
+        self.path
+            .parent()
+            .and_then(|directory| fs::metadata(directory).ok())
+            .is_some_and(|metadata| metadata.nlink() == 0)
     }
 
     fn find_staged_table(&self, metadata: &fs::Metadata) -> Option<Arc<Memory>> {

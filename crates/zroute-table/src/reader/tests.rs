@@ -241,3 +241,17 @@ fn read_maps_the_file_again_after_it_has_outgrown_the_mapping() {
         assert_eq!(last_word.or_else(LookupError::into_last_known), Ok(0));
     }
 }
+
+#[test]
+fn table_without_a_writer_is_stale_if_its_path_leads_to_a_deleted_directory() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("table");
+    create_table(&path, "first").publish().unwrap();
+    // Like a bind mount, the descriptor keeps the deleted directory reachable.
+    let handle = std::fs::File::open(directory.path()).unwrap();
+    let mounted_path = format!("/proc/self/fd/{}/table", std::os::fd::AsRawFd::as_raw_fd(&handle));
+    let readers = [path.as_path(), Path::new(&mounted_path)].map(open_without_watcher);
+    directory.close().unwrap();
+    let is_newest = |reader: Reader| reader.source.unwrap().find_newest_table(&reader.current, &reader.current.load());
+    assert_eq!(readers.map(is_newest), [true, false]);
+}
