@@ -6,12 +6,15 @@
 
 **Cause.** All checks shared one queue and 4,096 connections.
 
-**Fix.** In the queue of [K55](k55-checks-wait-for-other-rows.md), checks with one timeout form a class, which runs at most three
+**Fix.** In the queue of [K55](k55-checks-wait-for-other-rows.md), checks with one timeout form a class, which runs at most seven
 times as many as there are free connections. So a check waits only for others of its own timeout, among which the apps take turns.
 Shares by app alone would not help where thousands of apps hang together.
 
-**Cost.** One class has 3,072 connections instead of 4,096. Beyond that many hanging checks of one timeout, the rows of the
-hanging apps are still checked late.
+**Regression.** A model that tested the fix found that one app's 3,500 hanging checks filled their class, so another app's first check waited
+8.5 s. Now an app also runs no more checks than its class may still start, and the app with the fewest running checks is next.
 
-**Tests.** `hanging_checks_leave_connections_to_other_intervals_and_the_next_one_to_another_app`, and
-`tests/faults/hanging_checks_delay_verdict_of_other_app.py`.
+**Cost.** One app has about 3,190 connections for each timeout instead of 4,096, and a class 3,584. Beyond that the hanging apps' own rows are
+checked late. Other apps wait only while thousands of apps hang, each with one or two connections, which no bound on descriptors avoids.
+
+**Tests.** `hanging_checks_leave_connections_to_other_intervals_and_other_apps`. In `tests/faults`: `hanging_checks_delay_verdict_of_other_app.py`, and
+`first_check_waits_behind_hanging_checks.py`, which failed with the first fix.

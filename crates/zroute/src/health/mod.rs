@@ -58,13 +58,13 @@ pub(crate) fn run_health_thread(
                     }
                 }
                 check = schedule.take_due_check() => ready.push_check(check),
-                (class, check) = ready.start_check() => {
+                (permit, check) = ready.start_check() => {
                     let checker = checker.clone();
-                    running.spawn(async move { (class, checker.run_check(check).await) });
+                    running.spawn(async move { (permit, checker.run_check(check).await) });
                 }
                 Some(result) = running.join_next() => {
-                    let (class, repetition) = result?;
-                    ready.finish_check(class);
+                    let (permit, repetition) = result?;
+                    ready.finish_check(permit);
                     if let Some((next_time, check)) = repetition {
                         schedule.insert_check(next_time, check);
                     }

@@ -1,10 +1,9 @@
 //! Chooses which due check runs next, so that neither hanging checks nor a bulk write delay those of other rows.
 //!
 //! Checks with the same timeout form a class, and first checks have classes of their own. No class takes all free connections,
-//! and within a class the apps take turns.
+//! and no app takes all that its class may use. Within a class, the app with the fewest running checks is next.
 
-use std::collections::BTreeMap;
-use std::ops::Bound::{Excluded, Unbounded};
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep_until};
@@ -13,41 +12,70 @@ use super::get_timeout;
 use super::schedule::CheckState;
 
 /// A class starts no check while it runs this many times as many as there are free connections.
-const MAX_RUNNING_PER_FREE: usize = 3;
+const MAX_RUNNING_PER_FREE: usize = 7;
 /// The time between two first checks, so that a bulk write or a restart causes no burst of connections.
 const START_SPACING: Duration = Duration::from_micros(250);
 /// How much of a late wakeup first checks make up for. Timers are coarser than [`START_SPACING`].
 const MAX_SPACING_CREDIT: Duration = Duration::from_millis(4);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct ClassKey {
+struct ClassKey {
     is_first: bool,
     timeout: Duration,
 }
 
+/// The class and the app for which a running check counts.
+#[derive(Clone, Copy)]
+pub(super) struct CheckPermit {
+    class: ClassKey,
+    app_hash: u64,
+}
+
+#[derive(Default)]
+struct AppChecks {
+    /// In the order in which they became due.
+    due: VecDeque<CheckState>,
+    running_count: usize,
+    /// The queue's `sequence` when it last started a check.
+    started_sequence: u64,
+}
+
 #[derive(Default)]
 struct Class {
-    /// By the hash of their app, and then in the order in which they became due.
-    checks: BTreeMap<(u64, u64), CheckState>,
-    last_app_hash: u64,
+    apps: HashMap<u64, AppChecks>,
+    /// The `running_count`, `started_sequence` and hash of each app with due checks.
+    due_apps: BTreeSet<(usize, u64, u64)>,
     running_count: usize,
     /// The queue's `sequence` when it last started a check.
     started_sequence: u64,
 }
 
 impl Class {
-    fn pop_check(&mut self) -> Option<CheckState> {
-        let later_apps = self.checks.range((Excluded((self.last_app_hash, u64::MAX)), Unbounded));
-        let key = *later_apps.chain(&self.checks).next()?.0;
-        self.last_app_hash = key.0;
-        self.checks.remove(&key)
+    /// Returns the hash of the next app, unless that runs as many checks as the class may still start.
+    fn find_next_app(&self, free_count: usize) -> Option<u64> {
+        let &(running_count, _, app_hash) = self.due_apps.first()?;
+        (self.running_count + running_count < MAX_RUNNING_PER_FREE * free_count).then_some(app_hash)
+    }
+
+    fn update_app<T>(&mut self, app_hash: u64, update: impl FnOnce(&mut AppChecks) -> T) -> T {
+        // An app that becomes due goes behind those that are waiting.
+        let create_app = || AppChecks { started_sequence: self.started_sequence, ..AppChecks::default() };
+        let app = self.apps.entry(app_hash).or_insert_with(create_app);
+        self.due_apps.remove(&(app.running_count, app.started_sequence, app_hash));
+        let output = update(app);
+        if !app.due.is_empty() {
+            self.due_apps.insert((app.running_count, app.started_sequence, app_hash));
+        } else if app.running_count == 0 {
+            self.apps.remove(&app_hash);
+        }
+        output
     }
 }
 
 pub(super) struct ReadyQueue {
     classes: BTreeMap<ClassKey, Class>,
     free_count: usize,
-    /// Counts the pushed and the started checks.
+    /// Counts the started checks.
     sequence: u64,
     first_check_time: Instant,
 }
@@ -60,37 +88,41 @@ impl ReadyQueue {
     pub(super) fn push_check(&mut self, check: CheckState) {
         let Some(task) = check.task.upgrade() else { return };
         let key = ClassKey { is_first: !check.has_run, timeout: get_timeout(&task) };
-        self.sequence += 1;
-        self.classes.entry(key).or_default().checks.insert((task.app_hash, self.sequence), check);
+        self.classes.entry(key).or_default().update_app(task.app_hash, |app| app.due.push_back(check));
     }
 
     /// Waits until a check may run, and removes it. [`Self::finish_check`] must follow. A cancelled call loses none.
-    pub(super) async fn start_check(&mut self) -> (ClassKey, CheckState) {
+    pub(super) async fn start_check(&mut self) -> (CheckPermit, CheckState) {
         loop {
-            let max_running_count = MAX_RUNNING_PER_FREE * self.free_count;
             let next_class = (self.classes.iter_mut())
-                .filter(|(_, class)| !class.checks.is_empty() && class.running_count < max_running_count)
-                .min_by_key(|(key, class)| {
+                .filter_map(|(key, class)| Some((key, class.find_next_app(self.free_count)?, class)))
+                .min_by_key(|(key, _, class)| {
                     (key.is_first && Instant::now() < self.first_check_time, class.started_sequence)
                 });
-            let Some((&key, class)) = next_class else { return std::future::pending().await };
+            let Some((&key, app_hash, class)) = next_class else { return std::future::pending().await };
             if key.is_first && Instant::now() < self.first_check_time {
                 sleep_until(self.first_check_time).await;
             }
-            let Some(check) = class.pop_check().filter(|check| !check.has_ended()) else { continue };
+            let check = class.update_app(app_hash, |app| app.due.pop_front());
+            let Some(check) = check.filter(|check| !check.has_ended()) else { continue };
             if key.is_first {
                 self.first_check_time = self.first_check_time.max(Instant::now() - MAX_SPACING_CREDIT) + START_SPACING;
             }
             self.sequence += 1;
             self.free_count -= 1;
             (class.running_count, class.started_sequence) = (class.running_count + 1, self.sequence);
-            return (key, check);
+            class.update_app(app_hash, |app| {
+                (app.running_count, app.started_sequence) = (app.running_count + 1, self.sequence)
+            });
+            return (CheckPermit { class: key, app_hash }, check);
         }
     }
 
-    pub(super) fn finish_check(&mut self, key: ClassKey) {
+    pub(super) fn finish_check(&mut self, permit: CheckPermit) {
         self.free_count += 1;
-        self.classes.entry(key).and_modify(|class| class.running_count -= 1);
+        let class = self.classes.entry(permit.class).or_default();
+        class.running_count -= 1;
+        class.update_app(permit.app_hash, |app| app.running_count -= 1);
     }
 }
 
@@ -126,17 +158,18 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn hanging_checks_leave_connections_to_other_intervals_and_the_next_one_to_another_app() {
-        let mut queue = ReadyQueue::new(100);
-        let _hanging = push_checks(&mut queue, "hanging", 1000, (1, 20, true));
-        let started = Vec::from_iter(std::iter::from_fn(|| queue.start_check().now_or_never()));
-        assert_eq!(started.len(), 75);
-        let _frequent = push_checks(&mut queue, "frequent", 1, (1, 1, true));
-        assert_eq!(&*queue.start_check().now_or_never().unwrap().1.id, "frequent");
-
-        let _other = push_checks(&mut queue, "other", 1, (2, 20, true));
-        queue.finish_check(started[0].0);
-        assert_eq!(&*queue.start_check().now_or_never().unwrap().1.id, "other");
+    async fn hanging_checks_leave_connections_to_other_intervals_and_other_apps() {
+        for app_count in [1, 2, 40] {
+            let mut queue = ReadyQueue::new(100);
+            let _hanging =
+                Vec::from_iter((0..app_count).map(|app| push_checks(&mut queue, "hanging", 1000, (app, 20, true))));
+            let started_count = std::iter::from_fn(|| queue.start_check().now_or_never()).count();
+            assert!((75..90).contains(&started_count), "{app_count} apps run {started_count} checks");
+            for (id, app_hash, seconds) in [("other", app_count, 20), ("frequent", 0, 1)] {
+                let _task = push_checks(&mut queue, id, 1, (app_hash, seconds, true));
+                assert_eq!(&*queue.start_check().now_or_never().unwrap().1.id, id);
+            }
+        }
     }
 
     #[tokio::test]
