@@ -22,4 +22,4 @@ has kept others waiting for 3 s. Spooling to a file would avoid that refusal, bu
 
 **Tests.** `lease_continues_while_a_write_that_arrived_in_time_is_expected`, and `stalled_uploads_have_a_bounded_budget_and_block_no_other_write`,
 which replaces a test of the reservation by declared size. In `tests/faults`: `lease_expires_while_renewal_waits_for_body_budget.py`, and
-`slow_upload_delays_and_then_expires_leases.py`, which failed with the first fix.
+`slow_upload_delays_and_then_expires_leases.py` and `leases_expire_while_write_waits_for_table_space.py`, which failed with the first fix.

@@ -8,6 +8,12 @@
 
 **Fix.** Any write that grows the owner's rows passes the quotas. Stops keep their exemption from the rate, and their priority.
 
-**Cost.** On a full table, a stop that grows its row gets 507. `POST /v1/stop`, a delete, and a stop with unchanged fields still pass.
+**Regression.** A model that tested the fix found that, at the quota, a stop with the metadata `{"reason": "oom"}` got 507, and its instance stayed
+routed. Such writes now have limits of their own, between the owner's and the receivers': 72% of the file system, where all other writes end at 70%.
 
-**Test.** `tests/faults/stop_with_metadata_bypasses_quota.py`.
+**Cost.** Beyond that, as when another program has filled the file system, a stop that grows its row still gets 507. Some bound is
+unavoidable: storing the stop without its metadata would lose confirmed data after a 200, or apply a part of a refused write after a 507.
+`POST /v1/stop`, a delete, and a stop with unchanged fields always pass.
+
+**Tests.** `stop_may_grow_beyond_every_quota_but_not_beyond_what_receivers_store`. In `tests/faults`: `stop_with_metadata_bypasses_quota.py`, and
+`stop_with_reason_is_refused_at_quota.py`, which failed with the first fix.

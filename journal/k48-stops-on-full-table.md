@@ -11,6 +11,13 @@ A stop reserves no trie path, so it fits wherever the last running row did. An e
 
 **Cost.** While over 1,000 such changes are copied, listings omit the server's own rows. Its stale answers can have a part of the changes.
 
-**What remains.** If a committed change adds bytes that the table does not have, it and later changes get no reply until space is freed, which deletes can do.
+**Second cause.** A model that tested the fix let 900 leases expire on a full table. Their verdicts add bytes, so nothing was copied, and a later stop
+again got no reply. A write now waits only for the attempt to copy it. If the changes do not fit it is acknowledged: it is durable, peers
+have it, its stops have withdrawn their rows, and the owner's lookups are stale. That deleted the comparison of each write with the outdated rows.
+Copying only the changes that fit would have left replacements and renewals of expired rows waiting, until they used up the pending writes.
 
-**Tests.** `own_deletes_wait_forever_behind_a_stop_that_does_not_fit.py` and `stops_get_no_reply_on_full_table_file_system.py`.
+The owner's listings omit its rows meanwhile, since they would show older ones than it has acknowledged ([K122](k122-own-rows-exceed-the-table.md)).
+
+**Tests.** `own_deletes_wait_forever_behind_a_stop_that_does_not_fit.py`, `stops_get_no_reply_on_full_table_file_system.py`, and
+`stop_gets_no_reply_after_expiries_on_full_table.py`, which failed with the first fix. Two of the simulator's
+cases in `regressions/full_tables.rs` expected no reply, and now expect one.

@@ -33,6 +33,6 @@ works. So does one that stops renewing after a 507. Each write's changes are rea
 `lease_ends_while_a_write_of_another_row_or_its_stop_waits_for_the_disk`, `stalled_write_renews_its_rows_until_its_client_disconnects`,
 `renewal_is_acknowledged_during_an_abandoned_write_unless_a_queued_write_changes_its_row`,
 `lease_continues_while_its_renewal_is_queued` and `only_a_write_of_the_running_instance_renews_its_lease_on_a_full_disk`. In
-`tests/faults`: `lease_does_not_expire_on_stalled_disk.py`, which failed with the first fix,
+`tests/faults`: `lease_does_not_expire_on_stalled_disk.py` and `lease_never_expires_while_recovery_exceeds_table.py`, which failed with the first fix,
 `lease_does_not_expire_while_owner_is_busy.py`, `bulk_renewals_stop_all_leases_from_expiring.py`,
 `rejected_writes_keep_lease_alive.py` and `lease_does_not_expire_on_full_disk.py`.

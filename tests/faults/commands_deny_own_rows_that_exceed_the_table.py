@@ -3,8 +3,7 @@
 Promises: docs/cli.md, docs/quarantine.md (stops pass every limit), docs/storage.md (its own reads are stale),
 CHANGELOG.md, docs/runbook.md; with --verify, docs/cli.md.
 Trigger: the owner loses its disk, and its table's tmpfs is now too small for its 3,000 rows. --control keeps the size.
-Expected: `stop` stops the instance, or fails with a status that asks for a retry. `verify` fails while the tables
-differ.
+Expected: `stop` stops the instance, and the listing fails or is complete. `verify` fails while the tables differ.
 Got: "n0 has no instance with id job-5" (status 2) while the peer routes to it; `instances --node` is empty with status
 0; and `verify` says "tables agree" on both servers, beside 1,000 and 3,000 rows.
 """
@@ -14,7 +13,7 @@ import subprocess
 import sys
 
 from harness import Fleet, make_upsert, report_result
-from known_support import IS_CONTROL, lose_disk_and_table, mount_tmpfs, restart_node
+from known_support import IS_CONTROL, is_true_within, lose_disk_and_table, mount_tmpfs, restart_node
 
 fleet = Fleet(2)
 owner, peer = fleet.nodes
@@ -38,7 +37,10 @@ with fleet:
             f"verify exits with {exit_statuses}, row counts {row_counts}",
         )
     result = owner.run_cli("stop", "job-5", "--timeout", "5")
+    status, listing = owner.send_request("GET", f"/v1/instances?node={owner.name}")
     report_result(
-        result.returncode == 2 and peer.get_rows("id=job-5")[owner.name, "job-5"]["routable"],
-        f"stop exits with {result.returncode}: {(result.stdout + result.stderr).strip()}",
+        result.returncode != 0
+        or (status != 503 and len(listing.splitlines()) != 3000)
+        or not is_true_within(lambda: not peer.get_rows("id=job-5")[owner.name, "job-5"]["routable"], 10),
+        f"the listing gets {status}; stop exits with {result.returncode}: {(result.stdout + result.stderr).strip()}",
     )

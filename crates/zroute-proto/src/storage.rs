@@ -61,6 +61,9 @@ impl Add for Usage {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Role {
     Owner,
+    /// The owner of a write that only stops, drains or deletes rows, and may add metadata to them. A refusal leaves them
+    /// routed, so it may use a part of the receivers' margin.
+    StoppingOwner,
     /// A receiver allows each owner twice what that admits: it may see new rows before the deletes of old ones, and a
     /// recovery unites two histories.
     Receiver,
@@ -128,15 +131,20 @@ impl StorageBudget {
     /// Returns the limit that the owner would exceed if it grew by `added`.
     pub(crate) fn find_excess(&self, role: Role, added: Usage) -> Option<Excess> {
         let grown = self.with_owner_usage(self.owner + added);
-        // What the configured limits count, the factor on those, and the limits that divide the capacity.
-        let ((row_count, byte_count), factor, (max_rows, max_bytes)) = match role {
-            Role::Owner => ((grown.table_rows, grown.live_bytes), 1, (self.max_table_rows, self.max_table_bytes)),
-            Role::Receiver => {
-                ((grown.owner.row_count, grown.owner.estimate_table_bytes()), 2, (usize::MAX, usize::MAX))
-            }
+        // The percentages of the configured limits and of the capacity's parts. A receiver may count other members, and lay
+        // out its table differently.
+        let (limit_percent, capacity_percent) = match role {
+            Role::Owner => (100, 100),
+            Role::StoppingOwner => (150, 120),
+            Role::Receiver => (200, 125),
         };
-        // A receiver may count other members, and lay out its table differently.
-        let add_margin = |limit: usize| limit + if role == Role::Receiver { limit / 4 } else { 0 };
+        let scale_limit = |limit: usize| limit.saturating_mul(limit_percent) / 100;
+        let add_margin = |limit: usize| limit.saturating_mul(capacity_percent) / 100;
+        // What the configured limits count, and the limits that divide the capacity.
+        let ((row_count, byte_count), (max_rows, max_bytes)) = match role {
+            Role::Owner => ((grown.table_rows, grown.live_bytes), (self.max_table_rows, self.max_table_bytes)),
+            _ => ((grown.owner.row_count, grown.owner.estimate_table_bytes()), (usize::MAX, usize::MAX)),
+        };
         let (open_rows, row_share) = self.divide_capacity(max_rows, MAX_ROWS);
         let (open_bytes, byte_share) = self.divide_capacity(max_bytes, self.get_row_capacity());
         let (adds_rows, adds_bytes) = (added.row_count > 0, added.byte_count > 0);
@@ -145,10 +153,10 @@ impl StorageBudget {
         let (limits_rows, limits_bytes) =
             if role == Role::Owner { (exceeds_row_share, exceeds_byte_share) } else { (adds_rows, adds_bytes) };
         let limits = [
-            ("owner rows", adds_rows, grown.owner.row_count, factor * MAX_OWNER_ROWS),
-            ("owner bytes", adds_bytes, grown.owner.byte_count, factor * MAX_OWNER_BYTES),
-            ("table rows", limits_rows, row_count, self.max_table_rows.saturating_mul(factor)),
-            ("table bytes", limits_bytes, byte_count, self.max_table_bytes.saturating_mul(factor)),
+            ("owner rows", adds_rows, grown.owner.row_count, scale_limit(MAX_OWNER_ROWS)),
+            ("owner bytes", adds_bytes, grown.owner.byte_count, scale_limit(MAX_OWNER_BYTES)),
+            ("table rows", limits_rows, row_count, scale_limit(self.max_table_rows)),
+            ("table bytes", limits_bytes, byte_count, scale_limit(self.max_table_bytes)),
             ("table rows", exceeds_row_share, grown.table_rows, add_margin(open_rows)),
             ("table space", exceeds_byte_share, grown.live_bytes, add_margin(open_bytes)),
         ];
@@ -203,6 +211,16 @@ mod tests {
     fn receiver_stores_what_owners_have_admitted_at_the_same_time() {
         let table = EMPTY.with_table_growth(create_rows(12 * 13_000, 10));
         assert_eq!(find_budget(table, Role::Receiver, create_rows(13_000, 10)), None);
+    }
+
+    #[test]
+    fn stop_may_grow_beyond_every_quota_but_not_beyond_what_receivers_store() {
+        let owner =
+            StorageBudget { capacity_bytes: 1000 << 20, ..EMPTY }.with_owner_usage(create_rows(1, MAX_OWNER_BYTES));
+        let full = StorageBudget { live_bytes: 700 << 20, ..owner };
+        let is_admitted = |role, byte_count| find_budget(full, role, Usage { row_count: 0, byte_count }).is_none();
+        assert!(!is_admitted(Role::Owner, 1) && is_admitted(Role::StoppingOwner, 19 << 20));
+        assert!(!is_admitted(Role::StoppingOwner, 21 << 20) && is_admitted(Role::Receiver, 49 << 20));
     }
 
     #[test]

@@ -31,6 +31,8 @@ pub(crate) struct OwnerView {
     pub(crate) is_readable: bool,
     pub(crate) is_routable: bool,
     pub(crate) is_drained: bool,
+    /// The node is the owner, and its changes do not fit in its table.
+    pub(crate) is_overflow_blocked: bool,
     /// The rows held, by key, whether or not they are readable.
     pub(crate) rows: Vec<Option<ObservedRow>>,
     /// The keys whose rows are withdrawn, and which a client has stopped or deleted in a later revision.
@@ -146,6 +148,7 @@ impl Scanner {
             let (owner, history) = (&mut view.owners[index], &histories[index]);
             (owner.is_known, owner.is_alive, owner.is_readable) = (true, member.is_alive, member.is_readable);
             owner.is_routable = process.node.table().get_owner_visibility(member.index) == OwnerVisibility::Routable;
+            owner.is_overflow_blocked = process.node.is_overflow_blocked(member.id);
             owner.is_drained = member.is_drained;
             owner.rows_before_load = member.is_loading.then(|| self.previous[index].list_recoverable_rows());
             for row in process.node.table().iter_rows(member.index) {

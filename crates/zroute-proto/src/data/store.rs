@@ -127,6 +127,8 @@ pub(crate) struct Overflow {
     pub changed_ids: BTreeSet<Box<str>>,
     /// Those that are known to fit, with the next one to copy last.
     pub drain_order: Vec<Box<str>>,
+    /// The changes have not fitted at some attempt to copy them.
+    pub is_blocked: bool,
     /// The earliest time at which the changes are measured again.
     pub retry_at: Duration,
 }

@@ -51,6 +51,11 @@ impl Node {
         self.dispatch_events();
     }
 
+    /// Returns whether `owner` is this node, and its rows cannot be read because the table has had no space for their changes.
+    pub fn is_overflow_blocked(&self, owner: NodeId) -> bool {
+        owner == self.env.id && self.replicas.is_overflow_blocked()
+    }
+
     /// Returns the checks to start and to stop, in order.
     pub fn take_check_updates(&mut self) -> Vec<CheckUpdate> {
         self.writer.take_check_updates()

@@ -54,9 +54,14 @@ impl ReplicaStore {
         self.store.get_table(env.own_index)
     }
 
-    /// Returns the ids of this node's rows that the table shows outdated, or `None` if the table is current.
-    pub(crate) fn get_outdated_ids(&self) -> Option<&BTreeSet<Box<str>>> {
-        self.store.overflow.as_ref().map(|overflow| &overflow.changed_ids)
+    /// Returns whether the table lacks own changes that may fit. Their writes are acknowledged only afterwards.
+    pub(crate) fn is_copying_overflow(&self) -> bool {
+        self.store.overflow.as_ref().is_some_and(|overflow| !overflow.is_blocked)
+    }
+
+    /// Returns whether the table lacks own changes that have not fitted. Their writes may be acknowledged.
+    pub(crate) fn is_overflow_blocked(&self) -> bool {
+        self.store.overflow.as_ref().is_some_and(|overflow| overflow.is_blocked)
     }
 
     /// Returns an error unless the table has capacity for `added`, besides the own changes that it still lacks.
@@ -84,6 +89,7 @@ impl ReplicaStore {
                 table,
                 changed_ids: BTreeSet::new(),
                 drain_order: Vec::new(),
+                is_blocked: false,
                 retry_at: env.now,
             }));
             self.report_excess(env, owner, "table space");
@@ -110,6 +116,16 @@ impl ReplicaStore {
         changes.iter().map(|change| change.id.into()).collect()
     }
 
+    /// Lets committed writes be acknowledged although the table lacks them. Its rows are then last known, but not read.
+    fn block_overflow(&mut self, env: &mut Environment) {
+        self.store.overflow.iter_mut().for_each(|overflow| overflow.is_blocked = true);
+        self.members[env.own_index].deferral.iter_mut().for_each(|deferral| deferral.is_partly_copied = true);
+        self.update_visibility(env, env.own_index);
+        if self.members[env.own_index].can_serve() {
+            env.timers.schedule(Timer::Owner, env.now);
+        }
+    }
+
     /// Copies one slice of the changed rows to the table if all of them fit, and unmasks this node after the last.
     pub(super) fn drain_overflow(&mut self, env: &mut Environment) {
         let Some(overflow) = &mut self.store.overflow else { return };
@@ -133,12 +149,14 @@ impl ReplicaStore {
         }
         if overflow.drain_order.is_empty() && !overflow.changed_ids.is_empty() {
             self.store.overflow = Some(overflow);
-            return;
+            return self.block_overflow(env);
         }
+        let mut is_blocked = false;
         for _ in 0..MAX_ATOMIC_CHANGES {
             let Some(id) = overflow.drain_order.pop() else { break };
             if self.store.reserve_change(&overflow.get_change(&id)).is_err() {
                 overflow.drain_order.clear();
+                is_blocked = true;
                 break;
             }
             self.store.write_table_row(overflow.owner, &id, overflow.table.get_row(overflow.owner, &id).as_ref());
@@ -152,6 +170,8 @@ impl ReplicaStore {
             if self.members[env.own_index].can_serve() {
                 env.timers.schedule(Timer::Owner, env.now);
             }
+        } else if is_blocked {
+            self.block_overflow(env);
         } else {
             self.members[env.own_index].deferral.iter_mut().for_each(|deferral| deferral.is_partly_copied = true);
             self.update_visibility(env, env.own_index);

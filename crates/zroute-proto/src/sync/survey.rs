@@ -81,6 +81,7 @@ impl Synchronizer {
         // The heads of a survey omit the owners for which its source is in one of these states.
         let unsettled = cx.replicas.iter().filter(|member| member.is_ahead() || member.replica.is_loading);
         lagging_owners.extend(unsettled.map(|member| member.id));
+        lagging_owners.extend(cx.replicas.is_overflow_blocked().then_some(cx.env.id));
         let mut differing_owners = Vec::new();
         for head in heads {
             match compare_head(cx, head) {

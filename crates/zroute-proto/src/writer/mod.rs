@@ -76,17 +76,6 @@ impl Waiter {
     fn is_applied(&self, log: &LogState, applied_versions: &VersionSet) -> bool {
         self.log_write_count <= log.completed_count && applied_versions.contains_range(&self.versions)
     }
-
-    /// Returns whether the table that lookups read has the applied write. `is_readable` is of this node's rows there.
-    fn is_shown(&self, replicas: &ReplicaStore, is_readable: bool) -> bool {
-        replicas.get_outdated_ids().is_none_or(|outdated_ids| match &self.write {
-            Write::Changes(changes) | Write::Stop(changes) => {
-                is_readable && changes.iter().all(|change| !outdated_ids.contains(change.id))
-            }
-            Write::Replace(_) => false,
-            Write::Drain(_) => true,
-        })
-    }
 }
 
 /// What the writer uses.
@@ -204,11 +193,10 @@ impl LocalWriter {
 
     fn acknowledge_writes(&mut self, cx: &mut Context<'_>) {
         let replica = &cx.replicas[cx.env.own_index].replica;
-        let is_readable = cx.replicas[cx.env.own_index].visibility.is_readable;
         self.waiters.retain(|waiter| {
             let is_done = waiter.is_applied(&self.log, &replica.versions)
                 && !replica.is_loading
-                && waiter.is_shown(cx.replicas, is_readable);
+                && !cx.replicas.is_copying_overflow();
             if is_done {
                 self.unanswered_bytes -= waiter.write.count_bytes();
                 cx.env.events.push_back(Event::WriteDone { id: waiter.id, result: Ok(waiter.highest_version) });

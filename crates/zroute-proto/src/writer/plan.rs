@@ -374,7 +374,8 @@ impl LocalWriter {
         }
         let planned = self.get_planned_size(cx);
         let budget = cx.replicas.get_storage_budget(cx.env, cx.env.own_index).with_owner_usage(planned.to_usage());
-        if let Some(Excess { budget, total, limit }) = cx.replicas.find_current_excess(budget, Role::Owner, added) {
+        let role = if plan.is_limited { Role::Owner } else { Role::StoppingOwner };
+        if let Some(Excess { budget, total, limit }) = cx.replicas.find_current_excess(budget, role, added) {
             let subject = match budget {
                 "owner rows" => "rows of this node",
                 "owner bytes" => "row bytes of this node",

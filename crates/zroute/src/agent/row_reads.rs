@@ -96,6 +96,10 @@ fn visit_owners<'a>(
 }
 
 impl Driver {
+    pub(crate) fn is_overflow_blocked(&self, owner: &str) -> bool {
+        self.node.is_overflow_blocked(NodeId::from_name(owner))
+    }
+
     /// Returns a page of the pinned rows of `copy`, from `start_index`.
     pub(crate) fn read_pinned_rows(&self, copy: &OwnerCopy, start_index: usize) -> Result<RowPage, PinExpired> {
         let mut page = RowPage::new(copy.pages[0].owner.clone(), []);

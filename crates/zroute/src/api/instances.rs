@@ -44,8 +44,17 @@ pub(super) async fn list_instances(
     State(api): State<Arc<ApiState>>,
     Query(filter): Query<InstanceFilter>,
 ) -> ApiResult<Response> {
+    let filter = parse_filter(filter)?;
+    if let Some(owner) = filter.node.clone()
+        && api.agent.protocol.run_query(move |driver| driver.is_overflow_blocked(&owner)).await?
+    {
+        return Err(ApiError::unavailable(
+            "stale",
+            "this server's rows do not fit in its route table: list them on another server",
+        ));
+    }
     let (sender, response) = StreamSender::create(&api, JSON_LINES)?;
-    let mut scan = Scan::start(api.agent.clone(), parse_filter(filter)?)?;
+    let mut scan = Scan::start(api.agent.clone(), filter)?;
     tokio::spawn(async move {
         while let Some(batch) = scan.read_batch().await? {
             sender.send_batch(batch, write_instance_line, 0).await?;

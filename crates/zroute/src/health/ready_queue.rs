@@ -54,7 +54,9 @@ impl Class {
     /// Returns the hash of the next app, unless that runs as many checks as the class may still start.
     fn find_next_app(&self, free_count: usize) -> Option<u64> {
         let &(running_count, _, app_hash) = self.due_apps.first()?;
-        (self.running_count + running_count < MAX_RUNNING_PER_FREE * free_count).then_some(app_hash)
+        // A start lowers that allowance by this much. The last one is kept for an app without a running check.
+        let reserved_count = if running_count > 0 { MAX_RUNNING_PER_FREE + 1 } else { 0 };
+        (self.running_count + running_count.max(reserved_count) < MAX_RUNNING_PER_FREE * free_count).then_some(app_hash)
     }
 
     fn update_app<T>(&mut self, app_hash: u64, update: impl FnOnce(&mut AppChecks) -> T) -> T {

@@ -87,6 +87,11 @@ impl Checker for DurabilityChecker {
         if version < highest {
             return Err(format!("n{owner} acknowledged version {version} after version {highest}"));
         }
+        let view = evidence.get_view(owner, owner);
+        // `check_view` requires the write once the table has had space for it.
+        if view.is_overflow_blocked && !view.is_readable && !view.is_routable {
+            return Ok(());
+        }
         history.writes[write].changes.iter().try_for_each(|&(key, revision)| check_key(evidence, owner, key, revision))
     }
 }

@@ -34,11 +34,10 @@ fn owner_with_an_empty_disk_and_a_full_table_finishes_its_start_and_serves_its_r
             confirm_owner(simulation, ROW_COUNT)?;
             let stop = simulation.submit_write(OWNER, &ClientWrite::set_state([0], State::Stopped)).unwrap();
             simulation.wait_until(seconds(2.0), |simulation| !simulation.get_routed_keys(PEER, OWNER).contains(&0))?;
-            assert_eq!(*simulation.get_write_outcome(OWNER, stop), WriteOutcome::Pending);
+            assert!(matches!(simulation.get_write_outcome(OWNER, stop), WriteOutcome::Acknowledged(_)));
 
             simulation.apply_action(Action::SetTableFull(OWNER, false))?;
             simulation.run_until_converged()?;
-            assert!(matches!(simulation.get_write_outcome(OWNER, stop), WriteOutcome::Acknowledged(_)));
             assert!(simulation.is_routed_everywhere(OWNER, &Vec::from_iter(1..ROW_COUNT)));
             Ok(())
         })
@@ -65,7 +64,7 @@ fn owner_whose_stops_do_not_fit_in_its_table_serves_them_to_peers_and_keeps_them
         confirm_owner(simulation, INITIAL_KEYS.len())?;
         // The table shows an unchanged row correctly, so a lease of it can be renewed.
         simulation.commit_write(OWNER, ClientWrite::Repeat(vec![0]))?;
-        assert_eq!(*simulation.get_write_outcome(OWNER, stops), WriteOutcome::Pending);
+        assert!(matches!(simulation.get_write_outcome(OWNER, stops), WriteOutcome::Acknowledged(_)));
         simulation.apply_action(Action::SetTableFull(OWNER, false))?;
         simulation.restart_agent(OWNER, DiskState::Current)?;
         simulation.run_until_converged()?;
