@@ -30,12 +30,32 @@ reported the other history. The replacement's older writes then won. Writes now 
 process. One case is worse than before: a disk loss that no reachable peer reveals, with a clock so little behind that it has passed the lost epoch by
 the time of the heal. That looks exactly like a replacement, so where both histories wrote one key, the lost write now wins.
 
-**What remains.** A version tells when its epoch began, not when it was written. So where both wrote one key during the cut, the replacement wins even
-if the original wrote later; before, the original always won. Ordering those needs a time in every row and tombstone, which was not built.
-`write_after_replacement_has_exited_is_undone.py --during-cut` shows it.
+## Write times
+
+That fix made another case worse. A version tells when its epoch began, not when it was written. So where both hosts wrote one key during the cut, the
+replacement won even if the original had written later. `write_after_replacement_has_exited_is_undone.py --during-cut` showed it.
+
+**Fix.** A transaction's header has the owner's Unix time in milliseconds, and each row and tombstone stores it. Verdicts and the rewrites of a recovery keep it.
+Two writes that have not seen each other are ordered by these times, whichever host survives. A drain state's sequence is now its time too.
+
+Times alone would let a lost write beat a newer one after any start with the clock behind. So a time that proves a wrong clock, by lying before its own
+version or in the future, leaves the order to the versions. So does a row of an earlier release, which has none.
+
+| Option | Why not |
+| --- | --- |
+| Let versions follow the clock | The ranges of two concurrent histories would overlap, and a seen version without a row means a delete |
+| Keep times only on the owner | The host that exits leaves its history to peers |
+| Encode the time in each change of a request | The largest legal write would no longer fit, and a large write would be copied |
+
+**Cost.** 6 bytes for each row of the table, 8 for each tombstone, and 6 for each transaction before compression. The log has format 3, which 0.2.0 cannot
+read. One case is worse: after a disk loss that no reachable peer reveals, a clock that is behind by less than the previous run's length lets a lost write
+win, if the clock has passed that write's time at the recovery. It looks exactly like two concurrent hosts.
+
+**What remains.** Two writes that are closer together than the hosts' clocks differ can swap. A write that repeats a row unchanged takes no version, and
+so no time.
 
 A drain state does not say which history it continues. If the replacement's clock is ahead by more than its run time, an
 earlier drain or undrain of the returning server wins. Over 64 deletes on the replacement put the rows that the other wrote during the cut
 [in doubt](k25-failed-write-applied-in-part.md).
 
-**Tests.** The simulator's `regressions::replaced_hosts`, and `tests/faults/replaced_server_returns_and_undoes_stops.py`.
+**Tests.** The simulator's `regressions::replaced_hosts` and `regressions::concurrent_histories`, whose three tests failed without write times, and `tests/faults/replaced_server_returns_and_undoes_stops.py`.

@@ -13,7 +13,7 @@ That needs versions to follow a correct clock. After a recovery had rewritten ro
 jumped 2 to 4 minutes ahead. A model that checked request histories showed that a lost write then beat a newer stop. An epoch now continues
 directly after versions that its own process has just assigned.
 
-**What remains.** If the first host's clock is ahead, its unreplicated write has the higher version, and wins. No design avoids that. Two
+**What remains.** If the first host's clock is ahead, its unreplicated write has the higher version and the later time, and wins. No design avoids that. Two
 histories between which no message has passed can be ordered only by their clocks, and the opposite order with correct clocks leaves the same
 disks and tables.
 

@@ -2,7 +2,7 @@
 
 Trigger: the upgrade from 0.1.0 (ZROUTE_OLD_BIN_DIR), then the rollback on every server. That release refuses the log, so the
 procedure saves each server's listing, moves the data directories away, and gives one server `bootstrap`.
---previous returns to 0.2.0 (ZROUTE_PREVIOUS_BIN_DIR), which opens the data directories as they are.
+--previous returns to 0.2.0 (ZROUTE_PREVIOUS_BIN_DIR), which needs the same procedure.
 Expected: every agent is ready and routes to all instances.
 """
 
@@ -16,9 +16,9 @@ import harness
 from harness import Fleet, make_upsert, report_result
 from operator_helpers import becomes_true, run_checked
 
-KEEPS_DATA = "--previous" in sys.argv
+IS_PREVIOUS = "--previous" in sys.argv
 new_program = harness.ZROUTE
-old_program = Path(os.environ["ZROUTE_PREVIOUS_BIN_DIR" if KEEPS_DATA else "ZROUTE_OLD_BIN_DIR"]) / "zroute"
+old_program = Path(os.environ["ZROUTE_PREVIOUS_BIN_DIR" if IS_PREVIOUS else "ZROUTE_OLD_BIN_DIR"]) / "zroute"
 
 
 def restart_fleet(fleet, program):
@@ -40,12 +40,12 @@ with Fleet(3) as fleet:
 
     restart_fleet(fleet, old_program)
     time.sleep(3)
-    for node in [] if KEEPS_DATA else fleet.nodes:
+    for node in fleet.nodes:
         node.kill()
         node.data_directory.rename(f"{node.data_directory}.moved")
         node.start(bootstrap=node is fleet.nodes[0])
     is_ready = becomes_true(lambda: all(node.is_ready() for node in fleet.nodes), 60)
-    for node, listing in zip(fleet.nodes, [] if KEEPS_DATA else listings):
+    for node, listing in zip(fleet.nodes, listings):
         run_checked(node, "apply", "--replace", "-", input=listing)
     has_rows = becomes_true(lambda: all(len(node.get_route_ids("web") or []) == 3 for node in fleet.nodes), 5)
 report_result(not (is_ready and has_rows), f"ready within 60 s: {is_ready}; routes restored: {has_rows}")

@@ -77,7 +77,18 @@ impl TestTable {
         let address = address.parse().unwrap();
         self.commit_row(
             node,
-            Row { id, app, address, state, weight, metadata: &[], version: 0, checksum: 0, health: &[] },
+            Row {
+                id,
+                app,
+                address,
+                state,
+                weight,
+                metadata: &[],
+                version: 0,
+                write_time_ms: 0,
+                checksum: 0,
+                health: &[],
+            },
         );
     }
 

@@ -56,7 +56,7 @@ fn append_row(output: &mut Vec<u8>, kind: RowKind, row_index: u64, app_index: u6
     let metadata = BTreeMap::from([("release", format!("v{}", app_bits >> 58)), ("zone", format!("z{}", bits % 3))]);
     let (address, metadata) = ((ip, 8080).into(), postcard::to_stdvec(&metadata).expect("a map has an encoding"));
     let content = Content { app: &app, address, state: 1, weight: 100, metadata: &metadata, health: &[] };
-    Change { id: &id, content: Some(content) }.encode(output);
+    Change::new(&id, Some(content)).encode(output);
 }
 
 /// Returns the bytes, and the nanoseconds to compress and to decompress, for each of `row_count` rows in `inputs`.
@@ -104,7 +104,8 @@ fn create_batches(kind: RowKind, item_count: usize, change_count: usize) -> anyh
             row_indexes.by_ref().take(change_count).for_each(|index| append_row(&mut changes, kind, index, app_index));
             let (epoch, offset) = ((1 << 50) + (hash_integer(owner.0) >> 24), offsets[owner_index]);
             offsets[owner_index] += change_count as u64;
-            let header = TransactionHeader { owner, epoch, offset, change_count: change_count as u32 };
+            let header =
+                TransactionHeader { owner, epoch, offset, change_count: change_count as u32, write_time_ms: 0 };
             batch.extend(postcard::to_stdvec(&header.encode(&changes))?);
         }
     }
@@ -115,7 +116,13 @@ fn main() -> anyhow::Result<()> {
     for kind in [RowKind::Machine, RowKind::Uuid, RowKind::Pod, RowKind::Sequential] {
         let mut changes = [Vec::new()];
         (0..ROW_COUNT as u64).for_each(|index| append_row(&mut changes[0], kind, index, 0));
-        let header = TransactionHeader { owner: NodeId(1), epoch: 1, offset: 0, change_count: ROW_COUNT as u32 };
+        let header = TransactionHeader {
+            owner: NodeId(1),
+            epoch: 1,
+            offset: 0,
+            change_count: ROW_COUNT as u32,
+            write_time_ms: 0,
+        };
         let validate = |encoded: &Bytes| SealedTransaction::decode(encoded.clone())?.validate();
         let decompress = |encoded: &Bytes| validate(encoded).expect("the rows are valid").changes;
         let columns = measure_codec(&changes, ROW_COUNT, |changes| header.encode(changes), decompress);

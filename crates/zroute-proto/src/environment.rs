@@ -10,6 +10,7 @@ use crate::config::Config;
 use crate::counters::Counters;
 use crate::data::label::NodeId;
 use crate::event::Event;
+use crate::limits::VERSION_LIMIT;
 use crate::pass_budget::PassBudget;
 use crate::rejection::InputError;
 use crate::timers::{Time, Timers};
@@ -69,6 +70,10 @@ impl Environment {
     /// Returns the Unix time at the start plus the uptime, in microseconds. Later steps of the wall clock have no effect.
     pub(crate) fn get_unix_time_us(&self) -> u64 {
         self.unix_time_at_start_us.saturating_add((self.now - self.started_at).as_micros() as u64)
+    }
+
+    pub(crate) fn get_unix_time_ms(&self) -> u64 {
+        self.get_unix_time_us().min(VERSION_LIMIT) / 1000
     }
 
     /// Quarantines input that is the fault of `source`.

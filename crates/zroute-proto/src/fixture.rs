@@ -92,13 +92,19 @@ pub(crate) fn create_changes(id: &str) -> ChangeSet {
         health: &[],
     };
     let mut changes = ChangeSet::default();
-    changes.push(&Change { id, content: Some(content) });
+    changes.push(&Change::new(id, Some(content)));
     changes
 }
 
 /// Returns the transaction of the member `peer` with the version `offset` of [`EPOCH`].
 pub(crate) fn create_transaction(offset: u64) -> Transaction {
-    let header = TransactionHeader { owner: NodeId::from_name("peer"), epoch: EPOCH.start, offset, change_count: 1 };
+    let header = TransactionHeader {
+        owner: NodeId::from_name("peer"),
+        epoch: EPOCH.start,
+        offset,
+        change_count: 1,
+        write_time_ms: 0,
+    };
     Transaction { header, changes: create_changes(&format!("row-{offset}")).share_encoding() }
 }
 

@@ -16,7 +16,7 @@ use crate::data::change::Change;
 use crate::limits::{MAX_ATOMIC_CHANGES, MAX_OWNER_BYTES, MAX_OWNER_ROWS};
 
 /// Bytes of the table that a row takes besides its id, app and metadata.
-const ROW_OVERHEAD_BYTES: usize = 64;
+const ROW_OVERHEAD_BYTES: usize = 70;
 /// One part in this many of the file system stays free for the copies that a commit makes.
 const WORKING_SPACE_DIVISOR: usize = 8;
 /// At least one part in this many of the remainder is kept for the fair shares.

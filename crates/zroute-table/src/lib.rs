@@ -64,7 +64,7 @@ pub use reader::{
 };
 pub use row::{
     HealthVerdict, MAX_HEALTH_BYTES, MAX_METADATA_BYTES, MAX_OWNERS, MAX_REGIONS, MAX_ROWS, OwnerIndex, RegionIndex,
-    Row, RowSummary, State, Withdrawal,
+    Row, RowSummary, State, WRITE_TIME_LIMIT_MS, Withdrawal,
 };
 pub use visibility::OwnerVisibility;
 pub use writer::{GapApps, OwnerInfo, RowCursor, Writer};

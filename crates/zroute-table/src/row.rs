@@ -11,7 +11,9 @@ pub const MAX_ROWS: usize = (1 << 24) - 1;
 /// The longest encoded metadata of a row.
 pub const MAX_METADATA_BYTES: usize = 4096;
 /// The longest [`Row::health`].
-pub const MAX_HEALTH_BYTES: usize = 248;
+pub const MAX_HEALTH_BYTES: usize = 240;
+/// [`Row::write_time_ms`] stays below this value.
+pub const WRITE_TIME_LIMIT_MS: u64 = 1 << 48;
 
 /// The life cycle state of an instance. Only [`State::Running`] is routable.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -90,6 +92,8 @@ pub struct Row<'a> {
     pub health: &'a [u8],
     /// The value of the owner's counter for this write.
     pub version: u64,
+    /// The owner's Unix time at the client's write, or 0 if that is unknown.
+    pub write_time_ms: u64,
     /// Opaque to the table.
     pub checksum: u32,
 }

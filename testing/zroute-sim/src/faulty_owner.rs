@@ -21,7 +21,7 @@ fn encode_invalid_transaction(header: &TransactionHeader) -> Bytes {
         let weight = u16::from(index < header.change_count);
         let content =
             Content { app: APP_NAMES[0], address: get_address(0, 0), state: 1, weight, metadata: &[], health: &[] };
-        Change { id: &format!("x{index}"), content: Some(content) }.encode(&mut changes);
+        Change::new(&format!("x{index}"), Some(content)).encode(&mut changes);
     }
     header.encode(&changes)
 }

@@ -89,7 +89,7 @@ impl Workload {
             let offset = self.next_offsets[owner];
             self.next_offsets[owner] += u64::from(change_count);
             let owner = NodeId::from_name(&format_node(owner));
-            TransactionHeader { owner, epoch: EPOCH, offset, change_count }.encode(&changes)
+            TransactionHeader { owner, epoch: EPOCH, offset, change_count, write_time_ms: 0 }.encode(&changes)
         });
         transactions.collect()
     }
@@ -114,6 +114,6 @@ impl Workload {
             metadata: &metadata,
             health: &[],
         });
-        Change { id: &id, content }.encode(output);
+        Change::new(&id, content).encode(output);
     }
 }

@@ -61,7 +61,7 @@ impl Archive {
                 Some(Withdrawal::Stop) => WITHDRAWN_FLAG | STOP_FLAG,
             };
             piece.extend((version | flags).to_le_bytes());
-            row.map_or(Change { id, content: None }, Change::from).encode(&mut piece);
+            row.map_or_else(|| replica.tombstones.get_delete(id), Change::from).encode(&mut piece);
             if piece.len() >= PIECE_BYTES {
                 store.table.write_owner_archive(replica.index, written_bytes, piece.drain(..PIECE_BYTES).as_slice());
                 written_bytes += PIECE_BYTES;

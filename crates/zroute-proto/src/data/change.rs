@@ -11,24 +11,27 @@ use super::encoder::append_change;
 use super::health::validate_health;
 use super::id_set::{ID_BATCH_SIZE, IdBatch, IdSet};
 use super::label::{InvalidLabel, NodeId, is_label};
+use super::tagged_change::TaggedChange;
 use crate::encoding::{hash_pair, serialize_bytes};
 use crate::limits::MAX_METADATA_BYTES;
 use crate::rejection::{InputError, RejectionReason};
 
 /// Bounds on the encoding of a valid change.
 const MIN_CHANGE_BYTES: usize = 3;
-pub(crate) const MAX_CHANGE_BYTES: usize = 4300 + MAX_HEALTH_BYTES;
+pub(crate) const MAX_CHANGE_BYTES: usize = 4320 + MAX_HEALTH_BYTES;
 /// Longest value that an error message quotes.
 const MAX_QUOTED_CHARACTERS: usize = 80;
 
 /// An upsert, or a delete if `content` is `None`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "TaggedChange<'a>", into = "TaggedChange<'a>")]
 pub struct Change<'a> {
     /// Instance id.
     pub id: &'a str,
     /// The new row.
-    #[serde(borrow, with = "content")]
     pub content: Option<Content<'a>>,
+    /// The owner's Unix time at the client's write. It is 0 if that is unknown, or in the transaction's header.
+    pub write_time_ms: u64,
 }
 
 /// The fields of a row other than its key and version.
@@ -49,38 +52,6 @@ pub struct Content<'a> {
     /// An encoded [`Health`](super::health::Health). A row with neither a lease nor a check has an empty slice.
     #[serde(skip)]
     pub health: &'a [u8],
-}
-
-/// The content after a tag that tells whether health bytes follow, so that a row without them spends no byte on them.
-mod content {
-    use serde::{Deserialize, Deserializer, Serialize, Serializer};
-
-    use super::Content;
-    use crate::encoding::serialize_bytes;
-
-    #[derive(Serialize, Deserialize)]
-    enum Tagged<'a> {
-        Delete,
-        Upsert(#[serde(borrow)] Content<'a>),
-        UpsertWithHealth(#[serde(borrow)] Content<'a>, #[serde(serialize_with = "serialize_bytes")] &'a [u8]),
-    }
-
-    pub(super) fn serialize<S: Serializer>(content: &Option<Content<'_>>, serializer: S) -> Result<S::Ok, S::Error> {
-        match *content {
-            None => Tagged::Delete,
-            Some(content) if content.health.is_empty() => Tagged::Upsert(content),
-            Some(content) => Tagged::UpsertWithHealth(content, content.health),
-        }
-        .serialize(serializer)
-    }
-
-    pub(super) fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<Content<'de>>, D::Error> {
-        Ok(match Tagged::deserialize(deserializer)? {
-            Tagged::Delete => None,
-            Tagged::Upsert(content) => Some(content),
-            Tagged::UpsertWithHealth(content, health) => Some(Content { health, ..content }),
-        })
-    }
 }
 
 /// An address as one byte string and a port. Serde's own form decodes each octet separately.
@@ -132,12 +103,27 @@ impl InvalidChange {
 
 impl<'a> From<Row<'a>> for Change<'a> {
     fn from(row: Row<'a>) -> Self {
-        let Row { id, app, address, state, weight, metadata, health, .. } = row;
-        Self { id, content: Some(Content { app, address, state: state as u8, weight, metadata, health }) }
+        let Row { id, app, address, state, weight, metadata, health, write_time_ms, .. } = row;
+        Self {
+            id,
+            content: Some(Content { app, address, state: state as u8, weight, metadata, health }),
+            write_time_ms,
+        }
     }
 }
 
 impl<'a> Change<'a> {
+    /// Returns a change without a write time.
+    pub fn new(id: &'a str, content: Option<Content<'a>>) -> Self {
+        Self { id, content, write_time_ms: 0 }
+    }
+
+    /// Returns the change as it is applied from a transaction whose header has `write_time_ms`.
+    #[inline]
+    pub(crate) fn with_header_time(self, write_time_ms: u64) -> Self {
+        Self { write_time_ms: self.write_time_ms.max(write_time_ms), ..self }
+    }
+
     /// Appends the change's encoding to `output`.
     pub fn encode(&self, output: &mut Vec<u8>) {
         append_change(output, self);
@@ -148,7 +134,18 @@ impl<'a> Change<'a> {
     pub(crate) fn to_row(self, owner: NodeId, version: u64) -> Option<Row<'a>> {
         let &Content { app, address, state, weight, metadata, health } = self.content.as_ref()?;
         let (state, checksum) = (State::ALL[usize::from(state)], self.compute_checksum(owner, version));
-        Some(Row { id: self.id, app, address, state, weight, metadata, health, version, checksum })
+        Some(Row {
+            id: self.id,
+            app,
+            address,
+            state,
+            weight,
+            metadata,
+            health,
+            version,
+            write_time_ms: self.write_time_ms,
+            checksum,
+        })
     }
 
     /// Returns whether the change writes a row that is running and healthy.
@@ -164,7 +161,7 @@ impl<'a> Change<'a> {
             + self.content.map_or(0, |content| content.app.len() + content.metadata.len() + content.health.len())
     }
 
-    /// Hashes the fields, so that the result does not depend on how they were encoded.
+    /// Hashes the id and the content, so that the result does not depend on how they were encoded.
     pub(crate) fn hash_content(&self) -> u64 {
         let id_hash = xxh3_64(self.id.as_bytes());
         // References, because a copy of the address is read back in other widths, which waits for all earlier stores.
@@ -186,7 +183,7 @@ impl<'a> Change<'a> {
 
     /// Returns the checksum that is stored with the row and verified when sync delivers it.
     pub fn compute_checksum(&self, owner: NodeId, version: u64) -> u32 {
-        hash_pair(self.hash_content() ^ owner.0, version) as u32
+        hash_pair(self.hash_content() ^ owner.0 ^ self.write_time_ms, version) as u32
     }
 
     pub(crate) fn validate(&self, index: usize) -> Result<(), InvalidChange> {
@@ -350,7 +347,7 @@ mod tests {
     fn find_invalid_index(replaced_ids: &[(usize, &str)]) -> Option<usize> {
         let (mut ids, mut encoded) = (Vec::from_iter((0..1000).map(|index| index.to_string())), Vec::new());
         replaced_ids.iter().for_each(|&(index, id)| ids[index] = id.into());
-        ids.iter().for_each(|id| Change { id, content: None }.encode(&mut encoded));
+        ids.iter().for_each(|id| Change::new(id, None).encode(&mut encoded));
         let (mut validator, mut rest) = (ChangeValidator::new(ids.len(), encoded.len()), &encoded[..]);
         (0..4).find_map(|_| validator.validate_next(&mut rest, 300, 0).err()).map(|error| error.index)
     }

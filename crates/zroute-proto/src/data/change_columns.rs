@@ -5,6 +5,7 @@ use super::columns::{
 };
 use super::decoder::Decoder;
 use super::encoder::append_bytes;
+use super::tagged_change::{WRITE_TIME_TAG, encode_time};
 use crate::rejection::InputError;
 
 const APPS: DictionaryColumns = DictionaryColumns { indexes: Column::AppIndexes, values: Column::Apps };
@@ -16,13 +17,14 @@ const METADATA: DictionaryColumns = DictionaryColumns { indexes: Column::Metadat
 #[derive(Default)]
 struct Fields<'a> {
     id: &'a [u8],
-    /// The tag, the app and the length of `ip`. A delete has only its tag, 0, so the last byte is always that length.
+    /// The tag, the app and the length of `ip`. A delete has only its tag, which is the length of no address.
     app: &'a [u8],
     ip: &'a [u8],
     /// The port, state and weight.
     attributes: &'a [u8],
     /// The metadata and health bytes, with their lengths.
     metadata: &'a [u8],
+    write_time_ms: Option<u64>,
 }
 
 /// Returns the bytes that `skip_fields` takes from `decoder`.
@@ -49,16 +51,20 @@ fn get_ip_column(ip_length: usize) -> Option<Column> {
 fn split_change(encoded: &[u8]) -> Option<(Fields<'_>, &[u8])> {
     let mut decoder = Decoder(encoded);
     let id_length = decoder.take_byte().filter(|length| (1..0x80).contains(length))?;
-    let (id, tag) = (decoder.0.split_off(..id_length.into())?, *decoder.0.first().filter(|tag| **tag <= 2)?);
+    let (id, tag) =
+        (decoder.0.split_off(..id_length.into())?, *decoder.0.first().filter(|tag| **tag < 2 * WRITE_TIME_TAG)?);
+    let (has_time, tag) = (tag >= WRITE_TIME_TAG, tag % WRITE_TIME_TAG);
+    let take_time = |decoder: &mut Decoder<'_>| if has_time { decoder.take_time().map(Some) } else { Some(None) };
     if tag == 0 {
-        return Some((Fields { id, app: decoder.0.split_off(..1)?, ..Fields::default() }, decoder.0));
+        let (app, write_time_ms) = (decoder.0.split_off(..1)?, take_time(&mut decoder)?);
+        return Some((Fields { id, app, write_time_ms, ..Fields::default() }, decoder.0));
     }
     let app = take_span(&mut decoder, |rest| Some((rest.take_byte()?, rest.take_bytes()?, rest.take_byte()?)))?;
     let ip = decoder.0.split_off(..usize::from(*app.last()?)).filter(|ip| get_ip_column(ip.len()).is_some())?;
     let attributes =
         take_span(&mut decoder, |rest| Some((rest.take_length()?, rest.take_byte()?, rest.take_length()?)))?;
     let metadata = take_span(&mut decoder, |rest| (0..tag).try_for_each(|_| rest.take_bytes().map(drop)))?;
-    Some((Fields { id, app, ip, attributes, metadata }, decoder.0))
+    Some((Fields { id, app, ip, attributes, metadata, write_time_ms: take_time(&mut decoder)? }, decoder.0))
 }
 
 /// Returns the bytes after the first `change_count` changes of `encoded`, if all of those have a form in columns.
@@ -71,6 +77,7 @@ pub(super) struct ChangeWriter<'a> {
     apps: DictionaryWriter<'a>,
     attributes: DictionaryWriter<'a>,
     metadata: DictionaryWriter<'a>,
+    previous_time_ms: u64,
 }
 
 impl<'a> ChangeWriter<'a> {
@@ -85,6 +92,10 @@ impl<'a> ChangeWriter<'a> {
                 self.attributes.write_value(writer, ATTRIBUTES, fields.attributes);
                 self.metadata.write_value(writer, METADATA, fields.metadata);
             }
+            if let Some(write_time_ms) = fields.write_time_ms {
+                writer.write_delta(Column::WriteTimes, self.previous_time_ms, write_time_ms);
+                self.previous_time_ms = write_time_ms;
+            }
             encoded = rest;
         }
         encoded
@@ -96,6 +107,7 @@ pub(super) struct ChangeReader<'a> {
     apps: DictionaryReader<'a>,
     attributes: DictionaryReader<'a>,
     metadata: DictionaryReader<'a>,
+    previous_time_ms: u64,
 }
 
 impl<'a> ChangeReader<'a> {
@@ -118,6 +130,10 @@ impl<'a> ChangeReader<'a> {
                 output.extend_from_slice(reader.get_column(column).0.split_off(..ip_length)?);
                 output.extend_from_slice(self.attributes.read_value(reader, ATTRIBUTES)?);
                 output.extend_from_slice(self.metadata.read_value(reader, METADATA)?);
+            }
+            if app[0] >= WRITE_TIME_TAG {
+                self.previous_time_ms = reader.read_delta(Column::WriteTimes, self.previous_time_ms)?;
+                output.extend(encode_time(self.previous_time_ms));
             }
             (output.len() <= max_length).then_some(())
         })

@@ -127,14 +127,14 @@ impl ChangeSetBuilder {
         }
         let health = Health { ttl_seconds, check, ..Health::default() }.encode();
         let content = Content { app: &app, address, state: state as u8, weight, metadata: &metadata, health: &health };
-        let result = self.push(&Change { id: &id, content: Some(content) });
+        let result = self.push(&Change::new(&id, Some(content)));
         self.metadata_buffer = metadata;
         result
     }
 
     /// Adds a delete.
     pub fn push_delete(&mut self, id: &str) -> Result<(), InvalidChange> {
-        self.push(&Change { id: &self.parse_field("id", id)?, content: None })
+        self.push(&Change::new(&self.parse_field("id", id)?, None))
     }
 
     /// Validates the changes as a whole.

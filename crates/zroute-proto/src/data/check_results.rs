@@ -10,9 +10,9 @@ use super::order::locate_changes;
 /// Replaces `output` with the first change of `encoded`, whose check has `failure`.
 fn encode_with_failure(encoded: &[u8], failure: CheckFailure, output: &mut Vec<u8>) {
     output.clear();
-    if let Some(Change { id, content: Some(content) }) = ChangeIter(encoded).next() {
+    if let Some(Change { id, content: Some(content), .. }) = ChangeIter(encoded).next() {
         let health = &Health { failure: Some(failure), ..Health::decode(content.health) }.encode();
-        Change { id, content: Some(Content { health, ..content }) }.encode(output);
+        Change::new(id, Some(Content { health, ..content })).encode(output);
     }
 }
 
@@ -65,7 +65,7 @@ mod tests {
             let health =
                 &Health { check, failure: failure.flatten().filter(|_| has_failures), ..Health::default() }.encode();
             let content = failure.map(|_| Content { app: "web", address, state: 1, weight, metadata: &[], health });
-            changes.push(&Change { id: &index.to_string(), content });
+            changes.push(&Change::new(&index.to_string(), content));
         }
         changes
     }

@@ -10,7 +10,7 @@ use std::collections::hash_map::Entry;
 use super::decoder::Decoder;
 use super::encoder::{append_bytes, append_varint};
 use super::zstd_frame::{compress_sections, decompress_frame, report_failure};
-use crate::encoding::HashMap;
+use crate::encoding::{HashMap, encode_into};
 use crate::rejection::InputError;
 
 /// Shorter columns share a block with the next ones, since a Huffman table takes 10 to 60 bytes.
@@ -29,6 +29,7 @@ pub(super) enum Column {
     ChangeCounts,
     OriginIndexes,
     Offsets,
+    WriteTimes,
     Attributes,
     /// Bytes that belong to no other column.
     Verbatim,
@@ -65,6 +66,12 @@ impl ColumnWriter {
         &mut self.0[column as usize]
     }
 
+    /// Appends the difference of `value` from `previous`, which the reader must know.
+    pub(super) fn write_delta(&mut self, column: Column, previous: u64, value: u64) {
+        let bytes = self.get_column(column);
+        *bytes = encode_into(std::mem::take(bytes), &value.wrapping_sub(previous).cast_signed());
+    }
+
     /// Appends the zstd frame to `output`.
     pub(super) fn append_frame(self, output: &mut Vec<u8>) {
         let mut content = Vec::with_capacity(self.0.iter().map(|column| column.len() + 4).sum());
@@ -89,6 +96,13 @@ impl ColumnWriter {
 pub(super) struct ColumnReader<'a>([Decoder<'a>; COLUMN_COUNT]);
 
 impl<'a> ColumnReader<'a> {
+    /// Returns the next value of [`ColumnWriter::write_delta`].
+    pub(super) fn read_delta(&mut self, column: Column, previous: u64) -> Option<u64> {
+        let (delta, rest) = postcard::take_from_bytes(self.get_column(column).0).ok()?;
+        self.get_column(column).0 = rest;
+        Some(previous.wrapping_add_signed(delta))
+    }
+
     /// Restores the order of the fixed-width values in `content`.
     fn open(content: &'a mut [u8]) -> Option<Self> {
         let (mut decoder, mut lengths) = (Decoder(content), [0; COLUMN_COUNT]);

@@ -34,7 +34,7 @@ fn generate_changes() -> impl Strategy<Value = Vec<Vec<u8>>> {
     let change = fields.prop_map(|(id, app, (ip, is_upsert), weight, metadata, health)| {
         let (metadata, health, mut encoded) = (metadata.as_bytes(), health.as_bytes(), Vec::new());
         let content = Content { app: &app, address: (ip, 80).into(), state: 1, weight, metadata, health };
-        Change { id: &id, content: is_upsert.then_some(content) }.encode(&mut encoded);
+        Change::new(&id, is_upsert.then_some(content)).encode(&mut encoded);
         encoded
     });
     prop::collection::vec(change, 0..30)
@@ -44,7 +44,13 @@ fn generate_changes() -> impl Strategy<Value = Vec<Vec<u8>>> {
 fn generate_items() -> impl Strategy<Value = Vec<u8>> {
     let item = (0..3u64, 1..3u64, 0..300u64, generate_changes(), generate_edits());
     let item = item.prop_map(|(owner, epoch, offset, changes, edits)| {
-        let header = TransactionHeader { owner: NodeId(owner), epoch, offset, change_count: changes.len() as u32 };
+        let header = TransactionHeader {
+            owner: NodeId(owner),
+            epoch,
+            offset,
+            change_count: changes.len() as u32,
+            write_time_ms: 0,
+        };
         let (encoded, mut item) = (header.encode(&changes.concat()), Vec::new());
         let content = apply_edits(encoded[..encoded.len() - CHECKSUM_BYTES].into(), &edits);
         append_bytes(&mut item, &append_checksum(content));
@@ -91,7 +97,7 @@ fn encode_upserts(indexes: std::ops::Range<u64>, metadata: &[u8]) -> Vec<u8> {
     for index in indexes {
         let ip = Ipv6Addr::from_bits(0xfdaa << 112 | u128::from(hash_pair(index, 0)) << 16);
         let content = Content { app: "web", address: (ip, 80).into(), state: 1, weight: 1, metadata, health: &[] };
-        Change { id: &format!("{:014x}", hash_pair(index, 1) >> 8), content: Some(content) }.encode(&mut encoded);
+        Change::new(&format!("{:014x}", hash_pair(index, 1) >> 8), Some(content)).encode(&mut encoded);
     }
     encoded
 }
@@ -99,7 +105,8 @@ fn encode_upserts(indexes: std::ops::Range<u64>, metadata: &[u8]) -> Vec<u8> {
 fn encode_single_upserts(item_count: u64) -> Vec<u8> {
     let mut items = Vec::new();
     for offset in 0..item_count {
-        let header = TransactionHeader { owner: NodeId(offset % 4), epoch: 1 << 50, offset, change_count: 1 };
+        let header =
+            TransactionHeader { owner: NodeId(offset % 4), epoch: 1 << 50, offset, change_count: 1, write_time_ms: 0 };
         append_bytes(&mut items, &header.encode(&encode_upserts(offset..offset + 1, &[])));
     }
     items
@@ -107,7 +114,7 @@ fn encode_single_upserts(item_count: u64) -> Vec<u8> {
 
 #[test]
 fn transaction_of_many_frames_is_within_a_byte_per_row_of_its_entropy() {
-    let header = TransactionHeader { owner: NodeId(1), epoch: 1, offset: 0, change_count: 20_000 };
+    let header = TransactionHeader { owner: NodeId(1), epoch: 1, offset: 0, change_count: 20_000, write_time_ms: 0 };
     let changes = encode_upserts(0..20_000, &[]);
     let encoded = header.encode(&changes);
     assert!(encoded.len() < 16 * 20_000, "{} bytes", encoded.len());

@@ -8,6 +8,7 @@ use serde::Deserialize;
 use zroute_sys::decode_utf8;
 
 use super::change::{Change, Content};
+use super::tagged_change::{WRITE_TIME_TAG, decode_time};
 
 /// The bytes that remain. They are unspecified after a method has returned `None`.
 pub(super) struct Decoder<'a>(pub &'a [u8]);
@@ -16,7 +17,9 @@ impl<'a> Decoder<'a> {
     #[inline(always)]
     pub(super) fn take_change(&mut self) -> Option<Change<'a>> {
         let id = self.take_text()?;
-        let content = match self.take_varint::<u32>()? {
+        let tag = self.take_varint::<u32>()?;
+        let timed_tag = tag.checked_sub(WRITE_TIME_TAG.into());
+        let content = match timed_tag.unwrap_or(tag) {
             0 => None,
             tag @ (1 | 2) => Some(Content {
                 app: self.take_text()?,
@@ -28,7 +31,14 @@ impl<'a> Decoder<'a> {
             }),
             _ => return None,
         };
-        Some(Change { id, content })
+        Some(Change { id, content, write_time_ms: if timed_tag.is_some() { self.take_time()? } else { 0 } })
+    }
+
+    #[inline(always)]
+    pub(super) fn take_time(&mut self) -> Option<u64> {
+        let encoded;
+        (encoded, self.0) = self.0.split_first_chunk()?;
+        Some(decode_time(*encoded))
     }
 
     #[inline(always)]
@@ -93,6 +103,7 @@ mod tests {
             (ip, port, state, weight, is_upsert) in any::<(IpAddr, u16, u8, u16, bool)>(),
             metadata in prop::collection::vec(any::<u8>(), 0..200),
             health in prop::collection::vec(any::<u8>(), 0..3),
+            write_time_ms in prop_oneof![Just(0), 0..zroute_table::WRITE_TIME_LIMIT_MS],
             edits in prop::collection::vec(
                 (any::<Index>(), prop_oneof![any::<u8>(), select(&[0, 1, 2, 4, 16, 0x7f, 0x80, 0xff][..])], 0..3),
                 0..3,
@@ -101,7 +112,7 @@ mod tests {
             let address = SocketAddr::new(ip, port);
             let content = Content { app: &app, address, state, weight, metadata: &metadata, health: &health };
             let mut encoded = Vec::new();
-            let change = Change { id: &id, content: is_upsert.then_some(content) };
+            let change = Change { id: &id, content: is_upsert.then_some(content), write_time_ms };
             change.encode(&mut encoded);
             prop_assert_eq!(&encoded, &postcard::to_stdvec(&change).unwrap());
             for (index, byte, kind) in edits {

@@ -2,13 +2,24 @@
 
 use std::net::IpAddr;
 
-use super::change::Change;
+use super::change::{Change, Content};
+use super::tagged_change::{WRITE_TIME_TAG, encode_time};
 
 #[inline]
 pub(super) fn append_change(output: &mut Vec<u8>, change: &Change<'_>) {
     append_bytes(output, change.id.as_bytes());
-    let Some(content) = &change.content else { return output.push(0) };
-    output.push(if content.health.is_empty() { 1 } else { 2 });
+    let tag = change.content.as_ref().map_or(0, |content| if content.health.is_empty() { 1 } else { 2 });
+    output.push(if change.write_time_ms == 0 { tag } else { tag + WRITE_TIME_TAG });
+    if let Some(content) = &change.content {
+        append_content(output, content);
+    }
+    if change.write_time_ms != 0 {
+        output.extend(encode_time(change.write_time_ms));
+    }
+}
+
+#[inline(always)]
+fn append_content(output: &mut Vec<u8>, content: &Content<'_>) {
     append_bytes(output, content.app.as_bytes());
     match content.address.ip() {
         IpAddr::V4(ip) => append_bytes(output, &ip.octets()),

@@ -38,9 +38,12 @@ pub(super) fn compress_items(mut output: Vec<u8>, mut items: &[u8]) -> Vec<u8> {
     let (mut writer, mut change_writer, mut checksum_sum) = (ColumnWriter::default(), ChangeWriter::default(), 0u64);
     // The index of each owner and epoch, from 1, and the offset after its previous transaction.
     let mut origins = HashMap::<(NodeId, u64), (usize, u64)>::default();
+    let mut previous_time_ms = 0;
     while let Some((item, rest)) = split_item(items) {
         items = rest;
-        let Some((TransactionHeader { owner, epoch, offset, change_count }, changes)) = split_transaction(item) else {
+        let Some((TransactionHeader { owner, epoch, offset, change_count, write_time_ms }, changes)) =
+            split_transaction(item)
+        else {
             writer.get_column(Column::ChangeCounts).push(0);
             append_bytes(writer.get_column(Column::Verbatim), item);
             continue;
@@ -52,8 +55,8 @@ pub(super) fn compress_items(mut output: Vec<u8>, mut items: &[u8]) -> Vec<u8> {
             (new_index, 0)
         });
         append_varint(writer.get_column(Column::OriginIndexes), if *index == new_index { 0 } else { *index });
-        let offsets = writer.get_column(Column::Offsets);
-        *offsets = encode_into(std::mem::take(offsets), &offset.wrapping_sub(*next_offset).cast_signed());
+        writer.write_delta(Column::Offsets, *next_offset, offset);
+        writer.write_delta(Column::WriteTimes, std::mem::replace(&mut previous_time_ms, write_time_ms), write_time_ms);
         *next_offset = offset + u64::from(change_count);
         change_writer.write_changes(&mut writer, changes);
         checksum_sum = checksum_sum.wrapping_add(get_checksum(item));
@@ -69,6 +72,7 @@ struct ItemReader<'a> {
     changes: ChangeReader<'a>,
     /// The header of the previous transaction of each owner and epoch.
     origins: Vec<TransactionHeader>,
+    previous_time_ms: u64,
     transaction: Vec<u8>,
     checksum_sum: u64,
 }
@@ -81,13 +85,13 @@ impl<'a> ItemReader<'a> {
                 return None;
             };
             let (owner, epoch) = (NodeId(u64::from_le_bytes(owner)), u64::from_le_bytes(epoch));
-            self.origins.push(TransactionHeader { owner, epoch, offset: 0, change_count: 0 });
+            self.origins.push(TransactionHeader { owner, epoch, offset: 0, change_count: 0, write_time_ms: 0 });
             index = self.origins.len();
         }
-        let (header, offsets) = (self.origins.get_mut(index - 1)?, reader.get_column(Column::Offsets));
-        let delta;
-        (delta, offsets.0) = postcard::take_from_bytes(offsets.0).ok()?;
-        header.offset = header.offset.wrapping_add(header.change_count.into()).wrapping_add_signed(delta);
+        let header = self.origins.get_mut(index - 1)?;
+        header.offset = reader.read_delta(Column::Offsets, header.offset.wrapping_add(header.change_count.into()))?;
+        header.write_time_ms = reader.read_delta(Column::WriteTimes, self.previous_time_ms)?;
+        self.previous_time_ms = header.write_time_ms;
         header.change_count = change_count.try_into().ok()?;
         Some(*header)
     }

@@ -26,7 +26,7 @@ const PAGE_TIME: Duration = millis(1000);
 /// A short burst says little about a link's rate, so a page is at most this many times the previous one.
 const MAX_PAGE_GROWTH: usize = 8;
 /// Upper bound on an entry's encoding besides its id, app and metadata.
-const ENTRY_OVERHEAD_BYTES: usize = 32;
+const ENTRY_OVERHEAD_BYTES: usize = 38;
 
 /// What a receiver asks for next.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -163,7 +163,8 @@ impl Replica {
             for &EntryKey { version, id, .. } in batch {
                 let row = store.get_table(self.index).get_row(self.index, id).filter(|row| row.version == version);
                 let find_replaced_row = || ChangeIter(replaced_rows.get(&version)?).next();
-                let change = row.map(Change::from).or_else(find_replaced_row).unwrap_or(Change { id, content: None });
+                let change =
+                    row.map(Change::from).or_else(find_replaced_row).unwrap_or_else(|| self.tombstones.get_delete(id));
                 change.encode(&mut entries);
                 checksum = checksum
                     .wrapping_add(row.map_or_else(|| change.compute_checksum(self.owner, version), |row| row.checksum));
@@ -198,8 +199,8 @@ impl Replica {
     }
 
     fn iter_tombstone_keys(&self, min_version: u64) -> impl Iterator<Item = EntryKey<'_>> {
-        let tombstones = self.tombstones.iter().filter(move |(_, version)| **version >= min_version);
-        tombstones.map(|(id, version)| EntryKey::new(*version, Change { id, content: None }))
+        let tombstones = self.tombstones.iter().filter(move |(_, stamp)| stamp.version >= min_version);
+        tombstones.map(|(id, stamp)| EntryKey::new(stamp.version, stamp.to_delete(id)))
     }
 
     /// Returns the entries that fit in `max_bytes` and the version of the next one, or `None` if all fit.
@@ -326,7 +327,7 @@ mod tests {
     fn selected_entries_are_valid_pages_that_add_up_to_the_original() {
         let (owner, ids) = (crate::NodeId(1), ["a", "b", "c", "d", "e"]);
         let (sent, mut entries, mut checksum) = (VersionSet::from_iter([1, 3, 4, 6, 8]), Vec::new(), 0u32);
-        for (version, change) in sent.iter().zip(ids.map(|id| Change { id, content: None })) {
+        for (version, change) in sent.iter().zip(ids.map(|id| Change::new(id, None))) {
             change.encode(&mut entries);
             checksum = checksum.wrapping_add(change.compute_checksum(owner, version));
         }

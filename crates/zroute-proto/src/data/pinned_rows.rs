@@ -30,7 +30,7 @@ impl PinState {
 
     fn preserve_row(&mut self, row: Row<'_>) {
         let start = self.entries.partition_point(|&(version, _)| version < row.version);
-        let reference = Some(Change { id: row.id, content: None });
+        let reference = Some(Change::new(row.id, None));
         let mut candidates = self.entries[start..].iter().take_while(|&&(version, _)| version == row.version);
         if let Some(index) = candidates.position(|&(_, offset)| self.decode_change(offset) == reference) {
             let offset = self.encoded.len();
@@ -59,7 +59,7 @@ impl PinnedRows {
         let mut state = PinState::default();
         for row in rows {
             state.entries.push((row.version, state.encoded.len() as u32));
-            Change { id: row.id, content: None }.encode(&mut state.encoded);
+            Change::new(row.id, None).encode(&mut state.encoded);
         }
         state.entries.sort_unstable_by_key(|&(version, _)| version);
         let byte_count = size_of_val(&*state.entries) + state.encoded.len();

@@ -93,7 +93,7 @@ mod tests {
     fn stream_has_the_shared_and_the_copied_changes_in_slices() {
         let (mut write, address) = (ChangeSet::default(), ([10, 0, 0, 1], 80).into());
         let content = Content { app: "web", address, state: 1, weight: 1, metadata: &[0; 1000], health: &[] };
-        (0..20_000).for_each(|index| write.push(&Change { id: &index.to_string(), content: Some(content) }));
+        (0..20_000).for_each(|index| write.push(&Change::new(&index.to_string(), Some(content))));
         for kept_count in [1, 10, 20_000] {
             let (mut planned, mut expected) = (PlannedChanges::new(&write), Vec::new());
             for (index, (mut change, range)) in locate_changes(&write.encoded).enumerate().take(kept_count) {

@@ -7,9 +7,9 @@ use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
 
-use super::change::Change;
 use super::replica::Replica;
 use super::snapshot::Snapshot;
+use super::stamp::Stamp;
 use super::store::Store;
 
 /// Deletes that a replica keeps. They take about 4 KiB for each owner.
@@ -19,16 +19,16 @@ pub(crate) const REPLACEMENT_MARKER_PREFIX: &str = "unlisted-";
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct RecentDeletes {
-    /// Versions and ids, in the order of arrival.
-    deletes: VecDeque<(u64, Box<str>)>,
+    /// Stamps and ids, in the order of arrival.
+    deletes: VecDeque<(Stamp, Box<str>)>,
     /// `deletes` has every delete from this version on.
     first_version: u64,
 }
 
 impl Replica {
-    /// Records that `version`, which the replica has not seen, deletes `id`.
-    pub(super) fn record_delete(&mut self, version: u64, id: &str) {
-        let first_version = self.delete_end;
+    /// Records that the write `stamp`, which the replica has not seen, deletes `id`.
+    pub(super) fn record_delete(&mut self, stamp: Stamp, id: &str) {
+        let (version, first_version) = (stamp.version, self.delete_end);
         self.delete_end = self.delete_end.max(version + 1);
         let recent = self
             .recent_deletes
@@ -38,11 +38,11 @@ impl Replica {
             return;
         }
         if recent.deletes.len() == MAX_RECENT_DELETES
-            && let Some((evicted_version, _)) = recent.deletes.pop_front()
+            && let Some((evicted, _)) = recent.deletes.pop_front()
         {
-            recent.first_version = recent.first_version.max(evicted_version + 1);
+            recent.first_version = recent.first_version.max(evicted.version + 1);
         }
-        recent.deletes.push_back((version, id.into()));
+        recent.deletes.push_back((stamp, id.into()));
     }
 
     /// Records the deletes that `snapshot` implies without their keys. Call it before its versions are added.
@@ -55,31 +55,31 @@ impl Replica {
 
     /// Replaces the recent deletes with the latest of the owner's tombstones, which are complete from `tombstone_floor` on.
     pub(crate) fn derive_recent_deletes(&mut self, tombstone_floor: u64) {
-        let mut tombstones = Vec::from_iter(self.tombstones.iter().map(|(id, version)| (*version, id.clone())));
+        let mut tombstones = Vec::from_iter(self.tombstones.iter().map(|(id, stamp)| (*stamp, id.clone())));
         tombstones.sort_unstable();
         self.recent_deletes =
             Some(Box::new(RecentDeletes { deletes: VecDeque::new(), first_version: tombstone_floor }));
-        tombstones.iter().for_each(|(version, id)| self.record_delete(*version, id));
+        tombstones.iter().for_each(|(stamp, id)| self.record_delete(*stamp, id));
     }
 
-    /// Returns the versions of the recent deletes whose keys have neither a row nor a tombstone.
-    fn list_recent_deletes(&self, store: &Store) -> BTreeMap<&str, u64> {
-        let mut latest_versions = BTreeMap::<&str, u64>::new();
-        for (version, id) in self.recent_deletes.iter().flat_map(|recent| &recent.deletes) {
+    /// Returns the stamps of the recent deletes whose keys have neither a row nor a tombstone.
+    fn list_recent_deletes(&self, store: &Store) -> BTreeMap<&str, Stamp> {
+        let mut latest_stamps = BTreeMap::<&str, Stamp>::new();
+        for (stamp, id) in self.recent_deletes.iter().flat_map(|recent| &recent.deletes) {
             let has_entry =
                 self.tombstones.contains_key(id) || store.get_table(self.index).get_row(self.index, id).is_some();
-            if !has_entry && self.versions.contains(*version) {
-                let latest = latest_versions.entry(id).or_default();
-                *latest = (*latest).max(*version);
+            if !has_entry && self.versions.contains(stamp.version) {
+                let latest = latest_stamps.entry(id).or_default();
+                *latest = (*latest).max(*stamp);
             }
         }
-        latest_versions
+        latest_stamps
     }
 
     /// Turns the recent deletes of the owner's previous table into tombstones.
     pub(crate) fn restore_recent_tombstones(&mut self, store: &Store) {
         let tombstones =
-            Vec::from_iter(self.list_recent_deletes(store).into_iter().map(|(id, version)| (id.into(), version)));
+            Vec::from_iter(self.list_recent_deletes(store).into_iter().map(|(id, stamp)| (id.into(), stamp)));
         self.tombstones.extend(tombstones);
     }
 
@@ -87,8 +87,8 @@ impl Replica {
     pub(crate) fn add_recent_deletes(&self, store: &Store, snapshot: &mut Snapshot) {
         let Some(recent) = &self.recent_deletes else { return };
         let deletes =
-            self.list_recent_deletes(store).into_iter().filter(|(_, version)| !snapshot.held.contains(*version));
-        let deletes = Vec::from_iter(deletes.map(|(id, version)| (version, Change { id, content: None })));
+            self.list_recent_deletes(store).into_iter().filter(|(_, stamp)| !snapshot.held.contains(stamp.version));
+        let deletes = Vec::from_iter(deletes.map(|(id, stamp)| (stamp.version, stamp.to_delete(id))));
         let mut encoded = Vec::new();
         let entries = BTreeMap::from_iter(snapshot.iter_entries().chain(deletes.iter().copied()));
         entries.values().for_each(|change| change.encode(&mut encoded));

@@ -1,33 +1,35 @@
 //! The rules by which an owner unites two histories of its rows, after its disk has lost a part of one.
 //!
-//! The later write of a client wins. A verdict gives a row a new version, but is only as late as the write that it
+//! The [later](super::stamp) write of a client wins. A verdict gives a row a new version, but is only as late as the write that it
 //! repeats. Where such a row loses to a lower version, the winner takes a new one, since no version may go back.
 
 use xxhash_rust::xxh3::xxh3_64;
-use zroute_table::{Row, State};
+use zroute_table::State;
 
 use super::change::{Change, ChangeIter, Content};
 use super::health::Health;
 use super::replica::Replica;
 use super::snapshot::{Epoch, Snapshot};
+use super::stamp::{Stamp, is_later_write};
 use super::store::Store;
 use super::version_set::VersionSet;
 use crate::encoding::HashSet;
 use crate::limits::VERSION_LIMIT;
 use crate::storage::Usage;
 
-/// Returns the version of the client's write that the change with `version` is or repeats.
-pub(crate) fn get_write_version(version: u64, change: &Change<'_>) -> u64 {
-    let content = change.content.filter(|content| !content.health.is_empty());
-    content.and_then(|content| Health::decode(content.health).write_version).unwrap_or(version)
-}
-
-pub(super) fn get_row_write_version(row: &Row<'_>) -> u64 {
-    get_write_version(row.version, &Change::from(*row))
-}
-
 fn report_dropped_row(id: &str) {
     tracing::warn!(id, "recovery dropped a row that a client may have deleted");
+}
+
+/// What the union with another history depends on, besides the entries.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct UnionContext<'a> {
+    /// The versions that the other history has seen.
+    pub other_versions: &'a VersionSet,
+    /// The owner holds a tombstone for every delete from this version on.
+    pub tombstone_floor: u64,
+    /// The owner's Unix time.
+    pub now_ms: u64,
 }
 
 /// Which versions of the histories that are being united were written since the host's last boot.
@@ -62,26 +64,32 @@ impl CurrentBoot {
 #[derive(Debug, Default)]
 pub(crate) struct Winners {
     encoded: Vec<u8>,
-    /// The version that each row has had so far.
-    versions: Vec<u64>,
+    /// The version that each row has had so far, and the write of its key that it replaces.
+    origins: Vec<(u64, Option<Stamp>)>,
 }
 
 impl Winners {
     pub(crate) fn is_empty(&self) -> bool {
-        self.versions.is_empty()
+        self.origins.is_empty()
     }
 
     pub(crate) fn measure_usage(&self) -> Usage {
         Usage::sum_upserts(ChangeIter(&self.encoded))
     }
 
-    /// Adds `change`, which has `version`. It keeps the version of the client's write.
-    pub(super) fn push(&mut self, change: &Change<'_>, version: u64) {
+    /// Adds `change`, which has `version` and replaces the write `replaced`. It keeps the stamp of the client's write.
+    pub(super) fn push(&mut self, change: &Change<'_>, version: u64, replaced: Option<Stamp>) {
         let Some(content) = change.content else { return };
-        let write_version = Some(get_write_version(version, change));
+        let write_version = Some(Stamp::from_change(version, change).version);
         let health = Health { write_version, ..Health::decode(content.health) }.encode();
-        Change { id: change.id, content: Some(Content { health: &health, ..content }) }.encode(&mut self.encoded);
-        self.versions.push(version);
+        Change { content: Some(Content { health: &health, ..content }), ..*change }.encode(&mut self.encoded);
+        self.origins.push((version, replaced));
+    }
+
+    /// Adds the rows of `later`, which replace those of the same keys.
+    pub(crate) fn append_rows(&mut self, later: Self) {
+        self.encoded.extend(later.encoded);
+        self.origins.extend(later.origins);
     }
 }
 
@@ -104,78 +112,89 @@ impl Replica {
         snapshot.find_doubt_end(known)
     }
 
+    /// Returns the client's write that the row or the tombstone of `id` is or repeats.
+    fn find_write(&self, store: &Store, id: &str) -> Option<Stamp> {
+        let row = store.get_table(self.index).get_row(self.index, id);
+        row.map(|row| Stamp::from_row(&row)).or_else(|| self.tombstones.get(id).copied())
+    }
+
     /// Replaces a failed write with the `entry` of its key in the other history, which has seen `other_versions`.
     ///
     /// A history that has the version of a later write than it holds never applied that write, and has closed its gap.
     pub(crate) fn revert_failed_write(
         &mut self,
         store: &mut Store,
-        entry: (u64, Change<'_>),
+        (version, change): (u64, Change<'_>),
         other_versions: &VersionSet,
     ) {
-        let (version, change) = entry;
-        let row = store.get_table(self.index).get_row(self.index, change.id);
-        let own_version =
-            row.map(|row| get_row_write_version(&row)).or_else(|| self.tombstones.get(change.id).copied());
-        if own_version.is_some_and(|own| own > get_write_version(version, &change) && other_versions.contains(own)) {
+        let write = Stamp::from_change(version, &change);
+        let is_failed = |own: Stamp| own.version > write.version && other_versions.contains(own.version);
+        if self.find_write(store, change.id).is_some_and(is_failed) {
             self.tombstones.remove(change.id);
-            self.tombstones.extend(change.content.is_none().then(|| (change.id.into(), version)));
+            self.tombstones.extend(change.content.is_none().then(|| (change.id.into(), write)));
             self.write_row(store, change.id, change.to_row(self.owner, version).as_ref());
         }
     }
 
     /// Applies an entry of the other history, without recording its version.
     ///
-    /// The owner holds a tombstone for every delete from `tombstone_floor` on. Below it, a row with an unknown key
-    /// may have been deleted, so it is dropped.
+    /// Below the tombstone floor, a row with an unknown key may have been deleted, so it is dropped.
     pub(crate) fn recover_entry(
         &mut self,
         store: &mut Store,
         (version, change): (u64, Change<'_>),
-        tombstone_floor: u64,
+        context: UnionContext<'_>,
         winners: &mut Winners,
     ) {
         if self.versions.contains(version) {
             return;
         }
-        let write_version = get_write_version(version, &change);
-        if let Some(row) = store.get_table(self.index).get_row(self.index, change.id) {
-            let row_write_version = get_row_write_version(&row);
-            if row_write_version > write_version && row.version < version {
-                return winners.push(&row.into(), row.version);
-            } else if row_write_version < write_version && row.version > version {
-                match change.content {
-                    Some(_) => return winners.push(&change, version),
-                    None => self.write_row(store, change.id, None),
-                }
-            }
-        } else if change.content.is_some()
-            && (self.versions.contains(write_version)
-                || self.tombstones.get(change.id).is_some_and(|&deleted| deleted > write_version))
-        {
+        let write = Stamp::from_change(version, &change);
+        let row = store.get_table(self.index).get_row(self.index, change.id);
+        if row.is_none() && self.versions.contains(write.version) {
             return;
-        } else if change.content.is_some() && write_version < tombstone_floor {
-            return report_dropped_row(change.id);
         }
-        self.apply_change(store, version, change);
+        let own = self.find_write(store, change.id);
+        let is_own_higher = row.map(|row| row.version).or(own.map(|own| own.version)) > Some(version);
+        let is_later = |own: Stamp| match own.version == write.version {
+            true => is_own_higher,
+            false => is_later_write((own, &self.versions), (write, context.other_versions), context.now_ms),
+        };
+        if own.is_some_and(is_later) {
+            if let Some(row) = row.filter(|_| !is_own_higher) {
+                winners.push(&row.into(), row.version, own);
+            }
+        } else if change.content.is_none() {
+            self.tombstones.remove(change.id);
+            self.write_row(store, change.id, None);
+            self.apply_change(store, version, change);
+        } else if row.is_none() && write.version < context.tombstone_floor {
+            report_dropped_row(change.id);
+        } else if is_own_higher {
+            winners.push(&change, version, own);
+        } else {
+            self.apply_change(store, version, change);
+        }
     }
 
     /// Restores the owner's rows from a peer that holds versions which the owner's disk lost.
     ///
     /// `held_ids` has the hashes of the ids in earlier pages. With them, `snapshot` must name every key that the peer
-    /// holds.
+    /// holds. `now_ms` is the owner's Unix time.
     pub(crate) fn recover(
         &mut self,
         store: &mut Store,
         snapshot: &Snapshot,
         mut held_ids: HashSet<u64>,
         tombstone_floor: &mut u64,
+        now_ms: u64,
         winners: &mut Winners,
     ) {
         let doubt_end = snapshot.find_doubt_end(&self.versions);
+        let context = UnionContext { other_versions: &snapshot.versions, tombstone_floor: *tombstone_floor, now_ms };
         for entry in snapshot.iter_entries() {
             self.revert_failed_write(store, entry, &snapshot.versions);
-            self.recover_entry(store, entry, *tombstone_floor, winners);
+            self.recover_entry(store, entry, context, winners);
         }
         self.finish_merge(store, snapshot);
         if doubt_end != 0 {
@@ -185,7 +204,7 @@ impl Replica {
             held_ids.extend(rows.map(|(_, change)| xxh3_64(change.id.as_bytes())));
             *tombstone_floor = doubt_end.max(*tombstone_floor);
             self.delete_rows_where(store, |row| {
-                let write_version = get_row_write_version(row);
+                let write_version = Stamp::from_row(row).version;
                 let is_dropped = (write_version < doubt_end || snapshot.versions.contains(write_version))
                     && !snapshot.versions.contains(row.version)
                     && !snapshot.held.contains(write_version)
@@ -198,11 +217,14 @@ impl Replica {
         }
     }
 
-    /// Adds to `winners` the running rows of `boot` that its minimum routable version would unroute.
-    pub(crate) fn collect_unrouted_rows(&self, store: &Store, boot: &CurrentBoot, winners: &mut Winners) {
+    /// Returns the running rows of `boot` that its minimum routable version would unroute.
+    pub(crate) fn collect_unrouted_rows(&self, store: &Store, boot: &CurrentBoot) -> Winners {
+        let mut winners = Winners::default();
         let is_unrouted = |version| version < boot.min_routable_version && boot.versions.contains(version);
         let rows = store.get_table(self.index).iter_rows_by_version(self.index, is_unrouted);
-        rows.filter(|row| row.state == State::Running).for_each(|row| winners.push(&row.into(), row.version));
+        rows.filter(|row| row.state == State::Running)
+            .for_each(|row| winners.push(&row.into(), row.version, Some(Stamp::from_row(&row))));
+        winners
     }
 
     /// Gives `winners` the versions from `first_version` on, which no history may have. The next epoch must lie above them.
@@ -215,13 +237,12 @@ impl Replica {
         first_version: u64,
         boot: &CurrentBoot,
     ) {
-        let mut version = first_version;
-        for (previous_version, mut change) in winners.versions.into_iter().zip(ChangeIter(&winners.encoded)) {
-            let (write_version, row) =
-                (get_write_version(version, &change), store.get_table(self.index).get_row(self.index, change.id));
-            if row.is_none_or(|row| get_row_write_version(&row) > write_version) {
-                continue;
-            }
+        let iter_winners = || winners.origins.iter().copied().zip(ChangeIter(&winners.encoded));
+        // A client or a later page may have changed a key since its row has won.
+        let is_current =
+            Vec::from_iter(iter_winners().map(|((_, replaced), change)| self.find_write(store, change.id) == replaced));
+        let current = iter_winners().zip(is_current).filter_map(|(winner, is_current)| is_current.then_some(winner));
+        for (version, ((previous_version, _), mut change)) in (first_version..).zip(current) {
             // The new version would route an instance that has ended with the host's reboot.
             if let Some(content) = change.content.as_mut().filter(|_| !boot.versions.contains(previous_version))
                 && content.state == State::Running as u8
@@ -230,7 +251,6 @@ impl Replica {
             }
             self.apply_change(store, version, change);
             self.versions.insert(version..version + 1);
-            version += 1;
         }
     }
 }

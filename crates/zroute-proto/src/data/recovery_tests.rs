@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use proptest::prelude::*;
-use zroute_table::Writer;
+use zroute_table::{Row, Writer};
 
 use super::*;
 use crate::data::label::NodeId;
@@ -46,7 +46,7 @@ impl Owner {
             let (weight, write_version) = match (operation, row) {
                 (Operation::Write, _) => (Some(version as u16), None),
                 (Operation::Delete, _) => (None, None),
-                (Operation::Verdict, Some(row)) => (Some(row.weight), Some(get_row_write_version(&row))),
+                (Operation::Verdict, Some(row)) => (Some(row.weight), Some(Stamp::from_row(&row).version)),
                 (Operation::Verdict, None) => continue,
             };
             if write_version.is_none() {
@@ -56,7 +56,7 @@ impl Owner {
             let health = &Health { ttl_seconds: Some(1), write_version, ..Health::default() }.encode();
             let address = ([10, 0, 0, 1], 80).into();
             let content = weight.map(|weight| Content { app: "app", address, state: 1, weight, metadata: &[], health });
-            self.replica.apply_change(&mut self.store, version, Change { id, content });
+            self.replica.apply_change(&mut self.store, version, Change::new(id, content));
             self.replica.versions.insert(version..version + 1);
         }
     }
@@ -71,7 +71,7 @@ impl Owner {
             Vec::from_iter(self.iter_rows().chain(peer.iter_rows()).map(|row| (row.id.to_owned(), row.version)));
         let snapshot = peer.replica.build_snapshot(&peer.store, &VersionSet::default(), peer.replica.get_watermark());
         let mut winners = Winners::default();
-        self.replica.recover(&mut self.store, &snapshot, HashSet::default(), &mut 0, &mut winners);
+        self.replica.recover(&mut self.store, &snapshot, HashSet::default(), &mut 0, 0, &mut winners);
         let boot = CurrentBoot::new(0, [(self.replica.epoch, &self.replica.versions)]);
         self.replica.rewrite_winners(&mut self.store, winners, 4000, &boot);
         for (id, version) in previous {

@@ -16,6 +16,7 @@ use super::change::Change;
 use super::label::NodeId;
 use super::recent_deletes::RecentDeletes;
 use super::snapshot::{Epoch, Snapshot};
+use super::stamp::Stamp;
 use super::store::Store;
 use super::version_set::{Coverage, VersionSet};
 use super::withdrawals::Withdrawals;
@@ -48,16 +49,29 @@ pub(crate) struct Replica {
     pub withdrawals: Option<Box<Withdrawals>>,
 }
 
-/// The version of each delete, by id. Most replicas have none, and then spend one word on it.
+/// The stamp of each delete, by id. Most replicas have none, and then spend one word on it.
 #[derive(Debug, Default)]
 #[allow(clippy::box_collection)]
-pub(crate) struct Tombstones(Option<Box<HashMap<Box<str>, u64>>>);
+pub(crate) struct Tombstones(Option<Box<HashMap<Box<str>, Stamp>>>);
+
+impl Tombstones {
+    /// Returns the delete of `id`, with the time of its tombstone.
+    pub(crate) fn get_delete<'a>(&self, id: &'a str) -> Change<'a> {
+        self.get(id).copied().unwrap_or_default().to_delete(id)
+    }
+
+    /// Adds the tombstone `stamp`, unless `id` has one with a higher version.
+    pub(crate) fn insert_latest(&mut self, id: &str, stamp: Stamp) {
+        let latest = self.entry(id.into()).or_default();
+        *latest = stamp.max(*latest);
+    }
+}
 
 impl Deref for Tombstones {
-    type Target = HashMap<Box<str>, u64>;
+    type Target = HashMap<Box<str>, Stamp>;
 
     fn deref(&self) -> &Self::Target {
-        static EMPTY: HashMap<Box<str>, u64> = HashMap::with_hasher(FixedState::with_seed(0));
+        static EMPTY: HashMap<Box<str>, Stamp> = HashMap::with_hasher(FixedState::with_seed(0));
         self.0.as_deref().unwrap_or(&EMPTY)
     }
 }
@@ -131,9 +145,11 @@ impl Replica {
     #[inline]
     pub(crate) fn apply_change(&mut self, store: &mut Store, version: u64, change: Change<'_>) {
         if change.content.is_none() && !self.versions.contains(version) {
-            self.record_delete(version, change.id);
+            self.record_delete(Stamp::from_change(version, &change), change.id);
         }
-        if self.versions.contains(version) || self.tombstones.get(change.id).is_some_and(|&later| later > version) {
+        if self.versions.contains(version)
+            || self.tombstones.get(change.id).is_some_and(|later| later.version > version)
+        {
             return;
         }
         let previous = store.get_table(self.index).get_row_summary(self.index, change.id);
@@ -150,7 +166,7 @@ impl Replica {
             self.restore_withdrawal(store, change.id, version + 1, reason);
         }
         if row.is_none() {
-            self.tombstones.insert(change.id.into(), version);
+            self.tombstones.insert(change.id.into(), Stamp::from_change(version, &change));
         } else if !self.tombstones.is_empty() {
             self.tombstones.remove(change.id);
         }
@@ -183,7 +199,7 @@ impl Replica {
     pub(crate) fn delete_unrecorded_entries(&mut self, store: &mut Store) {
         let versions = self.versions.clone();
         self.delete_selected_rows(store, |version| !versions.contains(version), |_| true);
-        self.tombstones.retain(|_, version| versions.contains(*version));
+        self.tombstones.retain(|_, stamp| versions.contains(stamp.version));
     }
 
     /// Forgets the epoch, the versions and all entries, without a commit.
@@ -207,7 +223,7 @@ impl Replica {
 
     pub(crate) fn drop_tombstones_below(&mut self, version_limit: u64) {
         if let Some(tombstones) = &mut self.tombstones.0 {
-            tombstones.retain(|_, version| *version >= version_limit);
+            tombstones.retain(|_, stamp| stamp.version >= version_limit);
             tombstones.shrink_to(tombstones.len() * 2);
         }
         self.tombstones.0.take_if(|tombstones| tombstones.is_empty());

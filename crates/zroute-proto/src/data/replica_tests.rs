@@ -39,7 +39,7 @@ impl Peer {
             health: &[],
         };
         self.store.table.reserve(16, 1024).unwrap();
-        let change = Change { id: KEYS[key], content: (!is_delete).then_some(content) };
+        let change = Change::new(KEYS[key], (!is_delete).then_some(content));
         self.replica.apply_change(&mut self.store, version, change);
         self.replica.versions.insert(version..version + 1);
         self.store.table.commit();
@@ -141,6 +141,7 @@ impl Model {
                 &snapshot,
                 held_ids,
                 &mut self.tombstone_floor,
+                0,
                 &mut winners,
             );
             self.owner.store.table.commit();

@@ -14,7 +14,7 @@ fn encode_changes(change_count: usize, max_metadata_bytes: usize) -> Vec<u8> {
         let metadata = encode_into(Vec::new(), &[("k", "v".repeat(hash as usize % max_metadata_bytes))].as_slice());
         let address = ([10, 0, 0, 1], 80).into();
         let content = Content { app: "web", address, state: 1, weight: 1, metadata: &metadata, health: &[] };
-        Change { id: &format!("{hash:x}"), content: (index % 7 > 0).then_some(content) }.encode(&mut encoded);
+        Change::new(&format!("{hash:x}"), (index % 7 > 0).then_some(content)).encode(&mut encoded);
     }
     encoded
 }
@@ -49,7 +49,7 @@ proptest! {
             *index.get_mut(&mut changes) = byte;
         }
         let change_count = (change_count as u32).saturating_add_signed(count_error);
-        let header = TransactionHeader { owner: NodeId(1), epoch: 1, offset: 0, change_count };
+        let header = TransactionHeader {owner: NodeId(1), epoch: 1, offset: 0, change_count, write_time_ms: 0 };
         let mut content = match is_compressed {
             true => header.encode(&changes).split_last_chunk::<CHECKSUM_BYTES>().unwrap().0.to_vec(),
             false => [encode_into(Vec::new(), &(TRANSACTION_KIND, header, 0u8)), changes].concat(),

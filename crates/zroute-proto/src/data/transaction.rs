@@ -7,6 +7,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use zroute_table::WRITE_TIME_LIMIT_MS;
 
 use super::change::validate_changes;
 use super::compression::{BlockWriter, FRAME_BYTES, RawContent, get_raw_length, read_block};
@@ -23,7 +24,7 @@ const MAX_SINGLE_STEP_CHANGES: usize = 2000;
 /// A 4-byte offset and a control byte, in a table that may be less than half full.
 const ID_SET_BYTES_PER_CHANGE: usize = 12;
 
-/// The owner and versions of a transaction.
+/// The owner, versions and time of a transaction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TransactionHeader {
     /// The node that committed the transaction.
@@ -34,6 +35,8 @@ pub struct TransactionHeader {
     pub offset: u64,
     /// Number of changes. They take consecutive versions.
     pub change_count: u32,
+    /// The owner's Unix time at the client's write. It is 0 for verdicts, which keep the times of their rows.
+    pub write_time_ms: u64,
 }
 
 impl TransactionHeader {
@@ -45,7 +48,11 @@ impl TransactionHeader {
 
     pub(crate) fn validate(&self) -> Result<(), InputError> {
         let versions = self.get_versions();
-        if self.epoch == 0 || versions.is_empty() || versions.end > VERSION_LIMIT {
+        if self.epoch == 0
+            || versions.is_empty()
+            || versions.end > VERSION_LIMIT
+            || self.write_time_ms >= WRITE_TIME_LIMIT_MS
+        {
             return Err(RejectionReason::Malformed.with_detail(format!("invalid transaction header {self:?}")));
         }
         Ok(())
@@ -68,7 +75,7 @@ impl TransactionHeader {
 
     /// Like [`Self::encode`], for changes of which `block` has compressed some or all.
     pub(crate) fn finish_encoding(&self, changes: &(impl RawContent + ?Sized), block: BlockWriter) -> Bytes {
-        let header = encode_into(Vec::with_capacity(changes.count_bytes().min(4096) + 40), &(TRANSACTION_KIND, self));
+        let header = encode_into(Vec::with_capacity(changes.count_bytes().min(4096) + 48), &(TRANSACTION_KIND, self));
         append_checksum(block.append_block(header, changes)).into()
     }
 }
@@ -102,6 +109,16 @@ impl SealedTransaction {
     /// Verifies the checksum and decodes the header.
     pub fn decode(encoded: Bytes) -> Result<Self, InputError> {
         let (header, block) = decode_header(verify_checksum(&encoded)?)?;
+        let block_end = encoded.len() - CHECKSUM_BYTES;
+        Ok(Self { header, block: block_end - block.len()..block_end, encoded })
+    }
+
+    /// Like [`Self::decode`], for the log formats 1 and 2, whose headers have no write time.
+    pub(crate) fn decode_without_time(encoded: Bytes) -> Result<Self, InputError> {
+        let ((_, owner, epoch, offset, change_count), block): ((u8, _, _, _, _), _) =
+            postcard::take_from_bytes(verify_checksum(&encoded)?)?;
+        let header = TransactionHeader { owner, epoch, offset, change_count, write_time_ms: 0 };
+        header.validate()?;
         let block_end = encoded.len() - CHECKSUM_BYTES;
         Ok(Self { header, block: block_end - block.len()..block_end, encoded })
     }

@@ -11,8 +11,9 @@ use serde::{Deserialize, Serialize};
 use zroute_table::{Row, State, Withdrawal, Writer};
 
 use super::change::{Change, ChangeIter, Content};
-use super::recovery::{Winners, get_row_write_version};
+use super::recovery::Winners;
 use super::replica::Replica;
+use super::stamp::Stamp;
 use super::store::Store;
 use super::stream::ChangeStream;
 use super::version_set::VersionSet;
@@ -152,7 +153,7 @@ impl Replica {
         let table = store.get_table(self.index);
         let (previous_reason, versions) =
             (table.get_withdrawal(self.index, row.id), withdrawals.versions_by_id.get(row.id));
-        let is_repeated = |previous: Row<'_>| get_row_write_version(&previous) == get_row_write_version(row);
+        let is_repeated = |previous: Row<'_>| Stamp::from_row(&previous) == Stamp::from_row(row);
         let WithdrawalVersions { stop, failure } = versions.copied().unwrap_or_default();
         if row.version < stop
             || (previous_reason == Some(Withdrawal::Stop) && table.get_row(self.index, row.id).is_some_and(is_repeated))
@@ -196,7 +197,7 @@ impl Replica {
             // The owner's monitor repeats a failure that still holds.
             let state = if reason == Withdrawal::Stop { State::Stopped } else { State::Running } as u8;
             let content = Change::from(row).content.map(|content| Content { state, ..content });
-            replacements.push(&Change { id: row.id, content }, row.version);
+            replacements.push(&Change { content, ..row.into() }, row.version, Some(Stamp::from_row(&row)));
         }
         replacements
     }

@@ -27,9 +27,10 @@ use crate::wire::DrainState;
 
 const MAGIC: &[u8; 8] = b"ZROUTLOG";
 /// Version of the log format.
-pub const FORMAT_VERSION: u32 = 2;
-/// Format 1 is format 2 without leases and checks, and with all of a checkpoint in one frame, so one decoder reads both.
-/// The first write replaces the file.
+pub const FORMAT_VERSION: u32 = 3;
+/// The first format with write times. Format 1 also lacks leases and checks, and has all of a checkpoint in one frame.
+const MIN_TIMED_FORMAT_VERSION: u32 = 3;
+/// The first write replaces a file of an earlier format.
 const MIN_FORMAT_VERSION: u32 = 1;
 const MAX_CHECKPOINT_BYTES: usize = 400 << 20;
 const _: () = assert!(MAX_OWNER_BYTES + 64 * MAX_SNAPSHOT_ENTRIES < MAX_CHECKPOINT_BYTES);

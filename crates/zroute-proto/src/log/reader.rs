@@ -6,7 +6,7 @@ use bytes::Bytes;
 
 use super::{
     Checkpoint, CheckpointPage, Damage, FILE_HEADER_BYTES, FORMAT_VERSION, FRAME_HEADER_BYTES, LogError, LogSource,
-    MAGIC, MAX_CHECKPOINT_BYTES, MIN_FORMAT_VERSION,
+    MAGIC, MAX_CHECKPOINT_BYTES, MIN_FORMAT_VERSION, MIN_TIMED_FORMAT_VERSION,
 };
 use crate::data::change::{Change, ChangeIter};
 use crate::data::compression::read_block;
@@ -63,6 +63,7 @@ impl FrameReader<'_> {
 /// The state that the frames so far describe.
 #[derive(Default)]
 struct FrameDecoder {
+    format_version: u32,
     /// Without entries. Its `versions` include those of the transactions.
     checkpoint: Option<Checkpoint>,
     /// Versions whose entries the checkpoint's further pages must hold.
@@ -109,14 +110,18 @@ impl FrameDecoder {
             page.iter_entries().for_each(|(version, change)| visit(version, change));
             return Ok(());
         };
+        let decode_transaction = match self.format_version {
+            MIN_TIMED_FORMAT_VERSION.. => SealedTransaction::decode,
+            _ => SealedTransaction::decode_without_time,
+        };
         let mut frame_versions = VersionSet::default();
         for encoded in contain_panic(|| decode::<Vec<&[u8]>>(payload))? {
-            let transaction = contain_panic(|| SealedTransaction::decode(payload.slice_ref(encoded))?.validate())?;
+            let transaction = contain_panic(|| decode_transaction(payload.slice_ref(encoded))?.validate())?;
             let (versions, seen) = (transaction.header.get_versions(), &mut checkpoint.snapshot.versions);
             let entries = versions.clone().zip(ChangeIter(&transaction.changes));
-            entries
-                .filter(|(version, _)| !seen.contains(*version))
-                .for_each(|(version, change)| visit(version, change));
+            entries.filter(|(version, _)| !seen.contains(*version)).for_each(|(version, change)| {
+                visit(version, change.with_header_time(transaction.header.write_time_ms))
+            });
             seen.insert(versions.clone());
             frame_versions.insert(versions);
         }
@@ -135,12 +140,12 @@ pub(super) fn read_log(
     reader.input.rewind()?;
     let header = reader.read_bytes(FILE_HEADER_BYTES as u64)?.unwrap_or_default();
     let version = verify_checksum(&header).ok().and_then(|header| header.strip_prefix(MAGIC)?.try_into().ok());
-    match version.map(u32::from_le_bytes) {
-        Some(MIN_FORMAT_VERSION..=FORMAT_VERSION) => {}
+    let format_version = match version.map(u32::from_le_bytes) {
+        Some(version @ MIN_FORMAT_VERSION..=FORMAT_VERSION) => version,
         Some(version) => return Err(LogError::UnsupportedVersion(version)),
         None => return Ok(LogSummary { damage: Damage::Corrupt { offset: 0 }, ..LogSummary::default() }),
-    }
-    let (mut decoder, mut damage) = (FrameDecoder::default(), Damage::None);
+    };
+    let (mut decoder, mut damage) = (FrameDecoder { format_version, ..FrameDecoder::default() }, Damage::None);
     while damage == Damage::None && (reader.offset < length || !decoder.has_whole_checkpoint()) {
         let corruption = Damage::Corrupt { offset: reader.offset as usize };
         damage = match reader.read_frame()? {

@@ -12,9 +12,10 @@ use super::reader::{LogSummary, read_log};
 use super::{Checkpoint, Damage, LogError, LogSource};
 use crate::config::StartError;
 use crate::data::change::{Change, ChangeIter};
-use crate::data::recovery::{Winners, get_write_version};
+use crate::data::recovery::{UnionContext, Winners};
 use crate::data::replica::Replica;
 use crate::data::snapshot::Epoch;
+use crate::data::stamp::Stamp;
 use crate::data::store::Store;
 use crate::data::version_set::VersionSet;
 use crate::encoding::HashMap;
@@ -93,8 +94,8 @@ struct Batch {
 struct Restoration<'a> {
     replica: &'a mut Replica,
     store: &'a mut Store,
-    /// See [`Replica::recover_entry`]. It is `None` unless the table is ahead of the log.
-    tombstone_floor: Option<u64>,
+    /// It is `None` unless the table is ahead of the log.
+    union_context: Option<UnionContext<'a>>,
     winners: Winners,
     batch: Batch,
 }
@@ -103,8 +104,7 @@ impl Restoration<'_> {
     fn push_entry(&mut self, version: u64, change: Change<'_>) -> Result<(), CapacityError> {
         let (stored, replica) = (self.store.table.get_row(self.replica.index, change.id), &mut *self.replica);
         if change.content.is_none() && stored.is_none() {
-            let latest = replica.tombstones.entry(change.id.into()).or_insert(version);
-            *latest = version.max(*latest);
+            replica.tombstones.insert_latest(change.id, Stamp::from_change(version, &change));
         } else if !replica.versions.contains(version) && stored != change.to_row(replica.owner, version) {
             if self.batch.versions.len() == MAX_ATOMIC_CHANGES {
                 // The slices can split a transaction.
@@ -126,11 +126,13 @@ impl Restoration<'_> {
                 self.store.table.expire_freshness();
                 self.store.reserve_change(&change)?;
             }
-            if let Some(floor) = self.tombstone_floor {
-                replica.recover_entry(self.store, (version, change), floor, &mut self.winners);
+            if let Some(context) = self.union_context {
+                replica.recover_entry(self.store, (version, change), context, &mut self.winners);
             } else {
                 replica.write_row(self.store, change.id, change.to_row(replica.owner, version).as_ref());
-                replica.tombstones.extend(change.content.is_none().then(|| (change.id.into(), version)));
+                replica
+                    .tombstones
+                    .extend(change.content.is_none().then(|| (change.id.into(), Stamp::from_change(version, &change))));
             }
         }
         self.store.table.commit();
@@ -164,6 +166,7 @@ impl Replay {
         mut self,
         replica: &mut Replica,
         store: &mut Store,
+        now_ms: u64,
     ) -> Result<(u64, Winners), StartError> {
         let (_, versions) = self.get_versions();
         let log_floor = self.checkpoint.as_ref().map_or(0, |checkpoint| checkpoint.tombstone_floor);
@@ -174,7 +177,7 @@ impl Replay {
         replica.delete_end = replica.delete_end.max(log_delete_end.min(VERSION_LIMIT));
         let row_count = store.table.get_row_count(replica.index);
         replica.delete_rows_where(store, |row| {
-            let write_version = get_write_version(row.version, &Change::from(*row));
+            let write_version = Stamp::from_row(row).version;
             match self.latest_versions.get(&hash_id(row.id)) {
                 None => shown_floor.is_none() || write_version < log_floor || versions.contains(write_version),
                 // The log's deletes come first, since its rows may need their space.
@@ -186,7 +189,9 @@ impl Replay {
         }
 
         let (winners, batch) = Default::default();
-        let mut restoration = Restoration { replica, store, tombstone_floor: shown_floor, winners, batch };
+        let union_context =
+            shown_floor.map(|tombstone_floor| UnionContext { other_versions: &versions, tombstone_floor, now_ms });
+        let mut restoration = Restoration { replica, store, union_context, winners, batch };
         let mut result = Ok(());
         if let Some(source) = &mut self.source {
             read_log(source, &mut |version, change| {

@@ -134,9 +134,9 @@ mod tests {
             for index in 0..10_000 {
                 let metadata = format!("{index:0800}");
                 let content = content.map(|content| Content { metadata: metadata.as_bytes(), ..content });
-                changes.push(&Change { id: &index.to_string(), content });
+                changes.push(&Change::new(&index.to_string(), content));
             }
-            replicas.apply_changes(env, env.own_index, versions, &changes.encoded).unwrap();
+            replicas.apply_changes(env, env.own_index, versions, 0, &changes.encoded).unwrap();
             replicas.store.table.commit();
             let budget = StorageBudget { member_count: 3000, ..replicas.get_storage_budget(env, env.own_index) };
             budget.find_excess(Role::Owner, Usage { row_count: 100, byte_count: 10_000 }).map(|excess| excess.budget)

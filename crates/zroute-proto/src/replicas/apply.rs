@@ -137,7 +137,7 @@ impl ReplicaStore {
         };
         let (versions, mut changes) = (header.get_versions(), ChangeStream::Decompressed(changes));
         if self.admit_transaction(env, index, &header, &changes)
-            && self.apply_changes(env, index, versions.clone(), changes.peek_slice()).is_none()
+            && self.apply_changes(env, index, versions.clone(), header.write_time_ms, changes.peek_slice()).is_none()
         {
             self.defer_valid_transaction(env, index, &header, "table space", (versions.start, &changes));
         }
@@ -173,7 +173,13 @@ impl ReplicaStore {
             if is_large {
                 self.members[staged.index].sliced_end = end;
             }
-            match self.apply_changes(env, staged.index, versions.clone(), staged.changes.peek_slice()) {
+            match self.apply_changes(
+                env,
+                staged.index,
+                versions.clone(),
+                staged.header.write_time_ms,
+                staged.changes.peek_slice(),
+            ) {
                 Some(length) => {
                     staged.next_version = versions.end;
                     staged.changes.skip_slice(length);
@@ -305,7 +311,7 @@ impl ReplicaStore {
         self.find_storage_excess(env, index, Usage { row_count: added_rows, byte_count: added_bytes })
     }
 
-    /// Applies the first changes of `encoded` under `versions`, without a commit.
+    /// Applies the first changes of `encoded` under `versions`, without a commit. `write_time_ms` is their header's.
     ///
     /// Returns their encoded length, or `None` if the table has no capacity, in which case nothing has changed.
     pub(super) fn apply_changes(
@@ -313,6 +319,7 @@ impl ReplicaStore {
         env: &mut Environment,
         index: OwnerIndex,
         versions: Range<u64>,
+        write_time_ms: u64,
         encoded: &[u8],
     ) -> Option<usize> {
         let change_count = (versions.end - versions.start) as usize;
@@ -323,7 +330,12 @@ impl ReplicaStore {
         let (watermark, tombstone_count, delete_end) =
             (replica.get_watermark(), replica.tombstones.len(), replica.delete_end);
         let is_in_order = versions.start == watermark && watermark >= replica.versions.get_end();
-        let journal_entry = (!is_in_order).then(|| encode_journal_entry(versions.clone(), ChangeIter(encoded)));
+        let journal_entry = (!is_in_order).then(|| {
+            encode_journal_entry(
+                versions.clone(),
+                ChangeIter(encoded).map(|change| change.with_header_time(write_time_ms)),
+            )
+        });
         if index == env.own_index {
             self.reserve_own_rows(env, usage, ChangeSource::Transaction);
         } else {
@@ -340,7 +352,7 @@ impl ReplicaStore {
             while batch.len() < BATCH_CHANGES.min((versions.end - first_version) as usize)
                 && let Some(change) = changes.next()
             {
-                batch.push(change);
+                batch.push(change.with_header_time(write_time_ms));
             }
             if change_count > 1 {
                 self.store.prefetch_changes(batch.iter().map(|&change| (index, change)));

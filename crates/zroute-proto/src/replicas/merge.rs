@@ -103,7 +103,7 @@ impl ReplicaStore {
         }
         let deletes = self.list_implied_deletes(index, snapshot, transfer);
         let entries = || {
-            let deletes = deletes.iter().map(|(version, id)| (*version, Change { id, content: None }));
+            let deletes = deletes.iter().map(|(version, id)| (*version, Change::new(id, None)));
             transfer.iter_held_entries(snapshot).chain(snapshot.iter_entries()).chain(deletes)
         };
         if excess.is_none()
@@ -164,7 +164,7 @@ impl ReplicaStore {
         }
         // A load keeps its tombstones until the last reply, wherever they lie.
         let watermark = if replica.is_loading { 0 } else { versions.find_gap(snapshot.epoch.start) };
-        let kept_count = replica.tombstones.values().filter(|version| **version >= watermark).count();
+        let kept_count = replica.tombstones.values().filter(|stamp| stamp.version >= watermark).count();
         let entries = transfer.iter_held_entries(snapshot).chain(snapshot.iter_entries());
         let added_count = entries.filter(|(version, change)| change.content.is_none() && *version >= watermark).count();
         (added_count > 0 && kept_count + added_count > MAX_REPLICA_TOMBSTONES).then_some("tombstones")

@@ -39,7 +39,7 @@ fn create_private_table(env: &Environment) -> Result<Writer, Box<dyn std::error:
 
 impl Overflow {
     fn get_change<'a>(&'a self, id: &'a str) -> Change<'a> {
-        self.table.get_row(self.owner, id).map_or(Change { id, content: None }, Change::from)
+        self.table.get_row(self.owner, id).map_or(Change::new(id, None), Change::from)
     }
 
     /// Iterates over the changes that the table lacks.

@@ -7,7 +7,7 @@ use crate::data::change::Change;
 use crate::data::change_set::ChangeSet;
 use crate::data::gaps::close_excess_gaps;
 use crate::data::page::Transfer;
-use crate::data::recovery::{CurrentBoot, Winners};
+use crate::data::recovery::{CurrentBoot, UnionContext, Winners};
 use crate::data::replica::Replica;
 use crate::data::snapshot::{Epoch, Snapshot};
 use crate::data::version_set::VersionSet;
@@ -30,7 +30,8 @@ impl ReplicaStore {
         let (index, member) = (env.own_index, &mut self.members[env.own_index]);
         match shown {
             Some(shown) => {
-                let first_unlogged_version = shown.tombstones.values().copied().min().unwrap_or(VERSION_LIMIT);
+                let first_unlogged_version =
+                    shown.tombstones.values().map(|stamp| stamp.version).min().unwrap_or(VERSION_LIMIT);
                 member.replica = Replica { first_unlogged_version, ..shown };
             }
             None => self
@@ -41,7 +42,7 @@ impl ReplicaStore {
         }
         member.drain = replay.checkpoint.as_ref().map_or(member.drain, |checkpoint| checkpoint.drain);
         self.store.table.set_min_routable_version(index, epoch.min_routable_version);
-        let result = replay.restore_rows(&mut member.replica, &mut self.store)?;
+        let result = replay.restore_rows(&mut member.replica, &mut self.store, env.get_unix_time_ms())?;
         member.replica.epoch = epoch;
         self.saved_state.mark_changed(index);
         self.save_replica(index);
@@ -69,9 +70,10 @@ impl ReplicaStore {
         winners: &mut Winners,
     ) {
         let replica = &mut self.members[env.own_index].replica;
+        let context = UnionContext { other_versions: sender_versions, tombstone_floor, now_ms: env.get_unix_time_ms() };
         for entry in entries {
             replica.revert_failed_write(&mut self.store, entry, sender_versions);
-            replica.recover_entry(&mut self.store, entry, tombstone_floor, winners);
+            replica.recover_entry(&mut self.store, entry, context, winners);
         }
     }
 
@@ -84,7 +86,14 @@ impl ReplicaStore {
         tombstone_floor: &mut u64,
         winners: &mut Winners,
     ) {
-        self.members[env.own_index].replica.recover(&mut self.store, snapshot, held_ids, tombstone_floor, winners);
+        self.members[env.own_index].replica.recover(
+            &mut self.store,
+            snapshot,
+            held_ids,
+            tombstone_floor,
+            env.get_unix_time_ms(),
+            winners,
+        );
         self.members[env.own_index].complete_load();
         self.save_replica(env.own_index);
     }
@@ -105,7 +114,7 @@ impl ReplicaStore {
     /// Applies `changes` under the versions from `first_version` on, without a commit. Returns the end of those.
     pub(crate) fn rewrite_own_rows(&mut self, env: &mut Environment, changes: &ChangeSet, first_version: u64) -> u64 {
         let end = first_version + changes.change_count as u64;
-        self.apply_changes(env, env.own_index, first_version..end, &changes.encoded);
+        self.apply_changes(env, env.own_index, first_version..end, 0, &changes.encoded);
         end
     }
 

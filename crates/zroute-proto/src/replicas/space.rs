@@ -13,7 +13,7 @@ use crate::durations::MERGE_GRACE;
 use crate::environment::Environment;
 
 /// The most bytes of a record besides its text.
-const RECORD_OVERHEAD_BYTES: usize = 48;
+const RECORD_OVERHEAD_BYTES: usize = 54;
 /// About the most bytes that a routed row adds to its trie and to the directory.
 const INDEX_OVERHEAD_BYTES: usize = 48;
 /// Covers the table's slack, the commit of one row, and the free space below one step of the file's growth.
@@ -73,7 +73,7 @@ impl ReplicaStore {
         table.set_owner_visibility(index, self.members[index].visibility.routes.min(OwnerVisibility::LastKnown));
         self.commit_replica(index);
         for (_, id) in self.list_implied_deletes(index, snapshot, transfer) {
-            self.store.reserve_change(&Change { id: &id, content: None }).expect("a delete needs no space");
+            self.store.reserve_change(&Change::new(&id, None)).expect("a delete needs no space");
             self.members[index].replica.write_row(&mut self.store, &id, None);
         }
         let entries = Vec::from_iter(transfer.iter_held_entries(snapshot).chain(snapshot.iter_entries()));

@@ -13,7 +13,7 @@ use crate::rejection::{InputError, RejectionReason};
 pub(crate) const PART_KIND: u8 = 3;
 const MAX_PART_COUNT: usize = Channel::Bulk.get_max_message_bytes() / PART_BYTES;
 /// The kind, the fields before the content, and the checksum take less than this.
-const MAX_OVERHEAD_BYTES: usize = 64;
+const MAX_OVERHEAD_BYTES: usize = 72;
 /// [`Part::encode_all`] shrinks its input after this many parts.
 const PARTS_PER_SHRINK: u32 = 64;
 

@@ -107,7 +107,7 @@ impl LocalWriter {
     pub(crate) fn observe_duplicate(&mut self, cx: &mut Context<'_>, incarnation: u64) {
         self.epochs.duplicate_wait_end = cx.env.now + DUPLICATE_WAIT;
         if self.epochs.first_epoch != 0 && incarnation > cx.env.incarnation {
-            // It has started later, so its writes would win over any further one in the current epoch.
+            // It has started later, so only the clocks would order its writes and any further one in the current epoch.
             self.epochs.is_outranked = true;
             self.request_epoch(cx);
         }
@@ -182,7 +182,7 @@ impl LocalWriter {
             cx.replicas.set_own_epoch(cx.env, epoch);
             cx.replicas.commit_rows(cx.env, cx.env.own_index);
         } else if self.is_outranked_by(cx, held) {
-            // A later process has had this node's name, so its writes win over the rows here, which keep their versions.
+            // A later process has had this node's name, so the rows here keep their versions and write times.
             self.epochs.is_outranked = true;
             return self.request_epoch(cx);
         }

@@ -30,6 +30,7 @@ impl PendingRow {
 #[derive(Debug)]
 pub(super) struct PlannedTransaction {
     pub versions: Range<u64>,
+    pub write_time_ms: u64,
     /// Each piece has whole changes.
     pub changes: Rope,
 }
@@ -44,20 +45,25 @@ impl LocalWriter {
                     .get_row(cx.env.own_index, id)
                     .map(|row| PendingRow::new(row.version, &row.into()))
             })
-            .or_else(|| Some(PendingRow::new(*replica.tombstones.get(id)?, &Change { id, content: None })))
+            .or_else(|| Some(PendingRow::new(replica.tombstones.get(id)?.version, &Change::new(id, None))))
     }
 
     /// Returns the version and content of a row as of the latest planned change.
     pub(super) fn find_latest_content<'a>(&'a self, cx: &'a Context<'_>, id: &str) -> Option<(u64, Content<'a>)> {
+        self.find_latest_change(cx, id).and_then(|(version, change)| Some((version, change.content?)))
+    }
+
+    /// Returns the latest planned change of `id`, or else its row, with the version.
+    pub(super) fn find_latest_change<'a>(&'a self, cx: &'a Context<'_>, id: &str) -> Option<(u64, Change<'a>)> {
         let unapplied = &self.unapplied;
         if let Some(&PendingRow { version, offset, .. }) = self.pending_rows.get(&xxh3_64(id.as_bytes()))
             && let Some(planned) = unapplied.get(unapplied.partition_point(|planned| planned.versions.end <= version))
             && planned.versions.contains(&version)
         {
             let encoded = planned.changes.iter_slices(offset as usize..usize::MAX).next()?;
-            return Some((version, ChangeIter(encoded).next()?.content?));
+            return Some((version, ChangeIter(encoded).next()?.with_header_time(planned.write_time_ms)));
         }
         let row = cx.replicas.get_own_table(cx.env).get_row(cx.env.own_index, id)?;
-        Some((row.version, Change::from(row).content?))
+        Some((row.version, row.into()))
     }
 }

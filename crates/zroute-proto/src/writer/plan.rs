@@ -85,7 +85,7 @@ impl Plan {
         let is_unlisted = |id: &String| self.listed_ids.iter().all(|ids| !ids.contains(&xxh3_128(id.as_bytes())));
         let id = (0..).map(|index: u32| format!("{REPLACEMENT_MARKER_PREFIX}{index}")).find(is_unlisted);
         let Some(id) = &id else { return };
-        let change = Change { id, content: None };
+        let change = Change::new(id, None);
         if self.changes.change_count < MAX_TRANSACTION_CHANGES {
             self.push_change(&change, PendingRow::new(0, &change));
         } else {
@@ -197,16 +197,20 @@ impl LocalWriter {
         let (member, log) = (&cx.replicas[cx.env.own_index], &mut self.log);
         let current = log.planned_drain.max(member.drain);
         // A drain state from before the start may come from an old disk, so repeating it is not redundant.
-        if current.is_drained != is_drained || current.sequence < self.epochs.first_epoch {
-            log.planned_drain =
-                DrainState { sequence: member.replica.epoch.start.max(current.sequence + 1), is_drained };
+        if current.is_drained != is_drained
+            || current.sequence < self.epochs.first_epoch
+            || cx.replicas.get_local_drain() != Some(current)
+        {
+            // The time orders it against the drain state of another host that has this node's name.
+            let sequence = (1000 * cx.env.get_unix_time_ms()).max(member.replica.epoch.start).max(current.sequence + 1);
+            log.planned_drain = DrainState { sequence, is_drained };
             log.require_checkpoint_for_write();
             cx.replicas.set_local_drain(log.planned_drain);
         }
     }
 
     fn plan_change(&self, cx: &Context<'_>, plan: &mut Plan, change: &Change<'_>) {
-        let Change { id, content: Some(content) } = change else { return self.add_to_plan(cx, plan, change) };
+        let Change { id, content: Some(content), .. } = change else { return self.add_to_plan(cx, plan, change) };
         if let Err(error) = check_address_is_specified(plan.planned_count, content.address)
             && self.find_latest_content(cx, id).is_none_or(|(_, latest)| latest.address != content.address)
         {
@@ -216,7 +220,7 @@ impl LocalWriter {
             return self.add_to_plan(cx, plan, change);
         }
         let health = &self.inherit_health(cx, id, content);
-        self.add_to_plan(cx, plan, &Change { id, content: Some(Content { health, ..*content }) });
+        self.add_to_plan(cx, plan, &Change::new(id, Some(Content { health, ..*content })));
     }
 
     fn plan_stop(&self, cx: &Context<'_>, plan: &mut Plan, id: &str) {
@@ -229,7 +233,7 @@ impl LocalWriter {
         let Health { ttl_seconds, check, .. } = Health::decode(content.health);
         let health = &Health { ttl_seconds, check, ..Health::default() }.encode();
         let content = Some(Content { state: State::Stopped as u8, health, ..content });
-        self.add_to_plan(cx, plan, &Change { id, content });
+        self.add_to_plan(cx, plan, &Change::new(id, content));
     }
 
     fn add_to_plan(&self, cx: &Context<'_>, plan: &mut Plan, change: &Change<'_>) {
@@ -280,7 +284,7 @@ impl LocalWriter {
         let mut deletes = Vec::new();
         let ids = cx.replicas.get_own_table(cx.env).iter_rows(cx.env.own_index).map(|row| row.id);
         for id in ids.filter(|id| !listed_ids.contains(&xxh3_128(id.as_bytes()))) {
-            Change { id, content: None }.encode(&mut deletes);
+            Change::new(id, None).encode(&mut deletes);
         }
         deletes.into()
     }
@@ -341,9 +345,10 @@ impl LocalWriter {
         if !waiter.versions.is_empty() {
             waiter.highest_version = waiter.highest_version.max(waiter.versions.end - 1);
         }
-        self.queue_plan(cx, plan);
+        let write_time_ms = cx.env.get_unix_time_ms();
+        self.queue_plan(cx, plan, write_time_ms);
         if let Some(marker) = marker {
-            self.queue_changes(cx, marker, Growth::default(), false);
+            self.queue_changes(cx, marker, Growth::default(), false, write_time_ms);
         }
         self.waiters.push(waiter);
     }
@@ -406,16 +411,24 @@ impl LocalWriter {
     }
 
     /// Gives `changes` the next versions, and queues them for the log.
-    pub(super) fn queue_changes(&mut self, cx: &mut Context<'_>, changes: ChangeSet, growth: Growth, is_urgent: bool) {
+    pub(super) fn queue_changes(
+        &mut self,
+        cx: &mut Context<'_>,
+        changes: ChangeSet,
+        growth: Growth,
+        is_urgent: bool,
+        write_time_ms: u64,
+    ) {
         let mut plan = Plan { base: self.get_plan_base(cx), growth, is_limited: !is_urgent, ..Plan::default() };
         changes.iter().for_each(|change| plan.push_change(&change, PendingRow::new(0, &change)));
-        self.queue_plan(cx, plan);
+        self.queue_plan(cx, plan, write_time_ms);
     }
 
     fn queue_plan(
         &mut self,
         cx: &mut Context<'_>,
         Plan { mut changes, rows, block, growth, is_limited, has_health, .. }: Plan,
+        write_time_ms: u64,
     ) {
         if changes.change_count == 0 {
             return;
@@ -425,7 +438,7 @@ impl LocalWriter {
             Growth { row_count: row_count + growth.row_count, byte_count: byte_count + growth.byte_count };
         let epoch = cx.replicas[cx.env.own_index].replica.epoch.start;
         let (offset, change_count) = (self.next_version - epoch, changes.change_count as u32);
-        let header = TransactionHeader { owner: cx.env.id, epoch, offset, change_count };
+        let header = TransactionHeader { owner: cx.env.id, epoch, offset, change_count, write_time_ms };
         if rows.len() > self.pending_rows.len() {
             for (id_hash, earlier_row) in std::mem::replace(&mut self.pending_rows, rows) {
                 self.pending_rows.entry(id_hash).or_insert(earlier_row);
@@ -437,7 +450,11 @@ impl LocalWriter {
         let pieces = changes.flush_pieces();
         let encoded = header.finish_encoding(pieces, block);
         self.verdicts.push_changes(pieces, self.next_version, has_health);
-        self.unapplied.push(PlannedTransaction { versions: header.get_versions(), changes: pieces.clone() });
+        self.unapplied.push(PlannedTransaction {
+            versions: header.get_versions(),
+            write_time_ms,
+            changes: pieces.clone(),
+        });
         self.log.push(encoded, header, changes.into_stream(), !is_limited);
     }
 
@@ -447,7 +464,7 @@ impl LocalWriter {
         if replica.tombstones.len() <= 2 * OWNER_TOMBSTONE_COUNT || replica.has_gap() || replica.is_loading {
             return;
         }
-        let mut versions: Vec<u64> = replica.tombstones.values().copied().collect();
+        let mut versions: Vec<u64> = replica.tombstones.values().map(|stamp| stamp.version).collect();
         let evicted_count = versions.len() - OWNER_TOMBSTONE_COUNT;
         let floor = *versions.select_nth_unstable(evicted_count).1;
         cx.replicas.drop_own_tombstones(cx.env, floor);

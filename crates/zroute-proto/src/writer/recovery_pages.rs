@@ -128,8 +128,8 @@ impl LocalWriter {
 
     /// Ends a complete recovery. No write may be pending, and an epoch must open before the next one.
     pub(super) fn finish_recovery(&mut self, cx: &mut Context<'_>, boot: &CurrentBoot) {
-        let mut winners = self.take_recovery().winners;
-        cx.replicas[cx.env.own_index].replica.collect_unrouted_rows(cx.replicas.get_store(), boot, &mut winners);
+        let mut winners = cx.replicas[cx.env.own_index].replica.collect_unrouted_rows(cx.replicas.get_store(), boot);
+        winners.append_rows(self.take_recovery().winners);
         self.rewrite_winners(cx, winners, boot);
     }
 

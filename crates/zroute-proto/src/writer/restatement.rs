@@ -1,7 +1,7 @@
 //! Moves the local entries above an earlier history that a wrong clock has given higher versions.
 //!
-//! With correct clocks the order of two histories' versions is their order in time, and nothing moves. In particular a
-//! process that has replaced this one on another host is the later one, and its writes win.
+//! With correct clocks nothing moves, and the times of the writes order them. In particular a process that has replaced
+//! this one on another host has no earlier history.
 
 use super::{Context, LocalWriter};
 use crate::data::change::{Change, Content};
@@ -19,11 +19,17 @@ pub(super) fn is_within_table_lifetime(cx: &Context<'_>, version: u64) -> bool {
 }
 
 /// A row counts as written anew if the client's write, and not only a verdict on it, has `min_version` or a later one.
+/// It then loses its time, so that its new version orders it.
 fn push_restated_change(changes: &mut ChangeSet, change: &Change<'_>, min_version: u64) {
-    let Some(content) = change.content else { return changes.push(change) };
+    let Some(content) = change.content else { return changes.push(&Change::new(change.id, None)) };
     let mut health = Health::decode(content.health);
     health.write_version.take_if(|version| *version >= min_version);
-    changes.push(&Change { id: change.id, content: Some(Content { health: &health.encode(), ..content }) });
+    let write_time_ms = if health.write_version.is_some() { change.write_time_ms } else { 0 };
+    changes.push(&Change {
+        id: change.id,
+        content: Some(Content { health: &health.encode(), ..content }),
+        write_time_ms,
+    });
 }
 
 impl LocalWriter {
@@ -59,7 +65,7 @@ impl LocalWriter {
         let rows = cx.replicas.get_own_table(cx.env).iter_rows(cx.env.own_index);
         // A new version would route the rows of another host that has had the name.
         let rows = rows.filter(|row| row.version >= replica.epoch.min_routable_version);
-        let tombstones = replica.tombstones.iter().map(|(id, version)| (*version, Change { id, content: None }));
+        let tombstones = replica.tombstones.iter().map(|(id, stamp)| (stamp.version, stamp.to_delete(id)));
         let entries = rows.map(|row| (row.version, Change::from(row))).chain(tombstones);
         let changes = Vec::from_iter(entries.filter(|(version, _)| *version >= min_version).map(|(_, change)| change));
         let change_sets: Vec<ChangeSet> = (changes.chunks(MAX_ATOMIC_CHANGES))

@@ -56,7 +56,7 @@ fn create_checked_changes(ids: &[&str]) -> ChangeSet {
     let health = &Health { check: Some(Check { http_path: None, interval_seconds: 1 }), ..Health::default() }.encode();
     let (template, mut changes) = (create_changes("a"), ChangeSet::default());
     let content = template.iter().next().unwrap().content.map(|content| Content { health, ..content });
-    ids.iter().for_each(|id| changes.push(&Change { id, content }));
+    ids.iter().for_each(|id| changes.push(&Change::new(id, content)));
     changes
 }
 

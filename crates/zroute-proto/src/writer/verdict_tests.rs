@@ -36,7 +36,7 @@ fn create_upsert(health: Health<'_>, edit: impl FnOnce(&mut Content<'_>)) -> Cha
     let (template, health, mut changes) = (create_changes("a"), health.encode(), ChangeSet::default());
     let mut content = Content { health: &health, ..template.iter().next().unwrap().content.unwrap() };
     edit(&mut content);
-    changes.push(&Change { id: "a", content: Some(content) });
+    changes.push(&Change::new("a", Some(content)));
     changes
 }
 
@@ -51,7 +51,7 @@ fn create_check() -> Health<'static> {
 /// Returns a write that takes two steps to plan.
 fn create_bulk_write() -> Write {
     let mut changes = ChangeSet::default();
-    (0..=MAX_ATOMIC_CHANGES).for_each(|index| changes.push(&Change { id: &format!("bulk-{index}"), content: None }));
+    (0..=MAX_ATOMIC_CHANGES).for_each(|index| changes.push(&Change::new(&format!("bulk-{index}"), None)));
     Write::Changes(changes)
 }
 

@@ -163,7 +163,7 @@ impl LocalWriter {
             let rows =
                 cx.replicas.get_own_table(cx.env).iter_rows(cx.env.own_index).filter(|row| !row.health.is_empty());
             let ids = rows.map(|row| row.id).chain(verdicts.monitor.iter_ids());
-            ids.for_each(|id| Change { id, content: None }.encode(&mut encoded));
+            ids.for_each(|id| Change::new(id, None).encode(&mut encoded));
             verdicts.untracked.push_back((encoded.into(), Tracking::All));
         }
         let is_applied = |end: &u64| self.unapplied.binary_search_by_key(end, |planned| planned.versions.end).is_err();
@@ -171,13 +171,13 @@ impl LocalWriter {
         let mut remaining_count = TRACKED_SLICE_CHANGES;
         while let Some((encoded, tracking)) = self.verdicts.untracked.pop_front() {
             let (mut changes, mut deferred_ids) = (ChangeIter(&encoded), Vec::new());
-            for Change { id, content } in changes.by_ref().take(remaining_count) {
+            for Change { id, content, .. } in changes.by_ref().take(remaining_count) {
                 remaining_count -= 1;
                 let has_health = content.is_some_and(|content| !content.health.is_empty());
                 match tracking {
                     Tracking::WithHealth if !has_health && !self.verdicts.monitor.contains_row(id) => {}
                     Tracking::All | Tracking::WithHealth => _ = self.track_row(cx, id),
-                    Tracking::AfterApply(_) => Change { id, content: None }.encode(&mut deferred_ids),
+                    Tracking::AfterApply(_) => Change::new(id, None).encode(&mut deferred_ids),
                 }
             }
             if let Tracking::AfterApply(end) = tracking {
@@ -232,7 +232,9 @@ impl LocalWriter {
                 self.verdicts.is_awaiting_commit = true;
                 continue;
             }
-            let Some((version, content)) = self.find_latest_content(cx, id) else { continue };
+            let Some((version, row @ Change { content: Some(content), .. })) = self.find_latest_change(cx, id) else {
+                continue;
+            };
             let latest = Health::decode(content.health);
             let verdict = self.verdicts.monitor.get_verdict(id, latest);
             // The monitor sees a committed change only once it is applied.
@@ -240,7 +242,7 @@ impl LocalWriter {
                 continue;
             }
             let health = Health { write_version: verdict.write_version.or(Some(version)), ..verdict }.encode();
-            let change = Change { id, content: Some(Content { health: &health, ..content }) };
+            let change = Change { content: Some(Content { health: &health, ..content }), ..row };
             let (changes, growth) = if change.is_routable() { &mut recoveries } else { &mut stops };
             changes.push(&change);
             growth.byte_count += health.len() as isize - content.health.len() as isize;
@@ -251,7 +253,7 @@ impl LocalWriter {
         for ((changes, growth), is_urgent) in [(stops, true), (recoveries, false)] {
             if changes.change_count > 0 {
                 cx.env.counters.health_verdicts += changes.change_count as u64;
-                self.queue_changes(cx, changes, growth, is_urgent);
+                self.queue_changes(cx, changes, growth, is_urgent, 0);
                 self.log.set_verdict_deadline(cx.env.now);
                 self.verdicts.has_delayed_queue = !self.queue.is_empty();
                 cx.env.timers.schedule(Timer::Owner, cx.env.now);

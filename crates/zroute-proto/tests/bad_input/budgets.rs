@@ -25,7 +25,7 @@ fn send_snapshot(fixture: &mut Fixture, snapshot: Box<Snapshot>) {
 }
 
 fn create_deletes(ids: &[String]) -> Vec<Change<'_>> {
-    ids.iter().map(|id| Change { id, content: None }).collect()
+    ids.iter().map(|id| Change::new(id, None)).collect()
 }
 
 #[track_caller]
@@ -40,7 +40,7 @@ fn full_table_defers_new_rows_whole_and_applies_stops_and_deletes() {
     fixture.send_bytes(FAULTY, Channel::Bulk, create_transaction(FAULTY, 0, &create_upserts(&ids[..1240])));
     fixture.run_for(0);
     fixture.send_item(FAULTY, &create_transaction(FAULTY, 1240, &create_upserts(&ids[1240..1260])));
-    let changes = [create_upsert("i0", State::Stopped, 1), Change { id: "i1", content: None }];
+    let changes = [create_upsert("i0", State::Stopped, 1), Change::new("i1", None)];
     fixture.send_item(FAULTY, &create_transaction(FAULTY, 1260, &changes));
     fixture.run_for(0);
     assert_deferred(&fixture, "table rows");

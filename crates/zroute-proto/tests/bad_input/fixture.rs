@@ -63,7 +63,13 @@ pub(crate) fn create_entry(node: &str, sequence: u64, neighbors: impl Iterator<I
 }
 
 pub(crate) fn create_header(owner: usize, offset: u64, change_count: usize) -> TransactionHeader {
-    TransactionHeader { owner: get_id(owner), epoch: EPOCH, offset, change_count: change_count as u32 }
+    TransactionHeader {
+        owner: get_id(owner),
+        epoch: EPOCH,
+        offset,
+        change_count: change_count as u32,
+        write_time_ms: 0,
+    }
 }
 
 pub(crate) fn create_transaction(owner: usize, offset: u64, changes: &[Change<'_>]) -> Bytes {

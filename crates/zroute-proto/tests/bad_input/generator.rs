@@ -136,6 +136,7 @@ impl<'a> Generator<'a> {
             Change {
                 id: if self.draw_is_invalid() { "a" } else { id },
                 content: (self.draw_below(4) != 3).then_some(content),
+                write_time_ms: self.choose(&[0, 1_800_000_000_000]),
             }
         };
         ids.iter().map(draw_change).collect()
@@ -148,6 +149,7 @@ impl<'a> Generator<'a> {
             epoch: self.draw_number().max(1),
             offset: if self.draw_is_invalid() { self.draw_number() } else { self.draw_below(16).into() },
             change_count: if self.draw_is_invalid() { self.draw() } else { changes.len() as u32 },
+            write_time_ms: if self.draw_is_invalid() { self.draw_number() } else { self.draw::<u32>().into() },
         };
         (header, encode_changes(&changes))
     }

@@ -30,10 +30,7 @@ pub(crate) fn seal_transaction(header: &TransactionHeader, block: &[u8]) -> Byte
 /// Returns an upsert of the app `web`. A `weight` of 0 makes it invalid.
 pub(crate) fn create_upsert(id: &str, state: State, weight: u16) -> Change<'_> {
     let address = ([10, 0, 0, 1], 8080).into();
-    Change {
-        id,
-        content: Some(Content { app: "web", address, state: state as u8, weight, metadata: &[], health: &[] }),
-    }
+    Change::new(id, Some(Content { app: "web", address, state: state as u8, weight, metadata: &[], health: &[] }))
 }
 
 pub(crate) fn create_ids(prefix: &str, id_count: usize) -> Vec<String> {

@@ -117,7 +117,18 @@ impl Table {
                 let version = self.version;
                 self.writer.upsert_row(
                     *owner,
-                    &Row { id, app, address, state, weight: 100, metadata, version, checksum: 0, health: &[] },
+                    &Row {
+                        id,
+                        app,
+                        address,
+                        state,
+                        weight: 100,
+                        metadata,
+                        version,
+                        write_time_ms: 0,
+                        checksum: 0,
+                        health: &[],
+                    },
                 );
             }
             self.writer.commit();

@@ -29,7 +29,18 @@ fn write_row(writer: &mut Writer, owner: OwnerIndex, version: u64) {
     let (state, metadata) = (State::Running, &[][..]);
     writer.upsert_row(
         owner,
-        &Row { id: "a", app: "web", address, state, weight: 1, metadata, version, checksum: 0, health: &[] },
+        &Row {
+            id: "a",
+            app: "web",
+            address,
+            state,
+            weight: 1,
+            metadata,
+            version,
+            write_time_ms: 0,
+            checksum: 0,
+            health: &[],
+        },
     );
     writer.commit();
 }
@@ -179,8 +190,18 @@ fn read_keeps_the_template_of_a_replaced_record_until_it_is_overtaken() {
     let mut move_rows = |app: &str| {
         for id in (0..40).map(|index| index.to_string()) {
             let (address, state) = (([127, 0, 0, 1], 80).into(), State::Running);
-            let row =
-                Row { id: &id, app, address, state, weight: 1, metadata: &[], version: 1, checksum: 0, health: &[] };
+            let row = Row {
+                id: &id,
+                app,
+                address,
+                state,
+                weight: 1,
+                metadata: &[],
+                version: 1,
+                write_time_ms: 0,
+                checksum: 0,
+                health: &[],
+            };
             writer.upsert_row(OwnerIndex(0), &row);
         }
         writer.commit();

@@ -39,7 +39,11 @@ use self::{
 };
 use crate::{
     CapacityError, MAX_OWNERS, MAX_ROWS, OwnerIndex, OwnerVisibility, Reader, RegionIndex, Row, RowSummary, Withdrawal,
-    layout::{header, record::MAX_FIXED_WORDS, topology::OwnerField},
+    layout::{
+        header,
+        record::{MAX_FIXED_WORDS, WRITE_TIME_BYTES},
+        topology::OwnerField,
+    },
     shared_memory::WORD_BYTES,
 };
 
@@ -286,6 +290,7 @@ impl Writer {
         if change_count > MAX_ROWS - self.rows.row_count {
             return Err(CapacityError::Rows);
         }
+        let byte_count = byte_count + change_count * WRITE_TIME_BYTES;
         let record_words = change_count * (MAX_FIXED_WORDS + 1 + MAX_TEMPLATE_OVERHEAD_WORDS) + byte_count / WORD_BYTES;
         // A change inserts at most one row into a trie, and removes at most one.
         let insertion_count = routed_count + self.rows.pending_insertion_count;

@@ -99,8 +99,18 @@ fn apply_step(writer: &mut Writer, step: u64) {
         _ if writer.reserve(1, 64).is_ok() => {
             let (address, app) = (([127, 0, 0, 1], 80).into(), &(value % 64).saturating_sub(40).to_string());
             let (state, metadata) = (if value < 32 { State::Stopped } else { State::Running }, &[7; 16][..value % 16]);
-            let row =
-                Row { id: &id, app, address, state, weight: 1, metadata, health: &[], version: step, checksum: 0 };
+            let row = Row {
+                id: &id,
+                app,
+                address,
+                state,
+                weight: 1,
+                metadata,
+                health: &[],
+                version: step,
+                write_time_ms: 0,
+                checksum: 0,
+            };
             writer.upsert_row(owner, &row);
         }
         _ => {}
@@ -317,8 +327,18 @@ fn kill_after_any_store_of_a_removal_in_a_gap_leaves_no_fresh_empty_answer() {
         let owner = writer.add_owner("node", region).unwrap();
         writer.set_owner_visibility(owner, OwnerVisibility::Routable);
         let (address, state) = (([127, 0, 0, 1], 80).into(), State::Running);
-        let row =
-            Row { id: "a", app: "web", address, state, weight: 1, metadata: &[], health: &[], version: 1, checksum: 0 };
+        let row = Row {
+            id: "a",
+            app: "web",
+            address,
+            state,
+            weight: 1,
+            metadata: &[],
+            health: &[],
+            version: 1,
+            write_time_ms: 0,
+            checksum: 0,
+        };
         writer.upsert_row(owner, &row);
         writer.commit();
         let memory = writer.heap.current_memory.clone();

@@ -86,6 +86,7 @@ fn table_is_valid_after_every_store() {
                 weight: 1,
                 metadata,
                 version,
+                write_time_ms: 0,
                 checksum: 0,
                 health: &[],
             };
@@ -111,7 +112,18 @@ fn commit_of_many_new_apps_takes_a_linear_number_of_stores() {
         let (address, state, app) = (([127, 0, 0, 1], 80).into(), State::Running, &format!("app-{index}"));
         writer.upsert_row(
             owner,
-            &Row { id: app, app, address, state, weight: 1, metadata: &[], version: 1, checksum: 0, health: &[] },
+            &Row {
+                id: app,
+                app,
+                address,
+                state,
+                weight: 1,
+                metadata: &[],
+                version: 1,
+                write_time_ms: 0,
+                checksum: 0,
+                health: &[],
+            },
         );
     }
     let (visible, pending) = Default::default();
@@ -129,8 +141,18 @@ fn change_of_visibility_shows_only_the_previous_or_the_next_answer() {
     // The root is a branch, so lookups also depend on the region's flags.
     for id in (0..100).map(|index| index.to_string()) {
         let (address, state) = (([127, 0, 0, 1], 80).into(), State::Running);
-        let row =
-            Row { id: &id, app: "web", address, state, weight: 1, metadata: &[], version: 1, checksum: 0, health: &[] };
+        let row = Row {
+            id: &id,
+            app: "web",
+            address,
+            state,
+            weight: 1,
+            metadata: &[],
+            version: 1,
+            write_time_ms: 0,
+            checksum: 0,
+            health: &[],
+        };
         writer.upsert_row(owner, &row);
     }
     writer.commit();
@@ -169,8 +191,18 @@ fn stamps_differ_after_every_store_that_changes_an_answer() {
     for owner in owners {
         writer.set_owner_visibility(owner, OwnerVisibility::Routable);
         let (address, state) = (([127, 0, 0, 1], 80).into(), State::Running);
-        let row =
-            Row { id: "a", app: "web", address, state, weight: 1, metadata: &[], version: 1, checksum: 0, health: &[] };
+        let row = Row {
+            id: "a",
+            app: "web",
+            address,
+            state,
+            weight: 1,
+            metadata: &[],
+            version: 1,
+            write_time_ms: 0,
+            checksum: 0,
+            health: &[],
+        };
         writer.upsert_row(owner, &row);
         writer.commit();
     }

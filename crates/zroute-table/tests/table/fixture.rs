@@ -8,7 +8,18 @@ pub(crate) use crate::process::{TestProcess, run_on_tmpfs, wait_until};
 
 pub(crate) fn create_row<'a>(id: &'a str, app: &'a str) -> Row<'a> {
     let address = SocketAddr::from(([0xfdaa, 0, 0, 0, 0, 0, 0, 1], 8080));
-    Row { id, app, address, state: State::Running, weight: 100, metadata: &[], version: 1, checksum: 0, health: &[] }
+    Row {
+        id,
+        app,
+        address,
+        state: State::Running,
+        weight: 100,
+        metadata: &[],
+        version: 1,
+        write_time_ms: 0,
+        checksum: 0,
+        health: &[],
+    }
 }
 
 /// Adds routable owners named `node-INDEX`, in turn to regions named `region-INDEX`.

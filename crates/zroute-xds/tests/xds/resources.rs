@@ -218,7 +218,18 @@ async fn an_endpoint_has_its_id_and_metadata_and_large_metadata_fits_in_a_respon
             (&format!("i{port}"), ([10, 0, 0, 1], port).into(), &postcard::to_stdvec(metadata).unwrap());
         table.commit_row(
             "nrt-1",
-            Row { id, app, address, state: State::Running, weight: 1, metadata, version: 0, checksum: 0, health: &[] },
+            Row {
+                id,
+                app,
+                address,
+                state: State::Running,
+                weight: 1,
+                metadata,
+                version: 0,
+                write_time_ms: 0,
+                checksum: 0,
+                health: &[],
+            },
         );
     };
     let server = start_server(&table);
@@ -292,8 +303,18 @@ async fn unhealthy_or_expired_row_leaves_the_endpoints_until_it_is_healthy() {
     assert_eq!(client.accept_endpoints().await, all_endpoints);
     let commit_verdict = |verdict: HealthVerdict| {
         let (address, state, health) = ("10.0.0.1:80".parse().unwrap(), State::Running, &[verdict as u8]);
-        let row =
-            Row { id: "a", app: "shop", address, state, weight: 100, metadata: &[], version: 0, checksum: 0, health };
+        let row = Row {
+            id: "a",
+            app: "shop",
+            address,
+            state,
+            weight: 100,
+            metadata: &[],
+            version: 0,
+            write_time_ms: 0,
+            checksum: 0,
+            health,
+        };
         table.commit_row("nrt-1", row);
     };
     for verdict in [HealthVerdict::Unhealthy, HealthVerdict::Expired] {

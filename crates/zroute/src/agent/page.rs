@@ -157,6 +157,7 @@ impl RowPage {
                 metadata,
                 health: &tail[..entry.health_length.into()],
                 version: entry.version,
+                write_time_ms: 0,
                 checksum: 0,
             }
         })

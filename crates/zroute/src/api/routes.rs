@@ -115,6 +115,7 @@ fn write_routes(body: &mut Vec<u8>, app: &str, buffer: &InstanceBuffer, is_stale
             metadata,
             health: &[],
             version,
+            write_time_ms: 0,
             checksum: 0,
         };
         body.push(b'{');

@@ -27,11 +27,11 @@ fn encode_invalid_transaction(peer: &zroute_proto::Node, change_count: u32) -> R
     for index in 1..=change_count {
         let (address, weight) = (([10, 0, 0, 1], 80).into(), u16::from(index < change_count));
         let content = Content { app: NAME, address, state: State::Running as u8, weight, metadata: &[], health: &[] };
-        Change { id: &format!("i{index}"), content: Some(content) }.encode(&mut changes);
+        Change::new(&format!("i{index}"), Some(content)).encode(&mut changes);
     }
     let own = peer.get_member(NodeId::from_name(NAME)).context("the faulty peer is not its own member")?;
     let offset = own.versions.find_gap(own.epoch) - own.epoch;
-    Ok(TransactionHeader { owner: own.id, epoch: own.epoch, offset, change_count }.encode(&changes))
+    Ok(TransactionHeader { owner: own.id, epoch: own.epoch, offset, change_count, write_time_ms: 0 }.encode(&changes))
 }
 
 fn create_peer(seed: &Node) -> Result<(zroute_proto::Node, Transport)> {

@@ -229,6 +229,7 @@ mod tests {
                     state,
                     weight: 1,
                     version: 1,
+                    write_time_ms: 0,
                     checksum: 0,
                     health: Default::default(),
                     metadata: &[],

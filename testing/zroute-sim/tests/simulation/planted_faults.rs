@@ -33,12 +33,23 @@ struct SavedRow {
 fn save_row(simulation: &Simulation, key: Key) -> SavedRow {
     let row = simulation.find_row(OWNER, OWNER, key).unwrap();
     let (id, app, metadata) = (row.id.to_owned(), row.app.to_owned(), row.metadata.to_vec());
-    let Row { address, state, weight, version, checksum, .. } = row;
+    let Row { address, state, weight, version, write_time_ms, checksum, .. } = row;
     SavedRow {
         id,
         app,
         metadata,
-        row: Row { id: "", app: "", metadata: &[], address, state, weight, version, checksum, health: &[] },
+        row: Row {
+            id: "",
+            app: "",
+            metadata: &[],
+            address,
+            state,
+            weight,
+            version,
+            write_time_ms,
+            checksum,
+            health: &[],
+        },
     }
 }
 

@@ -13,6 +13,7 @@ use crate::data::archive::Archive;
 use crate::data::change::Change;
 use crate::data::recent_deletes::RecentDeletes;
 use crate::data::snapshot::{Epoch, Snapshot};
+use crate::data::stamp::Stamp;
 use crate::data::version_set::VersionSet;
 use crate::data::withdrawals::DeferredChange;
 use crate::limits::VERSION_LIMIT;
@@ -22,7 +23,7 @@ use crate::replicas::owner_state::OwnerState;
 /// The most bytes of an entry besides its versions, tombstones, archives and checksum.
 const MAX_FIXED_BYTES: usize = 40;
 /// The most bytes of a tombstone besides those of its id.
-const MAX_TOMBSTONE_OVERHEAD_BYTES: usize = 9;
+const MAX_TOMBSTONE_OVERHEAD_BYTES: usize = 16;
 /// A journal is compacted above this many bytes for each range and tombstone, which is about twice their largest size.
 const COMPACTION_BYTES_PER_ITEM: usize = 160;
 
@@ -34,7 +35,7 @@ pub(super) struct SavedReplica {
     /// It may omit the range from the epoch's start to the watermark.
     pub versions: VersionSet,
     /// The deletes above the watermark, and those that the owner's log may lack.
-    pub tombstones: Vec<(Box<str>, u64)>,
+    pub tombstones: Vec<(Box<str>, Stamp)>,
     pub delete_end: u64,
     /// Only of this node's own replica. They are left out while table space is short.
     pub recent_deletes: Option<Box<RecentDeletes>>,
@@ -55,11 +56,11 @@ impl SavedReplica {
         }
         let min_version = watermark.min(replica.first_unlogged_version);
         let tombstones = (min_version < replica.versions.get_end()).then(|| replica.tombstones.iter());
-        let tombstones = tombstones.into_iter().flatten().filter(|(_, version)| **version >= min_version);
+        let tombstones = tombstones.into_iter().flatten().filter(|(_, stamp)| stamp.version >= min_version);
         Self {
             epoch: replica.epoch,
             versions: replica.versions.difference(&(replica.epoch.start..watermark).into()),
-            tombstones: tombstones.map(|(id, version)| (id.clone(), *version)).collect(),
+            tombstones: tombstones.map(|(id, stamp)| (id.clone(), *stamp)).collect(),
             delete_end: replica.delete_end,
             recent_deletes: replica.recent_deletes.as_ref().filter(|_| member.index == OwnerIndex(0)).cloned(),
             deferred_changes: if member.is_deferred() { Vec::new() } else { replica.list_deferred_changes() },
@@ -94,8 +95,9 @@ pub(in crate::replicas) fn encode_journal_entry<'a>(
     changes: impl Iterator<Item = Change<'a>>,
 ) -> Vec<u8> {
     let deletes = versions.clone().zip(changes).filter(|(_, change)| change.content.is_none());
-    let tombstones = Vec::from_iter(deletes.map(|(version, change)| (change.id.into(), version)));
-    let delete_end = tombstones.last().map_or(0, |(_, version)| version + 1);
+    let tombstones =
+        Vec::from_iter(deletes.map(|(version, change)| (change.id.into(), Stamp::from_change(version, &change))));
+    let delete_end = tombstones.last().map_or(0, |(_, stamp)| stamp.version + 1);
     encode_state(&SavedReplica { versions: versions.into(), tombstones, delete_end, ..SavedReplica::default() })
 }
 
@@ -174,7 +176,7 @@ impl ReplicaStore {
         let watermark = versions.find_gap(snapshot.epoch.start);
         let mut byte_count = MAX_FIXED_BYTES + encode_state(&(&versions, &member.lost_state)).len();
         if watermark < versions.get_end() {
-            let kept = member.replica.tombstones.iter().map(|(id, version)| (*version, id.len()));
+            let kept = member.replica.tombstones.iter().map(|(id, stamp)| (stamp.version, id.len()));
             let added =
                 entries.filter_map(|(version, change)| change.content.is_none().then_some((version, change.id.len())));
             let tombstones = kept.chain(added).filter(|(version, _)| *version >= watermark);

@@ -29,7 +29,7 @@ pub(super) fn complete_own_transactions(replica: &mut Replica, store: &mut Store
             if store.reserve_change(&change).is_err() {
                 return;
             }
-            replica.apply_change(store, version, change);
+            replica.apply_change(store, version, change.with_header_time(transaction.header.write_time_ms));
             replica.versions.insert(version..version + 1);
         }
     }

@@ -100,17 +100,16 @@ fn restore_replica(store: &mut Store, owner: NodeId, index: OwnerIndex, state: &
         unrecorded_versions.extend((!replica.versions.contains(row.version)).then_some(row.version));
     }
     let is_valid = unrecorded_versions.iter().all(|version| *version < VERSION_LIMIT - 1)
-        && state.tombstones.iter().all(|(id, version)| is_label(id) && replica.versions.contains(*version));
+        && state.tombstones.iter().all(|(id, stamp)| is_label(id) && replica.versions.contains(stamp.version));
     is_valid.then_some(())?;
     replica.adopt_withdrawals(table);
     unrecorded_versions.sort_unstable();
     replica.versions.insert_all(&unrecorded_versions.into_iter().collect());
     // Only this node's own replica keeps tombstones below its watermark.
     let min_version = if index == OwnerIndex(0) { 0 } else { replica.get_watermark() };
-    for (id, version) in &state.tombstones {
-        if *version >= min_version && table.get_row(index, id).is_none() {
-            let latest = replica.tombstones.entry(id.clone()).or_default();
-            *latest = (*latest).max(*version);
+    for (id, stamp) in &state.tombstones {
+        if stamp.version >= min_version && table.get_row(index, id).is_none() {
+            replica.tombstones.insert_latest(id, *stamp);
         }
     }
     state.deferred_changes.iter().for_each(|change| replica.withdraw_row(store, change.clone()));

@@ -141,7 +141,7 @@ impl Dispatcher {
             {
                 self.append_upsert(
                     owner,
-                    &Row { id, app, address, state, weight, metadata, health, version, checksum: 0 },
+                    &Row { id, app, address, state, weight, metadata, health, version, write_time_ms: 0, checksum: 0 },
                 );
             }
         }

@@ -90,7 +90,7 @@ async fn malformed_oversized_and_over_compressed_input_is_quarantined_within_the
     let payload = Payload::SnapshotAnswer(Box::new(snapshot));
     let relayed =
         Routed { source: owner, destinations: vec![NodeId::from_name("nrt-2")].into(), hop_count: 0, payload };
-    let header = |offset, change_count| TransactionHeader { owner, epoch: 1, offset, change_count };
+    let header = |offset, change_count| TransactionHeader { owner, epoch: 1, offset, change_count, write_time_ms: 0 };
     let too_many_changes = header(0, MAX_TRANSACTION_CHANGES as u32 + 1).encode(&[]);
     let (control, bulk, sync) = (Some(Channel::Control), Some(Channel::Bulk), Some(Channel::Sync));
     let cases = [
@@ -132,7 +132,8 @@ fn create_endless_input(index: u64) -> Input {
         0 => (None, index.to_le_bytes().repeat(100).into()),
         1 => (Some(Channel::Control), create_message_with_trailer(&vec![1; 1 + index as usize % 997])),
         2 => {
-            let header = TransactionHeader { owner: source, epoch: 1, offset: index, change_count: 2 };
+            let header =
+                TransactionHeader { owner: source, epoch: 1, offset: index, change_count: 2, write_time_ms: 0 };
             (Some(Channel::Bulk), header.encode(&encode_invalid_changes(&format!("{index}_"), 2)))
         }
         3 => (Some(Channel::Sync), Bytes::new()),

@@ -89,7 +89,7 @@ impl PeerState {
     pub(super) fn create_header(&self, change_count: u32) -> TransactionHeader {
         let own = self.node.get_member(NodeId::from_name(NAME)).unwrap();
         let offset = own.versions.find_gap(own.epoch) - own.epoch;
-        TransactionHeader { owner: own.id, epoch: own.epoch, offset, change_count }
+        TransactionHeader { owner: own.id, epoch: own.epoch, offset, change_count, write_time_ms: 0 }
     }
 }
 

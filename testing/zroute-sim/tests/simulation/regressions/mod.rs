@@ -3,6 +3,7 @@
 //! A seed's history changes with every change to the protocol, so a seed is no lasting regression test.
 
 mod answers;
+mod concurrent_histories;
 mod confirmations;
 mod deaths;
 mod delivery;
