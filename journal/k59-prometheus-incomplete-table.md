@@ -4,8 +4,16 @@
 
 **Cause.** The endpoint checked that the table is fresh, but not that it has every live owner's rows. The format cannot mark a partial answer.
 
-**Fix.** It answers 503 while rows are missing, and breaks the stream if they go missing during it.
+**What failed.** The first fix answered 503 while any owner was masked. An owner above its budget stays masked without end, so Prometheus then learned of
+no new or ended target at all, even with a filter for another server.
 
-**Cost.** While one owner is masked, Prometheus learns of no new or ended target from that agent.
+**Fix.** Like DNS and xDS, discovery lists a masked owner's last known routes, without those that the agent has seen stop. Only the owners
+that `node` and `region` select can cause a 503: if the list would be empty, or if such an owner has no last known routes until the agent
+has caught up with it. An owner above its budget or drained causes none in the second way, since waiting would not bring its routes.
 
-**Tests.** `prometheus_targets_empty_while_table_incomplete.py` and `prometheus_targets_empty_on_incomplete_table.py` in `tests/faults`.
+**Cost.** One pass over the members, up to three times for each request. A last known target has the label `routable="true"`.
+
+**What remains.** If a filter's last target stops while a selected owner is masked, Prometheus keeps it until the mask ends.
+
+**Tests.** In `tests/faults`: `prometheus_targets_empty_while_table_incomplete.py`, `prometheus_targets_empty_on_incomplete_table.py`, and
+`prometheus_targets_freeze_while_other_owner_is_masked.py` and `prometheus_targets_miss_changes_while_owner_is_masked.py`, which both fail with only the first fix.

@@ -81,6 +81,8 @@ pub struct MemberView<'a> {
     pub is_routable: bool,
     /// Whether lookups return them as stale, for an app that has no other route.
     pub is_last_known: bool,
+    /// Whether it may run instances of which this node holds no row.
+    pub may_lack_rows: bool,
     /// Why they are not routed.
     pub unroutable_reason: Option<UnroutableReason>,
     /// Whether it is drained, even if another reason applies too.
@@ -155,10 +157,7 @@ impl Node {
         for member in self.replicas.iter().filter(|member| !member.is_purged) {
             alive_count += usize::from(member.is_alive());
             dead_count += usize::from(!member.is_alive());
-            unconfirmed_count += usize::from(matches!(
-                get_shown_reason(member),
-                Some(UnroutableReason::OverBudget(_) | UnroutableReason::Masked | UnroutableReason::CatchingUp)
-            ));
+            unconfirmed_count += usize::from(get_shown_reason(member).is_some_and(UnroutableReason::is_masked));
         }
         Status {
             phase: self.get_state().get_phase(),
@@ -207,9 +206,9 @@ impl Node {
         self.replicas.has_last_known_owner()
     }
 
-    /// Returns whether the table lacks a member's rows, apart from changes that are still in flight.
-    pub fn has_incomplete_member(&self) -> bool {
-        self.replicas.count_incomplete_owners() > 0
+    /// Returns whether a live member is missing because the table has no space for its name.
+    pub fn has_refused_member(&self) -> bool {
+        self.replicas.has_refused_member()
     }
 
     /// Returns a member, unless it is unknown or purged.
@@ -243,6 +242,7 @@ impl Node {
             is_readable: member.visibility.is_readable,
             is_routable: member.visibility.is_routable(),
             is_last_known: member.visibility.is_last_known(),
+            may_lack_rows: member.visibility.may_lack_rows,
             unroutable_reason: get_shown_reason(member),
             is_drained: member.drain.is_drained,
             min_routable_version: member.replica.epoch.min_routable_version,

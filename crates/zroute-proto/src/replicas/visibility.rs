@@ -31,6 +31,13 @@ pub enum UnroutableReason {
     CatchingUp,
 }
 
+impl UnroutableReason {
+    /// Returns whether the owner's rows would be routed if this node's replica were current.
+    pub(crate) fn is_masked(self) -> bool {
+        !matches!(self, Self::Dead | Self::Muted | Self::Drained)
+    }
+}
+
 /// What lookups and readers were last told about an owner.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Visibility {

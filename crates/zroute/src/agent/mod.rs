@@ -44,6 +44,7 @@ pub(crate) use self::quarantine::{MAX_SAMPLE_BYTES, Quarantine};
 pub(crate) use self::row_reads::{PageBatch, ScanCursor};
 pub(crate) use self::startup::{AgentInputs, PreparedAgent, RunningAgent};
 pub(crate) use self::tasks::{EssentialTasks, spawn_thread};
+pub(crate) use self::views::Completeness;
 
 /// The state that the agent's threads share.
 pub(crate) struct Agent {

@@ -60,11 +60,18 @@ pub(crate) struct RowFilter {
     pub(crate) region: Option<String>,
     pub(crate) requires_routable: bool,
     pub(crate) includes_unreadable: bool,
+    /// An owner whose rows are last known routes counts as routable.
+    pub(crate) includes_last_known: bool,
 }
 
 impl RowFilter {
     pub(super) fn matches_owner(&self, member: &MemberView<'_>) -> bool {
-        (member.is_readable || self.includes_unreadable)
+        (member.is_readable || self.includes_unreadable || (member.is_last_known && self.includes_last_known))
+            && self.matches_location(member)
+    }
+
+    pub(super) fn matches_location(&self, member: &MemberView<'_>) -> bool {
+        self.node.as_ref().is_none_or(|node| node == member.node)
             && self.region.as_ref().is_none_or(|region| region == member.region)
     }
 

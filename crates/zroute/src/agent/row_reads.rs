@@ -44,6 +44,14 @@ struct OwnerVisit<'a> {
     next_cursor: ScanCursor,
 }
 
+fn create_filtered_view(member: &MemberView<'_>, filter: &RowFilter) -> OwnerView {
+    if filter.includes_last_known && member.is_last_known {
+        create_owner_view(&MemberView { is_readable: true, unroutable_reason: None, ..*member })
+    } else {
+        create_owner_view(member)
+    }
+}
+
 /// Returns the first owner from `cursor`, through the most selective index that `filter` allows.
 fn find_next_owner<'a>(node: &'a Node, filter: &'a RowFilter, cursor: ScanCursor) -> Option<OwnerVisit<'a>> {
     let table = node.table();
@@ -119,7 +127,7 @@ impl Driver {
             if byte_count >= BATCH_BYTES {
                 return false;
             }
-            let owner = (create_owner_view(member), member.digest);
+            let owner = (create_filtered_view(member, filter), member.digest);
             let copy = self.page_cache.copy_rows(&self.agent.page_budget, owner, filter, rows);
             lacks_memory = copy.is_none();
             if let Some(copy) = copy.filter(|copy| !copy.pages.is_empty()) {
@@ -141,7 +149,7 @@ impl Driver {
         mut visit: impl FnMut(&OwnerView, &Row<'_>),
     ) -> Option<ScanCursor> {
         visit_owners(&self.node, filter, cursor, |member, rows| {
-            let owner = create_owner_view(member);
+            let owner = create_filtered_view(member, filter);
             rows.filter(|row| filter.matches_row(&owner, row)).for_each(|row| visit(&owner, &row));
             true
         })

@@ -9,13 +9,23 @@ use zroute_client::{ExplainedInstance, Member, MemberStatus, Region, RegionLink,
 use zroute_proto::{MemberView, NodeId, OVERDUE_LAG, RemoveError, SurveyReport, UnroutableReason};
 
 use super::member_log::format_names;
-use super::{Agent, Driver, OwnerView, Sample};
+use super::{Agent, Driver, OwnerView, RowFilter, Sample};
 
 /// A log write that takes longer is reported as a warning.
 const DISK_STALL_THRESHOLD: Duration = Duration::from_secs(5);
 const MAX_MISSING_OWNERS: usize = 100;
 /// Bounds the series of `member_lag_seconds`.
 const MAX_LAGGING_MEMBERS: usize = 10;
+
+/// What the table holds of the owners that a listing selects.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Completeness {
+    Complete,
+    /// Changes may be missing, for any length of time. The listing has every row that lookups can return.
+    LastKnown,
+    /// All rows of an owner are hidden until this node has caught up with it.
+    AwaitingRows,
+}
 
 pub(super) fn get_verdict(member: &MemberView<'_>) -> Verdict {
     match member.unroutable_reason {
@@ -165,8 +175,20 @@ impl Driver {
         self.node.iter_members().map(convert_member).collect()
     }
 
-    pub(crate) fn has_incomplete_member(&self) -> bool {
-        self.node.has_incomplete_member()
+    /// Returns what a listing of `filter` with last known rows may lack.
+    pub(crate) fn get_completeness(&self, filter: &RowFilter) -> Completeness {
+        let members = self.node.iter_members().filter(|member| member.may_lack_rows && filter.matches_location(member));
+        let by_member = members.map(|member| {
+            let is_over_budget = matches!(member.unroutable_reason, Some(UnroutableReason::OverBudget(_)));
+            if member.is_last_known || member.is_drained || is_over_budget {
+                Completeness::LastKnown
+            } else {
+                Completeness::AwaitingRows
+            }
+        });
+        let has_gap = filter.app.as_ref().is_some_and(|app| self.node.table().get_gap_apps().contains(app));
+        let by_table = (has_gap || self.node.has_refused_member()).then_some(Completeness::LastKnown);
+        by_member.chain(by_table).max().unwrap_or(Completeness::Complete)
     }
 
     /// Returns the first owners by name whose changes this node does not have or does not use.

@@ -17,7 +17,7 @@ use super::parameters::{EXPECTED_STATES, Query, parse_limit, parse_optional_name
 use super::scan::Scan;
 use super::stream::{StreamError, StreamSender};
 use super::{ApiState, JSON_LINES};
-use crate::agent::{Agent, OwnerView, RowFilter};
+use crate::agent::{Agent, Completeness, OwnerView, RowFilter};
 
 /// Bounds the memory of an app search.
 const MAX_LISTED_APPS: usize = 10_000;
@@ -96,15 +96,15 @@ fn write_target_group(output: &mut Vec<u8>, owner: &OwnerView, row: &Row<'_>) {
 }
 
 /// Prometheus drops the targets that a response omits, and keeps all of them after an error.
-async fn check_complete(agent: &Agent) -> ApiResult<()> {
+async fn check_complete(agent: &Agent, filter: Arc<RowFilter>, accepted: Completeness) -> ApiResult<()> {
     agent.check_fresh()?;
-    if agent.protocol.run_query(|driver| driver.has_incomplete_member()).await? {
+    if agent.protocol.run_query(move |driver| driver.get_completeness(&filter)).await? > accepted {
         return Err(ApiError::unavailable("stale", "the route table is incomplete: `zroute status` has the cause"));
     }
     Ok(())
 }
 
-/// Lists instances for Prometheus's `http_sd_configs`. Without `state`, it lists the routable ones.
+/// Lists instances for Prometheus's `http_sd_configs`. Without `state`, it lists the live and the last known routes.
 #[utoipa::path(get, path = "/v1/prometheus/targets", tag = "reads", params(InstanceFilter),
     responses((status = 200, description = "One group per instance", body = Vec<TargetGroup>)))]
 pub(super) async fn list_prometheus_targets(
@@ -112,17 +112,27 @@ pub(super) async fn list_prometheus_targets(
     Query(filter): Query<InstanceFilter>,
 ) -> ApiResult<Response> {
     let filter = parse_filter(filter)?;
-    check_complete(&api.agent).await?;
+    let filter = Arc::new(RowFilter { requires_routable: filter.state.is_none(), includes_last_known: true, ..filter });
+    let check_table = {
+        let (agent, filter) = (api.agent.clone(), filter.clone());
+        async move |accepted| check_complete(&agent, filter.clone(), accepted).await
+    };
+    check_table(Completeness::LastKnown).await?;
     let (sender, response) = StreamSender::create(&api, "application/json")?;
-    let mut scan = Scan::start(api.agent.clone(), RowFilter { requires_routable: filter.state.is_none(), ..filter })?;
+    let mut scan = Scan::start(api.agent.clone(), filter)?;
+    let mut next_batch = scan.read_batch().await?;
+    if next_batch.is_none() {
+        check_table(Completeness::Complete).await?;
+    }
     tokio::spawn(async move {
         sender.send_chunk(b"[".into()).await?;
         let mut is_first = true;
-        while let Some(batch) = scan.read_batch().await? {
+        while let Some(batch) = next_batch {
             let skipped_byte_count = usize::from(std::mem::take(&mut is_first));
             sender.send_batch(batch, write_target_group, skipped_byte_count).await?;
+            next_batch = scan.read_batch().await?;
         }
-        check_complete(&api.agent).await?;
+        check_table(Completeness::LastKnown).await?;
         sender.send_chunk(b"]".into()).await?;
         sender.finish().await;
         Ok::<_, StreamError>(())

@@ -15,9 +15,9 @@ pub(super) struct Scan {
 }
 
 impl Scan {
-    pub(super) fn start(agent: Arc<Agent>, filter: RowFilter) -> ApiResult<Self> {
+    pub(super) fn start(agent: Arc<Agent>, filter: impl Into<Arc<RowFilter>>) -> ApiResult<Self> {
         agent.check_ready()?;
-        Ok(Self { agent, filter: Arc::new(filter), cursor: Some(ScanCursor::default()) })
+        Ok(Self { agent, filter: filter.into(), cursor: Some(ScanCursor::default()) })
     }
 
     /// Returns the next batch that has a row.
