@@ -38,7 +38,7 @@ pub enum WatchEvent {
     /// The agent's table became stale or fresh, or incomplete or complete.
     /// While it is stale, the line repeats in place of the heartbeat.
     Freshness {
-        /// Whether `GET /v1/routes` answers 503.
+        /// Whether `GET /v1/routes` answers 503, or lines have waited 5 s for this reader.
         stale: bool,
         /// Whether routes may be missing, so that an app without a routable row may still have instances.
         #[serde(default)]
@@ -48,7 +48,7 @@ pub enum WatchEvent {
     Synced {
         /// The regions, nearest first.
         regions: Vec<String>,
-        /// Whether `GET /v1/routes` answers 503.
+        /// Whether `GET /v1/routes` answers 503, or lines have waited 5 s for this reader.
         stale: bool,
         /// Whether routes may be missing, so that an app without a routable row may still have instances.
         #[serde(default)]
@@ -56,6 +56,11 @@ pub enum WatchEvent {
     },
     /// The agent runs and its table is fresh. After `synced`, it arrives at least once a second.
     Heartbeat,
+    /// The lines since the previous `commit` or `synced` belong together. No transaction of up to 1,000 changes spans one.
+    Commit {
+        /// The time from the agent's receipt of the request until the rows had this state.
+        elapsed_ms: u64,
+    },
     /// The reader fell behind. It must discard its state; a new snapshot follows.
     Reset,
     /// A line from a newer agent, which a client can ignore.

@@ -64,7 +64,7 @@ pub(crate) struct Driver {
     pending_writes: HashMap<WriteId, WriteCallback>,
     next_write_id: u64,
     /// The time of the last [`Node::advance`]. Freshness counts from it, since the process may have been paused since.
-    advance_time: Time,
+    pub(super) advance_time: Time,
     next_renewal_time: Time,
     next_restore_time: Time,
     stop_time: Option<Time>,
@@ -179,6 +179,7 @@ impl Driver {
             self.write_renewal();
         }
         self.maintain_feed();
+        self.publish_commit();
         if self.agent.is_ready() {
             self.member_log.log_changes(now, &self.node, self.agent.get_node_name());
         }
@@ -252,6 +253,7 @@ impl Driver {
             self.publish_owners(changed_members);
         }
         self.publish_pages();
+        self.publish_commit();
         Ok(())
     }
 

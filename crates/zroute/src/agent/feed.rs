@@ -3,6 +3,7 @@
 use std::collections::{BTreeSet, HashMap};
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, mpsc};
+use std::time::Instant;
 
 use zroute_proto::{CapturedChanges, NodeId, OmittedApps, Time};
 use zroute_table::GapApps;
@@ -15,7 +16,7 @@ const MAX_QUEUED_ROWS: usize = 300_000;
 pub(crate) const MAX_QUEUED_CHANGE_BYTES: usize = 64 << 20;
 
 /// How far a watcher can rely on its rows.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) struct Freshness {
     pub(crate) stale: bool,
     /// Whether a lookup that finds no route may be stale.
@@ -52,6 +53,8 @@ pub(crate) enum FeedItem {
     },
     /// The table is fresh.
     Heartbeat,
+    /// The items so far describe the table as it was at this time, between two steps of the protocol.
+    Commit(Instant),
     /// Items were dropped.
     Overflow,
 }
@@ -119,6 +122,8 @@ pub(super) struct Feed {
     is_overflowing: bool,
     subscription_token: Arc<()>,
     pub(super) sequence: u64,
+    /// The value of `sequence` after the last [`FeedItem::Commit`].
+    pub(super) committed_sequence: u64,
     /// `None` while nobody subscribes.
     pub(super) published: Option<PublishedState>,
 }
@@ -137,6 +142,7 @@ impl Feed {
                 is_overflowing: false,
                 subscription_token,
                 sequence: 0,
+                committed_sequence: 0,
                 published: None,
             },
             receiver,

@@ -1,9 +1,8 @@
 //! Publishes changes of rows, owners and freshness to the feed, on the protocol thread.
 
 use std::collections::{BTreeSet, HashMap};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use zroute_client::WatchEvent;
 use zroute_proto::{CapturedChanges, MAX_CAPTURED_BYTES, Node, NodeId, OmittedApps};
 use zroute_table::Reader;
 
@@ -27,8 +26,8 @@ fn get_freshness(node: &Node, table: &Reader) -> TableFreshness {
 }
 
 impl Driver {
-    /// Publishes [`FeedItem::Subscribe`]. Also returns the `synced` line for the state from which the feed continues.
-    pub(crate) fn subscribe_to_changes(&mut self, app: Option<&str>) -> (Subscription, WatchEvent) {
+    /// Publishes [`FeedItem::Subscribe`]. Also returns the regions and the freshness of `app` from which the feed continues.
+    pub(crate) fn subscribe_to_changes(&mut self, app: Option<&str>) -> (Subscription, Vec<String>, Freshness) {
         let (regions, now) = (self.list_region_order(), self.get_time());
         let published = self.outputs.feed.published.get_or_insert_with(|| {
             let freshness = get_freshness(&self.node, &self.agent.table);
@@ -42,9 +41,18 @@ impl Driver {
                 freshness_time: now,
             }
         });
-        let Freshness { stale, incomplete } = published.freshness.select_app(app);
-        let synced = WatchEvent::Synced { regions: published.regions.clone(), stale, incomplete };
-        (self.outputs.feed.add_subscriber(), synced)
+        let (regions, freshness) = (published.regions.clone(), published.freshness.select_app(app));
+        (self.outputs.feed.add_subscriber(), regions, freshness)
+    }
+
+    /// Publishes [`FeedItem::Commit`] if any item has followed the last one.
+    pub(super) fn publish_commit(&mut self) {
+        if self.outputs.feed.sequence != self.outputs.feed.committed_sequence {
+            let (now, age) = (Instant::now(), self.get_time() - self.advance_time);
+            let feed = &mut self.outputs.feed;
+            feed.publish_item(FeedItem::Commit(now - age));
+            feed.committed_sequence = feed.sequence;
+        }
     }
 
     /// Ends the capture of changes after the last subscriber has left, and publishes the freshness.

@@ -32,6 +32,7 @@ use zroute_client::ApiAddress;
 
 use super::access::SocketKind;
 use super::client_connection::{self, ClientConnection};
+use super::resetting_socket::{ResettingSocket, has_http_1_1_request};
 use super::{ApiState, create_router, direct_lookups, routes};
 use crate::config::ApiListenAddress;
 use crate::socket_activation::{SocketName, SocketStore};
@@ -106,7 +107,7 @@ impl Listener {
                     listener.accept().await.map(|(stream, _)| tokio::spawn(connection.serve(stream)))
                 }
                 Self::Unix(listener) => {
-                    listener.accept().await.map(|(stream, _)| tokio::spawn(connection.serve(stream)))
+                    listener.accept().await.map(|(stream, _)| tokio::spawn(connection.serve_unix_socket(stream)))
                 }
             };
             if let Err(error) = result {
@@ -195,6 +196,18 @@ impl Stream for UnixStream {
     }
 }
 
+impl Stream for ResettingSocket {
+    const KIND: SocketKind = SocketKind::Unix;
+
+    fn deregister_socket(self) -> io::Result<OwnedFd> {
+        self.stream.deregister_socket()
+    }
+
+    fn register_socket(socket: OwnedFd) -> io::Result<Self> {
+        UnixStream::register_socket(socket).map(Self::new)
+    }
+}
+
 struct Connection {
     api: Arc<ApiState>,
     router: Router,
@@ -203,11 +216,23 @@ struct Connection {
 }
 
 impl Connection {
+    async fn serve_unix_socket(self, stream: UnixStream) {
+        match tokio::time::timeout(IDLE_TIMEOUT, has_http_1_1_request(&stream)).await {
+            Ok(Ok(true)) => self.serve(stream).await,
+            Ok(Ok(false)) => self.move_to_request_runtime(ResettingSocket::new(stream), Vec::new()),
+            Ok(Err(_)) | Err(_) => {}
+        }
+    }
+
     async fn serve<S: Stream>(self, mut stream: S) {
         let Ok(Some(unanswered)) = direct_lookups::serve_lookups(&self.api, &mut stream, S::KIND, IDLE_TIMEOUT).await
         else {
             return;
         };
+        self.move_to_request_runtime(stream, unanswered);
+    }
+
+    fn move_to_request_runtime<S: Stream>(self, stream: S, unanswered: Vec<u8>) {
         let socket = stream.deregister_socket();
         self.request_runtime.clone().spawn(async move {
             match socket.and_then(S::register_socket) {

@@ -130,7 +130,7 @@ pub(super) async fn print_changes(session: &mut Session, arguments: WatchArgumen
     let mut freshness = (false, false);
     while let Some(event) = stream.next().await? {
         match event {
-            WatchEvent::Unknown | WatchEvent::Heartbeat => continue,
+            WatchEvent::Unknown | WatchEvent::Heartbeat | WatchEvent::Commit { .. } => continue,
             WatchEvent::Freshness { stale, incomplete } if (stale, incomplete) == freshness => continue,
             WatchEvent::Freshness { stale, incomplete } | WatchEvent::Synced { stale, incomplete, .. } => {
                 freshness = (stale, incomplete);
@@ -174,6 +174,7 @@ fn format_event(event: &WatchEvent) -> String {
         }
         WatchEvent::Reset => "reset    this reader fell behind; a new snapshot follows".to_owned(),
         WatchEvent::Heartbeat => "heartbeat".to_owned(),
+        WatchEvent::Commit { .. } => "commit".to_owned(),
         WatchEvent::Unknown => "unknown".to_owned(),
     }
 }

@@ -20,3 +20,4 @@ mod stops;
 mod storage;
 mod upgrade;
 mod watch;
+mod watch_consistency;

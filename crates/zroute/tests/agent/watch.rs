@@ -29,7 +29,7 @@ impl Mirror {
         let skip_heartbeats = async {
             loop {
                 match self.stream.next().await.unwrap().unwrap() {
-                    WatchEvent::Heartbeat => {}
+                    WatchEvent::Heartbeat | WatchEvent::Commit { .. } => {}
                     event => break event,
                 }
             }
@@ -55,7 +55,7 @@ impl Mirror {
                 self.rows.clear();
                 (self.is_synced, self.reset_count) = (false, self.reset_count + 1);
             }
-            WatchEvent::Member { .. } | WatchEvent::Heartbeat => {}
+            WatchEvent::Member { .. } | WatchEvent::Heartbeat | WatchEvent::Commit { .. } => {}
             WatchEvent::Unknown => panic!("the client does not know a line"),
         }
         event

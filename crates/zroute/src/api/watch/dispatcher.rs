@@ -1,14 +1,15 @@
 //! The watch thread: it encodes each change once and queues it for the watchers of its app.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, PoisonError, Weak, mpsc};
+use std::time::Instant;
 
 use zroute_client::WatchEvent;
 use zroute_proto::{CapturedChanges, CapturedRow, NodeId, OmittedApps, RowChange};
 use zroute_table::Row;
 
-use super::queue::{Chunk, WatchQueue};
+use super::queue::{Chunk, Content, WatchQueue};
 use super::top::ChangeCounts;
 use crate::agent::{
     FeedItem, FeedReceiver, Freshness, MAX_QUEUED_CHANGE_BYTES, OwnerView, ProtocolHandle, ProtocolStopped, RowPage,
@@ -37,12 +38,12 @@ impl DispatcherHandle {
         WatchQueue::new(self.total_queued_bytes.clone())
     }
 
-    /// Adds `subscriber` to the feed. Also returns the `synced` line for the state from which it receives changes.
+    /// Adds `subscriber` to the feed. Also returns the regions and the freshness from which it receives changes.
     pub(super) async fn add_subscriber(
         &self,
         protocol: &ProtocolHandle,
         subscriber: Subscriber,
-    ) -> Result<(Subscription, WatchEvent), ProtocolStopped> {
+    ) -> Result<(Subscription, Vec<String>, Freshness), ProtocolStopped> {
         let new_subscribers = self.new_subscribers.clone();
         // The protocol thread does both steps, so subscribers have the order of their items in the feed.
         let subscribe = protocol.run_query(move |driver| {
@@ -63,6 +64,8 @@ pub(crate) struct Dispatcher {
     feed_sequence: u64,
     /// Lines of the current item that are not yet queued, by app.
     pending_text: HashMap<String, Vec<u8>>,
+    /// The apps whose watchers have lines without a commit, or `None` for all.
+    uncommitted_apps: Option<HashSet<String>>,
 }
 
 impl Dispatcher {
@@ -76,6 +79,7 @@ impl Dispatcher {
             feed_bytes: Arc::default(),
             feed_sequence: 0,
             pending_text: HashMap::new(),
+            uncommitted_apps: Some(HashSet::new()),
         };
         (dispatcher, DispatcherHandle { new_subscribers: sender, total_queued_bytes })
     }
@@ -97,10 +101,13 @@ impl Dispatcher {
             }
             FeedItem::Rows(owner, changes) => self.dispatch_changes(&owner, &changes),
             FeedItem::Page(page, omitted_apps) => self.dispatch_page(&page, &omitted_apps),
-            FeedItem::Member(owner) => self.broadcast_line(Some(owner.id), &encode_member_line(&owner)),
-            FeedItem::Regions(order) => self.broadcast_line(None, &encode_event_line(&WatchEvent::Regions { order })),
+            FeedItem::Member(owner) => self.broadcast_content(Some(owner.id), encode_member_line(&owner).into()),
+            FeedItem::Regions(order) => {
+                self.broadcast_content(None, encode_event_line(&WatchEvent::Regions { order }).into())
+            }
             FeedItem::Freshness { previous, current } => self.dispatch_freshness(previous.as_ref(), &current),
-            FeedItem::Heartbeat => self.broadcast_line(None, &encode_event_line(&WatchEvent::Heartbeat)),
+            FeedItem::Heartbeat => self.broadcast_content(None, Content::Heartbeat),
+            FeedItem::Commit(time) => self.dispatch_commit(time),
             FeedItem::Overflow => self.iter_queues().for_each(|queue| queue.mark_lagged()),
         }
     }
@@ -148,13 +155,24 @@ impl Dispatcher {
         self.queue_pending_text(owner.id);
     }
 
-    fn dispatch_freshness(&self, previous: Option<&TableFreshness>, current: &TableFreshness) {
-        for (app, queues) in &self.watchers_by_app {
-            let app = Some(app.as_str()).filter(|app| *app != ALL_APPS);
-            let freshness @ Freshness { stale, incomplete } = current.select_app(app);
+    fn dispatch_freshness(&mut self, previous: Option<&TableFreshness>, current: &TableFreshness) {
+        for (key, queues) in &self.watchers_by_app {
+            let app = Some(key.as_str()).filter(|app| *app != ALL_APPS);
+            let freshness = current.select_app(app);
             if previous.is_none_or(|previous| previous.select_app(app) != freshness) {
-                self.queue_text(None, &encode_event_line(&WatchEvent::Freshness { stale, incomplete }), queues);
+                self.queue_content(None, Content::Freshness(freshness), queues);
+                self.uncommitted_apps.iter_mut().for_each(|apps| _ = apps.insert(key.clone()));
             }
+        }
+    }
+
+    fn dispatch_commit(&mut self, time: Instant) {
+        match self.uncommitted_apps.replace(HashSet::new()) {
+            Some(apps) => {
+                let queues = apps.iter().filter_map(|app| self.watchers_by_app.get(app)).flatten();
+                self.queue_content(None, Content::Commit(time), queues);
+            }
+            None => self.queue_content(None, Content::Commit(time), self.watchers_by_app.values().flatten()),
         }
     }
 
@@ -188,7 +206,7 @@ impl Dispatcher {
         let (app, mut text) = self.pending_text.remove_entry(app).unwrap_or_else(|| (app.to_owned(), Vec::new()));
         write_line(&mut text);
         if text.len() >= CHUNK_BYTES {
-            self.queue_text(Some(owner), &text, &self.watchers_by_app[&app]);
+            self.queue_text(owner, app, text);
         } else {
             self.pending_text.insert(app, text);
         }
@@ -196,21 +214,29 @@ impl Dispatcher {
 
     fn queue_pending_text(&mut self, owner: NodeId) {
         for (app, text) in std::mem::take(&mut self.pending_text) {
-            self.queue_text(Some(owner), &text, &self.watchers_by_app[&app]);
+            self.queue_text(owner, app, text);
         }
     }
 
-    fn broadcast_line(&self, owner: Option<NodeId>, line: &[u8]) {
-        self.queue_text(owner, line, self.watchers_by_app.values().flatten());
+    fn queue_text(&mut self, owner: NodeId, app: String, text: Vec<u8>) {
+        self.queue_content(Some(owner), text.into(), &self.watchers_by_app[&app]);
+        if let Some(apps) = &mut self.uncommitted_apps {
+            apps.insert(app);
+        }
     }
 
-    fn queue_text<'a>(
+    fn broadcast_content(&mut self, owner: Option<NodeId>, content: Content) {
+        self.queue_content(owner, content, self.watchers_by_app.values().flatten());
+        self.uncommitted_apps = None;
+    }
+
+    fn queue_content<'a>(
         &self,
         owner: Option<NodeId>,
-        text: &[u8],
+        content: Content,
         queues: impl IntoIterator<Item = &'a Weak<WatchQueue>>,
     ) {
-        let chunk = Arc::new(Chunk::new(self.feed_sequence, owner, text, &self.total_queued_bytes));
+        let chunk = Arc::new(Chunk::new(self.feed_sequence, owner, content, &self.total_queued_bytes));
         queues.into_iter().filter_map(Weak::upgrade).for_each(|queue| queue.push_chunk(&chunk));
         self.enforce_total_limit();
     }

@@ -9,6 +9,7 @@ mod queue;
 pub(super) mod top;
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use axum::extract::State;
 use axum::response::Response;
@@ -19,14 +20,14 @@ use zroute_client::WatchEvent;
 pub(crate) use self::dispatcher::Dispatcher;
 pub(super) use self::dispatcher::DispatcherHandle;
 use self::dispatcher::Subscriber;
-use self::queue::WatchQueue;
+use self::queue::{StatusEncoder, WatchQueue};
 use super::error::{ApiError, ApiResult};
 use super::json::{encode_event_line, encode_member_line, write_upsert_line};
 use super::parameters::{Query, parse_optional_name};
 use super::scan::Scan;
 use super::stream::{StreamError, StreamSender};
 use super::{ApiState, JSON_LINES};
-use crate::agent::RowFilter;
+use crate::agent::{Freshness, RowFilter};
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -48,7 +49,7 @@ pub(super) async fn watch_changes(
     let app = parse_optional_name("app", parameters.app)?;
     api.agent.check_ready()?;
     let (sender, response) = StreamSender::create(&api, JSON_LINES)?;
-    let watcher = Watcher { api, app, sender };
+    let watcher = Watcher { api, app, sender, request_time: Instant::now() };
     tokio::spawn(async move {
         tokio::select! {
             () = watcher.run(parameters.snapshot.unwrap_or(true)) => {}
@@ -62,6 +63,7 @@ struct Watcher {
     api: Arc<ApiState>,
     app: Option<String>,
     sender: StreamSender,
+    request_time: Instant,
 }
 
 impl Watcher {
@@ -81,13 +83,16 @@ impl Watcher {
         let queue = Arc::new(self.api.dispatcher.create_queue());
         let subscriber = Subscriber::Watcher { app: self.app.clone(), queue: Arc::downgrade(&queue) };
         let subscribe = self.api.dispatcher.add_subscriber(&self.api.agent.protocol, subscriber);
-        let (_subscription, synced) = subscribe.await.map_err(ApiError::from)?;
+        let (_subscription, regions, table_freshness) = subscribe.await.map_err(ApiError::from)?;
         if needs_snapshot {
             self.send_snapshot(&queue).await?;
         }
-        self.sender.send_chunk(encode_event_line(&synced)).await?;
+        let mut status =
+            StatusEncoder { request_time: self.request_time, table_freshness, is_behind: queue.is_behind()? };
+        let Freshness { stale, incomplete } = status.get_freshness();
+        self.sender.send_chunk(encode_event_line(&WatchEvent::Synced { regions, stale, incomplete })).await?;
         loop {
-            self.sender.send_chunk(queue.take_text().await?).await?;
+            self.sender.send_chunk(queue.take_text(&mut status).await?).await?;
         }
     }
 

@@ -1,4 +1,6 @@
 //! The encoded lines that wait for one watcher.
+//!
+//! A watcher's rows are as old as its oldest waiting line. So it is told that they are stale ahead of the queue.
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -6,8 +8,12 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Instant;
 
 use tokio::sync::Notify;
+use zroute_client::WatchEvent;
 use zroute_proto::NodeId;
+use zroute_table::STALE_TIMEOUT;
 
+use crate::agent::Freshness;
+use crate::api::json::encode_event_line;
 use crate::api::stream::{CHUNK_BYTES, StreamError};
 
 /// A watcher with more queued bytes is reset. A change of 100,000 typical rows fits.
@@ -36,19 +42,69 @@ impl Drop for Charge {
     }
 }
 
+pub(super) enum Content {
+    Lines(Box<[u8]>),
+    Freshness(Freshness),
+    Heartbeat,
+    Commit(Instant),
+}
+
+impl From<Vec<u8>> for Content {
+    fn from(lines: Vec<u8>) -> Self {
+        Self::Lines(lines.as_slice().into())
+    }
+}
+
+impl Content {
+    fn count_text_bytes(&self) -> usize {
+        if let Self::Lines(lines) = self { lines.len() } else { 0 }
+    }
+}
+
 /// Whole lines. Watchers with the same filter share one chunk.
 pub(super) struct Chunk {
     feed_sequence: u64,
     /// The owner that the lines are about.
     owner: Option<NodeId>,
-    text: Box<[u8]>,
+    content: Content,
+    creation_time: Instant,
     charge: Charge,
 }
 
 impl Chunk {
-    pub(super) fn new(feed_sequence: u64, owner: Option<NodeId>, text: &[u8], total_bytes: &Arc<AtomicUsize>) -> Self {
-        let charge = Charge::new(text.len() + CHUNK_OVERHEAD_BYTES, total_bytes);
-        Self { feed_sequence, owner, text: text.into(), charge }
+    pub(super) fn new(
+        feed_sequence: u64,
+        owner: Option<NodeId>,
+        content: Content,
+        total_bytes: &Arc<AtomicUsize>,
+    ) -> Self {
+        let charge = Charge::new(content.count_text_bytes() + CHUNK_OVERHEAD_BYTES, total_bytes);
+        Self { feed_sequence, owner, content, creation_time: Instant::now(), charge }
+    }
+}
+
+/// Writes the lines that differ between the watchers of one app.
+pub(super) struct StatusEncoder {
+    /// When the agent received the request.
+    pub(super) request_time: Instant,
+    /// As of the last chunk that was taken.
+    pub(super) table_freshness: Freshness,
+    /// The watcher has been told that its rows are stale because of its backlog.
+    pub(super) is_behind: bool,
+}
+
+impl StatusEncoder {
+    pub(super) fn get_freshness(&self) -> Freshness {
+        Freshness { stale: self.table_freshness.stale || self.is_behind, ..self.table_freshness }
+    }
+
+    fn encode_freshness(&self) -> Vec<u8> {
+        let Freshness { stale, incomplete } = self.get_freshness();
+        encode_event_line(&WatchEvent::Freshness { stale, incomplete })
+    }
+
+    fn encode_commit(&self, time: Instant) -> Vec<u8> {
+        encode_event_line(&WatchEvent::Commit { elapsed_ms: (time - self.request_time).as_millis() as u64 })
     }
 }
 
@@ -80,20 +136,41 @@ impl Backlog {
         }
     }
 
+    fn is_behind(&self) -> bool {
+        self.chunks.front().is_some_and(|chunk| chunk.creation_time.elapsed() >= STALE_TIMEOUT)
+    }
+
     /// Removes chunks until the next one would make the text longer than [`CHUNK_BYTES`].
-    fn take_text(&mut self) -> Vec<u8> {
-        let mut text = Vec::new();
-        while let Some(chunk) =
-            self.chunks.pop_front_if(|chunk| text.is_empty() || text.len() + chunk.text.len() <= CHUNK_BYTES)
+    fn take_text(&mut self, status: &mut StatusEncoder) -> Vec<u8> {
+        let (mut text, mut last_commit) = (Vec::new(), None);
+        // An empty queue proves nothing, since the agent may have been paused.
+        if !self.chunks.is_empty() && std::mem::replace(&mut status.is_behind, self.is_behind()) != status.is_behind {
+            text = status.encode_freshness();
+        }
+        while let Some(chunk) = self
+            .chunks
+            .pop_front_if(|chunk| text.is_empty() || text.len() + chunk.content.count_text_bytes() <= CHUNK_BYTES)
         {
             self.chunk_bytes -= chunk.charge.byte_count;
             if chunk.feed_sequence > self.last_snapshot_sequence {
                 self.snapshot_sequences = HashMap::new();
             }
             let snapshot_sequence = chunk.owner.and_then(|owner| self.snapshot_sequences.get(&owner));
-            if snapshot_sequence.is_none_or(|&sequence| chunk.feed_sequence > sequence) {
-                text.extend_from_slice(&chunk.text);
+            match &chunk.content {
+                _ if snapshot_sequence.is_some_and(|&sequence| chunk.feed_sequence <= sequence) => {}
+                Content::Lines(lines) => text.extend_from_slice(lines),
+                Content::Freshness(freshness) => {
+                    status.table_freshness = *freshness;
+                    text.extend(status.encode_freshness());
+                }
+                Content::Heartbeat if status.is_behind => text.extend(status.encode_freshness()),
+                Content::Heartbeat => text.extend(encode_event_line(&WatchEvent::Heartbeat)),
+                Content::Commit(time) => last_commit = Some((text.len(), *time)),
             }
+        }
+        // The last commit stands for the others, so a watcher with a backlog gets few additional lines.
+        if let Some((offset, time)) = last_commit {
+            text.splice(offset..offset, status.encode_commit(time));
         }
         if self.chunks.is_empty() {
             self.chunks.shrink_to(RETAINED_SLOT_COUNT);
@@ -116,16 +193,24 @@ impl WatchQueue {
     }
 
     pub(super) fn push_chunk(&self, chunk: &Arc<Chunk>) {
-        let is_full = self.update_backlog(|backlog| {
+        let queued_bytes = self.update_backlog(|backlog| {
             backlog.chunk_bytes += chunk.charge.byte_count;
             backlog.chunks.push_back(chunk.clone());
-            backlog.chunk_bytes > MAX_QUEUED_BYTES
+            backlog.chunk_bytes
         });
-        match is_full {
-            Ok(true) => self.mark_lagged(),
-            Ok(false) => self.changed.notify_one(),
-            Err(_) => {}
+        match queued_bytes {
+            Ok(byte_count) if byte_count > MAX_QUEUED_BYTES => self.mark_lagged(),
+            // A few lines are written together with their commit.
+            Ok(byte_count) if byte_count >= CHUNK_BYTES || matches!(chunk.content, Content::Commit(_)) => {
+                self.changed.notify_one()
+            }
+            _ => {}
         }
+    }
+
+    /// Returns whether a line has waited for [`STALE_TIMEOUT`].
+    pub(super) fn is_behind(&self) -> Result<bool, StreamError> {
+        self.update_backlog(|backlog| backlog.is_behind())
     }
 
     /// Records that the snapshot has read `owners` at `feed_sequence`.
@@ -152,9 +237,9 @@ impl WatchQueue {
     }
 
     /// Waits for lines that are newer than the snapshot, and returns some.
-    pub(super) async fn take_text(&self) -> Result<Vec<u8>, StreamError> {
+    pub(super) async fn take_text(&self, status: &mut StatusEncoder) -> Result<Vec<u8>, StreamError> {
         loop {
-            let text = self.update_backlog(Backlog::take_text)?;
+            let text = self.update_backlog(|backlog| backlog.take_text(status))?;
             if !text.is_empty() {
                 return Ok(text);
             }
