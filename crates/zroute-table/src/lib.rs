@@ -57,7 +57,7 @@ mod visibility;
 mod writer;
 
 pub use error::{CapacityError, LookupError, OpenError};
-pub use layout::{ID_RANK_COUNT, compute_id_rank};
+pub use layout::{ID_RANK_COUNT, boot_clock::read_boot_clock, compute_id_rank};
 pub use reader::{
     Freshness, Instance, InstanceBuffer, InstanceRef, LastKnownReader, MAX_EXCLUDED_ROUTES, Order, Query, Reader,
     Route, STALE_TIMEOUT, Scope, Selection,

@@ -41,6 +41,8 @@ pub(crate) const DIRECTORY: usize = 12;
 pub(crate) const TEMPLATES: usize = 13;
 /// Nonzero from before a change of the topology until [`TOPOLOGY_SEQUENCE`] has risen.
 pub(crate) const IS_CHANGING_TOPOLOGY: usize = 14;
+/// The [`RenewalClock`](super::boot_clock::RenewalClock) of [`RENEWAL_TIME`]. It is stored after that, and loaded before it.
+pub(crate) const RENEWAL_CLOCK: usize = 15;
 /// Counts the commits that changed routes. It has its own cache line, which lookups do not read.
 pub(crate) const COMMIT_SEQUENCE: usize = 16;
 /// [`WRITER_FORMAT_VERSION`]. Earlier writers had their record map here, so they refuse the table.

@@ -6,6 +6,7 @@
 //! leaves are row [`record`]s, which may share a [`template`]. All three are immutable: a commit writes copies and then
 //! replaces one slot for each app, so the file is valid after every store.
 
+pub(crate) mod boot_clock;
 pub(crate) mod directory;
 pub(crate) mod gaps;
 pub(crate) mod header;

@@ -43,6 +43,7 @@ use crate::{
     error::ReadResult,
     label::fold_case,
     layout::{
+        boot_clock::{RenewalClock, read_coarse_boot_clock_ms},
         directory::{EMPTY_SLOT, decode_slot, iter_slots},
         header,
         record::Record,
@@ -330,12 +331,16 @@ impl fmt::Debug for Reader {
 #[inline]
 fn load_status(memory: &Memory) -> (bool, u64) {
     let words = memory.get_words();
+    let clock = words.acquire(header::RENEWAL_CLOCK).ok().and_then(RenewalClock::decode);
     // A writer that moves to another file marks this one as superseded before it expires it.
     let renewal_time = words.acquire(header::RENEWAL_TIME).unwrap_or(0);
     let is_superseded = !matches!(words.acquire(header::SUPERSEDED), Ok(0));
     let is_invalid = renewal_time == 0 || renewal_time == memory.get_invalid_renewal_time();
     let now_ms = header::read_clock_ms();
-    let age_ms = if is_invalid { u64::MAX } else { now_ms.wrapping_sub(renewal_time) };
+    let age_with_suspensions_ms = clock.map_or(0, |clock| {
+        read_coarse_boot_clock_ms().saturating_sub(renewal_time.saturating_add_signed(clock.offset_ms))
+    });
+    let age_ms = if is_invalid { u64::MAX } else { now_ms.wrapping_sub(renewal_time).max(age_with_suspensions_ms) };
     (is_superseded || now_ms >= memory.get_path_lease_end(), age_ms)
 }
 

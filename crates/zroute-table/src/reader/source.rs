@@ -13,7 +13,10 @@ use rustix::fs::OFlags;
 
 use crate::{
     OpenError,
-    layout::{get_staging_path, header},
+    layout::{
+        boot_clock::{RenewalClock, get_boot_hash},
+        get_staging_path, header,
+    },
     shared_memory::{Memory, WORD_BYTES},
 };
 
@@ -117,6 +120,14 @@ pub(super) fn remap_grown_table(current: &ArcSwap<Memory>, memory: &Arc<Memory>)
     true
 }
 
+/// Returns whether the table is on a disk, and was last renewed under another boot ID than this process sees.
+fn may_be_of_earlier_boot(memory: &Memory) -> bool {
+    const TMPFS_MAGIC: rustix::fs::FsWord = 0x0102_1994;
+    let clock = memory.get_words().acquire(header::RENEWAL_CLOCK).ok().and_then(RenewalClock::decode);
+    let is_on_tmpfs = |file| rustix::fs::fstatfs(file).is_ok_and(|statistics| statistics.f_type == TMPFS_MAGIC);
+    !memory.get_file().is_some_and(is_on_tmpfs) && clock.is_some_and(|clock| clock.boot_hash != get_boot_hash())
+}
+
 fn open_memory(path: &Path) -> Result<Memory, OpenError> {
     let convert = |cause: io::Error| OpenError::Io { path: path.into(), cause };
     // Without the flag, opening a FIFO would block.
@@ -143,9 +154,13 @@ fn open_memory(path: &Path) -> Result<Memory, OpenError> {
             (memory.get_words().len() * WORD_BYTES, expected.saturating_mul(WORD_BYTES));
         return Err(OpenError::Truncated { path: path.into(), byte_count, expected_byte_count });
     }
-    // A renewal in the future was before a reboot, and must not count when the new uptime reaches it.
+    let is_of_earlier_boot = may_be_of_earlier_boot(&memory);
+    if is_of_earlier_boot && !memory.has_writer() {
+        return Err(convert(io::Error::new(io::ErrorKind::NotFound, "the table is from before the host's last boot")));
+    }
+    // A renewal in the future was also before a reboot, and must not count when the new uptime reaches it.
     let renewal_time = memory.get_words().acquire(header::RENEWAL_TIME).unwrap_or(0);
-    if renewal_time > header::read_clock_ms() {
+    if is_of_earlier_boot || renewal_time > header::read_clock_ms() {
         memory.set_invalid_renewal_time(renewal_time);
     }
     Ok(memory)

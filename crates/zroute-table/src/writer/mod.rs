@@ -30,7 +30,7 @@ mod topology;
 mod trie;
 mod validation;
 
-use std::{fmt, io, path::PathBuf, time::Instant};
+use std::{fmt, io, path::PathBuf, time::Duration};
 
 pub use self::{app_rows::RowCursor, gaps::GapApps, topology::OwnerInfo};
 use self::{
@@ -40,6 +40,7 @@ use self::{
 use crate::{
     CapacityError, MAX_OWNERS, MAX_ROWS, OwnerIndex, OwnerVisibility, Reader, RegionIndex, Row, RowSummary, Withdrawal,
     layout::{
+        boot_clock::{RenewalClock, get_boot_hash, read_boot_clock},
         header,
         record::{MAX_FIXED_WORDS, WRITE_TIME_BYTES},
         topology::OwnerField,
@@ -97,14 +98,19 @@ impl Writer {
 
     /// Keeps lookups from being stale for [`STALE_TIMEOUT`](crate::STALE_TIMEOUT) from now. A new table is stale.
     pub fn renew_freshness(&mut self) {
-        self.renew_freshness_from(Instant::now());
+        self.renew_freshness_from(read_boot_clock());
     }
 
-    /// Like [`Self::renew_freshness`], counting from `time`. Take `time` before deciding that the table is current:
-    /// a pause of the process after that decision then cannot make an outdated table fresh.
-    pub fn renew_freshness_from(&mut self, time: Instant) {
-        let renewal_time = header::read_clock_ms().saturating_sub(time.elapsed().as_millis() as u64);
-        self.heap.memory.publish(header::RENEWAL_TIME, renewal_time);
+    /// Like [`Self::renew_freshness`], counting from `time` on [`read_boot_clock`]. Take `time` before deciding that the
+    /// table is current: a pause of the process after that decision then cannot make an outdated table fresh.
+    pub fn renew_freshness_from(&mut self, time: Duration) {
+        // In this order, a pause between the two readings only makes the renewal older.
+        let (monotonic_ms, boot_ms) = (header::read_clock_ms(), read_boot_clock().as_millis());
+        let clock = RenewalClock { offset_ms: boot_ms as i64 - monotonic_ms as i64, boot_hash: get_boot_hash() };
+        self.heap
+            .memory
+            .publish(header::RENEWAL_TIME, (time.as_millis() as u64).saturating_sub_signed(clock.offset_ms));
+        self.heap.memory.publish(header::RENEWAL_CLOCK, clock.encode());
     }
 
     /// Makes the table stale at once, until the next renewal.

@@ -116,7 +116,7 @@ fn stale_error_carries_the_last_known_routes() {
     assert!(matches!(reader.pick("web", 0), Err(LookupError::Stale(Some(route))) if route.id() == "first"));
     assert!(matches!(reader.lookup("web", 8), Err(LookupError::Stale(instances)) if instances.len() == 1));
     assert_eq!(reader.pick("unknown", 0), Err(LookupError::Stale(None)));
-    writer.renew_freshness_from(start - Duration::from_millis(100));
+    writer.renew_freshness_from(zroute_table::read_boot_clock() - start.elapsed() - Duration::from_millis(100));
     assert!(!reader.is_fresh());
     writer.renew_freshness();
     assert!(reader.pick("web", 0).is_ok());

@@ -13,6 +13,7 @@ use zroute_proto::{
     CheckFailure, CheckUpdate, Contacts, DiskError, Event, Network, Node, NodeId, SurveyReport, Time, Write,
     WriteError, WriteId,
 };
+use zroute_table::read_boot_clock;
 use zroute_transport::{CloseReason, ClusterKeys, Transport, TransportEvent};
 
 use super::feed::Feed;
@@ -126,13 +127,13 @@ impl Driver {
     }
 
     pub(super) fn get_time(&self) -> Time {
-        self.agent.start_time.elapsed()
+        read_boot_clock() - self.agent.start_time
     }
 
     fn poll_transport(&mut self, timeout: Duration) -> anyhow::Result<()> {
         let Self { agent, node, transport, peer_errors, .. } = self;
         let mut handle_event = |event: TransportEvent<'_>| {
-            let now = agent.start_time.elapsed();
+            let now = read_boot_clock() - agent.start_time;
             match event {
                 TransportEvent::Connected(connection) => node.handle_connected(now, connection),
                 TransportEvent::Datagram(connection, datagram) => node.handle_datagram(now, connection, datagram),
@@ -177,6 +178,9 @@ impl Driver {
         self.next_renewal_time = now + RENEWAL_INTERVAL;
         if self.agent.is_ready() && self.node.is_fresh() {
             self.write_renewal();
+        } else if !self.agent.table.is_fresh() {
+            // The clock of earlier readers omits a suspension.
+            self.node.table_mut().expire_freshness();
         }
         self.maintain_feed();
         self.publish_commit();

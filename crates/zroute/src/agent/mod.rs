@@ -26,7 +26,7 @@ pub(crate) mod watchdog;
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Mutex, PoisonError};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, SystemTime};
 
 use zroute_client::Status;
 use zroute_table::Reader;
@@ -57,7 +57,8 @@ pub(crate) struct Agent {
     pub(crate) page_budget: PageBudget,
     /// The fields of the status that never change.
     constant_status: Status,
-    start_time: Instant,
+    /// The origin of the state machine's time, on a clock for which a suspension of the host is a pause.
+    start_time: Duration,
     is_ready: AtomicBool,
     /// The table is the previous process's, so it answers lookups before the agent is ready.
     pub(crate) has_resumed_table: bool,

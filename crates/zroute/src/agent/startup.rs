@@ -6,10 +6,9 @@ use std::io::ErrorKind;
 use std::net::{SocketAddr, UdpSocket};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::Context;
-use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
@@ -19,7 +18,7 @@ use zroute_proto::log::Replay;
 use zroute_proto::{
     CheckUpdate, Config, Node, PROTOCOL_VERSION, Startup, can_resume_table, hide_table_of_earlier_boot,
 };
-use zroute_table::Writer;
+use zroute_table::{Writer, read_boot_clock};
 use zroute_transport::{ClusterKeys, Transport, TransportConfig};
 
 use super::data_directory::{LOG_FILE, QUARANTINE_FILE, STATUS_FILE, lock_file};
@@ -97,7 +96,7 @@ impl PreparedAgent {
         let (table, has_resumed_table) = (writer.create_reader()?, writer.iter_owners().next().is_some());
         let frontends = Frontends::start(frontend_sockets, &table)?;
         let mut node = create_node(config, boot_id, &directory, writer, replay)?;
-        let start_time = Instant::now();
+        let start_time = read_boot_clock();
         muted_nodes.iter().for_each(|name| node.set_muted(name, true));
         if has_resumed_table {
             frontends.mark_published();
@@ -270,7 +269,7 @@ fn create_node(
         replay,
         contacts: directory.load_contacts(),
         unix_time_us: get_unix_time().as_micros() as u64,
-        host_time: clock_gettime(ClockId::Boottime).try_into()?,
+        host_time: read_boot_clock(),
         boot_id,
         seed: rand::random(),
     };
