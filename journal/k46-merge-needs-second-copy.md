@@ -14,7 +14,7 @@ Deleting the rewritten rows first would need less space, but watchers would see 
 which took healthy routes away after half of the kills of `storage_kill_load.py --full`.
 
 **Cost.** Lookups of that owner are stale during the step, and can have a part of the merge. A kill within it, or an estimate that proves too low, leaves the owner
-hidden until it is fetched again. Staged pages can take as much memory as the table's file system has, up to 600 MiB.
+[last known](k127-kill-on-full-table-loses-routes.md) until it is fetched again. Staged pages can take as much memory as the table's file system has, up to 600 MiB.
 
 **Tests.** `missed_deletes_rewrites_and_replacements_merge_without_space_for_a_second_copy`, `missed_deletes_need_more_space_than_the_table_has.py`
 and `missed_rewrite_never_merges_on_half_empty_table.py`.

@@ -92,15 +92,25 @@ impl Replica {
 
     /// Returns whether one of `changes` routes a row whose withdrawal has no known version.
     pub(crate) fn may_undo_withdrawal(&self, store: &Store, changes: &ChangeStream) -> bool {
-        let Some(withdrawals) = &self.withdrawals else { return false };
-        let is_unknown = |id: &str| {
-            store.table.get_withdrawal(self.index, id).is_some() && !withdrawals.versions_by_id.contains_key(id)
-        };
         let mut may_undo = false;
-        changes.visit_slices(|slice| {
-            may_undo |= ChangeIter(slice).any(|change| change.is_routable() && is_unknown(change.id))
-        });
+        if self.withdrawals.is_some() {
+            changes.visit_slices(|slice| may_undo |= self.routes_unknown_withdrawal(store, ChangeIter(slice)));
+        }
         may_undo
+    }
+
+    /// Like [`Self::may_undo_withdrawal`], for decoded changes.
+    pub(crate) fn routes_unknown_withdrawal<'a>(
+        &self,
+        store: &Store,
+        mut changes: impl Iterator<Item = Change<'a>>,
+    ) -> bool {
+        let Some(withdrawals) = &self.withdrawals else { return false };
+        changes.any(|change| {
+            change.is_routable()
+                && store.table.get_withdrawal(self.index, change.id).is_some()
+                && !withdrawals.versions_by_id.contains_key(change.id)
+        })
     }
 
     /// Returns the number of ids that [`Self::withdraw_row`] has recorded.

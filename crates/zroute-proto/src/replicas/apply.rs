@@ -164,8 +164,11 @@ impl ReplicaStore {
         let end = staged.header.get_versions().end;
         let versions = staged.next_version..end.min(staged.next_version + MAX_ATOMIC_CHANGES as u64);
         slice.change_count += versions.end - versions.start;
-        if staged.is_started() && self.members[staged.index].replica.versions.contains_range(&(versions.start..end)) {
-            // A merge has delivered the rest.
+        let member = &self.members[staged.index];
+        if staged.is_started()
+            && (member.replica.versions.contains_range(&(versions.start..end)) || member.unfinished_merge.is_some())
+        {
+            // A merge delivers the rest.
             self.sliced_owners.remove(&staged.index);
             self.members[staged.index].sliced_end = 0;
         } else if staged.is_started() || self.admit_transaction(env, staged.index, &staged.header, &staged.changes) {
@@ -276,8 +279,9 @@ impl ReplicaStore {
     ) -> Option<&'static str> {
         let (replica, change_count) = (&self.members[index].replica, header.change_count as usize);
         // The merge that confirms the owner also has the stop that did not fit, so it need not hide the owner.
-        if self.members[index].confirmation != Confirmation::Confirmed
-            && replica.may_undo_withdrawal(&self.store, changes)
+        if self.members[index].unfinished_merge.is_some()
+            || (self.members[index].confirmation != Confirmation::Confirmed
+                && replica.may_undo_withdrawal(&self.store, changes))
         {
             return Some("table space");
         }

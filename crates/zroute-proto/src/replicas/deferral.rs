@@ -2,7 +2,7 @@
 
 use zroute_table::{OwnerIndex, Withdrawal};
 
-use super::{Confirmation, ReplicaEvent, ReplicaStore};
+use super::{ReplicaEvent, ReplicaStore};
 use crate::data::change::{Change, ChangeIter};
 use crate::data::label::NodeId;
 use crate::data::store::find_withdrawal_reason;
@@ -154,12 +154,7 @@ impl ReplicaStore {
         {
             return;
         }
-        let covers_answer = match &member.confirmation {
-            Confirmation::Needed | Confirmation::Asking => false,
-            Confirmation::Answered { target } => member.replica.covers(target),
-            Confirmation::Confirmed | Confirmation::OwnRecovery => true,
-        };
-        if !covers_answer {
+        if !member.covers_answer(member.unfinished_merge.as_deref()) {
             member.is_monotonic = false;
             self.save_visibility_inputs(index);
             self.update_visibility(env, index);

@@ -189,6 +189,9 @@ impl ReplicaStore {
         }
         member.liveness = liveness;
         self.update_visibility(env, index);
+        if liveness == Liveness::Dead {
+            self.discard_unfinished_merge(env, index);
+        }
         self.save_lost_state(env, index);
     }
 
@@ -219,7 +222,7 @@ impl ReplicaStore {
         self.replica_events.push_back(ReplicaEvent::Cleared(index));
         let member = &mut self.members[index];
         member.replica.clear(&mut self.store);
-        (member.quarantined, member.deferral) = (None, None);
+        (member.quarantined, member.deferral, member.unfinished_merge) = (None, None, None);
         self.commit_rows(env, index);
     }
 }

@@ -2,7 +2,7 @@
 
 use std::ops::Add;
 
-use zroute_table::{CapacityError, OwnerIndex, Row};
+use zroute_table::{CapacityError, OwnerIndex, OwnerVisibility, Row};
 
 use super::{Confirmation, ReplicaEvent, ReplicaStore};
 use crate::data::change::Change;
@@ -96,7 +96,15 @@ impl ReplicaStore {
         transfer: &Transfer,
         fallback: MergeMode,
     ) -> Option<MergeMode> {
-        let excess = (self.find_tombstone_excess(index, snapshot, transfer))
+        let member = &self.members[index];
+        let changes = transfer.iter_held_entries(snapshot).chain(snapshot.iter_entries()).map(|(_, change)| change);
+        // The merge that confirms the owner also has the stop that did not fit, so it need not hide the owner.
+        let hides_routes = member.may_be_alive()
+            && member.visibility.routes != OwnerVisibility::Hidden
+            && member.replica.routes_unknown_withdrawal(&self.store, changes)
+            && !member.covers_answer(Some(&snapshot.get_coverage()));
+        let excess = (hides_routes.then_some("table space"))
+            .or_else(|| self.find_tombstone_excess(index, snapshot, transfer))
             .or_else(|| self.find_row_excess(env, index, snapshot, transfer));
         if excess.is_none() && self.reserve_for_pages(index, snapshot, transfer).is_ok() {
             return Some(MergeMode::Atomic);
@@ -211,6 +219,7 @@ impl ReplicaStore {
         if mode == MergeMode::Atomic {
             replica.apply_entries(&mut self.store, transfer.iter_held_entries(snapshot), |_| true);
             replica.merge(&mut self.store, snapshot, |_| true);
+            self.members[index].unfinished_merge = None;
         } else if !self.merge_in_slices(env, index, snapshot, &transfer) {
             return false;
         }
@@ -242,6 +251,14 @@ impl ReplicaStore {
     pub(super) fn is_mergeable(&mut self, env: &mut Environment, index: OwnerIndex, snapshot: &Snapshot) -> bool {
         let (member, transfer) = (&self.members[index], self.transfers.get(index));
         if !member.accepts_rows() {
+            return false;
+        }
+        if let Some(merged) =
+            member.unfinished_merge.as_ref().filter(|merged| !snapshot.get_coverage().includes(merged))
+        {
+            if snapshot.epoch.start > merged.epoch {
+                self.discard_unfinished_merge(env, index);
+            }
             return false;
         }
         if let Some(transfer) = transfer.filter(|transfer| !transfer.is_continued_by(snapshot)) {
@@ -303,6 +320,9 @@ impl ReplicaStore {
         }
         if member.replica.is_loading {
             return self.abandon_transfer(env, index);
+        }
+        if member.unfinished_merge.is_some() {
+            return self.discard_unfinished_merge(env, index);
         }
         if member.ahead_of_epoch.replace(epoch).is_none() {
             let (owner, coverage) = (member.id, member.replica.get_coverage());

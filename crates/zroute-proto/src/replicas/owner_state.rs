@@ -48,6 +48,9 @@ pub(crate) struct OwnerState {
     pub(super) sliced_end: u64,
     /// Versions that the owner sealed with invalid content. Only a merge delivers them.
     pub quarantined: Option<Box<Coverage>>,
+    /// The new versions of a sliced merge that has not ended. The rows are a mix of the replica's and of later ones, without
+    /// the tombstones. They are last known, but neither read nor served, and only a merge with these versions changes them.
+    pub unfinished_merge: Option<Box<Coverage>>,
     /// Committed changes that do not fit here.
     pub(super) deferral: Option<Box<Deferral>>,
     /// The replica includes all that this node has ever shown of the owner, so reading it shows no version going back.
@@ -94,6 +97,7 @@ impl OwnerState {
             staged_bytes: 0,
             sliced_end: 0,
             quarantined: None,
+            unfinished_merge: None,
             deferral: None,
             is_monotonic: false,
 
@@ -134,7 +138,7 @@ impl OwnerState {
 
     /// Returns whether a transaction or a snapshot is being applied in slices.
     pub(crate) fn is_partly_applied(&self) -> bool {
-        self.staged_bytes > 0 || self.replica.is_loading
+        self.staged_bytes > 0 || self.replica.is_loading || self.unfinished_merge.is_some()
     }
 
     pub(crate) fn to_head(&self) -> Head {
@@ -150,6 +154,20 @@ impl OwnerState {
     pub(super) fn complete_load(&mut self) -> bool {
         self.state_before_load = None;
         std::mem::take(&mut self.replica.is_loading)
+    }
+
+    /// Returns whether the replica, with the versions of `added`, has all that the owner had committed at this node's start.
+    pub(super) fn covers_answer(&self, added: Option<&Coverage>) -> bool {
+        match &self.confirmation {
+            Confirmation::Needed | Confirmation::Asking => false,
+            Confirmation::Answered { target } => {
+                let missing =
+                    Coverage { epoch: target.epoch, versions: target.versions.difference(&self.replica.versions) };
+                self.replica.covers(target)
+                    || added.is_some_and(|added| added.epoch > missing.epoch || added.includes(&missing))
+            }
+            Confirmation::Confirmed | Confirmation::OwnRecovery => true,
+        }
     }
 
     /// Returns whether a committed change exceeds a budget here.
@@ -176,6 +194,7 @@ impl OwnerState {
             && !self.is_ahead()
             && self.replica.epoch.start != 0
             && !self.replica.is_loading
+            && self.unfinished_merge.is_none()
             && self.is_shareable()
     }
 

@@ -12,7 +12,7 @@ use crate::data::change_set::ChangeSet;
 use crate::data::transaction::{Transaction, TransactionHeader};
 use crate::event::Event;
 use crate::fixture::{EPOCH, Fixture, START, create_address, create_changes, create_transaction};
-use crate::state::Class;
+use crate::state::{Class, Liveness};
 use crate::wire::{DrainState, OwnerHead};
 
 /// A node with a replica of the member `peer`.
@@ -218,11 +218,26 @@ fn older_write_keeps_a_deferred_stop_and_a_later_one_ends_it() {
 }
 
 #[test]
+fn merge_that_may_undo_a_deferred_stop_after_a_restart_waits_for_the_answer_and_keeps_the_routes() {
+    let mut receiver = create_receiver_with_withdrawals().restart();
+    let mut source = Receiver::new([create_upserts(0, 0..1001), create_upserts(1001, 0..1000)]);
+    assert!(!receiver.merge_replica(&source));
+    receiver.accept_answer(3001);
+    assert!(!receiver.merge_replica(&source));
+    assert_eq!(receiver.count_routes(), 1);
+    source.apply_transaction(create_deletes(2001, 0..1000));
+    source.apply_transaction(create_upserts(3001, 0..10));
+    assert!(receiver.merge_replica(&source));
+    assert_eq!(receiver.count_routes(), 11);
+}
+
+#[test]
 fn older_merge_after_a_restart_hides_the_owner_of_a_deferred_stop_until_it_is_confirmed() {
     let mut receiver = create_receiver_with_withdrawals().restart();
     assert_eq!(receiver.count_routes(), 1);
     receiver.apply_transaction(create_upserts(1001, 0..1000));
     assert_eq!(receiver.count_routes(), 1);
+    receiver.fixture.replicas.mark_dead(&mut receiver.fixture.env, receiver.index, Liveness::Dead);
     assert!(receiver.merge_replica(&Receiver::new([create_upserts(0, 0..1001), create_upserts(1001, 0..1000)])));
     let mut receiver = receiver.restart();
     receiver.accept_answer(3001);

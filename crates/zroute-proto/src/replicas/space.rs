@@ -9,6 +9,7 @@ use super::ReplicaStore;
 use crate::data::change::{Change, MAX_CHANGE_BYTES};
 use crate::data::page::Transfer;
 use crate::data::snapshot::Snapshot;
+use crate::data::version_set::Coverage;
 use crate::durations::MERGE_GRACE;
 use crate::environment::Environment;
 
@@ -41,7 +42,7 @@ impl ReplicaStore {
         }
     }
 
-    /// Stores `entries` of a loading owner in as many commits as the space requires. The last one is left to the caller.
+    /// Stores `entries` of a masked owner in as many commits as the space requires. The last one is left to the caller.
     pub(super) fn store_entries_separately(
         &mut self,
         env: &mut Environment,
@@ -57,9 +58,9 @@ impl ReplicaStore {
         Ok(())
     }
 
-    /// Merges `snapshot` and the pages of `transfer` as a load without an archive, within one call.
+    /// Merges `snapshot` and the pages of `transfer` in several commits, within one call.
     ///
-    /// Returns false if the space has run out. The owner then stays hidden until another snapshot completes the load.
+    /// Returns false if the space has run out. Another snapshot must then complete the merge, as after a kill.
     pub(super) fn merge_in_slices(
         &mut self,
         env: &mut Environment,
@@ -67,7 +68,11 @@ impl ReplicaStore {
         snapshot: &Snapshot,
         transfer: &Transfer,
     ) -> bool {
-        self.members[index].replica.is_loading = true;
+        let member = &mut self.members[index];
+        if !member.replica.is_loading {
+            let versions = snapshot.versions.difference(&member.replica.versions);
+            member.unfinished_merge = Some(Box::new(Coverage { epoch: snapshot.epoch.start, versions }));
+        }
         let table = &mut self.store.table;
         table.set_rows_missing(true);
         table.set_owner_visibility(index, self.members[index].visibility.routes.min(OwnerVisibility::LastKnown));
@@ -82,14 +87,16 @@ impl ReplicaStore {
             self.members[index]
                 .replica
                 .merge(&mut self.store, &Snapshot { sent, entries, ..snapshot.clone() }, |_| true);
-            env.counters.sliced_merges += u64::from(self.members[index].complete_load());
+            self.members[index].complete_load();
+            self.members[index].unfinished_merge = None;
+            env.counters.sliced_merges += 1;
             self.commit_replica(index);
             self.store.table.set_owner_visibility(index, self.members[index].visibility.routes);
             self.update_rows_missing();
             return true;
         }
         let member = &mut self.members[index];
-        if member.state_before_load.is_none() {
+        if member.replica.is_loading && member.state_before_load.is_none() {
             // A rollback would now forget rows that lookups have seen.
             member.is_monotonic = false;
             if member.is_alive() {
@@ -98,10 +105,26 @@ impl ReplicaStore {
         }
         self.update_visibility(env, index);
         self.commit_rows(env, index);
-        self.transfers.get_or_insert(index).basis = snapshot.get_coverage();
+        if self.members[index].replica.is_loading {
+            self.transfers.get_or_insert(index).basis = snapshot.get_coverage();
+        }
         self.defer_snapshot(env, index, snapshot, "table space");
         self.request_fetch(index, snapshot.get_coverage(), MERGE_GRACE);
         false
+    }
+
+    /// Forgets an owner's rows if they are those of an unfinished merge, which possibly no node can complete.
+    pub(crate) fn discard_unfinished_merge(&mut self, env: &mut Environment, index: OwnerIndex) {
+        if self.members[index].unfinished_merge.is_none() {
+            return;
+        }
+        self.members[index].is_monotonic = false;
+        if self.members[index].is_alive() {
+            self.mark_unconfirmed(index, env.now);
+        }
+        self.save_visibility_inputs(index);
+        self.update_visibility(env, index);
+        self.clear_replica(env, index);
     }
 
     /// Estimates whether `changes`, of which no two have one id, fit if they are applied in order of [`SpaceEffect`].

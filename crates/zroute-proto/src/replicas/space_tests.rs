@@ -1,6 +1,7 @@
 //! Merges whose result fits in the table, but not beside the previous rows.
 
 use super::restart_tests::{Receiver, create_deletes, create_upserts};
+use crate::state::Liveness;
 
 const ROW_COUNT: u64 = 50_000;
 
@@ -44,4 +45,54 @@ fn merge_that_contains_a_transaction_without_space_ends_it() {
     receiver.apply_slices(1);
     receiver.assert_equal_replica(&source);
     assert!(!receiver.fixture.replicas[receiver.index].is_partly_applied());
+}
+
+/// Returns a node whose space has run out in a merge of `source`, after the deletes of all but one of its rows.
+fn interrupt_merge(source: &Receiver) -> Receiver {
+    let mut receiver = Receiver::new([create_upserts(0, 0..101)]);
+    limit_free_space(&mut receiver, 600 << 10);
+    let (replicas, index) = (&source.fixture.replicas, source.index);
+    let snapshot = replicas[index].replica.build_snapshot(replicas.get_store(), &Default::default(), 0);
+    assert!(!receiver.fixture.replicas.merge_in_slices(
+        &mut receiver.fixture.env,
+        index,
+        &snapshot,
+        &Default::default()
+    ));
+    receiver
+}
+
+fn create_large_source() -> Receiver {
+    Receiver::new([
+        create_upserts(0, 0..101),
+        create_upserts(101, 0..100),
+        create_deletes(201, 0..100),
+        create_upserts(301, 101..ROW_COUNT),
+    ])
+}
+
+#[test]
+fn unfinished_merge_keeps_its_routes_over_a_restart_and_accepts_nothing_older() {
+    let source = create_large_source();
+    let mut receiver = interrupt_merge(&source).restart().restart();
+    receiver.set_capacity_limit(None);
+    let (route_count, member) = (receiver.count_routes(), &receiver.fixture.replicas[receiver.index]);
+    assert!(route_count > 0 && !member.is_readable() && !member.can_serve());
+    receiver.apply_transaction(create_upserts(101, 0..100));
+    assert!(!receiver.merge_replica(&Receiver::new([create_upserts(0, 0..101), create_upserts(101, 0..100)])));
+    assert_eq!(receiver.count_routes(), route_count);
+    assert!(receiver.merge_replica(&source));
+    let receiver = receiver.restart();
+    receiver.assert_equal_replica(&source);
+    assert!(receiver.fixture.replicas[receiver.index].can_serve());
+}
+
+#[test]
+fn unfinished_merge_of_a_dead_owner_gives_way_to_the_state_that_peers_have() {
+    let mut receiver = interrupt_merge(&create_large_source());
+    receiver.fixture.replicas.mark_dead(&mut receiver.fixture.env, receiver.index, Liveness::Dead);
+    let older = Receiver::new([create_upserts(0, 0..101)]);
+    assert!(receiver.merge_replica(&older));
+    receiver.assert_equal_replica(&older);
+    assert!(!receiver.fixture.replicas[receiver.index].is_readable());
 }

@@ -119,7 +119,9 @@ impl ReplicaStore {
         self.transfers.get_or_insert(index).basis = snapshot.get_coverage();
         let staged_bytes = self.transfers.get_staged_bytes(index);
         let should_load = self.loads_pages(index)
-            || (staged_bytes >= max_staged_bytes && self.has_budget_for_archive(env, index, growth));
+            || (staged_bytes >= max_staged_bytes
+                && self.members[index].unfinished_merge.is_none()
+                && self.has_budget_for_archive(env, index, growth));
         if !should_load || self.start_loading(env, index).is_err() {
             // Without space for an archive the pages stay staged, as long as the table could hold them.
             if staged_bytes >= max_staged_bytes.max(self.store.capacity_bytes.min(2 * MAX_OWNER_BYTES)) {

@@ -76,6 +76,7 @@ impl OwnerState {
             && !self.predates_reboot()
             && !self.is_recovery_pending()
             && self.deferral.is_none()
+            && self.unfinished_merge.is_none()
             && self.region == self.table_region
             && !self.replica.is_loading
             && !self.is_undrain_pending()
@@ -93,6 +94,7 @@ impl OwnerState {
 
     pub(crate) fn is_readable(&self) -> bool {
         self.deferral.as_ref().is_none_or(|deferral| !deferral.is_partly_copied)
+            && self.unfinished_merge.is_none()
             && !self.is_masked()
             && !self.is_recovery_pending()
             && self.shows_rows()
@@ -154,6 +156,7 @@ impl OwnerState {
             // A rebooted host has no routable row before its first epoch, however long its start waits.
             _ if self.is_alive() && !self.is_established && self.predates_reboot() => false,
             _ if self.is_awaited || self.liveness == Liveness::Unverified || self.deferral.is_some() => true,
+            _ if self.unfinished_merge.is_some() => true,
             _ if !self.replica.versions.is_empty() || self.replica.is_loading || self.lost_state.is_some() => true,
             Confirmation::Answered { target } => !target.versions.is_empty(),
             _ => self.is_established && self.replica.epoch.start == 0,

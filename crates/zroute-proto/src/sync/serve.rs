@@ -203,9 +203,13 @@ impl Synchronizer {
     }
 
     fn answer_snapshot_query(&mut self, cx: &mut Context<'_>, SnapshotQuery { source, owner, request }: SnapshotQuery) {
-        // The owner has lost rows, so possibly no node can finish the load.
-        if let Some(member) = cx.get_owner(owner).filter(|member| source == owner && member.replica.is_loading) {
-            cx.replicas.abandon_transfer(cx.env, member.index);
+        // The owner has lost rows, so possibly no node can finish the load or the merge.
+        if let Some(member) = cx.get_owner(owner).filter(|member| source == owner && member.is_partly_applied()) {
+            let index = member.index;
+            if member.replica.is_loading {
+                cx.replicas.abandon_transfer(cx.env, index);
+            }
+            cx.replicas.discard_unfinished_merge(cx.env, index);
             self.drain_replica_events(cx);
         }
         // A replica that is ahead shares its state with the owner alone.

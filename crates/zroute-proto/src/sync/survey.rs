@@ -79,7 +79,10 @@ impl Synchronizer {
         let overdue = self.fetches.iter().filter(|(_, fetch)| fetch.is_overdue(cx.env.now));
         let mut lagging_owners: Vec<NodeId> = overdue.map(|(index, _)| cx.replicas[*index].id).collect();
         // The heads of a survey omit the owners for which its source is in one of these states.
-        let unsettled = cx.replicas.iter().filter(|member| member.is_ahead() || member.replica.is_loading);
+        let unsettled = cx
+            .replicas
+            .iter()
+            .filter(|member| member.is_ahead() || member.replica.is_loading || member.unfinished_merge.is_some());
         lagging_owners.extend(unsettled.map(|member| member.id));
         lagging_owners.extend(cx.replicas.is_overflow_blocked().then_some(cx.env.id));
         let mut differing_owners = Vec::new();

@@ -4,6 +4,7 @@ use zroute_table::MAX_OWNERS;
 
 use super::{FetchReply, Message, NOTICE_KIND, OwnerHead, Payload, Routed};
 use crate::encoding::count_encoded_bytes;
+use crate::limits::VERSION_LIMIT;
 use crate::rejection::{InputError, RejectionReason};
 
 /// The largest link record takes less than half of this.
@@ -65,6 +66,9 @@ impl Message {
             Self::HeadReplies(replies) => replies.iter().try_for_each(|(.., head)| head.validate()),
             Self::FetchReplies(replies) => replies.iter().try_for_each(|(_, reply)| match reply {
                 FetchReply::Page(page) => page.validate_sets(),
+                FetchReply::RequesterIsAhead(epoch) if *epoch >= VERSION_LIMIT => {
+                    Err(RejectionReason::Malformed.with_detail(format!("epoch {epoch} exceeds the limit of versions")))
+                }
                 _ => Ok(()),
             }),
             Self::Routed(messages) => messages.iter().try_for_each(Routed::validate),

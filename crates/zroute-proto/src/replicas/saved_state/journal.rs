@@ -14,7 +14,7 @@ use crate::data::change::Change;
 use crate::data::recent_deletes::RecentDeletes;
 use crate::data::snapshot::{Epoch, Snapshot};
 use crate::data::stamp::Stamp;
-use crate::data::version_set::VersionSet;
+use crate::data::version_set::{Coverage, VersionSet};
 use crate::data::withdrawals::DeferredChange;
 use crate::limits::VERSION_LIMIT;
 use crate::replicas::ReplicaStore;
@@ -45,18 +45,27 @@ pub(super) struct SavedReplica {
     /// The table's rows are those of an unfinished load. They are replaced by `state_before_load`, or else deleted.
     pub is_loading: bool,
     pub state_before_load: Option<Box<Archive>>,
+    /// See [`OwnerState::unfinished_merge`].
+    pub unfinished_merge: Option<Box<Coverage>>,
 }
 
 impl SavedReplica {
     fn from_member(member: &OwnerState) -> Self {
         let (replica, watermark) = (&member.replica, member.replica.get_watermark());
-        let saved = Self { lost_state: member.lost_state.clone(), ..Self::default() };
+        let saved = Self {
+            lost_state: member.lost_state.clone(),
+            unfinished_merge: member.unfinished_merge.clone(),
+            ..Self::default()
+        };
         if replica.is_loading {
             return Self { is_loading: true, state_before_load: member.state_before_load.clone(), ..saved };
         }
         let min_version = watermark.min(replica.first_unlogged_version);
         let tombstones = (min_version < replica.versions.get_end()).then(|| replica.tombstones.iter());
         let tombstones = tombstones.into_iter().flatten().filter(|(_, stamp)| stamp.version >= min_version);
+        // An unfinished merge has not recorded the versions of its deletes.
+        let tombstones = tombstones
+            .filter(|(_, stamp)| member.unfinished_merge.is_none() || replica.versions.contains(stamp.version));
         Self {
             epoch: replica.epoch,
             versions: replica.versions.difference(&(replica.epoch.start..watermark).into()),

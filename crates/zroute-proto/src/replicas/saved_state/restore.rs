@@ -103,8 +103,10 @@ fn restore_replica(store: &mut Store, owner: NodeId, index: OwnerIndex, state: &
         && state.tombstones.iter().all(|(id, stamp)| is_label(id) && replica.versions.contains(stamp.version));
     is_valid.then_some(())?;
     replica.adopt_withdrawals(table);
-    unrecorded_versions.sort_unstable();
-    replica.versions.insert_all(&unrecorded_versions.into_iter().collect());
+    if state.unfinished_merge.is_none() {
+        unrecorded_versions.sort_unstable();
+        replica.versions.insert_all(&unrecorded_versions.into_iter().collect());
+    }
     // Only this node's own replica keeps tombstones below its watermark.
     let min_version = if index == OwnerIndex(0) { 0 } else { replica.get_watermark() };
     for (id, stamp) in &state.tombstones {
@@ -251,6 +253,7 @@ impl ReplicaStore {
         (member.ahead_of_epoch, member.lost_state) = (state.ahead_of_epoch, saved.lost_state);
         (member.is_established, member.drain) = (record.is_established, record.drain);
         member.undrain_end = state.undrain_end;
+        member.unfinished_merge = saved.unfinished_merge.filter(|_| !saved.is_loading);
         member.visibility = Visibility {
             routes,
             is_readable: member.is_readable(),
