@@ -21,15 +21,16 @@ acknowledgement.
 - An interim `100 Continue` as the probe changes what simple clients read as the status line.
 
 **Regression.** A model that tested the fix found that each closed connection held the lock for about 2 ms while its probe slept. After a
-pause with 3,000 abandoned writes, a renewal waited for over 6 s and its lease expired. The probe now precedes the lock. The check under
-the lock never waits; it sends a half-closed client a second byte, whose reset arrives at once on loopback.
+pause with 3,000 abandoned writes, a renewal waited for over 6 s and its lease expired. Probing before the lock left a race: a half-closed
+client on another host could acknowledge the probe, close, and have its next request overtake. Now a request joins the lock's queue first and probes
+while it waits, so the probes overlap and nothing overtakes.
 `tests/faults/abandoned_requests_expire_renewed_leases.py` shows the regression.
 
-**Cost.** Two calls of `poll` for each write. A client that closes without reading the reply can no longer count on its write.
+**Cost.** One call of `poll` for each write. Writes wait for earlier probes: one round trip, or about 1 s if that host does not answer.
+A client that closes without reading the reply can no longer count on its write.
 
 **What remains.** The agent must learn of the close. A client or proxy that gives up but keeps the connection open, and a network that
-delays the close beyond the next request, leave two concurrent writes. So does a half-closed client on another host that closes between
-its acknowledgement of the probe and the check under the lock.
+delays the close beyond the next request, leave two concurrent writes.
 
-**Tests.** `request_whose_client_has_disconnected_does_not_follow_its_later_ones`,
+**Tests.** `request_keeps_its_position_while_its_half_closed_client_is_probed`, `request_whose_client_has_disconnected_does_not_follow_its_later_ones`,
 `client_that_has_closed_only_its_sending_side_gets_each_response`, and `tests/faults/abandoned_write_undoes_acknowledged_stop.py`.

@@ -14,17 +14,19 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use axum::http::StatusCode;
+use futures_util::FutureExt;
+use futures_util::future::try_join;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::net::sockopt::set_socket_linger;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::sync::OwnedMutexGuard;
+use tokio::task::unconstrained;
 use tokio::time::sleep;
 
 use super::access::SocketKind;
 use super::error::{ApiError, ApiResult};
 
-/// One byte for the probe before the lock, and one for the probe under it.
-const RESPONSE_PREFIX: &[u8; 2] = b"HT";
+const RESPONSE_PREFIX: &[u8] = b"H";
 /// Bounds how long a request waits for its probe. It allows for a delayed acknowledgement and one retransmission.
 /// Unlike a deadline, a count does not run out while the agent is paused.
 const MAX_PROBE_POLLS: usize = 500;
@@ -66,19 +68,9 @@ impl ConnectionState {
             return Ok(Some(true));
         }
         if self.sent_prefix_length == 0 {
-            self.sent_prefix_length = rustix::io::write(&self.socket, &RESPONSE_PREFIX[..1]).unwrap_or(0);
+            self.sent_prefix_length = rustix::io::write(&self.socket, RESPONSE_PREFIX).unwrap_or(0);
         }
         Ok(None)
-    }
-
-    /// Repeats a successful [`Self::probe_client`] without waiting for an acknowledgement.
-    fn is_still_connected(&mut self) -> bool {
-        let was_probed = self.sent_prefix_length > 0;
-        if self.sent_prefix_length == 1 {
-            // Closing a half-closed socket sends nothing. On loopback, the reset arrives during this write.
-            self.sent_prefix_length += rustix::io::write(&self.socket, &RESPONSE_PREFIX[1..]).unwrap_or(0);
-        }
-        self.probe_client().is_ok_and(|is_open| is_open.unwrap_or(was_probed))
     }
 }
 
@@ -114,7 +106,7 @@ impl ClientConnection {
 
     /// Locks `mutex`, unless the client has disconnected. Whatever it sends after disconnecting thus gets `mutex` later.
     ///
-    /// It never holds `mutex` while it waits for the answer to a probe. A request may call it once.
+    /// It joins the queue of `mutex` and then probes, so the probes of all queued requests overlap. A request may call it once.
     pub(super) async fn lock_if_connected<T>(
         &self,
         mutex: &Arc<tokio::sync::Mutex<T>>,
@@ -123,16 +115,16 @@ impl ClientConnection {
         while self.lock_state().has_unflushed_output {
             sleep(POLL_INTERVAL).await;
         }
+        // Without `unconstrained`, the first poll may yield before it has joined the queue.
+        let lock = unconstrained(mutex.clone().lock_owned()).map(Ok);
+        try_join(lock, self.check_connected()).await.map(|(guard, ())| guard)
+    }
+
+    async fn check_connected(&self) -> ApiResult<()> {
         for _ in 0..MAX_PROBE_POLLS {
             let result = self.lock_state().probe_client();
             match result {
-                Ok(Some(true)) => {
-                    let guard = mutex.clone().lock_owned().await;
-                    // The client may have disconnected during the wait for `mutex`.
-                    if self.lock_state().is_still_connected() {
-                        return Ok(guard);
-                    }
-                }
+                Ok(Some(true)) => return Ok(()),
                 Ok(None) => sleep(POLL_INTERVAL).await,
                 Ok(Some(false)) | Err(_) => break,
             }
@@ -184,5 +176,31 @@ impl AsyncWrite for ClientConnection {
         let socket = &mut self.lock_state().socket;
         set_socket_linger(&socket, None)?;
         Pin::new(socket).poll_shutdown(cx)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::{Shutdown, TcpStream};
+
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn request_keeps_its_position_while_its_half_closed_client_is_probed() {
+        let (listener, mutex) =
+            (TcpListener::bind("127.0.0.1:0").await.unwrap(), Arc::new(tokio::sync::Mutex::new(())));
+        let connect_client = async || {
+            let client = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+            (client, ClientConnection::new(listener.accept().await.unwrap().0, SocketKind::Tcp))
+        };
+        let ((half_closed_client, earlier), (_open_client, later)) = (connect_client().await, connect_client().await);
+        half_closed_client.shutdown(Shutdown::Write).unwrap();
+        earlier.wait_for_end_of_input().await;
+        let mut earlier_lock = Box::pin(earlier.lock_if_connected(&mutex));
+        assert!(earlier_lock.as_mut().now_or_never().is_none());
+        assert!(later.lock_if_connected(&mutex).now_or_never().is_none(), "a later request has overtaken the probe");
+        assert!(earlier_lock.await.is_ok());
     }
 }
