@@ -6,15 +6,17 @@
 
 **Cause.** Renewal times were only in memory.
 
-**Fix.** A row's first renewal in a process takes a version, so its version already tells in which processes it was not renewed.
-The saved state in the table has one age for each such group of rows (`data/lease_ages.rs`), and is written once a second anyway.
-While a renewal has taken no version, as on a full disk, no age is saved, so that a restart cannot end a lease that was renewed.
+**First fix.** The saved state had one age for the rows of each of eight earlier processes. The first restart after a renewal still started
+the lease again, and a model that tested the fix found that every restart did once the eight entries were in use.
 
-**Rejected.** A stored time for each row would make every renewal a write to the table.
+**Fix.** Each running lease has one word in the table, with a hash of its write's version and the time of its last renewal
+(`writer/lease_times.rs`). A renewal overwrites that word, which needs neither space nor a commit. The groups of ages and their exceptions are gone.
 
-**Cost.** About 100 bytes of saved state.
+**Rejected.** A periodic copy of all ages would miss the renewals since the last copy, so a kill could end a renewed lease. Counting the
+downtime would end the leases of clients that could not renew.
 
-**What remains.** The first restart after a renewal still starts the lease again, so it lasts at most twice its duration of the agent's
-running time. Leases also start again without a table, after a refused renewal, after a process of under 1 s, and beyond eight groups.
+**Cost.** 8 to 16 table bytes for each lease, and 8 for each member. A lease still starts again if its word is lost with the table, or never fitted in
+it. Storing renewals anywhere else would make them use the disk or the network.
 
-**Tests.** `lease_ages_in_every_process_after_that_of_its_last_write`, and `tests/faults/lease_does_not_expire_while_agent_restarts.py`.
+**Tests.** In `tests/faults`: `lease_does_not_expire_while_agent_restarts.py`, and `lease_restarts_after_eight_processes.py` and
+`restart_extends_nearly_ended_lease.py`, which failed with the first fix.

@@ -14,7 +14,6 @@ pub(crate) mod health;
 mod id_set;
 mod item_columns;
 pub(crate) mod label;
-pub(crate) mod lease_ages;
 pub(crate) mod order;
 pub(crate) mod page;
 pub(crate) mod pinned_rows;

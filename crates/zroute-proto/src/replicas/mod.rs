@@ -171,7 +171,7 @@ impl ReplicaStore {
         &self.store.table
     }
 
-    /// Lends the table to the driver, which publishes it and renews its freshness.
+    /// Lends the table to the driver, which publishes it and renews its freshness, and to the writer for its lease times.
     pub(crate) fn lend_table(&mut self) -> &mut Writer {
         &mut self.store.table
     }

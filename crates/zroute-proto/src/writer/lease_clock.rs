@@ -97,9 +97,7 @@ impl LocalWriter {
         let due_at = renewals.due.front().map(|renewal| renewal.due_at);
         self.verdicts.monitor.end_leases(due_at.into_iter().chain(announced_at).min());
         if self.epochs.first_epoch != 0 {
-            let aging = self.verdicts.monitor.get_inherited_aging();
-            cx.replicas
-                .set_lease_ages(aging.map(|aging| self.verdicts.initial_ages.add_time(aging)).unwrap_or_default());
+            self.verdicts.monitor.save_lease_times(now, cx.replicas.lend_table(), cx.env.own_index);
         }
         let poll_time = (!renewals.waiting.is_empty()).then_some(renewals.next_poll_time);
         for time in [self.verdicts.monitor.get_tick_time(), poll_time, due_at.map(|_| now)].into_iter().flatten() {

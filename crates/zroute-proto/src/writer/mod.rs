@@ -5,6 +5,7 @@
 mod commit;
 mod epoch;
 mod lease_clock;
+mod lease_times;
 mod monitor;
 mod pending;
 mod plan;

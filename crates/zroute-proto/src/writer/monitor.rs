@@ -10,7 +10,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use xxhash_rust::xxh3::xxh3_64;
+use zroute_table::{OwnerIndex, Writer};
 
+use super::lease_times::{LeaseSlot, LeaseTimes};
 use crate::data::change::Content;
 use crate::data::health::{CheckFailure, Health, MAX_TTL_SECONDS};
 use crate::timers::{Time, millis};
@@ -41,7 +43,7 @@ pub struct CheckTask {
 pub type CheckUpdate = (Arc<str>, Option<Arc<CheckTask>>);
 
 /// The first reading of the lease clock. Renewals in earlier processes lie before it.
-const CLOCK_START: Duration = Duration::from_secs(MAX_TTL_SECONDS as u64);
+pub(super) const CLOCK_START: Duration = Duration::from_secs(MAX_TTL_SECONDS as u64);
 
 /// Measures only the time in which the owner has accepted renewals.
 #[derive(Debug)]
@@ -68,8 +70,8 @@ struct MonitoredRow {
     instance_hash: u64,
     /// A reading of the lease clock.
     renewed_at: Duration,
-    /// The row's last write is from before this process.
-    is_inherited: bool,
+    /// It exists while the lease runs.
+    slot: Option<LeaseSlot>,
     /// `None` also once the stored row is expired.
     ttl_seconds: Option<u32>,
     task: Option<Arc<CheckTask>>,
@@ -112,8 +114,7 @@ pub(super) struct HealthMonitor {
     expiry_time: Duration,
     /// The rows whose stored check result is outdated.
     due_ids: BTreeSet<Arc<str>>,
-    /// The inherited rows with a renewal that is pending or was refused, so that their versions do not show it.
-    unstored_renewals: BTreeSet<Arc<str>>,
+    pub lease_times: LeaseTimes,
     check_updates: Vec<CheckUpdate>,
     task_count: u64,
 }
@@ -135,9 +136,8 @@ impl HealthMonitor {
         self.clock.read(now)
     }
 
-    /// Returns how much every inherited lease has aged in this process, or `None` if one has been renewed without a version.
-    pub(super) fn get_inherited_aging(&self) -> Option<Duration> {
-        self.unstored_renewals.is_empty().then(|| self.expiry_time.saturating_sub(CLOCK_START))
+    pub(super) fn save_lease_times(&mut self, now: Time, table: &mut Writer, owner: OwnerIndex) {
+        self.lease_times.save(now, table, owner, self.expiry_time);
     }
 
     /// Renews the lease of `id`, if `content` is of the stored instance. Returns the `ttl_seconds` of a running lease.
@@ -146,7 +146,7 @@ impl HealthMonitor {
         let (key, row) = entry.filter(|(_, row)| row.instance_hash == hash_instance(content))?;
         row.get_deadline().inspect(|&deadline| _ = self.deadlines.remove(&(deadline, key.clone())));
         row.renewed_at = self.clock.read(now);
-        self.unstored_renewals.extend(row.is_inherited.then(|| key.clone()));
+        self.lease_times.record_renewal(row.slot, row.renewed_at);
         self.deadlines.extend(row.get_deadline().map(|deadline| (deadline, key.clone())));
         row.ttl_seconds
     }
@@ -159,19 +159,19 @@ impl HealthMonitor {
             .is_some_and(|(row, seconds)| row.renewed_at + Duration::from_secs(seconds.into()) <= self.expiry_time)
     }
 
-    /// Adopts the stored `content` of a running row. The lease of an instance that is new here starts now, or
-    /// `inherited_age` before this process.
-    pub(super) fn track_row(&mut self, now: Time, id: &str, content: &Content<'_>, inherited_age: Option<Duration>) {
+    /// Adopts the stored `content` of a running row. The lease of an instance that is new here starts now, unless an
+    /// earlier process has saved its time. `lease_version` is that of the last write of a row with a running lease.
+    pub(super) fn track_row(&mut self, now: Time, id: &str, content: &Content<'_>, lease_version: Option<u64>) {
         let (stored, instance_hash) = (Health::decode(content.health), hash_instance(content));
         let (key, mut row) = self.take_row(id).unwrap_or_else(|| (id.into(), MonitoredRow::default()));
         let is_new_instance = std::mem::replace(&mut row.instance_hash, instance_hash) != instance_hash;
+        let assigned = lease_version.map(|version| self.lease_times.assign_slot(row.slot.take(), version));
+        self.lease_times.release_slot(std::mem::replace(&mut row.slot, assigned.map(|(slot, _)| slot)));
         if is_new_instance {
+            let inherited_age = assigned.and_then(|(_, age)| age);
             row.renewed_at = inherited_age.map_or(self.clock.read(now), |age| CLOCK_START.saturating_sub(age));
         }
-        row.is_inherited = inherited_age.is_some();
-        if !row.is_inherited {
-            self.unstored_renewals.remove(id);
-        }
+        self.lease_times.record_renewal(row.slot, row.renewed_at);
         row.ttl_seconds = stored.ttl_seconds.filter(|_| !stored.is_expired);
         self.deadlines.extend(row.get_deadline().map(|deadline| (deadline, key.clone())));
 
@@ -204,8 +204,9 @@ impl HealthMonitor {
 
     pub(super) fn forget_row(&mut self, id: &str) {
         self.due_ids.remove(id);
-        self.unstored_renewals.remove(id);
-        if let Some((key, _)) = self.take_row(id).filter(|(_, row)| row.task.is_some()) {
+        let Some((key, row)) = self.take_row(id) else { return };
+        self.lease_times.release_slot(row.slot);
+        if row.task.is_some() {
             self.check_updates.push((key, None));
         }
     }

@@ -8,13 +8,13 @@ use std::collections::{BTreeMap, VecDeque};
 use bytes::Bytes;
 use zroute_table::{Row, State};
 
+use super::lease_times::LeaseTimes;
 use super::monitor::{CheckUpdate, HealthMonitor, TICK_INTERVAL};
 use super::plan::Growth;
 use super::{Context, LocalWriter, MAX_PENDING_BYTES};
 use crate::data::change::{Change, ChangeIter, Content};
 use crate::data::change_set::ChangeSet;
 use crate::data::health::{CheckFailure, Health};
-use crate::data::lease_ages::LeaseAges;
 use crate::data::planned_changes::MAX_COPIED_BYTES;
 use crate::data::rope::Rope;
 use crate::event::Write;
@@ -42,8 +42,6 @@ pub(super) struct VerdictState {
     /// What joins `untracked` once the transaction whose versions end at the key is applied or abandoned.
     deferred: BTreeMap<u64, Vec<(Bytes, Tracking)>>,
     tracked_epoch: u64,
-    /// The ages of the leases at this process's start.
-    pub initial_ages: LeaseAges,
     /// A verdict waits for an uncommitted write of its row. No further write is planned, since it could be of that row too.
     pub is_awaiting_commit: bool,
     /// Verdicts have been planned since a write last left the queue.
@@ -134,9 +132,9 @@ impl LocalWriter {
         let row = cx.replicas.get_own_table(cx.env).get_row(cx.env.own_index, id).filter(|row| !row.health.is_empty());
         let content =
             row.and_then(|row| Change::from(row).content.filter(|content| is_running(cx, row.version, content)));
-        let inherited_age = row.and_then(|row| self.verdicts.initial_ages.find_age(get_lease_version(&row)?));
+        let lease_version = row.as_ref().and_then(get_lease_version);
         match &content {
-            Some(content) => self.verdicts.monitor.track_row(cx.env.now, id, content, inherited_age),
+            Some(content) => self.verdicts.monitor.track_row(cx.env.now, id, content, lease_version),
             None => self.verdicts.monitor.forget_row(id),
         }
         content
@@ -155,7 +153,8 @@ impl LocalWriter {
         if self.epochs.first_epoch != 0 && verdicts.tracked_epoch == 0 {
             let rows = cx.replicas.get_own_table(cx.env).iter_rows(cx.env.own_index);
             let write_versions = rows.filter_map(|row| get_lease_version(&row));
-            verdicts.initial_ages = cx.replicas.get_lease_ages().add_process(self.epochs.first_epoch, write_versions);
+            let words = cx.replicas.get_table().iter_owner_words(cx.env.own_index);
+            verdicts.monitor.lease_times = LeaseTimes::load(words, write_versions);
         }
         // Rows change without a plan only before an epoch opens: by replay, recovery, a reboot or a failed log write.
         if self.epochs.first_epoch != 0 && std::mem::replace(&mut verdicts.tracked_epoch, epoch) != epoch {

@@ -39,12 +39,14 @@ pub(crate) enum OwnerField {
     CommittedMinRoutableVersion,
     CommittedWatermark,
     CommittedJournalRange,
+    /// The [`Span`] of the bytes of [`Writer::grow_owner_words`](crate::Writer::grow_owner_words).
+    SavedWords,
 }
 
-pub(crate) const OWNER_FIELD_COUNT: usize = 10;
+pub(crate) const OWNER_FIELD_COUNT: usize = 11;
 /// The fields that point to bytes.
-pub(crate) const OWNER_BYTE_FIELDS: [OwnerField; 3] =
-    [OwnerField::SavedState, OwnerField::Archive, OwnerField::Journal];
+pub(crate) const OWNER_BYTE_FIELDS: [OwnerField; 4] =
+    [OwnerField::SavedState, OwnerField::Archive, OwnerField::Journal, OwnerField::SavedWords];
 /// The fields that are committed with the rows, each with the field that has its value at the last commit.
 pub(crate) const TRANSACTIONAL_FIELDS: [[OwnerField; 2]; 3] = [
     [OwnerField::MinRoutableVersion, OwnerField::CommittedMinRoutableVersion],

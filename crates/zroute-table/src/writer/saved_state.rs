@@ -99,6 +99,33 @@ impl Writer {
         load_bytes(&self.heap, self.get_field_offset(owner, OwnerField::Archive))
     }
 
+    /// Extends the owner's array of words, which is empty at first, with zeros to at least `word_count`. After an error
+    /// nothing has changed. It may use up an earlier [`Self::reserve`].
+    pub fn grow_owner_words(&mut self, owner: OwnerIndex, word_count: usize) -> Result<(), CapacityError> {
+        let pointer = self.get_field_offset(owner, OwnerField::SavedWords);
+        let previous = load_bytes(&self.heap, pointer);
+        if previous.len() >= word_count * WORD_BYTES {
+            return Ok(());
+        }
+        let mut bytes = previous.to_vec();
+        bytes.resize(word_count * WORD_BYTES, 0);
+        store_bytes(&mut self.heap, pointer, &bytes)
+    }
+
+    /// Stores one word of that array atomically and without a commit, unless `index` is beyond its end.
+    pub fn set_owner_word(&mut self, owner: OwnerIndex, index: usize, value: u64) {
+        let span = Span::decode(self.heap.memory.load(self.get_field_offset(owner, OwnerField::SavedWords)));
+        if index < span.count / WORD_BYTES {
+            self.heap.memory.publish(span.offset + index, value);
+        }
+    }
+
+    /// Returns the words of [`Self::set_owner_word`].
+    pub fn iter_owner_words(&self, owner: OwnerIndex) -> impl Iterator<Item = u64> {
+        let span = Span::decode(self.heap.memory.load(self.get_field_offset(owner, OwnerField::SavedWords)));
+        (0..span.count / WORD_BYTES).map(move |index| self.heap.memory.load(span.offset + index))
+    }
+
     /// From the next commit, saves one word for the owner, which is zero at first.
     #[inline]
     pub fn set_owner_watermark(&mut self, owner: OwnerIndex, watermark: u64) {

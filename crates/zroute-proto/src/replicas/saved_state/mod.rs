@@ -20,7 +20,6 @@ pub use self::restore::{can_resume_table, hide_table_of_earlier_boot};
 use super::ReplicaStore;
 use super::owner_state::OwnerState;
 use crate::data::archive::delete_archive;
-use crate::data::lease_ages::LeaseAges;
 use crate::encoding::{append_checksum, encode_into, verify_checksum};
 use crate::environment::Environment;
 use crate::state::{Death, Liveness};
@@ -29,7 +28,7 @@ use crate::wire::DrainState;
 
 /// Version of [`NodeState`], [`SavedOwner`] and the journal's entries. A table with another one is not resumed.
 const FORMAT_VERSION: u8 = 2;
-/// The size to which a [`SavedOwner`], or a [`NodeState`] without its lease ages, is padded,
+/// The size to which a [`SavedOwner`] or a [`NodeState`] is padded,
 /// so that a later one fits in its space on a full file system.
 const PADDED_STATE_BYTES: usize = 88;
 /// Interval at which the node records that it still runs.
@@ -53,7 +52,6 @@ struct NodeState {
     first_local_version: Option<u64>,
     /// See [`ReplicaStore::get_local_drain`].
     local_drain: Option<DrainState>,
-    lease_ages: LeaseAges,
 }
 
 /// One member, without its replica.
@@ -121,7 +119,6 @@ pub(crate) struct SavedState {
     has_all_own_rows: bool,
     first_local_version: Option<u64>,
     local_drain: Option<DrainState>,
-    lease_ages: LeaseAges,
 }
 
 impl SavedState {
@@ -140,7 +137,6 @@ impl SavedState {
             has_all_own_rows: false,
             first_local_version: None,
             local_drain: None,
-            lease_ages: LeaseAges::default(),
         }
     }
 
@@ -201,11 +197,9 @@ impl ReplicaStore {
                 has_all_own_rows,
                 first_local_version: saved.first_local_version,
                 local_drain: saved.local_drain,
-                lease_ages: saved.lease_ages,
             };
             // Only a table's first state can fail to fit.
-            let _ =
-                table.set_table_state(&encode_padded_state(&state, PADDED_STATE_BYTES + LeaseAges::MAX_ENCODED_BYTES));
+            let _ = table.set_table_state(&encode_padded_state(&state, PADDED_STATE_BYTES));
         }
     }
 
@@ -243,15 +237,6 @@ impl ReplicaStore {
 
     pub(crate) fn set_local_drain(&mut self, drain: DrainState) {
         (self.saved_state.local_drain, self.saved_state.next_save_time) = (Some(drain), Time::ZERO);
-    }
-
-    pub(crate) fn get_lease_ages(&self) -> LeaseAges {
-        self.saved_state.lease_ages
-    }
-
-    /// They are saved within [`RUN_TIME_INTERVAL`].
-    pub(crate) fn set_lease_ages(&mut self, ages: LeaseAges) {
-        self.saved_state.lease_ages = ages;
     }
 
     /// Returns the process whose table this one has resumed.

@@ -18,7 +18,7 @@ async fn assert_lease_continues(agent: &TestAgent, id: &str, start: Instant) {
 }
 
 #[tokio::test]
-async fn restart_keeps_settings_and_verdicts_and_starts_leases_again() {
+async fn restart_keeps_settings_and_verdicts_and_its_downtime_ages_no_lease() {
     let (mut agent, backend) = (TestAgent::start_single().await, Backend::start(UNAVAILABLE).await);
     let rows = [backend.create_http_row("checked"), create_leased_row("expired", Duration::from_secs(1))];
     agent.client.replace_instances(&rows).await.unwrap();
