@@ -17,6 +17,8 @@ can store twice its limit instead of 1.25 times.
 
 **What remains.** Writes that together exceed 75% of a receiver's file system, and repeated recoveries above 500,000 rows, stay
 masked until rows are deleted. Preventing the first would take an agreement before each write, which a network cut rules out.
+Without one, each of N owners could admit only 1/N of the smallest table, since it cannot tell a quiet peer from one whose equal write is in
+flight. That is 2 MiB with 3,000 servers and 8 GiB, less than one write of 100,000 rows. Rows kept outside the table would reach no proxy.
 `tests/faults/writes_during_cut_exceed_the_file_system.py` is expected to fail.
 
 **Tests.** `receiver_stores_what_owners_have_admitted_at_the_same_time`. In `tests/faults`: `rebooted_server_never_loads_admitted_rows.py`,
