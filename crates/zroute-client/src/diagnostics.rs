@@ -89,6 +89,9 @@ pub struct Explanation {
     /// Up to 100 owners whose current rows this node may lack, such as muted and masked ones, each with the cause.
     #[serde(default)]
     pub missing_owners: BTreeMap<String, Verdict>,
+    /// Whether the table is stale or incomplete, so that further instances may exist.
+    #[serde(default)]
+    pub stale: bool,
 }
 
 /// Rejected updates with the same reason, source and detail.

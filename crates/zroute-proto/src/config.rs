@@ -11,6 +11,7 @@ use zroute_table::Writer;
 use crate::data::label::InvalidLabel;
 use crate::limits::MAX_PAGE_BYTES;
 use crate::log::Replay;
+use crate::stored_member::StoredMember;
 
 /// Bound on the flush intervals. A hello may leave one interval early, so they stay well below the hello interval.
 const MAX_FLUSH_US: u32 = 100_000;
@@ -221,6 +222,9 @@ pub struct Contacts {
     /// Number of members that are not purged, the node included. A start without a table must reach most of them.
     #[serde(default)]
     pub member_count: usize,
+    /// Those members, and the removed ones whose markers the node held. Releases up to 0.2.0 stored none.
+    #[serde(default)]
+    pub members: Vec<StoredMember>,
     /// The driver has read these from a copy of the file that it wrote, so the disk may be a backup.
     #[serde(skip)]
     pub is_copy: bool,

@@ -29,6 +29,7 @@ mod replicas;
 mod stall_clock;
 mod state;
 mod storage;
+mod stored_member;
 mod sync;
 mod timers;
 mod topology;
@@ -58,6 +59,7 @@ pub use topology::RecordInterner;
 pub use writer::{CheckTask, CheckUpdate};
 
 pub use storage::Usage;
+pub use stored_member::StoredMember;
 pub use timers::Time;
 pub use wire::{PROTOCOL_VERSION, Phase, SurveyReport};
 use zroute_network as network;

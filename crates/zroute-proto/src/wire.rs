@@ -118,6 +118,17 @@ pub struct ReportedDeath {
     pub is_unverified: bool,
 }
 
+/// What a starting node's disk says of the fleet, and how recent it is in relation to the disk of one peer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoredFleet {
+    /// Members that were not purged.
+    pub member_count: usize,
+    /// The sequence of the node's own link record when it stored them, or 0 if that is unknown.
+    pub own_sequence: u64,
+    /// The same for the peer's link record.
+    pub peer_sequence: u64,
+}
+
 /// A flooded item other than a transaction.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Notice {
@@ -245,8 +256,8 @@ pub enum Payload {
         drain: DrainState,
         /// The source has been current with the receiver, and has not restarted, paused for long or been isolated since.
         is_witness: bool,
-        /// The size of the fleet that the source expects during its own start, or 0.
-        member_count: usize,
+        /// What the source's disk says of the fleet, during its own start.
+        stored_fleet: Option<StoredFleet>,
     },
     /// An answer to `SnapshotQuery` after which more remain.
     SnapshotPage(Box<Page>),

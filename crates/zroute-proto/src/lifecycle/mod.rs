@@ -94,8 +94,10 @@ pub(crate) struct Lifecycle {
     regional_witness_count: usize,
     /// Members that were not purged at the last run, or 0 for an empty disk.
     stored_member_count: usize,
-    /// The highest such count of the starting peers that have answered. Their disks may be later than this node's.
+    /// The highest such count of the starting peers that have answered, apart from those with an earlier disk.
     reported_member_count: usize,
+    /// One of those peers has a later disk than this node.
+    has_later_peer_disk: bool,
     /// Live members at the last run, or `None` for an empty disk.
     stored_alive_count: Option<usize>,
     /// Addresses of the last run's neighbors that belong to no known member. Empty once the table has been fresh.
@@ -129,6 +131,7 @@ impl Lifecycle {
             has_passed_quorum: false,
             regional_witness_count: 0,
             reported_member_count: 0,
+            has_later_peer_disk: false,
             stored_member_count: contacts
                 .map_or(0, |contacts| contacts.member_count)
                 .max(stored_alive_count.unwrap_or(0)),

@@ -3,8 +3,10 @@
 //! A disk does not show whether it is a backup. Only peers do, so no timeout replaces their answers.
 
 use super::{Context, Lifecycle};
+use crate::data::label::NodeId;
 use crate::replicas::{OwnerState, ReplicaStore};
-use crate::wire::Phase;
+use crate::topology::Topology;
+use crate::wire::{Phase, StoredFleet};
 
 impl Lifecycle {
     /// Returns whether the start still waits for [`Self::has_quorum`].
@@ -22,18 +24,36 @@ impl Lifecycle {
         self.regional_witness_count = regional_witness_count;
     }
 
-    /// Returns the size of the fleet by this node's disk and those of its starting peers, or 0 once it is ready.
-    pub(crate) fn get_expected_member_count(&self) -> usize {
-        if self.state.get_phase() == Phase::Ready {
-            0
-        } else {
-            self.stored_member_count.max(self.reported_member_count)
+    /// Returns what this node's disk says of the fleet and of `peer`, or `None` once the node is ready.
+    pub(crate) fn get_stored_fleet(&self, topology: &Topology, own_id: NodeId, peer: NodeId) -> Option<StoredFleet> {
+        (self.state.get_phase() != Phase::Ready).then(|| StoredFleet {
+            member_count: self.stored_member_count,
+            own_sequence: topology.get_stored_sequence(own_id),
+            peer_sequence: topology.get_stored_sequence(peer),
+        })
+    }
+
+    /// Records the [`Self::get_stored_fleet`] that `peer` has `reported`.
+    pub(crate) fn observe_stored_fleet(&mut self, cx: &Context<'_>, peer: NodeId, reported: StoredFleet) {
+        let Some(own) = self.get_stored_fleet(cx.topology, cx.env.id, peer) else { return };
+        // A disk is earlier than another if it lacks a link record that the other's node had issued.
+        if !(1..own.own_sequence).contains(&reported.peer_sequence) {
+            self.reported_member_count = self.reported_member_count.max(reported.member_count);
+            self.has_later_peer_disk |= (1..reported.own_sequence).contains(&own.peer_sequence);
         }
     }
 
-    /// Records a peer's [`Self::get_expected_member_count`].
-    pub(crate) fn observe_member_count(&mut self, member_count: usize) {
-        self.reported_member_count = self.reported_member_count.max(member_count);
+    /// Returns whether the start has found no later source for the membership than this node's disk: neither a ready
+    /// neighbor nor a starting one with a later disk.
+    pub(crate) fn has_latest_membership(&self) -> bool {
+        self.best_neighbor_phase != Some(Phase::Ready) && !self.has_later_peer_disk
+    }
+
+    /// Returns the number of members of which a start without a table must reach over half.
+    pub(crate) fn count_expected_members(&self, replicas: &ReplicaStore) -> usize {
+        let stored_count =
+            if self.has_established_map() { 0 } else { self.stored_member_count.max(self.reported_member_count) };
+        replicas.iter().filter(|member| !member.is_purged).count().max(stored_count)
     }
 
     /// Returns whether the link map is that of an established neighbor, and so reflects all removals.
@@ -43,11 +63,12 @@ impl Lifecycle {
 
     /// Returns whether this node reaches over half of the members, itself included.
     pub(crate) fn has_fleet_majority(&self, cx: &Context<'_>) -> bool {
-        let members = || cx.replicas.iter().filter(|member| !member.is_purged);
         let is_connected =
             |member: &&OwnerState| member.is_alive() && cx.topology.get_graph().has_working_path(member.index);
-        let stored_count = if self.has_established_map() { 0 } else { self.get_expected_member_count() };
-        2 * members().filter(is_connected).count() > members().count().max(stored_count)
+        let is_index_connected = |index| is_connected(&&cx.replicas[index]);
+        // In a cold start, new servers do not stand in for the stored members.
+        2 * cx.replicas.iter().filter(is_connected).count() > self.count_expected_members(cx.replicas)
+            && (self.has_established_map() || cx.topology.has_stored_majority(is_index_connected))
     }
 
     /// Returns whether the members that this node reaches are enough to vouch for its disk.

@@ -99,7 +99,7 @@ impl Node {
         self.with_sync(|sync, cx| sync.send_survey(cx, survey, nodes));
     }
 
-    /// Makes this node stop routing and listing another owner's rows, or undoes that.
+    /// Makes this node stop routing and listing another owner's rows, or resume once it has caught up with that owner.
     ///
     /// The node still replicates those rows. The name need not be a member yet. A node cannot mute itself.
     pub fn set_muted(&mut self, node: &str, is_muted: bool) {

@@ -79,6 +79,7 @@ impl Node {
                 self.env.timers.schedule(Timer::Contacts, self.env.now);
             }
             LifecycleEvent::CaughtUp => {
+                self.restore_stored_members();
                 // The links that started to work while the table was not fresh have had no offer.
                 for connection in self.links.list_working_links(|link| !link.is_in_region()) {
                     self.with_sync(|sync, cx| sync.offer_regional_owners(cx, connection));

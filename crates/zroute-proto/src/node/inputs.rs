@@ -338,11 +338,13 @@ impl Node {
                 self.with_writer(|writer, cx| writer.handle_quarantine_report(cx, coverage))
             }
             Payload::HolderQuery(incarnation) => {
-                let member_count = self.lifecycle.get_expected_member_count();
-                self.with_sync(|sync, cx| sync.handle_holder_query(cx, source, incarnation, member_count))
+                let stored_fleet = self.lifecycle.get_stored_fleet(&self.topology, self.env.id, source);
+                self.with_sync(|sync, cx| sync.handle_holder_query(cx, source, incarnation, stored_fleet))
             }
-            Payload::HolderAnswer { incarnation, held, missing, is_provisional, drain, is_witness, member_count } => {
-                self.lifecycle.observe_member_count(member_count);
+            Payload::HolderAnswer { incarnation, held, missing, is_provisional, drain, is_witness, stored_fleet } => {
+                if let Some(stored_fleet) = stored_fleet {
+                    self.with_lifecycle(|lifecycle, cx| lifecycle.observe_stored_fleet(cx, source, stored_fleet));
+                }
                 if is_witness && incarnation == self.env.incarnation {
                     self.with_sync(|sync, cx| sync.record_witness(cx, source));
                 }

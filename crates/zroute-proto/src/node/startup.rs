@@ -49,7 +49,12 @@ impl Node {
             };
             writer.restore_rows(cx, replay.unwrap_or_default(), shown)
         })?;
-        let contacts = contacts.or_else(|| derive_contacts(&restored_members));
+        let mut contacts = contacts.or_else(|| derive_contacts(&restored_members));
+        if replicas[own_index].is_monotonic && restored_members.is_empty() {
+            // The table shows that the last peer is removed. The disk can lag behind it, or be a backup.
+            let Contacts { others, purged, .. } = contacts.unwrap_or_default();
+            contacts = Some(Contacts { others, purged, alive_count: 1, member_count: 1, ..Contacts::default() });
+        }
         let mut lifecycle = Lifecycle::new(&env.config, has_log, contacts.as_ref());
         if replicas[own_index].is_monotonic {
             lifecycle.resume_own_rows(replicas.has_saved_all_own_rows());

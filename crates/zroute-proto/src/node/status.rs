@@ -22,6 +22,14 @@ pub struct Status {
     pub phase: Phase,
     /// The start has no table, and waits until enough members have said what they hold of this node's rows.
     pub awaits_quorum: bool,
+    /// The number of members of which such a start must reach over half.
+    pub expected_member_count: usize,
+    /// A live member from which the start has yet to recover rows of this node.
+    pub awaited_holder: Option<String>,
+    /// The node is new and may not found a cluster, and has reached no member of one.
+    pub awaits_fleet: bool,
+    /// Members that were alive by the stored contacts of an earlier release, and have not appeared since the start.
+    pub unnamed_member_count: usize,
     /// The start waits because peers report this node's name as alive at this address.
     pub conflicting_address: Option<SocketAddr>,
     /// Whether lookups may be served as current.
@@ -162,6 +170,14 @@ impl Node {
         Status {
             phase: self.get_state().get_phase(),
             awaits_quorum: self.lifecycle.needs_quorum(&self.replicas),
+            expected_member_count: self.lifecycle.count_expected_members(&self.replicas),
+            awaited_holder: (self.sync.iter_ahead_holders().filter_map(|id| self.get_member(id)))
+                .find(|member| member.is_alive)
+                .map(|member| member.node.to_owned()),
+            awaits_fleet: self.get_state().get_phase() == Phase::Joining
+                && !self.env.config.bootstrap
+                && !self.lifecycle.is_restart(&self.replicas),
+            unnamed_member_count: self.topology.count_unnamed_members(),
             conflicting_address: self.lifecycle.get_conflicting_address(),
             is_fresh: self.get_state().is_fresh(),
             incomplete_owner_count: self.replicas.count_incomplete_owners(),

@@ -129,7 +129,15 @@ impl ReplicaStore {
     pub(crate) fn set_muted(&mut self, env: &mut Environment, id: NodeId, index: Option<OwnerIndex>, is_muted: bool) {
         let has_changed = id != env.id && if is_muted { self.muted.insert(id) } else { self.muted.remove(&id) };
         let Some(index) = index.filter(|_| has_changed) else { return };
-        self.members[index].is_muted = is_muted;
+        let member = &mut self.members[index];
+        member.is_muted = is_muted;
+        if !is_muted && member.may_be_alive() {
+            // The correction that has preceded the unmute may still be on its way, so the rows stay hidden until confirmed.
+            member.is_monotonic = false;
+            if member.is_alive() {
+                self.mark_unconfirmed(index, env.now);
+            }
+        }
         self.update_visibility(env, index);
     }
 

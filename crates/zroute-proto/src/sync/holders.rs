@@ -18,7 +18,7 @@ use crate::data::version_set::Coverage;
 use crate::limits::HUB_COUNT;
 use crate::replicas::OwnerState;
 use crate::timers::{NEVER, Time, Timer, millis};
-use crate::wire::{Payload, Phase};
+use crate::wire::{Payload, Phase, StoredFleet};
 
 const RETRY_INTERVAL: Duration = millis(600);
 /// Longest wait for answers since the first query or the last recovered rows. The node can still recover afterwards.
@@ -141,7 +141,7 @@ impl Synchronizer {
         cx: &mut Context<'_>,
         owner: NodeId,
         incarnation: u64,
-        member_count: usize,
+        stored_fleet: Option<StoredFleet>,
     ) {
         // State that it has saved outside the table is restored as soon as it sees the owner alive.
         if cx.get_owner(owner).is_some_and(|member| member.lost_state.is_some()) {
@@ -161,7 +161,7 @@ impl Synchronizer {
             is_provisional,
             drain,
             is_witness,
-            member_count,
+            stored_fleet,
         };
         self.send_routed(cx, &[owner], answer);
     }
@@ -195,6 +195,11 @@ impl Synchronizer {
         if self.holders.query_times.contains_key(&source) {
             self.holders.ahead_members.insert(source);
         }
+    }
+
+    /// Iterates over the members whose last answer had versions which this node lacks.
+    pub(crate) fn iter_ahead_holders(&self) -> impl Iterator<Item = NodeId> {
+        self.holders.ahead_members.iter().copied()
     }
 
     /// Records that `source` holds nothing that this node lacks. It is asked again if its answer `is_provisional`.

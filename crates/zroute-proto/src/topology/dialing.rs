@@ -17,6 +17,7 @@ use crate::event::Event;
 use crate::limits::HUB_COUNT;
 use crate::link::{Link, SLOW_RTT};
 use crate::network::{ConnectionId, Network};
+use crate::stored_member::StoredMember;
 use crate::timers::{Time, millis};
 use crate::wire::Phase;
 
@@ -326,7 +327,10 @@ impl Topology {
             cx.links.get_adjacencies().keys().copied().filter_map(get_address).take(MAX_STORED_ADDRESSES).collect();
         let member_count = self.members.iter().filter(|member| !is_purged(member.index)).count();
         let is_alone = member_count == 1;
-        if cx.state.get_phase() == Phase::Joining || (neighbors.is_empty() && !(is_alone && cx.state.is_fresh())) {
+        if cx.state.get_phase() == Phase::Joining
+            || self.peering.has_pending_members
+            || (neighbors.is_empty() && !(is_alone && cx.state.is_fresh()))
+        {
             return;
         }
         // The lowest ranks of all regions in turn: they change rarely, and every restarted node looks for them.
@@ -338,7 +342,13 @@ impl Topology {
         let others = others.chain(self.peering.unmet_addresses.iter().copied()).take(MAX_STORED_ADDRESSES).collect();
         let purged = self.peering.purged_addresses.clone();
         let alive_count = self.graph.count_reachable();
-        let contacts = Contacts { neighbors, others, purged, alive_count, member_count, is_copy: false };
+        let to_stored = |member: &Member| StoredMember {
+            record: member.record.clone(),
+            removed_version_end: is_purged(member.index).then_some(member.removed_version_end),
+        };
+        let members =
+            self.members.iter().filter(|member| member.is_removed || !is_purged(member.index)).map(to_stored).collect();
+        let contacts = Contacts { neighbors, others, purged, alive_count, member_count, members, is_copy: false };
         if contacts != self.peering.contacts {
             self.peering.contacts = contacts.clone();
             cx.env.events.push_back(Event::SaveContacts(contacts));

@@ -11,6 +11,7 @@ mod relay_tree;
 mod search;
 mod segments;
 mod standby;
+mod stored_members;
 #[cfg(test)]
 mod tests;
 
@@ -141,6 +142,7 @@ impl Topology {
             sequence: record.sequence,
             record,
         });
+        self.peering.unnamed_member_count = self.peering.unnamed_member_count.saturating_sub(1);
         self.graph.invalidate_all_records();
     }
 

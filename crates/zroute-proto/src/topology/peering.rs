@@ -67,6 +67,10 @@ pub(crate) struct Peering {
     pub(super) dead_members: Vec<(RegionIndex, NodeId)>,
     pub(super) dials: BTreeMap<SocketAddr, Dial>,
     pub(super) contacts: Contacts,
+    /// `contacts` are those of the previous run, and may name members that the link map still lacks.
+    pub(super) has_pending_members: bool,
+    /// Members that an earlier release has only counted, and that have not appeared in the link map.
+    pub(super) unnamed_member_count: usize,
     pub(super) purged_addresses: Vec<SocketAddr>,
     /// Addresses that were stored at the start and belong to no member of the link map.
     pub(super) unmet_addresses: Vec<SocketAddr>,
@@ -94,6 +98,8 @@ impl Peering {
             dials: BTreeMap::new(),
             unmet_addresses: contacts.others.clone(),
             purged_addresses: contacts.purged.clone(),
+            has_pending_members: !contacts.is_sole_member(),
+            unnamed_member_count: if contacts.members.is_empty() { contacts.alive_count } else { 0 },
             contacts,
             searched_at: None,
             unlinked_since: None,

@@ -336,7 +336,11 @@ impl<'a> Generator<'a> {
                 missing: Box::new(self.draw_coverage()),
                 is_provisional: self.draw_number().is_multiple_of(2),
                 is_witness: self.draw(),
-                member_count: self.draw_number() as usize,
+                stored_fleet: Some(self.draw_number()).map(|number| zroute_proto::wire::StoredFleet {
+                    member_count: number as usize,
+                    own_sequence: number ^ 1,
+                    peer_sequence: number ^ 2,
+                }),
                 drain: self.draw_drain(),
             },
             _ => {

@@ -55,11 +55,18 @@ fn describe_blocked_start(status: &zroute_proto::Status) -> Option<String> {
     if let Some(address) = status.conflicting_address {
         return Some(format!("peers still count an agent with this node name as alive, at {address}"));
     }
+    if let Some(holder) = &status.awaited_holder {
+        return Some(format!("this node is recovering rows that its disk lacks from {holder}"));
+    }
+    if status.awaits_fleet {
+        return Some("this node is new and has reached no member of a fleet; check `join`, or start the first server with `bootstrap`".to_owned());
+    }
     status.awaits_quorum.then(|| {
         format!(
             "this node has started without its route table, and waits to recover its rows from most servers of the \
-             fleet or of its region; it reaches {} other servers; a server that is the whole fleet needs `bootstrap`",
-            status.alive_count - 1
+             fleet or of its region; it reaches {} of {} servers, itself included; a server that is the whole fleet \
+             needs `bootstrap`",
+            status.alive_count, status.expected_member_count
         )
     })
 }
@@ -276,6 +283,10 @@ impl Driver {
             Some(Region { region: region.to_owned(), alive_count, dead_count, row_count, links })
         });
         regions.collect()
+    }
+
+    pub(crate) fn count_unnamed_members(&self) -> u64 {
+        self.node.get_status().unnamed_member_count as u64
     }
 
     pub(crate) fn has_member(&self, node: &str) -> bool {

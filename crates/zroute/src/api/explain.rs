@@ -89,6 +89,7 @@ impl Collector {
 }
 
 async fn explain_rows(agent: Arc<Agent>, name: &str, filter: RowFilter, limit: usize) -> ApiResult<Json<Explanation>> {
+    let stale = !agent.table.is_fresh() || agent.protocol.run_query(|driver| driver.has_incomplete_member()).await?;
     let scan = Scan::start(agent.clone(), RowFilter { includes_unreadable: true, ..filter })?;
     let Collector { instance_count, routable_count, mut instances, owners, .. } =
         scan.fold_rows(Collector { limit, ..Collector::default() }, Collector::add_row).await?;
@@ -102,7 +103,7 @@ async fn explain_rows(agent: Arc<Agent>, name: &str, filter: RowFilter, limit: u
     quarantine.retain(|entry| owners.contains(&entry.source) || mentions_name(entry, name));
     let (instances, missing_owners) =
         agent.protocol.run_query(|driver| (driver.add_owner_lags(instances), driver.list_missing_owners())).await?;
-    Ok(Json(Explanation { instances, instance_count, routable_count, quarantine, missing_owners }))
+    Ok(Json(Explanation { instances, instance_count, routable_count, quarantine, missing_owners, stale }))
 }
 
 fn mentions_name(entry: &QuarantineEntry, name: &str) -> bool {

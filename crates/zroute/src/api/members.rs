@@ -171,12 +171,13 @@ pub(super) async fn run_survey(
             ..node
         }));
     }
+    let missing_count = agent.protocol.run_query(|driver| driver.count_unnamed_members()).await?;
     encode_large(move || {
         nodes.extend(silent_nodes.into_values());
         nodes.sort_unstable_by(|a, b| a.node.cmp(&b.node));
         let consistent =
             nodes.iter().all(|node| node.ready && node.lagging_owner_count + node.differing_owner_count == 0);
-        Survey { consistent, nodes }
+        Survey { consistent, nodes, missing_count }
     })
     .await
 }

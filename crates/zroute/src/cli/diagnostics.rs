@@ -75,8 +75,12 @@ pub(super) async fn print_explanation(session: &mut Session, arguments: ExplainA
 }
 
 fn print_explanation_text(output: &mut Output, kind: &str, name: &str, explanation: &Explanation) -> io::Result<()> {
-    let Explanation { instances, instance_count, routable_count, quarantine, missing_owners } = explanation;
-    if *instance_count == 0 && missing_owners.is_empty() {
+    let Explanation { instances, instance_count, routable_count, quarantine, missing_owners, stale } = explanation;
+    if *instance_count == 0 && *stale {
+        output.print_line(format_args!(
+            "This agent holds no row for {name}, but its table is stale or incomplete; see `zroute status`."
+        ))?;
+    } else if *instance_count == 0 && missing_owners.is_empty() {
         output.print_line(format_args!("This agent holds no row for {name}. It was never written, or was deleted."))?;
     } else if *instance_count == 0 {
         output.print_line(format_args!("This agent holds no row for {name}."))?;
@@ -187,6 +191,12 @@ fn print_survey(output: &mut Output, survey: &Survey, dead_count: u64, list_all:
     if dead_count > 0 {
         let dead_count = format_count(dead_count, "dead server");
         output.print_line(format_args!("Not checked: {dead_count}; see `zroute members --dead`."))?;
+    }
+    if survey.missing_count > 0 {
+        let missing_count = format_count(survey.missing_count, "server");
+        output.print_line(format_args!(
+            "Not checked: {missing_count} missing since the upgrade; see `zroute status` on each server."
+        ))?;
     }
     Ok(())
 }

@@ -1,5 +1,6 @@
 //! Scripted and random scenarios. Every checker runs in each of them, in addition to the test's own assertions.
 
+mod cold_starts;
 mod disks;
 mod failover;
 mod identity;

@@ -1,0 +1,106 @@
+//! Restarts of all running nodes, through which only disks keep the dead members and the removals.
+
+use zroute_sim::{Action, DiskState, HostIndex, Simulation};
+
+use crate::support::{Scenario, TestResult, run_scenario, seconds};
+
+const SEVEN_HOSTS: &[(&str, usize)] = &[("nrt", 3), ("syd", 2), ("ams", 2)];
+
+fn reboot_hosts(simulation: &mut Simulation, hosts: &[HostIndex]) -> TestResult {
+    simulation.apply_to_hosts(hosts, Action::Reboot)?;
+    simulation.apply_to_hosts(hosts, |host| Action::Start(host, DiskState::Current))?;
+    simulation.run_for(seconds(30.0))
+}
+
+fn count_dead_members(simulation: &Simulation, host: HostIndex) -> usize {
+    simulation.get_node(host).unwrap().get_status().dead_count
+}
+
+#[test]
+fn successive_cold_starts_do_not_lower_the_quorum() -> TestResult {
+    run_scenario(SEVEN_HOSTS, |simulation| {
+        simulation.run_for(seconds(2.0))?;
+        simulation.apply_to_hosts(&[4, 5, 6], Action::Reboot)?;
+        for _ in 0..2 {
+            reboot_hosts(simulation, &[0, 1, 2, 3])?;
+            assert!((0..4).all(|host| simulation.is_fresh(host) && count_dead_members(simulation, host) == 3));
+        }
+        simulation.apply_action(Action::Reboot(3))?;
+        reboot_hosts(simulation, &[0, 1, 2])?;
+        assert!((0..3).all(|host| !simulation.is_fresh(host)));
+        reboot_hosts(simulation, &[6])?;
+        assert!(
+            [0, 1, 2, 6].iter().all(|&host| simulation.is_fresh(host) && count_dead_members(simulation, host) == 3)
+        );
+        Ok(())
+    })
+}
+
+#[test]
+fn disk_from_before_removals_neither_blocks_a_cold_start_nor_restores_those_members() -> TestResult {
+    // The markers have expired after the longer delay.
+    for (disk, delay_seconds) in [(DiskState::Current, 5.0), (DiskState::Old, 5.0), (DiskState::Old, 130.0)] {
+        let configure = |simulation: &mut Simulation| {
+            simulation
+                .list_hosts()
+                .into_iter()
+                .for_each(|host| simulation.get_config_mut(host).retention = seconds(60.0));
+            reboot_hosts(simulation, &simulation.list_hosts())
+        };
+        run_scenario(SEVEN_HOSTS, |simulation| {
+            configure(simulation)?;
+            let (outdated, retired) = (5, [1, 2, 4, 6]);
+            simulation.apply_action(if disk == DiskState::Old {
+                Action::BackUpDisk(outdated)
+            } else {
+                Action::Kill(outdated)
+            })?;
+            simulation.apply_to_hosts(&retired, Action::Kill)?;
+            simulation.run_for(seconds(15.0))?;
+            simulation.apply_to_hosts(&retired, |host| Action::RemoveMember(0, host))?;
+            simulation.run_for(seconds(delay_seconds))?;
+            simulation.apply_action(Action::Reboot(outdated))?;
+            simulation.apply_action(Action::Start(outdated, disk))?;
+            reboot_hosts(simulation, &[0, 3])?;
+            assert!(
+                [0, 3, outdated]
+                    .iter()
+                    .all(|&host| simulation.is_fresh(host) && count_dead_members(simulation, host) == 0)
+            );
+            Ok(())
+        })?;
+    }
+    Ok(())
+}
+
+/// Removes an owner while a peer is down. After `forget_marker`, the name runs on an empty disk and the peer returns.
+fn check_missed_removal(forget_marker: impl Fn(&mut Simulation, HostIndex) -> TestResult) -> TestResult {
+    run_scenario(SEVEN_HOSTS, |simulation| {
+        let (owner, peer) = (3, 6);
+        simulation.apply_action(Action::Kill(peer))?;
+        simulation.stop_instance(owner, 0)?;
+        simulation.run_for(seconds(10.0))?;
+        simulation.apply_action(Action::Kill(owner))?;
+        simulation.run_for(seconds(15.0))?;
+        simulation.apply_action(Action::RemoveMember(0, owner))?;
+        simulation.run_for(seconds(2.0))?;
+        forget_marker(simulation, owner)?;
+        simulation.apply_action(Action::Start(owner, DiskState::Empty))?;
+        simulation.run_for(seconds(20.0))?;
+        simulation.apply_action(Action::KeepTable(peer))?;
+        simulation.apply_action(Action::Start(peer, DiskState::Current))?;
+        simulation.run_until_converged()?;
+        assert!(simulation.list_hosts().iter().all(|&host| simulation.get_held_keys(host, owner).is_empty()));
+        Ok(())
+    })
+}
+
+#[test]
+fn removal_survives_a_restart_of_all_running_nodes() -> TestResult {
+    check_missed_removal(|simulation, _| {
+        let hosts = simulation.list_running_hosts();
+        simulation.apply_to_hosts(&hosts, Action::Kill)?;
+        simulation.apply_to_hosts(&hosts, |host| Action::Start(host, DiskState::Current))?;
+        simulation.run_for(seconds(30.0))
+    })
+}
