@@ -23,6 +23,7 @@ use crate::environment::Environment;
 use crate::event::Event;
 use crate::replicas::{OwnerState, RESTORED_SEQUENCE, ReplicaStore};
 use crate::state::LifecycleState;
+use crate::stored_member::StoredMember;
 use crate::timers::{Timer, millis};
 use crate::topology::Topology;
 use crate::wire::{LinkRecord, MapEntry, Phase};
@@ -36,6 +37,9 @@ const NAME_CONFLICT_TIMEOUT: Duration = millis(12_000);
 const BOOTSTRAP_WAIT: Duration = millis(3000);
 /// Time for which a node prefers a ready neighbor, which holds its rows, to one that is itself catching up.
 const READY_NEIGHBOR_WAIT: Duration = millis(1500);
+/// Link maps after which a node takes a name whose last holder no peer has verified as dead. One arrives with each round of
+/// anti-entropy, so a peer that has just restarted has about 2 s to find that holder, within [`BOOTSTRAP_WAIT`].
+const MAX_UNVERIFIED_MAP_COUNT: usize = 6;
 
 const _: () = assert_ascending(&[WITHDRAWAL_TIMEOUT, NAME_CONFLICT_TIMEOUT]);
 
@@ -79,6 +83,12 @@ pub(crate) enum LifecycleEvent {
 pub(crate) struct Lifecycle {
     state: LifecycleState,
     name_conflict: Option<NameConflict>,
+    /// The name last ran on this host, by the disk's own record of it or by a peer's.
+    is_previous_host: bool,
+    /// A peer's last entry under this node's name had an unverified death.
+    is_predecessor_unverified: bool,
+    /// Link maps that have arrived during the start.
+    map_count: usize,
     /// A peer has held a link record or rows of an earlier process with this node's name.
     has_predecessor: bool,
     /// A check under a new name or with all members connected found the disk current, in this process or in one whose
@@ -121,9 +131,16 @@ impl Lifecycle {
             Some(contacts) => Some(contacts.alive_count.max(1 + contacts.neighbors.len().min(1))),
             None => has_log.then_some(if config.bootstrap { 1 } else { 2 }),
         };
+        let is_moved = |member: &StoredMember| {
+            member.record.node == config.node && member.record.address != config.advertise_address
+        };
+        let is_written_here = |contacts: &Contacts| !contacts.is_copy && !contacts.members.iter().any(is_moved);
         Self {
             state: LifecycleState::CheckingName,
             name_conflict: None,
+            is_previous_host: config.has_bound_address && contacts.is_some_and(is_written_here),
+            is_predecessor_unverified: false,
+            map_count: 0,
             has_predecessor: false,
             has_all_own_rows: false,
             has_lost_table: true,
@@ -191,6 +208,7 @@ impl Lifecycle {
     pub(crate) fn record_map_sync(&mut self, env: &mut Environment, phase: Phase) {
         if self.state.get_phase() == Phase::Joining {
             self.best_neighbor_phase = self.best_neighbor_phase.max(Some(phase));
+            self.map_count += 1;
             env.timers.schedule(Timer::Startup, env.now);
         }
     }
@@ -211,6 +229,8 @@ impl Lifecycle {
         let own_record = &cx.topology[cx.env.own_index].record;
         let is_replaced = is_resumed
             || (cx.env.config.has_bound_address && (boot_id, address) == (own_record.boot_id, own_record.address));
+        self.is_previous_host |= is_replaced;
+        self.is_predecessor_unverified = entry.death.is_some_and(|death| death.is_unverified);
         if is_replaced || entry.death.is_some_and(|death| !death.is_unverified) {
             self.name_conflict = None;
         } else if entry.death.is_none() {
@@ -251,6 +271,14 @@ impl Lifecycle {
         }
     }
 
+    /// Returns whether the link maps so far, which have no live process under this node's name, are sufficient.
+    fn is_name_free(&self) -> bool {
+        // A peer that is starting does not know yet who is alive. In a cold start none knows, so the wait is bounded.
+        let is_verified = self.best_neighbor_phase == Some(Phase::Ready) && !self.is_predecessor_unverified;
+        let may_be_clone = self.has_lost_table && !self.is_previous_host;
+        self.map_count >= if may_be_clone && !is_verified { MAX_UNVERIFIED_MAP_COUNT } else { 1 }
+    }
+
     /// Takes the step from [`LifecycleState::CheckingName`] if it is due.
     pub(crate) fn check_name(&mut self, cx: &mut Context<'_>) -> Option<LifecycleEvent> {
         // A node that is cut off learns nothing more. If the other process lives, one of the two exits after the heal.
@@ -260,7 +288,7 @@ impl Lifecycle {
             .is_some()
         {
             // The link maps so far had the other process, so none of them shows that the name is free.
-            self.best_neighbor_phase = None;
+            (self.best_neighbor_phase, self.map_count) = (None, 0);
         }
         if let Some(conflict) = self.name_conflict {
             // A peer that has paused presumes its members alive, so its reports alone prove nothing.
@@ -271,7 +299,7 @@ impl Lifecycle {
             }
             return None;
         }
-        (self.can_start_alone(cx) || self.best_neighbor_phase.is_some()).then(|| {
+        (self.can_start_alone(cx) || self.is_name_free()).then(|| {
             self.state = LifecycleState::Recovering;
             LifecycleEvent::Joined
         })

@@ -51,6 +51,33 @@ fn clone_that_advertises_the_address_of_the_original_changes_no_route() -> TestR
 }
 
 #[test]
+fn clone_whose_only_seed_has_just_restarted_changes_no_route() -> TestResult {
+    const SEED_HOST: HostIndex = 0;
+    for seed in 0..8 {
+        let mut simulation = create_fleet_with_clone(seed)?;
+        simulation.get_config_mut(CLONE).seeds = vec![simulation.get_config_mut(SEED_HOST).advertise_address];
+        simulation.run_for(seconds(2.0))?;
+        simulation.apply_action(if seed % 2 == 0 { Action::Kill(SEED_HOST) } else { Action::Reboot(SEED_HOST) })?;
+        simulation.cut_paths(
+            0,
+            &[SEED_HOST, CLONE],
+            &simulation.get_topology().get_other_hosts(&[SEED_HOST, CLONE]),
+        )?;
+        simulation.apply_action(Action::Start(SEED_HOST, DiskState::Current))?;
+        simulation.apply_action(Action::Start(CLONE, if seed < 4 { DiskState::Empty } else { DiskState::Current }))?;
+        simulation.run_for(seconds(1.0))?;
+        simulation.apply_action(Action::RemoveLinkFault(0))?;
+        for _ in 0..3000 {
+            simulation.run_for(seconds(0.01))?;
+            assert_eq!(simulation.get_routed_keys(7, ORIGINAL), INITIAL_KEYS, "seed {seed}");
+        }
+        assert!(matches!(simulation.get_fence_messages(), [(CLONE, _)]), "seed {seed}");
+        assert_no_flaps(&simulation, &[SEED_HOST]);
+    }
+    Ok(())
+}
+
+#[test]
 fn waiting_clone_does_not_keep_a_dead_original_alive() -> TestResult {
     for seed in 0..8 {
         let mut simulation = create_fleet_with_clone(seed)?;
@@ -79,7 +106,7 @@ fn one_of_two_nodes_with_one_name_fences_itself_after_a_heal() -> TestResult {
         let version = simulation.start_instance(ORIGINAL, 4)?;
         simulation.run_until_converged()?;
         assert!(simulation.is_routed_everywhere(ORIGINAL, &simulation.get_routed_keys(ORIGINAL, ORIGINAL)));
-        assert!([3, 4].iter().all(|key| simulation.get_routed_keys(0, ORIGINAL).contains(key)));
+        assert!([0, 1, 3, 4].iter().all(|key| simulation.get_routed_keys(0, ORIGINAL).contains(key)));
         // A version race would go on opening epochs.
         simulation.run_for(seconds(10.0))?;
         assert_eq!(simulation.start_instance(ORIGINAL, 4)?, version + 1);
