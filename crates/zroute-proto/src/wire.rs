@@ -96,7 +96,7 @@ pub struct MapEntry {
     pub record: LinkRecord,
     /// An operator has removed the node. It takes effect only where the node is dead.
     pub is_removed: bool,
-    /// The end of the versions whose rows that removal has purged, or 0.
+    /// The end of the versions whose rows the last removal has purged, or 0. Later processes under the name repeat it.
     pub removed_version_end: u64,
     /// `None` if the sender counts the node as alive.
     pub death: Option<ReportedDeath>,

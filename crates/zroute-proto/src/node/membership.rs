@@ -14,7 +14,7 @@ use crate::state::{Death, Liveness};
 use crate::stored_member::StoredMember;
 use crate::timers::{NEVER, Time, Timer, millis};
 use crate::topology::{self, DuplicateName, EntryKind};
-use crate::wire::{LinkRecord, MapEntry, Notice, ReportedDeath};
+use crate::wire::{LinkRecord, MapEntry, Notice, Phase, ReportedDeath};
 
 /// Connected nodes date one death less than this far apart, so a smaller difference cancels no purge.
 const MAX_DEATH_TIME_SKEW: Duration = millis(9000);
@@ -45,12 +45,10 @@ impl Node {
             return;
         }
         for StoredMember { record, removed_version_end } in members {
-            // A peer that has missed a removal still has the member in its table, with nothing later than the marker.
+            // A peer that has missed a removal still has the member in its table.
             let has_missed_removal = |index: OwnerIndex| {
-                let held = self.replicas[index].get_recoverable_coverage();
                 self.topology[index].sequence == RESTORED_SEQUENCE
-                    && removed_version_end
-                        .is_some_and(|end| (1..end).contains(&held.epoch) && held.versions.get_end() <= end)
+                    && removed_version_end.is_some_and(|version_end| self.holds_only_removed_rows(index, version_end))
             };
             if !self.topology.get_index(NodeId::from_name(&record.node)).is_none_or(has_missed_removal) {
                 continue;
@@ -186,6 +184,14 @@ impl Node {
         self.topology.mark_removed(index, version_end.max(held_end));
     }
 
+    /// Returns whether this node has a replica of a dead member with nothing later than a removal at `version_end`.
+    fn holds_only_removed_rows(&self, index: OwnerIndex, version_end: u64) -> bool {
+        !self.replicas[index].is_alive() && {
+            let held = self.replicas[index].get_recoverable_coverage();
+            (1..version_end).contains(&held.epoch) && held.versions.get_end() <= version_end
+        }
+    }
+
     fn forget_member(&mut self, index: OwnerIndex) {
         self.replicas.purge_rows(&mut self.env, index);
         self.dispatch_events();
@@ -263,12 +269,19 @@ impl Node {
 
     fn update_member(&mut self, index: OwnerIndex, entry: MapEntry) {
         self.revise_death(index, &entry);
-        let removed_version_end = entry.is_removed.then_some(entry.removed_version_end);
+        let MapEntry { is_removed, removed_version_end, .. } = entry;
         if self.topology.replace_entry(&mut self.env, index, entry) {
             self.with_sync(|sync, cx| sync.retry_confirmation(cx, index));
         }
-        if let Some(version_end) = removed_version_end {
-            self.mark_removed(index, version_end);
+        if is_removed {
+            self.mark_removed(index, removed_version_end);
+        } else {
+            self.topology.set_removed_version_end(index, removed_version_end);
+            if self.holds_only_removed_rows(index, removed_version_end) {
+                // This node has missed the marker.
+                self.replicas.purge_rows(&mut self.env, index);
+                self.replicas.cancel_purge(index);
+            }
         }
         self.replicas.observe_record(&mut self.env, index, &self.topology[index].record);
     }
@@ -318,15 +331,17 @@ impl Node {
             self.detector.presume_alive(self.env.now, index);
         }
         self.topology.add_member(index, region, record, is_removed);
-        if is_removed {
-            self.mark_removed(index, removed_version_end);
-        }
+        self.topology.set_removed_version_end(index, removed_version_end);
         self.topology.schedule_update(&mut self.env);
         Ok(true)
     }
 
     fn handle_own_entry(&mut self, entry: &MapEntry) {
         self.with_lifecycle(|lifecycle, cx| lifecycle.observe_own_entry(cx, entry));
+        if self.get_state().get_phase() == Phase::Joining {
+            let version_end = entry.removed_version_end.max(self.topology[self.env.own_index].removed_version_end);
+            self.topology.set_removed_version_end(self.env.own_index, version_end);
+        }
         if entry.is_removed {
             self.with_writer(|writer, cx| writer.observe_removal(cx, entry));
         }

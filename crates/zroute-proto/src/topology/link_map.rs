@@ -29,8 +29,8 @@ pub(crate) struct Member {
 
 impl Member {
     pub(crate) fn to_map_entry(&self, death: Option<ReportedDeath>) -> MapEntry {
-        let removed_version_end = if self.is_removed { self.removed_version_end } else { 0 };
-        MapEntry { record: LinkRecord::clone(&self.record), is_removed: self.is_removed, removed_version_end, death }
+        let Self { is_removed, removed_version_end, .. } = *self;
+        MapEntry { record: LinkRecord::clone(&self.record), is_removed, removed_version_end, death }
     }
 }
 

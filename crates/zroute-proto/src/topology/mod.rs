@@ -162,6 +162,10 @@ impl Topology {
         (member.is_removed, member.removed_version_end) = (true, member.removed_version_end.max(version_end));
     }
 
+    pub(crate) fn set_removed_version_end(&mut self, index: OwnerIndex, version_end: u64) {
+        self.members[index].removed_version_end = version_end;
+    }
+
     pub(crate) fn get_index(&self, id: NodeId) -> Option<OwnerIndex> {
         self.members.get_index(id)
     }

@@ -1,6 +1,6 @@
 //! Restarts of all running nodes, through which only disks keep the dead members and the removals.
 
-use zroute_sim::{Action, DiskState, HostIndex, Simulation};
+use zroute_sim::{Action, DiskState, FleetOptions, HostIndex, Simulation, Topology};
 
 use crate::support::{Scenario, TestResult, run_scenario, seconds};
 
@@ -103,4 +103,54 @@ fn removal_survives_a_restart_of_all_running_nodes() -> TestResult {
         simulation.apply_to_hosts(&hosts, |host| Action::Start(host, DiskState::Current))?;
         simulation.run_for(seconds(30.0))
     })
+}
+
+#[test]
+fn removal_survives_a_second_loss_of_the_disk() -> TestResult {
+    check_missed_removal(|simulation, owner| {
+        simulation.apply_action(Action::Start(owner, DiskState::Empty))?;
+        simulation.run_for(seconds(20.0))?;
+        simulation.apply_action(Action::Kill(owner))
+    })
+}
+
+/// Known issue: once the name runs again, only link maps hold the end of the purged versions.
+#[test]
+#[should_panic(expected = "get_held_keys")]
+fn removal_survives_a_second_loss_of_the_disk_during_a_restart_of_all_nodes() {
+    let forget_marker = |simulation: &mut Simulation, owner| {
+        let hosts = simulation.list_running_hosts();
+        simulation.apply_action(Action::Start(owner, DiskState::Empty))?;
+        simulation.run_for(seconds(20.0))?;
+        simulation.apply_action(Action::Kill(owner))?;
+        reboot_hosts(simulation, &hosts)
+    };
+    check_missed_removal(forget_marker).unwrap();
+}
+
+#[test]
+fn new_servers_give_no_quorum_to_a_member_that_is_cut_off() -> TestResult {
+    let mut simulation = Simulation::new(&FleetOptions::new(0, Topology::new(&[("nrt", 5)])));
+    simulation.form_fleet(&[0, 1, 2])?;
+    simulation.run_for(seconds(2.0))?;
+    simulation.isolate_hosts(0, &[0, 1])?;
+    for host in [3, 4] {
+        simulation.get_config_mut(host).seeds = vec![simulation.get_config_mut(2).advertise_address];
+    }
+    reboot_hosts(&mut simulation, &[2, 3, 4])?;
+    assert!(!simulation.is_fresh(2));
+    assert!(simulation.get_node(3).unwrap().get_status().awaits_fleet);
+    simulation.heal_paths(0).map(drop)
+}
+
+/// Known issue: neither side has an address of the other.
+#[test]
+#[should_panic(expected = "has not joined")]
+fn new_server_joins_although_its_seed_is_down() {
+    let mut simulation = Simulation::new(&FleetOptions::new(0, Topology::new(&[("nrt", 4)])));
+    simulation.form_fleet(&[0, 1, 2]).unwrap();
+    simulation.apply_action(Action::Kill(0)).unwrap();
+    simulation.get_config_mut(3).seeds = vec![simulation.get_config_mut(0).advertise_address];
+    reboot_hosts(&mut simulation, &[3]).unwrap();
+    assert!(simulation.is_fresh(3), "n3 has not joined");
 }
