@@ -20,10 +20,18 @@ The first version made a rebooted agent exit when its only peer paused, and so p
 It also let a clone join through a rebooted seed, which reported every member as dead during its own wait. A waiting node now answers no
 digest, and a starting one verifies no death for a name check (`namesake_passes_name_check_when_seed_reboots.py`).
 
-**Cost.** After a reboot, the agent is ready no sooner than 7 s after the previous one ended. Behind address translation, that also
+A clone still joined at once through a seed that had just restarted and found no member yet. A start without a table, on a disk that was
+not written at this address, now needs the map of a ready neighbor without an unverified death of its name. That cannot be required without a
+bound, since in a cold start no neighbor is ready before this node has joined. So six maps, which take about 2 s, suffice too. A bound of 4 s
+failed `first_table_waits_for_a_holder_that_appears_after_the_first_epoch`: a server with `bootstrap` gives its seeds only 3 s.
+
+**Cost.** An empty or restored disk joins a cold start 2 s later. After a reboot, the agent is ready no sooner than 7 s after the previous one ended. Behind address translation, that also
 holds for a start without a table in the same boot.
 
-**What remains.** A clone whose peers all count the original as dead, or have just restarted, still joins. The later process exits once the two meet.
+**What remains.** A clone joins if no peer that it reaches hears the original. It then has the same inputs as a replacement of a dead server,
+which must join. When the two meet, the later process exits. The other's rows are unrouted until it has opened a new epoch, and then all return.
+`clone_that_has_joined_across_a_cut_changes_no_route_at_the_heal` is expected to fail.
 
-**Tests.** `clone_that_advertises_the_address_of_the_original_changes_no_route`, and `copied_configuration_unroutes_original_server.py`,
+**Tests.** `clone_whose_only_seed_has_just_restarted_changes_no_route`,
+`clone_that_advertises_the_address_of_the_original_changes_no_route`, and `copied_configuration_unroutes_original_server.py`,
 also with `--same-boot`.

@@ -24,13 +24,24 @@ A model that tested the fix found two more faults. A backup from a smaller fleet
 exchange their stored counts (`backup_of_smaller_fleet_passes_quorum.py`). A waiting server made its peers' tables incomplete, which
 it no longer does after a reboot, since none of its rows is routable (`start_without_quorum_makes_peers_stale.py`).
 
+The same model saw successive cold starts pass with 4, 3 and 2 of 7 servers. Each forgot the dead members, and stored the lower count.
+`members.json` now has the members by name, and a cold start floods those that its link map lacks as dead. While testing that, K81's script
+showed that two new servers gave a cut-off member its majority of three, so the stored members now count by name.
+
+| When to restore the stored members, by reasoning | Result |
+| --- | --- |
+| At every start | An old disk would bring removed servers back into a running fleet |
+| Before the first link map | All members would begin each cold start as dead, and be probed |
+| After the catch-up, if no neighbor was ready and none had [a later disk](k129-outdated-member-count.md) | Chosen. The file grows by about 110 bytes for each member |
+
 **Cost.** A server that reboots in a minority, or together with half of its cut-off region, is not ready until the heal. The same holds
 in a cut-off region of two. In a fleet of two, a reboot needs the other server or its earlier removal. `zroute status` says so, and the runbook has the procedure for a last survivor.
 
 **What remains.** A silent holder looks like a dead member that holds nothing. So a change that no member of the quorum has is
-missing until its holder returns. No rule that tolerates one dead member avoids that.
+missing until its holder returns. No rule that tolerates one dead member avoids that. The wait for a live holder has no
+timeout, since its end would undo that holder's stops; `status` names the holder.
 
-**Tests.** `quorum.rs` in the simulator; `old_disk_serves_stopped_instance_while_holders_are_cut_off.py` and
+**Tests.** `quorum.rs` and `cold_starts.rs` in the simulator; `old_disk_serves_stopped_instance_while_holders_are_cut_off.py` and
 `renewal_from_old_listing_undoes_stop.py`. Tests of late recovery had relied on the timeout. They now start the owner as a last
 survivor (`Action::ForceNextStart`) and keep their assertions. Two tests of discovery now provide a quorum. The simulator's
 checkers demand no fresh table of a start without a table in a minority.

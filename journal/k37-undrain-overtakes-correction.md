@@ -16,3 +16,7 @@ state can only lower it, so versions that the owner has lost block nothing. A re
 
 **Tests.** In `tests/faults/`: `undrain_overtakes_correction.py` and `undrain_overtakes_correction_and_routes_deleted_rows.py`. In the simulator,
 with a restart of the peer: `undrain_routes_no_row_that_an_earlier_write_has_stopped`.
+
+**The same with a mute.** Since [a muted owner is replicated](k1-mute-blocks-repair.md), an unmute showed the rows at once, also before the
+correction had arrived. Two models that tested the fixes found that. An unmute now masks a live owner until it has confirmed the replica, which
+takes one round trip. `unmute_overtakes_correction.py` shows it.

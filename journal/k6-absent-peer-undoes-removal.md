@@ -19,8 +19,14 @@ after a purge by retention would drop the rows of an owner that was only cut off
 
 **Cost.** A field in the wire protocol.
 
-**What remains.** The marker ends twice `retention` after the death, or with a restart of all agents. If the name is first reused after
-that, and a peer has been down with its table since before the removal, the rows return.
+**Second fix.** A model that tested the fix lost the marker in two ways. A restart of all agents forgot it, so `members.json` now
+[has the markers](k13-start-without-quorum.md). A second loss of the new server's disk took the floor with it. So each process under the name
+repeats the end of the purged versions in its link map entry, and a returning peer that holds nothing later purges its copy.
+`removed_rows_return_after_marker_is_lost.py` and `cold_starts.rs` in the simulator show both.
+
+**What remains.** The marker ends twice `retention` after the death, and the repeated end is only in memory. If a peer has been down with its table
+since before the removal, and both the log's floor and those are gone, the rows return. So they can if the name starts in the same moment as all other agents.
+`removal_survives_a_second_loss_of_the_disk_during_a_restart_of_all_nodes` is expected to fail.
 
 **Tests.** `peer_that_missed_a_removal_brings_no_row_back`, and `tests/faults/removed_server_rows_return_from_absent_peer.py`. The
 simulator's checkers now let a row vanish if a removal has purged it and its owner's disk has lost it.

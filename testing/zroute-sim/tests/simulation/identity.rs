@@ -170,3 +170,27 @@ fn fleet_forms_from_stored_members_when_all_start_at_once_with_the_seeds_down() 
         Ok(())
     })
 }
+
+/// Known issue: until the clone exits, its later epoch and its boot ID look like those of a replacement.
+#[test]
+#[should_panic(expected = "the original was unrouted")]
+fn clone_that_has_joined_across_a_cut_changes_no_route_at_the_heal() {
+    let scenario = || {
+        let mut simulation = create_fleet_with_clone(0)?;
+        simulation.isolate_hosts(0, &[CLONE, 0, 2, 7, 8, 9])?;
+        simulation.run_for(seconds(10.0))?;
+        simulation.apply_action(Action::Start(CLONE, DiskState::Empty))?;
+        simulation.wait_until(seconds(20.0), |simulation| simulation.is_fresh(CLONE))?;
+        simulation.apply_action(Action::RemoveLinkFault(0))?;
+        let mut unrouted_ms = 0;
+        for _ in 0..2000 {
+            simulation.run_for(seconds(0.01))?;
+            unrouted_ms += if simulation.get_routed_keys(4, ORIGINAL) == INITIAL_KEYS { 0 } else { 10 };
+        }
+        assert!(matches!(simulation.get_fence_messages(), [(CLONE, _)]));
+        assert!(simulation.is_routed_everywhere(ORIGINAL, &INITIAL_KEYS));
+        assert_eq!(unrouted_ms, 0, "the original was unrouted for {unrouted_ms} ms");
+        TestResult::Ok(())
+    };
+    scenario().unwrap();
+}
