@@ -23,7 +23,7 @@ digest, and a starting one verifies no death for a name check (`namesake_passes_
 A clone still joined at once through a seed that had just restarted and found no member yet. A start without a table, on a disk that was
 not written at this address, now needs the map of a ready neighbor without an unverified death of its name. That cannot be required without a
 bound, since in a cold start no neighbor is ready before this node has joined. So six maps, which take about 2 s, suffice too. A bound of 4 s
-failed `first_table_waits_for_a_holder_that_appears_after_the_first_epoch`: a server with `bootstrap` gives its seeds only 3 s.
+failed `first_table_waits_for_a_holder_that_appears_after_the_first_epoch`: a server with `bootstrap` gives its seeds only 3 s. Those now count from their first answer.
 
 **Cost.** An empty or restored disk joins a cold start 2 s later. After a reboot, the agent is ready no sooner than 7 s after the previous one ended. Behind address translation, that also
 holds for a start without a table in the same boot.

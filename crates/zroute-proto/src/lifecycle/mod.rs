@@ -24,7 +24,7 @@ use crate::event::Event;
 use crate::replicas::{OwnerState, RESTORED_SEQUENCE, ReplicaStore};
 use crate::state::LifecycleState;
 use crate::stored_member::StoredMember;
-use crate::timers::{Timer, millis};
+use crate::timers::{Time, Timer, millis};
 use crate::topology::Topology;
 use crate::wire::{LinkRecord, MapEntry, Phase};
 
@@ -87,8 +87,9 @@ pub(crate) struct Lifecycle {
     is_previous_host: bool,
     /// A peer's last entry under this node's name had an unverified death.
     is_predecessor_unverified: bool,
-    /// Link maps that have arrived during the start.
+    /// Link maps that have arrived during the start, and the time of the first.
     map_count: usize,
+    first_map_at: Option<Time>,
     /// A peer has held a link record or rows of an earlier process with this node's name.
     has_predecessor: bool,
     /// A check under a new name or with all members connected found the disk current, in this process or in one whose
@@ -141,6 +142,7 @@ impl Lifecycle {
             is_previous_host: config.has_bound_address && contacts.is_some_and(is_written_here),
             is_predecessor_unverified: false,
             map_count: 0,
+            first_map_at: None,
             has_predecessor: false,
             has_all_own_rows: false,
             has_lost_table: true,
@@ -209,6 +211,7 @@ impl Lifecycle {
         if self.state.get_phase() == Phase::Joining {
             self.best_neighbor_phase = self.best_neighbor_phase.max(Some(phase));
             self.map_count += 1;
+            self.first_map_at.get_or_insert(env.now);
             env.timers.schedule(Timer::Startup, env.now);
         }
     }
@@ -257,9 +260,9 @@ impl Lifecycle {
     fn can_start_alone(&self, cx: &Context<'_>) -> bool {
         let (config, run_time) = (&cx.env.config, cx.get_run_time());
         let has_seeds = config.has_seed_names || config.seeds.iter().any(|seed| *seed != config.advertise_address);
-        // A long pause ends all connections, so the wait begins again.
-        let has_waited_for_seeds =
-            !has_seeds || run_time.min(cx.env.now - cx.detector.get_clock().get_resume_time()) >= BOOTSTRAP_WAIT;
+        // A long pause ends all connections, and a seed that answers may itself have to find the fleet first.
+        let wait_start = cx.detector.get_clock().get_resume_time().max(self.first_map_at.unwrap_or_default());
+        let has_waited_for_seeds = !has_seeds || run_time.min(cx.env.now - wait_start) >= BOOTSTRAP_WAIT;
         match self.stored_alive_count {
             // A backup can predate the other members.
             Some(1) => {

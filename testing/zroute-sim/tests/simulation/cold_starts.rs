@@ -151,6 +151,7 @@ fn new_server_joins_although_its_seed_is_down() {
     simulation.form_fleet(&[0, 1, 2]).unwrap();
     simulation.apply_action(Action::Kill(0)).unwrap();
     simulation.get_config_mut(3).seeds = vec![simulation.get_config_mut(0).advertise_address];
-    reboot_hosts(&mut simulation, &[3]).unwrap();
+    simulation.apply_action(Action::Start(3, DiskState::Empty)).unwrap();
+    simulation.run_for(seconds(15.0)).unwrap();
     assert!(simulation.is_fresh(3), "n3 has not joined");
 }
