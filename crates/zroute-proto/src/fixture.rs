@@ -74,6 +74,7 @@ pub(crate) fn create_entry(node: &str, region: &str, sequence: u64) -> MapEntry 
         sequence,
         boot_id: EPOCH.boot_id,
         is_established: true,
+        is_ready: true,
         drain: DrainState::default(),
         committed_end: 0,
         links: Vec::new(),

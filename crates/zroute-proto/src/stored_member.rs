@@ -85,6 +85,7 @@ impl From<MemberFields> for StoredMember {
             sequence,
             is_established,
             drain,
+            is_ready: true,
             committed_end: 0,
             links: Vec::new(),
         };

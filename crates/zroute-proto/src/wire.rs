@@ -81,6 +81,8 @@ pub struct LinkRecord {
     pub sequence: u64,
     /// The node has opened an epoch, so it answers head queries.
     pub is_established: bool,
+    /// The node has ended its start, so it accepts stops and acts on leases and checks.
+    pub is_ready: bool,
     /// The operator's drain switch.
     pub drain: DrainState,
     /// The end of the node's committed versions, which must arrive before an undrain takes effect. 0 if it was never drained.

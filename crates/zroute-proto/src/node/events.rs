@@ -89,7 +89,7 @@ impl Node {
             }
             LifecycleEvent::Published => {
                 self.env.events.push_back(Event::Ready);
-                self.with_topology(|topology, cx| topology.schedule_own_record(cx));
+                self.with_topology(Topology::mark_ready);
             }
         }
         self.dispatch_events();

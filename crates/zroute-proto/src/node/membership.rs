@@ -115,6 +115,11 @@ impl Node {
             if self.replicas[index].region != self.replicas[index].table_region {
                 deadline = deadline.min(self.replicas.move_rows(&mut self.env, index));
             }
+            deadline = deadline.min(self.replicas.update_readiness(
+                &mut self.env,
+                index,
+                self.topology[index].record.is_ready,
+            ));
             deadline = deadline.min(self.update_dead_member(index).unwrap_or(retry_at));
             self.dispatch_events();
         }

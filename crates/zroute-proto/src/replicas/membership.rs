@@ -2,14 +2,14 @@
 
 use zroute_table::{CapacityError, MAX_REGIONS, OwnerIndex, RegionIndex};
 
-use super::owner_state::{Confirmation, OwnerState};
+use super::owner_state::{Confirmation, OwnerState, Readiness};
 use super::{RESTORED_SEQUENCE, ReplicaEvent, ReplicaStore};
 use crate::data::label::NodeId;
-use crate::durations::TABLE_SPACE_RETRY_INTERVAL;
+use crate::durations::{DEATH_BOUND, TABLE_SPACE_RETRY_INTERVAL};
 use crate::environment::Environment;
 use crate::event::Event;
 use crate::state::Liveness;
-use crate::timers::{NEVER, Time};
+use crate::timers::{NEVER, Time, Timer};
 use crate::wire::{DrainState, LinkRecord, OwnerHead};
 
 /// Returns the boot ID of `record`, unless a peer has derived the record from its table.
@@ -116,7 +116,23 @@ impl ReplicaStore {
         // Until it has opened an epoch, the owner may still recover changes that precede an undrain.
         let committed_end = if record.is_established { record.committed_end } else { u64::MAX };
         self.members[index].observe_drain(record.drain, committed_end);
+        let overdue_at = self.update_readiness(env, index, record.is_ready);
+        env.timers.schedule(Timer::Liveness, overdue_at);
         self.update_visibility(env, index);
+    }
+
+    /// Masks a peer whose start has lasted for [`DEATH_BOUND`], until it `is_ready`. Returns when that is due.
+    pub(crate) fn update_readiness(&mut self, env: &mut Environment, index: OwnerIndex, is_ready: bool) -> Time {
+        let readiness = match self.members[index].readiness {
+            _ if is_ready || index == env.own_index => Readiness::Ready,
+            Readiness::Ready => Readiness::StartingSince(env.now),
+            Readiness::StartingSince(since) if env.now < since + DEATH_BOUND => Readiness::StartingSince(since),
+            _ => Readiness::Overdue,
+        };
+        if std::mem::replace(&mut self.members[index].readiness, readiness) != readiness {
+            self.update_visibility(env, index);
+        }
+        if let Readiness::StartingSince(since) = readiness { since + DEATH_BOUND } else { NEVER }
     }
 
     /// Adopts `drain` unless a later drain state is known.

@@ -10,6 +10,7 @@ use crate::data::replica::Replica;
 use crate::data::version_set::Coverage;
 use crate::rate_limiter::RateLimiter;
 use crate::state::Liveness;
+use crate::timers::Time;
 use crate::wire::{DrainState, Head};
 
 /// Quarantined ranges of one owner beyond which they are replaced by one range that spans them.
@@ -28,6 +29,16 @@ pub(crate) enum Confirmation {
     Confirmed,
     /// This node itself, until it has opened an epoch.
     OwnRecovery,
+}
+
+/// Whether an owner can end its own routes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Readiness {
+    Ready,
+    /// No link record has shown it as ready since this time, however often it has restarted.
+    StartingSince(Time),
+    /// That has lasted for as long as a dead owner may stay routed.
+    Overdue,
 }
 
 /// All that a live change reads and writes is here, beside the replica. Every node has one for each member. State that only a few members have at a time is boxed.
@@ -68,6 +79,7 @@ pub(crate) struct OwnerState {
     pub is_purged: bool,
     /// The owner has opened an epoch, according to its link record.
     pub is_established: bool,
+    pub(super) readiness: Readiness,
     /// The boot ID in the last link record that the owner has issued. `None` for this node.
     pub(super) record_boot_id: Option<u64>,
     /// The owner has confirmed the replica, and this node has not restarted, paused for long or been isolated since.
@@ -107,6 +119,7 @@ impl OwnerState {
             is_muted: false,
             is_purged: false,
             is_established: false,
+            readiness: Readiness::Ready,
             record_boot_id: None,
             is_witnessed: false,
             is_awaited: false,
@@ -134,6 +147,13 @@ impl OwnerState {
     /// Returns whether an undrain has overtaken changes that the owner committed before it.
     pub(super) fn is_undrain_pending(&self) -> bool {
         self.replica.get_watermark() < self.undrain_end
+    }
+
+    /// Returns whether the owner may have routes, and has been unable to end them for too long.
+    pub(super) fn has_unmonitored_routes(&self) -> bool {
+        self.readiness == Readiness::Overdue
+            && !self.drain.is_drained
+            && self.replica.versions.get_end() > self.replica.epoch.min_routable_version
     }
 
     /// Returns whether a transaction or a snapshot is being applied in slices.

@@ -21,6 +21,8 @@ pub enum UnroutableReason {
     Muted,
     /// The owner has lost versions that this node holds, and has not yet recovered them.
     OwnerRecovering,
+    /// The owner has not ended its start in time, so it can accept no stop and end no lease.
+    OwnerStarting,
     /// A change that the owner has committed exceeds this budget here.
     OverBudget(&'static str),
     /// This node has not caught up with the owner since its own start.
@@ -137,6 +139,8 @@ impl OwnerState {
             Some(UnroutableReason::Masked)
         } else if self.drain.is_drained {
             Some(UnroutableReason::Drained)
+        } else if self.has_unmonitored_routes() {
+            Some(UnroutableReason::OwnerStarting)
         } else {
             (!self.is_current()).then_some(UnroutableReason::CatchingUp)
         }
@@ -165,7 +169,10 @@ impl OwnerState {
             routes,
             is_alive: self.is_alive(),
             is_readable: self.is_readable(),
-            may_lack_rows: self.may_be_alive() && self.shows_rows() && may_have_rows && !self.is_current(),
+            may_lack_rows: self.may_be_alive()
+                && self.shows_rows()
+                && may_have_rows
+                && (!self.is_current() || self.has_unmonitored_routes()),
             is_purged: self.is_purged,
             min_routable_version: self.replica.epoch.min_routable_version,
         }

@@ -102,6 +102,7 @@ impl Topology {
             boot_id,
             sequence: first_sequence,
             is_established: false,
+            is_ready: false,
             drain: DrainState::default(),
             committed_end: 0,
             links: Vec::new(),

@@ -105,6 +105,12 @@ impl Topology {
         self.invalidate_own_record(cx);
     }
 
+    /// Publishes that this node has ended its start.
+    pub(crate) fn mark_ready(&mut self, cx: &mut Context<'_>) {
+        Arc::make_mut(&mut self.members[cx.env.own_index].record).is_ready = true;
+        self.invalidate_own_record(cx);
+    }
+
     /// Issues a record soon even if the links are unchanged.
     pub(crate) fn invalidate_own_record(&mut self, cx: &mut Context<'_>) {
         self.own_record.is_outdated = true;

@@ -55,6 +55,7 @@ pub(crate) fn create_entry(node: &str, sequence: u64, neighbors: impl Iterator<I
         boot_id: 0,
         sequence,
         is_established: true,
+        is_ready: true,
         drain,
         committed_end: 0,
         links,

@@ -184,6 +184,7 @@ impl<'a> Generator<'a> {
             sequence: self.draw_number(),
             boot_id: self.draw_below(2).into(),
             is_established: self.draw(),
+            is_ready: self.draw(),
             drain: self.draw_drain(),
             committed_end: self.draw_number(),
             links,

@@ -37,7 +37,8 @@ pub(super) fn get_verdict(member: &MemberView<'_>) -> Verdict {
             UnroutableReason::OverBudget(_)
             | UnroutableReason::Masked
             | UnroutableReason::CatchingUp
-            | UnroutableReason::OwnerRecovering,
+            | UnroutableReason::OwnerRecovering
+            | UnroutableReason::OwnerStarting,
         ) => Verdict::Masked,
     }
 }
@@ -146,6 +147,9 @@ impl Driver {
         let describe_excess = |member: MemberView<'_>| match member.unroutable_reason {
             Some(UnroutableReason::OverBudget(budget)) => {
                 Some(format!("changes of {} exceed the budget for {budget}", member.node))
+            }
+            Some(UnroutableReason::OwnerStarting) => {
+                Some(format!("the agent of {} has not ended its start", member.node))
             }
             _ => None,
         };

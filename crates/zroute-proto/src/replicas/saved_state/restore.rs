@@ -240,6 +240,7 @@ impl ReplicaStore {
             boot_id: replica.epoch.boot_id,
             sequence: RESTORED_SEQUENCE,
             is_established: replica.epoch.start != 0,
+            is_ready: true,
             drain: state.drain,
             committed_end: replica.get_watermark().max(state.undrain_end),
             links: Vec::new(),

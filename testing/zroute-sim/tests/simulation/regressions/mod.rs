@@ -26,3 +26,4 @@ mod sources;
 mod stalled_disks;
 mod starts;
 mod unfinished_loads;
+mod unfinished_starts;

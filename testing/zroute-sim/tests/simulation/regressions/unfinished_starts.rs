@@ -1,0 +1,42 @@
+//! Owners whose heartbeats continue while they cannot end a route.
+
+use zroute_sim::{Action, DiskState, HostIndex};
+
+use crate::support::{INITIAL_KEYS, Scenario, TestResult, run_scenario, seconds};
+
+const OBSERVER: HostIndex = 0;
+const OWNER: HostIndex = 1;
+
+#[test]
+fn owner_without_a_quorum_is_unrouted_until_it_is_ready() -> TestResult {
+    run_scenario(&[("nrt", 5)], |simulation| {
+        simulation.isolate_hosts(0, &[OBSERVER, OWNER])?;
+        simulation.apply_action(Action::Kill(OWNER))?;
+        simulation.apply_action(Action::DeleteTable(OWNER))?;
+        simulation.apply_action(Action::Start(OWNER, DiskState::Current))?;
+        simulation.run_for(seconds(14.0))?;
+        assert_eq!(simulation.get_routed_keys(OBSERVER, OWNER), INITIAL_KEYS);
+        simulation.run_for(seconds(2.0))?;
+        assert_eq!(simulation.get_routed_keys(OBSERVER, OWNER), []);
+        assert!(simulation.get_node(OBSERVER).unwrap().has_incomplete_member());
+        simulation.heal_paths(0)?;
+        assert!(simulation.is_routed_everywhere(OWNER, &INITIAL_KEYS));
+        Ok(())
+    })
+}
+
+#[test]
+fn owner_that_restarts_before_each_start_ends_is_unrouted_until_it_is_ready() -> TestResult {
+    run_scenario(&[("nrt", 4)], |simulation| {
+        simulation.apply_action(Action::Kill(3))?;
+        for _ in 0..7 {
+            simulation.apply_action(Action::KeepTable(OWNER))?;
+            simulation.restart_agent(OWNER, DiskState::Current)?;
+            simulation.run_for(seconds(2.5))?;
+        }
+        assert_eq!(simulation.get_routed_keys(OBSERVER, OWNER), []);
+        simulation
+            .wait_until(seconds(8.0), |simulation| simulation.is_routed_everywhere(OWNER, &INITIAL_KEYS))
+            .map(drop)
+    })
+}
