@@ -29,4 +29,7 @@ with Fleet(6) as fleet:
     wait_until(lambda: all(node.is_ready() for node in majority_nodes), 60, "the majority is ready")
     explanation, survey = observer.run_cli("explain", "web-1").stdout, observer.run_cli("verify").stdout
     warnings = observer.get_json("/v1/status")["warnings"]
-report_result("never written" in explanation or not ("Not checked" in survey or warnings), f"{explanation!r} {survey!r} {warnings}")
+report_result(
+    "never written" in explanation or not ("Not checked" in survey or warnings),
+    f"{explanation!r} {survey!r} {warnings}",
+)

@@ -36,4 +36,6 @@ with Fleet(4) as fleet:
             if peer.get_route_ids("wrong-app"):
                 last_wrong_times_s[peer.name] = round(time.monotonic() - start_time, 2)
         time.sleep(0.005)
-report_result(bool(last_wrong_times_s), f"seconds from the unmute to each peer's last fresh wrong route: {last_wrong_times_s}")
+report_result(
+    bool(last_wrong_times_s), f"seconds from the unmute to each peer's last fresh wrong route: {last_wrong_times_s}"
+)

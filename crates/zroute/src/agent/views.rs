@@ -289,6 +289,10 @@ impl Driver {
         regions.collect()
     }
 
+    pub(crate) fn has_incomplete_member(&self) -> bool {
+        self.node.get_status().incomplete_owner_count > 0
+    }
+
     pub(crate) fn count_unnamed_members(&self) -> u64 {
         self.node.get_status().unnamed_member_count as u64
     }

@@ -18,7 +18,7 @@ fn owner_without_a_quorum_is_unrouted_until_it_is_ready() -> TestResult {
         assert_eq!(simulation.get_routed_keys(OBSERVER, OWNER), INITIAL_KEYS);
         simulation.run_for(seconds(2.0))?;
         assert_eq!(simulation.get_routed_keys(OBSERVER, OWNER), []);
-        assert!(simulation.get_node(OBSERVER).unwrap().has_incomplete_member());
+        assert!(simulation.get_node(OBSERVER).unwrap().get_status().incomplete_owner_count > 0);
         simulation.heal_paths(0)?;
         assert!(simulation.is_routed_everywhere(OWNER, &INITIAL_KEYS));
         Ok(())
