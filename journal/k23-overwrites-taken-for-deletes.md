@@ -13,14 +13,27 @@ version looks the same.
 below it. The recovery from a peer, the union of the log with the table, and the rule that lets a later history replace the log all use
 that one function. The log does not store the value: replay derives it from the tombstones and their floor, so the log's format is unchanged.
 
-The simulator excused any vanished row after two disk losses. It now also requires a delete or a replacement.
-
-**What remains.** A real delete whose key [no peer remembers](k25-failed-write-applied-in-part.md) still puts the earlier rows in doubt that the
-other history lacks. This takes rows that no peer of the second run had, and a return to their disk. Keeping them would route deleted instances, and
-memory cannot hold every deleted key. The owner logs the rows that it drops, and
-`delete_whose_key_peers_have_evicted_drops_no_other_row_of_a_backup` shows the case.
-
 **Cost.** Up to 8 bytes in each snapshot, and a write of a replica's saved state for each transaction with a delete.
 
 **Tests.** `restart_after_unsaved_verdicts_drops_no_lost_row`, `overwrite_on_an_empty_disk_drops_no_row_of_a_backup`, and in `tests/faults`:
 `restart_after_unsaved_verdicts_drops_the_lost_rows.py`, `second_disk_loss_drops_rows_that_nobody_deleted.py`.
+
+## Rows in doubt are kept
+
+A real delete whose key [no peer remembers](k25-failed-write-applied-in-part.md) still dropped every earlier row that the other history lacked. The simulator showed that
+one delete suffices, if the answering peer has caught up by a snapshot.
+
+**Fix.** A row now goes only by a delete of its key, a replacement of all rows, or a removal. `DeleteBounds` keeps the last two apart from forgotten deletes, where one
+floor had stood for all three. A row in doubt stays with the client's content, and gets a verdict that only a write ends. The bounds have
+[times](k18-replaced-server-undoes-stops.md#write-times), so a row that was written after the last delete is not in doubt.
+
+That deleted two rules: the one that let a later history replace the log, which also dropped an acknowledged last write, and the checkpoint and rollback of the floor for a replacement.
+The simulator no longer excuses a vanished row. After two disk losses and a delete it accepts a row that is marked as in doubt.
+
+**What remains.** A row in doubt has no route until it is written again, and one that was really deleted is listed again. No bounded memory tells the two apart: 2^n sets of n deleted ids
+need n bits. `recovery_drops_rows_after_many_deletes.py --lagging` expects the route, and fails.
+
+**Cost.** Up to 32 more bytes in each snapshot, and one more version for each replacement that changes a row.
+
+**Tests.** `delete_whose_key_peers_have_evicted_leaves_the_rows_of_a_backup_unroutable_until_written_again`, whose scenario was an expected failure,
+`replacement_of_all_rows_supersedes_exactly_the_earlier_writes`, and `recovery_drops_rows_after_many_deletes.py --lagging --rewrite`, which fails without the fix.

@@ -13,9 +13,8 @@ no deletes before it has recovered.
 
 512 ranges would not fit: the heads of 3,000 such owners take 11 MB, and a control message has 4 MiB.
 
-**What remains.** Beside a majority that lacks the lost writes, both bounds can still be reached. No design avoids some bound: once the owner
-has forgotten a deleted key, a holder's row with that key looks like one that nobody deleted. Keeping such rows would route deleted instances,
-so they are dropped and logged.
+**What remains.** Beside a majority that lacks the lost writes, both bounds can still be reached. Rows below the floor are now
+[kept in doubt](k23-overwrites-taken-for-deletes.md#rows-in-doubt-are-kept). Changes in a closed gap are still dropped, since their holder cannot tell that the owner lacks them.
 
 **Cost.** Heads have up to 128 ranges instead of 96.
 

@@ -19,7 +19,7 @@ table. So the owner keeps its own last 64 deletes in the table too, while they f
 
 The variant with 50 restarts is [K22](k22-failed-write-in-closed-gap.md).
 
-**What remains.** Rows are still in doubt after more than 64 deletes, or if the peer that answers has restarted or has caught up by a snapshot
+**What remains.** Rows are still [in doubt](k23-overwrites-taken-for-deletes.md#rows-in-doubt-are-kept), though no longer dropped, after more than 64 deletes, or if the peer that answers has restarted or has caught up by a snapshot
 since a delete. A peer does not save the keys, which would take 4 KiB of table writes for each delete in the fleet.
 
 **Cost.** About 4 KiB of memory for each owner, so 12 MB at 3,000 servers, and one more version for a process's first replacement.

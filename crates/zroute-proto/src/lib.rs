@@ -42,6 +42,7 @@ pub use config::{
 pub use counters::Counter;
 pub use data::change::{Change, Content, InvalidChange};
 pub use data::change_set::{ChangeSet, ChangeSetBuilder, Upsert};
+pub use data::delete_bounds::DeleteBounds;
 pub use data::health::{Check, CheckFailure, Health, MAX_CHECK_INTERVAL_SECONDS, MAX_TTL_SECONDS};
 pub use data::label::{InvalidLabel, NodeId, parse_label, parse_region};
 pub use data::page::{Page, PageRequest};

@@ -117,8 +117,6 @@ pub(crate) struct OwnerHistory {
     /// When `is_drained` or `boot` last changed.
     pub(crate) attribute_change_time: Time,
     pub(crate) pending_write_count: usize,
-    /// Whether a client has submitted a replacement of all rows.
-    pub(crate) has_replacement: bool,
     /// Whether a second host has used this name. Two writers have no single history, so checkers skip the owner.
     pub(crate) is_duplicated: bool,
 }
@@ -252,22 +250,16 @@ impl OwnerHistory {
         !self.lost_periods.is_empty()
     }
 
-    /// Whether the owner may drop a row that a lost delete could have covered, which takes several disk losses and a
-    /// delete or a replacement.
-    pub(crate) fn may_drop_rows_in_doubt(&self) -> bool {
-        self.lost_periods.len() > 1
-            && (self.has_replacement || self.keys.iter().any(|key| key.find_delete(0).is_some()))
+    /// Whether a lost delete of an unknown key may put rows in doubt, which takes several disk losses.
+    pub(crate) fn may_have_rows_in_doubt(&self) -> bool {
+        self.lost_periods.len() > 1 && self.keys.iter().any(|key| key.find_delete(0).is_some())
     }
 
     /// Whether holding revision `observed` of `key`, or no row for `None`, reflects revision `expected` or a later one.
     pub(crate) fn is_revision_reflected(&self, key: Key, observed: Option<usize>, expected: usize) -> bool {
         match observed {
             Some(observed) => observed >= expected,
-            None => {
-                self.keys[key].find_delete(expected).is_some()
-                    || self.keys[key].is_removed(expected)
-                    || self.may_drop_rows_in_doubt()
-            }
+            None => self.keys[key].find_delete(expected).is_some() || self.keys[key].is_removed(expected),
         }
     }
 }

@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use zroute_proto::Health;
 use zroute_table::{HealthVerdict, InstanceBuffer, LookupError, OwnerVisibility, Query, State, Withdrawal};
 
 use crate::history::{Key, OwnerHistory};
@@ -17,6 +18,8 @@ pub(crate) struct ObservedRow {
     /// A lookup returns the row as stale, because its app has no other route.
     pub(crate) is_last_known: bool,
     pub(crate) is_healthy: bool,
+    /// The owner keeps the row unroutable because a client may have deleted it, and the history allows that.
+    pub(crate) is_in_doubt: bool,
     /// The row is withdrawn or stopped, and the owner's disk has lost a later stop. P6 then keeps it unrouted.
     pub(crate) has_lost_stop: bool,
 }
@@ -170,6 +173,7 @@ impl Scanner {
                     is_routed: false,
                     is_last_known: false,
                     is_healthy: HealthVerdict::decode(row.health) == HealthVerdict::Healthy,
+                    is_in_doubt: Health::decode(row.health).is_in_doubt() && history.may_have_rows_in_doubt(),
                     has_lost_stop: history.keys[key].has_lost_stop(revision)
                         && (row.state != State::Running
                             || process.node.table().get_withdrawal(member.index, row.id) == Some(Withdrawal::Stop)),

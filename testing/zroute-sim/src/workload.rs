@@ -105,7 +105,6 @@ impl ClientWrite {
         let padding_bytes = if let Self::Padded { padding_bytes, .. } = self { *padding_bytes } else { 0 };
         let write = history.record_write(&changes, padding_bytes, matches!(self, Self::Repeat(_)));
         let is_replace = matches!(self, Self::Replace(_));
-        history.has_replacement |= is_replace;
         let health = if let Self::Monitored(_, health) = self { Some(*health) } else { None };
         let mut builder = ChangeSetBuilder::default();
         for &(key, index) in &history.writes[write].changes {

@@ -7,6 +7,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use zroute_table::{CapacityError, OwnerIndex, Withdrawal, Writer};
 
 use super::change::{Change, ChangeIter};
+use super::delete_bounds::DeleteBounds;
 use super::replica::Replica;
 use super::snapshot::Epoch;
 use super::store::Store;
@@ -26,7 +27,7 @@ const STOP_FLAG: u64 = 1 << 62;
 pub(crate) struct Archive {
     epoch: Epoch,
     versions: VersionSet,
-    delete_end: u64,
+    delete_bounds: DeleteBounds,
     entry_count: usize,
     byte_count: usize,
     checksum: u64,
@@ -73,7 +74,7 @@ impl Archive {
         Ok(Self {
             epoch: replica.epoch,
             versions: replica.versions.clone(),
-            delete_end: replica.delete_end,
+            delete_bounds: replica.delete_bounds,
             entry_count: keys.len(),
             byte_count,
             checksum,
@@ -122,6 +123,7 @@ impl Archive {
         }
         replica.versions = versions;
         replica.versions.insert_all(&self.versions);
-        (replica.delete_end, replica.recent_deletes) = (replica.delete_end.max(self.delete_end), None);
+        replica.delete_bounds.add_bounds(self.delete_bounds);
+        replica.recent_deletes = None;
     }
 }

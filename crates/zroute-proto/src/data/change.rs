@@ -7,6 +7,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use zroute_table::{HealthVerdict, MAX_HEALTH_BYTES, Row, State};
 
 use super::decoder::Decoder;
+use super::delete_bounds::parse_marker_id;
 use super::encoder::append_change;
 use super::health::validate_health;
 use super::id_set::{ID_BATCH_SIZE, IdBatch, IdSet};
@@ -191,7 +192,9 @@ impl<'a> Change<'a> {
             true => Ok(()),
             false => Err(InvalidChange::new(index, field, text, InvalidLabel::Syntax)),
         };
-        check_label("id", self.id)?;
+        if self.content.is_some() || parse_marker_id(self.id).is_none() {
+            check_label("id", self.id)?;
+        }
         let Some(content) = self.content else { return Ok(()) };
         check_label("app", content.app)?;
         if content.address.port() == 0 {

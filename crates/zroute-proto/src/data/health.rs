@@ -46,6 +46,9 @@ pub enum CheckFailure {
     /// The response had this status, which is not 2xx.
     #[error("the response had status {0}")]
     Status(u16),
+    /// A recovery has kept the row, although a client may have deleted it. It needs no check, and only a write ends it.
+    #[error("its owner has recovered it, and cannot tell whether a client has deleted it")]
+    InDoubt,
 }
 
 /// The decoded form of [`zroute_table::Row::health`]. The default is a row with neither a lease nor a check.
@@ -75,6 +78,11 @@ impl<'a> Health<'a> {
         if *self == Self::default() { Vec::new() } else { encode_into(vec![self.get_verdict() as u8], self) }
     }
 
+    /// See [`CheckFailure::InDoubt`].
+    pub fn is_in_doubt(&self) -> bool {
+        self.failure == Some(CheckFailure::InDoubt)
+    }
+
     /// An expired lease takes precedence over a failing check.
     pub fn get_verdict(&self) -> HealthVerdict {
         match (self.is_expired, self.failure) {
@@ -94,8 +102,8 @@ fn is_check_path(path: &str) -> bool {
 /// Checks the non-empty health bytes of the change at `index`.
 pub(super) fn validate_health(encoded: &[u8], index: usize) -> Result<(), InvalidChange> {
     let health = Health::decode(encoded);
-    let has_stray_result =
-        (health.is_expired && health.ttl_seconds.is_none()) || (health.failure.is_some() && health.check.is_none());
+    let has_stray_result = (health.is_expired && health.ttl_seconds.is_none())
+        || (health.failure.is_some() && health.check.is_none() && !health.is_in_doubt());
     if has_stray_result || health.encode() != encoded {
         let problem = "expected a lease or a check, and a verdict that follows from them";
         return Err(InvalidChange::new(index, "health", encoded.escape_ascii(), problem));

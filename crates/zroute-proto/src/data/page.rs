@@ -172,7 +172,16 @@ impl Replica {
         }
         let sent: VersionSet = keys.iter().map(|key| key.version).collect();
         let (owner, epoch, versions, held) = (self.owner, self.epoch, self.versions.clone(), sent.clone());
-        Snapshot { owner, epoch, versions, held, sent, entries: entries.into(), checksum, delete_end: self.delete_end }
+        Snapshot {
+            owner,
+            epoch,
+            versions,
+            held,
+            sent,
+            entries: entries.into(),
+            checksum,
+            delete_bounds: self.delete_bounds,
+        }
     }
 
     /// Iterates over the rows, and the tombstones from `min_tombstone_version` on.
@@ -340,7 +349,7 @@ mod tests {
             sent,
             entries: entries.into(),
             checksum,
-            delete_end: 9,
+            delete_bounds: crate::DeleteBounds::from_delete_end(9),
         };
         let mut page = Page { snapshot, covered: (1..10).into(), owner_usage: Usage::default() };
         let (mut skipped, mut selected_ids) = (VersionSet::from(3..4), Vec::new());

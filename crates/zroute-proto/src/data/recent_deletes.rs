@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
 
+use super::delete_bounds::parse_marker_id;
 use super::replica::Replica;
 use super::snapshot::Snapshot;
 use super::stamp::Stamp;
@@ -14,51 +15,46 @@ use super::store::Store;
 
 /// Deletes that a replica keeps. They take about 4 KiB for each owner.
 const MAX_RECENT_DELETES: usize = 64;
-/// Begins the id whose delete marks a replacement of all rows. That delete stands for those of all unknown keys.
-pub(crate) const REPLACEMENT_MARKER_PREFIX: &str = "unlisted-";
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct RecentDeletes {
     /// Stamps and ids, in the order of arrival.
     deletes: VecDeque<(Stamp, Box<str>)>,
-    /// `deletes` has every delete from this version on.
-    first_version: u64,
+    /// `deletes` has every delete from this bound on.
+    floor: Stamp,
 }
 
 impl Replica {
     /// Records that the write `stamp`, which the replica has not seen, deletes `id`.
     pub(super) fn record_delete(&mut self, stamp: Stamp, id: &str) {
-        let (version, first_version) = (stamp.version, self.delete_end);
-        self.delete_end = self.delete_end.max(version + 1);
-        let recent = self
-            .recent_deletes
-            .get_or_insert_with(|| Box::new(RecentDeletes { deletes: VecDeque::new(), first_version }));
-        if id.starts_with(REPLACEMENT_MARKER_PREFIX) {
-            recent.first_version = recent.first_version.max(version + 1);
+        let floor = self.delete_bounds.delete_end;
+        self.delete_bounds.add_delete(stamp, id);
+        if parse_marker_id(id).is_some() {
             return;
         }
+        let recent =
+            self.recent_deletes.get_or_insert_with(|| Box::new(RecentDeletes { deletes: VecDeque::new(), floor }));
         if recent.deletes.len() == MAX_RECENT_DELETES
             && let Some((evicted, _)) = recent.deletes.pop_front()
         {
-            recent.first_version = recent.first_version.max(evicted.version + 1);
+            recent.floor.raise_bound(evicted.to_bound());
         }
         recent.deletes.push_back((stamp, id.into()));
     }
 
     /// Records the deletes that `snapshot` implies without their keys. Call it before its versions are added.
     pub(super) fn record_implied_deletes(&mut self, snapshot: &Snapshot) {
-        self.delete_end = self.delete_end.max(snapshot.delete_end);
+        self.delete_bounds.add_bounds(snapshot.delete_bounds);
         if let Some(recent) = &mut self.recent_deletes {
-            recent.first_version = recent.first_version.max(snapshot.find_doubt_end(&self.versions));
+            recent.floor.raise_bound(snapshot.find_doubt_end(&self.versions));
         }
     }
 
     /// Replaces the recent deletes with the latest of the owner's tombstones, which are complete from `tombstone_floor` on.
-    pub(crate) fn derive_recent_deletes(&mut self, tombstone_floor: u64) {
+    pub(crate) fn derive_recent_deletes(&mut self, tombstone_floor: Stamp) {
         let mut tombstones = Vec::from_iter(self.tombstones.iter().map(|(id, stamp)| (*stamp, id.clone())));
         tombstones.sort_unstable();
-        self.recent_deletes =
-            Some(Box::new(RecentDeletes { deletes: VecDeque::new(), first_version: tombstone_floor }));
+        self.recent_deletes = Some(Box::new(RecentDeletes { deletes: VecDeque::new(), floor: tombstone_floor }));
         tombstones.iter().for_each(|(stamp, id)| self.record_delete(*stamp, id));
     }
 
@@ -92,7 +88,7 @@ impl Replica {
         let mut encoded = Vec::new();
         let entries = BTreeMap::from_iter(snapshot.iter_entries().chain(deletes.iter().copied()));
         entries.values().for_each(|change| change.encode(&mut encoded));
-        (snapshot.entries, snapshot.delete_end) = (encoded.into(), recent.first_version);
+        (snapshot.entries, snapshot.delete_bounds.delete_end) = (encoded.into(), recent.floor);
         for (version, change) in deletes {
             snapshot.held.insert(version..version + 1);
             snapshot.sent.insert(version..version + 1);

@@ -4,10 +4,12 @@
 //! repeats. Where such a row loses to a lower version, the winner takes a new one, since no version may go back.
 
 use xxhash_rust::xxh3::xxh3_64;
-use zroute_table::State;
+use zroute_table::{Row, State};
 
 use super::change::{Change, ChangeIter, Content};
-use super::health::Health;
+use super::delete_bounds::DeleteBounds;
+use super::health::{CheckFailure, Health};
+use super::history::History;
 use super::replica::Replica;
 use super::snapshot::{Epoch, Snapshot};
 use super::stamp::{Stamp, is_later_write};
@@ -17,17 +19,12 @@ use crate::encoding::HashSet;
 use crate::limits::VERSION_LIMIT;
 use crate::storage::Usage;
 
-fn report_dropped_row(id: &str) {
-    tracing::warn!(id, "recovery dropped a row that a client may have deleted");
-}
-
 /// What the union with another history depends on, besides the entries.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct UnionContext<'a> {
-    /// The versions that the other history has seen.
-    pub other_versions: &'a VersionSet,
-    /// The owner holds a tombstone for every delete from this version on.
-    pub tombstone_floor: u64,
+    pub other: History<'a>,
+    /// The owner holds a tombstone for every delete from this bound on.
+    pub tombstone_floor: Stamp,
     /// The owner's Unix time.
     pub now_ms: u64,
 }
@@ -59,8 +56,8 @@ impl CurrentBoot {
     }
 }
 
-/// Rows that wait for [`Replica::rewrite_winners`]. Each has won over a higher version of its key, ends a withdrawal, or
-/// is of this boot and below the minimum routable version.
+/// Rows that wait for [`Replica::rewrite_winners`]. Each has won over a higher version of its key, ends a withdrawal, is
+/// in doubt, or is of this boot and below the minimum routable version.
 #[derive(Debug, Default)]
 pub(crate) struct Winners {
     encoded: Vec<u8>,
@@ -86,6 +83,17 @@ impl Winners {
         self.origins.push((version, replaced));
     }
 
+    /// Like [`Self::push`], for a row in doubt. It becomes unroutable until a client writes it again.
+    fn push_in_doubt(&mut self, change: &Change<'_>, version: u64, replaced: Option<Stamp>) {
+        let Some(content) = change.content else { return };
+        tracing::warn!(
+            id = change.id,
+            "a client may have deleted a recovered row, so it is unroutable until written again"
+        );
+        let health = Health { failure: Some(CheckFailure::InDoubt), ..Health::decode(content.health) }.encode();
+        self.push(&Change { content: Some(Content { health: &health, ..content }), ..*change }, version, replaced);
+    }
+
     /// Adds the rows of `later`, which replace those of the same keys.
     pub(crate) fn append_rows(&mut self, later: Self) {
         self.encoded.extend(later.encoded);
@@ -94,19 +102,22 @@ impl Winners {
 }
 
 impl Snapshot {
-    /// Returns the end of the versions outside `known` that may be deletes of unknown keys, or 0 if there are none.
-    ///
-    /// A row of another history that was written below it is **in doubt**, unless the sender holds its key.
-    pub(crate) fn find_doubt_end(&self, known: &VersionSet) -> u64 {
+    /// Returns a bound on the deletes of unknown keys outside `known`, or the default if there are none.
+    pub(crate) fn find_doubt_end(&self, known: &VersionSet) -> Stamp {
+        let delete_end = self.delete_bounds.delete_end;
         // A delete above the sender's watermark has a tombstone.
-        let end = self.delete_end.min(self.versions.find_gap(self.epoch.start));
-        self.versions.difference(&(end..VERSION_LIMIT).into()).difference(known).difference(&self.held).get_end()
+        let end = delete_end.version.min(self.versions.find_gap(self.epoch.start));
+        match self.versions.difference(&(end..VERSION_LIMIT).into()).difference(known).difference(&self.held).get_end()
+        {
+            0 => Stamp::default(),
+            version => Stamp { version, ..delete_end },
+        }
     }
 }
 
 impl Replica {
     /// Like [`Snapshot::find_doubt_end`], with this replica as the sender.
-    pub(crate) fn find_doubt_end(&self, store: &Store, known: &VersionSet) -> u64 {
+    pub(crate) fn find_doubt_end(&self, store: &Store, known: &VersionSet) -> Stamp {
         let mut snapshot = self.build_snapshot(store, &self.versions, 0);
         self.add_recent_deletes(store, &mut snapshot);
         snapshot.find_doubt_end(known)
@@ -137,8 +148,6 @@ impl Replica {
     }
 
     /// Applies an entry of the other history, without recording its version.
-    ///
-    /// Below the tombstone floor, a row with an unknown key may have been deleted, so it is dropped.
     pub(crate) fn recover_entry(
         &mut self,
         store: &mut Store,
@@ -146,35 +155,62 @@ impl Replica {
         context: UnionContext<'_>,
         winners: &mut Winners,
     ) {
-        if self.versions.contains(version) {
-            return;
-        }
-        let write = Stamp::from_change(version, &change);
+        let UnionContext { other, tombstone_floor, now_ms } = context;
+        let delete_bounds = DeleteBounds { delete_end: tombstone_floor, ..self.delete_bounds };
+        let history = History { versions: &self.versions, delete_bounds };
+        let (write, own) = (Stamp::from_change(version, &change), self.find_write(store, change.id));
         let row = store.get_table(self.index).get_row(self.index, change.id);
-        if row.is_none() && self.versions.contains(write.version) {
-            return;
-        }
-        let own = self.find_write(store, change.id);
         let is_own_higher = row.map(|row| row.version).or(own.map(|own| own.version)) > Some(version);
         let is_later = |own: Stamp| match own.version == write.version {
             true => is_own_higher,
-            false => is_later_write((own, &self.versions), (write, context.other_versions), context.now_ms),
+            false => is_later_write((own, &self.versions), (write, other.versions), now_ms),
         };
-        if own.is_some_and(is_later) {
-            if let Some(row) = row.filter(|_| !is_own_higher) {
-                winners.push(&row.into(), row.version, own);
+        // A replacement also writes the rows that it lists unchanged, which keep their versions.
+        let is_own_replaced = own.is_some_and(|own| other.has_replaced(own, history, now_ms));
+        if !is_own_replaced {
+            if self.versions.contains(version) || (row.is_none() && history.has_deleted(write, other, now_ms)) {
+                return;
+            } else if own.is_some_and(is_later) || history.has_replaced(write, other, now_ms) {
+                if let Some(row) = row.filter(|_| !is_own_higher) {
+                    winners.push(&row.into(), row.version, own);
+                }
+                return;
             }
-        } else if change.content.is_none() {
+        }
+        if change.content.is_none() {
             self.tombstones.remove(change.id);
             self.write_row(store, change.id, None);
             self.apply_change(store, version, change);
-        } else if row.is_none() && write.version < context.tombstone_floor {
-            report_dropped_row(change.id);
+        } else if row.is_none() && history.may_have_deleted(write, other, now_ms) {
+            winners.push_in_doubt(&change, version, own);
         } else if is_own_higher {
             winners.push(&change, version, own);
         } else {
             self.apply_change(store, version, change);
         }
+    }
+
+    /// Deletes the rows that `other` has deleted without a tombstone, and adds those in doubt to `winners`.
+    ///
+    /// `lacks_key` tells whether `other` has no entry for a row's key.
+    pub(crate) fn apply_delete_bounds(
+        &mut self,
+        store: &mut Store,
+        UnionContext { other, now_ms, .. }: UnionContext<'_>,
+        lacks_key: impl Fn(&Row<'_>) -> bool,
+        winners: &mut Winners,
+    ) {
+        let history = History { versions: &self.versions, delete_bounds: self.delete_bounds };
+        let mut deleted_ids = Vec::new();
+        for row in store.get_table(self.index).iter_rows(self.index).filter(lacks_key) {
+            let write = Stamp::from_row(&row);
+            if other.has_deleted(write, history, now_ms) {
+                deleted_ids.push(row.id.to_owned());
+            } else if other.may_have_deleted(write, history, now_ms) {
+                winners.push_in_doubt(&row.into(), row.version, Some(write));
+            }
+        }
+        deleted_ids.iter().for_each(|id| self.write_row(store, id, None));
     }
 
     /// Restores the owner's rows from a peer that holds versions which the owner's disk lost.
@@ -186,35 +222,29 @@ impl Replica {
         store: &mut Store,
         snapshot: &Snapshot,
         mut held_ids: HashSet<u64>,
-        tombstone_floor: &mut u64,
+        tombstone_floor: &mut Stamp,
         now_ms: u64,
         winners: &mut Winners,
     ) {
         let doubt_end = snapshot.find_doubt_end(&self.versions);
-        let context = UnionContext { other_versions: &snapshot.versions, tombstone_floor: *tombstone_floor, now_ms };
+        // A removal purges the copies of peers, and no row that the owner still has.
+        let delete_bounds = DeleteBounds { delete_end: doubt_end, removal_end: 0, ..snapshot.delete_bounds };
+        let other = History { versions: &snapshot.versions, delete_bounds };
+        let context = UnionContext { other, tombstone_floor: *tombstone_floor, now_ms };
         for entry in snapshot.iter_entries() {
             self.revert_failed_write(store, entry, &snapshot.versions);
             self.recover_entry(store, entry, context, winners);
         }
+        let rows = snapshot.iter_entries().filter(|(_, change)| change.content.is_some());
+        held_ids.extend(rows.map(|(_, change)| xxh3_64(change.id.as_bytes())));
+        let lacks_key = |row: &Row<'_>| {
+            !snapshot.versions.contains(row.version)
+                && !snapshot.held.contains(Stamp::from_row(row).version)
+                && !held_ids.contains(&xxh3_64(row.id.as_bytes()))
+        };
+        self.apply_delete_bounds(store, context, lacks_key, winners);
         self.finish_merge(store, snapshot);
-        if doubt_end != 0 {
-            // The lost versions may include a delete of any earlier row that the peer has never seen, unless the
-            // peer holds the key.
-            let rows = snapshot.iter_entries().filter(|(_, change)| change.content.is_some());
-            held_ids.extend(rows.map(|(_, change)| xxh3_64(change.id.as_bytes())));
-            *tombstone_floor = doubt_end.max(*tombstone_floor);
-            self.delete_rows_where(store, |row| {
-                let write_version = Stamp::from_row(row).version;
-                let is_dropped = (write_version < doubt_end || snapshot.versions.contains(write_version))
-                    && !snapshot.versions.contains(row.version)
-                    && !snapshot.held.contains(write_version)
-                    && !held_ids.contains(&xxh3_64(row.id.as_bytes()));
-                if is_dropped {
-                    report_dropped_row(row.id);
-                }
-                is_dropped
-            });
-        }
+        tombstone_floor.raise_bound(doubt_end);
     }
 
     /// Returns the running rows of `boot` that its minimum routable version would unroute.
@@ -246,6 +276,7 @@ impl Replica {
             // The new version would route an instance that has ended with the host's reboot.
             if let Some(content) = change.content.as_mut().filter(|_| !boot.versions.contains(previous_version))
                 && content.state == State::Running as u8
+                && !Health::decode(content.health).is_in_doubt()
             {
                 content.state = State::Stopped as u8;
             }

@@ -71,13 +71,17 @@ impl Owner {
             Vec::from_iter(self.iter_rows().chain(peer.iter_rows()).map(|row| (row.id.to_owned(), row.version)));
         let snapshot = peer.replica.build_snapshot(&peer.store, &VersionSet::default(), peer.replica.get_watermark());
         let mut winners = Winners::default();
-        self.replica.recover(&mut self.store, &snapshot, HashSet::default(), &mut 0, 0, &mut winners);
+        self.replica.recover(&mut self.store, &snapshot, HashSet::default(), &mut Stamp::default(), 0, &mut winners);
         let boot = CurrentBoot::new(0, [(self.replica.epoch, &self.replica.versions)]);
         self.replica.rewrite_winners(&mut self.store, winners, 4000, &boot);
         for (id, version) in previous {
             assert!(self.store.table.get_row(self.replica.index, &id).is_none_or(|row| row.version >= version));
         }
         self.iter_rows().map(|row| (row.id.to_owned(), row.weight)).collect()
+    }
+
+    fn is_in_doubt(&self, id: &str) -> bool {
+        self.store.table.get_row(self.replica.index, id).is_some_and(|row| Health::decode(row.health).is_in_doubt())
     }
 }
 
@@ -105,10 +109,12 @@ proptest! {
         prop_assert_eq!(later.recover_from(&lost), expected);
     }
 
-    /// After a second disk loss, rows in doubt may be dropped.
+    /// After a second disk loss, a deleted row may remain in doubt.
     #[test]
     fn recovered_verdict_restores_no_superseded_row(steps in generate_steps()) {
         let (mut lost, later, expected) = build_histories(&steps);
-        prop_assert!(lost.recover_from(&later).iter().all(|(id, weight)| expected.get(id) == Some(weight)));
+        let mut rows = lost.recover_from(&later);
+        rows.retain(|id, _| expected.contains_key(id) || !lost.is_in_doubt(id));
+        prop_assert_eq!(rows, expected);
     }
 }

@@ -13,6 +13,7 @@ use smallvec::SmallVec;
 use zroute_table::{OwnerIndex, Row, RowSummary};
 
 use super::change::Change;
+use super::delete_bounds::DeleteBounds;
 use super::label::NodeId;
 use super::recent_deletes::RecentDeletes;
 use super::snapshot::{Epoch, Snapshot};
@@ -37,8 +38,8 @@ pub(crate) struct Replica {
     /// Sum of the rows' id, app and metadata lengths.
     pub row_bytes: usize,
     pub tombstones: Tombstones,
-    /// No delete among `versions` has this version or a later one.
-    pub delete_end: u64,
+    /// Bounds on the deletes among `versions`.
+    pub delete_bounds: DeleteBounds,
     /// It must be reset if versions are added other than by [`Self::apply_change`] or [`Self::finish_merge`].
     pub recent_deletes: Option<Box<RecentDeletes>>,
     /// The owner's log may lack the tombstones from this version on, so its table keeps them also below the watermark.
@@ -107,7 +108,7 @@ impl Replica {
             digest: 0,
             row_bytes: 0,
             tombstones,
-            delete_end: 0,
+            delete_bounds: DeleteBounds::default(),
             recent_deletes: None,
             first_unlogged_version: VERSION_LIMIT,
             is_loading: false,
@@ -322,7 +323,7 @@ impl Replica {
             .iter_rows(self.index)
             .map(|row| hash_row(row.summarize()))
             .fold(0, u64::wrapping_add);
-        (self.versions, self.delete_end) = (snapshot.versions.clone(), snapshot.delete_end);
+        (self.versions, self.delete_bounds) = (snapshot.versions.clone(), snapshot.delete_bounds);
         (self.tombstones, self.recent_deletes) = Default::default();
     }
 }

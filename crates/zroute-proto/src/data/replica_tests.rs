@@ -7,6 +7,7 @@ use zroute_table::Writer;
 
 use super::*;
 use crate::data::change::Content;
+use crate::data::recovery::CurrentBoot;
 
 const KEYS: [&str; 4] = ["a", "b", "c", "d"];
 const REPLICA_COUNT: usize = 3;
@@ -25,8 +26,10 @@ impl Peer {
         Self { replica: Replica::new(NodeId(1), index), store: Store::new(table) }
     }
 
+    /// Returns the version of the client's write of each row that is not in doubt.
     fn get_rows(&self) -> BTreeMap<String, u64> {
-        self.store.table.iter_rows(self.replica.index).map(|row| (row.id.to_owned(), row.version)).collect()
+        let rows = self.store.table.iter_rows(self.replica.index).filter(Row::is_serving);
+        rows.map(|row| (row.id.to_owned(), Stamp::from_row(&row).version)).collect()
     }
 
     fn apply(&mut self, version: u64, (key, is_delete): (usize, bool)) {
@@ -109,8 +112,8 @@ enum Packet {
 
 struct Model {
     owner: Peer,
-    tombstone_floor: u64,
-    backup: Option<(Snapshot, u64)>,
+    tombstone_floor: Stamp,
+    backup: Option<(Snapshot, Stamp)>,
     next_version: u64,
     disk_loss_budget: usize,
     replicas: Vec<Peer>,
@@ -127,7 +130,9 @@ impl Model {
 
     fn recover(&mut self, sender: usize) {
         let peer = &self.replicas[sender];
-        let mut snapshot = peer.build_snapshot(&self.owner);
+        let has_health = self.owner.store.table.iter_rows(self.owner.replica.index).any(|row| !row.health.is_empty());
+        let mut snapshot =
+            if has_health { peer.build_snapshot(&Peer::new()) } else { peer.build_snapshot(&self.owner) };
         // The first replica stands for one whose process has restarted.
         if sender != 0 {
             peer.replica.add_recent_deletes(&peer.store, &mut snapshot);
@@ -144,6 +149,9 @@ impl Model {
                 0,
                 &mut winners,
             );
+            self.open_epoch();
+            let boot = CurrentBoot::new(0, [(self.owner.replica.epoch, &self.owner.replica.versions)]);
+            self.owner.replica.rewrite_winners(&mut self.owner.store, winners, self.next_version, &boot);
             self.owner.store.table.commit();
             self.open_epoch();
         }
@@ -178,7 +186,7 @@ impl Model {
             }
             Step::Restart { loses_disk } => {
                 if loses_disk && self.disk_loss_budget > 0 {
-                    (self.owner, self.tombstone_floor) = (Peer::new(), 0);
+                    (self.owner, self.tombstone_floor) = (Peer::new(), Stamp::default());
                     if let Some((snapshot, tombstone_floor)) = &self.backup {
                         self.owner.merge(snapshot);
                         self.tombstone_floor = *tombstone_floor;
@@ -214,7 +222,7 @@ impl Model {
 fn run_history(steps: &[Step], disk_loss_budget: usize) -> (BTreeMap<String, u64>, BTreeMap<String, u64>) {
     let mut model = Model {
         owner: Peer::new(),
-        tombstone_floor: 0,
+        tombstone_floor: Stamp::default(),
         backup: None,
         next_version: 0,
         disk_loss_budget,
@@ -234,12 +242,14 @@ fn run_history(steps: &[Step], disk_loss_budget: usize) -> (BTreeMap<String, u64
         assert!(peer.replica.tombstones.is_empty());
     }
     let mut expected_rows = BTreeMap::new();
-    for version in model.owner.replica.versions.iter() {
+    for version in model.owner.replica.versions.iter().filter(|version| model.history.contains_key(version)) {
         match model.history[&version] {
             (key, true) => expected_rows.remove(KEYS[key]),
             (key, false) => expected_rows.insert(KEYS[key].to_owned(), version),
         };
     }
+    let Peer { store, replica } = &model.owner;
+    expected_rows.keys().for_each(|id| assert!(store.table.get_row(replica.index, id).is_some(), "{id} was dropped"));
     (model.owner.get_rows(), expected_rows)
 }
 

@@ -6,8 +6,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::change::{Change, ChangeIter, ChangeValidator};
+use super::delete_bounds::DeleteBounds;
 use super::label::NodeId;
-use super::version_set::{Coverage, VersionSet, deserialize_version, deserialize_version_end};
+use super::version_set::{Coverage, VersionSet, deserialize_version};
 use crate::limits::{MAX_ATOMIC_CHANGES, MAX_SNAPSHOT_ENTRIES, MAX_VERSION_RANGES, VERSION_LIMIT};
 use crate::rejection::{InputError, RejectionReason, contain_panic};
 
@@ -41,9 +42,8 @@ pub struct Snapshot {
     pub entries: Bytes,
     /// Wrapping sum of the entries' checksums as they were stored, which exposes corruption in the sender's memory.
     pub checksum: u32,
-    /// No delete among `versions` has this version or a later one.
-    #[serde(deserialize_with = "deserialize_version_end")]
-    pub delete_end: u64,
+    /// Bounds on the deletes among `versions`.
+    pub delete_bounds: DeleteBounds,
 }
 
 impl Snapshot {

@@ -8,7 +8,7 @@ use zroute_table::Row;
 
 use super::change::Change;
 use super::health::Health;
-use super::version_set::VersionSet;
+use super::version_set::{VersionSet, deserialize_version_end};
 
 /// The most by which a correct clock is behind the versions, of which one transaction takes up to 250 ms.
 const CLOCK_TOLERANCE_MS: u64 = 1000;
@@ -16,6 +16,7 @@ const CLOCK_TOLERANCE_MS: u64 = 1000;
 /// A version, and the time of the client's write.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Stamp {
+    #[serde(deserialize_with = "deserialize_version_end")]
     pub version: u64,
     /// See [`Change::write_time_ms`].
     pub write_time_ms: u64,
@@ -31,6 +32,17 @@ impl Stamp {
 
     pub(crate) fn from_row(row: &Row<'_>) -> Self {
         Self::from_change(row.version, &Change::from(*row))
+    }
+
+    /// Returns the least upper bound of this write. A bound's version is exclusive.
+    pub(crate) fn to_bound(self) -> Self {
+        Self { version: self.version + 1, ..self }
+    }
+
+    /// Makes this bound at least `other`, in both the version and the time.
+    pub(crate) fn raise_bound(&mut self, other: Self) {
+        self.version = self.version.max(other.version);
+        self.write_time_ms = self.write_time_ms.max(other.write_time_ms);
     }
 
     /// Returns the delete of `id` that has this stamp.

@@ -5,9 +5,11 @@ use zroute_table::Row;
 
 use super::{Checkpoint, CheckpointPart, LogContent};
 use crate::data::change::Change;
+use crate::data::delete_bounds::DeleteBounds;
 use crate::data::page::EntryKey;
 use crate::data::replica::Replica;
 use crate::data::snapshot::Snapshot;
+use crate::data::stamp::Stamp;
 use crate::data::store::Store;
 use crate::encoding::{HashMap, encode_into};
 use crate::wire::DrainState;
@@ -34,7 +36,7 @@ struct CompactKey {
 }
 
 impl CheckpointWriter {
-    pub(crate) fn new(replica: &Replica, store: &Store, node: &str, tombstone_floor: u64, drain: DrainState) -> Self {
+    pub(crate) fn new(replica: &Replica, store: &Store, node: &str, tombstone_floor: Stamp, drain: DrainState) -> Self {
         let mut ids = String::new();
         let mut keys = Vec::from_iter(replica.iter_entry_keys(store, 0).map(|EntryKey { version, id, byte_count }| {
             let id_offset = ids.len() as u32;
@@ -44,7 +46,8 @@ impl CheckpointWriter {
         keys.sort_unstable_by_key(|key| key.version);
         let mut snapshot = replica.copy_page(store, &[]);
         snapshot.held = keys.iter().map(|key| key.version).collect();
-        let first_frame = Some(Box::new(Checkpoint { node: node.into(), snapshot, tombstone_floor, drain }));
+        let delete_bounds = DeleteBounds { delete_end: tombstone_floor, ..replica.delete_bounds };
+        let first_frame = Some(Box::new(Checkpoint { node: node.into(), snapshot, delete_bounds, drain }));
         Self { first_frame, ids, keys: keys.into_iter(), replaced_rows: HashMap::default() }
     }
 

@@ -18,6 +18,7 @@ use xxhash_rust::xxh3::Xxh3Default;
 pub(crate) use self::checkpoint::CheckpointWriter;
 pub use self::replay::{Replay, replay, replay_source};
 use crate::data::compression::append_block;
+use crate::data::delete_bounds::DeleteBounds;
 use crate::data::label::NodeId;
 use crate::data::snapshot::{Epoch, Snapshot};
 use crate::data::version_set::VersionSet;
@@ -50,9 +51,9 @@ struct StoredSnapshot {
     sent: VersionSet,
     entries: Bytes,
     checksum: u32,
-    /// Replay derives it from the tombstones and [`Checkpoint::tombstone_floor`].
+    /// Replay derives it from the tombstones and [`Checkpoint::delete_bounds`].
     #[serde(skip)]
-    delete_end: u64,
+    delete_bounds: DeleteBounds,
 }
 
 /// A frame of a checkpoint other than the first.
@@ -61,11 +62,12 @@ struct CheckpointPage(#[serde(with = "StoredSnapshot")] Snapshot);
 
 /// The first frame. Further pages follow until they and this one have sent every version that `snapshot` holds.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Checkpoint {
+pub(crate) struct Checkpoint<Bounds = DeleteBounds> {
     pub node: String,
     #[serde(with = "StoredSnapshot")]
     pub snapshot: Snapshot,
-    pub tombstone_floor: u64,
+    /// Its `delete_end` is the tombstone floor. Formats 1 and 2 have only the version of that.
+    pub delete_bounds: Bounds,
     pub drain: DrainState,
 }
 

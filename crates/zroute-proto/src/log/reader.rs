@@ -10,10 +10,12 @@ use super::{
 };
 use crate::data::change::{Change, ChangeIter};
 use crate::data::compression::read_block;
+use crate::data::delete_bounds::DeleteBounds;
 use crate::data::snapshot::Snapshot;
 use crate::data::transaction::SealedTransaction;
 use crate::data::version_set::VersionSet;
 use crate::encoding::{CHECKSUM_BYTES, decode, verify_checksum};
+use crate::limits::VERSION_LIMIT;
 use crate::rejection::{InputError, RejectionReason, contain_panic};
 
 /// Returns the size of the payload and its checksum, if the frame's `header` is intact.
@@ -68,7 +70,6 @@ struct FrameDecoder {
     checkpoint: Option<Checkpoint>,
     /// Versions whose entries the checkpoint's further pages must hold.
     awaited_versions: VersionSet,
-    last_write_versions: VersionSet,
 }
 
 /// The result of a pass over the log.
@@ -76,8 +77,6 @@ struct FrameDecoder {
 pub(super) struct LogSummary {
     /// Without entries. Its `versions` include those of the later frames.
     pub checkpoint: Option<Checkpoint>,
-    /// The versions in the last frame of transactions.
-    pub last_write_versions: VersionSet,
     pub damage: Damage,
 }
 
@@ -89,7 +88,17 @@ impl FrameDecoder {
     fn decode_page(&mut self, payload: &Bytes) -> Result<Snapshot, InputError> {
         let raw = read_block(payload, MAX_CHECKPOINT_BYTES)?;
         let page = if self.checkpoint.is_none() {
-            let mut checkpoint: Checkpoint = decode(&raw)?;
+            let mut checkpoint = if self.format_version < MIN_TIMED_FORMAT_VERSION {
+                let Checkpoint::<u64> { node, snapshot, delete_bounds: floor, drain } = decode(&raw)?;
+                Checkpoint {
+                    node,
+                    snapshot,
+                    delete_bounds: DeleteBounds::from_delete_end(floor.min(VERSION_LIMIT)),
+                    drain,
+                }
+            } else {
+                decode(&raw)?
+            };
             let entries = std::mem::take(&mut checkpoint.snapshot.entries);
             self.awaited_versions = checkpoint.snapshot.held.clone();
             Snapshot { entries, ..self.checkpoint.insert(checkpoint).snapshot.clone() }
@@ -114,7 +123,6 @@ impl FrameDecoder {
             MIN_TIMED_FORMAT_VERSION.. => SealedTransaction::decode,
             _ => SealedTransaction::decode_without_time,
         };
-        let mut frame_versions = VersionSet::default();
         for encoded in contain_panic(|| decode::<Vec<&[u8]>>(payload))? {
             let transaction = contain_panic(|| decode_transaction(payload.slice_ref(encoded))?.validate())?;
             let (versions, seen) = (transaction.header.get_versions(), &mut checkpoint.snapshot.versions);
@@ -122,10 +130,8 @@ impl FrameDecoder {
             entries.filter(|(version, _)| !seen.contains(*version)).for_each(|(version, change)| {
                 visit(version, change.with_header_time(transaction.header.write_time_ms))
             });
-            seen.insert(versions.clone());
-            frame_versions.insert(versions);
+            seen.insert(versions);
         }
-        self.last_write_versions = frame_versions;
         Ok(())
     }
 }
@@ -155,5 +161,5 @@ pub(super) fn read_log(
         };
     }
     let checkpoint = decoder.checkpoint.filter(|_| decoder.awaited_versions.is_empty());
-    Ok(LogSummary { checkpoint, last_write_versions: decoder.last_write_versions, damage })
+    Ok(LogSummary { checkpoint, damage })
 }

@@ -6,12 +6,14 @@
 use std::io::Cursor;
 
 use xxhash_rust::xxh3::xxh3_128;
-use zroute_table::CapacityError;
+use zroute_table::{CapacityError, Row};
 
 use super::reader::{LogSummary, read_log};
 use super::{Checkpoint, Damage, LogError, LogSource};
 use crate::config::StartError;
 use crate::data::change::{Change, ChangeIter};
+use crate::data::delete_bounds::DeleteBounds;
+use crate::data::history::History;
 use crate::data::recovery::{UnionContext, Winners};
 use crate::data::replica::Replica;
 use crate::data::snapshot::Epoch;
@@ -19,7 +21,7 @@ use crate::data::stamp::Stamp;
 use crate::data::store::Store;
 use crate::data::version_set::VersionSet;
 use crate::encoding::HashMap;
-use crate::limits::{MAX_ATOMIC_CHANGES, VERSION_LIMIT};
+use crate::limits::MAX_ATOMIC_CHANGES;
 use crate::storage::Usage;
 
 /// Distinguishes a row from a tombstone.
@@ -36,9 +38,8 @@ pub struct Replay {
     pub damage: Damage,
     /// Without entries, and with the versions of the later frames.
     pub(crate) checkpoint: Option<Checkpoint>,
-    /// The versions of the last group commit, if it adds a row. Only that commit can have failed, since a failure makes
-    /// the owner replace the file.
-    pub(crate) last_write_versions: VersionSet,
+    /// Bounds on the deletes of the checkpoint and of all later frames.
+    delete_bounds: DeleteBounds,
     /// The version of each key's latest entry with [`ROW_FLAG`], by the hash of its id.
     latest_versions: HashMap<[u8; 16], u64>,
     /// The mean length of the id, app, metadata and health in the log's upserts.
@@ -52,27 +53,24 @@ fn hash_id(id: &str) -> [u8; 16] {
 
 /// Reads a log up to its first damaged frame. [`crate::Node::new`] reads `source` again, so it must not change.
 pub fn replay_source(mut source: impl LogSource + 'static) -> Result<Replay, LogError> {
-    let (mut latest_versions, mut last_added_version) = (HashMap::default(), 0);
+    let (mut latest_versions, mut delete_bounds) = (HashMap::default(), DeleteBounds::default());
     let mut upserts = Usage::default();
-    let LogSummary { checkpoint, last_write_versions, damage } = read_log(&mut source, &mut |version, change| {
+    let LogSummary { checkpoint, damage } = read_log(&mut source, &mut |version, change| {
         upserts = upserts + Usage::sum_upserts([change].into_iter());
         let latest = latest_versions.entry(hash_id(change.id)).or_insert(0);
-        if change.content.is_some() && *latest & ROW_FLAG == 0 {
-            last_added_version = version;
+        if change.content.is_none() {
+            delete_bounds.add_delete(Stamp::from_change(version, &change), change.id);
         }
         *latest = tag_version(version, &change).max(*latest);
     })?;
-    let last_write_versions =
-        Some(last_write_versions).filter(|set| set.contains(last_added_version)).unwrap_or_default();
-    if checkpoint.is_none() {
-        return Ok(Replay { damage, ..Replay::default() });
-    }
+    let Some(checkpoint) = checkpoint else { return Ok(Replay { damage, ..Replay::default() }) };
+    delete_bounds.add_bounds(checkpoint.delete_bounds);
     let mean_row_bytes = upserts.byte_count / upserts.row_count.max(1);
     Ok(Replay {
         damage,
-        checkpoint,
+        checkpoint: Some(checkpoint),
         mean_row_bytes,
-        last_write_versions,
+        delete_bounds,
         latest_versions,
         source: Some(Box::new(source)),
     })
@@ -167,31 +165,36 @@ impl Replay {
         replica: &mut Replica,
         store: &mut Store,
         now_ms: u64,
-    ) -> Result<(u64, Winners), StartError> {
+    ) -> Result<(Stamp, Winners), StartError> {
         let (_, versions) = self.get_versions();
-        let log_floor = self.checkpoint.as_ref().map_or(0, |checkpoint| checkpoint.tombstone_floor);
-        let shown_floor = (!replica.versions.is_empty()).then(|| replica.find_doubt_end(store, &versions));
-        replica.restore_recent_tombstones(store);
-        let tombstones = self.latest_versions.values().filter(|tagged| *tagged & ROW_FLAG == 0);
-        let log_delete_end = tombstones.map(|tagged| (tagged >> 1) + 1).fold(log_floor, u64::max);
-        replica.delete_end = replica.delete_end.max(log_delete_end.min(VERSION_LIMIT));
-        let row_count = store.table.get_row_count(replica.index);
-        replica.delete_rows_where(store, |row| {
-            let write_version = Stamp::from_row(row).version;
-            match self.latest_versions.get(&hash_id(row.id)) {
-                None => shown_floor.is_none() || write_version < log_floor || versions.contains(write_version),
-                // The log's deletes come first, since its rows may need their space.
-                Some(latest) => shown_floor.is_none() && latest & ROW_FLAG == 0,
-            }
+        let log_floor =
+            self.checkpoint.as_ref().map(|checkpoint| checkpoint.delete_bounds.delete_end).unwrap_or_default();
+        let other = History {
+            versions: &versions,
+            delete_bounds: DeleteBounds { delete_end: log_floor, ..self.delete_bounds },
+        };
+        let union_context = (!replica.versions.is_empty()).then(|| UnionContext {
+            other,
+            tombstone_floor: replica.find_doubt_end(store, &versions),
+            now_ms,
         });
+        replica.restore_recent_tombstones(store);
+        let (row_count, mut winners) = (store.table.get_row_count(replica.index), Winners::default());
+        let find_latest = |row: &Row<'_>| self.latest_versions.get(&hash_id(row.id)).copied();
+        match union_context {
+            Some(context) => {
+                replica.apply_delete_bounds(store, context, |row| find_latest(row).is_none(), &mut winners)
+            }
+            // The log's deletes come first, since its rows may need their space.
+            None => {
+                replica.delete_rows_where(store, |row| find_latest(row).is_none_or(|latest| latest & ROW_FLAG == 0))
+            }
+        }
         if row_count - store.table.get_row_count(replica.index) > MAX_ATOMIC_CHANGES {
             store.table.expire_freshness();
         }
 
-        let (winners, batch) = Default::default();
-        let union_context =
-            shown_floor.map(|tombstone_floor| UnionContext { other_versions: &versions, tombstone_floor, now_ms });
-        let mut restoration = Restoration { replica, store, union_context, winners, batch };
+        let mut restoration = Restoration { replica, store, union_context, winners, batch: Batch::default() };
         let mut result = Ok(());
         if let Some(source) = &mut self.source {
             read_log(source, &mut |version, change| {
@@ -208,7 +211,9 @@ impl Replay {
         }
         restoration.commit_batch()?;
         restoration.replica.versions.insert_all(&versions);
-        let tombstone_floor = log_floor.max(shown_floor.unwrap_or(0));
+        restoration.replica.delete_bounds.add_bounds(self.delete_bounds);
+        let mut tombstone_floor = union_context.map(|context| context.tombstone_floor).unwrap_or_default();
+        tombstone_floor.raise_bound(log_floor);
         restoration.replica.derive_recent_deletes(tombstone_floor);
         Ok((tombstone_floor, restoration.winners))
     }

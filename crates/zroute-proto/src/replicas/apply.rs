@@ -331,8 +331,8 @@ impl ReplicaStore {
         // A slice of a large transaction reserves little more than it needs.
         let usage = Usage { row_count: change_count, byte_count: encoded.len().min(change_count * MAX_CHANGE_BYTES) };
         let replica = &self.members[index].replica;
-        let (watermark, tombstone_count, delete_end) =
-            (replica.get_watermark(), replica.tombstones.len(), replica.delete_end);
+        let (watermark, tombstone_count, delete_bounds) =
+            (replica.get_watermark(), replica.tombstones.len(), replica.delete_bounds);
         let is_in_order = versions.start == watermark && watermark >= replica.versions.get_end();
         let journal_entry = (!is_in_order).then(|| {
             encode_journal_entry(
@@ -369,7 +369,7 @@ impl ReplicaStore {
         replica.versions.insert(versions.clone());
         member.change_count += change_count as u64;
         env.counters.applied_changes += change_count as u64;
-        if is_in_order && replica.delete_end != delete_end {
+        if is_in_order && replica.delete_bounds != delete_bounds {
             self.save_replica(index);
         } else {
             self.save_changes(index, journal_entry.as_deref());

@@ -6,11 +6,12 @@ use crate::config::StartError;
 use crate::data::change::Change;
 use crate::data::change_set::ChangeSet;
 use crate::data::gaps::close_excess_gaps;
+use crate::data::history::History;
 use crate::data::page::Transfer;
 use crate::data::recovery::{CurrentBoot, UnionContext, Winners};
 use crate::data::replica::Replica;
 use crate::data::snapshot::{Epoch, Snapshot};
-use crate::data::version_set::VersionSet;
+use crate::data::stamp::Stamp;
 use crate::encoding::HashSet;
 use crate::environment::Environment;
 use crate::limits::VERSION_LIMIT;
@@ -26,7 +27,7 @@ impl ReplicaStore {
         replay: Replay,
         shown: Option<Replica>,
         epoch: Epoch,
-    ) -> Result<(u64, Winners), StartError> {
+    ) -> Result<(Stamp, Winners), StartError> {
         let (index, member) = (env.own_index, &mut self.members[env.own_index]);
         match shown {
             Some(shown) => {
@@ -60,19 +61,20 @@ impl ReplicaStore {
         self.save_replica(env.own_index);
     }
 
-    /// Applies entries of a recovery, without a commit. New rows below `tombstone_floor` may have been deleted, and are dropped.
+    /// Applies `entries` of a recovery's `page`, without a commit.
     pub(crate) fn apply_own_entries(
         &mut self,
         env: &mut Environment,
         entries: Vec<(u64, Change<'_>)>,
-        sender_versions: &VersionSet,
-        tombstone_floor: u64,
+        page: &Snapshot,
+        tombstone_floor: Stamp,
         winners: &mut Winners,
     ) {
         let replica = &mut self.members[env.own_index].replica;
-        let context = UnionContext { other_versions: sender_versions, tombstone_floor, now_ms: env.get_unix_time_ms() };
+        let other = History { versions: &page.versions, delete_bounds: page.delete_bounds };
+        let context = UnionContext { other, tombstone_floor, now_ms: env.get_unix_time_ms() };
         for entry in entries {
-            replica.revert_failed_write(&mut self.store, entry, sender_versions);
+            replica.revert_failed_write(&mut self.store, entry, &page.versions);
             replica.recover_entry(&mut self.store, entry, context, winners);
         }
     }
@@ -83,7 +85,7 @@ impl ReplicaStore {
         env: &mut Environment,
         snapshot: &Snapshot,
         held_ids: HashSet<u64>,
-        tombstone_floor: &mut u64,
+        tombstone_floor: &mut Stamp,
         winners: &mut Winners,
     ) {
         self.members[env.own_index].replica.recover(
@@ -118,23 +120,23 @@ impl ReplicaStore {
         end
     }
 
-    /// Records `version` as a delete without a tombstone, which covers every earlier row of an unknown key.
+    /// Records `version` as a delete without a tombstone, which puts every earlier row of an unknown key in doubt.
     pub(crate) fn record_own_unnamed_delete(&mut self, env: &Environment, version: u64) {
         let replica = &mut self.members[env.own_index].replica;
         replica.versions.insert(version..version + 1);
-        (replica.delete_end, replica.recent_deletes) = (replica.delete_end.max(version + 1), None);
+        replica.delete_bounds.delete_end.raise_bound(Stamp { version, write_time_ms: 0 }.to_bound());
+        replica.recent_deletes = None;
+    }
+
+    /// Keeps every recovery from adding the rows below `version_end`, which a removal has purged.
+    pub(crate) fn record_own_removal(&mut self, env: &Environment, version_end: u64) {
+        let bounds = &mut self.members[env.own_index].replica.delete_bounds;
+        bounds.removal_end = bounds.removal_end.max(version_end);
     }
 
     /// Sets [`Replica::first_unlogged_version`].
     pub(crate) fn set_first_unlogged_version(&mut self, env: &Environment, version: Option<u64>) {
         self.members[env.own_index].replica.first_unlogged_version = version.unwrap_or(VERSION_LIMIT);
-    }
-
-    /// Forgets this node's entries and versions, without a commit. No lookup may have seen them.
-    pub(crate) fn discard_own_rows(&mut self, env: &mut Environment) {
-        let replica = &mut self.members[env.own_index].replica;
-        replica.versions = Default::default();
-        replica.delete_unrecorded_entries(&mut self.store);
     }
 
     /// Undoes the loaded entries whose last reply has not come. Transactions since the start of the load remain.

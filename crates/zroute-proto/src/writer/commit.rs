@@ -327,10 +327,6 @@ impl LocalWriter {
                 && waiter.log_write_count <= log.completed_count
         };
         let waiters = self.waiters.extract_if(.., |waiter| !is_durable(waiter)).collect();
-        if let Some((floor, _)) = self.floor_before_replacement.take().filter(|(_, count)| *count > log.completed_count)
-        {
-            self.tombstone_floor = floor;
-        }
         log.queued.clear();
         (log.in_flight, log.pending_bytes, log.planned_drain) = (None, 0, DrainState::default());
         log.require_checkpoint_for_write();

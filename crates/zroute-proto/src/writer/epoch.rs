@@ -169,7 +169,7 @@ impl LocalWriter {
         }
         // A later version shows that the name outlived its removal, as across a cut, so that its rows are still valid.
         if (1..=self.epochs.removed_version_end).contains(&held.versions.get_end()) {
-            self.tombstone_floor = self.tombstone_floor.max(self.epochs.removed_version_end);
+            cx.replicas.record_own_removal(cx.env, self.epochs.removed_version_end);
         }
         if let Some(version) = self.find_outranked_version(cx, held) {
             let outranked_version = self.epochs.first_outranked_version.get_or_insert(version);
@@ -262,16 +262,12 @@ impl LocalWriter {
             self.epochs.recovered_at = cx.run_time;
         }
         cx.replicas.reserve_for_recovery(cx.env, snapshot, transfer);
-        let is_whole_state = transfer.received.is_superset(&snapshot.held.difference(&snapshot.sent));
         let replica = &cx.replicas[cx.env.own_index].replica;
         let histories = [(replica.epoch, &replica.versions), (snapshot.epoch, &snapshot.versions)];
         let boot = CurrentBoot::new(self.epochs.boot_id, histories);
         // This keeps the rows of another boot, which `snapshot` is about to restore, from being routable even for a moment.
         let epoch = boot.create_epoch(replica.epoch.start.max(snapshot.epoch.start));
         cx.replicas.set_own_epoch(cx.env, epoch);
-        if is_whole_state && !cx.replicas[cx.env.own_index].replica.is_loading {
-            self.discard_superseded_log(cx, snapshot);
-        }
         let held_ids = self.apply_recovery_pages(cx, snapshot);
         cx.replicas.recover_own_rows(cx.env, snapshot, held_ids, &mut self.tombstone_floor, &mut self.recovery.winners);
         self.finish_recovery(cx, &boot);
@@ -422,7 +418,7 @@ impl LocalWriter {
     /// The announcement does not wait for the disk, so that a node with a failed disk still serves. No write of the
     /// epoch is acknowledged before its checkpoint.
     pub(crate) fn open_epoch(&mut self, cx: &mut Context<'_>) {
-        self.tombstone_floor = self.tombstone_floor.max(self.epochs.removed_version_end);
+        cx.replicas.record_own_removal(cx.env, self.epochs.removed_version_end);
         self.announce_bulk(cx);
         let epoch = self.prepare_epoch(cx);
         let (start, epochs) = (epoch.start, &mut self.epochs);

@@ -36,6 +36,7 @@ use self::stall::StallState;
 use self::verdicts::VerdictState;
 use crate::data::label::NodeId;
 use crate::data::page::PageRequest;
+use crate::data::stamp::Stamp;
 use crate::data::transaction::Transaction;
 use crate::data::version_set::{Coverage, VersionSet};
 use crate::encoding::HashMap;
@@ -127,12 +128,8 @@ pub(crate) struct LocalWriter {
     unapplied: Vec<PlannedTransaction>,
     /// The size of the owner's rows once `unapplied` is applied. It is outdated while that is empty.
     planned_size: Growth,
-    /// Deletes from this version on have a tombstone.
-    tombstone_floor: u64,
-    /// The floor without the replacement that has raised it, and the number of log writes that makes that durable.
-    floor_before_replacement: Option<(u64, u64)>,
-    /// The versions of the last write in the log that this process has started from.
-    last_logged_versions: VersionSet,
+    /// Deletes from this bound on have a tombstone.
+    tombstone_floor: Stamp,
     change_limiter: RateLimiter,
     live_limiter: RateLimiter,
     log: LogState,

@@ -9,14 +9,14 @@ use super::{Context, LocalWriter, QueuedWrite, Waiter};
 use crate::data::change::{Change, Content, InvalidChange};
 use crate::data::change_set::{ChangeSet, check_address_is_specified, is_within_limits};
 use crate::data::compression::BlockWriter;
+use crate::data::delete_bounds::format_marker_id;
 use crate::data::health::Health;
 use crate::data::order::locate_changes;
 use crate::data::planned_changes::PlannedChanges;
-use crate::data::recent_deletes::REPLACEMENT_MARKER_PREFIX;
 use crate::data::transaction::TransactionHeader;
-use crate::encoding::{HashMap, HashSet};
+use crate::encoding::{HashMap, HashSet, count_encoded_bytes};
 use crate::event::{Event, Write, WriteError};
-use crate::limits::{MAX_ATOMIC_CHANGES, MAX_TRANSACTION_CHANGES};
+use crate::limits::MAX_ATOMIC_CHANGES;
 use crate::rate_limiter::Rate;
 use crate::storage::{Excess, Role, StorageBudget, Usage};
 use crate::timers::Timer;
@@ -24,7 +24,7 @@ use crate::wire::DrainState;
 
 /// The owner keeps at least this many of its latest tombstones, and at most twice as many.
 ///
-/// They stop rows that are recovered from peers from undoing a later delete. Recovery drops older rows instead.
+/// They stop rows that are recovered from peers from undoing a later delete. Older rows are in doubt.
 const OWNER_TOMBSTONE_COUNT: usize = 16_384;
 
 /// What a transaction, or all of them, add to the owner's rows.
@@ -78,15 +78,11 @@ impl Plan {
         self.changes.push(change);
     }
 
-    /// Adds the delete of an id that the replacement does not list.
-    ///
-    /// Peers take it for a delete of unknown keys, which is how a later recovery learns that rows may have been deleted.
+    /// Adds the change from which a later recovery learns that all rows were replaced.
     fn push_replacement_marker(&mut self) {
-        let is_unlisted = |id: &String| self.listed_ids.iter().all(|ids| !ids.contains(&xxh3_128(id.as_bytes())));
-        let id = (0..).map(|index: u32| format!("{REPLACEMENT_MARKER_PREFIX}{index}")).find(is_unlisted);
-        let Some(id) = &id else { return };
-        let change = Change::new(id, None);
-        if self.changes.change_count < MAX_TRANSACTION_CHANGES {
+        let id = format_marker_id(self.base.0);
+        let change = Change::new(&id, None);
+        if is_within_limits(self.changes.change_count + 1, self.changes.count_bytes() + count_encoded_bytes(&change)) {
             self.push_change(&change, PendingRow::new(0, &change));
         } else {
             self.separate_marker.get_or_insert_default().push(&change);
@@ -308,7 +304,10 @@ impl LocalWriter {
             let deletes = plan.deletes.get_or_insert_with(|| self.encode_unlisted_deletes(cx, listed_ids)).clone();
             let length = self.plan_slice(cx, &mut plan, &deletes);
             (plan.deletes, is_complete) = (Some(deletes.slice(length..)), length == deletes.len());
-            if is_complete && self.may_recover_earlier_rows() && !std::mem::replace(&mut plan.has_marker, true) {
+            // A replacement from before the start may come from an old disk, so repeating it is not redundant.
+            let previous_end = cx.replicas[cx.env.own_index].replica.delete_bounds.replacement_end.version;
+            let is_repeated = plan.changes.change_count == 0 && previous_end > self.epochs.first_epoch;
+            if is_complete && !is_repeated && !std::mem::replace(&mut plan.has_marker, true) {
                 plan.push_replacement_marker();
             }
         }
@@ -319,21 +318,10 @@ impl LocalWriter {
         None
     }
 
-    /// Returns whether a recovery could still add a row from before this process's start.
-    fn may_recover_earlier_rows(&self) -> bool {
-        self.tombstone_floor < self.epochs.first_epoch
-    }
-
     fn accept_plan(&mut self, cx: &mut Context<'_>, queued: QueuedWrite, mut plan: Plan) {
         let (start, epoch) = (self.next_version, cx.replicas[cx.env.own_index].replica.epoch.start);
         let marker = plan.separate_marker.take();
         let end = start + plan.changes.change_count as u64 + u64::from(marker.is_some());
-        if plan.listed_ids.is_some() && self.may_recover_earlier_rows() {
-            // The replacement also deletes any row that the disk has lost and a peer still holds.
-            let floor = std::mem::replace(&mut self.tombstone_floor, self.epochs.first_epoch);
-            self.log.require_checkpoint_for_write();
-            self.floor_before_replacement = Some((floor, self.log.get_checkpoint_write_count()));
-        }
         let mut waiter = self.create_waiter(cx, queued);
         waiter.versions = start..end;
         if let Some((low, high)) = plan.repeated_versions.filter(|(_, high)| *high >= epoch) {
@@ -464,13 +452,9 @@ impl LocalWriter {
         if replica.tombstones.len() <= 2 * OWNER_TOMBSTONE_COUNT || replica.has_gap() || replica.is_loading {
             return;
         }
-        let mut versions: Vec<u64> = replica.tombstones.values().map(|stamp| stamp.version).collect();
-        let evicted_count = versions.len() - OWNER_TOMBSTONE_COUNT;
-        let floor = *versions.select_nth_unstable(evicted_count).1;
-        cx.replicas.drop_own_tombstones(cx.env, floor);
-        self.tombstone_floor = self.tombstone_floor.max(floor);
-        if let Some((earlier_floor, _)) = &mut self.floor_before_replacement {
-            *earlier_floor = floor.max(*earlier_floor);
-        }
+        let mut stamps = Vec::from_iter(replica.tombstones.values().copied());
+        let (evicted, first_kept, _) = stamps.select_nth_unstable(replica.tombstones.len() - OWNER_TOMBSTONE_COUNT);
+        evicted.iter().for_each(|stamp| self.tombstone_floor.raise_bound(stamp.to_bound()));
+        cx.replicas.drop_own_tombstones(cx.env, first_kept.version);
     }
 }

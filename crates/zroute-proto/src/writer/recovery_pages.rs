@@ -25,8 +25,6 @@ pub(super) struct RecoveryTransfer {
     /// The version and the hash of the id of each row in the loaded pages.
     loaded_rows: Vec<(u64, u64)>,
     pub winners: Winners,
-    /// The tombstone floor of a log that the transfer replaces. It applies again once the transfer has ended.
-    pub discarded_floor: u64,
 }
 
 impl LocalWriter {
@@ -66,16 +64,10 @@ impl LocalWriter {
     /// Moves the staged pages into the table, if that has space to undo it. Returns false if the entries exceed what an
     /// owner can have.
     fn load_recovery_pages(&mut self, cx: &mut Context<'_>) -> bool {
-        let (index, was_loading) = (cx.env.own_index, cx.replicas[cx.env.own_index].replica.is_loading);
+        let index = cx.env.own_index;
         if cx.replicas.start_loading(cx.env, index).is_err() {
             let pages = self.recovery.transfer.get_pages().iter();
             return pages.map(|page| page.sent.count_versions() as usize).sum::<usize>() <= MAX_SNAPSHOT_ENTRIES;
-        }
-        if !was_loading
-            && self.recovery.seen.is_empty()
-            && let Some(page) = self.recovery.transfer.get_pages().last().cloned()
-        {
-            self.discard_superseded_log(cx, &page);
         }
         // A replacement that is being planned has listed the rows to delete.
         self.plan = None;
@@ -97,13 +89,7 @@ impl LocalWriter {
         let entries = Vec::from_iter(page.iter_entries().filter(|(version, _)| held.contains(*version)));
         let rows = entries.iter().filter(|(_, change)| change.content.is_some());
         self.recovery.loaded_rows.extend(rows.map(|(version, change)| (*version, xxh3_64(change.id.as_bytes()))));
-        cx.replicas.apply_own_entries(
-            cx.env,
-            entries,
-            &page.versions,
-            self.tombstone_floor,
-            &mut self.recovery.winners,
-        );
+        cx.replicas.apply_own_entries(cx.env, entries, page, self.tombstone_floor, &mut self.recovery.winners);
     }
 
     /// Applies the staged pages that precede `last`. Returns the hashes of the ids that all pages hold.
@@ -115,21 +101,16 @@ impl LocalWriter {
         loaded_rows.filter(|(version, _)| last.held.contains(*version)).map(|(_, id_hash)| id_hash).collect()
     }
 
-    fn take_recovery(&mut self) -> RecoveryTransfer {
-        self.tombstone_floor = self.tombstone_floor.max(self.recovery.discarded_floor);
-        std::mem::take(&mut self.recovery)
-    }
-
     /// Undoes the pages so far, so that the next request starts from the first.
     pub(super) fn discard_recovery_pages(&mut self, cx: &mut Context<'_>) {
-        self.recovery.seen = self.take_recovery().seen;
+        self.recovery.seen = std::mem::take(&mut self.recovery).seen;
         cx.replicas.roll_back_own_load(cx.env);
     }
 
     /// Ends a complete recovery. No write may be pending, and an epoch must open before the next one.
     pub(super) fn finish_recovery(&mut self, cx: &mut Context<'_>, boot: &CurrentBoot) {
         let mut winners = cx.replicas[cx.env.own_index].replica.collect_unrouted_rows(cx.replicas.get_store(), boot);
-        winners.append_rows(self.take_recovery().winners);
+        winners.append_rows(std::mem::take(&mut self.recovery).winners);
         self.rewrite_winners(cx, winners, boot);
     }
 

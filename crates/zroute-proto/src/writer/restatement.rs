@@ -6,6 +6,7 @@
 use super::{Context, LocalWriter};
 use crate::data::change::{Change, Content};
 use crate::data::change_set::ChangeSet;
+use crate::data::delete_bounds::{format_marker_id, parse_marker_id};
 use crate::data::health::Health;
 use crate::data::version_set::Coverage;
 use crate::limits::MAX_ATOMIC_CHANGES;
@@ -56,16 +57,19 @@ impl LocalWriter {
         }
         let mut next_version = first_version;
         // Deletes that have no tombstone move too.
-        if self.tombstone_floor >= min_version {
+        if self.tombstone_floor.version >= min_version {
             cx.replicas.record_own_unnamed_delete(cx.env, first_version);
             next_version += 1;
-            self.tombstone_floor = next_version;
+            self.tombstone_floor.version = next_version;
         }
         let replica = &cx.replicas[cx.env.own_index].replica;
         let rows = cx.replicas.get_own_table(cx.env).iter_rows(cx.env.own_index);
         // A new version would route the rows of another host that has had the name.
         let rows = rows.filter(|row| row.version >= replica.epoch.min_routable_version);
-        let tombstones = replica.tombstones.iter().map(|(id, stamp)| (stamp.version, stamp.to_delete(id)));
+        let marker_id = format_marker_id(first_version);
+        let tombstones = replica.tombstones.iter().map(|(id, stamp)| {
+            (stamp.version, stamp.to_delete(if parse_marker_id(id).is_some() { &marker_id } else { id }))
+        });
         let entries = rows.map(|row| (row.version, Change::from(row))).chain(tombstones);
         let changes = Vec::from_iter(entries.filter(|(version, _)| *version >= min_version).map(|(_, change)| change));
         let change_sets: Vec<ChangeSet> = (changes.chunks(MAX_ATOMIC_CHANGES))

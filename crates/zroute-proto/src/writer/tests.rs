@@ -133,8 +133,16 @@ fn recovery_neither_repeats_nor_ends_a_request_that_is_as_slow_as_the_previous_o
     let cx = &mut Context { env, state: LifecycleState::Recovering, run_time: Default::default(), replicas };
     let (peer, epoch) = (NodeId(2), Epoch { start: 1, ..Epoch::default() });
     let (held, sent, entries, checksum) = Default::default();
-    let snapshot =
-        Snapshot { owner: cx.env.id, epoch, versions: (1..100).into(), held, sent, entries, checksum, delete_end: 0 };
+    let snapshot = Snapshot {
+        owner: cx.env.id,
+        epoch,
+        versions: (1..100).into(),
+        held,
+        sent,
+        entries,
+        checksum,
+        delete_bounds: Default::default(),
+    };
     // Returns the number of queries during `seconds` in each of which the peer states what it holds.
     let count_queries = |writer: &mut LocalWriter, cx: &mut Context<'_>, seconds: u64| {
         for _ in 0..seconds {
@@ -166,8 +174,16 @@ fn recovery_after_the_first_epoch_lasts_until_its_rows_are_merged() {
     let cx = &mut Context { env, state: LifecycleState::CatchingUp, run_time: Default::default(), replicas };
     writer.open_epoch(cx);
     let (epoch, (held, sent, entries, checksum)) = (Epoch { start: 1, ..Epoch::default() }, Default::default());
-    let snapshot =
-        Snapshot { owner: cx.env.id, epoch, versions: (1..100).into(), held, sent, entries, checksum, delete_end: 0 };
+    let snapshot = Snapshot {
+        owner: cx.env.id,
+        epoch,
+        versions: (1..100).into(),
+        held,
+        sent,
+        entries,
+        checksum,
+        delete_bounds: Default::default(),
+    };
     let coverage = snapshot.get_coverage();
     writer.handle_ahead_peer(cx, NodeId(2), &coverage);
     writer.handle_recovery_snapshot(cx, snapshot);

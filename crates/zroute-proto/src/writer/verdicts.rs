@@ -65,9 +65,11 @@ impl VerdictState {
     }
 }
 
-/// Returns whether a row with `version` and `content` is running, and was written since the host's boot.
+/// Returns whether a row with `version` and `content` is running, was written since the host's boot, and is not in doubt.
 fn is_running(cx: &Context<'_>, version: u64, content: &Content<'_>) -> bool {
-    version >= cx.replicas[cx.env.own_index].replica.epoch.min_routable_version && content.state == State::Running as u8
+    version >= cx.replicas[cx.env.own_index].replica.epoch.min_routable_version
+        && content.state == State::Running as u8
+        && !Health::decode(content.health).is_in_doubt()
 }
 
 /// Returns the version of the client's last write of `row`, if the row has a lease that has not ended.

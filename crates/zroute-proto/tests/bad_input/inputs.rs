@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_64;
-use zroute_proto::{Change, Content, Epoch, NodeId, Snapshot, TransactionHeader};
+use zroute_proto::{Change, Content, DeleteBounds, Epoch, NodeId, Snapshot, TransactionHeader};
 use zroute_table::State;
 
 const FRAME_BYTES: usize = 128 << 10;
@@ -55,7 +55,7 @@ pub(crate) fn create_snapshot(owner: NodeId, first_version: u64, changes: &[Chan
         owner,
         epoch: Epoch { start: first_version, ..Epoch::default() },
         checksum: checksums.fold(0, u32::wrapping_add),
-        delete_end: versions.end,
+        delete_bounds: DeleteBounds::from_delete_end(versions.end),
         versions: versions.clone().into(),
         held: versions.clone().into(),
         sent: versions.into(),

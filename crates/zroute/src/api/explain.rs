@@ -124,6 +124,9 @@ fn describe_verdict(verdict: Verdict, node: &str, row: &Row<'_>) -> String {
             format!("the owner {node} is masked: this node has not caught up with it")
         }
         Verdict::HostRebooted => format!("the host of {node} rebooted, and the row has not been written since"),
+        Verdict::Expired | Verdict::Unhealthy if Health::decode(row.health).is_in_doubt() => {
+            format!("the row is unroutable until it is written again: {}", CheckFailure::InDoubt)
+        }
         Verdict::Expired => {
             let ttl_seconds = Health::decode(row.health).ttl_seconds.unwrap_or_default();
             format!("the lease has expired: the row was not written again within ttl_seconds ({ttl_seconds})")

@@ -165,7 +165,9 @@ impl Evidence {
     /// Whether `observer` shows revision `expected` of `key` or a later one.
     fn is_revision_visible(&self, observer: HostIndex, owner: HostIndex, key: Key, expected: usize) -> bool {
         let view = self.get_view(observer, owner);
-        view.is_readable && self.owners[owner].is_revision_reflected(key, view.get_revision(key), expected)
+        let is_reflected = |observed| self.owners[owner].is_revision_reflected(key, observed, expected);
+        let is_in_doubt = view.get_row(key).is_some_and(|row| row.is_in_doubt);
+        view.is_readable && (is_reflected(view.get_revision(key)) || (is_in_doubt && is_reflected(None)))
     }
 
     /// Whether `observer` may have forgotten `revision` of `key`, which it saw in `generation`. Replicas keep nothing

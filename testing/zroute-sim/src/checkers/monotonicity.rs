@@ -1,5 +1,5 @@
 //! P2: on each node, also across its restarts, a row's version and revision never decrease, a deleted row does not
-//! return, and a row disappears only after a delete. No version names two values.
+//! return except in doubt, and a row disappears only after a delete. No version names two values.
 
 use super::{CheckResult, Checker, Evidence, Promise};
 use crate::history::Key;
@@ -49,17 +49,15 @@ impl Checker for MonotonicityChecker {
                 if let Some(SeenRow { row, generation, delete }) = seen {
                     *delete = history.keys[key].find_delete(row.revision);
                     *generation = view.generation;
-                    if delete.is_none()
-                        && !history.keys[key].is_removed(row.revision)
-                        && !history.may_drop_rows_in_doubt()
-                    {
+                    if delete.is_none() && !history.keys[key].is_removed(row.revision) {
                         return Err(format!("n{observer} lost {row:?} of n{owner}/k{key}, which was not deleted"));
                     }
                 }
                 continue;
             };
             if let Some(SeenRow { row: earlier, delete, .. }) = *seen
-                && (row.version < earlier.version || row.revision < delete.unwrap_or(earlier.revision))
+                && (row.version < earlier.version
+                    || row.revision < delete.filter(|_| !row.is_in_doubt).unwrap_or(earlier.revision))
             {
                 return Err(format!(
                     "n{observer} shows {row:?} of n{owner}/k{key} after {earlier:?} and delete {delete:?}"

@@ -11,6 +11,7 @@ use zroute_table::{CapacityError, OwnerIndex, Writer};
 use super::{decode_state, encode_state};
 use crate::data::archive::Archive;
 use crate::data::change::Change;
+use crate::data::delete_bounds::DeleteBounds;
 use crate::data::recent_deletes::RecentDeletes;
 use crate::data::snapshot::{Epoch, Snapshot};
 use crate::data::stamp::Stamp;
@@ -21,7 +22,7 @@ use crate::replicas::ReplicaStore;
 use crate::replicas::owner_state::OwnerState;
 
 /// The most bytes of an entry besides its versions, tombstones, archives and checksum.
-const MAX_FIXED_BYTES: usize = 40;
+const MAX_FIXED_BYTES: usize = 76;
 /// The most bytes of a tombstone besides those of its id.
 const MAX_TOMBSTONE_OVERHEAD_BYTES: usize = 16;
 /// A journal is compacted above this many bytes for each range and tombstone, which is about twice their largest size.
@@ -36,7 +37,7 @@ pub(super) struct SavedReplica {
     pub versions: VersionSet,
     /// The deletes above the watermark, and those that the owner's log may lack.
     pub tombstones: Vec<(Box<str>, Stamp)>,
-    pub delete_end: u64,
+    pub delete_bounds: DeleteBounds,
     /// Only of this node's own replica. They are left out while table space is short.
     pub recent_deletes: Option<Box<RecentDeletes>>,
     /// The changes that have withdrawn rows. They are left out while table space is short.
@@ -70,7 +71,7 @@ impl SavedReplica {
             epoch: replica.epoch,
             versions: replica.versions.difference(&(replica.epoch.start..watermark).into()),
             tombstones: tombstones.map(|(id, stamp)| (id.clone(), *stamp)).collect(),
-            delete_end: replica.delete_end,
+            delete_bounds: replica.delete_bounds,
             recent_deletes: replica.recent_deletes.as_ref().filter(|_| member.index == OwnerIndex(0)).cloned(),
             deferred_changes: if member.is_deferred() { Vec::new() } else { replica.list_deferred_changes() },
             ..saved
@@ -91,7 +92,7 @@ impl SavedReplica {
             saved.versions.insert_all(&entry.versions);
             saved.tombstones.extend(entry.tombstones);
             saved.deferred_changes.extend(entry.deferred_changes);
-            saved.delete_end = saved.delete_end.max(entry.delete_end);
+            saved.delete_bounds.add_bounds(entry.delete_bounds);
         }
         saved.versions.insert(saved.epoch.start..table.get_owner_watermark(index).min(VERSION_LIMIT));
         Some(saved)
@@ -106,8 +107,9 @@ pub(in crate::replicas) fn encode_journal_entry<'a>(
     let deletes = versions.clone().zip(changes).filter(|(_, change)| change.content.is_none());
     let tombstones =
         Vec::from_iter(deletes.map(|(version, change)| (change.id.into(), Stamp::from_change(version, &change))));
-    let delete_end = tombstones.last().map_or(0, |(_, stamp)| stamp.version + 1);
-    encode_state(&SavedReplica { versions: versions.into(), tombstones, delete_end, ..SavedReplica::default() })
+    let mut delete_bounds = DeleteBounds::default();
+    tombstones.iter().for_each(|(id, stamp): &(Box<str>, _)| delete_bounds.add_delete(*stamp, id));
+    encode_state(&SavedReplica { versions: versions.into(), tombstones, delete_bounds, ..SavedReplica::default() })
 }
 
 impl ReplicaStore {

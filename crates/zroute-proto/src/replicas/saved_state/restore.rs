@@ -87,7 +87,8 @@ fn restore_replica(store: &mut Store, owner: NodeId, index: OwnerIndex, state: &
     if state.is_loading {
         return roll_back_load(store, replica, state.state_before_load.as_deref());
     }
-    (replica.epoch, replica.versions, replica.delete_end) = (state.epoch, state.versions.clone(), state.delete_end);
+    (replica.epoch, replica.versions, replica.delete_bounds) =
+        (state.epoch, state.versions.clone(), state.delete_bounds);
     replica.recent_deletes = state.recent_deletes.clone();
     // The replay of the log and the end of an overflow commit this node's rows in slices, and their versions last.
     let mut unrecorded_versions = Vec::new();
@@ -100,7 +101,10 @@ fn restore_replica(store: &mut Store, owner: NodeId, index: OwnerIndex, state: &
         unrecorded_versions.extend((!replica.versions.contains(row.version)).then_some(row.version));
     }
     let is_valid = unrecorded_versions.iter().all(|version| *version < VERSION_LIMIT - 1)
-        && state.tombstones.iter().all(|(id, stamp)| is_label(id) && replica.versions.contains(stamp.version));
+        && state
+            .tombstones
+            .iter()
+            .all(|(id, stamp)| stamp.to_delete(id).validate(0).is_ok() && replica.versions.contains(stamp.version));
     is_valid.then_some(())?;
     replica.adopt_withdrawals(table);
     if state.unfinished_merge.is_none() {

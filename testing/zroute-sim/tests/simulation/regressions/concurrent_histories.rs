@@ -57,7 +57,7 @@ fn create_write(states: &[Option<State>]) -> ClientWrite {
 
 #[test]
 fn later_write_of_a_key_wins_on_either_host() -> TestResult {
-    let earlier_states = [Some(Running), Some(Running), Some(Running), Some(Stopped)];
+    let earlier_states = [Some(Running), Some(Running), None, Some(Stopped)];
     let later_states = [Some(Stopped), Some(Stopped), Some(Draining), Some(Draining)];
     [(REPLACEMENT, ORIGINAL), (ORIGINAL, REPLACEMENT)].into_iter().try_for_each(|(first_host, second_host)| {
         let writes = [(first_host, create_write(&earlier_states)), (second_host, create_write(&later_states))];
@@ -67,10 +67,32 @@ fn later_write_of_a_key_wins_on_either_host() -> TestResult {
 
 #[test]
 fn later_start_on_the_original_host_is_routed() -> TestResult {
-    let writes = [(REPLACEMENT, create_write(&[Some(Stopped); 2])), (ORIGINAL, create_write(&[Some(Running); 2]))];
+    let writes = [(REPLACEMENT, create_write(&[Some(Stopped), None])), (ORIGINAL, create_write(&[Some(Running); 2]))];
     check_union(&writes, |simulation, survivor| {
         let expected_keys: &[usize] = if survivor == ORIGINAL { &[0, 1] } else { &[] };
         MAJORITY.iter().for_each(|observer| assert_eq!(simulation.get_routed_keys(*observer, ORIGINAL), expected_keys));
+    })
+}
+
+#[test]
+fn later_delete_on_either_host_leaves_no_route() -> TestResult {
+    [(REPLACEMENT, ORIGINAL), (ORIGINAL, REPLACEMENT)].into_iter().try_for_each(|(first_host, second_host)| {
+        let writes = [(first_host, create_write(&[Some(Running)])), (second_host, create_write(&[None]))];
+        check_union(&writes, |simulation, _| assert!(!simulation.get_routed_keys(NEIGHBOR, ORIGINAL).contains(&0)))
+    })
+}
+
+#[test]
+fn replacement_of_all_rows_supersedes_exactly_the_earlier_writes() -> TestResult {
+    [(REPLACEMENT, ORIGINAL), (ORIGINAL, REPLACEMENT)].into_iter().try_for_each(|(replacing_host, other_host)| {
+        let writes = [
+            (replacing_host, ClientWrite::Replace(vec![(0, Stopped)])),
+            (other_host, create_write(&[Some(Running); 3])),
+            (replacing_host, ClientWrite::Replace(vec![(0, Stopped), (3, Stopped)])),
+            (other_host, ClientWrite::set_state([3, 4], Draining)),
+        ];
+        let expected_states = [Some(Stopped), None, None, Some(Draining), Some(Draining)];
+        check_union(&writes, |simulation, _| assert_states(simulation, &expected_states))
     })
 }
 

@@ -201,19 +201,21 @@ fn create_excess_deletes() -> [ClientWrite; 2] {
 }
 
 #[test]
-fn delete_whose_key_peers_have_evicted_still_covers_its_row_of_a_backup() -> TestResult {
-    check_restored_backup(&create_excess_deletes(), |simulation| {
-        assert!(!simulation.get_held_keys(HOLDER, OWNER).contains(&2));
-    })
-}
+fn delete_whose_key_peers_have_evicted_leaves_the_rows_of_a_backup_unroutable_until_written_again() -> TestResult {
+    [false, true].into_iter().try_for_each(|keeps_table| {
+        run_scenario(REGIONS, |simulation| {
+            restore_backup_after_empty_disk(simulation, &create_excess_deletes(), keeps_table)?;
+            restart_with_table(simulation)?;
+            simulation.run_until_converged()?;
+            assert_eq!(simulation.get_held_keys(HOLDER, OWNER), [1, 2, 3]);
+            assert!(simulation.is_routed_everywhere(OWNER, &[1]));
 
-#[test]
-#[should_panic(expected = "rows in doubt were dropped")]
-fn delete_whose_key_peers_have_evicted_drops_no_other_row_of_a_backup() {
-    let check = |simulation: &Simulation| {
-        assert!(simulation.is_routed_everywhere(OWNER, &[1, 3]), "rows in doubt were dropped");
-    };
-    check_restored_backup(&create_excess_deletes(), check).unwrap();
+            simulation.commit_write(OWNER, ClientWrite::Repeat(vec![3]))?;
+            simulation.run_until_converged()?;
+            assert!(simulation.is_routed_everywhere(OWNER, &[1, 3]));
+            Ok(())
+        })
+    })
 }
 
 #[test]

@@ -47,7 +47,10 @@ fn failed_write_in_a_backup_does_not_take_effect_in_part() -> TestResult {
             }
             simulation.restart_agent(1, DiskState::Old)?;
             simulation.run_until_converged()?;
-            assert!(simulation.is_routed_everywhere(1, &INITIAL_KEYS));
+            let is_stopped =
+                |key: &usize| simulation.find_row(0, 1, *key).is_some_and(|row| row.state == State::Stopped);
+            let stopped_count = (0..20).filter(is_stopped).count();
+            assert!(stopped_count == 20 || (stopped_count == 0 && simulation.is_routed_everywhere(1, &INITIAL_KEYS)));
             Ok(())
         };
         let limits = PageLimits { max_page_bytes, max_staged_bytes: max_page_bytes };
