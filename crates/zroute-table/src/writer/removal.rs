@@ -4,6 +4,8 @@
 //! next one. Here readers are moved to a temporary copy of the row's path, the path is rewritten in its own blocks, in
 //! which it always fits, and readers are moved back.
 
+use std::{thread, time::Duration};
+
 use super::{
     Writer,
     heap::Heap,
@@ -17,6 +19,10 @@ use crate::{
     },
     shared_memory::Words,
 };
+
+/// Each removal restarts every read in progress. After this many, about 2 ms of work, readers get [`READER_PAUSE`].
+const REMOVALS_PER_PAUSE: u64 = 512;
+const READER_PAUSE: Duration = Duration::from_millis(1);
 
 /// A node on the path of the removed row.
 struct PathNode {
@@ -119,6 +125,10 @@ impl Writer {
         if !copies.is_empty() {
             copies.into_iter().for_each(|(offset, size)| self.heap.retire(offset, size));
             self.heap.reclaim_all();
+            let is_shared = self.heap.memory.get_memory().get_file().is_some();
+            if is_shared && self.tries.commit_sequence.is_multiple_of(REMOVALS_PER_PAUSE) {
+                thread::sleep(READER_PAUSE);
+            }
         }
     }
 }
