@@ -86,10 +86,18 @@ fn write_target_group(output: &mut Vec<u8>, owner: &OwnerView, row: &Row<'_>) {
         ("routable", &routable),
     ];
     let mut labels = BTreeMap::from(fields.map(|(name, value)| (format!("__meta_zroute_{name}"), value.to_owned())));
+    let mut displaced_labels = Vec::new();
     visit_metadata(row.metadata, |key, value| {
         let name = key.replace(|character: char| !character.is_ascii_alphanumeric(), "_");
-        labels.insert(format!("__meta_zroute_metadata_{name}"), value.to_owned());
+        let name = format!("__meta_zroute_metadata_{name}");
+        displaced_labels.extend(labels.insert(name.clone(), value.to_owned()).map(|value| (name, value)));
     });
+    for (mut name, value) in displaced_labels {
+        while labels.contains_key(&name) {
+            name.push('_');
+        }
+        labels.insert(name, value);
+    }
     output.push(b',');
     let group = TargetGroup { targets: vec![row.address.to_string()], labels };
     serde_json::to_writer(output, &group).expect("writing to a Vec cannot fail");

@@ -186,3 +186,13 @@ async fn rows_of_one_app_equal_those_in_the_whole_table() {
     // The explanation also counts the muted owner's two rows.
     assert_eq!(client.explain_app("db", 1).await.unwrap().instance_count, 667 + 300 + 2);
 }
+
+#[tokio::test]
+async fn metadata_keys_with_one_prometheus_name_keep_all_values() {
+    let agent = TestAgent::start_single().await;
+    let metadata = ["a-b", "a.b", "a_b", "a_b."].map(|key| (key.into(), key.into())).into();
+    agent.client.replace_instances(&[Row { metadata, ..create_row("a", "web") }]).await.unwrap();
+    let targets = agent.send_request("GET", "/v1/prometheus/targets", "").await.1;
+    let get_label = |name| targets[0]["labels"][format!("__meta_zroute_metadata_{name}")].as_str();
+    assert_eq!(["a_b", "a_b_", "a_b__", "a_b___"].map(get_label), ["a_b", "a_b.", "a-b", "a.b"].map(Some));
+}
