@@ -18,3 +18,4 @@ Ignoring the peers unless the disk is a copy would let a snapshot from a smaller
 
 **Tests.** `disk_from_before_removals_neither_blocks_a_cold_start_nor_restores_those_members`, and
 `outdated_member_count_blocks_fleet_after_power_cut.py`, also with `--backup`.
+The simulator's test failed with the fix disabled.

@@ -32,7 +32,7 @@ showed that two new servers gave a cut-off member its majority of three, so the 
 | --- | --- |
 | At every start | An old disk would bring removed servers back into a running fleet |
 | Before the first link map | All members would begin each cold start as dead, and be probed |
-| After the catch-up, if no neighbor was ready and none had [a later disk](k129-outdated-member-count.md) | Chosen. The file grows by about 110 bytes for each member |
+| After the catch-up, if no member was ready and no peer had [a later disk](k129-outdated-member-count.md) | Chosen. The file grows by about 110 bytes for each member |
 
 **Cost.** A server that reboots in a minority, or together with half of its cut-off region, is not ready until the heal. The same holds
 in a cut-off region of two. In a fleet of two, a reboot needs the other server or its earlier removal. `zroute status` says so, and the runbook has the procedure for a last survivor.
@@ -41,7 +41,12 @@ in a cut-off region of two. In a fleet of two, a reboot needs the other server o
 missing until its holder returns. No rule that tolerates one dead member avoids that. The wait for a live holder has no
 timeout, since its end would undo that holder's stops; `status` names the holder.
 
+One way to narrow it was built and dropped: a disk that is empty or [a copy](k14-early-backup-founds-cluster.md) does not count itself. That
+fixes the case of three servers. But it differs only where an odd fleet has exactly its majority, and there it blocks the replacement of a disk beside one dead
+server of three. Eight of 127 simulator tests of starts and recovery failed with it.
+
 **Tests.** `quorum.rs` and `cold_starts.rs` in the simulator; `old_disk_serves_stopped_instance_while_holders_are_cut_off.py` and
 `renewal_from_old_listing_undoes_stop.py`. Tests of late recovery had relied on the timeout. They now start the owner as a last
 survivor (`Action::ForceNextStart`) and keep their assertions. Two tests of discovery now provide a quorum. The simulator's
 checkers demand no fresh table of a start without a table in a minority.
+The tests in `cold_starts.rs` failed with the fix disabled.

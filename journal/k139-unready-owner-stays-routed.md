@@ -22,3 +22,4 @@ owner until a ready one arrives. A rebooted or drained owner has no route, and s
 **What remains.** Each peer measures the time by itself, so one that restarts meanwhile routes the owner for another 15 s.
 
 **Tests.** `unfinished_starts.rs` in the simulator, `start_without_quorum_keeps_crashed_instances_routed.py` and `crash_loop_keeps_crashed_instance_routed.py`.
+The simulator's tests failed with the fix disabled.

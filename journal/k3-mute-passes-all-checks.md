@@ -11,8 +11,9 @@ owners, and also those that it was loading or was ahead of.
 **Fix.** `status` names each live owner that is muted. A muted owner [is replicated](k1-mute-blocks-repair.md), so surveys compare
 it. A node reports the owners that it is loading or is ahead of as lagging.
 
-**What remains.** A restored backup still has the mutes of its time. A mute is a local setting of which no peer has a copy, so
-nothing can tell a restored one from a current one.
+**What remains.** A restored backup still has the mutes of its time. The agent can [recognize a copy](k14-early-backup-founds-cluster.md), but not whether
+its mutes still apply, and dropping them would lose an acknowledged mute whenever a data directory moves. A fix needs the mutes and their sequence
+in the link record, like the drain. That was not built; `restored_backup_revives_lifted_mute.py --require-route` is expected to fail.
 
 **Tests.** `restored_backup_revives_lifted_mute.py` and `verify_passes_on_server_with_outdated_table.py` in `tests/faults/`, and
 `muted_owner_stays_unroutable_across_a_restart`.

@@ -7,7 +7,10 @@ backup after the unmute.
 Expected: the restored server routes to the healthy owner, or `status` warns, or `verify` fails.
 Got: it gives a fresh empty answer for a running app for good; `status` has no warning, and `verify` prints
 "Consistent".
+--require-route accepts only the route.
 """
+
+import sys
 
 from harness import Fleet, make_upsert, report_result
 from operator_helpers import IS_CONTROL, becomes_true, create_backup, replace_disk, run_checked
@@ -34,6 +37,6 @@ with Fleet(3) as fleet:
     routes = restored.get_route_ids("web")
     warnings = [warning for warning in restored.get_json("/v1/status")["warnings"] if "mute" in warning.lower()]
 report_result(
-    not is_routed and not warnings and verify.returncode == 0,
+    not is_routed and ("--require-route" in sys.argv or (not warnings and verify.returncode == 0)),
     f"fresh routes {routes}, warnings {warnings}, verify exits with {verify.returncode}: {verify.stdout.strip()}",
 )

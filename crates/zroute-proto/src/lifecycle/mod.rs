@@ -109,6 +109,8 @@ pub(crate) struct Lifecycle {
     reported_member_count: usize,
     /// One of those peers has a later disk than this node.
     has_later_peer_disk: bool,
+    /// A live member was ready when this node opened its first epoch.
+    has_joined_running_fleet: bool,
     /// Live members at the last run, or `None` for an empty disk.
     stored_alive_count: Option<usize>,
     /// Addresses of the last run's neighbors that belong to no known member. Empty once the table has been fresh.
@@ -151,6 +153,7 @@ impl Lifecycle {
             regional_witness_count: 0,
             reported_member_count: 0,
             has_later_peer_disk: false,
+            has_joined_running_fleet: false,
             stored_member_count: contacts
                 .map_or(0, |contacts| contacts.member_count)
                 .max(stored_alive_count.unwrap_or(0)),
@@ -322,6 +325,9 @@ impl Lifecycle {
         let has_fleet = (has_whole_map || has_waited_for_fleet) && reachable_count > 1;
         let has_passed_quorum = self.can_start_alone(cx) || (has_fleet && self.has_quorum(cx));
         (has_passed_quorum || (has_fleet && !self.needs_quorum(cx.replicas))).then(|| {
+            let is_ready = |member: &OwnerState| member.is_alive() && cx.topology[member.index].record.is_ready;
+            self.has_joined_running_fleet =
+                self.best_neighbor_phase == Some(Phase::Ready) || cx.replicas.iter().any(is_ready);
             self.has_passed_quorum = has_passed_quorum;
             self.state = LifecycleState::CatchingUp;
             LifecycleEvent::Established

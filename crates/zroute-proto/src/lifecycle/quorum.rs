@@ -44,9 +44,9 @@ impl Lifecycle {
     }
 
     /// Returns whether the start has found no later source for the membership than this node's disk: neither a ready
-    /// neighbor nor a starting one with a later disk.
+    /// member nor a starting peer with a later disk.
     pub(crate) fn has_latest_membership(&self) -> bool {
-        self.best_neighbor_phase != Some(Phase::Ready) && !self.has_later_peer_disk
+        !self.has_joined_running_fleet && !self.has_later_peer_disk
     }
 
     /// Returns the number of members of which a start without a table must reach over half.

@@ -73,6 +73,28 @@ fn disk_from_before_removals_neither_blocks_a_cold_start_nor_restores_those_memb
     Ok(())
 }
 
+#[test]
+fn region_that_returns_after_the_marker_has_expired_restores_no_removed_member() -> TestResult {
+    run_scenario(&[("nrt", 16), ("syd", 12)], |simulation| {
+        let (removed, region) = (1, simulation.get_topology().get_region_hosts(1));
+        for host in simulation.list_hosts() {
+            let config = simulation.get_config_mut(host);
+            (config.retention, config.seeds) = (seconds(20.0), Vec::new());
+        }
+        reboot_hosts(simulation, &simulation.list_hosts())?;
+        simulation.apply_to_hosts(&region, Action::Reboot)?;
+        simulation.apply_action(Action::Kill(removed))?;
+        simulation.run_for(seconds(15.0))?;
+        simulation.apply_action(Action::RemoveMember(0, removed))?;
+        simulation.run_for(seconds(45.0))?;
+        simulation.apply_to_hosts(&region, |host| Action::Start(host, DiskState::Current))?;
+        simulation.run_for(seconds(15.0))?;
+        assert!(region.iter().all(|&host| simulation.is_fresh(host)));
+        assert_eq!(count_dead_members(simulation, 0), 0);
+        Ok(())
+    })
+}
+
 /// Removes an owner while a peer is down. After `forget_marker`, the name runs on an empty disk and the peer returns.
 fn check_missed_removal(forget_marker: impl Fn(&mut Simulation, HostIndex) -> TestResult) -> TestResult {
     run_scenario(SEVEN_HOSTS, |simulation| {
