@@ -43,7 +43,7 @@ timeout, since its end would undo that holder's stops; `status` names the holder
 
 One way to narrow it was built and dropped: a disk that is empty or [a copy](k14-early-backup-founds-cluster.md) does not count itself. That
 fixes the case of three servers. But it differs only where an odd fleet has exactly its majority, and there it blocks the replacement of a disk beside one dead
-server of three. Eight of 127 simulator tests of starts and recovery failed with it.
+server of three. Seven of 127 simulator tests of starts and recovery failed with it.
 
 **Tests.** `quorum.rs` and `cold_starts.rs` in the simulator; `old_disk_serves_stopped_instance_while_holders_are_cut_off.py` and
 `renewal_from_old_listing_undoes_stop.py`. Tests of late recovery had relied on the timeout. They now start the owner as a last

@@ -8,8 +8,11 @@ checked, stayed fresh routes on its peer for the whole run, and a stop got 503. 
 **Cause.** Heartbeats begin once a process has checked its name, so that a quick restart changes no route. Stops, leases and checks need a ready
 process. Nothing bounded the time between the two.
 
-**Fix.** A link record says whether its node is ready. A peer that has seen only unready records for 15 s, the bound for a dead server, masks the
+**Fix.** A link record says whether its node is ready. A peer that has seen only unready records for 25 s masks the
 owner until a ready one arrives. A rebooted or drained owner has no route, and so makes no table incomplete.
+
+The first version used 15 s, the bound for a dead server. A start's own timeouts add up to 18 s, so that masked healthy owners in
+`start_ends_in_time_on_slow_paths_although_every_neighbor_is_starting_too`.
 
 | Rejected, by reasoning | Why |
 | --- | --- |
@@ -17,9 +20,9 @@ owner until a ready one arrives. A rebooted or drained owner has no route, and s
 | The owner measures the time | Each restart without a table would reset it |
 | Verdicts during the start | They need an epoch, which needs the quorum |
 
-**Cost.** One more link record for each start. The routes of an owner whose start takes over 15 s are stale until it ends.
+**Cost.** One more link record for each start. The routes of an owner whose start takes over 25 s are stale until it ends.
 
-**What remains.** Each peer measures the time by itself, so one that restarts meanwhile routes the owner for another 15 s.
+**What remains.** Each peer measures the time by itself, so one that restarts meanwhile routes the owner for another 25 s.
 
 **Tests.** `unfinished_starts.rs` in the simulator, `start_without_quorum_keeps_crashed_instances_routed.py` and `crash_loop_keeps_crashed_instance_routed.py`.
 The simulator's tests failed with the fix disabled.

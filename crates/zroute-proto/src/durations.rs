@@ -24,6 +24,8 @@ pub(crate) const TABLE_SPACE_RETRY_INTERVAL: Duration = millis(5000);
 pub(crate) const TOLERATED_PAUSE: Duration = millis(4000);
 /// The promised time from a server's death until no fresh table routes to it.
 pub(crate) const DEATH_BOUND: Duration = millis(15_000);
+/// Peers mask an owner whose start takes longer. One that only timeouts delay ends earlier, with time for its record to arrive.
+pub(crate) const START_BOUND: Duration = millis(25_000);
 
 /// Fails the compilation of a constant unless each of `durations` is shorter than the next.
 pub(crate) const fn assert_ascending(durations: &[Duration]) {

@@ -5,7 +5,7 @@ use zroute_table::{CapacityError, MAX_REGIONS, OwnerIndex, RegionIndex};
 use super::owner_state::{Confirmation, OwnerState, Readiness};
 use super::{RESTORED_SEQUENCE, ReplicaEvent, ReplicaStore};
 use crate::data::label::NodeId;
-use crate::durations::{DEATH_BOUND, TABLE_SPACE_RETRY_INTERVAL};
+use crate::durations::{START_BOUND, TABLE_SPACE_RETRY_INTERVAL};
 use crate::environment::Environment;
 use crate::event::Event;
 use crate::state::Liveness;
@@ -121,18 +121,18 @@ impl ReplicaStore {
         self.update_visibility(env, index);
     }
 
-    /// Masks a peer whose start has lasted for [`DEATH_BOUND`], until it `is_ready`. Returns when that is due.
+    /// Masks a peer whose start has lasted for [`START_BOUND`], until it `is_ready`. Returns when that is due.
     pub(crate) fn update_readiness(&mut self, env: &mut Environment, index: OwnerIndex, is_ready: bool) -> Time {
         let readiness = match self.members[index].readiness {
             _ if is_ready || index == env.own_index => Readiness::Ready,
             Readiness::Ready => Readiness::StartingSince(env.now),
-            Readiness::StartingSince(since) if env.now < since + DEATH_BOUND => Readiness::StartingSince(since),
+            Readiness::StartingSince(since) if env.now < since + START_BOUND => Readiness::StartingSince(since),
             _ => Readiness::Overdue,
         };
         if std::mem::replace(&mut self.members[index].readiness, readiness) != readiness {
             self.update_visibility(env, index);
         }
-        if let Readiness::StartingSince(since) = readiness { since + DEATH_BOUND } else { NEVER }
+        if let Readiness::StartingSince(since) = readiness { since + START_BOUND } else { NEVER }
     }
 
     /// Adopts `drain` unless a later drain state is known.

@@ -37,7 +37,7 @@ pub(super) enum Readiness {
     Ready,
     /// No link record has shown it as ready since this time, however often it has restarted.
     StartingSince(Time),
-    /// That has lasted for as long as a dead owner may stay routed.
+    /// That has lasted for [`START_BOUND`](crate::durations::START_BOUND).
     Overdue,
 }
 

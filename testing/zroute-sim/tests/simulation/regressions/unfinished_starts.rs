@@ -14,7 +14,7 @@ fn owner_without_a_quorum_is_unrouted_until_it_is_ready() -> TestResult {
         simulation.apply_action(Action::Kill(OWNER))?;
         simulation.apply_action(Action::DeleteTable(OWNER))?;
         simulation.apply_action(Action::Start(OWNER, DiskState::Current))?;
-        simulation.run_for(seconds(14.0))?;
+        simulation.run_for(seconds(24.0))?;
         assert_eq!(simulation.get_routed_keys(OBSERVER, OWNER), INITIAL_KEYS);
         simulation.run_for(seconds(2.0))?;
         assert_eq!(simulation.get_routed_keys(OBSERVER, OWNER), []);
@@ -29,7 +29,7 @@ fn owner_without_a_quorum_is_unrouted_until_it_is_ready() -> TestResult {
 fn owner_that_restarts_before_each_start_ends_is_unrouted_until_it_is_ready() -> TestResult {
     run_scenario(&[("nrt", 4)], |simulation| {
         simulation.apply_action(Action::Kill(3))?;
-        for _ in 0..7 {
+        for _ in 0..11 {
             simulation.apply_action(Action::KeepTable(OWNER))?;
             simulation.restart_agent(OWNER, DiskState::Current)?;
             simulation.run_for(seconds(2.5))?;
