@@ -3,7 +3,7 @@
 //! In row order, zstd spends a match on each run of constant bytes between two random fields, and codes all fields with
 //! one Huffman table. A column has neither cost. See `journal/columns.md`.
 //!
-//! The frame holds the length of each [`Column`], and then their bytes.
+//! The frame holds the length of each [`Column`] but [`Column::WriteTimes`], and then their bytes.
 
 use std::collections::hash_map::Entry;
 
@@ -29,6 +29,7 @@ pub(super) enum Column {
     ChangeCounts,
     OriginIndexes,
     Offsets,
+    /// Its length is what the others leave of the frame, so it is empty in one of log format 2.
     WriteTimes,
     Attributes,
     /// Bytes that belong to no other column.
@@ -39,6 +40,11 @@ pub(super) enum Column {
     Ipv4,
     Ipv6,
     Origins,
+}
+
+/// Yields the index of each column whose length a frame stores.
+fn iter_header_indexes() -> impl Iterator<Item = usize> {
+    (0..COLUMN_COUNT).filter(|index| *index != Column::WriteTimes as usize)
 }
 
 fn get_value_width(column_index: usize) -> usize {
@@ -75,7 +81,7 @@ impl ColumnWriter {
     /// Appends the zstd frame to `output`.
     pub(super) fn append_frame(self, output: &mut Vec<u8>) {
         let mut content = Vec::with_capacity(self.0.iter().map(|column| column.len() + 4).sum());
-        self.0.iter().for_each(|column| append_varint(&mut content, column.len()));
+        iter_header_indexes().for_each(|index| append_varint(&mut content, self.0[index].len()));
         let mut section_starts = vec![0];
         for (index, column) in self.0.iter().enumerate().filter(|(_, column)| !column.is_empty()) {
             let (start, width) = (content.len(), get_value_width(index));
@@ -106,9 +112,10 @@ impl<'a> ColumnReader<'a> {
     /// Restores the order of the fixed-width values in `content`.
     fn open(content: &'a mut [u8]) -> Option<Self> {
         let (mut decoder, mut lengths) = (Decoder(content), [0; COLUMN_COUNT]);
-        for length in &mut lengths {
-            *length = decoder.take_length()?;
+        for index in iter_header_indexes() {
+            lengths[index] = decoder.take_length()?;
         }
+        lengths[Column::WriteTimes as usize] = lengths.into_iter().try_fold(decoder.0.len(), usize::checked_sub)?;
         let header_length = content.len() - decoder.0.len();
         let (mut rest, mut columns) = (&mut content[header_length..], [const { Decoder(&[]) }; COLUMN_COUNT]);
         for (index, length) in lengths.into_iter().enumerate().filter(|(_, length)| *length > 0) {
@@ -119,7 +126,7 @@ impl<'a> ColumnReader<'a> {
             }
             columns[index] = Decoder(column);
         }
-        rest.is_empty().then_some(Self(columns))
+        Some(Self(columns))
     }
 
     #[inline(always)]

@@ -62,9 +62,9 @@ async fn released_data_directory_opens_whole_and_replicates() {
     let mut expected = parse_sorted_instances(include_str!("fixtures/data-0.1.0.jsonl"));
     let (agent, peer) = start_upgraded_fleet("0.1.0").await;
     assert_eq!(list_sorted_instances(&agent).await, expected);
-    let mut status = agent.client.get_status().await.unwrap();
-    status.warnings.retain(|warning| !warning.contains("are muted here"));
-    assert_eq!((status.digest.as_str(), status.drained, status.warnings), (RELEASED_DIGEST, true, vec![]));
+    let status = agent.client.get_status().await.unwrap();
+    let warning = "these live servers are muted here, so their instances are not routed: syd-1".to_owned();
+    assert_eq!((status.digest.as_str(), status.drained, status.warnings), (RELEASED_DIGEST, true, vec![warning]));
     let (_, quarantine) = agent.send_request("GET", "/v1/quarantine", "").await;
     assert_eq!(quarantine["entries"][0]["time"], "2027-01-08T16:39:24.040Z");
     wait_until("the peer has the rows", async || list_sorted_instances(&peer).await == expected).await;
@@ -99,4 +99,19 @@ async fn released_row_with_an_unspecified_address_can_be_stopped_and_deleted() {
         agent.list_ids(InstanceFilter { app: Some("any".into()), ..Default::default() }).await,
         ["any-1", "any-2"]
     );
+}
+
+/// Each `fixtures/compressed-VERSION.log` has 2,000 rows in its checkpoint, 2,000 in one transaction, and two deletes.
+#[tokio::test]
+async fn released_log_with_compressed_blocks_opens_whole() {
+    for (log, expected_digest) in [
+        (&include_bytes!("fixtures/compressed-0.1.0.log")[..], "cf2bf6b1f094a284"),
+        (include_bytes!("fixtures/compressed-0.2.0.log"), "02424a2e6d6d486e"),
+    ] {
+        let agent = TestAgent::new("nrt-1").with_flag("boot-id", "fixture").with_flag("bootstrap", true);
+        fs::create_dir(agent.get_path("data")).unwrap();
+        fs::write(agent.get_path("data/rows.log"), log).unwrap();
+        let status = agent.start().await.client.get_status().await.unwrap();
+        assert_eq!((status.row_count, status.digest.as_str(), status.warnings), (3998, expected_digest, vec![]));
+    }
 }
