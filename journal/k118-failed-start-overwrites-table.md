@@ -8,7 +8,11 @@
 
 **Fix.** The table is opened after all of those. It costs nothing.
 
-**What remains.** A start that succeeds on a file system with space for only one table must overwrite it. A proxy with the library of table
-format 1 then gets `Corrupt` until it is upgraded. Deleting the file instead frees nothing while the proxy maps it.
+**A start that succeeds** with space for only one table also overwrote it, and a proxy with the library of format 1 got `Corrupt`.
+Deleting the file frees nothing while the proxy maps it, and a refused start would make the server dead for the fleet. The agent now
+unlinks a table of another format, and keeps its own in a memfd. The code that restores a deleted table gives it the path once it fits.
 
-**Test.** `upgrade_on_full_tmpfs_fails_running_proxy.py`. With `--start` it shows what remains.
+**Cost.** Until then the table's memory is outside the file system's limit, no new library reader can open it, and a restart
+finds no table and needs space for one.
+
+**Test.** `upgrade_on_full_tmpfs_fails_running_proxy.py`, also with `--start`. Each failed without its fix.

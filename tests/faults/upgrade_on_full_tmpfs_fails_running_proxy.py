@@ -20,6 +20,7 @@ from pathlib import Path
 import harness
 from connectors_support import send_request, start_backend, write_instances
 from harness import DNS_PORT, Fleet, report_result, wait_until
+from operator_helpers import becomes_true
 from storage_support import fill_file_system, mount_tmpfs
 
 new_program, old_directory = harness.ZROUTE, Path(os.environ["ZROUTE_OLD_BIN_DIR"])
@@ -44,6 +45,10 @@ with fleet:
     node.start(bootstrap=True)
     wait_until(lambda: not node.is_running() or node.is_ready(), 20, "the agent exits or is ready")
     response = send_request(connection)
+    if response.status == 200 and not listener:
+        proxy.kill()
+        if not (node.is_running() and node.get_rows() and becomes_true(node.table_path.exists, 20)):
+            report_result(True, "the agent has no rows, or no table file after the end of the old proxy")
     report_result(
         response.status != 200,
         f"agent running: {node.is_running()}; the proxy answers {response.status} {response.body!r}",

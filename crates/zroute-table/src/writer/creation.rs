@@ -6,6 +6,8 @@ use std::{
     path::Path,
 };
 
+use rustix::fs::{MemfdFlags, memfd_create};
+
 use super::{Writer, file, heap::Heap};
 use crate::{
     layout::{get_staging_path, header},
@@ -25,7 +27,8 @@ impl Writer {
     /// Like [`Self::create`], with space for `byte_count` bytes if the file system has that much.
     ///
     /// If the previous table leaves too little space, the new one overwrites it and is published at once. Its readers
-    /// then have a stale, empty table, or [`LookupError::Corrupt`](crate::LookupError::Corrupt) if their format is older.
+    /// then have a stale, empty table. Readers of another format could not read that, so their table is only unlinked,
+    /// and the new one has no path until [`Self::restore_path`] finds space.
     pub fn create_with_capacity(path: impl AsRef<Path>, byte_count: usize) -> io::Result<Self> {
         let path = std::path::absolute(path)?;
         let seed = RandomState::new().hash_one(&path);
@@ -39,10 +42,11 @@ impl Writer {
         let mut previous = file::open_own_table(&path).and_then(MemoryWriter::map_file).ok();
         previous.iter_mut().for_each(expire_future_renewal);
         if !matches!(created, Ok((_, true)))
-            && let Some(previous) = previous.and_then(empty_previous_table)
+            && let Some(previous) = previous
         {
             drop(created);
-            return Ok(Self { is_published: true, ..initialize(previous)?.0 });
+            let memory = empty_previous_table(previous).map_or_else(|| unlink_previous_table(&path), Ok)?;
+            return Ok(Self { is_published: true, ..initialize(memory)?.0 });
         }
         let (writer, _) = created?;
         file::stage_file(writer.heap.memory.get_memory(), &path).map(|()| writer)
@@ -114,10 +118,16 @@ fn expire_future_renewal(memory: &mut MemoryWriter) {
     }
 }
 
-/// Makes a table stale and then empty for its readers. Returns `None` if its format is unknown.
+/// Unlinks the table at `path`, whose space is free once its last reader ends. Returns memory outside its file system.
+fn unlink_previous_table(path: &Path) -> io::Result<MemoryWriter> {
+    let memory = MemoryWriter::map_file(memfd_create("zroute-table", MemfdFlags::CLOEXEC)?.into())?;
+    std::fs::remove_file(path).map(|()| memory)
+}
+
+/// Makes a table stale and then empty for its readers. Returns `None` if it has another format.
 fn empty_previous_table(mut memory: MemoryWriter) -> Option<MemoryWriter> {
     let version = memory.get_words().slice(0, header::WORD_COUNT).and_then(|words| words.load(header::VERSION)).ok()?;
-    if !(1..=header::FORMAT_VERSION).contains(&version) {
+    if version != header::FORMAT_VERSION {
         return None;
     }
     memory.publish(header::RENEWAL_TIME, 0);
