@@ -10,4 +10,14 @@
 
 Each test fails without its fix. **Cost.** A check reserves 1 MiB of address space while it parses a response.
 
-**Open.** An agent does not start on a read-only data directory, since it cannot open its lock file for writing. No fix was tried.
+## A read-only or deleted data directory
+
+| Symptom | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| After a remount read-only, every start ended | The lock file was opened for writing, and a corrupt log got its second name at the start | A read-only descriptor can hold the lock. The name is given just before the log is replaced | `read_only_data_directory_prevents_start.py`, also with `--corrupt` |
+| After the directory was deleted, every write got 507 | Only a start created it | Before it replaces the log, the agent checks that it holds the lock file at its path. If not, it creates the directory, the lock and the missing state files | `deleted_data_directory_is_created_again_with_its_lock_rows_and_mutes` |
+
+Each test fails without its fix. The agent does not create the directory on another file system, as below a mount point, where a later mount
+would hide acknowledged writes. The audit now counts an exit at a start during a disk fault as a violation.
+
+**Cost.** The agent keeps a copy of its state files in memory, at most about 1 MiB.

@@ -55,7 +55,7 @@ pub use detector::OVERDUE_LAG;
 pub use event::{DiskError, Event, Rejection, Write, WriteError, WriteId};
 pub use node::{MemberView, Node, RemoveError, Status};
 pub use rejection::{InputError, RejectionReason};
-pub use replicas::{UnroutableReason, can_resume_table, hide_table_of_earlier_boot};
+pub use replicas::{UnroutableReason, can_resume_table, hide_table_of_earlier_boot, migrate_saved_state};
 pub use topology::RecordInterner;
 pub use writer::{CheckTask, CheckUpdate};
 

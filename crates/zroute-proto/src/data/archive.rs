@@ -33,6 +33,29 @@ pub(crate) struct Archive {
     checksum: u64,
 }
 
+/// An [`Archive`] in saved state format 1. Its entries have the same encoding.
+#[derive(Deserialize)]
+pub(crate) struct ArchiveV1 {
+    epoch: Epoch,
+    versions: VersionSet,
+    entry_count: usize,
+    byte_count: usize,
+    checksum: u64,
+}
+
+impl From<ArchiveV1> for Archive {
+    fn from(ArchiveV1 { epoch, versions, entry_count, byte_count, checksum }: ArchiveV1) -> Self {
+        Self {
+            epoch,
+            delete_bounds: DeleteBounds::from_delete_end(versions.get_end()),
+            versions,
+            entry_count,
+            byte_count,
+            checksum,
+        }
+    }
+}
+
 /// Removes the first entry from `encoded`, unless it is incomplete.
 fn take_entry<'a>(encoded: &mut &'a [u8]) -> Option<(u64, Change<'a>)> {
     let (version, rest) = encoded.split_first_chunk::<VERSION_BYTES>()?;

@@ -77,8 +77,13 @@ pub enum Damage {
     /// The whole file was read.
     #[default]
     None,
-    /// The last frame is incomplete, as after a crash before its acknowledgement.
+    /// The file ends within a frame, as after a crash before its acknowledgement.
     TornTail,
+    /// The bytes up to the end are invalid. They may be one torn frame, or any number of acknowledged ones.
+    InvalidTail {
+        /// Position of the first invalid frame.
+        offset: usize,
+    },
     /// Data that was once durable is unreadable. The driver keeps the file; the rows are recovered from peers.
     Corrupt {
         /// Position of the first unreadable frame.

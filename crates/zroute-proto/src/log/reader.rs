@@ -53,12 +53,17 @@ impl FrameReader<'_> {
         Ok(false)
     }
 
-    /// Returns the next frame's payload. For a damaged frame it returns whether a later one proves that it was synced.
-    fn read_frame(&mut self) -> io::Result<Result<Bytes, bool>> {
-        let Some(header) = self.read_bytes(FRAME_HEADER_BYTES as u64)? else { return Ok(Err(false)) };
-        let Some(size) = decode_frame_header(&header) else { return self.find_later_header(header).map(Err) };
-        let Some(bytes) = self.read_bytes(size)?.map(Bytes::from) else { return Ok(Err(false)) };
-        Ok(verify_checksum(&bytes).map(|payload| bytes.slice_ref(payload)).map_err(|_| self.offset < self.length))
+    /// Returns the next frame's payload, or its damage. Any later frame proves that it was synced.
+    fn read_frame(&mut self) -> io::Result<Result<Bytes, Damage>> {
+        let offset = self.offset as usize;
+        let to_damage = |is_synced| if is_synced { Damage::Corrupt { offset } } else { Damage::InvalidTail { offset } };
+        let Some(header) = self.read_bytes(FRAME_HEADER_BYTES as u64)? else { return Ok(Err(Damage::TornTail)) };
+        let Some(size) = decode_frame_header(&header) else {
+            return Ok(Err(to_damage(self.find_later_header(header)?)));
+        };
+        let Some(bytes) = self.read_bytes(size)?.map(Bytes::from) else { return Ok(Err(Damage::TornTail)) };
+        let payload = verify_checksum(&bytes).map(|payload| bytes.slice_ref(payload));
+        Ok(payload.map_err(|_| to_damage(self.offset < self.length)))
     }
 }
 
@@ -144,7 +149,7 @@ pub(super) fn read_log(
     let length = source.seek(SeekFrom::End(0))?;
     let mut reader = FrameReader { input: BufReader::new(source), offset: 0, length };
     reader.input.rewind()?;
-    let header = reader.read_bytes(FILE_HEADER_BYTES as u64)?.unwrap_or_default();
+    let header = reader.read_bytes(FILE_HEADER_BYTES as u64).ok().flatten().unwrap_or_default();
     let version = verify_checksum(&header).ok().and_then(|header| header.strip_prefix(MAGIC)?.try_into().ok());
     let format_version = match version.map(u32::from_le_bytes) {
         Some(version @ MIN_FORMAT_VERSION..=FORMAT_VERSION) => version,
@@ -154,9 +159,9 @@ pub(super) fn read_log(
     let (mut decoder, mut damage) = (FrameDecoder { format_version, ..FrameDecoder::default() }, Damage::None);
     while damage == Damage::None && (reader.offset < length || !decoder.has_whole_checkpoint()) {
         let corruption = Damage::Corrupt { offset: reader.offset as usize };
-        damage = match reader.read_frame()? {
+        damage = match reader.read_frame().unwrap_or(Err(corruption)) {
             Ok(payload) => decoder.decode_frame(&payload, visit).map_or(corruption, |()| Damage::None),
-            Err(false) if decoder.has_whole_checkpoint() => Damage::TornTail,
+            Err(damage) if decoder.has_whole_checkpoint() => damage,
             Err(_) => corruption,
         };
     }

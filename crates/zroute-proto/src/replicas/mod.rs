@@ -38,7 +38,7 @@ pub(crate) use self::owner_state::{Confirmation, OwnerState};
 pub(crate) use self::replies::{MERGED_SLICE_ENTRIES, MergeOutcome};
 pub(crate) use self::saved_state::SavedState;
 pub(crate) use self::saved_state::{RESTORED_SEQUENCE, RestoredMember};
-pub use self::saved_state::{can_resume_table, hide_table_of_earlier_boot};
+pub use self::saved_state::{can_resume_table, hide_table_of_earlier_boot, migrate_saved_state};
 use self::transfers::Transfers;
 pub use self::visibility::UnroutableReason;
 use crate::config::Config;

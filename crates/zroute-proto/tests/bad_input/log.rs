@@ -79,23 +79,24 @@ proptest! {
         file[index] ^= 1 << bit;
         let (offset, digest) = log.find_frame(index);
         let is_last_frame = offset == log.find_frame(file.len() - 1).0;
-        let expected = if is_last_frame { Damage::TornTail } else { Damage::Corrupt { offset } };
+        let expected = if is_last_frame { Damage::InvalidTail { offset } } else { Damage::Corrupt { offset } };
         prop_assert_eq!(restore_log(&file), (expected, digest));
     }
 
     #[test]
-    fn zeroed_part_of_the_last_frame_is_a_torn_tail(log in generate_log(), bounds: [prop::sample::Index; 2]) {
+    fn zeroed_part_of_the_last_frame_is_an_invalid_tail(log in generate_log(), bounds: [prop::sample::Index; 2]) {
         let (mut file, (offset, digest)) = (log.file.clone(), log.find_frame(log.file.len() - 1));
         let [first, last] = bounds.map(|bound| offset + bound.index(file.len() - offset));
         file[first.min(last)..=first.max(last)].fill(0);
         prop_assume!(file != log.file);
-        prop_assert_eq!(restore_log(&file), (Damage::TornTail, digest));
+        prop_assert_eq!(restore_log(&file), (Damage::InvalidTail { offset }, digest));
     }
 
     #[test]
     fn arbitrary_tail_loses_no_frame(log in generate_log(), tail in prop::collection::vec(any::<u8>(), 1..200)) {
         let digest = log.find_frame(log.file.len()).1;
-        prop_assert_eq!(restore_log(&[log.file, tail].concat()), (Damage::TornTail, digest));
+        let expected = if tail.len() < FRAME_HEADER_BYTES { Damage::TornTail } else { Damage::InvalidTail { offset: log.file.len() } };
+        prop_assert_eq!(restore_log(&[log.file, tail].concat()), (expected, digest));
     }
 
     #[test]

@@ -52,6 +52,7 @@ pub(crate) const TABLE_STATE: usize = 18;
 /// Nonzero once a staged table has been renamed to its path.
 pub(crate) const RENAMED: usize = 19;
 /// Nonzero from a commit point until the record map and the owners' fields have only the new values.
+/// While it equals [`OWNERS`], the owner table still has the fields of writer format 2.
 pub(crate) const IS_COMMITTING: usize = 20;
 /// The [`Span`](super::Span) of the record map, which follows the last block. Its bit `i` is set if a row's current
 /// record starts at word `i`. Only a writer that reopens the table reads it.

@@ -44,6 +44,8 @@ pub(crate) enum OwnerField {
 }
 
 pub(crate) const OWNER_FIELD_COUNT: usize = 11;
+/// Writer format 2 has only the fields before [`OwnerField::Journal`].
+pub(crate) const FORMAT_2_OWNER_FIELD_COUNT: usize = OwnerField::Journal as usize;
 /// The fields that point to bytes.
 pub(crate) const OWNER_BYTE_FIELDS: [OwnerField; 4] =
     [OwnerField::SavedState, OwnerField::Archive, OwnerField::Journal, OwnerField::SavedWords];

@@ -14,6 +14,7 @@ mod gaps;
 mod heap;
 mod id_index;
 mod journal;
+mod migration;
 mod prefetch;
 mod region_change;
 mod removal;

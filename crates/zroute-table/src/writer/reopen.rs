@@ -12,6 +12,7 @@ use super::{
     directory::Directory,
     file,
     heap::{Heap, MAX_COUNTER},
+    migration::{has_format_2_header, migrate_header},
     templates::Templates,
     topology::Topology,
     trie::{MAX_PATH_WORDS, normalize_toggles},
@@ -43,7 +44,7 @@ fn check_header(heap: &Heap) -> Validation<Span> {
     require(header.load(header::MAGIC)?.to_le_bytes() == header::MAGIC_BYTES, "it is not a route table")?;
     require(header.load(header::VERSION)? == header::FORMAT_VERSION, "it has another format version")?;
     require(
-        header.load(header::WRITER_VERSION)? == header::WRITER_FORMAT_VERSION,
+        header.load(header::WRITER_VERSION)? == header::WRITER_FORMAT_VERSION || has_format_2_header(heap),
         "it has another writer format version",
     )?;
     require(header.load(header::SUPERSEDED)? == 0, "a newer table was about to replace it")?;
@@ -52,7 +53,8 @@ fn check_header(heap: &Heap) -> Validation<Span> {
         (header.load(header::UNLINKED_COUNT)?, header.load(header::RECLAIMED_COUNT)?);
     let largest_counter = unlinked_count.max(header.load(header::COMMIT_SEQUENCE)?);
     require(reclaimed_count <= unlinked_count && largest_counter < MAX_COUNTER, "a counter is out of range")?;
-    let map = Span::decode(header.load(header::RECORD_MAP)?);
+    let map_word = if has_format_2_header(heap) { header::WRITER_VERSION } else { header::RECORD_MAP };
+    let map = Span::decode(header.load(map_word)?);
     let is_map_valid = map.offset >= header::WORD_COUNT && map.count == (map.offset + map.count).div_ceil(65);
     require(is_map_valid && map.offset + map.count <= words.len(), "the record map is out of bounds")?;
     Ok(map)
@@ -64,6 +66,9 @@ impl Writer {
     ///
     /// Everything stays as that writer left it, but its uncommitted changes other than withdrawals are rolled back. The
     /// file's structure is validated, but not the values in rows or saved states. After an error, call [`Self::create`].
+    ///
+    /// A table of writer format 2 is converted. Without space for that, the error has the kind
+    /// [`StorageFull`](io::ErrorKind::StorageFull), and a later call continues.
     pub fn reopen(path: impl AsRef<Path>) -> io::Result<Self> {
         let path = std::path::absolute(path)?;
         let memory = MemoryWriter::map_file(file::open_own_table(&path)?)?;
@@ -76,14 +81,20 @@ impl Writer {
         Self::adopt(previous.heap.restart())
     }
 
-    pub(super) fn adopt(heap: Heap) -> io::Result<Self> {
+    pub(super) fn adopt(mut heap: Heap) -> io::Result<Self> {
         let record_map = check_header(&heap)?;
+        if has_format_2_header(&heap) {
+            migrate_header(&mut heap, record_map);
+        }
         let mut writer = Self::from_heap(heap);
         let inventory = writer.load_structures(record_map)?;
         writer.heap.record_map = record_map;
-        writer.resolve_interrupted_changes(&inventory.current_offsets, &inventory.obsolete_offsets);
+        if !writer.topology.has_format_2_owners {
+            writer.resolve_interrupted_changes(&inventory.current_offsets, &inventory.obsolete_offsets);
+        }
+        writer.heap.adopt(&inventory.blocks.used);
+        writer.migrate_owner_table()?;
         let Self { heap, rows, tries, directory, topology, .. } = &mut writer;
-        heap.adopt(&inventory.blocks.used);
         topology.resume(heap);
         directory.resume(heap);
         // An interrupted commit has published some apps under the next sequence.
@@ -115,7 +126,7 @@ impl Writer {
         let version_field =
             if is_committing(heap) { OwnerField::MinRoutableVersion } else { OwnerField::CommittedMinRoutableVersion };
         for owner in self.topology.iter_owners(heap) {
-            let version = heap.memory.load(self.topology.get_field_offset(owner.index, version_field));
+            let version = self.topology.load_fields(heap, owner.index.0.into())[version_field as usize];
             self.rows.add_owner(owner.index, owner.region, version);
         }
         self.gaps = self.load_gaps(&mut blocks)?;
@@ -131,6 +142,7 @@ impl Writer {
             current_records.insert_range(offset, 1);
             current_offsets.push(offset as u32);
         }
+        require(obsolete_offsets.is_empty() || !self.topology.has_format_2_owners, "a record has an unknown flag")?;
         require(current_offsets.len() <= MAX_ROWS, "there are too many rows")?;
         for owner in self.topology.iter_owners(heap) {
             self.rows.reserve_rows(&self.heap, owner.index, row_counts[usize::from(owner.index.0)]);

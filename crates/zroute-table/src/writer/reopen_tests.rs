@@ -13,11 +13,15 @@ use crate::{
 /// Every fact that must survive, by name.
 type Facts = BTreeMap<String, String>;
 
-fn reopen_words(words: &[u64]) -> std::io::Result<Writer> {
+fn create_heap(words: &[u64]) -> Heap {
     let mut memory = MemoryWriter::create_private();
     memory.grow(words.len()).unwrap();
     memory.store_all(0, words.iter().copied());
-    Writer::adopt(Heap::new(memory))
+    Heap::new(memory)
+}
+
+fn reopen_words(words: &[u64]) -> std::io::Result<Writer> {
+    Writer::adopt(create_heap(words))
 }
 
 fn list_facts(writer: &Writer) -> Facts {
@@ -123,20 +127,51 @@ fn create_table(step_count: u64) -> Writer {
     writer
 }
 
-/// Returns the facts after a kill. They are those of `writer` if it has no uncommitted change.
-fn list_persisted_facts(writer: &Writer) -> Facts {
-    let facts = list_facts(&reopen_words(&Vec::from_iter(writer.heap.memory.get_words().iter())).unwrap());
+fn is_transactional(name: &str) -> bool {
+    [" row ", " words", " journal"].iter().any(|kind| name.contains(kind))
+}
+
+/// Returns what a kill must leave of `writer`: the rows, words and journals of its last commit, with the withdrawals of
+/// those rows since then, and its other current facts. `previous` is the result before the last change.
+fn predict_persisted_facts(writer: &Writer, previous: &Facts) -> Facts {
+    let current = list_facts(writer);
     if !writer.has_uncommitted_changes() {
-        assert_eq!(facts, list_facts(writer));
+        return current;
     }
-    facts
+    let mut expected = current.clone();
+    expected.retain(|name, _| !is_transactional(name) && !name.contains(" withdrawal "));
+    for node in writer.iter_owners().map(|owner| owner.node) {
+        expected.extend([(format!("{node} words"), "(0, 0)".into()), (format!("{node} journal"), "[]".into())]);
+    }
+    for (name, value) in previous.iter().filter(|(name, _)| current.contains_key(name.split(' ').next().unwrap())) {
+        let row_name = name.replace(" withdrawal ", " row ");
+        if is_transactional(&row_name) {
+            let is_unchanged = current.get(&row_name) == previous.get(&row_name);
+            expected.insert(name.clone(), if is_unchanged { &current[name] } else { value }.clone());
+        }
+    }
+    expected
+}
+
+/// Applies `step_count` steps to an empty table, and returns what a kill must leave of it.
+fn apply_steps(writer: &mut Writer, step_count: u64) -> Facts {
+    (0..step_count).fold(list_facts(writer), |persisted, step| {
+        apply_step(writer, step);
+        predict_persisted_facts(writer, &persisted)
+    })
+}
+
+/// Like [`check_kills_from`], for a `writer` without uncommitted changes.
+fn check_kills(writer: &mut Writer, change: impl FnOnce(&mut Writer)) -> usize {
+    assert!(!writer.has_uncommitted_changes());
+    check_kills_from(&mut list_facts(writer), writer, change)
 }
 
 /// Runs `change`, and checks that a kill after any of its stores leaves each fact at its previous or its next value,
-/// and that rows, words and journals all have the same one of the two.
-fn check_kills(writer: &mut Writer, change: impl FnOnce(&mut Writer)) -> usize {
+/// and that rows, words and journals all have the same one of the two. It updates the `persisted` facts.
+fn check_kills_from(persisted: &mut Facts, writer: &mut Writer, change: impl FnOnce(&mut Writer)) -> usize {
     let (memory, outcomes) = (writer.heap.current_memory.clone(), Rc::new(RefCell::new(Vec::new())));
-    let (before, hook_outcomes) = (list_persisted_facts(writer), outcomes.clone());
+    let (before, hook_outcomes) = (persisted.clone(), outcomes.clone());
     STORE_HOOK.set(Some(Box::new(move || {
         let mut reopened = reopen_words(&Vec::from_iter(memory.load().get_words().iter())).unwrap();
         hook_outcomes.borrow_mut().push(list_facts(&reopened));
@@ -144,12 +179,12 @@ fn check_kills(writer: &mut Writer, change: impl FnOnce(&mut Writer)) -> usize {
     })));
     change(writer);
     STORE_HOOK.set(None);
-    let (after, outcomes) = (list_persisted_facts(writer), outcomes.take());
+    let (after, outcomes) = (predict_persisted_facts(writer, &before), outcomes.take());
+    assert_eq!(list_facts(&reopen_words(&Vec::from_iter(writer.heap.memory.get_words().iter())).unwrap()), after);
     let select_transactional = |facts: &Facts| {
         // The removal of an owner has its own commit point.
         let is_kept =
             |name: &str| [&before, &after].iter().all(|facts| facts.contains_key(name.split(' ').next().unwrap()));
-        let is_transactional = |name: &str| [" row ", " words", " journal"].iter().any(|kind| name.contains(kind));
         Facts::from_iter(facts.clone().into_iter().filter(|(name, _)| is_transactional(name) && is_kept(name)))
     };
     let expected = [&before, &after].map(select_transactional);
@@ -163,13 +198,16 @@ fn check_kills(writer: &mut Writer, change: impl FnOnce(&mut Writer)) -> usize {
         }
     }
     assert!(outcomes.last().is_none_or(|last| *last == after));
+    *persisted = after;
     outcomes.len()
 }
 
 #[test]
 fn kill_after_any_store_loses_nothing() {
     let mut writer = Writer::create_anonymous().unwrap();
-    let store_count: usize = (0..700).map(|step| check_kills(&mut writer, |writer| apply_step(writer, step))).sum();
+    let persisted = &mut list_facts(&writer);
+    let store_count: usize =
+        (0..700).map(|step| check_kills_from(persisted, &mut writer, |writer| apply_step(writer, step))).sum();
     assert!(store_count > 5000, "{store_count} stores");
 }
 
@@ -227,14 +265,44 @@ fn compaction_between_other_calls_changes_no_row() {
 
 #[test]
 fn kill_during_a_reopen_loses_nothing() {
-    let mut writer = create_table(700);
+    let mut writer = create_table(0);
+    let persisted = &mut apply_steps(&mut writer, 700);
     (0..64).for_each(|id| writer.delete_row(OwnerIndex(0), &id.to_string()));
-    check_kills(&mut writer, |writer| {
+    check_kills_from(persisted, &mut writer, |writer| {
         let hook = STORE_HOOK.take();
         let previous = std::mem::replace(writer, Writer::create_anonymous().unwrap());
         STORE_HOOK.set(hook);
         *writer = Writer::reopen_anonymous(previous).unwrap();
     });
+}
+
+/// Returns a table of release 0.2.0, with three owners and five rows.
+fn load_released_words() -> Vec<u64> {
+    let bytes = include_bytes!("../../../../tests/support/table-0.2.0");
+    bytes.as_chunks().0.iter().copied().map(u64::from_le_bytes).collect()
+}
+
+#[test]
+fn kill_after_any_store_of_a_migration_loses_nothing() {
+    let words = load_released_words();
+    let migrated = reopen_words(&words).unwrap();
+    assert_eq!((migrated.iter_owners().count(), migrated.get_total_row_count()), (3, 5));
+    for owner in migrated.iter_owners() {
+        assert_eq!(migrated.get_min_routable_version(owner.index) > 0, owner.node == "n1");
+        assert!(migrated.iter_rows(owner.index).all(|row| row.version < migrated.get_owner_watermark(owner.index)));
+    }
+
+    let (heap, outcomes) = (create_heap(&words), Rc::new(RefCell::new(Vec::new())));
+    let (memory, hook_outcomes) = (heap.current_memory.clone(), outcomes.clone());
+    STORE_HOOK.set(Some(Box::new(move || {
+        let mut reopened = reopen_words(&Vec::from_iter(memory.load().get_words().iter())).unwrap();
+        hook_outcomes.borrow_mut().push(list_facts(&reopened));
+        check_routes(&mut reopened);
+    })));
+    Writer::adopt(heap).unwrap();
+    STORE_HOOK.set(None);
+    assert!(outcomes.borrow().len() > 100);
+    outcomes.take().into_iter().for_each(|outcome| assert_eq!(outcome, list_facts(&migrated)));
 }
 
 #[test]
@@ -365,9 +433,10 @@ fn kill_after_any_store_of_a_removal_in_a_gap_leaves_no_fresh_empty_answer() {
 
 #[test]
 fn kill_after_any_store_loses_nothing_while_gaps_open_and_close() {
-    let mut writer = create_table(300);
+    let mut writer = create_table(0);
+    let persisted = &mut apply_steps(&mut writer, 300);
     for step in 300..600 {
-        check_kills(&mut writer, |writer| {
+        check_kills_from(persisted, &mut writer, |writer| {
             writer.set_owner_gap(OwnerIndex(0), step % 50 < 40);
             apply_step(writer, step);
             writer.release_closed_gaps();

@@ -1,16 +1,19 @@
 //! The data directory: its lock, its identity and its small state files.
 
+use std::collections::BTreeMap;
 use std::fs::{self, DirBuilder, File, OpenOptions, Permissions, TryLockError};
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::Mutex;
+use std::sync::{Mutex, PoisonError};
 use std::time::SystemTime;
 
 use anyhow::{Context, bail, ensure};
+use rustix::io::Errno;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
 use zroute_proto::Contacts;
 
 use super::log_file::{archive_foreign_log, read_log_node};
@@ -44,25 +47,25 @@ struct Identity {
 /// A data directory that this process has locked and that belongs to this node.
 pub(crate) struct DataDirectory {
     path: PathBuf,
-    /// Keeps two saves from using one temporary file.
-    save_lock: Mutex<()>,
-    _lock: File,
+    /// The last loaded or saved content of each state file. Its lock keeps two saves from using one temporary file.
+    states: Mutex<BTreeMap<String, Box<RawValue>>>,
+    lock: Mutex<File>,
 }
 
 impl DataDirectory {
     /// Creates or opens `path` for `node`. Nothing is changed in a directory that is locked or another node's.
     pub(crate) fn open(path: &Path, node: &str) -> anyhow::Result<Self> {
         let open = || {
-            DirBuilder::new().recursive(true).mode(0o750).create(path)?;
+            create_directory(path)?;
             let path = path.canonicalize()?;
-            let directory = Self { _lock: lock_file(&path.join(LOCK_FILE))?, save_lock: Mutex::default(), path };
+            let directory = Self { lock: lock_file(&path.join(LOCK_FILE))?.into(), states: Mutex::default(), path };
             let check_owner = |owner: String| {
                 ensure!(owner == node, "it belongs to node {owner:?}, and this node is {node:?}");
                 Ok(())
             };
             match directory.load_state::<Identity>(IDENTITY_FILE) {
                 Ok(Some(identity)) => check_owner(identity.node)?,
-                Err(error) if error.is::<serde_json::Error>() => {
+                Err(error) if is_file_damaged(&error) => {
                     read_log_node(&directory.get_file_path(LOG_FILE)).context(LOG_FILE)?.map_or(Ok(()), check_owner)?;
                     // The log names the node too, so a full disk need not prevent the start.
                     let is_replaced = directory.save_state(IDENTITY_FILE, &Identity { node: node.to_owned() }).is_ok();
@@ -97,9 +100,11 @@ impl DataDirectory {
     fn load_state_file<T: DeserializeOwned>(&self, file_name: &str) -> anyhow::Result<Option<StateFile<T>>> {
         let load = || {
             let Some(bytes) = read_if_present(&self.get_file_path(file_name))? else { return Ok(None) };
-            let StateFile::<serde::de::IgnoredAny> { format, .. } = serde_json::from_slice(&bytes)?;
+            let StateFile::<Box<RawValue>> { format, content, .. } = serde_json::from_slice(&bytes)?;
             ensure!(format == STATE_FORMAT_VERSION, "format {format} is not the supported {STATE_FORMAT_VERSION}");
-            Ok(Some(serde_json::from_slice(&bytes)?))
+            let file = serde_json::from_slice(&bytes)?;
+            self.states.lock().unwrap_or_else(PoisonError::into_inner).insert(file_name.into(), content);
+            Ok(Some(file))
         };
         load().with_context(|| format!("cannot read {file_name}"))
     }
@@ -136,7 +141,45 @@ impl DataDirectory {
 
     /// Durably replaces a state file.
     pub(crate) fn save_state(&self, file_name: &str, content: &impl Serialize) -> io::Result<()> {
-        let _guard = self.save_lock.lock();
+        let content = serde_json::value::to_raw_value(content)?;
+        let mut states = self.states.lock().unwrap_or_else(PoisonError::into_inner);
+        self.write_state_file(file_name, &content)?;
+        states.insert(file_name.into(), content);
+        Ok(())
+    }
+
+    /// If another process has deleted the directory or its lock file, creates them and the missing state files again.
+    pub(super) fn restore_if_deleted(&self) -> io::Result<()> {
+        let mut lock = self.lock.lock().unwrap_or_else(PoisonError::into_inner);
+        let (lock_path, held) = (self.get_file_path(LOCK_FILE), lock.metadata()?);
+        if lock_path.metadata().is_ok_and(|named| (named.dev(), named.ino()) == (held.dev(), held.ino())) {
+            return Ok(());
+        }
+        if !self.path.try_exists()? {
+            // Writes below a mount point would be hidden once its file system is mounted again.
+            if self
+                .path
+                .ancestors()
+                .find_map(|path| path.metadata().ok())
+                .is_some_and(|ancestor| ancestor.dev() != held.dev())
+            {
+                return Err(io::Error::other(format!("the file system of {:?} is no longer mounted", self.path)));
+            }
+            create_directory(&self.path)?;
+        }
+        sync_ancestors(&self.path)?;
+        let new_lock = lock_file(&lock_path).map_err(io::Error::other)?;
+        for (file_name, content) in self.states.lock().unwrap_or_else(PoisonError::into_inner).iter() {
+            if !self.get_file_path(file_name).try_exists()? {
+                self.write_state_file(file_name, content)?;
+            }
+        }
+        *lock = new_lock;
+        Ok(())
+    }
+
+    /// The caller holds the lock of `self.states`.
+    fn write_state_file(&self, file_name: &str, content: &RawValue) -> io::Result<()> {
         let mut staged = StagedFile::create(&self.get_file_path(file_name))?;
         let birth_time = staged.file.metadata()?.created().ok();
         staged.file.write_all(&serde_json::to_vec(&StateFile {
@@ -148,6 +191,20 @@ impl DataDirectory {
     }
 }
 
+fn create_directory(path: &Path) -> io::Result<()> {
+    DirBuilder::new().recursive(true).mode(0o750).create(path)
+}
+
+/// Returns whether `error` reports an unreadable sector, or a corrupt structure or checksum of the file system.
+pub(super) fn is_device_error(error: &io::Error) -> bool {
+    matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::UCLEAN | Errno::BADMSG))
+}
+
+/// Returns whether `error` of [`DataDirectory::load_state`] means that the file's content is lost.
+pub(super) fn is_file_damaged(error: &anyhow::Error) -> bool {
+    error.is::<serde_json::Error>() || error.downcast_ref().is_some_and(is_device_error)
+}
+
 fn ignore_unreadable_file<T>(result: anyhow::Result<Option<T>>) -> Option<T> {
     result.unwrap_or_else(|error| {
         tracing::warn!(error = ?format!("{error:#}"), "ignoring an unreadable state file");
@@ -157,8 +214,12 @@ fn ignore_unreadable_file<T>(result: anyhow::Result<Option<T>>) -> Option<T> {
 
 /// Locks `path` until the returned file is closed or the process ends.
 pub(super) fn lock_file(path: &Path) -> anyhow::Result<File> {
-    let mut file = OpenOptions::new().create(true).truncate(false).write(true).mode(LOCK_FILE_MODE).open(path)?;
-    file.set_permissions(Permissions::from_mode(LOCK_FILE_MODE))?;
+    let mut file = match OpenOptions::new().create(true).truncate(false).write(true).mode(LOCK_FILE_MODE).open(path) {
+        Ok(file) => file.set_permissions(Permissions::from_mode(LOCK_FILE_MODE)).map(|()| file)?,
+        // The kernel remounts a failing disk read-only, and lookups need no disk.
+        Err(error) if error.kind() == ErrorKind::ReadOnlyFilesystem => File::open(path).map_err(|_| error)?,
+        Err(error) => return Err(error.into()),
+    };
     match file.try_lock() {
         Ok(()) => {}
         Err(TryLockError::WouldBlock) => {

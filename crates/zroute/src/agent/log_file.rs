@@ -1,6 +1,7 @@
 //! The file that holds this node's own rows. zroute-proto defines its content.
 
 use std::fs::{self, File, Metadata};
+use std::hash::Hash;
 use std::io::{self, ErrorKind, Seek, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -11,7 +12,7 @@ use rustix::fs::{OFlags, fcntl_setfl};
 use xxhash_rust::xxh3::Xxh3Default;
 use zroute_proto::log::{self, Damage, Replay};
 
-use super::data_directory::{StagedFile, sync_parent_directory};
+use super::data_directory::{StagedFile, is_device_error, sync_parent_directory};
 
 fn open_if_present(path: &Path) -> io::Result<Option<File>> {
     match File::open(path) {
@@ -20,39 +21,58 @@ fn open_if_present(path: &Path) -> io::Result<Option<File>> {
     }
 }
 
-/// Returns `path` with an extension that consists of `label` and a hash of the file's content.
-fn add_content_extension(path: &Path, label: &str) -> io::Result<PathBuf> {
+/// Returns `path` with an extension that consists of `label` and a hash of the file's content. For a file that is not
+/// fully readable, the hash also covers the modification time.
+fn add_content_extension(path: &Path, label: &str) -> PathBuf {
     let mut hasher = Xxh3Default::new();
-    io::copy(&mut File::open(path)?, &mut hasher)?;
-    Ok(path.with_added_extension(format!("{label}-{:016x}", hasher.digest())))
+    if File::open(path).and_then(|mut file| io::copy(&mut file, &mut hasher)).is_err() {
+        path.metadata().and_then(|metadata| metadata.modified()).ok().hash(&mut hasher);
+    }
+    path.with_added_extension(format!("{label}-{:016x}", hasher.digest()))
 }
 
-/// Reads the log at `path`, if it exists. For a corrupt log it also returns a warning that names the retained copy.
-pub(super) fn replay_log(path: &Path) -> anyhow::Result<(Option<Replay>, Option<String>)> {
-    let get_context = || format!("log {path:?}");
-    let Some(file) = open_if_present(path).with_context(get_context)? else { return Ok((None, None)) };
-    // A killed agent's last write or rename may be only in the page cache, and peers must not learn rows from there.
-    // A failure must not prevent the start: the first write replaces the file, and reports the disk's state.
-    if let Err(error) = file.sync_data().and_then(|()| sync_parent_directory(path)) {
-        tracing::warn!(%error, "cannot sync the log of the previous run");
-    }
-    let replay = log::replay_source(file).with_context(get_context)?;
-    let warning = match replay.damage {
+/// A log that is not fully readable.
+pub(super) struct CorruptLog {
+    /// The name that [`LogFile`] must give it before it replaces it.
+    pub(super) copy_path: PathBuf,
+    pub(super) warning: String,
+}
+
+/// Reads the log at `path`, if it exists.
+pub(super) fn replay_log(path: &Path) -> anyhow::Result<(Option<Replay>, Option<CorruptLog>)> {
+    let replay = match open_if_present(path) {
+        Ok(None) => return Ok((None, None)),
+        Ok(Some(file)) => {
+            // A killed agent's last write or rename may be only in the page cache, and peers must not learn rows from there.
+            // A failure must not prevent the start: the first write replaces the file, and reports the disk's state.
+            if let Err(error) = file.sync_data().and_then(|()| sync_parent_directory(path)) {
+                tracing::warn!(%error, "cannot sync the log of the previous run");
+            }
+            log::replay_source(file)
+        }
+        Err(error) if is_device_error(&error) => log::replay(&[]),
+        Err(error) => Err(error.into()),
+    };
+    let replay = replay.with_context(|| format!("log {path:?}"))?;
+    let corrupt_log = match replay.damage {
         Damage::None => None,
         Damage::TornTail => {
             tracing::info!("dropped the incomplete last record of the log");
             None
         }
-        Damage::Corrupt { offset } => {
+        Damage::Corrupt { offset } | Damage::InvalidTail { offset } => {
             // The name depends on the content, so that repeated starts on the same corrupt log keep one copy.
-            let copy_path = add_content_extension(path, "corrupt").with_context(get_context)?;
-            retain_file(path, &copy_path).with_context(|| format!("cannot keep the corrupt log as {copy_path:?}"))?;
-            Some(format!(
+            let copy_path = add_content_extension(path, "corrupt");
+            let mut warning = format!(
                 "the log was corrupt at byte {offset} and is kept as {copy_path:?}; later rows come from peers"
-            ))
+            );
+            if matches!(replay.damage, Damage::InvalidTail { .. }) {
+                warning += "; a power loss can also cause this, and loses no acknowledged write";
+            }
+            Some(CorruptLog { copy_path, warning })
         }
     };
-    Ok((Some(replay), warning))
+    Ok((Some(replay), corrupt_log))
 }
 
 /// Returns the name of the node that wrote the log at `path`, if that exists and has a readable checkpoint.
@@ -64,7 +84,7 @@ pub(super) fn read_log_node(path: &Path) -> anyhow::Result<Option<String>> {
 /// Renames the log at `path` if a node other than `node` wrote it. Its rows stay that node's, so they are not loaded.
 pub(super) fn archive_foreign_log(path: &Path, node: &str) -> anyhow::Result<()> {
     if let Some(previous_node) = read_log_node(path)?.filter(|previous_node| previous_node != node) {
-        let archive_path = add_content_extension(path, "foreign")?;
+        let archive_path = add_content_extension(path, "foreign");
         fs::rename(path, &archive_path)?;
         sync_parent_directory(path)?;
         tracing::warn!(previous_node, ?archive_path, "claimed the data directory of another node, and kept its log");
@@ -75,7 +95,7 @@ pub(super) fn archive_foreign_log(path: &Path, node: &str) -> anyhow::Result<()>
 /// Gives the file a second name, which needs no free space. [`LogFile`] never modifies a file that it did not create.
 fn retain_file(path: &Path, copy_path: &Path) -> io::Result<()> {
     match fs::hard_link(path, copy_path) {
-        Err(error) if error.kind() != ErrorKind::AlreadyExists => Err(error),
+        Err(error) if !matches!(error.kind(), ErrorKind::AlreadyExists | ErrorKind::NotFound) => Err(error),
         _ => sync_parent_directory(path),
     }
 }
@@ -87,16 +107,20 @@ pub(super) struct LogFile {
     current: Option<(File, Metadata)>,
     /// The replacement, between its first and its last write.
     staged: Option<StagedFile>,
+    /// See [`CorruptLog::copy_path`]. It is `None` once the file has that name.
+    corrupt_copy_path: Option<PathBuf>,
 }
 
 impl LogFile {
-    pub(super) fn new(path: PathBuf) -> Self {
-        Self { path, current: None, staged: None }
+    pub(super) fn new(path: PathBuf, corrupt_copy_path: Option<PathBuf>) -> Self {
+        Self { path, current: None, staged: None, corrupt_copy_path }
     }
 
     /// Writes a part of a new file, which replaces the log with the last part.
     pub(super) fn replace_content(&mut self, pieces: &[Bytes], is_first: bool, is_last: bool) -> io::Result<()> {
         self.current = None;
+        self.corrupt_copy_path.iter().try_for_each(|copy_path| retain_file(&self.path, copy_path))?;
+        self.corrupt_copy_path = None;
         let previous = self.staged.take().filter(|_| !is_first);
         let mut staged = match previous {
             Some(staged) => staged,
@@ -159,7 +183,7 @@ mod tests {
         for foreign_content in ["", "check", "CHECKPOINT-FIRST", "checkpoint-first-foreign"] {
             let directory = tempfile::tempdir().unwrap();
             let path = directory.path().join("rows.log");
-            let mut log_file = LogFile::new(path.clone());
+            let mut log_file = LogFile::new(path.clone(), None);
             log_file.replace_content(&["checkpoint".into()], true, true).unwrap();
             log_file.append_content(&["-first".into()]).unwrap();
 

@@ -9,7 +9,6 @@ use zroute_proto::DiskError;
 use zroute_proto::log::LogContent;
 
 use super::Agent;
-use super::data_directory::LOG_FILE;
 use super::log_file::LogFile;
 
 const STALL_POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -23,10 +22,10 @@ pub(super) struct LogWrite {
 /// Runs until the protocol thread ends. While `stall_path` exists, writes wait.
 pub(super) fn run_log_thread(
     agent: &Agent,
+    mut log_file: LogFile,
     writes: &Receiver<LogWrite>,
     stall_path: Option<PathBuf>,
 ) -> anyhow::Result<()> {
-    let mut log_file = LogFile::new(agent.directory.get_file_path(LOG_FILE));
     for LogWrite { replace, content } in writes {
         let (is_first, is_last, pieces) = (content.starts_file(), content.is_complete(), content.encode_pieces());
         let timer = agent.metrics.log_write_duration.start_timer();
@@ -34,7 +33,7 @@ pub(super) fn run_log_thread(
             std::thread::sleep(STALL_POLL_INTERVAL);
         }
         let result = if replace {
-            log_file.replace_content(&pieces, is_first, is_last)
+            agent.directory.restore_if_deleted().and_then(|()| log_file.replace_content(&pieces, is_first, is_last))
         } else {
             log_file.append_content(&pieces)
         };

@@ -17,16 +17,17 @@ use zroute_client::{ApiAddress, Status};
 use zroute_proto::log::Replay;
 use zroute_proto::{
     CheckUpdate, Config, Node, PROTOCOL_VERSION, Startup, can_resume_table, hide_table_of_earlier_boot,
+    migrate_saved_state,
 };
 use zroute_table::{Writer, read_boot_clock};
 use zroute_transport::{ClusterKeys, Transport, TransportConfig};
 
-use super::data_directory::{LOG_FILE, QUARANTINE_FILE, STATUS_FILE, lock_file};
+use super::data_directory::{LOG_FILE, QUARANTINE_FILE, STATUS_FILE, is_file_damaged, lock_file};
 use super::driver::{Driver, DriverOutputs};
 use super::feed::{Feed, FeedReceiver};
 use super::frontends::FrontendSockets;
 use super::handle::CommandQueues;
-use super::log_file::replay_log;
+use super::log_file::{LogFile, replay_log};
 use super::log_thread::run_log_thread;
 use super::tasks::{EssentialTasks, spawn_thread};
 use super::trace::Trace;
@@ -55,6 +56,7 @@ pub(crate) struct PreparedAgent {
     transport: Transport,
     keys: ClusterKeys,
     command_queues: CommandQueues,
+    log_file: LogFile,
     trace: Option<Arc<Trace>>,
     table_lock: Option<File>,
 }
@@ -78,12 +80,14 @@ impl PreparedAgent {
         let open_trace = |path| Trace::open(path).map(Arc::new).with_context(|| format!("trace-file {path:?}"));
         let trace = settings.trace_file.as_deref().map(open_trace).transpose()?;
         let (muted_nodes, mute_warning) = match directory.load_state::<BTreeSet<String>>(MUTED_FILE) {
-            Err(error) if error.is::<serde_json::Error>() => {
+            Err(error) if is_file_damaged(&error) => {
                 (BTreeSet::new(), Some(format!("{error:#}; the mutes from before this start are lost")))
             }
             result => (result?.unwrap_or_default(), None),
         };
-        let (replay, corruption_warning) = replay_log(&directory.get_file_path(LOG_FILE))?;
+        let (replay, corrupt_log) = replay_log(&directory.get_file_path(LOG_FILE))?;
+        let (corrupt_copy_path, corruption_warning) = corrupt_log.map(|log| (log.copy_path, log.warning)).unzip();
+        let log_file = LogFile::new(directory.get_file_path(LOG_FILE), corrupt_copy_path);
         // This comes last, since it may overwrite the table that proxies read.
         let (writer, table_lock) = open_table(
             &table_path,
@@ -133,7 +137,7 @@ impl PreparedAgent {
         });
         agent.set_warning("corrupt-log", corruption_warning);
         agent.set_warning("corrupt-mutes", mute_warning);
-        Ok(Self { agent, muted_nodes, node, transport, keys, command_queues, trace, table_lock })
+        Ok(Self { agent, muted_nodes, node, transport, keys, command_queues, log_file, trace, table_lock })
     }
 
     /// Adds the agent's threads and tasks to `tasks`. It must be called within the main runtime.
@@ -142,7 +146,7 @@ impl PreparedAgent {
         settings: &Settings,
         tasks: &mut EssentialTasks,
     ) -> anyhow::Result<(RunningAgent, AgentOutputs)> {
-        let Self { agent, node, transport, keys, command_queues, trace, table_lock, .. } = self;
+        let Self { agent, node, transport, keys, command_queues, log_file, trace, table_lock, .. } = self;
         let (feed, feed_receiver) = Feed::new();
         // The protocol has at most one log write outstanding, so this channel is bounded.
         let (log_writes, log_receiver) = mpsc::channel();
@@ -157,7 +161,7 @@ impl PreparedAgent {
         let heartbeat = protocol_heartbeat.clone();
         spawn_thread(tasks, "protocol", move || driver.run(command_queues, &heartbeat))?;
         let (log_agent, stall_path) = (agent.clone(), settings.disk_stall_file.clone());
-        spawn_thread(tasks, "log", move || run_log_thread(&log_agent, &log_receiver, stall_path))?;
+        spawn_thread(tasks, "log", move || run_log_thread(&log_agent, log_file, &log_receiver, stall_path))?;
         if let Some(trace) = trace.clone() {
             spawn_thread(tasks, "trace", move || trace.flush_periodically())?;
         }
@@ -212,11 +216,16 @@ fn open_table(
 ) -> anyhow::Result<(Writer, Option<File>)> {
     // The lock comes first, since creating a table displaces one that another agent has staged.
     let lock = needs_lock.then(|| lock_file(&path.with_added_extension("lock"))).transpose()?;
-    match Writer::reopen(path) {
+    let migrate = |mut table| Ok(migrate_saved_state(&mut table).map(|()| table)?);
+    match Writer::reopen(path).and_then(migrate) {
         Ok(table) if can_resume_table(&table, config, boot_id) => return Ok((table, lock)),
         Ok(mut table) => {
             hide_table_of_earlier_boot(&mut table, boot_id);
             tracing::info!("starting without the previous table, which is of another node or boot");
+        }
+        // A new table would overwrite this one, which may have the only copy of a dead owner's rows.
+        Err(error) if error.kind() == ErrorKind::StorageFull => {
+            return Err(error).context("no space to convert the table; enlarge its file system, or delete the table");
         }
         // Creating the table reports a file that is not a table.
         Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::AlreadyExists) => {}

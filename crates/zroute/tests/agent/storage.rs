@@ -54,6 +54,23 @@ async fn write_to_a_deleted_or_replaced_log_is_not_acknowledged() {
 }
 
 #[tokio::test]
+async fn deleted_data_directory_is_created_again_with_its_lock_rows_and_mutes() {
+    let agent = TestAgent::start_single().await;
+    let _peer = agent.start_peer("syd-1").await;
+    agent.client.put_instance(&create_row("a", "web")).await.unwrap();
+    agent.client.set_muted("syd-1", true).await.unwrap();
+    fs::rename(agent.get_path("data"), agent.get_path("removed")).unwrap();
+    assert_eq!(get_refusal(agent.client.put_instance(&create_row("b", "web")).await), (507, "disk_error".into()));
+    agent.client.put_instance(&create_row("b", "web")).await.unwrap();
+    assert!(fs::File::open(agent.get_path("data/lock")).unwrap().try_lock().is_err());
+    assert!(agent.get_path("data/identity.json").exists() && agent.get_path("data/rows.log").exists());
+
+    let agent = agent.restart(Signal::KILL).await;
+    agent.wait_for_routes("web", &["a", "b"]).await;
+    agent.wait_for_warning("are muted here").await;
+}
+
+#[tokio::test]
 async fn leftover_temporary_name_is_not_written_through() {
     let mut agent = TestAgent::start_single().await;
     agent.client.put_instance(&create_row("a", "web")).await.unwrap();

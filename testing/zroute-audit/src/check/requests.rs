@@ -78,12 +78,7 @@ fn check_event(run: &Run, report: &mut Report, &Record { time, node, ref event }
         Event::Exited(_) => Promise::Availability,
         _ => return,
     };
-    // A start needs free space for a checkpoint.
-    let timeline = run.timeline.get_node(node);
-    let is_failed_start = promise == Promise::Availability
-        && timeline.disk_faults.overlaps(time - SECOND, time)
-        && timeline.down.overlaps(time - 1, time - 1);
-    report.add_finding(Severity::select(is_failed_start), promise, time, format!("{}: {event:?}", run.get_name(node)));
+    report.add_finding(Severity::Violation, promise, time, format!("{}: {event:?}", run.get_name(node)));
 }
 
 /// Returns whether the outcome of a valid write is the documented one for the faults of its owner.

@@ -4,6 +4,9 @@
 //! are written at the end of a step, and whatever decides a member's visibility also before that changes.
 
 mod journal;
+mod migration;
+#[cfg(test)]
+mod migration_tests;
 mod own_transactions;
 mod restore;
 
@@ -15,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use zroute_table::{OwnerIndex, Writer};
 
 pub(super) use self::journal::encode_journal_entry;
+pub use self::migration::migrate_saved_state;
 pub(crate) use self::restore::{RESTORED_SEQUENCE, RestoredMember};
 pub use self::restore::{can_resume_table, hide_table_of_earlier_boot};
 use super::ReplicaStore;
@@ -26,7 +30,8 @@ use crate::state::{Death, Liveness};
 use crate::timers::{Time, millis};
 use crate::wire::DrainState;
 
-/// Version of [`NodeState`], [`SavedOwner`] and the journal's entries. A table with another one is not resumed.
+/// Version of [`NodeState`], [`SavedOwner`] and the journal's entries. A table with another one is resumed only if
+/// [`migration`] converts it.
 const FORMAT_VERSION: u8 = 2;
 /// The size to which a [`SavedOwner`] or a [`NodeState`] is padded,
 /// so that a later one fits in its space on a full file system.

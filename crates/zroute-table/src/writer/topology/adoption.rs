@@ -1,6 +1,6 @@
 //! Validating the owner table and the region table of a previous writer.
 
-use super::{Region, SEQUENCE_STEP, Topology, fits_name_slot, get_name_size, get_owner_table_size};
+use super::{Region, SEQUENCE_STEP, Topology, fits_name_slot, get_name_size};
 use crate::{
     MAX_OWNERS, MAX_REGIONS, OwnerIndex, OwnerVisibility,
     label::MAX_LABEL_BYTES,
@@ -72,9 +72,10 @@ impl Topology {
             table.count <= MAX_OWNERS && table.count.is_multiple_of(NAME_SLOT_WORDS),
             "the owner capacity is invalid",
         )?;
-        blocks.claim(table.offset, if table.count == 0 { 0 } else { get_owner_table_size(table.count) })?;
-        require(table.count > 0 || table.offset == 0, "an empty owner table has an offset")?;
         self.owner_table = table;
+        self.has_format_2_owners = table.count > 0 && heap.memory.load(header::IS_COMMITTING) == table.encode();
+        blocks.claim(table.offset, self.get_owner_block_size())?;
+        require(table.count > 0 || table.offset == 0, "an empty owner table has an offset")?;
         let routable_owners = OwnerFilter::new_routable(self.sequence + SEQUENCE_STEP);
         for owner in 0..table.count {
             let state = self.load_state(heap, OwnerIndex(owner as u16));
@@ -97,12 +98,12 @@ impl Topology {
                 blocks.claim_bytes(heap.memory.load(slot))?;
             }
             load_name(heap, name)?;
+            let values = self.load_fields(heap, owner);
             for field in OWNER_BYTE_FIELDS {
-                blocks.claim_bytes(heap.memory.load(self.get_field_offset(OwnerIndex(owner as u16), field)))?;
+                blocks.claim_bytes(values[field as usize])?;
             }
             let fields = [OwnerField::Journal, OwnerField::JournalRange, OwnerField::CommittedJournalRange];
-            let [journal, ranges @ ..] = fields
-                .map(|field| Span::decode(heap.memory.load(self.get_field_offset(OwnerIndex(owner as u16), field))));
+            let [journal, ranges @ ..] = fields.map(|field| Span::decode(values[field as usize]));
             let is_in_block = |range: &Span| range.offset + range.count <= journal.count.div_ceil(WORD_BYTES);
             require(ranges.iter().all(is_in_block), "a journal exceeds its block")?;
             self.released_owners.extend((self.assigned_owner_count..owner).map(|index| OwnerIndex(index as u16)));

@@ -14,8 +14,8 @@ use crate::{
         gaps::GapList,
         header,
         topology::{
-            NAME_SLOT_WORDS, OWNER_BYTE_FIELDS, OWNER_FIELD_COUNT, OwnerField, OwnerState, RegionEntry, get_name_slot,
-            get_owner_fields,
+            FORMAT_2_OWNER_FIELD_COUNT, NAME_SLOT_WORDS, OWNER_BYTE_FIELDS, OWNER_FIELD_COUNT, OwnerField, OwnerState,
+            RegionEntry, TRANSACTIONAL_FIELDS, get_name_slot, get_owner_fields,
         },
     },
     shared_memory::WORD_BYTES,
@@ -68,6 +68,8 @@ pub(super) struct Topology {
     region_table: Span,
     region_table_size: usize,
     owner_table: Span,
+    /// See [`header::IS_COMMITTING`]. It is false once the table has been reopened.
+    pub(super) has_format_2_owners: bool,
     /// The number of owner indexes that were ever assigned.
     assigned_owner_count: usize,
     released_owners: Vec<OwnerIndex>,
@@ -155,12 +157,32 @@ impl Topology {
         get_owner_fields(self.owner_table, usize::from(owner.0)) + field as usize
     }
 
+    /// Returns the value of each [`OwnerField`], also of those that the owner table does not have yet.
+    pub(super) fn load_fields(&self, heap: &Heap, owner: usize) -> [u64; OWNER_FIELD_COUNT] {
+        let (count, mut values) = (self.get_field_count(), [0; OWNER_FIELD_COUNT]);
+        let offset = get_owner_fields(self.owner_table, 0) + owner * count;
+        (0..count).for_each(|field| values[field] = heap.memory.load(offset + field));
+        for [current, committed] in TRANSACTIONAL_FIELDS.into_iter().filter(|_| self.has_format_2_owners) {
+            values[committed as usize] = values[current as usize];
+        }
+        values
+    }
+
+    fn get_field_count(&self) -> usize {
+        if self.has_format_2_owners { FORMAT_2_OWNER_FIELD_COUNT } else { OWNER_FIELD_COUNT }
+    }
+
+    fn get_owner_block_size(&self) -> usize {
+        match self.owner_table.count {
+            0 => 0,
+            capacity => get_owner_table_size(capacity) - capacity * (OWNER_FIELD_COUNT - self.get_field_count()),
+        }
+    }
+
     /// Returns the offset and size of the owner table and of the region table.
     pub(super) fn list_table_blocks(&self) -> [Span; 2] {
-        let owner_table_size =
-            if self.owner_table.count == 0 { 0 } else { get_owner_table_size(self.owner_table.count) };
         [
-            Span { count: owner_table_size, ..self.owner_table },
+            Span { count: self.get_owner_block_size(), ..self.owner_table },
             Span { count: self.region_table_size, ..self.region_table },
         ]
     }
@@ -227,6 +249,13 @@ impl Topology {
             heap.reserve(0, get_owner_table_size(capacity))?;
             self.grow_owner_table(heap, capacity);
         }
+        Ok(())
+    }
+
+    /// Replaces the owner table with a copy of the same capacity.
+    pub(super) fn copy_owner_table(&mut self, heap: &mut Heap) -> Result<(), CapacityError> {
+        heap.reserve(0, get_owner_table_size(self.owner_table.count))?;
+        self.grow_owner_table(heap, self.owner_table.count);
         Ok(())
     }
 
@@ -328,10 +357,12 @@ impl Topology {
     fn grow_owner_table(&mut self, heap: &mut Heap, capacity: usize) {
         let (old, new) =
             (self.owner_table, Span { offset: heap.allocate(get_owner_table_size(capacity)), count: capacity });
+        for owner in 0..old.count {
+            heap.memory.store_all(get_owner_fields(new, owner), self.load_fields(heap, owner));
+        }
         let memory = &mut heap.memory;
         memory.store_all(new.offset, std::iter::repeat_n(OwnerState::UNUSED.0, capacity));
         memory.copy_words(old.offset, new.offset, old.count);
-        memory.copy_words(get_owner_fields(old, 0), get_owner_fields(new, 0), old.count * OWNER_FIELD_COUNT);
         for owner in 0..old.count {
             let (old_slot, new_slot) = (get_name_slot(old, owner), get_name_slot(new, owner));
             memory.copy_words(old_slot, new_slot, NAME_SLOT_WORDS);
@@ -344,9 +375,9 @@ impl Topology {
         if old.count > 0 {
             // The old table misses later changes, so a read could pair its routable owner with rows that never were routable.
             heap.invalidate_reads();
-            heap.retire(old.offset, get_owner_table_size(old.count));
+            heap.retire(old.offset, self.get_owner_block_size());
         }
-        self.owner_table = new;
+        (self.owner_table, self.has_format_2_owners) = (new, false);
     }
 
     fn write_region_table(&mut self, heap: &mut Heap) {

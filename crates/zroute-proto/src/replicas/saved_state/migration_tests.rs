@@ -1,0 +1,62 @@
+//! `tests/support/table-0.2.0` is the table of `n0` after release 0.2.0 has stopped. `n1` has rebooted, and `n2` is dead.
+
+use std::io::Write;
+
+use xxhash_rust::xxh3::xxh3_64;
+use zroute_table::{LookupError, OwnerIndex, Writer};
+
+use super::migration::{migrate_owner, migrate_saved_state};
+use super::{ReplicaStore, SavedState, can_resume_table};
+use crate::config::Config;
+use crate::environment::Environment;
+use crate::fixture::{START, UNIX_TIME_US, create_address};
+use crate::state::Liveness;
+
+/// Migrates the table after a process that was killed when it had converted `converted_count` owners.
+fn migrate_released_table(converted_count: u16) -> Writer {
+    let mut file = tempfile::NamedTempFile::new().unwrap();
+    file.write_all(include_bytes!("../../../../../tests/support/table-0.2.0")).unwrap();
+    let mut table = Writer::reopen(&file).unwrap();
+    (0..converted_count).for_each(|index| migrate_owner(&mut table, OwnerIndex(index)).unwrap());
+    drop(table);
+    let mut table = Writer::reopen(&file).unwrap();
+    migrate_saved_state(&mut table).unwrap();
+    table
+}
+
+#[test]
+fn released_table_is_resumed_whole_also_after_an_interrupted_migration() {
+    for converted_count in 0..=3 {
+        let (config, boot_id) = (Config::new("n0", "nrt", create_address(1)), xxh3_64(b"fixture"));
+        let table = migrate_released_table(converted_count);
+        assert!(can_resume_table(&table, &config, boot_id));
+        let (mut replicas, own_index) =
+            ReplicaStore::new(table, &config, SavedState::new(START, START, boot_id)).unwrap();
+        let mut env = Environment::new(config, own_index, START, UNIX_TIME_US, 0);
+        let members = replicas.restore_state(&mut env, 1, |_, replicas, shown| {
+            replicas.members[own_index].replica = shown.unwrap();
+            Ok(())
+        });
+        assert_eq!(members.unwrap().len(), 2);
+        assert!(replicas.get_first_local_version().is_some());
+
+        let table = replicas.get_table();
+        let expected = [
+            ("n0", "own-1 Running", 1, false),
+            ("n1", "live-1 Running, rebooted-1 Running", 2, false),
+            ("n2", "dead-1 Stopped, dead-2 Running", 5, true),
+        ];
+        for (node, expected_rows, version_count, is_dead) in expected {
+            let member = &replicas[table.iter_owners().find(|owner| owner.node == node).unwrap().index];
+            let mut rows =
+                Vec::from_iter(table.iter_rows(member.index).map(|row| format!("{} {:?}", row.id, row.state)));
+            rows.sort();
+            assert_eq!(rows.join(", "), expected_rows);
+            assert_eq!(member.replica.versions.count_versions(), version_count, "{node}");
+            assert_eq!(member.replica.delete_bounds.delete_end.version, member.replica.versions.get_end(), "{node}");
+            assert_eq!((member.liveness == Liveness::Dead, member.is_monotonic), (is_dead, true), "{node}");
+        }
+        let routes = table.create_reader().unwrap().lookup("web", 8).or_else(LookupError::into_last_known).unwrap();
+        assert_eq!(Vec::from_iter(routes.iter().map(|route| route.id())), ["own-1", "live-1"]);
+    }
+}
