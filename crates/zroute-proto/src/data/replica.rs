@@ -51,7 +51,7 @@ pub(crate) struct Replica {
 }
 
 /// The stamp of each delete, by id. Most replicas have none, and then spend one word on it.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 #[allow(clippy::box_collection)]
 pub(crate) struct Tombstones(Option<Box<HashMap<Box<str>, Stamp>>>);
 

@@ -33,11 +33,11 @@ const BATCH_CHANGES: usize = 64;
 /// only if the transaction waits for table space.
 #[derive(Debug)]
 pub(super) struct StagedTransaction {
-    index: OwnerIndex,
-    header: TransactionHeader,
+    pub(super) index: OwnerIndex,
+    pub(super) header: TransactionHeader,
     /// The changes that remain, and the version of the first.
     pub(super) changes: ChangeStream,
-    next_version: u64,
+    pub(super) next_version: u64,
     staged_bytes: usize,
     /// A slice has found no space, so the owner is masked and the transaction's stops have taken effect.
     is_deferred: bool,

@@ -12,6 +12,7 @@ mod merge;
 mod overflow;
 mod own_rows;
 mod owner_state;
+mod recovery_copy;
 mod replies;
 #[cfg(test)]
 mod restart_tests;

@@ -96,3 +96,24 @@ fn unfinished_merge_of_a_dead_owner_gives_way_to_the_state_that_peers_have() {
     receiver.assert_equal_replica(&older);
     assert!(!receiver.fixture.replicas[receiver.index].is_readable());
 }
+
+#[test]
+fn owner_recovers_the_whole_transactions_that_wait_for_space() {
+    let transactions =
+        [create_upserts(0, 0..2), create_upserts(2, 1..ROW_COUNT), create_deletes(ROW_COUNT + 1, 0..2000)];
+    let mut receiver = Receiver::new([transactions[0].clone()]);
+    receiver.queue_transaction(transactions[1].clone());
+    receiver.apply_slices(1);
+    limit_free_space(&mut receiver, 0);
+    receiver.queue_transaction(transactions[2].clone());
+    receiver.apply_slices(2);
+    let (replicas, member) = (&receiver.fixture.replicas, &receiver.fixture.replicas[receiver.index]);
+    assert!(replicas.is_awaiting_table_space(member.index));
+
+    let source = Receiver::new(transactions);
+    let (expected, (copy, store)) =
+        (&source.fixture.replicas[source.index].replica, replicas.create_recovery_copy(member));
+    assert_eq!(replicas.get_held_coverage(member), expected.get_coverage());
+    assert_eq!((copy.get_coverage(), copy.digest), (expected.get_coverage(), expected.digest));
+    assert_eq!(store.table.get_row_count(copy.index), ROW_COUNT as usize - 2000);
+}

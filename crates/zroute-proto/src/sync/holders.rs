@@ -148,7 +148,7 @@ impl Synchronizer {
             return;
         }
         let member = cx.get_owner(owner).filter(|member| member.accepts_rows());
-        let held = member.map(OwnerState::get_recoverable_coverage).unwrap_or_default();
+        let held = member.map(|member| cx.replicas.get_held_coverage(member)).unwrap_or_default();
         let missing = member.map(|member| self.get_missing_coverage(member)).unwrap_or_default();
         // After a long pause this node cannot answer for its region until it has caught up, which needs the owner's epoch.
         let is_provisional = cx.replicas.is_frozen() && self.holders.is_finished;

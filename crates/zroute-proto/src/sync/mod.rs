@@ -97,7 +97,7 @@ struct Session {
     routed_bytes: usize,
 }
 
-#[derive(Debug, Default)]
+#[derive(Default)]
 pub(crate) struct Synchronizer {
     sessions: BTreeMap<ConnectionId, Session>,
     /// Owners of which this node lacks known versions.

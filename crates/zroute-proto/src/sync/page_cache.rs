@@ -3,15 +3,19 @@
 //! A page stays true of every later state in its epoch, so any requester can use the entries that it lacks. A node thus
 //! builds each page once for all its neighbors, and passes on the pages of a snapshot that it is still loading.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use zroute_table::OwnerIndex;
 
+use crate::data::label::NodeId;
 use crate::data::page::Page;
+use crate::data::replica::Replica;
 use crate::data::snapshot::Snapshot;
+use crate::data::store::Store;
 use crate::data::version_set::VersionSet;
 use crate::limits::MAX_PAGE_BYTES;
+use crate::replicas::{OwnerState, ReplicaStore};
 use crate::timers::{Time, millis};
 
 /// Above this size the oldest pages are dropped.
@@ -27,13 +31,42 @@ struct CachedPage {
     expires_at: Time,
 }
 
-#[derive(Debug, Default)]
+/// A result of [`ReplicaStore::create_recovery_copy`], which is kept while the owner asks for its pages.
+struct RecoveryCopy {
+    replica: Replica,
+    store: Store,
+    expires_at: Time,
+}
+
+#[derive(Default)]
 pub(super) struct PageCache {
     pages: VecDeque<CachedPage>,
     byte_count: usize,
+    recovery_copies: BTreeMap<NodeId, RecoveryCopy>,
 }
 
 impl PageCache {
+    /// Returns the owner's replica with the transactions that wait for table space, and its rows.
+    pub(super) fn get_or_create_recovery_copy(
+        &mut self,
+        now: Time,
+        replicas: &ReplicaStore,
+        member: &OwnerState,
+    ) -> (&Replica, &Store) {
+        let cached = self
+            .recovery_copies
+            .remove(&member.id)
+            .filter(|copy| copy.replica.get_coverage() == replicas.get_held_coverage(member));
+        let (replica, store) =
+            cached.map_or_else(|| replicas.create_recovery_copy(member), |copy| (copy.replica, copy.store));
+        let copy = self.recovery_copies.entry(member.id).or_insert(RecoveryCopy {
+            replica,
+            store,
+            expires_at: now + LIFETIME,
+        });
+        (&copy.replica, &copy.store)
+    }
+
     pub(super) fn insert_page(&mut self, now: Time, index: OwnerIndex, page: Page, is_final: bool) {
         self.byte_count += page.snapshot.count_bytes();
         self.pages.push_back(CachedPage { index, page, is_final, expires_at: now + LIFETIME });
@@ -66,6 +99,7 @@ impl PageCache {
 
     pub(super) fn remove_expired_pages(&mut self, now: Time) {
         self.retain_pages(|cached| now < cached.expires_at);
+        self.recovery_copies.retain(|_, copy| now < copy.expires_at);
     }
 
     fn retain_pages(&mut self, is_kept: impl Fn(&CachedPage) -> bool) {

@@ -212,6 +212,20 @@ impl Synchronizer {
             cx.replicas.discard_unfinished_merge(cx.env, index);
             self.drain_replica_events(cx);
         }
+        let max_bytes = cx.env.config.page_limits.max_page_bytes.min(request.max_bytes as usize);
+        if let Some(member) = cx.get_owner(owner).filter(|member| source == owner && !member.replica.is_loading)
+            && cx.replicas.is_awaiting_table_space(member.index)
+        {
+            let (replica, store) = self.page_cache.get_or_create_recovery_copy(cx.env.now, cx.replicas, member);
+            let payload = match replica.build_page(store, &request.skipped, max_bytes) {
+                PageReply::Page(page) => Payload::SnapshotPage(page),
+                PageReply::Last(mut snapshot) => {
+                    replica.add_recent_deletes(store, &mut snapshot);
+                    Payload::SnapshotAnswer(snapshot)
+                }
+            };
+            return self.send_routed(cx, &[source], payload);
+        }
         // A replica that is ahead shares its state with the owner alone.
         let can_answer = |member: &&OwnerState| {
             !member.is_partly_applied() && (member.can_serve() || (source == owner && member.accepts_rows()))
@@ -221,7 +235,6 @@ impl Synchronizer {
             // A recovery starts again at a page of an earlier state than the previous one.
             let coverage = member.replica.get_coverage();
             let is_current = |page: &Snapshot| page.get_coverage() == coverage;
-            let max_bytes = cx.env.config.page_limits.max_page_bytes.min(request.max_bytes as usize);
             let cached = self.page_cache.find_page(member.index, is_current, &request.skipped, max_bytes);
             (cached.map(|page| PageReply::Page(Box::new(page))))
                 .or_else(|| self.build_and_cache_page(cx, member, &request.skipped, max_bytes))

@@ -1,0 +1,65 @@
+//! What an owner recovers from a node on which its transactions wait for table space.
+//!
+//! The table lacks those transactions or has a part of one, and they may be the only copies. So the owner gets a copy of
+//! the replica in private memory, to which they are applied.
+
+use zroute_table::Writer;
+
+use super::ReplicaStore;
+use super::apply::StagedTransaction;
+use crate::data::change::ChangeIter;
+use crate::data::replica::Replica;
+use crate::data::store::Store;
+use crate::data::version_set::Coverage;
+use crate::limits::MAX_VERSION_RANGES;
+use crate::replicas::OwnerState;
+
+impl ReplicaStore {
+    /// Yields the owner's transactions that wait for table space, as far as one version set can hold them.
+    fn iter_waiting_transactions(&self, member: &OwnerState) -> impl Iterator<Item = &StagedTransaction> {
+        let (index, coverage) = (member.index, member.get_recoverable_coverage());
+        let max_count = (MAX_VERSION_RANGES - 1).saturating_sub(coverage.versions.get_ranges().len());
+        let staged =
+            self.staged.iter().filter(move |staged| (staged.index, staged.header.epoch) == (index, coverage.epoch));
+        staged.take(if self.is_awaiting_table_space(index) { max_count } else { 0 })
+    }
+
+    /// Returns what the owner can recover from this node, including the transactions that wait for table space.
+    pub(crate) fn get_held_coverage(&self, member: &OwnerState) -> Coverage {
+        let mut coverage = member.get_recoverable_coverage();
+        for staged in self.iter_waiting_transactions(member) {
+            coverage.versions.insert(staged.next_version..staged.header.get_versions().end);
+        }
+        coverage
+    }
+
+    /// Returns a replica with [`Self::get_held_coverage`], and its rows. The replica of `member` must not be loading.
+    pub(crate) fn create_recovery_copy(&self, member: &OwnerState) -> (Replica, Store) {
+        let create_table = || -> std::io::Result<_> {
+            let mut table = Writer::create_anonymous()?;
+            let region = table.add_region("copy")?;
+            Ok((table.add_owner("copy", region)?, table))
+        };
+        let (index, mut table) = create_table().expect("an empty table fits in private memory");
+        self.store.table.iter_rows(member.index).for_each(|row| table.upsert_row(index, &row));
+        let (source, mut store) = (&member.replica, Store::new(table));
+        let mut replica = Replica {
+            index,
+            versions: source.versions.clone(),
+            tombstones: source.tombstones.clone(),
+            recent_deletes: source.recent_deletes.clone(),
+            withdrawals: None,
+            ..*source
+        };
+        for staged in self.iter_waiting_transactions(member) {
+            let mut versions = staged.next_version..;
+            staged.changes.visit_slices(|slice| {
+                for (change, version) in ChangeIter(slice).zip(&mut versions) {
+                    replica.apply_change(&mut store, version, change.with_header_time(staged.header.write_time_ms));
+                }
+            });
+            replica.versions.insert(staged.next_version..versions.start);
+        }
+        (replica, store)
+    }
+}
