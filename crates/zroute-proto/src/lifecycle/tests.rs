@@ -47,6 +47,18 @@ fn restart_without_its_fleet_publishes_a_stale_table_after_the_timeout() {
 }
 
 #[test]
+fn restart_without_its_fleet_or_its_table_publishes_nothing_after_the_timeout() {
+    run_with_context(|cx| {
+        let mut lifecycle = Lifecycle::new(&cx.env.config, true, None);
+        for _ in 0..100 {
+            cx.env.now += FLEET_TIMEOUT;
+            assert_eq!((lifecycle.check_name(cx), lifecycle.finish_recovery(cx)), (None, None));
+            assert_eq!(lifecycle.get_state(), LifecycleState::CheckingName);
+        }
+    });
+}
+
+#[test]
 fn name_that_stays_alive_at_another_address_fences_the_node() {
     for has_heartbeat in [true, false] {
         let mut fixture = Fixture::new();
