@@ -6,12 +6,21 @@
 
 **Cause.** A replica enters an epoch only with all earlier versions, and dropped that epoch's transactions until then.
 
-**Fix.** The stops and deletes of such a transaction withdraw their rows at once, like those of a transaction that does not fit.
+**What failed.** The first fix withdrew the rows that such a transaction stops, and dropped the rest. A model that attacked it got three wrong fresh answers: the stops of a
+transaction without its starts, the old route of a row that had moved to another app or address, and a stopped row that only the merge brought.
+
+**Fix.** The transaction is held, and applied whole when the replica enters the epoch (`replicas/later_epochs.rs`). If that takes over 1.5 s and the transaction may end a route, the owner is masked
+until it has confirmed the replica again. Only a transaction that consists of stops of known rows still withdraws them at once, since that is all of it.
 The variant with a reboot has [its own fix](k12-rebooted-host-stays-routed.md).
 
-Masking the owner at once was rejected: a transaction can overtake the announcement of its epoch, so ordinary restarts would flap.
+**Rejected, by reasoning.** Masking at once would make ordinary restarts flap: a transaction can overtake the announcement of its epoch. Applying it in the earlier epoch would
+mix two histories in a replica that may turn out to be ahead of its owner.
 
-**Cost.** One pass over the transaction. Listings show the row as unroutable, and its new state only after the merge.
+**Cost.** Up to 16 MiB. Behind a slow merge, the owner's other routes are last known. Listings show a withdrawn row as unroutable, and its new state only after the merge.
 
-**Tests.** `stop_after_a_restart_does_not_wait_for_an_earlier_write`, and `stop_after_owner_restart_waits_for_bulk_write.py`, also with `--reboot`.
+**What remains.** A stop that shares its transaction with other changes can be 1.5 s late.
+
+**Tests.** The simulator's `regressions/later_epochs.rs`, and the scripts of K35 in `tests/faults/cases.toml`. `change_after_owner_restart_waits_for_bulk_write.py` and
+`transaction_of_later_epoch_is_visible_in_part.py` fail with only the first fix.
 The simulator's checker of healthy routes now accepts a withdrawn row if a client has stopped it in a later write.
+It also accepts last known routes of an owner that was masked while the observer lacked its epoch, as in seed 220000006, where a split region delays the merge.

@@ -39,6 +39,7 @@ pub(crate) enum Timer {
     BulkRequests,
     BulkExpiry,
     Staged,
+    HeldTransactions,
     Merge,
     Serve,
 }

@@ -33,6 +33,8 @@ pub(crate) struct OwnerView {
     pub(crate) is_alive: bool,
     pub(crate) is_readable: bool,
     pub(crate) is_routable: bool,
+    /// The live owner lost its routes while this node lacked its epoch, and has not had them since.
+    pub(crate) is_masked_for_epoch: bool,
     pub(crate) is_drained: bool,
     /// The node is the owner, and its changes do not fit in its table.
     pub(crate) is_overflow_blocked: bool,
@@ -128,6 +130,8 @@ pub(crate) struct Scanner {
     /// After [`Self::scan`], the views that were replaced.
     pub(crate) previous: Vec<OwnerView>,
     routes: InstanceBuffer,
+    /// The latest epoch of each owner that any node has had.
+    latest_epochs: Vec<u64>,
 }
 
 impl Scanner {
@@ -144,6 +148,7 @@ impl Scanner {
             view.first_scan_time = now;
         }
         self.previous.resize_with(view.owners.len(), OwnerView::default);
+        self.latest_epochs.resize(view.owners.len(), 0);
         std::mem::swap(&mut self.previous, &mut view.owners);
         view.owners.iter_mut().zip(&self.previous).for_each(|(owner, previous)| owner.reset(previous.generation));
         for member in process.node.iter_members() {
@@ -153,6 +158,10 @@ impl Scanner {
             owner.is_routable = process.node.table().get_owner_visibility(member.index) == OwnerVisibility::Routable;
             owner.is_overflow_blocked = process.node.is_overflow_blocked(member.id);
             owner.is_drained = member.is_drained;
+            let (previous, latest_epoch) = (&self.previous[index], &mut self.latest_epochs[index]);
+            *latest_epoch = member.epoch.max(*latest_epoch);
+            owner.is_masked_for_epoch = member.is_last_known
+                && (previous.is_masked_for_epoch || (previous.is_routable && member.epoch < *latest_epoch));
             owner.rows_before_load = member.is_loading.then(|| self.previous[index].list_recoverable_rows());
             for row in process.node.table().iter_rows(member.index) {
                 let Some((key, revision)) = identify_row(history, &row) else {

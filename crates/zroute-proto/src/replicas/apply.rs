@@ -13,7 +13,7 @@ use crate::data::change::{Change, ChangeIter, MAX_CHANGE_BYTES};
 use crate::data::stream::ChangeStream;
 use crate::data::transaction::{Transaction, TransactionHeader};
 use crate::data::version_set::{Coverage, VersionSet};
-use crate::durations::{FLOOD_GRACE, MERGE_GRACE};
+use crate::durations::FLOOD_GRACE;
 use crate::environment::Environment;
 use crate::event::Event;
 use crate::limits::{MAX_ATOMIC_CHANGES, MAX_REPLICA_TOMBSTONES, MAX_VERSION_RANGES};
@@ -22,7 +22,7 @@ use crate::storage::Usage;
 use crate::timers::{Timer, millis};
 
 /// Memory that a staged transaction takes besides its changes.
-const STAGED_OVERHEAD_BYTES: usize = 256;
+pub(super) const STAGED_OVERHEAD_BYTES: usize = 256;
 
 /// Interval at which a staged transaction is tried again while the table has no capacity for it.
 pub(super) const FULL_TABLE_RETRY_INTERVAL: Duration = millis(100);
@@ -65,7 +65,10 @@ impl ReplicaStore {
         transaction: Transaction,
         class: Class,
     ) {
-        if class == Class::Live && transaction.header.change_count as usize <= MAX_ATOMIC_CHANGES {
+        if class == Class::Live
+            && transaction.header.change_count as usize <= MAX_ATOMIC_CHANGES
+            && !self.is_of_later_epoch(env, index, &transaction.header)
+        {
             return self.live.push_back((index, transaction));
         }
         self.stage_transaction(env, index, transaction.header, ChangeStream::Decompressed(transaction.changes));
@@ -78,6 +81,9 @@ impl ReplicaStore {
         header: TransactionHeader,
         changes: ChangeStream,
     ) {
+        if self.is_of_later_epoch(env, index, &header) {
+            return self.hold_transaction(env, index, header, changes);
+        }
         let (next_version, staged_bytes) = (header.get_versions().start, changes.count_bytes() + STAGED_OVERHEAD_BYTES);
         let staged = StagedTransaction { index, header, changes, next_version, staged_bytes, is_deferred: false };
         self.members[index].staged_bytes += staged_bytes;
@@ -251,14 +257,7 @@ impl ReplicaStore {
         if index == env.own_index {
             return true;
         }
-        if !member.accepts_rows() || header.epoch < member.replica.epoch.start {
-            return false;
-        }
-        if header.epoch > member.replica.epoch.start {
-            let coverage = Coverage { epoch: header.epoch, versions: header.get_versions().into() };
-            self.request_fetch(index, coverage, MERGE_GRACE);
-            // The merge that enters the epoch can be as large as the owner.
-            self.withdraw_for_transaction(env, index, header.epoch, (header.get_versions().start, changes));
+        if !member.accepts_rows() || header.epoch != member.replica.epoch.start {
             return false;
         }
         if member.replica.versions.contains_range(&header.get_versions()) {

@@ -225,6 +225,7 @@ impl ReplicaStore {
         member.is_monotonic = false;
         (member.ahead_of_epoch, member.lost_state) = (None, None);
         self.update_visibility(env, index);
+        self.held.take_transactions(index);
         self.clear_replica(env, index);
     }
 

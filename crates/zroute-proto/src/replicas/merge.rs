@@ -296,6 +296,7 @@ impl ReplicaStore {
         let epoch = member.replica.epoch.start;
         member.replica.drop_tombstones_below(member.replica.get_watermark());
         member.ahead_of_epoch.take_if(|later_epoch| *later_epoch <= epoch);
+        self.release_held_transactions(env, index);
         self.check_confirmation(env, index);
         self.update_visibility(env, index);
     }

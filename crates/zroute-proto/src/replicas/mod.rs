@@ -6,6 +6,7 @@ mod admission;
 mod apply;
 mod deferral;
 mod gaps;
+mod later_epochs;
 mod lost_state;
 mod membership;
 mod merge;
@@ -34,6 +35,7 @@ use zroute_table::{CapacityError, OwnerIndex, Writer};
 pub(crate) use self::admission::UnvalidatedTransaction;
 pub(crate) use self::apply::StagedSlice;
 use self::apply::StagedTransaction;
+use self::later_epochs::HeldTransactions;
 pub(crate) use self::overflow::ChangeSource;
 pub(crate) use self::owner_state::{Confirmation, OwnerState};
 pub(crate) use self::replies::{MERGED_SLICE_ENTRIES, MergeOutcome};
@@ -96,6 +98,7 @@ pub(crate) struct ReplicaStore {
     staged_bytes: usize,
     /// Other owners of which a transaction is partly applied.
     sliced_owners: HashSet<OwnerIndex>,
+    held: HeldTransactions,
     transfers: Transfers,
     replica_events: VecDeque<ReplicaEvent>,
 }
@@ -139,6 +142,7 @@ impl ReplicaStore {
             staged: VecDeque::new(),
             staged_bytes: 0,
             sliced_owners: HashSet::default(),
+            held: HeldTransactions::default(),
             transfers: Transfers::default(),
             replica_events: VecDeque::new(),
         };

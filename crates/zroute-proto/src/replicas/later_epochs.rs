@@ -1,0 +1,169 @@
+//! Transactions that arrive before their replica has entered their epoch.
+//!
+//! They are held, and applied whole once it has. The merge that enters the epoch can be as large as the owner, so an owner
+//! whose routes they may outdate is masked if it takes long.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use zroute_table::OwnerIndex;
+
+use super::apply::STAGED_OVERHEAD_BYTES;
+use super::{Confirmation, ReplicaStore};
+use crate::data::change::ChangeIter;
+use crate::data::stream::ChangeStream;
+use crate::data::transaction::TransactionHeader;
+use crate::data::version_set::Coverage;
+use crate::durations::{MERGE_GRACE, SILENCE_TIMEOUT};
+use crate::environment::Environment;
+use crate::limits::MAX_VERSION_RANGES;
+use crate::timers::{NEVER, Time, Timer};
+
+/// A change may be this late on any link. The announcement of an epoch, or a small merge, takes less.
+const HOLD_TIMEOUT: Duration = SILENCE_TIMEOUT;
+/// Beyond this total, the transactions of the owner with the most bytes are left to sync.
+const MAX_HELD_BYTES: usize = 16 << 20;
+
+#[derive(Debug)]
+pub(super) struct HeldTransaction {
+    header: TransactionHeader,
+    changes: ChangeStream,
+    /// When the owner is masked. `None` if lookups return no route that the transaction ends.
+    deadline: Option<Time>,
+}
+
+#[derive(Debug, Default)]
+struct OwnerQueue {
+    transactions: Vec<HeldTransaction>,
+    byte_count: usize,
+    /// The deadlines of this many transactions have been handled.
+    overdue_count: usize,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct HeldTransactions {
+    queues: BTreeMap<OwnerIndex, OwnerQueue>,
+    byte_count: usize,
+    /// Earliest first. It may have those of released transactions.
+    deadlines: VecDeque<(Time, OwnerIndex)>,
+}
+
+impl HeldTransactions {
+    pub(super) fn take_transactions(&mut self, index: OwnerIndex) -> Vec<HeldTransaction> {
+        let queue = self.queues.remove(&index).unwrap_or_default();
+        self.byte_count -= queue.byte_count;
+        queue.transactions
+    }
+}
+
+fn get_coverage(header: &TransactionHeader) -> Coverage {
+    Coverage { epoch: header.epoch, versions: header.get_versions().into() }
+}
+
+impl Confirmation {
+    /// Adds `coverage` to the owner's answer, if that is of the same epoch.
+    fn extend_target(&mut self, coverage: &Coverage) {
+        if let Self::Answered { target } = self
+            && target.epoch == coverage.epoch
+        {
+            target.extend(coverage);
+            target.versions.keep_highest_ranges(MAX_VERSION_RANGES);
+        }
+    }
+}
+
+impl ReplicaStore {
+    pub(super) fn is_of_later_epoch(&self, env: &Environment, index: OwnerIndex, header: &TransactionHeader) -> bool {
+        let member = &self.members[index];
+        header.epoch > member.replica.epoch.start && index != env.own_index && member.accepts_rows()
+    }
+
+    pub(super) fn hold_transaction(
+        &mut self,
+        env: &mut Environment,
+        index: OwnerIndex,
+        header: TransactionHeader,
+        changes: ChangeStream,
+    ) {
+        self.request_fetch(index, get_coverage(&header), MERGE_GRACE);
+        let (mut has_only_stops, mut may_end_route) = (true, false);
+        changes.visit_slices(|slice| {
+            for change in ChangeIter(slice) {
+                let row = self.store.table.get_row(index, change.id);
+                has_only_stops &= row.is_some() && !change.is_routable();
+                may_end_route |= !change.is_routable()
+                    || row.filter(|row| row.is_serving()).zip(change.content).is_some_and(|(row, content)| {
+                        (row.app, row.address, row.metadata) != (content.app, content.address, content.metadata)
+                    });
+            }
+        });
+        if has_only_stops {
+            // To lookups, that is the whole transaction.
+            self.withdraw_for_transaction(env, index, header.epoch, (header.get_versions().start, &changes));
+        }
+        let deadline = (may_end_route && !has_only_stops).then(|| env.now + HOLD_TIMEOUT);
+        if let Some(deadline) = deadline {
+            self.held.deadlines.push_back((deadline, index));
+            env.timers.schedule(Timer::HeldTransactions, deadline);
+        }
+        let (queue, byte_count) =
+            (self.held.queues.entry(index).or_default(), changes.count_bytes() + STAGED_OVERHEAD_BYTES);
+        queue.transactions.push(HeldTransaction { header, changes, deadline });
+        queue.byte_count += byte_count;
+        self.held.byte_count += byte_count;
+        if self.held.byte_count > MAX_HELD_BYTES
+            && let Some((&largest, _)) = self.held.queues.iter().max_by_key(|(_, queue)| queue.byte_count)
+        {
+            self.drop_held_transactions(env, largest);
+        }
+    }
+
+    /// Stages the held transactions whose epoch the replica has reached. An owner that is masked stays so until they are applied.
+    pub(super) fn release_held_transactions(&mut self, env: &mut Environment, index: OwnerIndex) {
+        let is_due = |held: &HeldTransaction| !self.is_of_later_epoch(env, index, &held.header);
+        if !self.held.queues.get(&index).is_some_and(|queue| queue.transactions.iter().any(is_due)) {
+            return;
+        }
+        for HeldTransaction { header, changes, .. } in self.held.take_transactions(index) {
+            let (member, coverage) = (&mut self.members[index], get_coverage(&header));
+            if !member.replica.covers(&coverage) {
+                member.confirmation.extend_target(&coverage);
+                self.stage_transaction(env, index, header, changes);
+            }
+        }
+    }
+
+    /// Masks the owners whose held transactions have reached their deadline, and applies the stops of those.
+    pub(crate) fn mask_overdue_owners(&mut self, env: &mut Environment) {
+        while let Some((_, index)) = self.held.deadlines.pop_front_if(|(deadline, _)| *deadline <= env.now) {
+            self.handle_deadlines(env, index, env.now);
+        }
+        env.timers.schedule(Timer::HeldTransactions, self.held.deadlines.front().map_or(NEVER, |entry| entry.0));
+    }
+
+    fn handle_deadlines(&mut self, env: &mut Environment, index: OwnerIndex, time: Time) {
+        let Some(mut queue) = self.held.queues.remove(&index) else { return };
+        while let Some(held) = queue.transactions.get(queue.overdue_count).filter(|held| held.deadline <= Some(time)) {
+            queue.overdue_count += 1;
+            if held.deadline.is_some() {
+                if self.members[index].confirmation == Confirmation::Confirmed {
+                    self.require_confirmation(env, index, env.now);
+                }
+                self.withdraw_for_transaction(
+                    env,
+                    index,
+                    held.header.epoch,
+                    (held.header.get_versions().start, &held.changes),
+                );
+            }
+        }
+        self.held.queues.insert(index, queue);
+    }
+
+    fn drop_held_transactions(&mut self, env: &mut Environment, index: OwnerIndex) {
+        self.handle_deadlines(env, index, NEVER);
+        for held in self.held.take_transactions(index) {
+            self.members[index].confirmation.extend_target(&get_coverage(&held.header));
+        }
+    }
+}
