@@ -6,7 +6,10 @@
 
 **Cause.** A restarted agent keeps every owner's routability until it has caught up, and the reason was derived from that alone.
 
-**Fix.** The reason says that the route is only last known. The verdict stays `routable`, since stale lookups do return the route,
-and watches must not drop it during a quick restart. There is no cost.
+**What failed.** The first fix changed only the text of the reason. Another model then found that `explain` still exited with 0, and that listings had
+`routable: true` with no mark, 20 s after the owner's death.
 
-**Test.** `agent_that_starts_alone_keeps_the_routes_of_its_fleet`.
+**Fix.** While the table is stale, listings, explanations and the app search treat every other owner as masked. Watches keep the routes, since they report
+that they are stale. It costs one check of the table's age for each owner.
+
+**Tests.** `agent_that_starts_alone_keeps_the_routes_of_its_fleet`, and `stale_agent_lists_dead_instance_as_routable.py`, which fails with only the first fix.

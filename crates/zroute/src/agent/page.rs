@@ -62,6 +62,8 @@ pub(crate) struct RowFilter {
     pub(crate) includes_unreadable: bool,
     /// An owner whose rows are last known routes counts as routable.
     pub(crate) includes_last_known: bool,
+    /// The response says whether the table is stale. Otherwise the other owners of a stale table count as masked.
+    pub(crate) reports_freshness: bool,
 }
 
 impl RowFilter {

@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
+use zroute_client::Verdict;
 use zroute_proto::{MemberView, Node, NodeId, PinExpired};
 use zroute_table::{Row, RowCursor};
 
-use super::Driver;
 use super::page::{OwnerView, RowFilter, RowPage};
 use super::page_cache::OwnerCopy;
 use super::views::create_owner_view;
+use super::{Agent, Driver};
 
 /// A batch ends with the owner at which it has visited this many rows, or holds this many bytes.
 const BATCH_VISITED_ROWS: usize = 4096;
@@ -44,9 +45,16 @@ struct OwnerVisit<'a> {
     next_cursor: ScanCursor,
 }
 
-fn create_filtered_view(member: &MemberView<'_>, filter: &RowFilter) -> OwnerView {
+fn create_filtered_view(agent: &Agent, member: &MemberView<'_>, filter: &RowFilter) -> OwnerView {
     if filter.includes_last_known && member.is_last_known {
         create_owner_view(&MemberView { is_readable: true, unroutable_reason: None, ..*member })
+    } else if member.is_routable
+        && !filter.reports_freshness
+        && member.node != agent.get_node_name()
+        && !agent.table.is_fresh()
+    {
+        // A stale table keeps each owner routable, but lookups return its rows only as last known.
+        OwnerView { verdict: Verdict::Masked, ..create_owner_view(member) }
     } else {
         create_owner_view(member)
     }
@@ -127,7 +135,7 @@ impl Driver {
             if byte_count >= BATCH_BYTES {
                 return false;
             }
-            let owner = (create_filtered_view(member, filter), member.digest);
+            let owner = (create_filtered_view(&self.agent, member, filter), member.digest);
             let copy = self.page_cache.copy_rows(&self.agent.page_budget, owner, filter, rows);
             lacks_memory = copy.is_none();
             if let Some(copy) = copy.filter(|copy| !copy.pages.is_empty()) {
@@ -149,7 +157,7 @@ impl Driver {
         mut visit: impl FnMut(&OwnerView, &Row<'_>),
     ) -> Option<ScanCursor> {
         visit_owners(&self.node, filter, cursor, |member, rows| {
-            let owner = create_filtered_view(member, filter);
+            let owner = create_filtered_view(&self.agent, member, filter);
             rows.filter(|row| filter.matches_row(&owner, row)).for_each(|row| visit(&owner, &row));
             true
         })

@@ -211,17 +211,11 @@ impl Driver {
         owners.into_iter().take(MAX_MISSING_OWNERS).map(|(node, verdict)| (node.to_owned(), verdict)).collect()
     }
 
-    /// Sets the lag of each instance's owner, and the reason of each route that the table has only kept while it is stale.
+    /// Sets the lag of each instance's owner.
     pub(crate) fn add_owner_lags(&self, mut instances: Vec<ExplainedInstance>) -> Vec<ExplainedInstance> {
         for instance in &mut instances {
             let member = self.node.get_member(NodeId::from_name(&instance.node));
             instance.lag_ms = member.as_ref().and_then(get_lag_ms);
-            if instance.routable && member.is_some_and(|member| !member.is_alive) {
-                instance.reason = format!(
-                    "this is only a last known route: the agent has not heard from {} since its own restart or pause",
-                    instance.node
-                );
-            }
         }
         instances
     }

@@ -121,7 +121,9 @@ fn describe_verdict(verdict: Verdict, node: &str, row: &Row<'_>) -> String {
         Verdict::Dead => format!("the owner {node} is dead: its heartbeats have stopped"),
         Verdict::Drained => format!("the owner {node} is drained"),
         Verdict::Masked | Verdict::Unknown => {
-            format!("the owner {node} is masked: this node has not caught up with it")
+            format!(
+                "the owner {node} is masked: this node has not caught up with it, so the row is at most a last known route"
+            )
         }
         Verdict::HostRebooted => format!("the host of {node} rebooted, and the row has not been written since"),
         Verdict::Expired | Verdict::Unhealthy if Health::decode(row.health).is_in_doubt() => {

@@ -97,7 +97,7 @@ impl Watcher {
     }
 
     async fn send_snapshot(&self, queue: &WatchQueue) -> Result<(), StreamError> {
-        let filter = RowFilter { app: self.app.clone(), ..RowFilter::default() };
+        let filter = RowFilter { app: self.app.clone(), reports_freshness: true, ..RowFilter::default() };
         let mut scan = Scan::start(self.api.agent.clone(), filter)?;
         while let Some(batch) = scan.read_batch().await? {
             let owners = || batch.copies.iter().map(|copy| &copy.pages[0].owner);
