@@ -17,7 +17,8 @@ client is connected. One that commits long after its client has gone leaves its 
 
 An expiry that overtakes a stalled write leaves a gap in the versions, and that made every server's empty answers stale for the whole
 stall. Such a write is now abandoned after 1 s, so that a new epoch closes the gap. Renewals then had to pass the abandoned write, or a
-client that renews row by row would wait for it. They do, unless a queued write changes one of their rows.
+client that renews row by row would wait for it. They do, unless a queued write changes one of their rows. And a write now releases its
+socket once its client has closed it: after 4,096 timeouts during one stall, no renewal could connect.
 
 Two neighbors of the same kind went with it. A refused stop, or a refused move to another address, no longer renews the stored
 row, which an orchestrator's retries on a full disk did without end. And a step now ends with the last slice of a large plan, so that

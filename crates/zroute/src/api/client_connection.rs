@@ -104,6 +104,16 @@ impl ClientConnection {
         }
     }
 
+    /// Returns soon after the client has closed the connection. It must follow [`Self::lock_if_connected`].
+    pub(super) async fn wait_until_closed(&self) {
+        loop {
+            sleep(END_OF_INPUT_POLL_INTERVAL).await;
+            if matches!(self.lock_state().probe_client(), Ok(Some(false)) | Err(_)) {
+                return;
+            }
+        }
+    }
+
     /// Locks `mutex`, unless the client has disconnected. Whatever it sends after disconnecting thus gets `mutex` later.
     ///
     /// It joins the queue of `mutex` and then probes, so the probes of all queued requests overlap. A request may call it once.

@@ -161,8 +161,14 @@ async fn submit_write(
     let submission_guard = client.lock_if_connected(&api.submission_lock).await?;
     agent.protocol.send_command(|driver| driver.submit_write(write, Box::new(report_result))).await?;
     drop(submission_guard);
-    let result =
-        run_with_guard(receiver, body_permit, sleep(BODY_PERMIT_TIMEOUT)).await.map_err(|_| ProtocolStopped)?;
+    let result = tokio::select! {
+        result = run_with_guard(receiver, body_permit, sleep(BODY_PERMIT_TIMEOUT)) => result.map_err(|_| ProtocolStopped)?,
+        // On a stalled disk, the sockets of clients that have timed out would otherwise use up the connections.
+        () = client.wait_until_closed() => {
+            let message = "the client closed its connection before the reply; the write may still commit";
+            return Err(ApiError::new(StatusCode::REQUEST_TIMEOUT, "timeout", message));
+        }
+    };
     timer.observe_duration();
     let version = result.map_err(|error| quarantine_write(agent, convert_write_error(error), b""))?;
     Ok(Json(WriteResult { version }))

@@ -87,3 +87,27 @@ async fn client_that_has_closed_only_its_sending_side_gets_each_response() {
     }
     assert_eq!(agent.get_route_ids("web").await, ["a", "b", "c"]);
 }
+
+#[tokio::test]
+async fn write_that_waits_for_the_disk_releases_a_closed_connection_and_answers_a_half_closed_one() {
+    let agent = TestAgent::new("nrt-1").with_flag("bootstrap", true);
+    let stall_path = agent.get_path("stall");
+    let agent = agent.with_flag("disk-stall-file", stall_path.display()).start().await;
+    std::fs::write(&stall_path, "").unwrap();
+    let [closed, mut half_closed] = ["a", "b"].map(|id| {
+        let mut stream = TcpStream::connect(&agent.status.api_address).unwrap();
+        stream.write_all(format_start(id).as_bytes()).unwrap();
+        stream
+    });
+    agent.wait_for_warning("disk has not completed").await;
+    half_closed.shutdown(Shutdown::Write).unwrap();
+    drop(closed);
+    let expected_line = "zroute_http_responses_total{status=\"408\"} 1\n";
+    wait_until("one request has ended", async || agent.client.get_metrics().await.unwrap().contains(expected_line))
+        .await;
+
+    std::fs::remove_file(&stall_path).unwrap();
+    let mut text = String::new();
+    half_closed.read_to_string(&mut text).unwrap();
+    assert!(text.starts_with("HTTP/1.1 200 OK"), "{text}");
+}
