@@ -12,10 +12,15 @@ use crate::environment::Environment;
 use crate::fixture::{START, UNIX_TIME_US, create_address};
 use crate::state::Liveness;
 
-/// Migrates the table after a process that was killed when it had converted `converted_count` owners.
-fn migrate_released_table(converted_count: u16) -> Writer {
+fn copy_released_table() -> tempfile::NamedTempFile {
     let mut file = tempfile::NamedTempFile::new().unwrap();
     file.write_all(include_bytes!("../../../../../tests/support/table-0.2.0")).unwrap();
+    file
+}
+
+/// Migrates the table after a process that was killed when it had converted `converted_count` owners.
+fn migrate_released_table(converted_count: u16) -> Writer {
+    let file = copy_released_table();
     let mut table = Writer::reopen(&file).unwrap();
     (0..converted_count).for_each(|index| migrate_owner(&mut table, OwnerIndex(index)).unwrap());
     drop(table);
@@ -58,5 +63,23 @@ fn released_table_is_resumed_whole_also_after_an_interrupted_migration() {
         }
         let routes = table.create_reader().unwrap().lookup("web", 8).or_else(LookupError::into_last_known).unwrap();
         assert_eq!(Vec::from_iter(routes.iter().map(|route| route.id())), ["own-1", "live-1"]);
+    }
+}
+
+#[test]
+fn migration_without_space_fails_and_continues_later() {
+    let file = copy_released_table();
+    let mut table = Writer::reopen(&file).unwrap();
+    table.set_capacity_limit(Some(0));
+    (0..1 << 18).rev().step_by(8).find(|&length| table.allocate_owner_archive(OwnerIndex(0), length).is_ok()).unwrap();
+    migrate_saved_state(&mut table).unwrap_err();
+    drop(table);
+
+    let (mut table, expected) = (Writer::reopen(&file).unwrap(), migrate_released_table(0));
+    migrate_saved_state(&mut table).unwrap();
+    assert_eq!((table.get_table_state(), table.get_total_row_count()), (expected.get_table_state(), 5));
+    for index in (0..3).map(OwnerIndex) {
+        assert_eq!(table.get_owner_state(index), expected.get_owner_state(index));
+        assert!(table.iter_owner_journal(index).eq(expected.iter_owner_journal(index)));
     }
 }
