@@ -11,6 +11,14 @@ had shown as stopped is routed again, and a later row is lost.
 changes, and keeps its rows unroutable until they are written again, as after a reboot. That costs the routes of instances that still run, and
 `zroute explain` gives a reboot as the reason.
 
+A model that tested the runbook found three ways past that fix:
+
+| Trigger | Cause | Fix |
+| --- | --- | --- |
+| A restart before the first epoch | The owner had replaced the marker, and stored nothing | Later records repeat the removal's version, and each start compares with it once it has recovered |
+| An absent peer returns with a row from before the stop | Only the backup's versions were unroutable | The minimum is the removal's version |
+| The backup is restored a second time | Recovery took the rows for routable ones of this boot, and gave them new versions | A version that any history of this boot has unrouted stays so |
+
 **Why no rule helps after reboots.** Every disk and table is then as it would be if the write had never been made. The fleet must answer the same in
 both cases, and in the second the instance is running.
 
@@ -22,3 +30,4 @@ both cases, and in the second the instance is running.
 If the owner's host has rebooted too, its rows are unroutable until they are written again, so no stop is undone.
 
 **Test.** `tests/faults/stop_is_undone_after_disk_loss_and_peer_reboots.py` holds with `--remove`, and is expected to fail without.
+`removed_server_backup_undoes_stop_after_restart.py`, also with `--second-restore`, and `removed_server_recovers_row_from_before_stop.py` failed before the later fixes.

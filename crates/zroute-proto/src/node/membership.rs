@@ -347,9 +347,7 @@ impl Node {
             let version_end = entry.removed_version_end.max(self.topology[self.env.own_index].removed_version_end);
             self.topology.set_removed_version_end(self.env.own_index, version_end);
         }
-        if entry.is_removed {
-            self.with_writer(|writer, cx| writer.observe_removal(cx, entry));
-        }
+        self.with_writer(|writer, cx| writer.observe_removal(cx, entry));
         self.with_writer(|writer, cx| writer.recover_drain(cx, entry.record.drain));
         if let Some(DuplicateName { must_fence }) =
             self.with_topology(|topology, cx| topology.supersede_entry(cx, entry))

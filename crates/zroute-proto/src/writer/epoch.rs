@@ -69,6 +69,8 @@ pub(super) struct EpochState {
     withdrawn_rows: WithdrawnRows,
     /// A removal of this node's name before the start has purged the rows below this version.
     removed_version_end: u64,
+    /// The same for any earlier removal too, since which the name may have run. It is 0 from the first epoch on.
+    purged_version_end: u64,
     /// A snapshot to recover before the next epoch.
     recovery_snapshot: Option<Snapshot>,
     recovery_request: Option<RecoveryRequest>,
@@ -94,6 +96,22 @@ impl EpochState {
     pub(super) fn abandon_versions(&mut self, end: u64) {
         self.min_start = self.min_start.max(end);
         (self.has_abandoned_versions, self.is_epoch_requested) = (true, true);
+    }
+}
+
+/// Unroutes the rows below `purged_version_end` if this node lacks the last change that a removal has purged. The purged
+/// changes may have stopped any of them.
+fn unroute_outdated_rows(cx: &mut Context<'_>, purged_version_end: u64) {
+    let replica = &cx.replicas[cx.env.own_index].replica;
+    if replica.epoch.min_routable_version < purged_version_end
+        && !replica.versions.is_empty()
+        && !replica.versions.contains(purged_version_end - 1)
+    {
+        cx.replicas.set_own_epoch(cx.env, Epoch { min_routable_version: purged_version_end, ..replica.epoch });
+        cx.replicas.commit_rows(cx.env, cx.env.own_index);
+        tracing::warn!(
+            "the log lacks changes that a removal has purged, so its rows are unroutable until written again"
+        );
     }
 }
 
@@ -276,28 +294,25 @@ impl LocalWriter {
         tracing::warn!(entry_count = snapshot.held.count_versions(), "recovered changes that the log lacked");
     }
 
-    /// Keeps a start from recovering the rows and the drain state that the removal `marker` of its name has purged.
-    pub(crate) fn observe_removal(&mut self, cx: &mut Context<'_>, marker: &MapEntry) {
-        if cx.state.get_phase() != Phase::Joining || marker.removed_version_end > MAX_PEER_VERSION {
+    /// Keeps a start from recovering the rows and the drain state that a removal of its name has purged.
+    ///
+    /// `entry` is the removal's marker, or any other entry of this node's name, which repeats its version.
+    pub(crate) fn observe_removal(&mut self, cx: &mut Context<'_>, entry: &MapEntry) {
+        if cx.state.get_phase() != Phase::Joining || entry.removed_version_end > MAX_PEER_VERSION {
             return;
         }
         let epochs = &mut self.epochs;
-        epochs.removed_version_end = epochs.removed_version_end.max(marker.removed_version_end);
-        epochs.min_start = epochs.min_start.max(marker.removed_version_end);
-        let replica = &cx.replicas[cx.env.own_index].replica;
-        let min_routable_version = replica.versions.get_end();
-        if (replica.epoch.min_routable_version + 1..marker.removed_version_end).contains(&min_routable_version) {
-            // The removal has purged changes that the disk lacks, and they may have stopped any of its rows.
-            cx.replicas.set_own_epoch(cx.env, Epoch { min_routable_version, ..replica.epoch });
-            cx.replicas.commit_rows(cx.env, cx.env.own_index);
-            tracing::warn!(
-                "the log lacks changes that a removal has purged, so its rows are unroutable until written again"
-            );
+        epochs.purged_version_end = epochs.purged_version_end.max(entry.removed_version_end);
+        epochs.min_start = epochs.min_start.max(entry.removed_version_end);
+        if !entry.is_removed {
+            return;
         }
+        epochs.removed_version_end = epochs.removed_version_end.max(entry.removed_version_end);
+        unroute_outdated_rows(cx, entry.removed_version_end);
         // Peers keep the highest drain state, so this node's own must move above the marker's.
         let drain = cx.replicas[cx.env.own_index].drain;
-        if marker.record.drain > drain {
-            self.recover_drain(cx, DrainState { sequence: marker.record.drain.sequence + 1, ..drain });
+        if entry.record.drain > drain {
+            self.recover_drain(cx, DrainState { sequence: entry.record.drain.sequence + 1, ..drain });
         }
     }
 
@@ -419,6 +434,7 @@ impl LocalWriter {
     /// epoch is acknowledged before its checkpoint.
     pub(crate) fn open_epoch(&mut self, cx: &mut Context<'_>) {
         cx.replicas.record_own_removal(cx.env, self.epochs.removed_version_end);
+        unroute_outdated_rows(cx, std::mem::take(&mut self.epochs.purged_version_end));
         self.announce_bulk(cx);
         let epoch = self.prepare_epoch(cx);
         let (start, epochs) = (epoch.start, &mut self.epochs);
