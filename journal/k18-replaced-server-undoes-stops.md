@@ -47,12 +47,14 @@ version or in the future, leaves the order to the versions. So does a row of an 
 | Keep times only on the owner | The host that exits leaves its history to peers |
 | Encode the time in each change of a request | The largest legal write would no longer fit, and a large write would be copied |
 
+The first version added a column to compressed blocks, and so took every larger log of 0.2.0 for corrupt. The golden logs were too small to be compressed.
+
 **Cost.** 6 bytes for each row of the table, 8 for each tombstone, and 6 for each transaction before compression. The log has format 3, which 0.2.0 cannot
 read. One case is worse: after a disk loss that no reachable peer reveals, a clock that is behind by less than the previous run's length lets a lost write
 win, if the clock has passed that write's time at the recovery. It looks exactly like two concurrent hosts.
 
 **What remains.** Two writes that are closer together than the hosts' clocks differ can swap. A write that repeats a row unchanged takes no version, and
-so no time.
+so no time; otherwise every renewal would use the disk and the network. `repeated_stop_wins_over_an_earlier_start_on_the_other_host` is expected to fail.
 
 A drain state does not say which history it continues. If the replacement's clock is ahead by more than its run time, an
 earlier drain or undrain of the returning server wins. Over 64 deletes on the replacement put the rows that the other wrote during the cut

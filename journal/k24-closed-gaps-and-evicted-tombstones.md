@@ -15,6 +15,7 @@ no deletes before it has recovered.
 
 **What remains.** Beside a majority that lacks the lost writes, both bounds can still be reached. Rows below the floor are now
 [kept in doubt](k23-overwrites-taken-for-deletes.md#rows-in-doubt-are-kept). Changes in a closed gap are still dropped, since their holder cannot tell that the owner lacks them.
+A head of bounded size cannot list every gap. `lost_row_is_recovered_after_more_restarts_than_version_ranges` is expected to fail.
 
 **Cost.** Heads have up to 128 ranges instead of 96.
 

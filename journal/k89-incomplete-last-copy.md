@@ -7,12 +7,14 @@ And rows that an owner has recovered onto a stalled disk vanish if it and all ho
 
 **Cause.** In both cases no complete copy remains, as in [K27](k27-every-copy-destroyed.md).
 
-| Option | Why not |
+| Attempt | Result in the simulator |
 | --- | --- |
-| Recover from the loaded pages | A page ends at any version, so a transaction would be applied in part. Pages also have the lowest versions, so they cannot tell whether a backup's other rows were stopped since |
-| Mask recovered rows until they are on disk | It saves no row, since the disk stores none. Peers have shown them already, and a stalled disk would unroute a healthy server |
+| When the owner asks, record the versions of the loaded pages and answer with them | The owner shows a transaction of 200 rows up to the 104th, which breaks atomicity. Ending at a whole transaction would not help: an earlier one lacks the rows that unloaded versions have overwritten, and a backup would take those for deleted |
+| Let the start wait for the disk without a limit | Four tests fail, three of them because a healthy server with a stalled disk has no routes. It cannot save a row, since that disk stores none |
+
+Neither was kept.
 
 A start waits up to 3 s for recovered rows to reach the disk, and acknowledges no write before they have.
 
 **Tests.** `recovered_rows_that_a_stalled_disk_never_stores_are_lost_with_their_last_holder` and `regressions::unfinished_loads` run these cases.
-`rows_recovered_onto_a_stalled_disk_survive_the_loss_of_all_tables` is expected to fail.
+`rows_recovered_onto_a_stalled_disk_survive_the_loss_of_all_tables` and `rows_of_an_unfinished_first_load_survive_the_loss_of_their_owner` are expected to fail.

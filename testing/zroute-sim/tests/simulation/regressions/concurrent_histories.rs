@@ -103,3 +103,14 @@ fn later_drain_on_the_original_host_wins() -> TestResult {
         assert!(MAJORITY.iter().all(|observer| simulation.find_member(*observer, ORIGINAL).unwrap().is_drained));
     })
 }
+
+#[test]
+#[should_panic(expected = "left: [Some(Running)]")]
+fn repeated_stop_wins_over_an_earlier_start_on_the_other_host() {
+    let writes = [
+        (ORIGINAL, create_write(&[Some(Stopped)])),
+        (REPLACEMENT, create_write(&[Some(Running)])),
+        (ORIGINAL, ClientWrite::Repeat(vec![0])),
+    ];
+    check_union(&writes, |simulation, _| assert_states(simulation, &[Some(Stopped)])).unwrap();
+}

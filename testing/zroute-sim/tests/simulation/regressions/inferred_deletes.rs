@@ -92,6 +92,23 @@ fn lost_stop_is_recovered_after_sixty_restarts_and_a_lost_table() -> TestResult 
 }
 
 #[test]
+#[should_panic(expected = "which was not deleted")]
+fn lost_row_is_recovered_after_more_restarts_than_version_ranges() {
+    let scenario = |simulation: &mut Simulation| {
+        lose_write(simulation, ClientWrite::set_state([2], State::Running), 0)?;
+        for _ in 0..4 {
+            add_version_ranges(simulation, 35, 3)?;
+            simulation.apply_action(Action::Kill(OWNER))?;
+            simulation.apply_action(Action::DeleteTable(OWNER))?;
+            simulation.apply_action(Action::Start(OWNER, DiskState::Current))?;
+            simulation.run_until_converged()?;
+        }
+        simulation.heal_paths(0).map(drop)
+    };
+    run_scenario(REGIONS, scenario).unwrap();
+}
+
+#[test]
 fn restart_after_unsaved_verdicts_drops_no_lost_row() -> TestResult {
     run_scenario(REGIONS, |simulation| {
         let check = Some(Check { http_path: None, interval_seconds: 1 });

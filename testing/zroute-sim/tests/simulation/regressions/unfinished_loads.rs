@@ -75,8 +75,8 @@ fn rollback_that_finds_the_table_full_succeeds_once_there_is_space() -> TestResu
     })
 }
 
-#[test]
-fn owner_recovers_no_part_of_a_first_load() -> TestResult {
+/// Destroys the disk and table of [`OWNER`] during the first load of its only peer, and calls `check` after its start.
+fn interrupt_first_load(check: impl Fn(&Simulation)) -> TestResult {
     run_with_small_pages(|simulation| {
         write_all_rows(simulation)?;
         simulation.restart_agent(HOLDER, DiskState::Empty)?;
@@ -85,9 +85,22 @@ fn owner_recovers_no_part_of_a_first_load() -> TestResult {
         simulation.run_for(seconds(25.0))?;
         simulation.apply_action(Action::Start(OWNER, DiskState::Empty))?;
         simulation.run_until_converged()?;
-        assert_eq!(simulation.get_held_keys(OWNER, OWNER), []);
+        check(simulation);
         Ok(())
     })
+}
+
+#[test]
+fn owner_recovers_no_part_of_a_first_load() -> TestResult {
+    interrupt_first_load(|simulation| assert_eq!(simulation.get_held_keys(OWNER, OWNER), []))
+}
+
+#[test]
+#[should_panic(expected = "the loaded rows are lost")]
+fn rows_of_an_unfinished_first_load_survive_the_loss_of_their_owner() {
+    let check =
+        |simulation: &Simulation| assert!(simulation.find_row(OWNER, OWNER, 0).is_some(), "the loaded rows are lost");
+    interrupt_first_load(check).unwrap();
 }
 
 #[test]
