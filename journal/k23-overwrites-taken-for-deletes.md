@@ -27,6 +27,8 @@ one delete suffices, if the answering peer has caught up by a snapshot.
 floor had stood for all three. A row in doubt stays with the client's content, and gets a verdict that only a write ends. The bounds have
 [times](k18-replaced-server-undoes-stops.md#write-times), so a row that was written after the last delete is not in doubt.
 
+A property test then found that a third history's write replaced a row in doubt and was routed, although it was older than the delete too. It now inherits the doubt.
+
 That deleted two rules: the one that let a later history replace the log, which also dropped an acknowledged last write, and the checkpoint and rollback of the floor for a replacement.
 The simulator no longer excuses a vanished row. After two disk losses and a delete it accepts a row that is marked as in doubt.
 

@@ -19,6 +19,11 @@ use crate::encoding::HashSet;
 use crate::limits::VERSION_LIMIT;
 use crate::storage::Usage;
 
+/// Unlike any other row, one in doubt does not prove that no delete of its key has followed.
+fn is_in_doubt(change: &Change<'_>) -> bool {
+    change.content.is_some_and(|content| Health::decode(content.health).is_in_doubt())
+}
+
 /// What the union with another history depends on, besides the entries.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct UnionContext<'a> {
@@ -167,7 +172,8 @@ impl Replica {
         let (write, own) = (Stamp::from_change(version, &change), self.find_write(store, change.id));
         let row = store.get_table(self.index).get_row(self.index, change.id);
         let is_own_higher = row.map(|row| row.version).or(own.map(|own| own.version)) > Some(version);
-        let is_later = |own: Stamp| match own.version == write.version {
+        let is_same_write = own.is_some_and(|own| own.version == write.version);
+        let is_later = |own: Stamp| match is_same_write {
             true => is_own_higher,
             false => is_later_write((own, &self.versions), (write, other.versions), now_ms),
         };
@@ -177,7 +183,12 @@ impl Replica {
             if self.versions.contains(version) || (row.is_none() && history.has_deleted(write, other, now_ms)) {
                 return;
             } else if own.is_some_and(is_later) || history.has_replaced(write, other, now_ms) {
-                if let Some(row) = row.filter(|_| !is_own_higher) {
+                let Some(row) = row else { return };
+                if is_in_doubt(&change)
+                    && (is_same_write || other.may_have_deleted(Stamp::from_row(&row), history, now_ms))
+                {
+                    winners.push_in_doubt(&row.into(), row.version, own);
+                } else if !is_own_higher {
                     winners.push(&row.into(), row.version, own);
                 }
                 return;
@@ -187,7 +198,9 @@ impl Replica {
             self.tombstones.remove(change.id);
             self.write_row(store, change.id, None);
             self.apply_change(store, version, change);
-        } else if row.is_none() && history.may_have_deleted(write, other, now_ms) {
+        } else if row.is_none_or(|row| is_in_doubt(&row.into()))
+            && (is_same_write || history.may_have_deleted(write, other, now_ms))
+        {
             winners.push_in_doubt(&change, version, own);
         } else if is_own_higher {
             winners.push(&change, version, own);

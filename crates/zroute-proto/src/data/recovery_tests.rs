@@ -26,6 +26,7 @@ type Weights = BTreeMap<String, u16>;
 struct Owner {
     replica: Replica,
     store: Store,
+    tombstone_floor: Stamp,
 }
 
 impl Owner {
@@ -34,7 +35,7 @@ impl Owner {
         let region = table.add_region("nrt").unwrap();
         let index = table.add_owner("owner", region).unwrap();
         table.reserve(100, 10_000).unwrap();
-        Self { replica: Replica::new(NodeId(1), index), store: Store::new(table) }
+        Self { replica: Replica::new(NodeId(1), index), store: Store::new(table), tombstone_floor: Stamp::default() }
     }
 
     /// Runs `steps` in the epoch `start`, and records the clients' writes in `expected`.
@@ -71,9 +72,17 @@ impl Owner {
             Vec::from_iter(self.iter_rows().chain(peer.iter_rows()).map(|row| (row.id.to_owned(), row.version)));
         let snapshot = peer.replica.build_snapshot(&peer.store, &VersionSet::default(), peer.replica.get_watermark());
         let mut winners = Winners::default();
-        self.replica.recover(&mut self.store, &snapshot, HashSet::default(), &mut Stamp::default(), 0, &mut winners);
+        self.replica.recover(
+            &mut self.store,
+            &snapshot,
+            HashSet::default(),
+            &mut self.tombstone_floor,
+            0,
+            &mut winners,
+        );
         let boot = CurrentBoot::new(0, [(self.replica.epoch, &self.replica.versions)]);
-        self.replica.rewrite_winners(&mut self.store, winners, 4000, &boot);
+        let first_version = self.replica.versions.get_end().max(4000);
+        self.replica.rewrite_winners(&mut self.store, winners, first_version, &boot);
         for (id, version) in previous {
             assert!(self.store.table.get_row(self.replica.index, &id).is_none_or(|row| row.version >= version));
         }
@@ -116,5 +125,21 @@ proptest! {
         let mut rows = lost.recover_from(&later);
         rows.retain(|id, _| expected.contains_key(id) || !lost.is_in_doubt(id));
         prop_assert_eq!(rows, expected);
+    }
+}
+
+#[test]
+fn write_between_a_row_in_doubt_and_the_forgotten_delete_is_in_doubt_too() {
+    let run_history = |start, operation| {
+        let mut owner = Owner::new();
+        owner.run_epoch(start, &[(0, operation)], &mut Weights::new());
+        owner
+    };
+    for is_owner_in_doubt in [true, false] {
+        let (mut first, second) = (run_history(1000, Operation::Write), run_history(2000, Operation::Write));
+        first.recover_from(&run_history(3000, Operation::Delete));
+        let (mut owner, peer) = if is_owner_in_doubt { (first, second) } else { (second, first) };
+        assert_eq!(owner.recover_from(&peer)[KEYS[0]], 2000);
+        assert!(owner.is_in_doubt(KEYS[0]), "is_owner_in_doubt {is_owner_in_doubt}");
     }
 }
