@@ -15,6 +15,13 @@ takes over, or the owner dies as in a cut. A full Noise packet was 11 bytes shor
 Padding every hello of a new link for one round trip added 0.1 to 0.2 copies to the heal in `missed_rows_cross_into_a_region_about_once_after_a_ten_minute_cut`.
 Now only the first is padded, a node ignores hellos and heartbeats until it has had a padded one, and a standby link is tested only while it is in use.
 
+If only one direction dropped large packets, the sender still heard its neighbor and kept sending heartbeats until the link closed. The stopped instance stayed fresh for 16 to 19 s.
+A node now ignores a link's heartbeats once it has asked for padding for 1.5 s and heard no hello. Counting only padded hellos
+killed healthy members on paths with a longer round trip, in two tests of the simulator.
+
+**What remains.** Such a path counts as cut only after up to 7 s, so the script measures 13.0 to 15.3 s of fresh routes, where a full cut takes 7 s.
+`--like-full-cut` shows that. Only padding every hello would remove the difference; that was not tried.
+
 **Rejected, by reasoning.**
 
 | Option | Why not |

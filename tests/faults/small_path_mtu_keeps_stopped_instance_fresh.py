@@ -7,6 +7,7 @@ Trigger: the MTU between two regions falls to 1,200 bytes. An owner then stops a
 Expected: within 30 s the other region has the stop, or gives no fresh route to the instance.
 Got: fresh routes to it and fresh empty answers for the new app until the path is repaired. Hellos and heartbeats pass,
 the streams stall without a timeout, and an overdue fetch neither masks the owner nor appears in `zroute status`.
+--like-full-cut allows only 10 s, in which a full cut ends the route.
 --one-way lowers it only toward the observers.
 --one-byte-short sets the MTU to 1,259 bytes, one below the largest packet. --control sets it to 1,280 bytes.
 """
@@ -20,6 +21,7 @@ from membership_delay import DelayedNetwork
 from membership_support import get_answers, measure_wait
 
 MTU = 1280 if "--control" in sys.argv else 1259 if "--one-byte-short" in sys.argv else 1200
+TIMEOUT_S = 10 if "--like-full-cut" in sys.argv else 30
 
 # The TUN device segments the offloaded batches, so that nftables sees the length of each packet.
 DelayedNetwork()
@@ -33,7 +35,7 @@ with Fleet(4, ("nrt", "syd")) as fleet:
     fleet.drop_packets(owners, observers, f"meta length > {MTU}")
     changes = [make_upsert(f"api-{index}", "api", metadata={"image": os.urandom(64).hex()}) for index in range(299)]
     owners[0].commit_changes([*changes, make_upsert("web-1", "web", "stopped")])
-    elapsed_s = measure_wait(lambda: ["web-1"] not in get_answers(observers, "web").values(), 30)
+    elapsed_s = measure_wait(lambda: ["web-1"] not in get_answers(observers, "web").values(), TIMEOUT_S)
     report_result(
         elapsed_s is None,
         f"fresh routes to the stopped instance: {get_answers(observers, 'web')}; "

@@ -99,9 +99,17 @@ fn link_that_drops_only_the_largest_datagrams_stops_working() {
     let (mut elapsed, step) = (millis(0), millis(10));
     let detection_time = PADDING_INTERVAL + 2 * HELLO_INTERVAL + 2 * SILENCE_TIMEOUT;
     for (max_bytes, is_working) in [(MAX_DATAGRAM_BYTES, true), (MAX_DATAGRAM_BYTES - 1, false)] {
-        let (end, mut padded_count) = (elapsed + detection_time, 0);
+        let (end, mut padded_count, mut last_working_time) = (elapsed + detection_time, 0, elapsed);
         while elapsed < end {
             elapsed += step;
+            if fixtures[1].links.is_link_working(CONNECTION) {
+                last_working_time = elapsed;
+            }
+            let accepts_heartbeats = fixtures[1].links.has_received_padding(CONNECTION);
+            assert!(
+                !accepts_heartbeats || elapsed < last_working_time + SILENCE_TIMEOUT,
+                "heartbeats outlast the link"
+            );
             for (source, max_bytes) in [(0, max_bytes), (1, MAX_DATAGRAM_BYTES)] {
                 let datagrams = fixtures[source].run_link_timers(elapsed).datagrams;
                 let Fixture { env, links, detector, .. } = &mut fixtures[1 - source];
