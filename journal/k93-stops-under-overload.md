@@ -1,12 +1,40 @@
-# Stops are late under overload
+# Stops were late under overload
 
-**Open.** Found by the model that measured [congestion control](congestion-control.md#the-backlog-of-stops).
+**Partly fixed.** Found by the model that measured [congestion control](congestion-control.md#the-backlog-of-stops). All figures are simulated.
 
-**Symptom.** With the command of `overloaded_links_delay_only_ordinary_changes`, the slowest stop took 2.1, 3.5 and 7.5 s in 3 of 12 seeds, simulated.
+**Symptoms.** With the command of `overloaded_links_delay_only_ordinary_changes`, where the stops fit the links, the slowest took 2.3 and 8.7 s in 2 of 20 seeds.
+With that of `stops_beyond_the_link_capacity_cause_no_congestion_collapse`, about one seed in 15 dropped 300,000 to 600,000 packets instead of 70,000.
 
-**What failed.** Two changes left those three figures exactly as they were, alone and together: a backlog of 10 s for stops instead of 2 s,
-and no ordinary transaction while stops lack credit. So shedding is not the cause in these seeds. The cause is not traced.
+## Causes
 
-**A related tail.** The command of `stops_beyond_the_link_capacity_cause_no_congestion_collapse` drops about 70,000 packets in most seeds. One seed of 20 exceeded
-the test's 200,000 at 26a8a18, with 292,000, and one of 20 at bd1ba9f, with 618,000. No route flapped. Suppressing standby subscriptions while a link has a
-standing queue lowered the latter to 228,000 in one run, and was not kept.
+| Cause | Evidence | Fix |
+| --- | --- | --- |
+| A node sent to its links in a fixed order, and a full queue drops the end of each burst. The last links lost their stops, while the others kept sending ordinary changes | In four seeds, all abandoned datagrams were those of the same two children | The order starts at a pseudorandom link. The transport no longer sorts datagrams by connection |
+| Stops shared a pack with ordinary changes, and a pack needs all its fragments | The third row below | Stops have their own packs |
+| Retransmissions of ordinary changes used the rate of waiting stops | Read in the code | They wait for the stops |
+| Congestion causes failovers, and each new link or subscription sent at the full rate for 0.8 s or more, which caused the next failover | In a collapse, most bytes were on links without a severe report | A new stream starts at the median rate of the severely congested links, if there are several |
+
+| Slowest stop | Seeds above 2 s, of 20 | Maximum |
+| --- | --- | --- |
+| Before | 2 | 8.7 s |
+| A varying order | 1 | 2.5 s |
+| Also separate packs | 0 | 1.8 s |
+| All four, on a later history | 1 | 10.0 s |
+
+With all four, the second command drops 42,000 to 76,000 packets in 25 seeds.
+
+## What failed
+
+| Attempt | Result |
+| --- | --- |
+| A backlog of 10 s for stops, alone | No change, since those stops were lost and not shed |
+| No standby subscription while a link has a standing queue | One collapse fell from 618,000 to 228,000 drops |
+| A severe report lowers the rate of stops by a quarter at most | No shedding, and the same delays |
+| Heavy loss counts as congestion with fewer than 16 arrivals | No clear gain in 10 seeds |
+
+**Cost.** A flush with stops has two packs, which compress slightly worse. A failover on a node with two severely congested links starts slowly, for about 2 s.
+
+**What remains.** If the stops alone exceed a link or a processor, they wait until the overload ends: 19 s for one of 10 s. Only more capacity changes that.
+
+**Tests.** `link/overload_tests.rs`, `loss_of_ordinary_items_delays_no_stop_of_the_same_flush`, `no_ordinary_item_is_retransmitted_while_stops_wait_for_the_rate` and
+`datagrams_of_different_connections_leave_in_the_order_of_their_submission`. Each failed without its fix. `stops_beyond_the_link_capacity_arrive_in_two_seconds` is expected to fail.

@@ -1,6 +1,7 @@
 //! Noise datagrams between `send_datagram` and `flush`.
 //!
 //! Encryption waits for the flush, so that a burst for one peer can be padded to one size and sent in one system call.
+//! Datagrams leave in the caller's order, which decides whose are dropped by a full queue on the path.
 
 use zroute_network::{ConnectionId, MAX_DATAGRAM_BYTES};
 
@@ -42,7 +43,6 @@ impl DatagramQueue {
         if self.entries.is_empty() {
             return;
         }
-        self.entries.sort_by_key(|entry| entry.connection);
         let max_batch_packets = egress.socket.get_max_batch_packets();
         let batches = self
             .entries

@@ -4,6 +4,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
+use smallvec::SmallVec;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::LinkSet;
 use super::connection::{Direction, Link};
@@ -41,6 +43,17 @@ pub(crate) fn get_flush_timer(direction: Direction) -> Timer {
         Direction::Down => Timer::FlushDown,
         Direction::Across => Timer::FlushAcross,
     }
+}
+
+/// Returns `links` in the order in which they send at `now`, from a pseudorandom offset.
+///
+/// A full queue drops the end of each burst. In a fixed order only the last links would see loss, and they would slow
+/// even their stops while the others kept sending ordinary transactions at the full rate.
+pub(super) fn rotate_links<T>(now: Time, links: impl Iterator<Item = T>) -> SmallVec<[T; 16]> {
+    let mut links = SmallVec::from_iter(links);
+    let offset = xxh3_64(&now.as_nanos().to_le_bytes()) % links.len().max(1) as u64;
+    links.rotate_left(offset as usize);
+    links
 }
 
 /// The numbered datagrams of an ordinary or a standby link, and the timer that repairs them.
@@ -137,6 +150,21 @@ impl LinkSet {
         }
     }
 
+    /// Starts a stream at the median rate of the severely congested links, if there are several.
+    ///
+    /// Their bottleneck is then probably this node's own. Congestion causes failovers, and a new stream at the full rate
+    /// would cause the next one before its own reports became severe.
+    pub(super) fn inherit_rate_limit(&mut self, now: Time, connection: ConnectionId) {
+        let links = self.links.values().filter(|link| link.is_working);
+        let mut limits = Vec::from_iter(links.filter_map(|link| link.sender.get_stop_rate_limit(now)));
+        limits.sort_unstable();
+        if limits.len() > 1
+            && let Some(stream) = self.get_stream(connection)
+        {
+            stream.sender.limit_rate(now, limits[limits.len() / 2]);
+        }
+    }
+
     pub(crate) fn take_shed_owners(&mut self, connection: ConnectionId) -> BTreeSet<NodeId> {
         self.links.get_mut(&connection).map(|link| link.sender.take_shed_owners()).unwrap_or_default()
     }
@@ -197,6 +225,7 @@ impl LinkSet {
         connection: ConnectionId,
         items: impl Iterator<Item = (Bytes, Priority)>,
     ) {
+        self.inherit_rate_limit(env.now, connection);
         if let Some(link) = self.standby.get_link_mut(connection) {
             items.for_each(|(item, priority)| link.sender.push_item(&item, priority));
             return env.timers.schedule(Timer::Standby, env.now);
@@ -218,18 +247,17 @@ impl LinkSet {
             let tail_delay = if direction == Direction::Across { CROSS_TAIL_DELAY } else { REGION_TAIL_DELAY };
             let links = self.links.values().filter(|link| link.is_working && link.get_direction() == Some(direction));
             let max_rtt = links.map(|link| link.rtt.get()).max().unwrap_or_default();
-            for (&connection, link) in &mut self.links {
-                if let Some(peer) = link.peer.filter(|peer| peer.direction == direction) {
-                    if direction == Direction::Across
-                        && let Some(due_at) = link.defer_flush(env, max_rtt)
-                    {
-                        env.timers.schedule(Timer::FlushAcross, due_at);
-                        continue;
-                    }
-                    let send = |datagram: &[u8]| network.send_datagram(connection, datagram);
-                    link.sender.flush(env.now, tail_delay, peer.needs_redundancy, send);
-                    env.timers.schedule(Timer::Links, link.sender.get_deadline());
+            let links = self.links.iter_mut().filter(|(_, link)| link.get_direction() == Some(direction));
+            for (&connection, link) in rotate_links(env.now, links) {
+                if direction == Direction::Across
+                    && let Some(due_at) = link.defer_flush(env, max_rtt)
+                {
+                    env.timers.schedule(Timer::FlushAcross, due_at);
+                    continue;
                 }
+                let send = |datagram: &[u8]| network.send_datagram(connection, datagram);
+                link.sender.flush(env.now, tail_delay, link.peer.is_some_and(|peer| peer.needs_redundancy), send);
+                env.timers.schedule(Timer::Links, link.sender.get_deadline());
             }
         }
         if env.timers.take_due(Timer::Standby, env.now) {

@@ -121,6 +121,9 @@ impl LinkSet {
             let replay_window = millis(subscription_ms.into());
             self.link_events.push_back(LinkEvent::Subscribed { connection, replay_window });
         }
+        if previous.is_none() || has_started_working {
+            self.inherit_rate_limit(now, connection);
+        }
         if has_started_working {
             self.link_events.push_back(LinkEvent::StartedWorking(connection));
         }

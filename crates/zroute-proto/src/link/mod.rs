@@ -9,6 +9,8 @@ mod fragments;
 mod hello;
 mod messages;
 mod monitor;
+#[cfg(test)]
+mod overload_tests;
 mod padding;
 mod parents;
 mod repair;

@@ -5,6 +5,7 @@ use std::time::Duration;
 use smallvec::SmallVec;
 
 use super::connection::{Direction, Link};
+use super::datagrams::rotate_links;
 use super::{LinkEvent, LinkSet, LocalView};
 use crate::durations::{HELLO_INTERVAL, PROBE_TIMEOUT, SILENCE_TIMEOUT, WITHDRAWAL_TIMEOUT};
 use crate::environment::Environment;
@@ -46,7 +47,7 @@ impl LinkSet {
         let mut deadline = self.expire_neighbors(env, view.clock).min(self.select_parents(env, view.uplink_candidates));
         env.timers.take_due(Timer::Links, now);
         let (mut hello_links, mut lossy_link) = (SmallVec::<[_; 8]>::new(), None);
-        for (&connection, link) in &mut self.links {
+        for (&connection, link) in rotate_links(now, self.links.iter_mut()) {
             let mut send = |datagram: &[u8]| network.send_datagram(connection, datagram);
             env.counters.retransmitted_datagrams += link.sender.run_timers(now, link.rtt.get(), &mut send) as u64;
             link.receiver.run_timers(now, link.rtt.get(), &mut send);

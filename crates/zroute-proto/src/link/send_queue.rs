@@ -85,6 +85,10 @@ impl SendQueue {
         !self.notices.is_empty()
     }
 
+    pub(super) fn has_stop(&self) -> bool {
+        !self.stops.items.is_empty()
+    }
+
     pub(super) fn count_bytes(&self) -> usize {
         self.notice_bytes + self.stops.byte_count + self.ordinary.byte_count
     }

@@ -179,7 +179,8 @@ impl LiveSender {
                 self.append_item(now, &mut batch, &item, is_urgent, send);
                 continue;
             }
-            if !fits_pack(&item, pack.items.len()) {
+            // A pack needs all its fragments, so its stops would wait for the repair of ordinary transactions.
+            if !fits_pack(&item, pack.items.len()) || (pack.is_urgent && !is_urgent) {
                 self.append_pack(now, &mut batch, std::mem::take(&mut pack), send);
             }
             pack.push(&item, is_urgent);
@@ -313,15 +314,30 @@ impl LiveSender {
         }
     }
 
+    /// Returns the bytes per second to which severe congestion limits the stops, if it does.
+    pub(super) fn get_stop_rate_limit(&self, now: Time) -> Option<u32> {
+        self.pacers.stops.is_limited(now).then(|| self.pacers.stops.get_rate(now) as u32)
+    }
+
+    /// Lowers both rates to at most `bytes_per_second`. They recover as after a report.
+    pub(super) fn limit_rate(&mut self, now: Time, bytes_per_second: u32) {
+        for pacer in [&mut self.pacers.stops, &mut self.pacers.ordinary] {
+            if pacer.get_rate(now) > bytes_per_second.into() {
+                pacer.handle_report(now, bytes_per_second);
+            }
+        }
+    }
+
     /// Sends the requested datagrams within the share of repair. The receiver asks again for the others.
     fn send_retransmissions(&mut self, now: Time, send: &mut impl FnMut(&[u8])) -> usize {
         let (requested, initial_credit) = (std::mem::take(&mut self.requested), self.retransmit_credit);
+        let has_stop_backlog = self.queue.has_stop() && !self.pacers.stops.has_credit();
         for range in requested.get_ranges() {
             self.pacers.refill(now);
             for (sequence, index) in self.iter_retained(range.clone()) {
                 let (_, Batch { items, is_urgent }) = &self.retained[index];
                 let pacer = if *is_urgent { &mut self.pacers.stops } else { &mut self.pacers.ordinary };
-                if self.retransmit_credit == 0 || !pacer.admit_repair(items.len()) {
+                if self.retransmit_credit == 0 || (has_stop_backlog && !is_urgent) || !pacer.admit_repair(items.len()) {
                     continue;
                 }
                 self.pacers.charge(items.len());

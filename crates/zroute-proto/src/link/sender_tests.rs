@@ -122,3 +122,34 @@ fn a_backlog_drains_by_timers_alone_in_order_and_compressed() {
     assert!(sent_items == items);
     assert!(byte_count < items.len() * ITEM_BYTES / 2, "{byte_count} bytes");
 }
+
+#[test]
+fn loss_of_ordinary_items_delays_no_stop_of_the_same_flush() {
+    let (mut sender, mut rng) = (LiveSender::new(), Xoshiro256PlusPlus::seed_from_u64(1));
+    let mut create_item = || Bytes::from_iter([0].into_iter().chain((1..ITEM_BYTES).map(|_| rng.random())));
+    (0..100).for_each(|_| sender.push_item(&create_item(), Priority::Ordinary(NodeId(1))));
+    let stop = create_item();
+    sender.push_item(&stop, Priority::Stop(NodeId(1)));
+    let mut datagrams = Vec::new();
+    sender.flush(millis(1000), millis(36), false, |datagram| datagrams.push(datagram.to_vec()));
+    assert!(datagrams.len() > 5);
+    assert_eq!(decode_items(&mut Reassembly::default(), &datagrams[0]), [stop]);
+}
+
+#[test]
+fn no_ordinary_item_is_retransmitted_while_stops_wait_for_the_rate() {
+    let (mut sender, mut rng) = (LiveSender::new(), Xoshiro256PlusPlus::seed_from_u64(1));
+    sender.push_item(&Bytes::from_static(b"start"), Priority::Ordinary(NodeId(1)));
+    sender.flush(millis(1000), millis(36), false, |_| {});
+    sender.handle_congestion(millis(1000), Congestion { bytes_per_second: RATE as u32, is_severe: true });
+    for _ in 0..500 {
+        sender.push_item(&(0..ITEM_BYTES).map(|_| rng.random()).collect(), Priority::Stop(NodeId(1)));
+    }
+    sender.flush(millis(1000), millis(36), false, |_| {});
+    let first_retransmission_ms = (1000..2000).step_by(10).find(|time_ms| {
+        sender.handle_nack(&(0..1).into());
+        sender.run_timers(millis(*time_ms), millis(1), |_| {}) > 0
+    });
+    // The stops take about 450 ms.
+    assert!(first_retransmission_ms.is_some_and(|time_ms| time_ms > 1400), "{first_retransmission_ms:?}");
+}

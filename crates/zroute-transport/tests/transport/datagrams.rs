@@ -50,6 +50,17 @@ fn batched_input_is_delivered_without_another_wake_up() {
 }
 
 #[test]
+fn datagrams_of_different_connections_leave_in_the_order_of_their_submission() {
+    let mut fixture = Fixture::new(&[0, 0]);
+    let [first, second] = [(); 2].map(|()| fixture.connect(0, 1).0);
+    for (index, connection) in (0..).zip([second, first, second, first]) {
+        fixture.nodes[0].transport.send_datagram(connection, &[index]);
+    }
+    fixture.wait_until(|nodes| nodes[1].datagrams.len() == 4);
+    assert_eq!(fixture.nodes[1].datagrams, [[0], [1], [2], [3]]);
+}
+
+#[test]
 fn oversized_datagram_is_dropped_and_counted() {
     let mut fixture = Fixture::new(&[0, 0]);
     let (connection, _) = fixture.connect(0, 1);

@@ -60,6 +60,17 @@ fn stops_beyond_the_link_capacity_cause_no_congestion_collapse() {
     assert!(report.link_drop_count < 200_000, "{report:?}");
 }
 
+/// A parent's link cannot carry the stops that its children need.
+#[test]
+#[should_panic(expected = "the slowest stop took")]
+fn stops_beyond_the_link_capacity_arrive_in_two_seconds() {
+    let arguments =
+        "overload --regions iad --region-nodes 8 --rate 20000 --seconds 3 --recovery-seconds 0 --link-megabits 6";
+    let options = OverloadOptions::parse_from(arguments.split_whitespace());
+    let delay = measure_overload(&options, |line| println!("{line}")).unwrap().max_stop_delay;
+    assert!(delay < Duration::from_secs(2), "the slowest stop took {delay:?}");
+}
+
 #[test]
 fn change_that_all_owners_share_is_not_left_to_fetches() {
     let arguments = "overload --regions iad,fra,syd --region-nodes 8 --rate 2000 --seconds 2 --recovery-seconds 0 \
