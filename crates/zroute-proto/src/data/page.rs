@@ -36,11 +36,13 @@ pub struct PageRequest {
     pub skipped: VersionSet,
     /// Size of the entries in the reply, which has at least one. The sender lowers it to [`MAX_PAGE_BYTES`].
     pub max_bytes: u32,
+    /// In a repeated query, the milliseconds since the first one.
+    pub retry_offset_ms: u32,
 }
 
 impl Default for PageRequest {
     fn default() -> Self {
-        Self { skipped: VersionSet::default(), max_bytes: MIN_PAGE_BYTES as u32 }
+        Self { skipped: VersionSet::default(), max_bytes: MIN_PAGE_BYTES as u32, retry_offset_ms: 0 }
     }
 }
 
@@ -54,6 +56,8 @@ pub struct Page {
     pub covered: VersionSet,
     /// All of the owner's rows at the sender, so that a receiver refuses at once what cannot fit.
     pub owner_usage: Usage,
+    /// The [`PageRequest::retry_offset_ms`] of the query that it answers, which tells a lost message from a slow one.
+    pub retry_offset_ms: u32,
 }
 
 impl Page {
@@ -89,7 +93,7 @@ impl Page {
         let select_versions = |set: &VersionSet| set.difference(skipped).difference(&(end..VERSION_LIMIT).into());
         let (sent, entries) = (select_versions(sent), entries.into());
         let snapshot = Snapshot { held: sent.clone(), sent, entries, checksum, ..self.snapshot.clone() };
-        Some(Self { snapshot, covered: select_versions(&self.covered), owner_usage: self.owner_usage })
+        Some(Self { snapshot, covered: select_versions(&self.covered), ..*self })
     }
 }
 
@@ -132,13 +136,19 @@ impl Replica {
             snapshot: self.copy_page(store, &keys),
             covered: self.versions.difference(skipped).difference(&(end..VERSION_LIMIT).into()),
             owner_usage: self.get_usage(store),
+            retry_offset_ms: 0,
         }))
     }
 
     /// Converts the last reply for `skipped` into a page, which another last reply must follow.
     pub(crate) fn convert_to_page(&self, store: &Store, last: Snapshot, skipped: &VersionSet) -> Page {
         let snapshot = Snapshot { held: last.sent.clone(), ..last };
-        Page { snapshot, covered: self.versions.difference(skipped), owner_usage: self.get_usage(store) }
+        Page {
+            snapshot,
+            covered: self.versions.difference(skipped),
+            owner_usage: self.get_usage(store),
+            retry_offset_ms: 0,
+        }
     }
 
     fn get_usage(&self, store: &Store) -> Usage {
@@ -272,7 +282,11 @@ impl Transfer {
 
     /// Returns the last request again. The page's delay still counts from the first, which it may be answering.
     pub(crate) fn repeat_request(&self) -> PageRequest {
-        PageRequest { skipped: self.received.clone(), max_bytes: self.page_bytes.max(MIN_PAGE_BYTES) as u32 }
+        PageRequest {
+            skipped: self.received.clone(),
+            max_bytes: self.page_bytes.max(MIN_PAGE_BYTES) as u32,
+            retry_offset_ms: 0,
+        }
     }
 
     /// Records that the entries of `covered` are staged or loaded, and sizes the next page by the time that they took.
@@ -351,7 +365,7 @@ mod tests {
             checksum,
             delete_bounds: crate::DeleteBounds::from_delete_end(9),
         };
-        let mut page = Page { snapshot, covered: (1..10).into(), owner_usage: Usage::default() };
+        let mut page = Page { snapshot, covered: (1..10).into(), owner_usage: Usage::default(), retry_offset_ms: 0 };
         let (mut skipped, mut selected_ids) = (VersionSet::from(3..4), Vec::new());
         while let Some(selected) = page.select_entries(&skipped, max_bytes) {
             assert!(selected.validate_sets().is_ok() && selected.snapshot.validate().is_ok());

@@ -242,7 +242,10 @@ impl Synchronizer {
             Some(self.build_page(cx, member, &request.skipped, request.max_bytes))
         };
         match reply {
-            Some(PageReply::Page(page)) => self.send_routed(cx, &[source], Payload::SnapshotPage(page)),
+            Some(PageReply::Page(mut page)) => {
+                page.retry_offset_ms = request.retry_offset_ms;
+                self.send_routed(cx, &[source], Payload::SnapshotPage(page))
+            }
             Some(PageReply::Last(mut snapshot)) => {
                 if source == owner {
                     member.replica.add_recent_deletes(cx.replicas.get_store(), &mut snapshot);

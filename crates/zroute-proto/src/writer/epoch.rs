@@ -7,6 +7,7 @@ use rand::RngExt;
 use super::restatement::is_within_table_lifetime;
 use super::{Context, LocalWriter, WriterEvent};
 use crate::data::label::NodeId;
+use crate::data::page::PageRequest;
 use crate::data::recovery::CurrentBoot;
 use crate::data::snapshot::{Epoch, Snapshot};
 use crate::data::version_set::{Coverage, VersionSet};
@@ -211,6 +212,7 @@ impl LocalWriter {
             let is_repetition = epochs.recovery_request.is_some();
             let request = epochs.recovery_request.get_or_insert(RecoveryRequest::new(cx, Duration::ZERO));
             request.retry_at = cx.env.now + request.expected_delay + RECOVERY_TIMEOUT;
+            let retry_offset_ms = (cx.run_time - request.first_sent_at).as_millis() as u32;
             // Rows that the peer has not seen are in doubt, as is any that a verdict rewrites, and another epoch may have
             // closed the gap of a failed write. Only the peer's complete state tells which keys it holds.
             let has_rows_in_doubt =
@@ -220,15 +222,18 @@ impl LocalWriter {
             let seen = if has_rows_in_doubt || has_health { VersionSet::default() } else { own.versions };
             let transfer = &mut self.recovery.transfer;
             let request = if is_repetition { transfer.repeat_request() } else { transfer.request_page(cx.env.now) };
-            self.send_recovery_query(peer, request, seen);
+            self.send_recovery_query(peer, PageRequest { retry_offset_ms, ..request }, seen);
         }
     }
 
     /// Restarts the timeouts of the request, after a peer has answered it with a page.
-    pub(super) fn renew_recovery_request(&mut self, cx: &mut Context<'_>) {
+    ///
+    /// The answered query was sent `retry_offset` after the first. That time was lost, and is no part of the page's delay.
+    pub(super) fn renew_recovery_request(&mut self, cx: &mut Context<'_>, retry_offset: Duration) {
         let epochs = &mut self.epochs;
         let delay = epochs.recovery_request.map_or(Duration::ZERO, |request| cx.run_time - request.first_sent_at);
-        epochs.recovery_request = Some(RecoveryRequest::new(cx, 2 * delay.min(RECOVERY_WAIT)));
+        epochs.recovery_request =
+            Some(RecoveryRequest::new(cx, 2 * delay.saturating_sub(retry_offset).min(RECOVERY_WAIT)));
         epochs.recovered_at = cx.run_time;
         if cx.state.get_phase() != Phase::Joining {
             cx.env.timers.schedule(Timer::Owner, cx.env.now);

@@ -16,6 +16,7 @@ use crate::encoding::HashSet;
 use crate::limits::MAX_SNAPSHOT_ENTRIES;
 use crate::replicas::ChangeSource;
 use crate::storage::Usage;
+use crate::timers::millis;
 
 #[derive(Debug, Default)]
 pub(super) struct RecoveryTransfer {
@@ -55,7 +56,7 @@ impl LocalWriter {
             self.discard_recovery_pages(cx);
             return cx.replicas.report_excess(cx.env, cx.env.own_index, "owner rows");
         }
-        self.renew_recovery_request(cx);
+        self.renew_recovery_request(cx, millis(page.retry_offset_ms.into()));
         let seen = std::mem::take(&mut self.recovery.seen);
         let request = self.recovery.transfer.request_page(cx.env.now);
         self.send_recovery_query(peer, request, seen);

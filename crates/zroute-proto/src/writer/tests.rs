@@ -159,7 +159,7 @@ fn recovery_neither_repeats_nor_ends_a_request_that_is_as_slow_as_the_previous_o
         writer.handle_recovery_page(
             cx,
             peer,
-            Page { snapshot: snapshot.clone(), covered, owner_usage: Default::default() },
+            Page { snapshot: snapshot.clone(), covered, owner_usage: Default::default(), retry_offset_ms: 0 },
         );
         assert_eq!(count_queries(&mut writer, cx, 12), 1);
         assert!(writer.is_recovering(cx.run_time));

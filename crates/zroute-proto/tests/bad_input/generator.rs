@@ -288,11 +288,20 @@ impl<'a> Generator<'a> {
             snapshot = Snapshot { epoch: snapshot.epoch, versions: snapshot.versions, ..entry };
         }
         let owner_usage = Usage { row_count: self.draw_number() as usize, byte_count: self.draw_number() as usize };
-        Box::new(Page { covered: snapshot.sent.clone(), snapshot, owner_usage })
+        Box::new(Page {
+            covered: snapshot.sent.clone(),
+            snapshot,
+            owner_usage,
+            retry_offset_ms: self.draw_number() as u32,
+        })
     }
 
     fn draw_page_request(&mut self) -> PageRequest {
-        PageRequest { skipped: self.draw_versions(), max_bytes: self.draw_number() as u32 }
+        PageRequest {
+            skipped: self.draw_versions(),
+            max_bytes: self.draw_number() as u32,
+            retry_offset_ms: self.draw_number() as u32,
+        }
     }
 
     fn draw_reply(&mut self, kind: u8) -> (NodeId, FetchReply) {

@@ -24,7 +24,12 @@ fn create_entries(offset: u64, id: &str) -> Snapshot {
 
 fn create_page(offset: u64, id: &str) -> Box<Page> {
     let snapshot = create_entries(offset, id);
-    Box::new(Page { covered: snapshot.sent.clone(), snapshot, owner_usage: Usage { row_count: 5, byte_count: 50 } })
+    Box::new(Page {
+        covered: snapshot.sent.clone(),
+        snapshot,
+        owner_usage: Usage { row_count: 5, byte_count: 50 },
+        retry_offset_ms: 0,
+    })
 }
 
 fn create_last_reply() -> Box<Snapshot> {

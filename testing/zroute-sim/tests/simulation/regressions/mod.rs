@@ -17,6 +17,7 @@ mod interrupted_writes;
 mod isolated_owners;
 mod later_epochs;
 mod lost_stops;
+mod paged_transfers;
 mod peering;
 mod recovery;
 mod replaced_hosts;
