@@ -21,7 +21,16 @@ With that of `stops_beyond_the_link_capacity_cause_no_congestion_collapse`, abou
 | Also separate packs | 0 | 1.8 s |
 | All four, on a later history | 1 | 10.0 s |
 
-With all four, the second command drops 42,000 to 76,000 packets in 25 seeds.
+In that last seed a stop had been left to sync, which gets nothing on a full link. The code had three ways for that, and traces of other seeds showed the first two.
+All three were narrowed together, and the eight slowest seeds then took at most 1.7 s.
+
+| A stop was left to sync | Now |
+| --- | --- |
+| The receiver gave up after ten requests, in under 1.6 s | On a congested link it asks for as long as the sender retains the datagram |
+| One low report shrank the bound of the backlog | The bound is at least 256 KiB |
+| 32 incomplete packs of ordinary changes displaced its pack | The bound counts fragments, and equals the sender's retention |
+
+With the first four fixes, the second command drops 42,000 to 76,000 packets in 25 seeds.
 
 ## What failed
 
@@ -37,4 +46,4 @@ With all four, the second command drops 42,000 to 76,000 packets in 25 seeds.
 **What remains.** If the stops alone exceed a link or a processor, they wait until the overload ends: 19 s for one of 10 s. Only more capacity changes that.
 
 **Tests.** `link/overload_tests.rs`, `loss_of_ordinary_items_delays_no_stop_of_the_same_flush`, `no_ordinary_item_is_retransmitted_while_stops_wait_for_the_rate` and
-`datagrams_of_different_connections_leave_in_the_order_of_their_submission`. Each failed without its fix. `stops_beyond_the_link_capacity_arrive_in_two_seconds` is expected to fail.
+`datagrams_of_different_connections_leave_in_the_order_of_their_submission`. Each failed without its fix. `repair_lasts_longer_on_a_congested_link` compares both durations. `stops_beyond_the_link_capacity_arrive_in_two_seconds` is expected to fail.

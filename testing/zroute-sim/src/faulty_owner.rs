@@ -32,8 +32,9 @@ impl FaultyOwner {
     }
 
     pub(crate) fn rewrite_datagram(&mut self, datagram: &mut Bytes) {
-        let Ok(Datagram::Data { sequence, sent_at_ms, items }) = Datagram::decode(datagram) else { return };
-        *datagram = Datagram::Data { sequence, sent_at_ms, items: &self.rewrite_items(items) }.encode().into();
+        let Ok(Datagram::Data { sequence, sent_at_ms, is_urgent, items }) = Datagram::decode(datagram) else { return };
+        *datagram =
+            Datagram::Data { sequence, sent_at_ms, is_urgent, items: &self.rewrite_items(items) }.encode().into();
     }
 
     fn rewrite_items(&mut self, items: &[u8]) -> Vec<u8> {

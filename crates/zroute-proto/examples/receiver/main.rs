@@ -101,7 +101,7 @@ fn generate_steady_load(workload: &mut Workload, turn_count: usize, next_sequenc
         let transactions = rows.flat_map(|row| workload.change_rows([row].into_iter()));
         let items: Vec<u8> = transactions.flat_map(|item| postcard::to_stdvec(&item).expect("bytes encode")).collect();
         *next_sequence += 1;
-        Datagram::Data { sequence: *next_sequence - 1, sent_at_ms: 0, items: &items }.encode()
+        Datagram::Data { sequence: *next_sequence - 1, sent_at_ms: 0, is_urgent: false, items: &items }.encode()
     };
     let datagram_count = STEADY_TURN_TRANSACTIONS / DATAGRAM_TRANSACTIONS;
     (0..turn_count).map(|_| Input::Datagrams((0..datagram_count).map(|_| generate_datagram()).collect())).collect()

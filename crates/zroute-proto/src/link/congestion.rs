@@ -105,6 +105,11 @@ impl CongestionDetector {
         millis(self.queue_delay_ms.min(SEVERE_DELAY_MS) as u64)
     }
 
+    /// Returns a datagram's delay above that of the path without a queue.
+    pub(super) fn get_datagram_delay(&self, now: Time, sent_at_ms: u32) -> Duration {
+        millis(subtract_wrapping(get_timestamp(now).wrapping_sub(sent_at_ms), self.base_delay_ms).max(0) as u64)
+    }
+
     pub(super) fn observe_loss(&mut self, lost_count: usize) {
         self.interval.iter_mut().for_each(|interval| interval.lost_count += lost_count);
     }
@@ -150,7 +155,12 @@ impl CongestionDetector {
             return None;
         }
         let is_overflowing = interval.lost_count > 0 || queue_ms > SEVERE_DELAY_MS;
-        self.overflow_interval_count = self.overflow_interval_count.saturating_add(is_overflowing.into());
+        // One step of an overloaded node takes many intervals.
+        let interval_count = match lasting_queue_ms > SEVERE_DELAY_MS {
+            true => duration.div_duration_f32(MEASUREMENT_INTERVAL) as u8,
+            false => is_overflowing.into(),
+        };
+        self.overflow_interval_count = self.overflow_interval_count.saturating_add(interval_count);
         let is_severe = self.overflow_interval_count >= SEVERE_OVERFLOW_INTERVALS;
         let kept_ms = DRAIN_TIME_MS - (queue_ms.max(TARGET_DELAY_MS) as u64).min(DRAIN_TIME_MS / 2);
         let received_rate = interval.byte_count as u64 * 1000 / duration.as_millis() as u64;

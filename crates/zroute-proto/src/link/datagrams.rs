@@ -115,6 +115,23 @@ impl LinkSet {
         is_new
     }
 
+    /// Returns whether to process a new `Data` datagram. If this node is overloaded, an old one is left to sync.
+    pub(crate) fn admit_data(
+        &mut self,
+        env: &Environment,
+        connection: ConnectionId,
+        sent_at_ms: u32,
+        is_urgent: bool,
+    ) -> bool {
+        let queue_delay =
+            self.get_stream(connection).map(|stream| stream.receiver.get_queue_delay(env.now, sent_at_ms));
+        let is_admitted = self.backlog.admit_datagram(queue_delay.unwrap_or_default(), is_urgent);
+        if !is_admitted && let Some(stream) = self.get_stream(connection) {
+            stream.receiver.has_lost_data = true;
+        }
+        is_admitted
+    }
+
     /// Returns `item` if it is whole, and if it is a fragment, the item that it completes.
     pub(crate) fn reassemble_item(
         &mut self,

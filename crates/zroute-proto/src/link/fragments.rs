@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use super::repair::MAX_RETAINED_DATAGRAMS;
 use crate::encoding::{decode, encode_into, get_checksum, serialize_bytes};
 use crate::limits::MAX_WHOLE_ITEM_BYTES;
 use crate::rejection::{InputError, RejectionReason};
@@ -16,8 +17,9 @@ use crate::wire::MAX_PACK_BYTES;
 pub(crate) const FRAGMENT_KIND: u8 = 2;
 const FRAGMENT_BYTES: usize = MAX_WHOLE_ITEM_BYTES - 16;
 const MAX_FRAGMENTS: usize = MAX_PACK_BYTES.div_ceil(FRAGMENT_BYTES);
-/// Items that wait for a lost fragment. A further one replaces the oldest, which is left to the other link or to sync.
-const MAX_PARTIAL_ITEMS: usize = 32;
+/// Total fragments of the items that wait for a lost one. A further item replaces the oldest, which is left to the other
+/// link or to sync. The sender no longer has that one either.
+const MAX_PARTIAL_FRAGMENTS: usize = MAX_RETAINED_DATAGRAMS;
 
 #[derive(Serialize, Deserialize)]
 struct Fragment<'a> {
@@ -60,10 +62,11 @@ impl Reassembly {
             return Err(RejectionReason::Malformed.with_detail(format!("fragment {index} of {count}")));
         }
         let items = &mut self.partial_items;
-        let position = items.iter().position(|(other, fragments)| *other == item_id && fragments.len() == count);
+        let position = items.iter().rposition(|(other, fragments)| *other == item_id && fragments.len() == count);
         let position = position.unwrap_or_else(|| {
-            if items.len() == MAX_PARTIAL_ITEMS {
-                items.pop_front();
+            let mut fragment_count = count + items.iter().map(|(_, fragments)| fragments.len()).sum::<usize>();
+            while let Some((_, fragments)) = items.pop_front_if(|_| fragment_count > MAX_PARTIAL_FRAGMENTS) {
+                fragment_count -= fragments.len();
             }
             items.push_back((item_id, vec![None; count]));
             items.len() - 1
@@ -115,10 +118,10 @@ mod tests {
     #[test]
     fn incomplete_items_are_bounded() {
         let mut reassembly = Reassembly::default();
-        for seed in 0..3 * MAX_PARTIAL_ITEMS {
-            assert_eq!(reassembly.add_fragment(&create_item(seed, 2000).1[0]).unwrap(), None);
+        for seed in 0..2 * MAX_PARTIAL_FRAGMENTS {
+            assert_eq!(reassembly.add_fragment(&create_item(seed, 2000 + seed / 256).1[0]).unwrap(), None);
         }
-        assert_eq!(reassembly.partial_items.len(), MAX_PARTIAL_ITEMS);
+        assert_eq!(reassembly.partial_items.len(), MAX_PARTIAL_FRAGMENTS / 2);
     }
 
     #[test]

@@ -2,6 +2,7 @@
 //!
 //! It owns hellos, sequence numbers, repair, congestion control, fragments, the choice of a parent and each neighbor's budgets.
 
+mod backlog;
 mod congestion;
 mod connection;
 mod datagrams;
@@ -30,6 +31,7 @@ use std::time::Duration;
 use rand::RngExt;
 use smallvec::SmallVec;
 
+use self::backlog::InputBacklog;
 use self::congestion::InputRate;
 use self::connection::{Adjacency, CrossRole};
 pub(crate) use self::connection::{Direction, Link, SLOW_RTT};
@@ -107,6 +109,7 @@ pub(crate) struct LinkSet {
     cross_region_loss: f32,
     is_lossy: bool,
     input_rate: InputRate,
+    backlog: InputBacklog,
     decoding_limiters: MemberLimiters,
     outbox: Vec<OutgoingMessage>,
     closing: Vec<ConnectionId>,
@@ -134,6 +137,7 @@ impl LinkSet {
             cross_region_loss: 0.0,
             is_lossy: false,
             input_rate: InputRate::default(),
+            backlog: InputBacklog::default(),
             decoding_limiters: MemberLimiters::default(),
             outbox: Vec::new(),
             closing: Vec::new(),

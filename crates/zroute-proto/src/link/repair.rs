@@ -11,6 +11,9 @@ use crate::wire::{Congestion, Datagram};
 /// Datagrams kept for retransmission. Older ones are left to anti-entropy.
 pub(super) const MAX_RETAINED_DATAGRAMS: usize = 1024;
 pub(super) const MAX_NACK_ATTEMPTS: u8 = 10;
+/// A congested link drops many requests and retransmissions, and leaves no bandwidth to sync. So its repair lasts at least this long,
+/// for which its sender retains datagrams.
+const CONGESTED_REPAIR_TIME: Duration = millis(2900);
 /// Wait for a retransmission besides the RTT. It doubles with each attempt, up to the second value.
 const FIRST_NACK_MARGIN: Duration = millis(10);
 const MAX_NACK_MARGIN: Duration = millis(80);
@@ -22,6 +25,8 @@ struct MissingDatagram {
     sequence: u64,
     nack_at: Time,
     attempt_count: u8,
+    /// Until this time it is requested whatever `attempt_count` is.
+    requested_until: Time,
 }
 
 #[derive(Debug, Default)]
@@ -42,7 +47,13 @@ impl LiveReceiver {
         let capacity = (MAX_RETAINED_DATAGRAMS - self.missing.len()) as u64;
         let start = self.next_sequence.max(end.saturating_sub(capacity));
         self.has_lost_data |= start > self.next_sequence;
-        self.missing.extend((start..end).map(|sequence| MissingDatagram { sequence, nack_at: now, attempt_count: 0 }));
+        let requested_until = if self.is_congested() { now + CONGESTED_REPAIR_TIME } else { now };
+        self.missing.extend((start..end).map(|sequence| MissingDatagram {
+            sequence,
+            nack_at: now,
+            attempt_count: 0,
+            requested_until,
+        }));
         self.detector.observe_loss(end.saturating_sub(start) as usize);
         self.next_sequence = self.next_sequence.max(end);
         end.saturating_sub(start) as usize
@@ -50,6 +61,11 @@ impl LiveReceiver {
 
     pub(crate) fn is_congested(&self) -> bool {
         self.detector.has_standing_queue()
+    }
+
+    /// Returns for how long a measured datagram has waited in queues.
+    pub(crate) fn get_queue_delay(&self, now: Time, sent_at_ms: u32) -> Duration {
+        self.detector.get_datagram_delay(now, sent_at_ms)
     }
 
     /// Measures a `Data` datagram, new or not. Returns whether a report of congestion is due.
@@ -82,11 +98,11 @@ impl LiveReceiver {
             if missing.nack_at > now || sequences.get_ranges().len() >= MAX_NACK_RANGES {
                 return true;
             }
-            if missing.attempt_count == MAX_NACK_ATTEMPTS {
+            if missing.attempt_count == MAX_NACK_ATTEMPTS && now >= missing.requested_until {
                 self.has_lost_data = true;
                 return false;
             }
-            missing.attempt_count += 1;
+            missing.attempt_count = MAX_NACK_ATTEMPTS.min(missing.attempt_count + 1);
             missing.nack_at =
                 now + rtt + rtt / 8 + MAX_NACK_MARGIN.min(FIRST_NACK_MARGIN * (1 << (missing.attempt_count - 1)));
             sequences.insert(missing.sequence..missing.sequence + 1);
@@ -97,5 +113,26 @@ impl LiveReceiver {
 
     pub(crate) fn get_deadline(&self) -> Time {
         self.missing.iter().map(|missing| missing.nack_at).min().unwrap_or(NEVER)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn repair_lasts_longer_on_a_congested_link() {
+        for (queue_ms, expected_range_ms) in [(0, 500..1000), (100, 2900..3200)] {
+            let mut receiver = LiveReceiver::default();
+            for (time_ms, delay_ms) in [(700, 0), (850, queue_ms), (1000, queue_ms)] {
+                receiver.measure_datagram(millis(time_ms.into()), time_ms - delay_ms, 1000, 0.0);
+            }
+            receiver.observe_end(millis(1000), 1);
+            let repair_ms = (0..5000).find(|elapsed_ms| {
+                receiver.run_timers(millis(1000 + elapsed_ms), millis(1), |_| {});
+                receiver.has_lost_data
+            });
+            assert!(repair_ms.is_some_and(|repair_ms| expected_range_ms.contains(&repair_ms)), "{repair_ms:?}");
+        }
     }
 }

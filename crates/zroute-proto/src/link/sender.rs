@@ -29,6 +29,8 @@ const PACING_INTERVAL: Duration = millis(10);
 const MAX_ORDINARY_WAIT: Duration = millis(200);
 /// A shed stop is left to sync, whose priority is below all live items. So none is shed that is sent before the rate has recovered.
 const MAX_STOP_WAIT: Duration = RECOVERY_TIME;
+/// One report can be far below a link's capacity. Even from the least rate, it sends this much in 4 s.
+const MIN_STOP_BACKLOG_BYTES: usize = 256 << 10;
 /// Shed owners are announced at this interval, so that each fetch covers many of their changes.
 const SHED_ANNOUNCEMENT_INTERVAL: Duration = FLOOD_GRACE;
 
@@ -228,7 +230,7 @@ impl LiveSender {
         if batch.items.is_empty() {
             return;
         }
-        send(&encode_data(now, self.next_sequence, &batch.items));
+        send(&encode_data(now, self.next_sequence, &batch));
         if self.retained.len() == MAX_RETAINED_DATAGRAMS {
             self.retained.pop_front();
         }
@@ -248,7 +250,7 @@ impl LiveSender {
         if self.shed_at <= now {
             let count_bytes = |pacer: &Pacer, wait: Duration| (pacer.get_rate(now) * wait.as_secs_f64()) as usize;
             let owners = self.queue.shed(
-                count_bytes(&self.pacers.stops, MAX_STOP_WAIT),
+                count_bytes(&self.pacers.stops, MAX_STOP_WAIT).max(MIN_STOP_BACKLOG_BYTES),
                 count_bytes(&self.pacers.ordinary, MAX_ORDINARY_WAIT),
             );
             if !owners.is_empty() {
@@ -291,9 +293,9 @@ impl LiveSender {
 
     fn send_copies(&mut self, now: Time, send: &mut impl FnMut(&[u8])) {
         for (sequence, index) in self.iter_retained(self.copied_end..self.next_sequence) {
-            let (_, Batch { items, .. }) = &self.retained[index];
+            let (_, batch @ Batch { items, .. }) = &self.retained[index];
             self.pacers.charge(items.len());
-            send(&encode_data(now, sequence, items));
+            send(&encode_data(now, sequence, batch));
         }
         (self.copied_end, self.copy_at) = (self.next_sequence, NEVER);
     }
@@ -335,14 +337,14 @@ impl LiveSender {
         for range in requested.get_ranges() {
             self.pacers.refill(now);
             for (sequence, index) in self.iter_retained(range.clone()) {
-                let (_, Batch { items, is_urgent }) = &self.retained[index];
+                let (_, batch @ Batch { items, is_urgent }) = &self.retained[index];
                 let pacer = if *is_urgent { &mut self.pacers.stops } else { &mut self.pacers.ordinary };
                 if self.retransmit_credit == 0 || (has_stop_backlog && !is_urgent) || !pacer.admit_repair(items.len()) {
                     continue;
                 }
                 self.pacers.charge(items.len());
                 self.retransmit_credit -= 1;
-                send(&encode_data(now, sequence, items));
+                send(&encode_data(now, sequence, batch));
             }
         }
         initial_credit - self.retransmit_credit
@@ -373,6 +375,6 @@ impl LiveSender {
     }
 }
 
-fn encode_data(now: Time, sequence: u64, items: &[u8]) -> Vec<u8> {
-    Datagram::Data { sequence, sent_at_ms: get_timestamp(now), items }.encode()
+fn encode_data(now: Time, sequence: u64, Batch { items, is_urgent }: &Batch) -> Vec<u8> {
+    Datagram::Data { sequence, sent_at_ms: get_timestamp(now), is_urgent: *is_urgent, items }.encode()
 }

@@ -45,8 +45,8 @@ impl Node {
         self.env.counters.received_datagram_bytes += datagram.len() as u64;
         match Datagram::decode(datagram) {
             Ok(Datagram::Hello(hello)) => self.handle_hello(connection, &hello),
-            Ok(Datagram::Data { sequence, sent_at_ms, items }) => {
-                self.handle_data(connection, sequence, sent_at_ms, items)
+            Ok(Datagram::Data { sequence, sent_at_ms, is_urgent, items }) => {
+                self.handle_data(connection, sequence, sent_at_ms, is_urgent, items)
             }
             Ok(Datagram::Tail { next_sequence }) => self.links.handle_tail(&mut self.env, connection, next_sequence),
             // A link that may deliver no rows must keep no owner alive.
@@ -98,8 +98,9 @@ impl Node {
         }
     }
 
-    fn handle_data(&mut self, connection: ConnectionId, sequence: u64, sent_at_ms: u32, items: &[u8]) {
+    fn handle_data(&mut self, connection: ConnectionId, sequence: u64, sent_at_ms: u32, is_urgent: bool, items: &[u8]) {
         if !self.links.accept_data(&mut self.env, connection, sequence, sent_at_ms, items.len(), self.topology.is_hub())
+            || !self.links.admit_data(&self.env, connection, sent_at_ms, is_urgent)
         {
             return;
         }

@@ -21,6 +21,8 @@ pub enum Datagram<'a> {
         /// Time of this transmission in milliseconds, on the sender's clock and modulo 2^32. It reveals queues.
         #[serde(with = "postcard::fixint::le")]
         sent_at_ms: u32,
+        /// It has a notice or a stop, or a fragment of one. An overloaded receiver discards the others first.
+        is_urgent: bool,
         /// Items for [`split_items`], each with a length prefix: an encoded transaction or [`Notice`](super::Notice), a pack of them, or a fragment.
         #[serde(serialize_with = "serialize_bytes")]
         items: &'a [u8],

@@ -263,7 +263,8 @@ impl Fixture {
         self.next_sequences[peer] += 1;
         self.send_datagram(
             peer,
-            &Datagram::Data { sequence, sent_at_ms: self.now.as_millis() as u32, items: &items }.encode(),
+            &Datagram::Data { sequence, sent_at_ms: self.now.as_millis() as u32, is_urgent: false, items: &items }
+                .encode(),
         );
     }
 

@@ -216,7 +216,12 @@ impl<'a> Generator<'a> {
                 lacks_members: self.draw(),
                 padding: Padding { is_requested: self.draw(), is_present: self.draw() },
             }),
-            1 => Datagram::Data { sequence: self.draw_number(), sent_at_ms: self.draw_number() as u32, items },
+            1 => Datagram::Data {
+                sequence: self.draw_number(),
+                sent_at_ms: self.draw_number() as u32,
+                is_urgent: self.draw(),
+                items,
+            },
             2 => Datagram::Tail { next_sequence: self.draw_number() },
             3 => Datagram::Nack(self.draw_versions()),
             4 => Datagram::StandbyHello(StandbyHello {

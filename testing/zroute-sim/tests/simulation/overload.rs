@@ -50,6 +50,12 @@ fn overloaded_processors_with_small_socket_buffers_delay_only_ordinary_changes()
     assert_only_ordinary_changes_wait(&run_overload(RATE, "--core-share 0.03 --socket-buffer-kib 416"));
 }
 
+/// The stops alone exceed the processors, and a full socket buffer would take over 9 s to process.
+#[test]
+fn load_far_beyond_the_processors_unroutes_no_healthy_server() {
+    assert_eq!(run_overload(2 * RATE, "--core-share 0.0125").flap_count, 0);
+}
+
 /// The stops alone exceed a parent's link, whose queue of 100 ms drops packets before its delay is severe.
 #[test]
 fn stops_beyond_the_link_capacity_cause_no_congestion_collapse() {

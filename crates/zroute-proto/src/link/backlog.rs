@@ -1,0 +1,68 @@
+//! Load shedding at a node that cannot keep up with its input.
+//!
+//! Hellos, heartbeats and reports of congestion wait in one socket buffer with the data. Rate control needs those reports,
+//! so it cannot drain a buffer that holds seconds of work. Discarding old data does, and leaves it to sync.
+
+use std::time::Duration;
+
+use crate::durations::{FLOOD_GRACE, PROBE_TIMEOUT, SILENCE_TIMEOUT};
+use crate::timers::{Time, millis};
+
+/// A step that reads this many `Data` datagrams has found a backlog in the socket. Drivers read up to 256 packets or more.
+const BACKLOG_DATAGRAM_COUNT: usize = 64;
+/// A backlog that lasts this long is not the result of a pause.
+const OVERLOAD_TIME: Duration = millis(2000);
+
+#[derive(Debug, Default)]
+pub(super) struct InputBacklog {
+    /// The `Data` datagrams of the current step.
+    datagram_count: usize,
+    step_ended_at: Time,
+    /// The duration of the consecutive steps with a backlog, without stalls.
+    duration: Duration,
+}
+
+impl InputBacklog {
+    pub(super) fn finish_step(&mut self, now: Time) {
+        let elapsed = now.saturating_sub(std::mem::replace(&mut self.step_ended_at, now)).min(PROBE_TIMEOUT);
+        let has_backlog = std::mem::take(&mut self.datagram_count) >= BACKLOG_DATAGRAM_COUNT;
+        self.duration = if has_backlog { self.duration + elapsed } else { Duration::ZERO };
+    }
+
+    /// Counts a `Data` datagram that has waited in queues for `queue_delay`. Returns whether to process its items.
+    pub(super) fn admit_datagram(&mut self, queue_delay: Duration, is_urgent: bool) -> bool {
+        self.datagram_count += 1;
+        self.duration < OVERLOAD_TIME || queue_delay <= if is_urgent { SILENCE_TIMEOUT } else { FLOOD_GRACE }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Runs one step for each pair of a duration in milliseconds and a number of datagrams.
+    fn run_steps(steps: &[(u64, usize)]) -> InputBacklog {
+        let (mut backlog, mut now) = (InputBacklog::default(), Time::ZERO);
+        for &(duration_ms, datagram_count) in steps {
+            (0..datagram_count).for_each(|_| _ = backlog.admit_datagram(Duration::ZERO, false));
+            now += millis(duration_ms);
+            backlog.finish_step(now);
+        }
+        backlog
+    }
+
+    #[test]
+    fn pauses_and_slow_paths_discard_nothing() {
+        for steps in [&[(4000, 256), (5, 256), (4000, 256), (5, 256)], &[(700, 256), (700, 256), (700, 256), (5, 3)]] {
+            assert!(run_steps(steps).admit_datagram(millis(8000), false), "{steps:?}");
+        }
+    }
+
+    #[test]
+    fn lasting_backlog_discards_ordinary_items_before_stops() {
+        let mut backlog = run_steps(&[(300, 256); 7]);
+        for (delay_ms, expected) in [(100, [true, true]), (1000, [false, true]), (2000, [false, false])] {
+            assert_eq!([false, true].map(|is_urgent| backlog.admit_datagram(millis(delay_ms), is_urgent)), expected);
+        }
+    }
+}
