@@ -20,3 +20,6 @@
 **What remains.** Seed 6 still has a second copy, which is not traced.
 
 **Test.** `missed_rows_cross_into_a_region_about_once_after_a_ten_minute_cut`.
+
+**A lost change whose region pauses** is [open too](independent-check.md#limits-of-the-last-two-fixes): nobody retransmits it, so it waits for anti-entropy with a third region.
+`stop_that_is_lost_between_regions_arrives_in_two_seconds_if_its_owner_pauses_with_the_hubs` is expected to fail.

@@ -14,3 +14,4 @@ A neighbor that has not withdrawn it may be paused with newer heartbeats.
 **What remains.** Pauses along the only path that add up to 9 s. Behind them the server looks dead, and a longer wait would break P7 on an agent that then hangs.
 
 **Tests.** `tests/faults/consecutive_pauses_unroute_healthy_server.py` and `consecutive_pauses_of_a_server_and_its_only_relay_change_no_route`.
+`three_consecutive_pauses_along_the_only_path_change_no_route` is expected to fail.

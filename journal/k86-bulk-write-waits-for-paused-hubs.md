@@ -16,3 +16,4 @@
 subscriptions too, and pushing parts would then multiply the traffic that caused it. By an estimate from the timeouts, offers would be no faster than new hubs.
 
 **Tests.** `tests/faults/bulk_class_write_waits_for_paused_hubs.py` and `small_bulk_transaction_leaves_its_region_before_the_paused_hubs_are_replaced`.
+`transaction_in_parts_leaves_its_region_in_two_seconds_while_both_hubs_are_paused` is expected to fail, and takes 2.9 s.

@@ -89,11 +89,12 @@ impl Flooder {
             || header.change_count as usize > MAX_ATOMIC_CHANGES
             || staged_bytes > MAX_UNSTAGED_BYTES;
         if self.detect_duplicate(cx, index, &header, item) {
-            if !is_staged
-                && !is_quarantined(cx, index, &header)
-                && let Ok(transaction) = sealed.validate()
-            {
-                self.forward_merged_stop(cx, &transaction, item, index, connection);
+            match (!is_staged || !sealed.needs_streaming()).then(|| sealed.validate()) {
+                Some(Ok(transaction)) if !is_staged && !is_quarantined(cx, index, &header) => {
+                    self.forward_merged_stop(cx, &transaction, item, index, connection)
+                }
+                Some(Err(error)) => cx.env.reject(Some(header.owner), error, item),
+                _ => {}
             }
             return Ok(());
         }

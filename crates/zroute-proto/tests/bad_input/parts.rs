@@ -173,3 +173,14 @@ fn requests_for_the_offers_of_one_neighbor_are_bounded() {
     let count_items = |(_, message)| if let Message::BulkRequest(items) = message { items.len() } else { 0 };
     assert_eq!(take_requests(&mut fixture).into_iter().map(count_items).sum::<usize>(), 65_536);
 }
+
+#[test]
+#[should_panic(expected = "the invalid transaction has no entry")]
+fn invalid_parts_with_held_versions_are_reported() {
+    let mut fixture = Fixture::start();
+    for last_weight in [1, 0] {
+        send_parts(&mut fixture, FAULTY, &create_parts(last_weight));
+        assert_eq!(fixture.count_rows(FAULTY), ROW_COUNT);
+    }
+    assert!(!fixture.rejections.is_empty(), "the invalid transaction has no entry");
+}

@@ -82,6 +82,23 @@ fn transaction_of_an_earlier_epoch_is_not_forwarded_and_is_reported_if_invalid()
 }
 
 #[test]
+fn invalid_transaction_with_held_versions_is_reported_once_and_changes_nothing() {
+    for channel in [None, Some(Channel::Bulk)] {
+        let mut fixture = Fixture::start();
+        for weight in [1, 0, 0] {
+            let transaction = create_transaction(FAULTY, 0, &[create_upsert("a", State::Running, weight)]);
+            match channel {
+                Some(channel) => fixture.send_bytes(FAULTY, channel, transaction),
+                None => fixture.send_item(FAULTY, &transaction),
+            }
+            fixture.run_for(50);
+        }
+        assert_eq!(list_rejections(&fixture), [(RejectionReason::InvalidChange, NAMES[FAULTY])]);
+        assert_eq!(fixture.count_rows(FAULTY), 1);
+    }
+}
+
+#[test]
 fn corrupt_copy_names_the_neighbor_and_a_good_copy_is_applied() {
     let (mut fixture, good) = (Fixture::start(), create_transaction(HEALTHY, 0, &create_upserts(&create_ids("i", 2))));
     let mut corrupt = good.to_vec();

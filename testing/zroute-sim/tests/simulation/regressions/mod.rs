@@ -26,5 +26,6 @@ mod slow_recoveries;
 mod sources;
 mod stalled_disks;
 mod starts;
+mod time_limits;
 mod unfinished_loads;
 mod unfinished_starts;

@@ -1,0 +1,89 @@
+//! Combined faults that still delay a change or unroute a healthy server. Each test is expected to fail.
+
+use zroute_sim::{Action, ClientWrite, FleetOptions, Simulation};
+use zroute_table::State;
+
+use crate::support::{Scenario, assert_no_flaps, list_ranked_hosts, run_configured_scenario, run_scenario, seconds};
+
+#[test]
+#[should_panic(expected = "considers n0 dead or unknown")]
+fn three_consecutive_pauses_along_the_only_path_change_no_route() {
+    let scenario = |simulation: &mut Simulation| {
+        simulation.cut_paths(0, &[0], &[2, 3, 4])?;
+        simulation.cut_paths(1, &[1], &[3, 4])?;
+        simulation.run_for(seconds(30.0))?;
+        assert!(simulation.get_route_withdrawals().is_empty(), "the cuts alone changed a route");
+        for host in [0, 1, 2] {
+            simulation.apply_action(Action::Pause(host))?;
+            simulation.run_for(seconds(3.9))?;
+            simulation.apply_action(Action::Resume(host))?;
+        }
+        assert_no_flaps(simulation, &[]);
+        Ok(())
+    };
+    run_scenario(&[("nrt", 1), ("syd", 1), ("ams", 1), ("iad", 2)], scenario).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "the transaction took")]
+fn transaction_in_parts_leaves_its_region_in_two_seconds_while_both_hubs_are_paused() {
+    let scenario = |simulation: &mut Simulation| {
+        simulation.run_for(seconds(6.0))?;
+        let region = list_ranked_hosts(simulation, 0);
+        let (hubs, owner) = (&region[..2], region[5]);
+        simulation.apply_to_hosts(hubs, Action::Pause)?;
+        simulation
+            .commit_write(owner, ClientWrite::Padded { keys: 2..202, state: State::Running, padding_bytes: 1000 })?;
+        let hosts = simulation.get_topology().get_other_hosts(hubs);
+        let has_arrived =
+            |simulation: &Simulation| hosts.iter().all(|&host| simulation.find_row(host, owner, 2).is_some());
+        let delay = simulation.wait_until(seconds(10.0), has_arrived)?;
+        assert!(delay < seconds(2.0), "the transaction took {delay:?}");
+        Ok(())
+    };
+    run_scenario(&[("nrt", 6), ("syd", 3), ("gru", 2)], scenario).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "the stop took")]
+fn stop_that_is_lost_between_regions_arrives_in_two_seconds_if_its_owner_pauses_with_the_hubs() {
+    let scenario = |simulation: &mut Simulation| {
+        simulation.run_for(seconds(6.0))?;
+        let (hosts, observers) = (list_ranked_hosts(simulation, 0), list_ranked_hosts(simulation, 2));
+        simulation.cut_paths(0, &hosts, &observers)?;
+        simulation.stop_instance(hosts[5], 0)?;
+        simulation.run_for(seconds(0.1))?;
+        simulation.apply_to_hosts(&hosts[..6], Action::Pause)?;
+        simulation.apply_action(Action::RemoveLinkFault(0))?;
+        let has_arrived =
+            |simulation: &Simulation| observers.iter().all(|&host| simulation.get_routed_keys(host, hosts[5]) == [1]);
+        let delay = simulation.wait_until(seconds(6.0), has_arrived)?;
+        assert!(delay < seconds(2.0), "the stop took {delay:?}");
+        Ok(())
+    };
+    run_scenario(&[("iad", 7), ("fra", 3), ("syd", 3)], scenario).unwrap();
+}
+
+/// The staging limit is scaled down from 48 MiB.
+#[test]
+#[should_panic(expected = "the merge masked its owner")]
+fn merge_above_the_staging_limit_masks_no_owner() {
+    let configure = |options: &mut FleetOptions| {
+        (options.page_limits.max_staged_bytes, options.forbids_masking) = (16 << 10, false);
+    };
+    let scenario = |simulation: &mut Simulation| {
+        let (owner, observer) = (0, 1);
+        simulation.cut_paths(0, &[owner], &[observer])?;
+        simulation
+            .commit_write(owner, ClientWrite::Padded { keys: 2..1002, state: State::Running, padding_bytes: 1000 })?;
+        simulation.run_for(seconds(3.0))?;
+        simulation.apply_to_hosts(&[owner, observer], Action::ResetConnections)?;
+        simulation.apply_action(Action::RemoveLinkFault(0))?;
+        let has_merged = |simulation: &Simulation| {
+            assert!(!simulation.find_member(observer, owner).unwrap().is_loading, "the merge masked its owner");
+            simulation.get_routed_keys(observer, owner).len() == 1002
+        };
+        simulation.wait_until(seconds(20.0), has_merged).map(drop)
+    };
+    run_configured_scenario(&[("nrt", 1), ("syd", 1)], 2, configure, scenario).unwrap();
+}
