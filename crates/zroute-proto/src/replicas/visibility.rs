@@ -157,8 +157,9 @@ impl OwnerState {
         };
         // A server that has just joined has no rows, so it makes no table incomplete.
         let may_have_rows = match &self.confirmation {
-            // A rebooted host has no routable row before its first epoch, however long its start waits.
-            _ if self.is_alive() && !self.is_established && self.predates_reboot() => false,
+            // A rebooted host has no routable row before its first epoch, however long its start waits. Pages of that
+            // epoch can overtake its link record.
+            _ if self.is_alive() && !self.is_established && self.predates_reboot() => self.replica.is_loading,
             _ if self.is_awaited || self.liveness == Liveness::Unverified || self.deferral.is_some() => true,
             _ if self.unfinished_merge.is_some() => true,
             _ if !self.replica.versions.is_empty() || self.replica.is_loading || self.lost_state.is_some() => true,
