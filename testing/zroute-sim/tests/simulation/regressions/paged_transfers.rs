@@ -53,7 +53,7 @@ fn first_merge_ends_while_its_owner_writes_over_one_page_per_round_trip() {
             simulation.commit_write(owner, create_write(0..300))?;
             simulation.run_until_converged()?;
             simulation.restart_agent(observer, DiskState::Empty)?;
-            for key in (0..3000).step_by(row_count as usize).map(|key| key % 300) {
+            for key in (0..3000).step_by(row_count).map(|key| key % 300) {
                 simulation.apply_action(Action::Write(owner, create_write(key..key + row_count)))?;
                 simulation.run_for(seconds(row_count as f64 / 300.0))?;
             }
