@@ -7,7 +7,7 @@
 **Cause.** Heartbeats waited in the socket buffer behind seconds of data, on each hop. Rate control did not drain it: its reports waited in such buffers too, and it counted
 measurement intervals, of which a node with steps of a second completes one a second.
 
-**Fix.** A node whose socket has had a backlog for 2 s discards old data, and leaves it to sync. A flag in each datagram lets it keep stops and notices three times as long. The backlog is judged by how many
+**Fix.** A node whose socket has had a backlog for 1.4 s discards old data, and leaves it to sync. A flag in each datagram lets it keep stops and notices twice as long. The backlog is judged by how many
 datagrams each step reads, so neither a pause nor a slow path triggers it. A long interval with a lasting, severe delay now counts by its duration.
 
 | Route flaps in `zroute-sim overload`, seed 0 | `--regions iad,fra --region-nodes 12 --core-share 0.0125` | `--region-nodes 38 --core-share 0.02` |

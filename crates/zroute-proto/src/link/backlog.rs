@@ -5,13 +5,15 @@
 
 use std::time::Duration;
 
-use crate::durations::{FLOOD_GRACE, PROBE_TIMEOUT, SILENCE_TIMEOUT};
+use crate::durations::{FLOOD_GRACE, PROBE_TIMEOUT};
 use crate::timers::{Time, millis};
 
 /// A step that reads this many `Data` datagrams has found a backlog in the socket. Drivers read up to 256 packets or more.
 const BACKLOG_DATAGRAM_COUNT: usize = 64;
-/// A backlog that lasts this long is not the result of a pause.
-const OVERLOAD_TIME: Duration = millis(2000);
+/// A backlog that lasts this long is not the result of one pause.
+const OVERLOAD_TIME: Duration = PROBE_TIMEOUT.saturating_mul(2);
+/// Stops and notices are processed up to this delay, which a heartbeat can meet on each hop.
+const MAX_URGENT_DELAY: Duration = millis(1000);
 
 #[derive(Debug, Default)]
 pub(super) struct InputBacklog {
@@ -32,7 +34,7 @@ impl InputBacklog {
     /// Counts a `Data` datagram that has waited in queues for `queue_delay`. Returns whether to process its items.
     pub(super) fn admit_datagram(&mut self, queue_delay: Duration, is_urgent: bool) -> bool {
         self.datagram_count += 1;
-        self.duration < OVERLOAD_TIME || queue_delay <= if is_urgent { SILENCE_TIMEOUT } else { FLOOD_GRACE }
+        self.duration < OVERLOAD_TIME || queue_delay <= if is_urgent { MAX_URGENT_DELAY } else { FLOOD_GRACE }
     }
 }
 
@@ -53,7 +55,7 @@ mod tests {
 
     #[test]
     fn pauses_and_slow_paths_discard_nothing() {
-        for steps in [&[(4000, 256), (5, 256), (4000, 256), (5, 256)], &[(700, 256), (700, 256), (700, 256), (5, 3)]] {
+        for steps in [&[(5, 256), (4000, 256), (200, 256), (200, 256)], &[(700, 256), (700, 256), (700, 256), (5, 3)]] {
             assert!(run_steps(steps).admit_datagram(millis(8000), false), "{steps:?}");
         }
     }
