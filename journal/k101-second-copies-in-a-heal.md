@@ -17,7 +17,8 @@
 
 **Cost.** If the fetching node fails, the others can wait 0.7 s longer for each hop.
 
-**What remains.** Seed 6 still has a second copy, which is not traced.
+**What remains.** About one seed in ten still has a second copy. In the traced one, a non-hub and the first hub each asked the second hub, were refused, and then both fetched across.
+The non-hub did not defer to its parent, because an uplink had asked it earlier. No script fixes that timing, so it has no test.
 
 **Test.** `missed_rows_cross_into_a_region_about_once_after_a_ten_minute_cut`.
 

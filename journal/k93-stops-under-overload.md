@@ -12,6 +12,7 @@ With that of `stops_beyond_the_link_capacity_cause_no_congestion_collapse`, abou
 | A node sent to its links in a fixed order, and a full queue drops the end of each burst. The last links lost their stops, while the others kept sending ordinary changes | In four seeds, all abandoned datagrams were those of the same two children | The order starts at a pseudorandom link. The transport no longer sorts datagrams by connection |
 | Stops shared a pack with ordinary changes, and a pack needs all its fragments | The third row below | Stops have their own packs |
 | Retransmissions of ordinary changes used the rate of waiting stops | Read in the code | They wait for the stops |
+| NACKs and retransmissions followed the new data of their step, which had filled the neighbor's socket buffer | A stop between two hubs was repaired after 1.9 s | They go first |
 | Congestion causes failovers, and each new link or subscription sent at the full rate for 0.8 s or more, which caused the next failover | In a collapse, most bytes were on links without a severe report | A new stream starts at the median rate of the severely congested links, if there are several |
 
 | Slowest stop | Seeds above 2 s, of 20 | Maximum |
@@ -19,7 +20,7 @@ With that of `stops_beyond_the_link_capacity_cause_no_congestion_collapse`, abou
 | Before | 2 | 8.7 s |
 | A varying order | 1 | 2.5 s |
 | Also separate packs | 0 | 1.8 s |
-| All four, on a later history | 1 | 10.0 s |
+| All but the order of repair, on a later history | 1 | 10.0 s |
 
 In that last seed a stop had been left to sync, which gets nothing on a full link. The code had three ways for that, and traces of other seeds showed the first two.
 All three were narrowed together, and the eight slowest seeds then took at most 1.7 s.
@@ -30,7 +31,7 @@ All three were narrowed together, and the eight slowest seeds then took at most 
 | One low report shrank the bound of the backlog | The bound is at least 256 KiB |
 | 32 incomplete packs of ordinary changes displaced its pack | The bound counts fragments, and equals the sender's retention |
 
-With the first four fixes, the second command drops 42,000 to 76,000 packets in 25 seeds.
+On the build of the table's last row, the second command drops 42,000 to 76,000 packets in 25 seeds.
 
 ## What failed
 

@@ -272,7 +272,10 @@ impl LinkSet {
                     env.timers.schedule(Timer::FlushAcross, due_at);
                     continue;
                 }
-                let send = |datagram: &[u8]| network.send_datagram(connection, datagram);
+                let mut send = |datagram: &[u8]| network.send_datagram(connection, datagram);
+                // Repair goes first, since the burst that follows may fill the neighbor's socket buffer again.
+                link.receiver.run_timers(env.now, link.rtt.get(), &mut send);
+                env.counters.retransmitted_datagrams += link.sender.send_retransmissions(env.now, &mut send) as u64;
                 link.sender.flush(env.now, tail_delay, link.peer.is_some_and(|peer| peer.needs_redundancy), send);
                 env.timers.schedule(Timer::Links, link.sender.get_deadline());
             }

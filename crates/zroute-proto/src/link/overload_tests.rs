@@ -10,7 +10,7 @@ use crate::fixture::{Fixture, RecordingNetwork};
 use crate::network::ConnectionId;
 use crate::state::Priority;
 use crate::timers::millis;
-use crate::wire::Congestion;
+use crate::wire::{Congestion, Datagram};
 
 const CONNECTIONS: [ConnectionId; 3] = [ConnectionId(1), ConnectionId(2), ConnectionId(3)];
 
@@ -60,4 +60,19 @@ fn new_subscription_starts_slowly_only_while_several_links_are_severely_congeste
         let datagram_count = replay_stops(&mut fixture, &CONNECTIONS[2..], 50).len();
         assert_eq!(datagram_count < 10, is_limited, "{datagram_count} datagrams with {congested_count} reports");
     }
+}
+
+#[test]
+fn nack_and_retransmission_precede_new_data() {
+    let (mut fixture, connection) = (create_fixture(), CONNECTIONS[0]);
+    replay_stops(&mut fixture, &[connection], 1);
+    fixture.env.now += millis(24);
+    fixture.links.handle_nack(&mut fixture.env, connection, &(0..1).into());
+    fixture.links.handle_tail(&mut fixture.env, connection, 1);
+    let sent = replay_stops(&mut fixture, &[connection], 1);
+    let datagrams = Vec::from_iter(sent.iter().map(|(_, bytes)| Datagram::decode(bytes).unwrap()));
+    assert!(matches!(
+        datagrams[..],
+        [Datagram::Nack(_), Datagram::Data { sequence: 0, .. }, Datagram::Data { sequence: 1, .. }]
+    ));
 }

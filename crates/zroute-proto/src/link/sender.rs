@@ -331,7 +331,7 @@ impl LiveSender {
     }
 
     /// Sends the requested datagrams within the share of repair. The receiver asks again for the others.
-    fn send_retransmissions(&mut self, now: Time, send: &mut impl FnMut(&[u8])) -> usize {
+    pub(super) fn send_retransmissions(&mut self, now: Time, send: &mut impl FnMut(&[u8])) -> usize {
         let (requested, initial_credit) = (std::mem::take(&mut self.requested), self.retransmit_credit);
         let has_stop_backlog = self.queue.has_stop() && !self.pacers.stops.has_credit();
         for range in requested.get_ranges() {
