@@ -119,7 +119,12 @@ impl ReplicaStore {
     /// Lets committed writes be acknowledged although the table lacks them. Its rows are then last known, but not read.
     fn block_overflow(&mut self, env: &mut Environment) {
         self.store.overflow.iter_mut().for_each(|overflow| overflow.is_blocked = true);
-        self.members[env.own_index].deferral.iter_mut().for_each(|deferral| deferral.is_partly_copied = true);
+        let member = &mut self.members[env.own_index];
+        if let Some(deferral) = &mut member.deferral {
+            deferral.is_partly_copied = true;
+            // An undrain must not expose the rows that these changes replace.
+            deferral.hides_rows |= member.drain.is_drained;
+        }
         self.update_visibility(env, env.own_index);
         if self.members[env.own_index].can_serve() {
             env.timers.schedule(Timer::Owner, env.now);

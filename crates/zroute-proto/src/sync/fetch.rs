@@ -345,8 +345,10 @@ impl Synchronizer {
         let page = cx.replicas.request_page(now, index);
         let member = &cx.replicas[index];
         let request = FetchRequest { owner: member.id, seen: member.replica.get_coverage(), missing, page };
-        if member.is_ahead() {
+        if let Some(epoch) = member.ahead_of_epoch {
             self.send_routed(cx, &[request.owner], Payload::Ahead(request.seen.clone()));
+            // The owner may have lost that epoch too, and then nothing else makes it open a later one.
+            self.send_routed(cx, &[request.owner], Payload::Ahead(Coverage { epoch, ..Coverage::default() }));
         }
         let page_source = fetch.page_source.take().filter(|connection| cx.links.is_link_working(*connection));
         match page_source.or_else(|| self.choose_source(cx, index, fetch)) {
