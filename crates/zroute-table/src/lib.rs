@@ -66,5 +66,7 @@ pub use row::{
     HealthVerdict, MAX_HEALTH_BYTES, MAX_METADATA_BYTES, MAX_OWNERS, MAX_REGIONS, MAX_ROWS, OwnerIndex, RegionIndex,
     Row, RowSummary, State, WRITE_TIME_LIMIT_MS, Withdrawal,
 };
+#[doc(hidden)]
+pub use shared_memory::interruption::interrupt_after_stores;
 pub use visibility::OwnerVisibility;
 pub use writer::{GapApps, OwnerInfo, RowCursor, Writer};

@@ -10,6 +10,8 @@ pub enum Action {
     Start(HostIndex, DiskState),
     /// Ends the agent without a word to its peers.
     Kill(HostIndex),
+    /// Kills the agent inside a step, once it has made this many more release stores to its table.
+    KillAfterStores(HostIndex, u32),
     /// Ends the agent and closes its connections.
     Stop(HostIndex),
     /// Kills the agent and changes the kernel's boot ID.
@@ -46,6 +48,16 @@ pub enum Action {
     InvalidateNextTransaction(HostIndex),
     /// Asks the first host's agent to remove the second host, which it does only if it considers that host dead.
     RemoveMember(HostIndex, HostIndex),
+    /// Mutes or unmutes the second host on the first host's running agent. A mute outlasts every restart.
+    SetMuted(HostIndex, HostIndex, bool),
+    /// Sets the region with which the agent next starts. The host's delays stay the same.
+    SetRegion(HostIndex, &'static str),
+    /// Gives the host a new IP address at its next start. Agents that start later have it among their seeds in place of
+    /// the previous one.
+    ChangeAddress(HostIndex),
+    /// Gives the second host, which has never run, the name of the first and a copy of its disk. All promises about the
+    /// original hold until the clone has passed its name check.
+    CloneHost(HostIndex, HostIndex),
     /// Submits a write to the agent.
     Write(HostIndex, ClientWrite),
 }

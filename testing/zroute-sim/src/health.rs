@@ -1,5 +1,6 @@
 //! The true state of hosts and paths, from which the checkers decide which promises apply.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use crate::network::{LinkFaults, PathFaults};
@@ -87,6 +88,12 @@ pub(crate) struct HostHealth {
     pub(crate) minority_start_end: Time,
     /// The seeds and stored contacts with which the process started.
     pub(crate) known_hosts: Vec<HostIndex>,
+    /// The owners that an operator has muted on this host.
+    pub(crate) muted_hosts: Vec<HostIndex>,
+    /// The current address, unless it is the first one.
+    pub(crate) changed_address: Option<SocketAddr>,
+    /// The host is a clone that has not passed its name check, and so is no member.
+    pub(crate) is_waiting_clone: bool,
     is_restart: bool,
     is_starved: bool,
 }

@@ -1,5 +1,6 @@
 //! What clients submitted to each owner and what they were told. It does not depend on the protocol's versions.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use zroute_table::State;
@@ -94,6 +95,8 @@ pub(crate) struct WriteRecord {
     /// The keys and the revision of each.
     pub(crate) changes: Vec<(Key, usize)>,
     pub(crate) drain: Option<bool>,
+    /// When the drain or undrain was submitted.
+    pub(crate) drain_time: Time,
     /// The highest version that had been acknowledged when the write was submitted.
     pub(crate) min_version: u64,
     pub(crate) outcome: WriteOutcome,
@@ -119,6 +122,12 @@ pub(crate) struct OwnerHistory {
     pub(crate) pending_write_count: usize,
     /// Whether a second host has used this name. Two writers have no single history, so checkers skip the owner.
     pub(crate) is_duplicated: bool,
+    pub(crate) has_backward_clock_step: bool,
+    /// The first version of each epoch that the owner has had.
+    pub(crate) epochs: BTreeSet<u64>,
+    /// Whether a run has begun below the versions of an earlier one, of which neither its disk nor a peer could tell it.
+    /// Only the clock orders such runs, and it has gone backward.
+    pub(crate) has_unordered_runs: bool,
 }
 
 impl OwnerHistory {
@@ -138,6 +147,7 @@ impl OwnerHistory {
         let mut record = WriteRecord {
             changes: Vec::new(),
             drain: None,
+            drain_time: Time::ZERO,
             min_version: self.acknowledged_version,
             outcome: WriteOutcome::Pending,
             end_time: Time::MAX,
@@ -174,7 +184,7 @@ impl OwnerHistory {
 
     pub(crate) fn record_drain(&mut self, now: Time, is_drained: bool) -> usize {
         let write = self.record_write(&[], 0, false);
-        self.writes[write].drain = Some(is_drained);
+        (self.writes[write].drain, self.writes[write].drain_time) = (Some(is_drained), now);
         (self.is_drained, self.attribute_change_time) = (None, now);
         write
     }
@@ -207,8 +217,8 @@ impl OwnerHistory {
         (self.writes[write].outcome, self.writes[write].end_time) = (outcome, now);
     }
 
-    pub(crate) fn record_process_end(&mut self, now: Time) {
-        for write in 0..self.writes.len() {
+    pub(crate) fn record_process_end(&mut self, now: Time, submitted_writes: &[usize]) {
+        for &write in submitted_writes {
             if self.writes[write].outcome == WriteOutcome::Pending {
                 self.record_outcome(now, write, WriteOutcome::Interrupted(now));
             }
@@ -244,6 +254,11 @@ impl OwnerHistory {
                 revision.boot_acknowledgment.take_if(|(_, time)| *time >= kept_until);
             }
         }
+    }
+
+    /// Whether the order of the clients' writes determines what nodes may show. They must converge in any case.
+    pub(crate) fn is_ordered(&self) -> bool {
+        !self.is_duplicated && !self.has_unordered_runs
     }
 
     pub(crate) fn has_lost_disk(&self) -> bool {

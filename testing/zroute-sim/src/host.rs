@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rand::{RngExt, SeedableRng};
 use zroute_proto::{Config, Event, Node, Startup, Write, WriteId, can_resume_table};
-use zroute_table::{Reader, Writer};
+use zroute_table::{Reader, Writer, interrupt_after_stores};
 
 use crate::disk::Disk;
 use crate::faulty_owner::FaultyOwner;
@@ -32,6 +32,12 @@ pub(crate) struct Process {
     pub(crate) has_resumed_table: bool,
     /// When the driver last renewed the table's freshness.
     pub(crate) renewal_time: Option<Time>,
+    /// See [`crate::Action::KillAfterStores`].
+    pub(crate) remaining_store_count: Option<u32>,
+    /// That kill has happened, so only the table of `node` is valid.
+    pub(crate) is_interrupted: bool,
+    /// The indexes in its owner's history of the writes that the process has received.
+    pub(crate) submitted_writes: Vec<usize>,
     /// The virtual time at which the process's monotonic clock reads zero.
     clock_origin: Time,
     inputs: VecDeque<Input>,
@@ -62,6 +68,8 @@ pub(crate) struct Host {
     pub(crate) keeps_table: bool,
     /// See [`crate::Action::ForceNextStart`].
     pub(crate) forces_next_start: bool,
+    /// See [`crate::Action::ChangeAddress`].
+    pub(crate) changes_address: bool,
     /// Whether a start with the current disk also deletes the table.
     pub(crate) deletes_table: bool,
     /// Whether a start has resumed the table without [`crate::Action::KeepTable`].
@@ -91,6 +99,7 @@ impl Host {
             table: None,
             keeps_table: false,
             forces_next_start: false,
+            changes_address: false,
             deletes_table: false,
             has_resumed_by_default: false,
             is_table_full: false,
@@ -135,6 +144,9 @@ impl Host {
             is_ready: false,
             has_resumed_table,
             renewal_time: None,
+            remaining_store_count: None,
+            is_interrupted: false,
+            submitted_writes: Vec::new(),
             clock_origin,
             inputs: VecDeque::new(),
             writes: Vec::new(),
@@ -171,6 +183,7 @@ impl Host {
 
     pub(crate) fn push_write(&mut self, id: WriteId, write: Write) {
         if let Some(process) = &mut self.process {
+            process.submitted_writes.push(id.0 as usize);
             process.writes.push((id, write));
         }
     }
@@ -185,8 +198,17 @@ impl Host {
         }
     }
 
-    /// Runs one iteration of the protocol loop.
+    /// Runs one iteration of the protocol loop, or its part before a kill.
     pub(crate) fn run_step(&mut self, now: Time, network: &VirtualNetwork) {
+        let Some(mut store_count) = self.process.as_ref().and_then(|process| process.remaining_store_count) else {
+            return self.advance_process(now, network);
+        };
+        let is_interrupted = interrupt_after_stores(&mut store_count, || self.advance_process(now, network));
+        let process = self.process.as_mut().expect("a step does not end the process");
+        (process.remaining_store_count, process.is_interrupted) = (Some(store_count), is_interrupted);
+    }
+
+    fn advance_process(&mut self, now: Time, network: &VirtualNetwork) {
         let Some(process) = &mut self.process else { return };
         let clock = process.read_clock(now);
         let node = &mut process.node;

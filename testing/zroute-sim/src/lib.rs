@@ -31,7 +31,7 @@ pub use disk::{DiskMode, DiskState};
 pub use fleet::FleetOptions;
 pub use history::{Key, WriteOutcome};
 pub use network::{LinkEffect, LinkFault, NetworkProfile, Traffic};
-pub use random_scenario::{RandomScenario, SeedReport, run_random_scenario, run_seed};
+pub use random_scenario::{ExtraFaultKind, RandomScenario, SeedReport, run_random_scenario, run_seed};
 pub use simulation::Simulation;
 pub use topology::{REFERENCE_REGION_COUNT, Topology};
 pub use workload::ClientWrite;

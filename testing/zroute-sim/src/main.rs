@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use clap::{Parser, Subcommand};
 use rayon::prelude::*;
 use zroute_sim::scale::{self, FailoverOptions, HealOptions, OverloadOptions, ScaleOptions, measure_failover};
-use zroute_sim::{RandomScenario, run_random_scenario};
+use zroute_sim::{ExtraFaultKind, RandomScenario, run_random_scenario};
 use zroute_statistics::select_quantile;
 
 /// With glibc's allocator, blocks that one thread allocates and another frees took a fifth of a large fleet's time.
@@ -29,6 +29,9 @@ struct Arguments {
     /// healthy routes and P3 are not checked.
     #[arg(long, global = true)]
     force_loads: bool,
+    /// In `run` and `replay`, gives every seed extra faults of these kinds.
+    #[arg(long, global = true, value_delimiter = ',')]
+    extra_faults: Vec<ExtraFaultKind>,
     #[command(subcommand)]
     command: Command,
 }
@@ -156,7 +159,10 @@ fn replay_scenario(scenario: RandomScenario, is_tracing: bool) -> anyhow::Result
 fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     rayon::ThreadPoolBuilder::new().num_threads(arguments.threads).build_global()?;
     let generate_scenario = |seed| {
-        let mut scenario = RandomScenario::generate(seed);
+        let mut scenario = match &arguments.extra_faults[..] {
+            [] => RandomScenario::generate(seed),
+            kinds => RandomScenario::generate_with_extra_faults(seed, kinds),
+        };
         if arguments.force_loads {
             scenario.force_loads();
         }
@@ -165,7 +171,7 @@ fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     match arguments.command {
         Command::Run { first_seed, seeds, min_hosts, max_hosts, large_writes, disk_loss, fingerprints } => {
             run_seeds(first_seed, seeds, fingerprints, generate_scenario, |seed| {
-                let scenario = RandomScenario::generate(seed);
+                let scenario = generate_scenario(seed);
                 (!disk_loss || scenario.has_disk_loss())
                     && (!large_writes || RandomScenario::has_large_writes(seed))
                     && (min_hosts..=max_hosts).contains(&scenario.options.topology.get_host_count())

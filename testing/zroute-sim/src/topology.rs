@@ -4,21 +4,25 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::LazyLock;
 use std::time::Duration;
 
-use crate::HostIndex;
+use crate::{FixedMap, HostIndex};
 
 static REFERENCE: LazyLock<zroute_topology::Topology> = LazyLock::new(zroute_topology::Topology::load_reference);
 const FIRST_HOST_ADDRESS: u32 = Ipv4Addr::new(10, 0, 0, 0).to_bits();
+/// A change of address adds this, which exceeds the number of hosts.
+const ADDRESS_STRIDE: u32 = 1 << 16;
 const GOSSIP_PORT: u16 = 7946;
 
 /// Number of regions in the reference topology.
 pub const REFERENCE_REGION_COUNT: usize = 35;
 
-/// A placement of hosts in regions of the reference topology. The hosts of a region have consecutive indexes.
+/// A placement of hosts in regions of the reference topology. The initial hosts of a region have consecutive indexes.
 #[derive(Clone, Debug)]
 pub struct Topology {
     region_names: Vec<&'static str>,
     one_way_delays: Vec<Vec<Duration>>,
     host_regions: Vec<usize>,
+    /// The current address of each host that has changed it.
+    changed_addresses: FixedMap<HostIndex, SocketAddr>,
 }
 
 impl Topology {
@@ -38,6 +42,7 @@ impl Topology {
                 .enumerate()
                 .flat_map(|(region, &(_, count))| vec![region; count])
                 .collect(),
+            changed_addresses: FixedMap::default(),
         }
     }
 
@@ -90,14 +95,33 @@ impl Topology {
         self.one_way_delays[self.host_regions[source]][self.host_regions[destination]]
     }
 
+    /// Adds a host to `region`, and returns its index, which follows all others.
+    pub(crate) fn add_host(&mut self, region: usize) -> HostIndex {
+        self.host_regions.push(region);
+        self.host_regions.len() - 1
+    }
+
+    /// Moves `host` to an address that no host has had, and returns that.
+    pub(crate) fn change_address(&mut self, host: HostIndex) -> SocketAddr {
+        let IpAddr::V4(ip) = self.get_current_address(host).ip() else { unreachable!("hosts have IPv4 addresses") };
+        let address = SocketAddr::new(Ipv4Addr::from_bits(ip.to_bits() + ADDRESS_STRIDE).into(), GOSSIP_PORT);
+        self.changed_addresses.insert(host, address);
+        address
+    }
+
+    pub(crate) fn get_current_address(&self, host: HostIndex) -> SocketAddr {
+        self.changed_addresses.get(&host).copied().unwrap_or_else(|| Self::get_address(host))
+    }
+
+    /// Returns the first address of `host`.
     pub(crate) fn get_address(host: HostIndex) -> SocketAddr {
         SocketAddr::new(Ipv4Addr::from_bits(FIRST_HOST_ADDRESS + host as u32).into(), GOSSIP_PORT)
     }
 
     pub(crate) fn find_host(&self, address: SocketAddr) -> Option<HostIndex> {
         let IpAddr::V4(ip) = address.ip() else { return None };
-        let host = ip.to_bits().checked_sub(FIRST_HOST_ADDRESS)? as usize;
-        (host < self.get_host_count() && address.port() == GOSSIP_PORT).then_some(host)
+        let host = (ip.to_bits().checked_sub(FIRST_HOST_ADDRESS)? % ADDRESS_STRIDE) as usize;
+        (host < self.get_host_count() && address == self.get_current_address(host)).then_some(host)
     }
 }
 

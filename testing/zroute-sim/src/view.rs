@@ -1,6 +1,7 @@
 //! What one node shows: its rows from the table's writer, and its routes from lookups through a reader.
 
 use std::fmt;
+use std::net::SocketAddr;
 
 use zroute_proto::Health;
 use zroute_table::{HealthVerdict, InstanceBuffer, LookupError, OwnerVisibility, Query, State, Withdrawal};
@@ -29,6 +30,7 @@ pub(crate) struct ObservedRow {
 pub(crate) struct OwnerView {
     /// Rises when the node drops its copy of the owner, by the loss of its table or a purge.
     pub(crate) generation: u32,
+    pub(crate) address: Option<SocketAddr>,
     pub(crate) is_known: bool,
     pub(crate) is_alive: bool,
     pub(crate) is_readable: bool,
@@ -163,6 +165,7 @@ impl Scanner {
             owner.is_masked_for_epoch = member.is_last_known
                 && (previous.is_masked_for_epoch || (previous.is_routable && member.epoch < *latest_epoch));
             owner.rows_before_load = member.is_loading.then(|| self.previous[index].list_recoverable_rows());
+            owner.address = Some(member.address);
             for row in process.node.table().iter_rows(member.index) {
                 let Some((key, revision)) = identify_row(history, &row) else {
                     owner.unknown_row = Some(format!("{row:?}"));

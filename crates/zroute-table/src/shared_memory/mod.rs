@@ -3,6 +3,7 @@
 //! Every store, and every load that can be concurrent with a store, is an atomic access to an aligned `u64`.
 //! The files must not be truncated while they are mapped: as with any mapping, an access would raise `SIGBUS`.
 
+pub(crate) mod interruption;
 mod mapping;
 
 use std::{
@@ -341,6 +342,9 @@ impl MemoryWriter {
     /// Stores a word after all earlier stores, for [`Words::acquire`].
     #[inline]
     pub(crate) fn publish(&mut self, index: usize, value: u64) {
+        if matches!(self.0.0, Storage::Private(_)) {
+            interruption::count_store();
+        }
         store_word(&self.get_words().0[index], value, Ordering::Release);
     }
 

@@ -36,6 +36,9 @@ impl Checker for AnswerChecker {
                 && (revision.first_boot == history.boot
                     || revision.boot_acknowledgment.is_some_and(|(boot, _)| boot == history.boot))
         };
+        if evidence.is_muted(observer, owner) {
+            return Ok(());
+        }
         if view.is_alive && !view.is_drained && view.iter_rows().any(is_running) {
             return Err(format!("n{observer} has a complete table without the live n{owner}: {view}"));
         }

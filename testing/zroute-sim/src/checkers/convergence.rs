@@ -16,10 +16,15 @@ const HOLD_TIME: Duration = Duration::from_secs(3);
 
 pub(super) struct ConvergenceChecker;
 
-/// Compares two nodes' rows and routes. Only one node may know that a row of a dead owner has a lost stop.
-fn are_rows_equal(left: Option<ObservedRow>, right: Option<ObservedRow>) -> bool {
-    let [left, right] = [left, right].map(|row| row.map(|row| ObservedRow { has_lost_stop: false, ..row }));
-    left == right
+/// Compares two nodes' rows, and their routes unless `is_muted`. Only one node may know that a row of a dead owner has a lost stop.
+fn are_rows_equal(left: Option<ObservedRow>, right: Option<ObservedRow>, is_muted: bool) -> bool {
+    let normalize_row = |row: ObservedRow| ObservedRow {
+        has_lost_stop: false,
+        is_routed: row.is_routed && !is_muted,
+        is_last_known: row.is_last_known && !is_muted,
+        ..row
+    };
+    left.map(normalize_row) == right.map(normalize_row)
 }
 
 fn find_compared_components(evidence: &Evidence) -> Vec<Option<usize>> {
@@ -29,7 +34,7 @@ fn find_compared_components(evidence: &Evidence) -> Vec<Option<usize>> {
 /// Returns for how long [`find_divergence`] must find nothing before the fleet counts as converged, given that it finds
 /// nothing now.
 ///
-/// Connected nodes that are all stale may stay so, or finish their starts one after the other within P8's limit.
+/// Connected nodes that wait for a quorum may go on waiting, or finish their starts one after the other within P8's limit.
 pub(crate) fn get_convergence_hold_time(evidence: &Evidence) -> Duration {
     let components = find_compared_components(evidence);
     let has_peer =
@@ -42,15 +47,18 @@ pub(crate) fn get_convergence_hold_time(evidence: &Evidence) -> Duration {
 pub(crate) fn find_divergence(evidence: &Evidence) -> Option<String> {
     let components = find_compared_components(evidence);
     let hosts: Vec<_> = (0..components.len()).filter(|&host| !evidence.is_starting_in_minority(host)).collect();
+    let mut namesakes = hosts.iter().filter(|&&host| evidence.owners[host].is_duplicated && evidence.is_fresh(host));
+    if let (Some(&left), Some(&right)) = (namesakes.next(), namesakes.next())
+        && components[left] == components[right]
+    {
+        return Some(format!("hosts {left} and {right} run under one name"));
+    }
     for &host in hosts.iter().filter(|&&host| components[host].is_some()) {
         let view = &evidence.views[host];
         let first_host = hosts.iter().copied().find(|&peer| components[peer] == components[host]).unwrap_or(host);
         if !evidence.is_fresh(host) {
-            // A node may stay stale while it reaches no other node, or only nodes that also lost their disks.
-            let component: Vec<_> =
-                (0..components.len()).filter(|&peer| components[peer] == components[host]).collect();
-            let has_lost_state = |&peer: &HostIndex| evidence.owners[peer].has_lost_disk() && !evidence.is_fresh(peer);
-            if component.len() < components.len() && (component.len() == 1 || component.iter().all(has_lost_state)) {
+            // A node that has heard no peer since its start cannot know what it has missed.
+            if components.len() > 1 && components.iter().filter(|&&other| other == components[host]).count() == 1 {
                 continue;
             }
             return Some(format!("n{host} has no fresh table"));
@@ -58,14 +66,17 @@ pub(crate) fn find_divergence(evidence: &Evidence) -> Option<String> {
         for &owner in hosts.iter().filter(|&&owner| !evidence.owners[owner].is_duplicated) {
             let owner_view = &view.owners[owner];
             let is_connected = components[owner] == components[host];
-            if owner_view.is_alive != is_connected || is_connected && !owner_view.is_readable {
+            if owner_view.is_alive != is_connected
+                || is_connected && !owner_view.is_readable && !evidence.is_muted(host, owner)
+            {
                 let (is_alive, is_readable) = (owner_view.is_alive, owner_view.is_readable);
                 return Some(format!("n{host} has n{owner} alive: {is_alive}, readable: {is_readable}"));
             }
             let first_view = evidence.get_view(first_host, owner);
+            let is_muted = evidence.is_muted(host, owner) || evidence.is_muted(first_host, owner);
             let key_count = owner_view.rows.len().max(first_view.rows.len());
             if let Some(key) =
-                (0..key_count).find(|&key| !are_rows_equal(owner_view.get_row(key), first_view.get_row(key)))
+                (0..key_count).find(|&key| !are_rows_equal(owner_view.get_row(key), first_view.get_row(key), is_muted))
             {
                 let (row, first_row) = (owner_view.get_row(key), first_view.get_row(key));
                 return Some(format!("n{owner}/k{key} is {row:?} on n{host} and {first_row:?} on n{first_host}"));

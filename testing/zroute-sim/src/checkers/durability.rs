@@ -5,15 +5,10 @@
 //! owner's first fresh table must already have it. Once shown, it must survive a restart, unless the disk accepted no
 //! write from then until the process ended.
 
-use std::time::Duration;
-
 use super::{CheckResult, Checker, Evidence, Promise};
 use crate::history::{Key, WriteOutcome};
 use crate::view::OwnerView;
 use crate::{FixedMap, HostIndex, Time};
-
-/// Time before an owner's start for which the network must have been healthy, and a holder of its rows running.
-const SETTLING_TIME: Duration = Duration::from_secs(10);
 
 /// The revisions of one key that its owner has shown, in ascending order, each with the time at which it first did.
 type ShownRevisions = Vec<(usize, Time)>;
@@ -34,11 +29,7 @@ fn check_key(evidence: &Evidence, owner: HostIndex, key: Key, expected: usize) -
 
 /// Checks that the first table of `owner` has every row of its own that a settled node holds.
 fn check_recovery(evidence: &Evidence, owner: HostIndex) -> CheckResult {
-    let settled_time = evidence.health.hosts[owner].outage_end.saturating_sub(SETTLING_TIME);
-    if !evidence.is_fresh(owner) || !evidence.has_clear_start(owner, settled_time) {
-        return Ok(());
-    }
-    for holder in (0..evidence.views.len()).filter(|&holder| evidence.has_run_since(holder, settled_time)) {
+    for holder in evidence.iter_settled_peers(owner).filter(|_| evidence.is_fresh(owner)) {
         for (key, row) in evidence.get_view(holder, owner).list_recoverable_rows() {
             if !evidence.is_revision_visible(owner, owner, key, row.revision) {
                 return Err(format!("n{owner} is fresh without {row:?} of its k{key}, which n{holder} holds"));

@@ -11,6 +11,7 @@ mod monotonicity;
 mod propagation;
 mod quarantine;
 mod stops;
+mod withdrawals;
 
 use std::time::Duration;
 
@@ -22,6 +23,9 @@ use crate::{HostIndex, Time};
 
 /// Interval of [`Checker::check_periodically`].
 pub(crate) const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+
+/// Time before a start for which the network must have been healthy, and a holder of rows running, to be found.
+const HOLDER_SETTLING_TIME: Duration = Duration::from_secs(10);
 
 /// What a [`Violation`] breaks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -46,6 +50,8 @@ pub enum Promise {
     HealthyRoutes,
     /// A table that may lack a running instance gives no fresh empty answer.
     Answers,
+    /// A muted or drained owner is not routed, and an undrain exposes no row that was superseded before it.
+    Withdrawals,
     /// No node panics, fences itself without a duplicate name, or refuses an intact log.
     NoCrash,
 }
@@ -108,6 +114,10 @@ impl Evidence {
         &self.views[observer].owners[owner]
     }
 
+    fn is_muted(&self, observer: HostIndex, owner: HostIndex) -> bool {
+        self.health.hosts[observer].muted_hosts.contains(&owner)
+    }
+
     pub(crate) fn is_fresh(&self, observer: HostIndex) -> bool {
         self.views[observer].is_ready && self.views[observer].fresh_until > self.now
     }
@@ -116,7 +126,10 @@ impl Evidence {
     /// running host has its address. Hosts behind a cut do not count. It has to wait for a seed.
     pub(crate) fn is_undiscoverable(&self, host: HostIndex) -> bool {
         let has_address = |holder: HostIndex, other: HostIndex| {
-            self.health.hosts[holder].known_hosts.contains(&other) || self.get_view(holder, other).is_known
+            let is_current =
+                |address| self.health.hosts[other].changed_address.is_none_or(|current| current == address);
+            self.health.hosts[holder].known_hosts.contains(&other)
+                || self.get_view(holder, other).address.is_some_and(is_current)
         };
         let is_contact = |other: HostIndex| {
             other != host
@@ -125,7 +138,9 @@ impl Evidence {
                 && !self.health.is_path_cut(other, host)
                 && (has_address(host, other) || has_address(other, host))
         };
-        self.owners[host].has_lost_disk() && !self.is_fresh(host) && !(0..self.views.len()).any(is_contact)
+        let health = &self.health.hosts[host];
+        health.is_waiting_clone
+            || self.owners[host].has_lost_disk() && !self.is_fresh(host) && !(0..self.views.len()).any(is_contact)
     }
 
     /// Whether `host` has restarted without a table, is not ready, and is connected to at most half of the hosts. The
@@ -148,7 +163,7 @@ impl Evidence {
     }
 
     /// Whether the agent of `host` has run without an outage since `start`.
-    fn has_run_since(&self, host: HostIndex, start: Time) -> bool {
+    pub(crate) fn has_run_since(&self, host: HostIndex, start: Time) -> bool {
         self.health.hosts[host].outage_end <= start
             && self.views[host].first_renewal_time <= start
             && self.is_fresh(host)
@@ -156,10 +171,29 @@ impl Evidence {
 
     /// Whether the network has been healthy since `start`, and `host` started with the address of an agent that has
     /// run since then. Such a start must not miss a node that has also run since then.
-    fn has_clear_start(&self, host: HostIndex, start: Time) -> bool {
+    pub(crate) fn has_clear_start(&self, host: HostIndex, start: Time) -> bool {
         let is_running_contact = |&other: &HostIndex| other != host && self.has_run_since(other, start);
         self.health.is_network_healthy_since(start)
             && self.health.hosts[host].known_hosts.iter().any(is_running_contact)
+    }
+
+    /// Returns the nodes that the last start of `host` must not have missed.
+    fn iter_settled_peers(&self, host: HostIndex) -> impl Iterator<Item = HostIndex> {
+        let health = &self.health.hosts[host];
+        let start = health.outage_end.saturating_sub(HOLDER_SETTLING_TIME);
+        let is_clear = health.state == ProcessState::Running && self.has_clear_start(host, start);
+        (0..self.views.len()).filter(move |&peer| is_clear && self.has_run_since(peer, start))
+    }
+
+    /// Records that the agent of `owner` has the epoch with the first version `epoch`.
+    pub(crate) fn record_epoch(&mut self, owner: HostIndex, epoch: u64) {
+        let history = &mut self.owners[owner];
+        let is_below_earlier_run = epoch > 0 && history.epochs.insert(epoch) && history.epochs.last() > Some(&epoch);
+        if is_below_earlier_run && history.has_backward_clock_step && history.has_lost_disk() {
+            let holds_later_version = |peer| self.get_view(peer, owner).iter_rows().any(|(_, row)| row.version > epoch);
+            let could_learn = self.iter_settled_peers(owner).any(holds_later_version);
+            self.owners[owner].has_unordered_runs |= !could_learn;
+        }
     }
 
     /// Whether `observer` shows revision `expected` of `key` or a later one.
@@ -171,10 +205,18 @@ impl Evidence {
     }
 
     /// Whether `observer` may have forgotten `revision` of `key`, which it saw in `generation`. Replicas keep nothing
-    /// on disk, so that is unavoidable if the owner's disk lost the write and the observer has since dropped its copy.
+    /// on disk, so that is unavoidable if the owner's disk lost the write, the observer has since dropped its copy, and
+    /// no node that both of their starts must have found holds it.
     fn may_forget(&self, observer: HostIndex, owner: HostIndex, key: Key, revision: usize, generation: u32) -> bool {
+        let is_common_holder = |holder: HostIndex| {
+            let view = self.get_view(holder, owner);
+            view.is_readable
+                && view.get_revision(key) >= Some(revision)
+                && self.iter_settled_peers(observer).any(|peer| peer == holder)
+        };
         generation != self.get_view(observer, owner).generation
             && revision < self.owners[owner].keys[key].lost_revision_count
+            && !self.iter_settled_peers(owner).any(is_common_holder)
     }
 }
 
@@ -213,6 +255,7 @@ pub(crate) fn create_checkers(forbids_masking: bool) -> Vec<Box<dyn Checker>> {
         Box::<durability::DurabilityChecker>::default(),
         Box::<stops::StopChecker>::default(),
         Box::<monotonicity::MonotonicityChecker>::default(),
+        Box::<withdrawals::WithdrawalChecker>::default(),
         Box::new(availability::AvailabilityChecker),
         Box::new(dead_servers::DeadServerChecker),
         Box::<propagation::PropagationChecker>::default(),

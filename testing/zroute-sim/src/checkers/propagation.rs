@@ -35,9 +35,12 @@ fn find_late_nodes(evidence: &Evidence, (owner, write, time): Acknowledgment) ->
     let changes = &evidence.owners[owner].writes[write].changes;
     let is_late = |observer: HostIndex| {
         !evidence.is_masked_for_space(observer, owner, time - SETTLING_TIME)
+            && !evidence.is_muted(observer, owner)
             && changes.iter().any(|&(key, revision)| !evidence.is_revision_visible(observer, owner, key, revision))
     };
-    (0..evidence.views.len()).filter(|&host| is_eligible(owner) && is_eligible(host) && is_late(host)).collect()
+    (0..evidence.views.len())
+        .filter(|&host| evidence.owners[owner].is_ordered() && is_eligible(owner) && is_eligible(host) && is_late(host))
+        .collect()
 }
 
 impl Checker for PropagationChecker {

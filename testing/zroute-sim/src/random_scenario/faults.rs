@@ -36,9 +36,15 @@ pub(super) enum FaultKind {
     FleetRestartWithDiskLoss,
 }
 
+impl FaultKind {
+    pub(super) fn loses_disk(self) -> bool {
+        matches!(self, Self::DiskLoss | Self::StaleRecovery | Self::FleetRestartWithDiskLoss)
+    }
+}
+
 impl RandomScenario {
     /// Draws the duration of a fault: brief, near the dead interval, or long.
-    fn draw_fault_duration(&mut self) -> Duration {
+    pub(super) fn draw_fault_duration(&mut self) -> Duration {
         match self.random.random_range(0..10) {
             0..2 => self.draw_duration(0.001, 1.0),
             2..5 => self.draw_duration(1.0, 4.0),
@@ -48,7 +54,7 @@ impl RandomScenario {
     }
 
     /// Draws `host` alone, its region, a part of its region or a random subset of the fleet.
-    fn draw_group(&mut self, host: HostIndex) -> Vec<HostIndex> {
+    pub(super) fn draw_group(&mut self, host: HostIndex) -> Vec<HostIndex> {
         let topology = &self.options.topology;
         let region_hosts = topology.get_region_hosts(topology.get_region(host));
         let candidates = match self.random.random_range(0..4) {

@@ -86,6 +86,7 @@ impl RandomScenario {
                 keys.len() * (ROW_BYTES + padding_bytes)
             }
             Action::Write(_, ClientWrite::Changes(changes)) => changes.len() * ROW_BYTES,
+            Action::Write(_, ClientWrite::Replace(rows)) => rows.len() * ROW_BYTES,
             _ => 0,
         };
         let largest_bytes = self.schedule.iter().map(estimate_bytes).fold(KEYS_PER_OWNER * ROW_BYTES, usize::max);

@@ -3,6 +3,7 @@
 //! Each seed enables a random subset of the fault kinds, because some bugs need many faults of one kind and others
 //! need the absence of a kind that would hide them.
 
+mod extra_faults;
 mod faults;
 mod large_writes;
 
@@ -15,6 +16,8 @@ use rand::{RngExt, SeedableRng};
 use strum::VariantArray;
 use zroute_table::State;
 
+pub use self::extra_faults::ExtraFaultKind;
+use self::extra_faults::SpareHost;
 use self::faults::FaultKind;
 use crate::{
     Action, ClientWrite, DiskState, FleetOptions, HostIndex, NetworkProfile, Promise, Random, Simulation, Topology,
@@ -37,6 +40,7 @@ pub struct RandomScenario {
     pub schedule: Vec<(Duration, Action)>,
     random: Random,
     link_fault_count: u32,
+    spare_host: Option<SpareHost>,
 }
 
 /// The result of a seed that passed.
@@ -50,6 +54,8 @@ pub struct SeedReport {
     pub convergence_time: Duration,
     /// The protocol's counters by name, summed over all processes.
     pub counter_totals: BTreeMap<&'static str, u64>,
+    /// The number of kills inside a step.
+    pub interrupted_step_count: usize,
 }
 
 /// Runs the scenario of `seed`. A panic in a node is reported as a violation.
@@ -71,6 +77,7 @@ pub fn run_random_scenario(mut scenario: RandomScenario, is_tracing: bool) -> Re
         elapsed: simulation.get_elapsed(),
         convergence_time,
         counter_totals: simulation.sum_counters(),
+        interrupted_step_count: simulation.interrupted_step_count,
     })
 }
 
@@ -111,6 +118,11 @@ pub(crate) fn draw_skewed_index(random: &mut Random, count: usize) -> usize {
 impl RandomScenario {
     /// Derives the scenario of `seed`.
     pub fn generate(seed: u64) -> Self {
+        Self::generate_with_extra_faults(seed, ExtraFaultKind::list_for_seed(seed))
+    }
+
+    /// Like [`Self::generate`], with faults of some of `extra_kinds` in place of the seed's own extra faults.
+    pub fn generate_with_extra_faults(seed: u64, extra_kinds: &[ExtraFaultKind]) -> Self {
         let mut random = Random::seed_from_u64(!seed);
         let mut options = FleetOptions::new(seed, draw_topology(&mut random));
         options.profile = draw_profile(&mut random);
@@ -120,18 +132,15 @@ impl RandomScenario {
         if random.random_bool(0.2) {
             kinds.extend([FaultKind::DiskLoss, FaultKind::Partition]);
         }
-        if [FaultKind::DiskLoss, FaultKind::StaleRecovery, FaultKind::FleetRestartWithDiskLoss]
-            .iter()
-            .any(|kind| kinds.contains(kind))
-        {
-            // An owner that has lost its log and reaches no holder of its versions has only the clock to go by.
+        if kinds.iter().any(|kind| kind.loses_disk()) {
+            // Only the extra faults combine a disk loss with a clock step.
             kinds.retain(|&kind| kind != FaultKind::ClockStep);
         } else if random.random_bool(0.15) {
             // Tombstones expire with the retention period, so it must outlast the faults where disks are lost.
             options.retention = Some(SHORT_RETENTION);
         }
 
-        let mut scenario = Self { options, schedule: Vec::new(), random, link_fault_count: 0 };
+        let mut scenario = Self { options, schedule: Vec::new(), random, link_fault_count: 0, spare_host: None };
         let fault_period = scenario.draw_duration(1.0, 30.0);
         // A few hosts take most faults, so that faults meet on one host.
         let mut targets: Vec<HostIndex> = (0..scenario.options.topology.get_host_count()).collect();
@@ -146,6 +155,9 @@ impl RandomScenario {
         scenario.add_writes(&targets, end + Duration::from_secs(1));
         if Self::has_large_writes(seed) {
             scenario.add_large_writes(&targets, &kinds, fault_period);
+        }
+        if !extra_kinds.is_empty() {
+            scenario.add_extra_faults(extra_kinds, &targets, fault_period);
         }
         if seed % 3 == 1 {
             scenario.limit_page_size();
@@ -162,7 +174,7 @@ impl RandomScenario {
 
     /// Forms the fleet, runs the schedule, and then checks convergence and propagation on the healed network.
     pub fn run(mut self, simulation: &mut Simulation) -> Result<Duration, Violation> {
-        let host_count = self.options.topology.get_host_count();
+        let host_count = self.options.topology.get_host_count() - usize::from(self.spare_host.is_some());
         let start_period = self.draw_duration(0.001, 3.0);
         for host in 0..host_count {
             simulation.schedule(

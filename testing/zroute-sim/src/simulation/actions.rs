@@ -4,9 +4,10 @@ use zroute_proto::{CheckFailure, PageLimits, Time, WriteId};
 
 use super::Simulation;
 use crate::faulty_owner::FaultyOwner;
-use crate::health::ProcessState;
+use crate::health::{ProcessState, STABILITY_WINDOW};
+use crate::view::NodeView;
 use crate::workload::{format_node_name, parse_index};
-use crate::{Action, ClientWrite, DiskMode, DiskState, HostIndex, Promise, Topology, Violation};
+use crate::{Action, ClientWrite, DiskMode, DiskState, HostIndex, Promise, Violation};
 
 impl Simulation {
     /// Applies `action` now.
@@ -20,6 +21,9 @@ impl Simulation {
         match action {
             Action::Start(host, disk) => self.start_agent(host, disk)?,
             Action::Kill(host) => self.end_agent(host, false),
+            Action::KillAfterStores(host, store_count) => {
+                hosts[host].process.iter_mut().for_each(|process| process.remaining_store_count = Some(store_count));
+            }
             Action::Stop(host) => self.end_agent(host, true),
             Action::Reboot(host) => {
                 self.end_agent(host, false);
@@ -48,7 +52,10 @@ impl Simulation {
             }
             Action::BackUpDisk(host) => hosts[host].disk.create_backup(now),
             Action::SnapshotDisk(host) => hosts[host].disk.create_snapshot(now),
-            Action::StepClock(host, seconds) => hosts[host].clock_offset_us += seconds * 1_000_000,
+            Action::StepClock(host, seconds) => {
+                hosts[host].clock_offset_us += seconds * 1_000_000;
+                self.evidence.owners[host].has_backward_clock_step |= seconds < 0;
+            }
             Action::AddLinkFault(id, fault) => {
                 network.faults.insert(id, fault, hosts.len());
                 health.record_link_faults(now, &network.faults);
@@ -76,13 +83,24 @@ impl Simulation {
                     if result.is_ok() {
                         self.evidence.owners[member].record_removal();
                     }
-                    if result.is_ok() && !hosts[host].config.seeds.contains(&Topology::get_address(member)) {
+                    if result.is_ok()
+                        && !hosts[host].config.seeds.contains(&network.topology.get_current_address(member))
+                    {
                         // A removal makes the fleet forget the address. A node that still lists the member counts as having it.
                         let healths = self.evidence.health.hosts.iter_mut();
                         healths.for_each(|health| health.known_hosts.retain(|&known| known != member));
                     }
                     self.fleet.schedule_host(host);
                 }
+            }
+            Action::SetMuted(host, owner, is_muted) => self.set_muted(host, owner, is_muted)?,
+            Action::SetRegion(host, region) => hosts[host].config.region = region.to_owned(),
+            Action::ChangeAddress(host) => hosts[host].changes_address = true,
+            Action::CloneHost(original, clone) => {
+                self.clone_host(original, clone);
+                self.evidence.owners[original].is_duplicated = false;
+                self.evidence.health.hosts[clone].is_waiting_clone = true;
+                self.fleet.hosts[clone].disk.files = self.fleet.hosts[original].disk.files.create_copy();
             }
             Action::Write(host, write) => {
                 self.submit_write(host, &write);
@@ -95,7 +113,7 @@ impl Simulation {
 
     /// Submits `write` to the agent of `host`, if there is one. Returns its index for [`Self::get_write_outcome`].
     pub fn submit_write(&mut self, host: HostIndex, write: &ClientWrite) -> Option<usize> {
-        self.fleet.hosts[host].process.as_ref()?;
+        self.fleet.hosts[host].process.as_ref().filter(|_| !self.evidence.health.hosts[host].is_waiting_clone)?;
         let (now, owner) = (self.fleet.now, self.host_owners[host]);
         let (index, write) = write.record(now, owner, &mut self.evidence.owners[owner]);
         (self.evidence.last_write_time, self.last_action_time) = (now, now);
@@ -131,11 +149,56 @@ impl Simulation {
         self.fleet.hosts.iter().any(|host| host.has_resumed_by_default)
     }
 
+    fn set_muted(&mut self, host: HostIndex, owner: HostIndex, is_muted: bool) -> Result<(), Violation> {
+        let process = self.fleet.hosts[host].process.as_mut();
+        let Some(process) = process.filter(|process| !process.is_paused && host != owner) else { return Ok(()) };
+        process.node.set_muted(&format_node_name(owner), is_muted);
+        process.wake_up(self.fleet.now);
+        self.fleet.schedule_host(host);
+        let muted_hosts = &mut self.evidence.health.hosts[host].muted_hosts;
+        muted_hosts.retain(|&other| other != owner);
+        muted_hosts.extend(is_muted.then_some(owner));
+        self.evidence.views[host].mutation_count = None;
+        self.scan_table(host, true)
+    }
+
+    fn change_address(&mut self, host: HostIndex) {
+        let address = self.fleet.network.topology.change_address(host);
+        let previous = std::mem::replace(&mut self.fleet.hosts[host].config.advertise_address, address);
+        let seeds = self.fleet.hosts.iter_mut().flat_map(|other| &mut other.config.seeds);
+        seeds.filter(|seed| **seed == previous).for_each(|seed| *seed = address);
+        self.evidence.health.hosts.iter_mut().for_each(|health| health.known_hosts.retain(|&known| known != host));
+        self.evidence.health.hosts[host].changed_address = Some(address);
+    }
+
+    /// Records that the waiting clone of `original`, if there is one, has passed its name check. It must not do so beside
+    /// an original that has long been healthy.
+    pub(super) fn admit_clone(&mut self, original: HostIndex) -> Result<(), Violation> {
+        let Some(clone) = self.find_waiting_clone(original) else { return Ok(()) };
+        let (evidence, start) = (&mut self.evidence, self.fleet.now - STABILITY_WINDOW);
+        let mut other_hosts = (0..evidence.views.len()).filter(|&host| host != clone);
+        if evidence.has_clear_start(clone, start) && other_hosts.all(|host| evidence.has_run_since(host, start)) {
+            let detail = format!("host {clone} has joined under the name of the healthy n{original}");
+            return Err(self.create_violation(Promise::HealthyRoutes, detail));
+        }
+        (evidence.health.hosts[clone].is_waiting_clone, evidence.owners[original].is_duplicated) = (false, true);
+        evidence.health.last_change_time = self.fleet.now;
+        Ok(())
+    }
+
+    pub(super) fn find_waiting_clone(&self, original: HostIndex) -> Option<HostIndex> {
+        let mut hosts = self.evidence.health.hosts.iter().zip(&self.host_owners);
+        hosts.position(|(health, &owner)| health.is_waiting_clone && owner == original)
+    }
+
     fn start_agent(&mut self, host: HostIndex, disk: DiskState) -> Result<(), Violation> {
-        let (now, simulated_host) = (self.fleet.now, &mut self.fleet.hosts[host]);
-        if simulated_host.process.is_some() {
+        if self.fleet.hosts[host].process.is_some() {
             return Ok(());
         }
+        if std::mem::take(&mut self.fleet.hosts[host].changes_address) {
+            self.change_address(host);
+        }
+        let (now, simulated_host) = (self.fleet.now, &mut self.fleet.hosts[host]);
         let kept_until = simulated_host.disk.prepare_start(disk);
         let kept_until = kept_until.filter(|_| simulated_host.start_count > 0);
         let loses_table = kept_until.is_some() || simulated_host.deletes_table;
@@ -156,7 +219,9 @@ impl Simulation {
         let result = self.fleet.start_process(host);
         result
             .map_err(|error| self.create_violation(Promise::NoCrash, format!("n{host} does not start: {error:#}")))?;
+        let muted_hosts = self.evidence.health.hosts[host].muted_hosts.clone();
         let node = self.get_node_mut(host).expect("the process has started");
+        muted_hosts.into_iter().for_each(|owner| node.set_muted(&format_node_name(owner), true));
         node.set_change_capture(true);
         // Without a table, a node knows only itself, and that only from the log.
         let kept_owners: Vec<_> = node.iter_members().filter_map(|member| parse_index(member.node)).collect();
@@ -165,7 +230,14 @@ impl Simulation {
         for (owner, view) in self.evidence.views[host].owners.iter_mut().enumerate() {
             view.generation += u32::from(!has_resumed_table || !kept_owners.contains(&owner));
         }
-        self.evidence.health.hosts[host].has_lost_table = !has_resumed_table && self.fleet.hosts[host].start_count > 1;
+        self.evidence.health.hosts[host].has_lost_table =
+            !has_resumed_table && (self.fleet.hosts[host].start_count > 1 || self.host_owners[host] != host);
+        let address = Some(self.fleet.hosts[host].config.advertise_address);
+        let has_other_address = |view: &NodeView| view.owners[host].is_known && view.owners[host].address != address;
+        if !has_resumed_table && self.evidence.views.iter().any(has_other_address) {
+            // Nothing tells this start from that of a clone, so it waits until its predecessor counts as dead.
+            self.evidence.health.record_long_outage(now, host);
+        }
         self.evidence.health.record_process_state(now, host, ProcessState::Running);
         self.scan_table(host, true)
     }
@@ -181,8 +253,8 @@ impl Simulation {
             self.evidence.owners[self.host_owners[host]].unwritable_periods.push(period);
         }
         self.final_counters.extend(process.node.get_counters());
+        self.evidence.owners[self.host_owners[host]].record_process_end(self.fleet.now, &process.submitted_writes);
         self.fleet.end_process(host, is_graceful && !process.is_paused);
-        self.evidence.owners[self.host_owners[host]].record_process_end(self.fleet.now);
         self.evidence.health.record_process_state(self.fleet.now, host, ProcessState::Stopped);
         self.evidence.views[host].reset();
     }

@@ -5,14 +5,14 @@ mod inspection;
 
 use std::time::Duration;
 
-use zroute_proto::{Counter, Event, Rejection, WriteError};
+use zroute_proto::{Counter, Event, NodeId, Rejection, WriteError};
 
 use crate::checkers::{CHECK_INTERVAL, Checker, Evidence, create_checkers, find_divergence, get_convergence_hold_time};
 use crate::fleet::{Fleet, START_TIME};
 use crate::history::WriteOutcome;
 use crate::queue::EventQueue;
 use crate::view::Scanner;
-use crate::{Action, FleetOptions, HostIndex, Promise, Time, Violation};
+use crate::{Action, FleetOptions, HostIndex, Promise, Time, Topology, Violation};
 
 /// Lookups turn stale this long after the last renewal.
 const FRESHNESS_DURATION: Duration = Duration::from_secs(5);
@@ -38,6 +38,8 @@ pub struct Simulation {
     fence_messages: Vec<(HostIndex, String)>,
     /// The last counters of the processes that have ended.
     final_counters: Vec<Counter>,
+    /// The number of kills that [`Action::KillAfterStores`] has caused.
+    pub(crate) interrupted_step_count: usize,
 }
 
 impl Simulation {
@@ -57,6 +59,7 @@ impl Simulation {
             rejections: Vec::new(),
             fence_messages: Vec::new(),
             final_counters: Vec::new(),
+            interrupted_step_count: 0,
         }
     }
 
@@ -140,10 +143,26 @@ impl Simulation {
     /// Processes what `host` did in its last step.
     fn observe_host(&mut self, host: HostIndex) -> Result<(), Violation> {
         let (now, owner) = (self.fleet.now, self.host_owners[host]);
+        if self.fleet.hosts[host].process.as_ref().is_some_and(|process| process.is_interrupted) {
+            self.interrupted_step_count += 1;
+            return self.apply_action(Action::Kill(host));
+        }
+        if host != owner && self.fleet.hosts[host].disk.get_completion_time() != Time::MAX {
+            self.admit_clone(owner)?;
+        }
+        let own_member = self
+            .get_node(host)
+            .and_then(|node| node.get_member(NodeId::from_name(&self.fleet.hosts[host].config.node)));
+        if let Some(epoch) = own_member.map(|member| member.epoch) {
+            self.evidence.record_epoch(owner, epoch);
+        }
         let (mut acknowledged_writes, mut has_purged) = (Vec::new(), false);
         for event in std::mem::take(&mut self.fleet.hosts[host].events) {
             if let Some(tracer) = self.fleet.tracer.as_ref().filter(|_| !matches!(event, Event::RowsChanged { .. })) {
                 tracer.print_line(now, format_args!("n{host} event: {event:?}"));
+            }
+            if matches!(event, Event::Fenced(_)) {
+                self.admit_clone(host)?;
             }
             match event {
                 Event::WriteDone { id, result } => {
@@ -162,7 +181,7 @@ impl Simulation {
                 }
                 Event::RowsChanged { .. } => self.evidence.views[host].mutation_count = None,
                 Event::Rejected(rejection) => self.rejections.push((host, rejection)),
-                Event::Fenced(message) if self.evidence.owners[owner].is_duplicated => {
+                Event::Fenced(message) if self.evidence.owners[host].is_duplicated => {
                     self.fence_messages.push((host, message));
                     return self.apply_action(Action::Stop(host));
                 }
@@ -186,7 +205,7 @@ impl Simulation {
         }
         let is_required = view.first_scan_time.is_zero() || has_purged || !acknowledged_writes.is_empty();
         self.scan_table(host, is_required)?;
-        if !self.evidence.owners[owner].is_duplicated {
+        if self.evidence.owners[owner].is_ordered() {
             for write in acknowledged_writes {
                 self.run_checkers(|checker, evidence, _| checker.check_acknowledgment(evidence, owner, write))?;
             }
@@ -216,7 +235,11 @@ impl Simulation {
             if let Some(tracer) = &self.fleet.tracer {
                 tracer.print_line(self.fleet.now, format_args!("n{host} view of n{owner}: {view}"));
             }
-            if !self.evidence.owners[owner].is_duplicated {
+            let clone_address = self.find_waiting_clone(owner).map(Topology::get_address);
+            if view.is_known && view.address == clone_address {
+                self.admit_clone(owner)?;
+            }
+            if self.evidence.owners[owner].is_ordered() {
                 self.run_checkers(|checker, evidence, scanner| {
                     checker.check_view(evidence, host, owner, &scanner.previous[owner])
                 })?;

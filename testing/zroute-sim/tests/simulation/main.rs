@@ -2,6 +2,7 @@
 
 mod cold_starts;
 mod disks;
+mod extra_faults;
 mod failover;
 mod identity;
 mod large_owners;

@@ -95,6 +95,8 @@ impl Heap {
 
     /// Forgets everything but the memory and its limit, as the end of the process would.
     pub(super) fn restart(self) -> Self {
+        // An interrupted growth has moved the memory without its readers.
+        self.current_memory.store(self.memory.get_memory().clone());
         Self { current_memory: self.current_memory, max_word_count: self.max_word_count, ..Self::new(self.memory) }
     }
 
