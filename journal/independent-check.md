@@ -389,7 +389,7 @@ digests last changed 6.3, 4.6 and 3.1 s after the last heal.
 
 - **Seed 521 does not test the fix.** iad-7 acknowledged three writes in the 100 ms before the pause, but none had a sampled row, so their arrivals
   were not recorded. Its write 117 ms into the pause reached syd in 0.27 s.
-- **Seed 531 is a defect of the audit, and is open.** The end of the faults cut a host crash to 112 ms. `run` kills the recorder and does not wait for its
+- **Seed 531 is a defect of the audit, [since fixed](checker-exemptions.md).** The end of the faults cut a host crash to 112 ms. `run` kills the recorder and does not wait for its
   agents, so eight of nine still held their data directories. Their successors rightly exited with "locked by another agent", and started 1 s later.
   The recorder took answers of four old agents for the readiness of the new ones.
 - **Seed 532 is open.** Four sampled rows of a write of 247,936 rows took 2.000 to 2.012 s to iad-5; the next slowest node took 1.93 s. The machine was

@@ -135,6 +135,15 @@ fn bulk_message_leaves_before_the_first_acknowledgement() {
     assert!(outcome.seconds < 0.4, "{outcome:?}");
 }
 
+/// It needs 85 MB in flight before any feedback, which would overflow the uplink of the next test.
+#[test]
+#[should_panic(expected = "the transfer is late")]
+fn bulk_messages_to_all_regions_leave_before_the_first_acknowledgement() {
+    let outcome = Scenario::new(Class::Bulk, [280; 34], 2_500_000).simulate();
+    assert!(outcome.seconds < 2.0, "{outcome:?}");
+    assert!(outcome.seconds < 0.4, "the transfer is late: {outcome:?}");
+}
+
 /// One hub's half of the regions, through an uplink of 500 Mbit/s.
 #[test]
 fn bulk_to_many_regions_does_not_overflow_the_uplink() {

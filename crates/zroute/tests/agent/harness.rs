@@ -251,6 +251,11 @@ impl TestAgent {
         wait_until(&format!("{app} routes to {expected:?}"), is_expected).await;
     }
 
+    /// Like [`Self::wait_for_routes`], and panics at a stale answer.
+    pub(crate) async fn wait_for_routes_while_fresh(&self, app: &str, expected: &[&str]) {
+        wait_until(&format!("{app} routes to {expected:?}"), async || self.get_route_ids(app).await == expected).await;
+    }
+
     /// Returns the sorted ids of the matching rows.
     pub(crate) async fn list_ids(&self, filter: InstanceFilter) -> Vec<String> {
         let instances = self.client.list_instances(&filter).await.unwrap().collect().await.unwrap();

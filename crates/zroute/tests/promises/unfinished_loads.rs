@@ -45,7 +45,7 @@ async fn holder_keeps_its_shown_rows_when_the_owner_loses_its_disk_during_a_load
     kill_during_load(&fleet, owner, holder).await?;
     owner.restart_with_table(Disk::Empty, TableState::Deleted)?;
     check_owner_rows(owner).await?;
-    println!("the holder rolled back {} loads", get_counter(holder, "abandoned_loads").await?);
+    ensure!(get_counter(holder, "abandoned_loads").await? > 0.0, "the holder has rolled back no load");
     Ok(())
 }
 
@@ -66,7 +66,7 @@ async fn owner_serves_no_part_of_a_recovery_whose_holder_dies() -> Result<()> {
     holder.resume()?;
     kill_during_load(&fleet, holder, owner).await?;
     check_owner_rows(owner).await?;
-    println!("the owner rolled back {} loads", get_counter(owner, "abandoned_loads").await?);
+    ensure!(get_counter(owner, "abandoned_loads").await? > 0.0, "the owner has rolled back no load");
     holder.start()?;
     wait_for_equal_tables(&fleet, &[], 1 + ROW_COUNT).await
 }

@@ -97,7 +97,7 @@ impl Run<'_> {
 
     /// Returns whether no node that the owner can reach at `time` need hold `write`. That needs the loss of the owner's
     /// disk and table after the write, and that no node known to hold the write is up and connected with its table.
-    /// Besides, the write may not have left the owner, or all tables were lost.
+    /// Besides, the write may not have left the owner, or all tables were lost before it had recovered.
     pub(super) fn may_be_lost(&self, write: &Write, time: Time) -> bool {
         let mut losses = self.timeline.get_node(write.owner).copy_losses.iter();
         losses.any(|&loss| write.sent < loss && loss <= time && self.may_be_lost_at(write, loss, time))
@@ -122,5 +122,19 @@ impl Run<'_> {
             owner.impaired.iter().chain(network_faults.map(|(start, end)| (start, end + RECOVERY_TIME))).collect();
         unreachable.find_gap(write.finished, loss, REPLICATION_TIME).is_none()
             || self.timeline.are_all_tables_lost(write.sent.max(loss - RECOVERY_TIME), loss + RECOVERY_TIME)
+                && !self.has_copy_during_recovery(write, loss)
+    }
+
+    /// Returns whether another node and the network had no fault from before `write` until the start at `loss` was
+    /// ready, and the owner's disk could store what it recovered.
+    fn has_copy_during_recovery(&self, write: &Write, loss: Time) -> bool {
+        let owner = self.timeline.get_node(write.owner);
+        let ready_time = owner.down.list_overlapping(loss, loss).last().map_or(NEVER, |down| down.1);
+        let is_absent = |faults: &Intervals| !faults.overlaps(write.sent - RECOVERY_TIME, ready_time);
+        let mut nodes = self.list_nodes().map(|node| self.timeline.get_node(node));
+        is_absent(&owner.disk_faults)
+            && is_absent(&self.timeline.network_faults)
+            && is_absent(&self.timeline.peak_loads)
+            && nodes.any(|node| is_absent(&node.impaired) && is_absent(&node.full_tables))
     }
 }

@@ -6,8 +6,9 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use hickory_proto::op::{Edns, Message, Query, ResponseCode};
 use hickory_proto::rr::rdata::opt::{EdnsCode, EdnsOption};
-use hickory_proto::rr::{Name, RecordType};
+use hickory_proto::rr::{Name, RData, RecordType};
 use tokio::net::UdpSocket;
+use zroute_table::LookupError;
 
 use super::lookups;
 use super::node::Node;
@@ -20,6 +21,8 @@ const MAX_PAYLOAD_BYTES: u16 = 1_232;
 const EXTENDED_ERROR_OPTION: u16 = 15;
 const STALE_ANSWER: u16 = 3;
 const STALE_NXDOMAIN_ANSWER: u16 = 19;
+/// The serial number in the SOA record of a stale negative answer.
+const STALE_SERIAL: u32 = 0;
 /// The table can change twice between the lookups around one query, so only this many consecutive mismatches are reported.
 const MISMATCH_QUERY_COUNT: usize = 3;
 const MISMATCH_RETRY_INTERVAL: Time = 100 * MILLISECOND;
@@ -28,8 +31,10 @@ const MISMATCH_RETRY_INTERVAL: Time = 100 * MILLISECOND;
 struct DnsAnswer {
     response_code: ResponseCode,
     addresses: Vec<IpAddr>,
-    /// The response has the extended error that is documented for its code.
+    /// The response has every mark of staleness that is documented for its code and its query.
     is_stale: bool,
+    /// There is such a mark.
+    can_be_marked: bool,
     /// The data of all other extended errors.
     unexpected_errors: Vec<Vec<u8>>,
 }
@@ -38,7 +43,7 @@ struct DnsAnswer {
 type TableStaleness = [Option<bool>; 2];
 
 impl DnsAnswer {
-    fn decode(response: &Message) -> Self {
+    fn decode(response: &Message, has_edns: bool) -> Self {
         let expected_info_code = match response.response_code {
             ResponseCode::NoError => Some(STALE_ANSWER),
             ResponseCode::NXDomain => Some(STALE_NXDOMAIN_ANSWER),
@@ -53,10 +58,17 @@ impl DnsAnswer {
             _ => Vec::new(),
         };
         let (expected_errors, unexpected_errors): (Vec<_>, Vec<_>) = options.map(get_data).partition(is_expected);
+        let is_nxdomain = response.response_code == ResponseCode::NXDomain;
+        let has_stale_serial = response
+            .authorities
+            .iter()
+            .any(|record| matches!(&record.data, RData::SOA(soa) if soa.serial == STALE_SERIAL));
+        let marks = [has_edns.then_some(!expected_errors.is_empty()), is_nxdomain.then_some(has_stale_serial)];
         Self {
             response_code: response.response_code,
             addresses: response.answers.iter().filter_map(|record| record.data.ip_addr()).collect(),
-            is_stale: !expected_errors.is_empty(),
+            is_stale: marks.contains(&Some(true)) && !marks.contains(&Some(false)),
+            can_be_marked: expected_info_code.is_some() && (has_edns || is_nxdomain),
             unexpected_errors,
         }
     }
@@ -79,34 +91,45 @@ impl DnsAnswer {
         self.unexpected_errors.iter().map(report_error).chain(empty_answer).collect()
     }
 
+    /// Returns whether this answer denies an app for which both lookups had a route, fresh or last known.
+    fn denies_route(&self, table_routes: [bool; 2]) -> bool {
+        self.response_code == ResponseCode::NXDomain && table_routes == [true; 2]
+    }
+
     /// Returns whether this answer is stale and both lookups were fresh, or the reverse.
     fn contradicts_table(&self, table_staleness: TableStaleness) -> bool {
-        matches!(self.response_code, ResponseCode::NoError | ResponseCode::NXDomain)
-            && table_staleness == [Some(!self.is_stale); 2]
+        self.can_be_marked && table_staleness == [Some(!self.is_stale); 2]
     }
 }
 
-fn build_query(app: &str) -> Result<Message> {
+fn build_query(app: &str, has_edns: bool) -> Result<Message> {
     let mut query = Message::query();
     query.add_query(Query::query(Name::from_ascii(format!("all.{app}.zroute.internal."))?, RecordType::AAAA));
-    let mut edns = Edns::new();
-    edns.set_max_payload(MAX_PAYLOAD_BYTES);
-    query.set_edns(edns);
+    if has_edns {
+        let mut edns = Edns::new();
+        edns.set_max_payload(MAX_PAYLOAD_BYTES);
+        query.set_edns(edns);
+    }
     Ok(query)
 }
 
-/// Sends one query and records its answer. Returns the answer if its staleness contradicts shared memory.
+/// Sends one query and records its answer. Returns the answer if it contradicts shared memory.
 async fn query_once(node: &Node, server: &str, app: &str, probe_owner: Option<u16>) -> Result<Option<DnsAnswer>> {
-    let get_table_staleness = || node.get_reader().map(|reader| reader.pick(app, 0).is_err());
-    let query = build_query(app)?;
+    let look_up_app = || {
+        let Some(result) = node.get_reader().map(|reader| reader.lookup(app, 1)) else { return (None, false) };
+        (Some(result.is_err()), result.or_else(LookupError::into_last_known).is_ok_and(|routes| !routes.is_empty()))
+    };
+    let has_edns = rand::random();
+    let query = build_query(app, has_edns)?;
     let socket = UdpSocket::bind("127.0.0.1:0").await?;
     socket.connect(server).await?;
     let start = node.get_time();
-    let initial_staleness = get_table_staleness();
+    let initial_lookup = look_up_app();
     socket.send(&query.to_vec()?).await?;
     let mut buffer = [0; 8192];
     let byte_count = tokio::time::timeout(DNS_TIMEOUT, socket.recv(&mut buffer)).await??;
-    let table_staleness = [initial_staleness, get_table_staleness()];
+    let lookups = [initial_lookup, look_up_app()];
+    let (table_staleness, table_routes) = (lookups.map(|lookup| lookup.0), lookups.map(|lookup| lookup.1));
     let response = Message::from_vec(&buffer[..byte_count])?;
     // After a restart, another agent may have taken the port; the process check excludes its answers.
     ensure!(
@@ -116,7 +139,7 @@ async fn query_once(node: &Node, server: &str, app: &str, probe_owner: Option<u1
         "the response from {server} is not the ready agent's answer to query {}",
         query.id
     );
-    let answer = DnsAnswer::decode(&response);
+    let answer = DnsAnswer::decode(&response, has_edns);
     for event in answer.list_events(app, probe_owner, table_staleness) {
         match event {
             Event::WrongAnswer(description) => node.record_wrong_answer(description),
@@ -126,7 +149,9 @@ async fn query_once(node: &Node, server: &str, app: &str, probe_owner: Option<u1
     for &address in &answer.addresses {
         lookups::observe_address(node, app, (address, None), Source::Dns, start);
     }
-    Ok(Some(answer).filter(|answer| answer.contradicts_table(table_staleness)))
+    // Other apps than the probes can lose and regain their last route between the lookups.
+    let denies_probe = probe_owner.is_some() && answer.denies_route(table_routes);
+    Ok(Some(answer).filter(|answer| denies_probe || answer.contradicts_table(table_staleness)))
 }
 
 /// Queries `app`, which is the plain probe of `probe_owner` if that is given.
@@ -164,7 +189,8 @@ mod tests {
 
     use hickory_proto::op::OpCode;
     use hickory_proto::op::ResponseCode::{NXDomain, NoError, ServFail};
-    use hickory_proto::rr::{RData, Record};
+    use hickory_proto::rr::Record;
+    use hickory_proto::rr::rdata::SOA;
 
     use super::*;
 
@@ -183,12 +209,36 @@ mod tests {
             edns.options_mut().insert(EdnsOption::Unknown(15, data.to_vec()));
         }
         response.set_edns(edns);
-        DnsAnswer::decode(&Message::from_vec(&response.to_vec().unwrap()).unwrap())
+        response.add_authority(create_soa_record(extended_errors.is_empty().into()));
+        DnsAnswer::decode(&Message::from_vec(&response.to_vec().unwrap()).unwrap(), true)
+    }
+
+    fn create_soa_record(serial: u32) -> Record {
+        Record::from_rdata(Name::root(), 0, RData::SOA(SOA::new(Name::root(), Name::root(), serial, 0, 0, 0, 0)))
     }
 
     #[test]
-    fn query_has_edns() {
-        let query = Message::from_vec(&build_query("app").unwrap().to_vec().unwrap()).unwrap();
+    fn nxdomain_without_edns_is_stale_only_with_the_stale_serial() {
+        for (serial, expected) in [(0, Event::StaleNxdomain { owner: 7 }), (1, FRESH_EMPTY_ANSWER)] {
+            let mut response = Message::error_msg(1, OpCode::Query, NXDomain);
+            response.add_authority(create_soa_record(serial));
+            let answer = DnsAnswer::decode(&response, false);
+            assert_eq!(answer.list_events("app", Some(7), STALE_TABLE), [expected]);
+            assert_eq!(answer.contradicts_table(STALE_TABLE), serial == 1);
+        }
+    }
+
+    #[test]
+    fn stale_nxdomain_must_not_deny_a_last_known_route() {
+        let answer = create_answer(NXDomain, &[&[0, 19]]);
+        assert_eq!([[true; 2], [true, false]].map(|table_routes| answer.denies_route(table_routes)), [true, false]);
+        assert!(!create_answer(NoError, &[]).denies_route([true; 2]));
+    }
+
+    #[test]
+    fn query_has_edns_on_request() {
+        assert!(build_query("app", false).unwrap().edns.is_none());
+        let query = Message::from_vec(&build_query("app", true).unwrap().to_vec().unwrap()).unwrap();
         assert_eq!(query.edns.map(|edns| (edns.version(), edns.max_payload())), Some((0, 1_232)));
     }
 

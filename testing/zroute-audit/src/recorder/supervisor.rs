@@ -1,10 +1,12 @@
 //! Starts one agent, applies the plan's process faults to it, and restarts it if it exits.
 
 use std::fs;
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::SeqCst;
+use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use rand::RngExt;
 use zroute_fleet::Signal;
 
@@ -18,6 +20,7 @@ const POLL_INTERVAL: Time = 50 * MILLISECOND;
 const OLD_DISK_AGE: Time = 20 * SECOND;
 /// The documented bound on a shutdown.
 const TERMINATION_TIMEOUT: Time = 7 * SECOND;
+const PREVIOUS_AGENT_TIMEOUT: Duration = Duration::from_secs(60);
 /// A recorder that starts later than this is a restart after a crash of the host.
 const LATEST_FIRST_START: Time = 5 * SECOND;
 
@@ -38,6 +41,7 @@ pub(super) fn supervise_agent(node: &Node) -> Result<()> {
     ]);
     let is_reboot = boot_time > LATEST_FIRST_START;
     let is_replaced = is_reboot && !node.get_data_directory().exists();
+    wait_for_previous_agent(&node.get_data_directory())?;
     start_agent(node, if is_replaced { Disk::Empty } else { Disk::Current }, Table::Deleted, is_reboot)?;
     for fault in node.list_faults().filter(|fault| fault.is_process_fault() && fault.start > boot_time + SECOND) {
         if matches!(fault.kind, FaultKind::Kill(Disk::Old, _)) {
@@ -48,6 +52,24 @@ pub(super) fn supervise_agent(node: &Node) -> Result<()> {
         apply_fault(node, fault)?;
     }
     keep_running_until(node, Time::MAX)
+}
+
+/// Waits until no process holds the lock of `data_directory`. The agents of a killed recorder end some time after it.
+fn wait_for_previous_agent(data_directory: &Path) -> Result<()> {
+    let lock_file = match fs::File::open(data_directory.join("lock")) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
+        result => result?,
+    };
+    let deadline = Instant::now() + PREVIOUS_AGENT_TIMEOUT;
+    while let Err(error) = lock_file.try_lock() {
+        ensure!(
+            Instant::now() < deadline,
+            "cannot lock {} within {PREVIOUS_AGENT_TIMEOUT:?}: {error}",
+            data_directory.display()
+        );
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    Ok(lock_file.unlock()?)
 }
 
 fn get_old_disk_path(node: &Node) -> PathBuf {
@@ -158,4 +180,24 @@ fn apply_fault(node: &Node, fault: &Fault) -> Result<()> {
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn start_waits_until_the_previous_agent_has_released_its_data_directory() {
+        let directory = tempfile::tempdir().unwrap();
+        wait_for_previous_agent(directory.path()).unwrap();
+        let lock_file = fs::File::create(directory.path().join("lock")).unwrap();
+        lock_file.lock().unwrap();
+        std::thread::scope(|scope| {
+            let waiter = scope.spawn(|| wait_for_previous_agent(directory.path()));
+            std::thread::sleep(Duration::from_millis(100));
+            assert!(!waiter.is_finished());
+            lock_file.unlock().unwrap();
+            waiter.join().unwrap().unwrap();
+        });
+    }
 }

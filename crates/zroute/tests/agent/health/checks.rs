@@ -77,7 +77,7 @@ async fn unchanged_results_and_single_failures_take_no_version_and_write_nothing
     let agent = TestAgent::start_single().await;
     let (passing, failing) = (Backend::start(OK).await, Backend::start(UNAVAILABLE).await);
     agent.client.replace_instances(&[passing.create_http_row("a"), failing.create_http_row("b")]).await.unwrap();
-    agent.wait_for_routes("web", &["a"]).await;
+    agent.wait_for_routes_while_fresh("web", &["a"]).await;
     wait_for_reason(&agent, "b", "503").await;
     let marks = get_write_marks(&agent).await;
     passing.set_responses(&[OK, OK, UNAVAILABLE]);
@@ -90,7 +90,7 @@ async fn unchanged_results_and_single_failures_take_no_version_and_write_nothing
 async fn flapping_instance_takes_one_version() {
     let (agent, backend) = (TestAgent::start_single().await, Backend::start(OK).await);
     agent.client.put_instance(&backend.create_http_row("a")).await.unwrap();
-    agent.wait_for_routes("web", &["a"]).await;
+    agent.wait_for_routes_while_fresh("web", &["a"]).await;
     let verdict_count = count_verdicts(&agent).await;
     backend.set_responses(&[OK, UNAVAILABLE, UNAVAILABLE]);
     backend.wait_for_more_requests(10).await;
@@ -171,9 +171,9 @@ async fn row_that_clients_write_without_a_break_gets_its_verdicts() {
         tokio::time::sleep(std::time::Duration::from_millis(10)).await;
     };
     let observe_verdicts = async {
-        agent.wait_for_routes("web", &["a"]).await;
+        agent.wait_for_routes_while_fresh("web", &["a"]).await;
         backend.set_responses(&[UNAVAILABLE]);
-        agent.wait_for_routes("web", &[]).await;
+        agent.wait_for_routes_while_fresh("web", &[]).await;
     };
     tokio::select! {
         _ = futures_util::future::join_all((0..4).map(write_forever)) => {}
@@ -189,7 +189,7 @@ async fn verdict_passes_an_exhausted_write_rate() {
     agent.client.commit_transaction(&Vec::from_iter(rows.into_iter().map(Change::Upsert))).await.unwrap();
     wait_until("all rows are routed", async || agent.get_route_ids("web").await.len() == 200).await;
     backend.kill().await;
-    agent.wait_for_routes("web", &[]).await;
+    agent.wait_for_routes_while_fresh("web", &[]).await;
 }
 
 #[tokio::test]

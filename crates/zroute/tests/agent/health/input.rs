@@ -73,7 +73,7 @@ async fn commands_and_files_write_and_keep_the_lease_and_the_check() {
     assert!(run_cli(&agent, &format!("{put} --ttl-seconds 86400 --check-http {path} --check-interval-seconds 3600")).0);
     let check = Some(Check::Http { path, interval_seconds: 3600 });
     let row = Row { ttl_seconds: Some(86_400), check, ..backend.create_tcp_row("a") };
-    agent.wait_for_routes("web", &["a"]).await;
+    agent.wait_for_routes_while_fresh("web", &["a"]).await;
     let (file, listing) = (agent.get_path("rows.jsonl"), run_cli(&agent, "instances --json").1);
     assert!(run_cli(&agent, "stop a").0);
     assert_eq!(get_row(&agent).await, Row { state: State::Stopped, ..row.clone() });

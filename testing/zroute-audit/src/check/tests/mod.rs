@@ -52,6 +52,21 @@ fn write_just_before_a_crash_may_be_lost_only_with_the_disk() {
 }
 
 #[test]
+fn loss_of_all_tables_explains_no_lost_write_if_one_outlasts_the_recovery() {
+    for (last_kill_time, is_documented) in [(51.2, true), (55.0, false)] {
+        let mut scenario = Scenario::new(false);
+        scenario.write(30.0, RUNNING);
+        scenario.restart(OWNER, 50.0, 51.0, Disk::Empty);
+        (1..3).for_each(|node| scenario.restart(node, 50.0, 51.0, Disk::Current));
+        scenario.restart(3, last_kill_time, 56.0, Disk::Current);
+        scenario.list_own_rows(52.0, None);
+        let (durability, none) = (&[Promise::Durability][..], &[][..]);
+        let (violations, limits) = if is_documented { (none, durability) } else { (durability, none) };
+        scenario.assert_findings(violations, limits);
+    }
+}
+
+#[test]
 fn delete_that_no_client_sent_violates_durability() {
     let mut scenario = Scenario::new(true);
     let stamp = scenario.write_and_deliver(30.0, RUNNING);

@@ -43,15 +43,20 @@ fn restart_fleet_without_copies(scenario: &mut Scenario) {
 
 #[test]
 fn lost_write_may_be_shown_before_it_was_sent_only_within_the_clock_error() {
-    for (shown_time, is_documented) in [(34.9, true), (34.7, false)] {
+    let stops =
+        [(Some(State::Stopped), Presence::Unroutable, Source::Listing), (None, Presence::Deleted, Source::Watch)];
+    let cases = stops.into_iter().flat_map(|stop| [(stop, 34.9, true), (stop, 34.7, false)]);
+    for ((state, presence, source), shown_time, is_documented) in cases {
         let mut scenario = Scenario::new(false);
-        let (running, stopped) = (scenario.write(30.0, RUNNING), scenario.write(35.0, Some(State::Stopped)));
-        scenario.observe(OBSERVER, shown_time, stopped, Presence::Unroutable, Source::Listing);
+        let (running, stopped) = (scenario.write(30.0, RUNNING), scenario.write(35.0, state));
+        scenario.observe(OBSERVER, shown_time, if state.is_some() { stopped } else { running }, presence, source);
         restart_fleet_without_copies(&mut scenario);
         scenario.observe(OBSERVER, 52.0, running, Presence::Routable, Source::SharedMemory);
         let (stops, none) = (&[Promise::Stops][..], &[][..]);
         let (violations, limits) = if is_documented { (none, stops) } else { (stops, none) };
-        scenario.assert_findings(violations, limits);
+        // A delete that is shown too early is also one that no client has sent.
+        let early_delete = (state.is_none() && !is_documented).then_some(Promise::Durability);
+        scenario.assert_findings(&[early_delete.as_slice(), violations].concat(), limits);
     }
 }
 
