@@ -22,7 +22,7 @@ went through them after the fixes. An exemption is "argued" if no design avoids 
 | | Exemption | State |
 | --- | --- | --- |
 | W11 | P2 and P6 forget a write that the owner's disk and the observer have both lost | Narrowed: not if a node has the row that both starts must have found. The rest is K27 and K13. Gap: a held delete does not count |
-| W12 | Rows may vanish after two disk losses and a delete | Gap, for K23 and K24 |
+| W12 | Rows may vanish after two disk losses and a delete | Removed. After two disk losses and a delete, a row may instead be kept in doubt and unrouted, which is the remainder of K23 and K24 |
 | W13 | A first table is checked only after 10 s of healthy network; rows on an unwritable disk and unfinished loads are exempt | Kept. Argued in K13 and [K89](k89-incomplete-last-copy.md). Gap: any link fault suspends the check, also one off the holder's path. P2 and P8 still require the recovery later |
 | W14, W15 | The 2 s of P3 and healthy routes are not checked where faults meet | Gaps, as W4 and W6. A downtime of 3 s leaves a restart 1 s of its 4 s to reach its peers |
 | W16 | A group could stay stale; nodes that nobody can dial are left out; a disk fault or purge restarts P8's clock | The first is removed: only a lone node or a start without a quorum may stay stale. Without an address there is no connection, a failed disk opens no epoch, and nodes purge by their own clocks. Gap: the last two restart the clock for all owners |
@@ -32,6 +32,7 @@ went through them after the fixes. An exemption is "argued" if no design avoids 
 | W20 | Missing faults; `--force-loads` omits two checkers | The faults are added, see below. The omission is a gap |
 | New | A start without a table in a minority need not become fresh | Argued in K13. Gap: it also covers a start that has a regional quorum, which only `quorum.rs` checks |
 | New | A row may vanish or be unrouted after both a removal and a disk loss | Argued in K27: the removal has purged the last copies |
+| New | An owner whose table is full need not show a write when it acknowledges it | Its answers must be stale meanwhile, and it must show the write once it has space |
 | New | A withdrawn row need not be routed | Kept. It needs a client's later stop or delete of that row, and P8 requires the withdrawal to end |
 | New | An owner's order is not checked once it has begun a run below an earlier one | Argued in [K15](k15-lost-write-wins-with-clock-behind.md). It needs a lost disk, a backward clock step and no holder that the start must have found. P8 still applies. Gap: it lasts for the rest of the run |
 | New | A restart at a new address without a table counts as a long outage | Gap, for [K160](k160-new-address-without-table.md) |

@@ -111,6 +111,13 @@ impl Topology {
         self.invalidate_own_record(cx);
     }
 
+    /// Makes the next record supersede those of all processes before the epoch `epoch_start`, whatever their clocks were.
+    pub(crate) fn raise_own_sequence(&mut self, env: &Environment, epoch_start: u64) {
+        let own = &self.members[env.own_index].record;
+        let record = LinkRecord { sequence: own.sequence.max(epoch_start), ..LinkRecord::clone(own) };
+        self.members.replace_record(env.own_index, record.into());
+    }
+
     /// Issues a record soon even if the links are unchanged.
     pub(crate) fn invalidate_own_record(&mut self, cx: &mut Context<'_>) {
         self.own_record.is_outdated = true;

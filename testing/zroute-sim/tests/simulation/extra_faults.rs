@@ -85,7 +85,6 @@ fn one_of_two_namesakes_exits_although_only_one_is_near_their_peer() {
 }
 
 #[test]
-#[should_panic(expected = "the routes have changed")]
 fn link_record_of_an_earlier_boot_with_the_clock_ahead_changes_no_route() {
     const OWNER: usize = 1;
     const WITNESS: usize = 2;
