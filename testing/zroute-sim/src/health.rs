@@ -90,6 +90,10 @@ pub(crate) struct HostHealth {
     pub(crate) known_hosts: Vec<HostIndex>,
     /// The owners that an operator has muted on this host.
     pub(crate) muted_hosts: Vec<HostIndex>,
+    /// Each unmute on this host, with its owner.
+    pub(crate) unmutes: Vec<(HostIndex, Time)>,
+    /// The process has started with stored members.
+    pub(crate) has_stored_members: bool,
     /// The current address, unless it is the first one.
     pub(crate) changed_address: Option<SocketAddr>,
     /// The host is a clone that has not passed its name check, and so is no member.

@@ -113,9 +113,12 @@ impl Topology {
 
     /// Makes the next record supersede those of all processes before the epoch `epoch_start`, whatever their clocks were.
     pub(crate) fn raise_own_sequence(&mut self, env: &Environment, epoch_start: u64) {
-        let own = &self.members[env.own_index].record;
-        let record = LinkRecord { sequence: own.sequence.max(epoch_start), ..LinkRecord::clone(own) };
-        self.members.replace_record(env.own_index, record.into());
+        // Otherwise the clock has chosen the epoch, and the first sequence too.
+        if epoch_start > env.get_unix_time_us() {
+            let own = &self.members[env.own_index].record;
+            let record = LinkRecord { sequence: own.sequence.max(epoch_start), ..LinkRecord::clone(own) };
+            self.members.replace_record(env.own_index, record.into());
+        }
     }
 
     /// Issues a record soon even if the links are unchanged.

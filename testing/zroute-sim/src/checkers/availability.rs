@@ -25,6 +25,11 @@ impl Checker for AvailabilityChecker {
             }
             // A node with a faulty disk cannot open an epoch, so it does not have to finish its start.
             let is_settled = health.outage_end.max(health.disk_fault_end) <= evidence.now - STABILITY_WINDOW;
+            if evidence.owners[host].is_duplicated && evidence.health.last_change_time > evidence.now - STABILITY_WINDOW
+            {
+                // Its name check may have begun again when its namesake joined.
+                continue;
+            }
             let is_fresh_peer = |peer: usize| {
                 components[peer] == components[host]
                     && evidence.is_fresh(peer)

@@ -57,8 +57,11 @@ pub(crate) fn find_divergence(evidence: &Evidence) -> Option<String> {
         let view = &evidence.views[host];
         let first_host = hosts.iter().copied().find(|&peer| components[peer] == components[host]).unwrap_or(host);
         if !evidence.is_fresh(host) {
-            // A node that has heard no peer since its start cannot know what it has missed.
-            if components.len() > 1 && components.iter().filter(|&&other| other == components[host]).count() == 1 {
+            // A node that has heard no peer cannot know what it has missed, and empty disks need a bootstrap.
+            let peers = Vec::from_iter((0..components.len()).filter(|&peer| components[peer] == components[host]));
+            let is_empty =
+                |&peer: &HostIndex| !evidence.health.hosts[peer].has_stored_members && !evidence.views[peer].is_ready;
+            if peers.len() < components.len() && (peers.len() == 1 || peers.iter().all(is_empty)) {
                 continue;
             }
             return Some(format!("n{host} has no fresh table"));

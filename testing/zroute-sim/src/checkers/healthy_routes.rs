@@ -17,7 +17,7 @@ fn check_first_table(evidence: &Evidence, observer: HostIndex, owner: HostIndex)
         && evidence.has_clear_start(observer, start)
         && evidence.has_run_since(owner, start)
         && !evidence.is_masked_for_space(observer, owner, start)
-        && !evidence.is_muted(observer, owner)
+        && !evidence.was_muted_since(observer, owner, start)
         && !(view.is_alive && view.is_readable && (view.is_routable || view.is_drained))
     {
         return Err(format!("n{observer} published its table without the healthy n{owner}: {view}"));
@@ -32,7 +32,7 @@ fn check_pair(evidence: &Evidence, observer: HostIndex, owner: HostIndex) -> Che
         || component != evidence.stable_components[owner]
         || !evidence.is_fresh(observer)
         || !history.is_ordered()
-        || view.is_alive && evidence.is_muted(observer, owner)
+        || view.is_alive && evidence.was_muted_since(observer, owner, evidence.now - STABILITY_WINDOW)
         || evidence.is_masked_for_space(observer, owner, evidence.now - STABILITY_WINDOW)
     {
         return Ok(());

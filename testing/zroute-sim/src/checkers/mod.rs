@@ -118,6 +118,13 @@ impl Evidence {
         self.health.hosts[observer].muted_hosts.contains(&owner)
     }
 
+    /// Whether `owner` has been muted on `observer` after `start`. An unmute waits for the owner to confirm its rows.
+    fn was_muted_since(&self, observer: HostIndex, owner: HostIndex, start: Time) -> bool {
+        let mut unmutes = self.health.hosts[observer].unmutes.iter();
+        self.is_muted(observer, owner)
+            || unmutes.any(|&(other, time)| other == owner && time > start.max(self.convergence_time))
+    }
+
     pub(crate) fn is_fresh(&self, observer: HostIndex) -> bool {
         self.views[observer].is_ready && self.views[observer].fresh_until > self.now
     }

@@ -35,7 +35,7 @@ fn find_late_nodes(evidence: &Evidence, (owner, write, time): Acknowledgment) ->
     let changes = &evidence.owners[owner].writes[write].changes;
     let is_late = |observer: HostIndex| {
         !evidence.is_masked_for_space(observer, owner, time - SETTLING_TIME)
-            && !evidence.is_muted(observer, owner)
+            && !evidence.was_muted_since(observer, owner, time - SETTLING_TIME)
             && changes.iter().any(|&(key, revision)| !evidence.is_revision_visible(observer, owner, key, revision))
     };
     (0..evidence.views.len())

@@ -4,7 +4,7 @@ use zroute_proto::{CheckFailure, PageLimits, Time, WriteId};
 
 use super::Simulation;
 use crate::faulty_owner::FaultyOwner;
-use crate::health::{ProcessState, STABILITY_WINDOW};
+use crate::health::{HostHealth, ProcessState, STABILITY_WINDOW};
 use crate::view::NodeView;
 use crate::workload::{format_node_name, parse_index};
 use crate::{Action, ClientWrite, DiskMode, DiskState, HostIndex, Promise, Violation};
@@ -155,7 +155,10 @@ impl Simulation {
         process.node.set_muted(&format_node_name(owner), is_muted);
         process.wake_up(self.fleet.now);
         self.fleet.schedule_host(host);
-        let muted_hosts = &mut self.evidence.health.hosts[host].muted_hosts;
+        // An unmute has as long as a write to take effect.
+        self.evidence.last_write_time = self.fleet.now;
+        let HostHealth { muted_hosts, unmutes, .. } = &mut self.evidence.health.hosts[host];
+        unmutes.extend((!is_muted && muted_hosts.contains(&owner)).then_some((owner, self.fleet.now)));
         muted_hosts.retain(|&other| other != owner);
         muted_hosts.extend(is_muted.then_some(owner));
         self.evidence.views[host].mutation_count = None;
@@ -211,6 +214,7 @@ impl Simulation {
             self.evidence.owners[self.host_owners[host]].record_disk_loss(now, kept_until);
             self.evidence.health.record_long_outage(now, host);
         }
+        self.evidence.health.hosts[host].has_stored_members = simulated_host.disk.files.contacts.is_some();
         let contacts = simulated_host.disk.files.contacts.iter();
         let addresses = contacts.flat_map(|contacts| contacts.neighbors.iter().chain(&contacts.others));
         self.evidence.health.hosts[host].known_hosts = (addresses.chain(&simulated_host.config.seeds))
