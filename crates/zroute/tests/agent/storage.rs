@@ -122,7 +122,8 @@ async fn corrupt_log_is_kept_and_reported_and_rows_come_from_the_saved_members()
         log[index] ^= 1;
         fs::write(agent.get_path("data/rows.log"), &log).unwrap();
 
-        let agent = agent.start_with_table(table).await;
+        // At a new address, the peer cannot dial the agent.
+        let agent = agent.with_flag("gossip-addr", "127.64.0.1:0").start_with_table(table).await;
         agent.wait_for_routes("web", &["a", "b", "c"]).await;
         agent.wait_for_warning("rows.log.corrupt-").await;
         let mut paths = fs::read_dir(agent.get_path("data")).unwrap().map(|entry| entry.unwrap().path());
