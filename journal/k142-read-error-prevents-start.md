@@ -9,6 +9,9 @@
 **Fix.** A read error ends the replay like a corrupt frame. So does a device's error when the file is opened. `identity.json` and `muted.json`
 had the same mistake, and are now treated as if their content were invalid. A missing permission still prevents the start.
 
-**Cost.** After a transient error, writes that no table or peer holds are only in the kept file, and `status` warns of it.
+**A regression of the first fix,** found by a model that tested it: after a power cut, one transient error made the agent replace an intact log,
+which lost 74 of 102 rows and a stop. A read error is no evidence of damage. So the agent continues only with a resumed table, and otherwise exits.
 
-**Test.** `tests/faults/read_error_in_log_prevents_start.py` fails without the fix.
+**Cost.** With a lasting error and no table, an operator must move the log away, as in 0.2.0.
+
+**Tests.** `read_error_in_log_prevents_start.py` and `transient_read_error_undoes_stop.py` in `tests/faults` each fail without their part of the fix.

@@ -84,7 +84,12 @@ pub enum Damage {
         /// Position of the first invalid frame.
         offset: usize,
     },
-    /// Data that was once durable is unreadable. The driver keeps the file; the rows are recovered from peers.
+    /// A read has failed. The data may be intact, so the driver continues only if it has another copy.
+    ReadError {
+        /// Position of the first unread frame.
+        offset: usize,
+    },
+    /// Data that was once durable is invalid. The driver keeps the file; the rows are recovered from peers.
     Corrupt {
         /// Position of the first unreadable frame.
         offset: usize,

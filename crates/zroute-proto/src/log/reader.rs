@@ -149,7 +149,9 @@ pub(super) fn read_log(
     let length = source.seek(SeekFrom::End(0))?;
     let mut reader = FrameReader { input: BufReader::new(source), offset: 0, length };
     reader.input.rewind()?;
-    let header = reader.read_bytes(FILE_HEADER_BYTES as u64).ok().flatten().unwrap_or_default();
+    let Ok(header) = reader.read_bytes(FILE_HEADER_BYTES as u64).map(Option::unwrap_or_default) else {
+        return Ok(LogSummary { damage: Damage::ReadError { offset: 0 }, ..LogSummary::default() });
+    };
     let version = verify_checksum(&header).ok().and_then(|header| header.strip_prefix(MAGIC)?.try_into().ok());
     let format_version = match version.map(u32::from_le_bytes) {
         Some(version @ MIN_FORMAT_VERSION..=FORMAT_VERSION) => version,
@@ -159,9 +161,10 @@ pub(super) fn read_log(
     let (mut decoder, mut damage) = (FrameDecoder { format_version, ..FrameDecoder::default() }, Damage::None);
     while damage == Damage::None && (reader.offset < length || !decoder.has_whole_checkpoint()) {
         let corruption = Damage::Corrupt { offset: reader.offset as usize };
-        damage = match reader.read_frame().unwrap_or(Err(corruption)) {
+        let read_error = Damage::ReadError { offset: reader.offset as usize };
+        damage = match reader.read_frame().unwrap_or(Err(read_error)) {
             Ok(payload) => decoder.decode_frame(&payload, visit).map_or(corruption, |()| Damage::None),
-            Err(damage) if decoder.has_whole_checkpoint() => damage,
+            Err(damage) if damage == read_error || decoder.has_whole_checkpoint() => damage,
             Err(_) => corruption,
         };
     }

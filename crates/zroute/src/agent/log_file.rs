@@ -50,7 +50,11 @@ pub(super) fn replay_log(path: &Path) -> anyhow::Result<(Option<Replay>, Option<
             }
             log::replay_source(file)
         }
-        Err(error) if is_device_error(&error) => log::replay(&[]),
+        Err(error) if is_device_error(&error) => {
+            let mut replay = Replay::default();
+            replay.damage = Damage::ReadError { offset: 0 };
+            Ok(replay)
+        }
         Err(error) => Err(error.into()),
     };
     let replay = replay.with_context(|| format!("log {path:?}"))?;
@@ -60,7 +64,7 @@ pub(super) fn replay_log(path: &Path) -> anyhow::Result<(Option<Replay>, Option<
             tracing::info!("dropped the incomplete last record of the log");
             None
         }
-        Damage::Corrupt { offset } | Damage::InvalidTail { offset } => {
+        Damage::Corrupt { offset } | Damage::InvalidTail { offset } | Damage::ReadError { offset } => {
             // The name depends on the content, so that repeated starts on the same corrupt log keep one copy.
             let copy_path = add_content_extension(path, "corrupt");
             let mut warning = format!(
@@ -78,7 +82,12 @@ pub(super) fn replay_log(path: &Path) -> anyhow::Result<(Option<Replay>, Option<
 /// Returns the name of the node that wrote the log at `path`, if that exists and has a readable checkpoint.
 pub(super) fn read_log_node(path: &Path) -> anyhow::Result<Option<String>> {
     let Some(file) = open_if_present(path)? else { return Ok(None) };
-    Ok(log::replay_source(file)?.get_node().map(str::to_owned))
+    let replay = log::replay_source(file)?;
+    anyhow::ensure!(
+        replay.get_node().is_some() || !matches!(replay.damage, Damage::ReadError { .. }),
+        "a read has failed"
+    );
+    Ok(replay.get_node().map(str::to_owned))
 }
 
 /// Renames the log at `path` if a node other than `node` wrote it. Its rows stay that node's, so they are not loaded.

@@ -14,7 +14,7 @@ use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tracing_appender::non_blocking::ErrorCounter;
 use zroute_client::{ApiAddress, Status};
-use zroute_proto::log::Replay;
+use zroute_proto::log::{Damage, Replay};
 use zroute_proto::{
     CheckUpdate, Config, Node, PROTOCOL_VERSION, Startup, can_resume_table, hide_table_of_earlier_boot,
     migrate_saved_state,
@@ -98,6 +98,14 @@ impl PreparedAgent {
         )
         .with_context(|| format!("table-path {table_path:?}"))?;
         let (table, has_resumed_table) = (writer.create_reader()?, writer.iter_owners().next().is_some());
+        if let Some(Replay { damage: Damage::ReadError { offset }, .. }) = &replay {
+            anyhow::ensure!(
+                has_resumed_table,
+                "cannot read the log {:?} at byte {offset}, and no table has its rows: start again, or move the file \
+                 away to recover what peers hold",
+                directory.get_file_path(LOG_FILE)
+            );
+        }
         let frontends = Frontends::start(frontend_sockets, &table)?;
         let mut node = create_node(config, boot_id, &directory, writer, replay)?;
         let start_time = read_boot_clock();
