@@ -16,3 +16,6 @@ unlinks a table of another format, and keeps its own in a memfd. The code that r
 finds no table and needs space for one.
 
 **Test.** `upgrade_on_full_tmpfs_fails_running_proxy.py`, also with `--start`. Each failed without its fix.
+
+**Open.** A model that tested the fix showed that such a restart exits (`upgrade_without_table_file_cannot_restart.py`). `status` now warns
+before it. The fix stays, since failed requests at running proxies were worse. A memfd for every start without space was not tried.

@@ -194,14 +194,16 @@ impl Driver {
 
     fn restore_table_path(&mut self, now: Time) {
         let path = &self.agent.constant_status.table_path;
-        match self.node.table_mut().restore_path() {
+        let result = self.node.table_mut().restore_path();
+        match result {
             Ok(false) => {}
             Ok(true) => tracing::warn!(?path, "recreated the deleted table file"),
-            Err(error) => {
-                self.next_restore_time = now + RESTORE_RETRY_INTERVAL;
-                tracing::warn!(?path, %error, "cannot recreate the deleted table file, so no new reader can open it");
-            }
+            Err(_) => self.next_restore_time = now + RESTORE_RETRY_INTERVAL,
         }
+        let describe = |error| {
+            format!("cannot recreate the deleted table file {path:?}, so no new reader or agent can open it: {error}")
+        };
+        self.agent.set_warning("table-path", result.err().map(describe));
     }
 
     fn write_renewal(&mut self) {
