@@ -16,8 +16,8 @@ use zroute_proto::CheckFailure;
 /// A timeout runs as this many consecutive sleeps, so that a pause of the agent uses up only one of them.
 const TIMEOUT_STEPS: u32 = 4;
 const MAX_RESPONSE_HEAD_BYTES: usize = 64 << 10;
-/// As many of the shortest header line as fit.
-const MAX_RESPONSE_HEADERS: usize = MAX_RESPONSE_HEAD_BYTES / "a:\r\n".len();
+/// hyper allocates 64 bytes for each of these at every response.
+const MAX_RESPONSE_HEADERS: usize = 1024;
 
 /// Returns `None` if this host lacked the resources to connect, which says nothing about the instance.
 pub(super) async fn run_probe(
@@ -95,7 +95,7 @@ mod tests {
 
     #[tokio::test]
     async fn response_with_many_or_folded_headers_passes() {
-        for headers in ["set-cookie: a\r\n".repeat(3000), "warning: a\r\n b\r\n".to_owned()] {
+        for headers in ["set-cookie: a\r\n".repeat(1000), "warning: a\r\n b\r\n".to_owned()] {
             let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
             let respond = async {
                 let (mut stream, _) = listener.accept().await.unwrap();
