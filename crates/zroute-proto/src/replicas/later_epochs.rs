@@ -49,6 +49,14 @@ pub(super) struct HeldTransactions {
 }
 
 impl HeldTransactions {
+    pub(super) fn iter_transactions(
+        &self,
+        index: OwnerIndex,
+    ) -> impl Iterator<Item = (&TransactionHeader, &ChangeStream)> {
+        let transactions = self.queues.get(&index).into_iter().flat_map(|queue| &queue.transactions);
+        transactions.map(|held| (&held.header, &held.changes))
+    }
+
     pub(super) fn take_transactions(&mut self, index: OwnerIndex) -> Vec<HeldTransaction> {
         let queue = self.queues.remove(&index).unwrap_or_default();
         self.byte_count -= queue.byte_count;

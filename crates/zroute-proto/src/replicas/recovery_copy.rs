@@ -6,29 +6,37 @@
 use zroute_table::Writer;
 
 use super::ReplicaStore;
-use super::apply::StagedTransaction;
 use crate::data::change::ChangeIter;
 use crate::data::replica::Replica;
 use crate::data::store::Store;
+use crate::data::stream::ChangeStream;
+use crate::data::transaction::TransactionHeader;
 use crate::data::version_set::Coverage;
 use crate::limits::MAX_VERSION_RANGES;
 use crate::replicas::OwnerState;
 
 impl ReplicaStore {
-    /// Yields the owner's transactions that wait for table space, as far as one version set can hold them.
-    fn iter_waiting_transactions(&self, member: &OwnerState) -> impl Iterator<Item = &StagedTransaction> {
+    /// Yields the owner's transactions that wait for table space, or for an epoch that needs it, as far as one version
+    /// set can hold them. Each has its remaining changes, after the version of the first.
+    fn iter_waiting_transactions(
+        &self,
+        member: &OwnerState,
+    ) -> impl Iterator<Item = (&TransactionHeader, u64, &ChangeStream)> {
         let (index, coverage) = (member.index, member.get_recoverable_coverage());
         let max_count = (MAX_VERSION_RANGES - 1).saturating_sub(coverage.versions.get_ranges().len());
         let staged =
             self.staged.iter().filter(move |staged| (staged.index, staged.header.epoch) == (index, coverage.epoch));
-        staged.take(if self.is_awaiting_table_space(index) { max_count } else { 0 })
+        let staged = staged.map(|staged| (&staged.header, staged.next_version, &staged.changes));
+        let held =
+            self.held.iter_transactions(index).map(|(header, changes)| (header, header.get_versions().start, changes));
+        staged.chain(held).take(if self.is_awaiting_table_space(index) { max_count } else { 0 })
     }
 
     /// Returns what the owner can recover from this node, including the transactions that wait for table space.
     pub(crate) fn get_held_coverage(&self, member: &OwnerState) -> Coverage {
         let mut coverage = member.get_recoverable_coverage();
-        for staged in self.iter_waiting_transactions(member) {
-            coverage.versions.insert(staged.next_version..staged.header.get_versions().end);
+        for (header, next_version, _) in self.iter_waiting_transactions(member) {
+            coverage.versions.insert(next_version..header.get_versions().end);
         }
         coverage
     }
@@ -51,14 +59,14 @@ impl ReplicaStore {
             withdrawals: None,
             ..*source
         };
-        for staged in self.iter_waiting_transactions(member) {
-            let mut versions = staged.next_version..;
-            staged.changes.visit_slices(|slice| {
+        for (header, next_version, changes) in self.iter_waiting_transactions(member) {
+            let mut versions = next_version..;
+            changes.visit_slices(|slice| {
                 for (change, version) in ChangeIter(slice).zip(&mut versions) {
-                    replica.apply_change(&mut store, version, change.with_header_time(staged.header.write_time_ms));
+                    replica.apply_change(&mut store, version, change.with_header_time(header.write_time_ms));
                 }
             });
-            replica.versions.insert(staged.next_version..versions.start);
+            replica.versions.insert(next_version..versions.start);
         }
         (replica, store)
     }
