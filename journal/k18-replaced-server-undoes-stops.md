@@ -61,3 +61,13 @@ earlier drain or undrain of the returning server wins. Over 64 deletes on the re
 [in doubt](k25-failed-write-applied-in-part.md).
 
 **Tests.** The simulator's `regressions::replaced_hosts` and `regressions::concurrent_histories`, whose three tests failed without write times, and `tests/faults/replaced_server_returns_and_undoes_stops.py`.
+
+## A restarted original
+
+A model that tested the write times restarted the original's agent during the cut. As the later process it then exited at the heal, often before any peer had its stop.
+
+**Fix.** The process with the newer table exits, for which link records have the table's creation time. The replacement has started beside a majority, which has its writes.
+
+**Cost.** 6 bytes in each link record. If the replacement is cut off too, its last writes still stay on its disk.
+
+**Tests.** The variant `RestartsDuring` of `regressions::replaced_hosts`, which failed without the fix, and `tests/faults/restarted_original_loses_later_stop.py`.
