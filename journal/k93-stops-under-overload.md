@@ -28,7 +28,7 @@ All three were narrowed together, and the eight slowest seeds then took at most 
 | A stop was left to sync | Now |
 | --- | --- |
 | The receiver gave up after ten requests, in under 1.6 s | On a congested link it asks for as long as the sender retains the datagram |
-| One low report shrank the bound of the backlog | The bound is at least 256 KiB |
+| One low report shrank the bound of the backlog | The bound is at least 1 MiB. With 256 KiB, a later history of that seed still shed stops and took 7.8 s |
 | 32 incomplete packs of ordinary changes displaced its pack | The bound counts fragments, and equals the sender's retention |
 
 On the build of the table's last row, the second command drops 42,000 to 76,000 packets in 25 seeds.
@@ -44,7 +44,9 @@ On the build of the table's last row, the second command drops 42,000 to 76,000 
 
 **Cost.** A flush with stops has two packs, which compress slightly worse. A failover on a node with two severely congested links starts slowly, for about 2 s.
 
-**What remains.** If the stops alone exceed a link or a processor, they wait until the overload ends: 19 s for one of 10 s. Only more capacity changes that.
+**What remains.** Where the stops nearly fill a link, the slowest still took 2.1 and 2.3 s in two of those eight seeds on the final history. That is not traced.
+One of four seeds of the second command then dropped 165,000 packets.
+If the stops alone exceed a link or a processor, they wait until the overload ends: 19 s for one of 10 s. Only more capacity changes that.
 
 **Tests.** `link/overload_tests.rs`, `loss_of_ordinary_items_delays_no_stop_of_the_same_flush`, `no_ordinary_item_is_retransmitted_while_stops_wait_for_the_rate` and
 `datagrams_of_different_connections_leave_in_the_order_of_their_submission`. Each failed without its fix. `repair_lasts_longer_on_a_congested_link` compares both durations. `stops_beyond_the_link_capacity_arrive_in_two_seconds` is expected to fail.

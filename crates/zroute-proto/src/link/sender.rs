@@ -29,8 +29,8 @@ const PACING_INTERVAL: Duration = millis(10);
 const MAX_ORDINARY_WAIT: Duration = millis(200);
 /// A shed stop is left to sync, whose priority is below all live items. So none is shed that is sent before the rate has recovered.
 const MAX_STOP_WAIT: Duration = RECOVERY_TIME;
-/// One report can be far below a link's capacity. Even from the least rate, it sends this much in 4 s.
-const MIN_STOP_BACKLOG_BYTES: usize = 256 << 10;
+/// One report can be far below a link's capacity. Even from the least rate, it sends this much in 5 s.
+const MIN_STOP_BACKLOG_BYTES: usize = 1 << 20;
 /// Shed owners are announced at this interval, so that each fetch covers many of their changes.
 const SHED_ANNOUNCEMENT_INTERVAL: Duration = FLOOD_GRACE;
 

@@ -81,8 +81,8 @@ fn only_severe_congestion_slows_stops_and_none_slows_notices() {
 
 #[test]
 fn stops_are_shed_only_if_their_backlog_outlasts_the_recovery_of_the_rate() {
-    // The backlogs after one second take 1.5 s and 3 s at the reported rate.
-    for (item_count, expected_owners) in [(25, vec![]), (40, vec![NodeId(1)])] {
+    // The backlogs after one second take 1.5, 3 and 14 s at the reported rate.
+    for (item_count, expected_owners) in [(25, vec![]), (40, vec![]), (150, vec![NodeId(1)])] {
         let mut sender = LiveSender::new();
         run_congested_link(&mut sender, true, [0, item_count, 0], false);
         assert_eq!(Vec::from_iter(sender.take_shed_owners()), expected_owners);
