@@ -13,6 +13,8 @@ use crate::wire::{Datagram, DelayReport, HeartbeatPacket, HeartbeatSection, Rost
 /// Intervals of [`Cadence::Up`] and [`Cadence::Down`].
 pub(super) const UP_INTERVAL: Millis = 125;
 pub(super) const DOWN_INTERVAL: Millis = 250;
+/// Least interval of [`Cadence::AfterParent`]. A node can have several parents, so batches would multiply at each level.
+const MIN_RELAY_INTERVAL: Millis = 20;
 /// Least time between two requests or replies on a link.
 pub(super) const MIN_REPAIR_INTERVAL: Millis = 100;
 /// Replies on one link stay below this rate, since an overload makes all heartbeats overdue.
@@ -92,6 +94,8 @@ pub(super) struct HeartbeatLink {
     needs_echo: bool,
     /// The neighbor may have missed this node's request.
     needs_request: bool,
+    /// A batch from a parent has arrived since the last regular packet.
+    has_pending_batch: bool,
     sent_at: Millis,
     pub polled_at: Millis,
     /// When the last regular packet was sent, and its scope and the table's revision then.
@@ -141,6 +145,7 @@ impl HeartbeatLink {
             mismatched_regions: Vec::new(),
             needs_echo: true,
             needs_request: true,
+            has_pending_batch: false,
             sent_at: now - ECHO_INTERVAL,
             polled_at: now,
             supplied_at: now - ECHO_INTERVAL,
@@ -175,9 +180,13 @@ impl HeartbeatLink {
             _ if role.scope == Scope::None || !self.clock.has_echo() => return (false, Millis::MAX),
             _ if role.scope != self.supplied.0 => 0,
             Cadence::Round => return (poll.is_round, Millis::MAX),
+            Cadence::AfterParent if self.has_pending_batch => {
+                let due_at = self.supplied_at + MIN_RELAY_INTERVAL;
+                return (poll.now >= due_at, due_at);
+            }
             Cadence::AfterParent => {
                 let is_parent_late = poll.is_round && poll.now > self.supplied_at + 2 * DOWN_INTERVAL;
-                return (poll.has_parent_batch || is_parent_late, Millis::MAX);
+                return (is_parent_late, Millis::MAX);
             }
             Cadence::Up => UP_INTERVAL,
             Cadence::Down => DOWN_INTERVAL,
@@ -223,6 +232,7 @@ impl HeartbeatLink {
         if std::mem::take(&mut self.needs_echo) || has_resumed {
             (self.supplied.0, self.needs_request) = (Scope::None, true);
         }
+        self.has_pending_batch |= poll.has_parent_batch;
         let mut regular = Vec::new();
         if self.check_cadence(poll, role).0 {
             let is_new =
@@ -231,7 +241,7 @@ impl HeartbeatLink {
             let regions = (0..table.rosters.len()).filter(is_due);
             let get_ages = |region: usize| poll.ages[region].get_or_init(|| table.encode_ages(region, now, None));
             regular.extend(regions.map(|region| (region, get_ages(region))));
-            (self.supplied_at, self.supplied.1) = (now, table.revision);
+            (self.supplied_at, self.supplied.1, self.has_pending_batch) = (now, table.revision, false);
         }
         self.supplied.0 = role.scope;
         let (replies, reply_deadline) =

@@ -215,3 +215,18 @@ fn timestamps_from_the_future_date_no_heartbeat() {
         assert_eq!(line.get_lag(0, 1), Duration::MAX);
     }
 }
+
+#[test]
+fn batches_from_parents_are_relayed_at_a_bounded_rate() {
+    let mut line = Line::new(2, 2, LinkRole { scope: Scope::Fleet, cadence: Cadence::AfterParent });
+    line.run_for(millis(1200));
+    line.packets.clear();
+    for _ in 0..100 {
+        line.nodes[0].has_parent_batch = true;
+        line.run_node(0);
+    }
+    assert_eq!(line.packets.len(), 1);
+    line.now += 2 * STEP;
+    line.run_node(0);
+    assert_eq!(line.packets.len(), 2, "the deferred batch was not sent");
+}
