@@ -14,7 +14,7 @@ import time
 from harness import Fleet, make_upsert, report_result
 from history_support import IS_CONTROL
 from known_support import is_true_within, mount_tmpfs
-from operator_helpers import create_backup, replace_disk
+from operator_helpers import create_backup, get_metric, replace_disk
 from storage_support import fill_file_system, release_file_system
 
 ROW_COUNT, BATCH_SIZE = (30_000, 2000) if "--large" in sys.argv else (1000, 10)
@@ -32,6 +32,10 @@ def make_web_rows(weight: int) -> list[dict]:
     ]
 
 
+def count_applied_changes() -> float:
+    return sum(get_metric(peer, "zroute_applied_changes_total") for peer in peers)
+
+
 fleet = Fleet(3)
 owner, *peers = fleet.nodes
 table_directory = mount_tmpfs(fleet.directory / "tables", "64m")
@@ -43,10 +47,13 @@ with fleet:
         owner.commit_changes(make_web_rows(100)[start : start + BATCH_SIZE])
     fleet.wait_for_equal_digests(20)
     backup = create_backup(owner) if "--backup" in sys.argv else None
+    rewrite, applied_count = make_web_rows(50), count_applied_changes()
     if not IS_CONTROL:
         fill_file_system(table_directory)
-    owner.commit_changes(make_web_rows(50))
+    owner.commit_changes(rewrite)
     time.sleep(3)
+    # A peer that has measured its capacity since the file system filled refuses this much growth, and keeps no copy.
+    assert "--large" not in sys.argv or count_applied_changes() > applied_count, "no peer has a part of the rewrite"
     replace_disk(owner, backup)
     start_time = time.monotonic()
     owner.start()
