@@ -14,7 +14,7 @@ Shares by app alone would not help where thousands of apps hang together.
 8.5 s. Now an app also runs no more checks than its class may still start, and the app with the fewest running checks is next.
 
 **Cost.** One app has about 3,190 connections for each timeout instead of 4,096, and a class 3,584. Beyond that the hanging apps' own rows are
-checked late. Other apps wait only while thousands of apps hang, each with one or two connections, which no bound on descriptors avoids.
+checked late. Other apps wait only while [over 250 apps](k186-six-hanging-apps-fill-a-class.md) hang. Any bound on descriptors implies some such number.
 
 **Tests.** `hanging_checks_leave_connections_to_other_intervals_and_other_apps`. In `tests/faults`: `hanging_checks_delay_verdict_of_other_app.py`, and
 `first_check_waits_behind_hanging_checks.py`, which failed with the first fix.

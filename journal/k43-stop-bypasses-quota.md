@@ -9,7 +9,7 @@
 **Fix.** Any write that grows the owner's rows passes the quotas. Stops keep their exemption from the rate, and their priority.
 
 **Regression.** A model that tested the fix found that, at the quota, a stop with the metadata `{"reason": "oom"}` got 507, and its instance stayed
-routed. Such writes now have limits of their own, between the owner's and the receivers': 72% of the file system, where all other writes end at 70%.
+routed. Such writes now have limits of their own, between the owner's and the receivers': 72% of the file system [with the unused shares](k183-stops-use-up-fair-shares.md), where all other writes end at 70%.
 
 **Cost.** Beyond that, as when another program has filled the file system, a stop that grows its row still gets 507. Some bound is
 unavoidable: storing the stop without its metadata would lose confirmed data after a 200, or apply a part of a refused write after a 507.

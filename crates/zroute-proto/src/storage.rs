@@ -105,6 +105,14 @@ impl StorageBudget {
         }
     }
 
+    /// Counts each of `other_owners` as if it used at least its fair share of the file system.
+    pub(crate) fn with_full_shares(self, other_owners: impl Iterator<Item = Usage>) -> Self {
+        let (_, byte_share) = self.divide_capacity(usize::MAX, self.get_row_capacity());
+        let used_bytes = other_owners.map(|usage| usage.estimate_table_bytes().min(byte_share)).sum();
+        let byte_count = (byte_share * (self.member_count - 1)).saturating_sub(used_bytes);
+        self.with_table_growth(Usage { row_count: 0, byte_count })
+    }
+
     /// Returns the part of `capacity` that is open to all owners, and one owner's fair share. With a receiver's
     /// margin, that part and all shares together fit in `capacity`.
     fn divide_capacity(&self, limit: usize, capacity: usize) -> (usize, usize) {
@@ -221,6 +229,17 @@ mod tests {
         let is_admitted = |role, byte_count| find_budget(full, role, Usage { row_count: 0, byte_count }).is_none();
         assert!(!is_admitted(Role::Owner, 1) && is_admitted(Role::StoppingOwner, 19 << 20));
         assert!(!is_admitted(Role::StoppingOwner, 21 << 20) && is_admitted(Role::Receiver, 49 << 20));
+    }
+
+    #[test]
+    fn stop_leaves_space_for_the_unused_shares_of_other_owners() {
+        let owner = create_rows(1, 100 << 20);
+        let table =
+            StorageBudget { owner, live_bytes: 650 << 20, capacity_bytes: 1000 << 20, member_count: 4, ..EMPTY };
+        // Each share is 25 MiB, so 15 and 25 MiB are unused.
+        let budget = table.with_full_shares([create_rows(1, 200 << 20), create_rows(1, 10 << 20)].into_iter());
+        assert_eq!(find_budget(budget, Role::StoppingOwner, create_rows(1, 29 << 20)), None);
+        assert_eq!(find_budget(budget, Role::StoppingOwner, create_rows(1, 31 << 20)), Some("table space"));
     }
 
     #[test]

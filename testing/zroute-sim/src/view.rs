@@ -38,8 +38,8 @@ pub(crate) struct OwnerView {
     /// The live owner lost its routes while this node lacked its epoch, and has not had them since.
     pub(crate) is_masked_for_epoch: bool,
     pub(crate) is_drained: bool,
-    /// The node is the owner, and its changes do not fit in its table.
-    pub(crate) is_overflow_blocked: bool,
+    /// If the node is the owner and its changes do not fit in its table, the key and revision of each row in its private memory.
+    pub(crate) overflow_revisions: Option<Vec<(Key, usize)>>,
     /// The rows held, by key, whether or not they are readable.
     pub(crate) rows: Vec<Option<ObservedRow>>,
     /// The keys whose rows are withdrawn, and which a client has stopped or deleted in a later revision.
@@ -158,7 +158,10 @@ impl Scanner {
             let (owner, history) = (&mut view.owners[index], &histories[index]);
             (owner.is_known, owner.is_alive, owner.is_readable) = (true, member.is_alive, member.is_readable);
             owner.is_routable = process.node.table().get_owner_visibility(member.index) == OwnerVisibility::Routable;
-            owner.is_overflow_blocked = process.node.is_overflow_blocked(member.id);
+            owner.overflow_revisions = process.node.is_overflow_blocked(member.id).then(|| {
+                let rows = process.node.get_own_table().iter_rows(member.index);
+                rows.filter_map(|row| identify_row(history, &row)).collect()
+            });
             owner.is_drained = member.is_drained;
             let (previous, latest_epoch) = (&self.previous[index], &mut self.latest_epochs[index]);
             *latest_epoch = member.epoch.max(*latest_epoch);

@@ -127,6 +127,11 @@ impl Node {
         self.replicas.get_table()
     }
 
+    /// Returns the table with this node's current rows. That is a private one while they do not fit in [`Self::table`].
+    pub fn get_own_table(&self) -> &Writer {
+        self.replicas.get_own_table(&self.env)
+    }
+
     /// Returns the table, for publishing it and renewing its freshness. The driver must not change its content.
     pub fn table_mut(&mut self) -> &mut Writer {
         self.replicas.lend_table()

@@ -99,6 +99,12 @@ impl ReplicaStore {
         budget.with_table_growth(self.estimate_admitted_growth())
     }
 
+    /// Adds to this node's `budget` the bytes that other owners may still write on a full table.
+    pub(crate) fn reserve_unused_shares(&self, env: &Environment, budget: StorageBudget) -> StorageBudget {
+        let other_owners = self.iter().filter(|member| member.index != env.own_index);
+        budget.with_full_shares(other_owners.map(|member| self.get_owner_usage(member.index)))
+    }
+
     /// Returns the limit of `budget` that a growth by `added` exceeds. The cached capacity saves a system call for each
     /// admitted transaction, but only a new measurement refuses one.
     pub(crate) fn find_current_excess(&self, budget: StorageBudget, role: Role, added: Usage) -> Option<Excess> {

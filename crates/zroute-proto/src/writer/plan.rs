@@ -66,6 +66,8 @@ pub(super) struct Plan {
     growth: Growth,
     /// Some change does more than stop, drain or delete an existing row.
     is_limited: bool,
+    /// Some such change adds a row, or makes one larger.
+    has_limited_growth: bool,
     /// The range of the versions that the write repeats.
     repeated_versions: Option<(u64, u64)>,
 }
@@ -246,10 +248,12 @@ impl LocalWriter {
         let get_size = |row: Option<(u8, u16)>| row.map_or(0, |(_, size)| size as isize);
         plan.growth.row_count += isize::from(new.row.is_some()) - isize::from(old_row.is_some());
         plan.growth.byte_count += get_size(new.row) - get_size(old_row);
-        plan.is_limited |= match (old_row, new.row) {
+        let is_limited = match (old_row, new.row) {
             (Some((old_state, _)), Some((state, _))) => state <= old_state || state < State::Draining as u8,
             (old_row, _) => old_row.is_none(),
         };
+        plan.is_limited |= is_limited;
+        plan.has_limited_growth |= is_limited && get_size(new.row) > get_size(old_row);
         plan.push_change(change, new);
     }
 
@@ -332,6 +336,9 @@ impl LocalWriter {
         }
         if !waiter.versions.is_empty() {
             waiter.highest_version = waiter.highest_version.max(waiter.versions.end - 1);
+        } else if !self.log.may_hold_failed_writes {
+            // It repeats only committed rows, which a pending checkpoint does not change.
+            waiter.log_write_count = 0;
         }
         let write_time_ms = cx.env.get_unix_time_ms();
         self.queue_plan(cx, plan, write_time_ms);
@@ -367,8 +374,12 @@ impl LocalWriter {
         }
         let planned = self.get_planned_size(cx);
         let budget = cx.replicas.get_storage_budget(cx.env, cx.env.own_index).with_owner_usage(planned.to_usage());
-        let role = if plan.is_limited { Role::Owner } else { Role::StoppingOwner };
-        if let Some(Excess { budget, total, limit }) = cx.replicas.find_current_excess(budget, role, added) {
+        let (role, quota_budget) = if plan.has_limited_growth || added == Usage::default() {
+            (Role::Owner, budget)
+        } else {
+            (Role::StoppingOwner, cx.replicas.reserve_unused_shares(cx.env, budget))
+        };
+        if let Some(Excess { budget, total, limit }) = cx.replicas.find_current_excess(quota_budget, role, added) {
             let subject = match budget {
                 "owner rows" => "rows of this node",
                 "owner bytes" => "row bytes of this node",

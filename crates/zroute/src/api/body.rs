@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
 use axum::http::StatusCode;
+use futures_util::future::join;
 use http_body_util::BodyExt;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep, timeout_at};
@@ -25,8 +26,8 @@ const UPLOAD_BUDGET_BYTES: usize = MAX_BODY_BYTES;
 /// Limits on how long a stalled or slow client can hold its part of the upload budget.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 const TOTAL_TIMEOUT: Duration = Duration::from_secs(120);
-/// An upload with a reservation may keep other requests waiting for this many polls. Unlike a deadline, a count does
-/// not run out while the agent is paused.
+/// An upload with a reservation may keep other requests, or the expiry of leases, waiting for this many polls. Unlike a
+/// deadline, a count does not run out while the agent is paused.
 const MAX_CONTENDED_POLLS: usize = 30;
 const CONTENTION_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -131,7 +132,7 @@ impl BodyBudget {
         let size = if is_complete { Some(upload.bytes.len()) } else { declared_size };
 
         // An upload that has exhausted the upload budget reserves all that it may need, so that it can complete.
-        let expected_write = Some(agent.expect_write().await?);
+        let mut expected_write = Some(agent.expect_write().await?);
         let (mut upload_permit, mut permit) = (Some(upload_permit), None);
         loop {
             let (class, max_size) = match size.unwrap_or(upload.bytes.len()) {
@@ -142,13 +143,22 @@ impl BodyBudget {
             drop((permit.replace(class.acquire_permit(max_size).await), upload_permit.take()));
             upload.deadline += wait_start.elapsed();
             if !is_complete {
+                let release_leases = async {
+                    for _ in 0..MAX_CONTENDED_POLLS {
+                        sleep(CONTENTION_POLL_INTERVAL).await;
+                    }
+                    expected_write = None;
+                };
                 is_complete = tokio::select! {
                     result = upload.read_while(|size| size <= max_size) => result?,
-                    () = class.wait_for_contention_timeout() => {
+                    _ = join(release_leases, class.wait_for_contention_timeout()) => {
                         let message = "uploads use the whole memory budget, and other requests wait for this one";
                         return Err(ApiError::unavailable("overloaded", message));
                     }
                 };
+            }
+            if expected_write.is_none() {
+                expected_write = Some(agent.expect_write().await?);
             }
             if is_complete {
                 return Ok(BudgetedBody { bytes: upload.bytes, permit, expected_write });

@@ -19,12 +19,13 @@ use futures_util::future::try_join;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::net::sockopt::set_socket_linger;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::sync::OwnedMutexGuard;
+use tokio::sync::{OwnedMutexGuard, Semaphore};
 use tokio::task::unconstrained;
 use tokio::time::sleep;
 
 use super::access::SocketKind;
 use super::error::{ApiError, ApiResult};
+use super::permit_loan::PermitLoan;
 
 const RESPONSE_PREFIX: &[u8] = b"H";
 /// Bounds how long a request waits for its probe. It allows for a delayed acknowledgement and one retransmission.
@@ -40,6 +41,8 @@ impl<S: AsyncRead + AsyncWrite + AsFd + Unpin + Send + 'static> Socket for S {}
 struct ConnectionState {
     socket: Box<dyn Socket>,
     kind: SocketKind,
+    /// Limits the connections of the listener.
+    connection_permits: Arc<Semaphore>,
     /// A part of an earlier response may still be in hyper's buffer.
     has_unflushed_output: bool,
     /// How many bytes of the next response's [`RESPONSE_PREFIX`] have been sent.
@@ -79,9 +82,11 @@ impl ConnectionState {
 pub(super) struct ClientConnection(Arc<Mutex<ConnectionState>>);
 
 impl ClientConnection {
-    pub(super) fn new(socket: impl Socket, kind: SocketKind) -> Self {
+    pub(super) fn new(socket: impl Socket, kind: SocketKind, connection_permits: Arc<Semaphore>) -> Self {
         let socket = Box::new(socket);
-        Self(Mutex::new(ConnectionState { socket, kind, has_unflushed_output: false, sent_prefix_length: 0 }).into())
+        let state =
+            ConnectionState { socket, kind, connection_permits, has_unflushed_output: false, sent_prefix_length: 0 };
+        Self(Mutex::new(state).into())
     }
 
     fn lock_state(&self) -> MutexGuard<'_, ConnectionState> {
@@ -105,12 +110,14 @@ impl ClientConnection {
     }
 
     /// Returns soon after the client has closed the connection. It must follow [`Self::lock_if_connected`].
+    ///
+    /// From its first probe on, the connection does not count against the listener's limit, so that writes on a stalled disk
+    /// exclude no renewal. The caller must bound the number of concurrent calls.
     pub(super) async fn wait_until_closed(&self) {
-        loop {
+        sleep(END_OF_INPUT_POLL_INTERVAL).await;
+        let _loan = PermitLoan::new(self.lock_state().connection_permits.clone());
+        while matches!(self.lock_state().probe_client(), Ok(Some(true) | None)) {
             sleep(END_OF_INPUT_POLL_INTERVAL).await;
-            if matches!(self.lock_state().probe_client(), Ok(Some(false)) | Err(_)) {
-                return;
-            }
         }
     }
 
@@ -203,7 +210,8 @@ mod tests {
             (TcpListener::bind("127.0.0.1:0").await.unwrap(), Arc::new(tokio::sync::Mutex::new(())));
         let connect_client = async || {
             let client = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
-            (client, ClientConnection::new(listener.accept().await.unwrap().0, SocketKind::Tcp))
+            let (socket, _) = listener.accept().await.unwrap();
+            (client, ClientConnection::new(socket, SocketKind::Tcp, Semaphore::new(0).into()))
         };
         let ((half_closed_client, earlier), (_open_client, later)) = (connect_client().await, connect_client().await);
         half_closed_client.shutdown(Shutdown::Write).unwrap();

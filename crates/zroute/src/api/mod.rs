@@ -12,6 +12,7 @@ mod loopback_user;
 mod members;
 mod parameters;
 mod parse;
+mod permit_loan;
 mod resetting_socket;
 mod route_parameters;
 mod routes;

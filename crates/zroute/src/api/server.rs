@@ -100,7 +100,7 @@ impl Listener {
                 api: api.clone(),
                 router: router.clone(),
                 request_runtime: request_runtime.clone(),
-                _permit: permit,
+                permit,
             };
             let result = match &self {
                 Self::Tcp(listener) => {
@@ -212,7 +212,7 @@ struct Connection {
     api: Arc<ApiState>,
     router: Router,
     request_runtime: Handle,
-    _permit: OwnedSemaphorePermit,
+    permit: OwnedSemaphorePermit,
 }
 
 impl Connection {
@@ -245,7 +245,7 @@ impl Connection {
     async fn serve_requests<S: Stream>(self, stream: S, unanswered: Vec<u8>) {
         // A connection that its client has reset has no peer address.
         let Ok(addresses) = stream.get_tcp_addresses() else { return };
-        let client = ClientConnection::new(stream, S::KIND);
+        let client = ClientConnection::new(stream, S::KIND, self.permit.semaphore().clone());
         let mut stream = tokio::io::join(io::Cursor::new(unanswered).chain(client.clone()), client.clone());
         let (router, access) = (&TowerToHyperService::new(self.router), &self.api.access);
         let service = service_fn(|mut request: Request<Incoming>| {

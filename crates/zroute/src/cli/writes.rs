@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use clap::{Args, ValueHint};
 use zroute_client::{
-    Change, Check, DEFAULT_CHECK_INTERVAL_SECONDS, DEFAULT_WEIGHT, Instance, InstanceFilter, Row, State, WriteResult,
+    Change, Check, DEFAULT_CHECK_INTERVAL_SECONDS, DEFAULT_WEIGHT, InstanceFilter, Row, State, WriteResult,
 };
 
 use super::change_file::{Mode, parse_changes};
@@ -94,17 +94,24 @@ pub(super) async fn put_instance(session: &mut Session, arguments: PutArguments)
     print_commit(session, version, &summary)
 }
 
-/// Returns whether the agent's own `node` has a row with `id`. Fails if only other servers have such a row.
-async fn has_own_row(session: &Session, node: &str, id: &str) -> Result<bool, Error> {
-    let filter = InstanceFilter { id: Some(id.to_owned()), ..Default::default() };
-    let instances = session.client.list_instances(&filter).await?.collect().await?;
-    let (mut own, others): (Vec<Instance>, _) = instances.into_iter().partition(|instance| instance.node == node);
-    match (own.pop(), others.first()) {
-        (None, Some(other)) => Err(Error::Invalid(format!(
+/// Returns whether the agent's own `node` has a row with `id`, or `None` if the agent cannot list its rows, as on a full table.
+/// Fails if only other servers have such a row.
+async fn has_own_row(session: &Session, node: &str, id: &str) -> Result<Option<bool>, Error> {
+    let filter = InstanceFilter { id: Some(id.to_owned()), node: Some(node.to_owned()), ..Default::default() };
+    let own_rows = match session.client.list_instances(&filter).await {
+        Err(error) if error.get_status() == Some(503) => return Ok(None),
+        listing => listing?.collect().await?,
+    };
+    if !own_rows.is_empty() {
+        return Ok(Some(true));
+    }
+    let instances = session.client.list_instances(&InstanceFilter { node: None, ..filter }).await?.collect().await?;
+    match instances.iter().find(|instance| instance.node != node) {
+        Some(other) => Err(Error::Invalid(format!(
             "instance {id} belongs to {}, not to {node}; only its owner's agent can change it",
             other.node
         ))),
-        (instance, _) => Ok(instance.is_some()),
+        None => Ok(Some(false)),
     }
 }
 
@@ -113,7 +120,7 @@ pub(super) async fn stop_instances(session: &mut Session, arguments: IdArguments
     if result.as_ref().is_err_and(|error| error.get_status() == Some(400)) {
         let node = session.client.get_status().await?.node;
         for id in &arguments.ids {
-            if !has_own_row(session, &node, id).await? {
+            if has_own_row(session, &node, id).await? == Some(false) {
                 return Err(Error::Invalid(format!("{node} has no instance with id {id}")));
             }
         }
@@ -123,13 +130,22 @@ pub(super) async fn stop_instances(session: &mut Session, arguments: IdArguments
 
 pub(super) async fn delete_instances(session: &mut Session, arguments: IdArguments) -> Result<Outcome, Error> {
     let node = session.client.get_status().await?.node;
-    let mut existing_count = 0;
+    let mut existing_count = Some(0);
     for id in &arguments.ids {
-        existing_count += usize::from(has_own_row(session, &node, id).await?);
+        let has_row = has_own_row(session, &node, id).await?;
+        existing_count = existing_count.zip(has_row).map(|(count, has_row)| count + usize::from(has_row));
     }
     // Absent rows are deleted too: after a start from an old disk, a peer may still hold them.
     let changes: Vec<_> = arguments.ids.into_iter().map(|id| Change::Delete { id }).collect();
     let version = session.client.commit_transaction(&changes).await?;
+    let Some(existing_count) = existing_count else {
+        let id_count = format_count(changes.len(), "id");
+        return print_commit(
+            session,
+            version,
+            &format!("Deleted {id_count} on {node}, which cannot list its rows now"),
+        );
+    };
     let mut summary = format!("Deleted {}", format_count(existing_count, "instance"));
     if existing_count < changes.len() {
         summary += &format!("; {} did not exist", changes.len() - existing_count);

@@ -13,6 +13,8 @@ use super::schedule::CheckState;
 
 /// A class starts no check while it runs this many times as many as there are free connections.
 const MAX_RUNNING_PER_FREE: usize = 7;
+/// A class keeps one in this many of all connections for apps without a running check.
+const IDLE_APP_RESERVE_DIVISOR: usize = 16;
 /// The time between two first checks, so that a bulk write or a restart causes no burst of connections.
 const START_SPACING: Duration = Duration::from_micros(250);
 /// How much of a late wakeup first checks make up for. Timers are coarser than [`START_SPACING`].
@@ -52,10 +54,11 @@ struct Class {
 
 impl Class {
     /// Returns the hash of the next app, unless that runs as many checks as the class may still start.
-    fn find_next_app(&self, free_count: usize) -> Option<u64> {
+    fn find_next_app(&self, free_count: usize, max_running_count: usize) -> Option<u64> {
         let &(running_count, _, app_hash) = self.due_apps.first()?;
-        // A start lowers that allowance by this much. The last one is kept for an app without a running check.
-        let reserved_count = if running_count > 0 { MAX_RUNNING_PER_FREE + 1 } else { 0 };
+        let reserved_starts = if running_count > 0 { (max_running_count / IDLE_APP_RESERVE_DIVISOR).max(1) } else { 0 };
+        // A start lowers that allowance by `MAX_RUNNING_PER_FREE + 1`.
+        let reserved_count = reserved_starts * (MAX_RUNNING_PER_FREE + 1);
         (self.running_count + running_count.max(reserved_count) < MAX_RUNNING_PER_FREE * free_count).then_some(app_hash)
     }
 
@@ -76,6 +79,7 @@ impl Class {
 
 pub(super) struct ReadyQueue {
     classes: BTreeMap<ClassKey, Class>,
+    max_running_count: usize,
     free_count: usize,
     /// Counts the started checks.
     sequence: u64,
@@ -84,7 +88,13 @@ pub(super) struct ReadyQueue {
 
 impl ReadyQueue {
     pub(super) fn new(max_running_count: usize) -> Self {
-        Self { classes: BTreeMap::new(), free_count: max_running_count, sequence: 0, first_check_time: Instant::now() }
+        Self {
+            classes: BTreeMap::new(),
+            max_running_count,
+            free_count: max_running_count,
+            sequence: 0,
+            first_check_time: Instant::now(),
+        }
     }
 
     pub(super) fn push_check(&mut self, check: CheckState) {
@@ -97,7 +107,9 @@ impl ReadyQueue {
     pub(super) async fn start_check(&mut self) -> (CheckPermit, CheckState) {
         loop {
             let next_class = (self.classes.iter_mut())
-                .filter_map(|(key, class)| Some((key, class.find_next_app(self.free_count)?, class)))
+                .filter_map(|(key, class)| {
+                    Some((key, class.find_next_app(self.free_count, self.max_running_count)?, class))
+                })
                 .min_by_key(|(key, _, class)| {
                     (key.is_first && Instant::now() < self.first_check_time, class.started_sequence)
                 });
@@ -171,6 +183,15 @@ mod tests {
                 let _task = push_checks(&mut queue, id, 1, (app_hash, seconds, true));
                 assert_eq!(&*queue.start_check().now_or_never().unwrap().1.id, id);
             }
+        }
+    }
+
+    #[tokio::test]
+    async fn each_of_250_apps_that_hang_in_turn_gets_a_connection() {
+        let mut queue = ReadyQueue::new(4096);
+        for app_hash in 0..250 {
+            let _task = push_checks(&mut queue, "hanging", 4000 / (app_hash as usize + 1), (app_hash, 20, true));
+            assert_ne!(std::iter::from_fn(|| queue.start_check().now_or_never()).count(), 0, "app {app_hash}");
         }
     }
 

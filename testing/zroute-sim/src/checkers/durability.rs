@@ -79,8 +79,19 @@ impl Checker for DurabilityChecker {
             return Err(format!("n{owner} acknowledged version {version} after version {highest}"));
         }
         let view = evidence.get_view(owner, owner);
-        // `check_view` requires the write once the table has had space for it.
-        if view.is_overflow_blocked && !view.is_readable && !view.is_routable {
+        // `check_view` also requires the write in the table, once that has had space for it.
+        if let Some(revisions) = &view.overflow_revisions
+            && !view.is_readable
+            && !view.is_routable
+        {
+            for &(key, expected) in &history.writes[write].changes {
+                let observed = revisions.iter().find(|(row_key, _)| *row_key == key).map(|(_, revision)| *revision);
+                if !history.is_revision_reflected(key, observed, expected) {
+                    return Err(format!(
+                        "n{owner} saved revision {expected} of k{key}, but its overflow has {observed:?}"
+                    ));
+                }
+            }
             return Ok(());
         }
         history.writes[write].changes.iter().try_for_each(|&(key, revision)| check_key(evidence, owner, key, revision))

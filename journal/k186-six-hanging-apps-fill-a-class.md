@@ -1,0 +1,16 @@
+# K186: six hanging apps delayed the first check of another
+
+**Found by** a model that tested the fix of K116.
+
+**Symptom.** After apps with 3,200, 400, 50, 10, 2 and 1 hanging rows were written in turn, a healthy instance waited 7 s for its first
+check.
+
+**Cause.** Each app took eight ninths of what its class had left, and only one connection was kept for apps without a running check.
+
+**Fix.** A class keeps a sixteenth of all connections for those apps.
+
+**Cost.** A few apps together get about 3,330 connections instead of 3,584. Others can still wait once over 250 apps hang, or fewer under a
+low limit on descriptors.
+
+**Tests.** `tests/faults/first_check_waits_behind_six_hanging_apps.py`, which failed before the fix, and
+`each_of_250_apps_that_hang_in_turn_gets_a_connection`.
