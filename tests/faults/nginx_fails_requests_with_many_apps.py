@@ -26,9 +26,8 @@ from connectors_support import (
 from harness import SOURCE_DIRECTORY, report_result
 
 apps = [f"app-{index}" for index in range(3 if "--control" in sys.argv else 300)]
-upstream = re.search(r"upstream checkout \{.*?\}", (SOURCE_DIRECTORY / "examples/nginx/nginx.conf").read_text(), re.S)[
-    0
-]
+example_text = (SOURCE_DIRECTORY / "examples/nginx/nginx.conf").read_text()
+upstream = re.search(r"upstream checkout \{.*?upstream retry\.checkout \{.*?\}", example_text, re.S)[0]
 with create_fleet(["nrt"]) as fleet:
     start_backend()
     for index, app in enumerate(apps):
@@ -36,6 +35,7 @@ with create_fleet(["nrt"]) as fleet:
     replacements = [
         (upstream, "\n".join(upstream.replace(APP, app) for app in apps)),
         (f"http://{APP}", "http://$host"),
+        (f"http://retry.{APP}", "http://retry.$host"),
     ]
     start_proxy(fleet, "nginx", replacements, waits_for_route=False)
     time.sleep(15)
