@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use zroute_client::Verdict;
 use zroute_proto::{MemberView, Node, NodeId, PinExpired};
 use zroute_table::{Row, RowCursor};
 
@@ -48,13 +47,8 @@ struct OwnerVisit<'a> {
 fn create_filtered_view(agent: &Agent, member: &MemberView<'_>, filter: &RowFilter) -> OwnerView {
     if filter.includes_last_known && member.is_last_known {
         create_owner_view(&MemberView { is_readable: true, unroutable_reason: None, ..*member })
-    } else if member.is_routable
-        && !filter.reports_freshness
-        && member.node != agent.get_node_name()
-        && !agent.table.is_fresh()
-    {
-        // A stale table keeps each owner routable, but lookups return its rows only as last known.
-        OwnerView { verdict: Verdict::Masked, ..create_owner_view(member) }
+    } else if !filter.reports_freshness {
+        OwnerView { verdict: agent.get_effective_verdict(member), ..create_owner_view(member) }
     } else {
         create_owner_view(member)
     }

@@ -91,6 +91,16 @@ impl Agent {
         &self.constant_status.node
     }
 
+    /// Returns the verdict on `member` for a response that does not say whether the table is stale.
+    pub(super) fn get_effective_verdict(&self, member: &MemberView<'_>) -> Verdict {
+        // A stale table keeps each owner routable, but lookups return its rows only as last known.
+        if member.is_routable && member.node != self.get_node_name() && !self.table.is_fresh() {
+            Verdict::Masked
+        } else {
+            get_verdict(member)
+        }
+    }
+
     /// Returns the status. An agent that is shutting down reports that it is not ready.
     pub(crate) async fn get_status(&self) -> Status {
         let status = self.protocol.run_query(|driver| driver.get_status()).await;
@@ -169,13 +179,13 @@ impl Driver {
     }
 
     pub(crate) fn list_members(&self) -> Vec<Member> {
-        let convert_member = |member: MemberView<'_>| Member {
+        let convert_member = |(verdict, member): (Verdict, MemberView<'_>)| Member {
             node: member.node.to_owned(),
             region: member.region.to_owned(),
             address: member.address,
             status: get_member_status(&member),
-            routable: member.is_routable,
-            verdict: get_verdict(&member),
+            routable: member.is_routable && verdict == Verdict::Routable,
+            verdict,
             row_count: self.node.table().get_row_count(member.index) as u64,
             version: get_highest_version(&member),
             link_count: if member.is_alive { member.links.len() as u64 } else { 0 },
@@ -183,7 +193,11 @@ impl Driver {
             dead_seconds: member.dead_for.map(|duration| duration.as_secs()),
             lag_ms: get_lag_ms(&member),
         };
-        self.node.iter_members().map(convert_member).collect()
+        self.node
+            .iter_members()
+            .map(|member| (self.agent.get_effective_verdict(&member), member))
+            .map(convert_member)
+            .collect()
     }
 
     /// Returns what a listing of `filter` with last known rows may lack.
