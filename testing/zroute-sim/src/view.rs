@@ -35,14 +35,12 @@ pub(crate) struct OwnerView {
     pub(crate) is_alive: bool,
     pub(crate) is_readable: bool,
     pub(crate) is_routable: bool,
-    /// The live owner lost its routes while this node lacked its epoch, and has not had them since.
-    pub(crate) is_masked_for_epoch: bool,
     pub(crate) is_drained: bool,
     /// If the node is the owner and its changes do not fit in its table, the key and revision of each row in its private memory.
     pub(crate) overflow_revisions: Option<Vec<(Key, usize)>>,
     /// The rows held, by key, whether or not they are readable.
     pub(crate) rows: Vec<Option<ObservedRow>>,
-    /// The keys whose rows are withdrawn, and which a client has stopped or deleted in a later revision.
+    /// The keys whose rows are withdrawn, and which a client has stopped, deleted or moved in a later revision.
     pub(crate) withdrawn_keys: Vec<Key>,
     /// While the node loads a snapshot, the rows that it held before.
     pub(crate) rows_before_load: Option<Vec<(Key, ObservedRow)>>,
@@ -132,8 +130,6 @@ pub(crate) struct Scanner {
     /// After [`Self::scan`], the views that were replaced.
     pub(crate) previous: Vec<OwnerView>,
     routes: InstanceBuffer,
-    /// The latest epoch of each owner that any node has had.
-    latest_epochs: Vec<u64>,
 }
 
 impl Scanner {
@@ -150,7 +146,6 @@ impl Scanner {
             view.first_scan_time = now;
         }
         self.previous.resize_with(view.owners.len(), OwnerView::default);
-        self.latest_epochs.resize(view.owners.len(), 0);
         std::mem::swap(&mut self.previous, &mut view.owners);
         view.owners.iter_mut().zip(&self.previous).for_each(|(owner, previous)| owner.reset(previous.generation));
         for member in process.node.iter_members() {
@@ -163,10 +158,6 @@ impl Scanner {
                 rows.filter_map(|row| identify_row(history, &row)).collect()
             });
             owner.is_drained = member.is_drained;
-            let (previous, latest_epoch) = (&self.previous[index], &mut self.latest_epochs[index]);
-            *latest_epoch = member.epoch.max(*latest_epoch);
-            owner.is_masked_for_epoch = member.is_last_known
-                && (previous.is_masked_for_epoch || (previous.is_routable && member.epoch < *latest_epoch));
             owner.rows_before_load = member.is_loading.then(|| self.previous[index].list_recoverable_rows());
             owner.address = Some(member.address);
             for row in process.node.table().iter_rows(member.index) {
@@ -175,10 +166,13 @@ impl Scanner {
                     continue;
                 };
                 let mut later_revisions = history.keys[key].revisions[revision + 1..].iter();
-                if process.node.table().get_withdrawal(member.index, row.id) == Some(Withdrawal::Stop)
-                    && later_revisions
-                        .any(|later| later.possible_write_count > 0 && later.state != Some(State::Running))
-                {
+                if process.node.table().get_withdrawal(member.index, row.id).is_some_and(|reason| {
+                    // Each revision has its own address, so a later running one is a move.
+                    later_revisions.any(|later| {
+                        later.possible_write_count > 0
+                            && (later.state != Some(State::Running)) == (reason == Withdrawal::Stop)
+                    })
+                }) {
                     owner.withdrawn_keys.push(key);
                 }
                 owner.rows.resize(owner.rows.len().max(key + 1), None);

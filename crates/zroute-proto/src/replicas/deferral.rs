@@ -98,7 +98,7 @@ impl ReplicaStore {
     }
 
     /// Unroutes the rows that the valid `changes` of a transaction of `epoch` stop, although it cannot be applied yet.
-    pub(super) fn withdraw_for_transaction(
+    fn withdraw_for_transaction(
         &mut self,
         env: &mut Environment,
         index: OwnerIndex,
@@ -120,14 +120,19 @@ impl ReplicaStore {
         epoch: u64,
         changes: impl IntoIterator<Item = (u64, Change<'a>)>,
     ) {
-        // Watchers route no row of a masked owner, and get all of them again when it returns.
-        let is_routable = self.members[index].get_unroutable_reason().is_none();
         let to_deferred_change = |(version, change): (u64, Change<'_>)| {
             let reason = find_withdrawal_reason(change.to_row(self.members[index].id, version).as_ref())?;
             self.store.table.get_row_summary(index, change.id).filter(|row| row.version < version)?;
             Some(DeferredChange { id: change.id.into(), epoch, version, is_stop: reason == Withdrawal::Stop })
         };
         let changes = Vec::from_iter(changes.into_iter().filter_map(to_deferred_change));
+        self.withdraw_rows(env, index, changes);
+    }
+
+    /// Withdraws the rows of `changes`, and their earlier versions that arrive later.
+    pub(super) fn withdraw_rows(&mut self, env: &mut Environment, index: OwnerIndex, changes: Vec<DeferredChange>) {
+        // Watchers route no row of a masked owner, and get all of them again when it returns.
+        let is_routable = self.members[index].get_unroutable_reason().is_none();
         self.store.table.open_gap_for_rows(index, changes.iter().map(|change| &*change.id));
         self.save_deferred_changes(index, &changes);
         for change in changes {
@@ -167,7 +172,7 @@ impl ReplicaStore {
         for member in self.members.iter_mut().filter(|member| member.replica.withdrawals.is_some()) {
             if member.is_current() && member.is_alive() && member.index != env.own_index {
                 let report = member.replica.find_withdrawn_rows(&self.store);
-                if report.is_none() && !member.replica.has_gap() {
+                if report.is_none() && !member.replica.has_gap() && !member.replica.has_withdrawal_of_later_epoch() {
                     member.replica.withdrawals = None;
                     settled_owners.push(member.index);
                 }

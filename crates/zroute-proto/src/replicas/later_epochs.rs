@@ -1,22 +1,24 @@
 //! Transactions that arrive before their replica has entered their epoch.
 //!
-//! They are held, and applied whole once it has. The merge that enters the epoch can be as large as the owner, so an owner
-//! whose routes they may outdate is masked if it takes long.
+//! They are held, and applied whole once it has. The merge that enters the epoch can be as large as the owner, so the rows
+//! that they stop or move are withdrawn if it takes long.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use zroute_table::OwnerIndex;
+use zroute_table::{OwnerIndex, Row, Withdrawal, Writer};
 
 use super::apply::STAGED_OVERHEAD_BYTES;
 use super::{Confirmation, ReplicaStore};
 use crate::data::change::ChangeIter;
+use crate::data::store::find_withdrawal_reason;
 use crate::data::stream::ChangeStream;
 use crate::data::transaction::TransactionHeader;
 use crate::data::version_set::Coverage;
+use crate::data::withdrawals::DeferredChange;
 use crate::durations::{MERGE_GRACE, SILENCE_TIMEOUT};
 use crate::environment::Environment;
-use crate::limits::MAX_VERSION_RANGES;
+use crate::limits::{MAX_ATOMIC_CHANGES, MAX_REPLICA_TOMBSTONES, MAX_VERSION_RANGES};
 use crate::timers::{NEVER, Time, Timer};
 
 /// A change may be this late on any link. The announcement of an epoch, or a small merge, takes less.
@@ -28,7 +30,7 @@ const MAX_HELD_BYTES: usize = 16 << 20;
 pub(super) struct HeldTransaction {
     header: TransactionHeader,
     changes: ChangeStream,
-    /// When the owner is masked. `None` if lookups return no route that the transaction ends.
+    /// When its outdated rows are withdrawn. `None` if that was done on arrival.
     deadline: Option<Time>,
 }
 
@@ -68,6 +70,15 @@ fn get_coverage(header: &TransactionHeader) -> Coverage {
     Coverage { epoch: header.epoch, versions: header.get_versions().into() }
 }
 
+/// Yields the rows of `app` that the owner `index` has. `table` must have no uncommitted changes.
+fn iter_owner_app_rows<'a>(table: &'a Writer, index: OwnerIndex, app: &'a str) -> impl Iterator<Item = Row<'a>> {
+    let mut after = None;
+    while let Some((cursor, ..)) = table.iter_app_rows(app, after).next().filter(|(_, owner, _)| *owner != index) {
+        after = Some(cursor.skip_owner());
+    }
+    table.iter_app_rows(app, after).map_while(move |(_, owner, row)| (owner == index).then_some(row))
+}
+
 impl Confirmation {
     /// Adds `coverage` to the owner's answer, if that is of the same epoch.
     fn extend_target(&mut self, coverage: &Coverage) {
@@ -94,25 +105,15 @@ impl ReplicaStore {
         changes: ChangeStream,
     ) {
         self.request_fetch(index, get_coverage(&header), MERGE_GRACE);
-        let (mut has_only_stops, mut may_end_route) = (true, false);
-        changes.visit_slices(|slice| {
-            for change in ChangeIter(slice) {
-                let row = self.store.table.get_row(index, change.id);
-                has_only_stops &= row.is_some() && !change.is_routable();
-                may_end_route |= !change.is_routable()
-                    || row.filter(|row| row.is_serving()).zip(change.content).is_some_and(|(row, content)| {
-                        (row.app, row.address, row.metadata) != (content.app, content.address, content.metadata)
-                    });
-            }
-        });
-        if has_only_stops {
-            // To lookups, that is the whole transaction.
-            self.withdraw_for_transaction(env, index, header.epoch, (header.get_versions().start, &changes));
-        }
-        let deadline = (may_end_route && !has_only_stops).then(|| env.now + HOLD_TIMEOUT);
+        let mut has_only_stops = true;
+        changes.visit_slices(|slice| has_only_stops &= ChangeIter(slice).all(|change| !change.is_routable()));
+        let deadline = (!has_only_stops).then(|| env.now + HOLD_TIMEOUT);
         if let Some(deadline) = deadline {
             self.held.deadlines.push_back((deadline, index));
             env.timers.schedule(Timer::HeldTransactions, deadline);
+        } else {
+            // To lookups, that is the whole transaction.
+            self.withdraw_outdated_rows(env, index, &header, &changes);
         }
         let (queue, byte_count) =
             (self.held.queues.entry(index).or_default(), changes.count_bytes() + STAGED_OVERHEAD_BYTES);
@@ -141,8 +142,8 @@ impl ReplicaStore {
         }
     }
 
-    /// Masks the owners whose held transactions have reached their deadline, and applies the stops of those.
-    pub(crate) fn mask_overdue_owners(&mut self, env: &mut Environment) {
+    /// Withdraws the outdated rows of the held transactions that have reached their deadline.
+    pub(crate) fn withdraw_overdue_rows(&mut self, env: &mut Environment) {
         while let Some((_, index)) = self.held.deadlines.pop_front_if(|(deadline, _)| *deadline <= env.now) {
             self.handle_deadlines(env, index, env.now);
         }
@@ -154,18 +155,58 @@ impl ReplicaStore {
         while let Some(held) = queue.transactions.get(queue.overdue_count).filter(|held| held.deadline <= Some(time)) {
             queue.overdue_count += 1;
             if held.deadline.is_some() {
-                if self.members[index].confirmation == Confirmation::Confirmed {
-                    self.require_confirmation(env, index, env.now);
-                }
-                self.withdraw_for_transaction(
-                    env,
-                    index,
-                    held.header.epoch,
-                    (held.header.get_versions().start, &held.changes),
-                );
+                self.withdraw_outdated_rows(env, index, &held.header, &held.changes);
             }
         }
         self.held.queues.insert(index, queue);
+    }
+
+    /// Withdraws the earlier versions of each row of `changes`, also those that arrive later, unless the change keeps a route.
+    ///
+    /// Masks the owner if an app would then show its other routes without the replacements of the withdrawn ones.
+    fn withdraw_outdated_rows(
+        &mut self,
+        env: &mut Environment,
+        index: OwnerIndex,
+        header: &TransactionHeader,
+        changes: &ChangeStream,
+    ) {
+        self.store.table.commit();
+        let (table, member) = (&self.store.table, &self.members[index]);
+        let is_over_budget = member.replica.count_withdrawn_ids() >= MAX_REPLICA_TOMBSTONES;
+        let is_routed = |row: &Row<'_>| row.is_serving() && table.get_withdrawal(index, row.id).is_none();
+        let (mut versions, mut withdrawals) = (header.get_versions(), Vec::new());
+        let (mut apps_with_withdrawals, mut apps_with_starts) = (BTreeSet::new(), BTreeSet::new());
+        changes.visit_slices(|slice| {
+            for (change, version) in ChangeIter(slice).zip(&mut versions) {
+                let (previous, next) = (table.get_row(index, change.id), change.to_row(member.id, version));
+                let (previous_route, next_route) = (previous.filter(is_routed), next.filter(Row::is_serving));
+                if previous_route.zip(next_route).is_some_and(|(previous, next)| {
+                    (previous.app, previous.address, previous.metadata) == (next.app, next.address, next.metadata)
+                }) || (is_over_budget && previous.is_none())
+                {
+                    continue;
+                }
+                if header.change_count as usize <= MAX_ATOMIC_CHANGES {
+                    apps_with_withdrawals.extend(previous_route.map(|row| row.app.to_owned()));
+                    apps_with_starts.extend(next_route.map(|row| row.app.to_owned()));
+                }
+                // If the owner loses a move, `Withdrawal::Failure` lets the row run again.
+                let is_stop = find_withdrawal_reason(next.as_ref()) == Some(Withdrawal::Stop);
+                withdrawals.push(DeferredChange { id: change.id.into(), epoch: header.epoch, version, is_stop });
+            }
+        });
+        let withdrawn_ids = BTreeSet::from_iter(withdrawals.iter().map(|change| &*change.id));
+        let is_partly_visible = apps_with_withdrawals.intersection(&apps_with_starts).any(|app| {
+            iter_owner_app_rows(table, index, app).any(|row| is_routed(&row) && !withdrawn_ids.contains(row.id))
+        });
+        if (is_partly_visible || is_over_budget) && member.confirmation == Confirmation::Confirmed {
+            self.require_confirmation(env, index, env.now);
+        }
+        if !withdrawals.is_empty() {
+            self.withdraw_rows(env, index, withdrawals);
+            self.store.table.commit();
+        }
     }
 
     fn drop_held_transactions(&mut self, env: &mut Environment, index: OwnerIndex) {

@@ -56,7 +56,7 @@ fn check_pair(evidence: &Evidence, observer: HostIndex, owner: HostIndex) -> Che
         let may_have_purged_stop = history.has_lost_disk() && row.revision < history.keys[key].removed_revision_count;
         let may_be_stopped =
             row.has_lost_stop || row.is_in_doubt || may_have_purged_stop || view.withdrawn_keys.contains(&key);
-        let is_healthy = (row.is_healthy || !revision.is_monitored) && !may_be_stopped && !view.is_masked_for_epoch;
+        let is_healthy = (row.is_healthy || !revision.is_monitored) && !may_be_stopped;
         if !row.is_routed && is_healthy && !is_drained && is_current && revision.state == Some(State::Running) {
             return Err(format!(
                 "n{observer} does not route to {row:?} of n{owner}/k{key}, which is healthy and connected"

@@ -56,13 +56,13 @@ fn reboot_unroutes_the_rows_before_the_merge_although_no_death_was_seen() -> Tes
 }
 
 #[test]
-fn replacement_after_a_restart_is_never_routed_in_part_and_masks_its_owner_behind_a_long_merge() -> TestResult {
+fn replacement_after_a_restart_keeps_the_routes_of_other_apps_behind_a_long_merge() -> TestResult {
     run_after_unsent_write(Action::Kill, |simulation| {
         simulation.apply_action(Action::Start(OWNER, DiskState::Current))?;
         simulation.wait_until(seconds(10.0), |simulation| simulation.is_fresh(OWNER))?;
         let changes = vec![(0, Some(State::Stopped)), (2, Some(State::Running))];
         simulation.commit_write(OWNER, ClientWrite::Changes(changes))?;
-        for expected_keys in [vec![0, 1], vec![]] {
+        for expected_keys in [vec![0, 1], vec![1]] {
             simulation.run_for(seconds(1.0))?;
             assert_eq!(simulation.get_routed_keys(OBSERVER, OWNER), expected_keys);
         }
