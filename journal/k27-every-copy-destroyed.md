@@ -31,3 +31,10 @@ If the owner's host has rebooted too, its rows are unroutable until they are wri
 
 **Test.** `tests/faults/stop_is_undone_after_disk_loss_and_peer_reboots.py` holds with `--remove`, and is expected to fail without.
 `removed_server_backup_undoes_stop_after_restart.py`, also with `--second-restore`, and `removed_server_recovers_row_from_before_stop.py` failed before the later fixes.
+
+## A paused peer
+
+A model that tested the fix for removals paused the absent peer instead of stopping it. The owner recovered a row from before the stop, and gave it
+a routable version, since its minimum routable version applied only to the versions that it held. It now applies to all below it. A lost write of this
+boot below a minimum that another host has raised is therefore unroutable until it is written again.
+`removed_server_recovers_stopped_row_after_cut.py` fails without this fix.

@@ -47,14 +47,14 @@ impl CurrentBoot {
     /// `id` is the host's boot ID. Each history is an epoch and its versions.
     pub(crate) fn new<'a>(id: u64, histories: impl IntoIterator<Item = (Epoch, &'a VersionSet)>) -> Self {
         let mut boot = Self { id, versions: VersionSet::default(), min_routable_version: 0 };
-        // A history of this boot has already given new versions to those of its rows that must stay routable.
+        // A history of this boot has already given new versions to those of its rows that must stay routable. Its
+        // minimum also covers versions that it lacks, since a removal may have purged their stops.
         let mut unrouted = VersionSet::default();
         for (epoch, versions) in histories {
             let minimum = if epoch.boot_id == id { epoch.min_routable_version } else { versions.get_end() };
-            let routable = versions.difference(&(0..minimum).into());
-            boot.versions.insert_all(&routable);
+            boot.versions.insert_all(&versions.difference(&(0..minimum).into()));
             if epoch.boot_id == id {
-                unrouted.insert_all(&versions.difference(&routable));
+                unrouted.insert_all(&(0..minimum).into());
             }
             boot.min_routable_version = boot.min_routable_version.max(minimum);
         }
