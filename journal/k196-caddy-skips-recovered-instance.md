@@ -18,3 +18,6 @@ instance for a minute need `tcp_tw_reuse`. A request that no instance accepts fa
 
 **Tests.** `caddy_fails_requests_after_instances_recover.py` failed before. `one_aborted_request_fails_all_requests.py caddy --refusing` failed with the first attempt,
 and `proxies_fail_requests_while_instances_refuse.py --majority` with the second.
+
+**A regression of this fix,** found by a model that tested it: instances that drop packets take 1 s for each attempt, so the 5 s allowed only five.
+That limit is gone, and a request now takes up to 35 s to fail if every instance drops packets. `caddy_fails_requests_while_instances_drop_packets.py` fails with it.

@@ -13,3 +13,7 @@ the failures just after an instance recovers. The first upstream still counts fa
 
 **Tests.** `one_aborted_request_fails_all_requests.py`, which failed before, and `caddy_fails_requests_after_instances_recover.py nginx`. HAProxy, Caddy and Envoy pass the first, also with `--refusing`.
 `nginx_fails_requests_with_many_apps.py` now repeats both upstreams for each app.
+
+**A regression of this fix,** found by a model that tested it: the second pass ended with its upstream's name, which started another, so five instances
+got one aborted GET 110 times. A limit of two passes brought K119 back. The passes now end once a later one has sent the request.
+`nginx_repeats_aborted_get_in_eleven_passes.py` fails without this.

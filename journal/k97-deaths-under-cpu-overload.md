@@ -25,3 +25,6 @@ A socket buffer of 416 KiB alone lowered 539 flaps to 183 at a share of 0.01, si
 [an outage inside a region of 200](region-outage.md#what-remains) that fills its uplink, and [cuts that leave under 1% of the paths](region-outage.md#a-search-for-any-path).
 
 **Tests.** `load_far_beyond_the_processors_unroutes_no_healthy_server` runs the first command. `link/backlog.rs` tests pauses and slow paths.
+
+A model that tested the fix showed a remainder on real agents: one that runs for 8 ms in every 3 s, under 2,000 changes/s, counts as dead. With 60 ms,
+or without the load, it does not. Hellos probably wait behind data in its socket. The case is `starved_server_under_load_counts_as_dead.py`; no fix was tried.

@@ -5,10 +5,11 @@ the network nor the disk (docs/health.md).
 Trigger: a client renews three leases of 3 s in turn, every second. The disk stalls, and another client sends
 `DELETE /v1/drain`, although the server is not drained. Every later renewal waits for that checkpoint.
 Expected: all three routes stay. Got: two leases expire.
---control leaves the other client's request out.
+--control leaves the other client's request out. With --own-write the renewing client also adds a row during the stall.
 """
 
 import contextlib
+import sys
 import threading
 import time
 
@@ -21,6 +22,8 @@ def run_renewals() -> None:
         for index in range(3):
             with contextlib.suppress(*REQUEST_ERRORS):
                 owner.commit_changes([make_upsert(f"web-{index}", "web", ttl_seconds=3)])
+        if "--own-write" in sys.argv and stall_path.exists():
+            owner.commit_changes([make_upsert("job-1", "job")])
         time.sleep(1)
 
 

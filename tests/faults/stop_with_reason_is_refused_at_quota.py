@@ -4,7 +4,7 @@ Promise: docs/quarantine.md, stops, drains and deletes of existing rows pass eve
 the disk.
 Trigger: an owner fills its table's 16 MiB file system up to the quota. It then stops a row with the metadata {"reason":
 "oom"}.
-Expected: 200 and no route. --control stops it without the metadata.
+Expected: 200 and no route. --control stops it without the metadata. --large also stops 5,000 rows with reasons of 1,000 bytes.
 """
 
 import sys
@@ -25,5 +25,10 @@ with fleet:
         peer.commit_changes([make_upsert(f"i{index}", "api") for index in range(start, start + 500)])
     fleet.wait_for_equal_digests(30)
     metadata = {} if "--control" in sys.argv else {"reason": "oom"}
-    status, body = send_changes(owner, [make_upsert("web-1", "web", "stopped", metadata=metadata)])
+    stops = [make_upsert("web-1", "web", "stopped", metadata=metadata)]
+    if "--large" in sys.argv:
+        stops += [
+            make_upsert(f"i{index}", "jobs", "stopped", metadata={"reason": f"{index:01000}"}) for index in range(5000)
+        ]
+    status, body = send_changes(owner, stops)
     report_result(status != 200, f"the stop got {status} {body}; routes: {owner.get_route_ids('web')}")
