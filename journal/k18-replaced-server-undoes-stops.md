@@ -66,8 +66,9 @@ earlier drain or undrain of the returning server wins. Over 64 deletes on the re
 
 A model that tested the write times restarted the original's agent during the cut. As the later process it then exited at the heal, often before any peer had its stop.
 
-**Fix.** The process with the newer table exits, for which link records have the table's creation time. The replacement has started beside a majority, which has its writes.
+**Tried and undone.** The process with the newer table exited instead. Another model showed the mirror image, which is worse: a retired host that restarts with
+its old table ended its healthy replacement, and that one's later stop was lost. No choice of the survivor avoids both. The process that exits must first hand its
+writes to the other, which is not built.
 
-**Cost.** 6 bytes in each link record. If the replacement is cut off too, its last writes still stay on its disk.
-
-**Tests.** The variant `RestartsDuring` of `regressions::replaced_hosts`, which failed without the fix, and `tests/faults/restarted_original_loses_later_stop.py`.
+**Tests,** in `tests/faults`: `restarted_original_loses_later_stop.py` is expected to fail. `restarted_retired_host_ends_its_replacement.py` and
+`cut_off_replacement_loses_later_stop.py` failed with the attempt.

@@ -75,7 +75,6 @@ pub(crate) fn create_entry(node: &str, region: &str, sequence: u64) -> MapEntry 
         boot_id: EPOCH.boot_id,
         is_established: true,
         is_ready: true,
-        table_creation_time_ms: 0,
         drain: DrainState::default(),
         committed_end: 0,
         links: Vec::new(),
@@ -118,14 +117,8 @@ impl Fixture {
         let (replicas, own_index) =
             ReplicaStore::new(Writer::create_anonymous().unwrap(), &config, saved_state).unwrap();
         let env = Environment::new(config, own_index, START, UNIX_TIME_US, 0);
-        let topology = Topology::new(
-            &env,
-            1,
-            EPOCH.boot_id,
-            Default::default(),
-            &[(replicas[own_index].region, "home".into())],
-            Contacts::default(),
-        );
+        let topology =
+            Topology::new(&env, 1, EPOCH.boot_id, &[(replicas[own_index].region, "home".into())], Contacts::default());
         Self {
             links: LinkSet::new(env.id),
             topology,

@@ -86,7 +86,6 @@ impl From<MemberFields> for StoredMember {
             is_established,
             drain,
             is_ready: true,
-            table_creation_time_ms: 0,
             committed_end: 0,
             links: Vec::new(),
         };

@@ -75,8 +75,6 @@ pub struct LinkRecord {
     pub address: SocketAddr,
     /// Identifies the process. A later start has a higher value, unless the clock stepped.
     pub incarnation: u64,
-    /// The Unix time at which the process's route table was created. Of two processes with one name, the later exits.
-    pub table_creation_time_ms: u64,
     /// Hash of the boot ID of the process's host.
     pub boot_id: u64,
     /// The highest sequence wins.

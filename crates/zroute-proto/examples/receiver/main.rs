@@ -78,7 +78,6 @@ fn announce_owner(owner: usize) -> [Bytes; 2] {
         boot_id: 0,
         is_established: true,
         is_ready: true,
-        table_creation_time_ms: 0,
         drain: Default::default(),
         committed_end: 0,
         links: Default::default(),

@@ -61,14 +61,7 @@ impl Node {
         }
         let mut node = Self {
             links: LinkSet::new(env.id),
-            topology: Topology::new(
-                &env,
-                unix_time_us,
-                boot_id,
-                replicas.get_table_age(now),
-                &regions,
-                contacts.unwrap_or_default(),
-            ),
+            topology: Topology::new(&env, unix_time_us, boot_id, &regions, contacts.unwrap_or_default()),
             detector: FailureDetector::new(&env, replicas[own_index].region),
             replicas,
             flooder: Flooder::default(),

@@ -91,7 +91,6 @@ impl Topology {
         env: &Environment,
         first_sequence: u64,
         boot_id: u64,
-        table_age: Duration,
         regions: &[(RegionIndex, String)],
         contacts: Contacts,
     ) -> Self {
@@ -100,7 +99,6 @@ impl Topology {
             region: env.config.region.clone(),
             address: env.config.advertise_address,
             incarnation: env.incarnation,
-            table_creation_time_ms: env.get_unix_time_ms().saturating_sub(table_age.as_millis() as u64),
             boot_id,
             sequence: first_sequence,
             is_established: false,

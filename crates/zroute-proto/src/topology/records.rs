@@ -270,15 +270,12 @@ impl Topology {
         if other.sequence < own.record.sequence || !(is_other_process || entry.is_removed) {
             return None;
         }
-        // A restart must not make a cut-off server the one that exits, since no peer may have its writes.
-        let is_other_earlier =
-            (other.table_creation_time_ms, other.incarnation) < (own.record.table_creation_time_ms, cx.env.incarnation);
         let record = LinkRecord { sequence: other.sequence + SEQUENCE_JUMP, ..LinkRecord::clone(&own.record) };
         self.members.replace_record(cx.env.own_index, record.into());
         self.invalidate_own_record(cx);
         (is_other_process && cx.state.is_joined()).then(|| {
             let is_alive = self.own_record.duplicate_incarnation.replace(other.incarnation) == Some(other.incarnation);
-            DuplicateName { must_fence: is_alive && is_other_earlier }
+            DuplicateName { must_fence: is_alive && other.incarnation < cx.env.incarnation }
         })
     }
 }

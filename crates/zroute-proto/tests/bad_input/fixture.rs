@@ -56,7 +56,6 @@ pub(crate) fn create_entry(node: &str, sequence: u64, neighbors: impl Iterator<I
         sequence,
         is_established: true,
         is_ready: true,
-        table_creation_time_ms: 0,
         drain,
         committed_end: 0,
         links,

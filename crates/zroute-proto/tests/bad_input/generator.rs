@@ -185,7 +185,6 @@ impl<'a> Generator<'a> {
             boot_id: self.draw_below(2).into(),
             is_established: self.draw(),
             is_ready: self.draw(),
-            table_creation_time_ms: self.draw_number(),
             drain: self.draw_drain(),
             committed_end: self.draw_number(),
             links,

@@ -38,10 +38,9 @@ pub(super) struct CorruptLog {
     pub(super) warning: String,
 }
 
-/// Reads the log at `path`, if it exists.
-pub(super) fn replay_log(path: &Path) -> anyhow::Result<(Option<Replay>, Option<CorruptLog>)> {
+fn read_log(path: &Path) -> anyhow::Result<Option<Replay>> {
     let replay = match open_if_present(path) {
-        Ok(None) => return Ok((None, None)),
+        Ok(None) => return Ok(None),
         Ok(Some(file)) => {
             // A killed agent's last write or rename may be only in the page cache, and peers must not learn rows from there.
             // A failure must not prevent the start: the first write replaces the file, and reports the disk's state.
@@ -57,7 +56,17 @@ pub(super) fn replay_log(path: &Path) -> anyhow::Result<(Option<Replay>, Option<
         }
         Err(error) => Err(error.into()),
     };
-    let replay = replay.with_context(|| format!("log {path:?}"))?;
+    replay.map(Some).with_context(|| format!("log {path:?}"))
+}
+
+/// Reads the log at `path`, if it exists.
+pub(super) fn replay_log(path: &Path) -> anyhow::Result<(Option<Replay>, Option<CorruptLog>)> {
+    let replay = match read_log(path)? {
+        // One failed read is no evidence of damage.
+        Some(Replay { damage: Damage::ReadError { .. }, .. }) => read_log(path)?,
+        replay => replay,
+    };
+    let Some(replay) = replay else { return Ok((None, None)) };
     let corrupt_log = match replay.damage {
         Damage::None => None,
         Damage::TornTail => {

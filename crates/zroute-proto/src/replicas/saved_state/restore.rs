@@ -245,7 +245,6 @@ impl ReplicaStore {
             sequence: RESTORED_SEQUENCE,
             is_established: replica.epoch.start != 0,
             is_ready: true,
-            table_creation_time_ms: 0,
             drain: state.drain,
             committed_end: replica.get_watermark().max(state.undrain_end),
             links: Vec::new(),

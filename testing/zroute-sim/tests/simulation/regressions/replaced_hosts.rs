@@ -15,8 +15,6 @@ enum Variant {
     RestartsBefore,
     /// No peer has a version that was assigned since the table's creation.
     LosesTableBefore,
-    /// It restarts during the cut, after the start of the replacement.
-    RestartsDuring,
     /// It restarts after the replacement has ended.
     RestartsAfter,
     ReplacementClockIsAhead,
@@ -27,7 +25,7 @@ enum Variant {
 fn check_return(writes: &[ClientWrite], expected_keys: &[usize]) -> TestResult {
     use Variant::*;
     let is_drained = matches!(writes.last(), Some(ClientWrite::Drain(true)));
-    let mut variants = vec![KeepsRunning, RestartsBefore, LosesTableBefore, RestartsDuring, RestartsAfter];
+    let mut variants = vec![KeepsRunning, RestartsBefore, LosesTableBefore, RestartsAfter];
     // Only the clocks order two drain states.
     variants.extend((!is_drained).then_some(ReplacementClockIsAhead));
     for (variant, seed) in variants.into_iter().flat_map(|variant| (0..4).map(move |seed| (variant, seed))) {
@@ -56,11 +54,6 @@ fn check_return(writes: &[ClientWrite], expected_keys: &[usize]) -> TestResult {
         simulation.clone_host(ORIGINAL, REPLACEMENT);
         simulation.apply_action(Action::Start(REPLACEMENT, DiskState::Empty))?;
         simulation.wait_until(seconds(30.0), |simulation| simulation.is_fresh(REPLACEMENT))?;
-        if let RestartsDuring = variant {
-            simulation.apply_action(Action::KeepTable(ORIGINAL))?;
-            simulation.restart_agent(ORIGINAL, DiskState::Current)?;
-            simulation.run_for(seconds(15.0))?;
-        }
         writes.iter().try_for_each(|write| simulation.commit_write(REPLACEMENT, write.clone()).map(drop))?;
         simulation.run_for(seconds(2.0))?;
 
