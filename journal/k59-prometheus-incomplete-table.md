@@ -17,3 +17,6 @@ has caught up with it. An owner above its budget or drained causes none in the s
 
 **Tests.** In `tests/faults`: `prometheus_targets_empty_while_table_incomplete.py`, `prometheus_targets_empty_on_incomplete_table.py`, and
 `prometheus_targets_freeze_while_other_owner_is_masked.py` and `prometheus_targets_miss_changes_while_owner_is_masked.py`, which both fail with only the first fix.
+
+A model that tested the fix got `200 []` without an `app` filter, while a stop had overtaken a start. Any app's gap now turns such an empty list into a 503.
+`prometheus_targets_empty_during_gap.py` fails without that.

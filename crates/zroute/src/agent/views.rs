@@ -211,7 +211,8 @@ impl Driver {
                 Completeness::AwaitingRows
             }
         });
-        let has_gap = filter.app.as_ref().is_some_and(|app| self.node.table().get_gap_apps().contains(app));
+        let gap_apps = self.node.table().get_gap_apps();
+        let has_gap = filter.app.as_ref().map_or(!gap_apps.is_empty(), |app| gap_apps.contains(app));
         let by_table = (has_gap || self.node.has_refused_member()).then_some(Completeness::LastKnown);
         by_member.chain(by_table).max().unwrap_or(Completeness::Complete)
     }
