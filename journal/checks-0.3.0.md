@@ -7,9 +7,13 @@
 | The lab, 70 agents, seed 401, three times in turn with 26a8a18 | 4b3078e | Every check passed. CPU time 385, 347 and 340 s, against 388, 349 and 337 |
 | Simulator seeds 210,000,000 to 210,029,999 | e0a2d93 | None failed |
 | The audit, 16 agents, seed 541 | 573827e | No violation. It counted 7 cases of P1 and 3 flaps as limits |
+| `cargo test --workspace` | 3825e7c | `start_ends_in_time_on_slow_paths_although_every_neighbor_is_starting_too` failed on the first bound of K139, which was then changed |
+| The lab, 70 agents, seed 402, three times in turn with 26a8a18 | f8fe211 | No wrong answer, flap or stale table. P4 was inconclusive on both: 11,777, 71,005 and 171,653 of 5.6 million lookups began or ended late, against 4,780, 5,212 and 17,856. That difference is not traced |
 
 Models that wrote none of the fixes then tried to break them, and about two thirds of their finds were regressions. The scripts are in
 `tests/faults`, listed under the bug whose fix they concern.
+
+The next two sections describe 32109c7. Both bugs now have files of their own.
 
 ## K127: a kill on a full tmpfs loses last known routes
 

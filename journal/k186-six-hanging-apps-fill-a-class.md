@@ -14,3 +14,6 @@ low limit on descriptors.
 
 **Tests.** `tests/faults/first_check_waits_behind_six_hanging_apps.py`, which failed before the fix, and
 `each_of_250_apps_that_hang_in_turn_gets_a_connection`.
+
+**Open, and caused by this fix.** A model that tested it let five apps hang with different timeouts. The reserve for idle apps then leaves a healthy app of 300 rows few
+connections, and its verdicts take 7.7 s instead of 3 (`five_hanging_apps_delay_verdicts_of_large_app.py`). No fix was tried.
