@@ -14,7 +14,7 @@ Ignoring the peers unless the disk is a copy would let a snapshot from a smaller
 
 **Cost.** Two numbers in the answer to a holder query.
 
-**What remains.** A disk that has no record of the node cannot be ordered, so its count applies.
+A disk that has no record of the node is [K148](k148-disk-from-before-a-join.md).
 
 **Tests.** `disk_from_before_removals_neither_blocks_a_cold_start_nor_restores_those_members`, and
 `outdated_member_count_blocks_fleet_after_power_cut.py`, also with `--backup`.

@@ -22,7 +22,7 @@ The first version used 15 s, the bound for a dead server. A start's own timeouts
 
 **Cost.** One more link record for each start. The routes of an owner whose start takes over 25 s are stale until it ends.
 
-**What remains.** Each peer measures the time by itself, so one that restarts meanwhile routes the owner for another 25 s.
+**What remains.** Each peer measures the time by itself, so [its own restart](k150-peer-restart-unmasks-owner.md) can prolong that.
 
 **Tests.** `unfinished_starts.rs` in the simulator, `start_without_quorum_keeps_crashed_instances_routed.py` and `crash_loop_keeps_crashed_instance_routed.py`.
 The simulator's tests failed with the fix disabled.

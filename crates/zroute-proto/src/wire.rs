@@ -91,6 +91,13 @@ pub struct LinkRecord {
     pub links: Vec<RecordLink>,
 }
 
+impl LinkRecord {
+    /// Returns whether a peer has derived the record from its table or disk, which keep no incarnation.
+    pub(crate) fn is_restored(&self) -> bool {
+        self.incarnation == 0
+    }
+}
+
 /// A link record with what other nodes add to it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MapEntry {

@@ -37,7 +37,12 @@ impl Lifecycle {
     pub(crate) fn observe_stored_fleet(&mut self, cx: &Context<'_>, peer: NodeId, reported: StoredFleet) {
         let Some(own) = self.get_stored_fleet(cx.topology, cx.env.id, peer) else { return };
         // A disk is earlier than another if it lacks a link record that the other's node had issued.
-        if !(1..own.own_sequence).contains(&reported.peer_sequence) {
+        let is_earlier = match reported.peer_sequence {
+            // It predates this node's join, unless `peer` has run on after this node's last save and has forgotten it.
+            0 => (1..=own.peer_sequence).contains(&reported.own_sequence),
+            sequence => sequence < own.own_sequence,
+        };
+        if !is_earlier {
             self.reported_member_count = self.reported_member_count.max(reported.member_count);
             self.has_later_peer_disk |= (1..reported.own_sequence).contains(&own.peer_sequence);
         }

@@ -9,12 +9,10 @@ use crate::data::label::NodeId;
 use crate::detector::{DetectorEvent, MAX_RETURN_ANSWER_AGE, schedule_liveness};
 use crate::network::{ConnectionId, Network};
 use crate::rejection::{InputError, RejectionReason};
-use crate::replicas::RESTORED_SEQUENCE;
 use crate::state::{Death, Liveness};
-use crate::stored_member::StoredMember;
 use crate::timers::{NEVER, Time, Timer, millis};
 use crate::topology::{self, DuplicateName, EntryKind};
-use crate::wire::{LinkRecord, MapEntry, Notice, Phase, ReportedDeath};
+use crate::wire::{LinkRecord, MapEntry, Notice, Phase};
 
 /// Connected nodes date one death less than this far apart, so a smaller difference cancels no purge.
 const MAX_DEATH_TIME_SKEW: Duration = millis(9000);
@@ -36,37 +34,6 @@ impl Node {
         let Self { env, links, topology, replicas, lifecycle, .. } = self;
         let cx = &mut topology::Context { env, state: lifecycle.get_state(), links };
         topology.save_contacts(cx, |index| replicas[index].is_purged);
-    }
-
-    /// Floods the dead members and the removals that only disks have kept through a restart of all running nodes.
-    pub(super) fn restore_stored_members(&mut self) {
-        let members = self.topology.take_stored_members();
-        if !self.lifecycle.has_latest_membership() {
-            return;
-        }
-        for StoredMember { record, removed_version_end } in members {
-            // A peer that has missed a removal still has the member in its table.
-            let has_missed_removal = |index: OwnerIndex| {
-                self.topology[index].sequence == RESTORED_SEQUENCE
-                    && removed_version_end.is_some_and(|version_end| self.holds_only_removed_rows(index, version_end))
-            };
-            if !self.topology.get_index(NodeId::from_name(&record.node)).is_none_or(has_missed_removal) {
-                continue;
-            }
-            let is_removed = removed_version_end.is_some();
-            let sequence = if is_removed { record.sequence } else { RESTORED_SEQUENCE };
-            let entry = MapEntry {
-                record: LinkRecord { sequence, ..LinkRecord::clone(&record) },
-                is_removed,
-                removed_version_end: removed_version_end.unwrap_or(0),
-                death: Some(ReportedDeath { dead_for_ms: 0, is_unverified: false }),
-            };
-            match self.accept_entry(entry.clone()) {
-                Ok(true) => self.flood_notice(&Notice::Record { origin: self.env.id, entry }, self.env.id, None),
-                Ok(false) => {}
-                Err(error) => tracing::warn!(node = record.node, error = error.detail, "ignoring a stored member"),
-            }
-        }
     }
 
     pub(super) fn update_peering(&mut self, network: &mut dyn Network) {
@@ -190,7 +157,7 @@ impl Node {
     }
 
     /// Returns whether this node has a replica of a dead member with nothing later than a removal at `version_end`.
-    fn holds_only_removed_rows(&self, index: OwnerIndex, version_end: u64) -> bool {
+    pub(super) fn holds_only_removed_rows(&self, index: OwnerIndex, version_end: u64) -> bool {
         !self.replicas[index].is_alive() && {
             let held = self.replicas[index].get_recoverable_coverage();
             (1..version_end).contains(&held.epoch) && held.versions.get_end() <= version_end
@@ -234,6 +201,10 @@ impl Node {
                 self.handle_own_entry(&entry);
                 Ok(false)
             }
+            EntryKind::Update(index) | EntryKind::Moved(index) if self.is_outdated_removal(index, &entry) => {
+                self.supersede_removal(index);
+                Ok(false)
+            }
             EntryKind::Update(index) => {
                 if self.replicas.has_refused_member() {
                     self.replicas.set_member_refused(self.replicas[index].id, false);
@@ -272,7 +243,7 @@ impl Node {
         }
     }
 
-    fn update_member(&mut self, index: OwnerIndex, entry: MapEntry) {
+    pub(super) fn update_member(&mut self, index: OwnerIndex, entry: MapEntry) {
         self.revise_death(index, &entry);
         let MapEntry { is_removed, removed_version_end, .. } = entry;
         if self.topology.replace_entry(&mut self.env, index, entry) {

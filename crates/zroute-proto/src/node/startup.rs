@@ -52,8 +52,10 @@ impl Node {
         let mut contacts = contacts.or_else(|| derive_contacts(&restored_members));
         if replicas[own_index].is_monotonic && restored_members.is_empty() {
             // The table shows that the last peer is removed. The disk can lag behind it, or be a backup.
-            let Contacts { others, purged, .. } = contacts.unwrap_or_default();
-            contacts = Some(Contacts { others, purged, alive_count: 1, member_count: 1, ..Contacts::default() });
+            let Contacts { others, purged, mut members, .. } = contacts.unwrap_or_default();
+            members.retain(|member| member.removed_version_end.is_some());
+            contacts =
+                Some(Contacts { others, purged, members, alive_count: 1, member_count: 1, ..Contacts::default() });
         }
         let mut lifecycle = Lifecycle::new(&env.config, has_log, contacts.as_ref());
         if replicas[own_index].is_monotonic {

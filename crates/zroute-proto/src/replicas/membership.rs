@@ -8,6 +8,7 @@ use crate::data::label::NodeId;
 use crate::durations::{START_BOUND, TABLE_SPACE_RETRY_INTERVAL};
 use crate::environment::Environment;
 use crate::event::Event;
+use crate::limits::SEQUENCE_JUMP;
 use crate::state::Liveness;
 use crate::timers::{NEVER, Time, Timer};
 use crate::wire::{DrainState, LinkRecord, OwnerHead};
@@ -15,6 +16,11 @@ use crate::wire::{DrainState, LinkRecord, OwnerHead};
 /// Returns the boot ID of `record`, unless a peer has derived the record from its table.
 fn get_issued_boot_id(record: &LinkRecord) -> Option<u64> {
     (record.sequence != RESTORED_SEQUENCE).then_some(record.boot_id)
+}
+
+/// Rounds `sequence` down to half of the jump by which a member outranks its removal, so that other records cause no write.
+fn round_sequence(sequence: u64) -> u64 {
+    sequence - sequence % (SEQUENCE_JUMP / 2)
 }
 
 impl ReplicaStore {
@@ -48,6 +54,7 @@ impl ReplicaStore {
             is_muted,
             drain: record.drain,
             record_boot_id: get_issued_boot_id(record),
+            issued_sequence: round_sequence(record.sequence),
             ..OwnerState::new(id, index, region, Liveness::Dead)
         });
         self.report_member_change(env, index);
@@ -113,12 +120,20 @@ impl ReplicaStore {
     pub(crate) fn observe_record(&mut self, env: &mut Environment, index: OwnerIndex, record: &LinkRecord) {
         self.members[index].is_established = record.is_established;
         self.members[index].record_boot_id = get_issued_boot_id(record);
+        let known_sequence = if record.is_restored() { self.members[index].issued_sequence } else { 0 };
+        self.members[index].issued_sequence = known_sequence.max(round_sequence(record.sequence));
         // Until it has opened an epoch, the owner may still recover changes that precede an undrain.
         let committed_end = if record.is_established { record.committed_end } else { u64::MAX };
         self.members[index].observe_drain(record.drain, committed_end);
         let overdue_at = self.update_readiness(env, index, record.is_ready);
         env.timers.schedule(Timer::Liveness, overdue_at);
         self.update_visibility(env, index);
+    }
+
+    /// Records that an owner has issued a link record with `sequence`.
+    pub(crate) fn raise_issued_sequence(&mut self, index: OwnerIndex, sequence: u64) {
+        self.members[index].issued_sequence = self.members[index].issued_sequence.max(round_sequence(sequence));
+        self.saved_state.mark_changed(index);
     }
 
     /// Masks a peer whose start has lasted for [`START_BOUND`], until it `is_ready`. Returns when that is due.
@@ -149,7 +164,7 @@ impl ReplicaStore {
         member.is_muted = is_muted;
         if !is_muted && member.may_be_alive() {
             // The correction that has preceded the unmute may still be on its way, so the rows stay hidden until confirmed.
-            member.is_monotonic = false;
+            member.is_unmute_pending = true;
             if member.is_alive() {
                 self.mark_unconfirmed(index, env.now);
             }
@@ -186,7 +201,7 @@ impl ReplicaStore {
             && member.is_alive()
         {
             (member.confirmation, member.is_monotonic) = (Confirmation::Confirmed, true);
-            member.is_witnessed = true;
+            (member.is_witnessed, member.is_unmute_pending) = (true, false);
             self.update_visibility(env, index);
         }
     }

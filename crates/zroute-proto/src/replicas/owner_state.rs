@@ -82,6 +82,8 @@ pub(crate) struct OwnerState {
     pub(super) readiness: Readiness,
     /// The boot ID in the last link record that the owner has issued. `None` for this node.
     pub(super) record_boot_id: Option<u64>,
+    /// The sequence of that record, rounded down, or 0 if it is unknown. A restored record lacks it.
+    pub issued_sequence: u64,
     /// The owner has confirmed the replica, and this node has not restarted, paused for long or been isolated since.
     pub is_witnessed: bool,
     /// The node's start waits for this owner.
@@ -93,6 +95,8 @@ pub(crate) struct OwnerState {
     pub drain: DrainState,
     /// After an undrain, the rows stay hidden until the watermark reaches this version.
     pub(super) undrain_end: u64,
+    /// After an unmute, the rows stay hidden until the owner confirms the replica.
+    pub(super) is_unmute_pending: bool,
 }
 
 impl OwnerState {
@@ -121,12 +125,14 @@ impl OwnerState {
             is_established: false,
             readiness: Readiness::Ready,
             record_boot_id: None,
+            issued_sequence: 0,
             is_witnessed: false,
             is_awaited: false,
             liveness,
             visibility: Visibility::HIDDEN,
             drain: DrainState::default(),
             undrain_end: 0,
+            is_unmute_pending: false,
         }
     }
 
@@ -144,9 +150,9 @@ impl OwnerState {
         }
     }
 
-    /// Returns whether an undrain has overtaken changes that the owner committed before it.
+    /// Returns whether an undrain or an unmute may have overtaken changes that the owner committed before it.
     pub(super) fn is_undrain_pending(&self) -> bool {
-        self.replica.get_watermark() < self.undrain_end
+        self.replica.get_watermark() < self.undrain_end || self.is_unmute_pending
     }
 
     /// Returns whether the owner may have routes, and has been unable to end them for too long.

@@ -327,11 +327,11 @@ impl Topology {
             cx.links.get_adjacencies().keys().copied().filter_map(get_address).take(MAX_STORED_ADDRESSES).collect();
         let member_count = self.members.iter().filter(|member| !is_purged(member.index)).count();
         let is_alone = member_count == 1;
-        if cx.state.get_phase() == Phase::Joining
-            || self.peering.has_pending_members
-            || (neighbors.is_empty() && !(is_alone && cx.state.is_fresh()))
-        {
+        if cx.state.get_phase() == Phase::Joining {
             return;
+        }
+        if self.peering.has_pending_members || (neighbors.is_empty() && !(is_alone && cx.state.is_fresh())) {
+            return self.save_removals(cx.env, is_purged);
         }
         // The lowest ranks of all regions in turn: they change rarely, and every restarted node looks for them.
         let by_rank = (0..MAX_STORED_ADDRESSES)

@@ -98,7 +98,8 @@ impl Peering {
             dials: BTreeMap::new(),
             unmet_addresses: contacts.others.clone(),
             purged_addresses: contacts.purged.clone(),
-            has_pending_members: !contacts.is_sole_member(),
+            has_pending_members: !contacts.is_sole_member()
+                || contacts.members.iter().any(|member| member.removed_version_end.is_some()),
             unnamed_member_count: if contacts.members.is_empty() { contacts.alive_count } else { 0 },
             contacts,
             searched_at: None,

@@ -11,7 +11,7 @@ use super::{Context, Topology};
 use crate::data::label::{NodeId, is_label};
 use crate::encoding::count_encoded_bytes;
 use crate::environment::Environment;
-use crate::limits::{MAX_LINKS, SEQUENCE_LIMIT};
+use crate::limits::{MAX_LINKS, SEQUENCE_JUMP, SEQUENCE_LIMIT};
 use crate::rate_limiter::Rate;
 use crate::rejection::{InputError, RejectionReason};
 use crate::timers::{NEVER, Time, Timer, millis};
@@ -23,9 +23,6 @@ const RECORD_INTERVAL_PER_LINK: Duration = millis(2);
 /// A link that is still listed as working after this much silence is published like a withdrawal, since a working
 /// path postpones a death.
 const MAX_UNPUBLISHED_SILENCE: Duration = millis(2000);
-/// How far a node jumps above another process's record under its name. No late record of a process that has ended
-/// reaches that far, so a record above the jump proves that the other process is alive.
-const SEQUENCE_JUMP: u64 = 1 << 20;
 /// A record can list adjacencies whose connections have closed, besides the open ones.
 const MAX_RECORD_LINKS: usize = 4 * MAX_LINKS;
 

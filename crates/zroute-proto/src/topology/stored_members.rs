@@ -4,6 +4,8 @@ use zroute_table::OwnerIndex;
 
 use super::Topology;
 use crate::data::label::NodeId;
+use crate::environment::Environment;
+use crate::event::Event;
 use crate::stored_member::StoredMember;
 
 impl Topology {
@@ -25,6 +27,32 @@ impl Topology {
     pub(crate) fn take_stored_members(&mut self) -> Vec<StoredMember> {
         let is_pending = std::mem::take(&mut self.peering.has_pending_members);
         self.peering.contacts.members.iter().filter(|_| is_pending).map(StoredMember::to_stored_fields).collect()
+    }
+
+    /// Adds the link map's removals to the stored contacts, while that map cannot replace them.
+    pub(super) fn save_removals(&mut self, env: &mut Environment, is_purged: impl Fn(OwnerIndex) -> bool) {
+        let contacts = &mut self.peering.contacts;
+        let mut removed_count = 0;
+        for stored in contacts.members.iter_mut().filter(|stored| stored.removed_version_end.is_none()) {
+            let member = self.members.get(NodeId::from_name(&stored.record.node));
+            if let Some(member) = member.filter(|member| member.is_removed && is_purged(member.index)) {
+                (stored.record, stored.removed_version_end) = (member.record.clone(), Some(member.removed_version_end));
+                removed_count += 1;
+            }
+        }
+        if removed_count == 0 {
+            return;
+        }
+        contacts.member_count = contacts.member_count.saturating_sub(removed_count);
+        contacts.alive_count = contacts.alive_count.min(contacts.member_count);
+        let own_record = &self.members[env.own_index].record;
+        // The own sequence orders this disk after those of absent peers, which requires that the node has caught up.
+        if !self.peering.has_pending_members
+            && let Some(stored) = contacts.members.iter_mut().find(|stored| stored.record.node == own_record.node)
+        {
+            stored.record = own_record.clone();
+        }
+        env.events.push_back(Event::SaveContacts(contacts.clone()));
     }
 
     /// Returns how many more members an earlier release has counted as alive than this process has found.

@@ -75,7 +75,17 @@ pub(super) fn migrate_owner(table: &mut Writer, index: OwnerIndex) -> Result<(),
     table.replace_owner_journal(index, &encode_state(&replica))?;
     table.commit();
     let SavedOwnerV1 { address, drain, death, is_monotonic, ahead_of_epoch, .. } = state;
-    let owner = SavedOwner { address, drain, undrain_end: 0, death, is_monotonic, ahead_of_epoch };
+    let owner = SavedOwner {
+        address,
+        drain,
+        undrain_end: 0,
+        death,
+        is_monotonic,
+        ahead_of_epoch,
+        issued_sequence: 0,
+        is_unmute_pending: false,
+        is_start_overdue: false,
+    };
     table.set_owner_state(index, &encode_padded_state(&owner, PADDED_STATE_BYTES))
 }
 

@@ -22,7 +22,7 @@ pub use self::migration::migrate_saved_state;
 pub(crate) use self::restore::{RESTORED_SEQUENCE, RestoredMember};
 pub use self::restore::{can_resume_table, hide_table_of_earlier_boot};
 use super::ReplicaStore;
-use super::owner_state::OwnerState;
+use super::owner_state::{OwnerState, Readiness};
 use crate::data::archive::delete_archive;
 use crate::encoding::{append_checksum, encode_into, verify_checksum};
 use crate::environment::Environment;
@@ -69,6 +69,9 @@ struct SavedOwner {
     death: Option<Death>,
     is_monotonic: bool,
     ahead_of_epoch: Option<u64>,
+    issued_sequence: u64,
+    is_unmute_pending: bool,
+    is_start_overdue: bool,
 }
 
 fn encode_state(state: &impl Serialize) -> Vec<u8> {
@@ -87,9 +90,22 @@ fn decode_state<T: for<'a> Deserialize<'a>>(bytes: &[u8]) -> Option<T> {
 
 /// Saves `member`, with its `death` on the host's clock. The next process discards a member that is purged.
 fn save_owner(table: &mut Writer, member: &OwnerState, address: SocketAddr, death: Option<Death>) {
-    let OwnerState { index, drain, undrain_end, is_monotonic, ahead_of_epoch, .. } = *member;
+    let OwnerState {
+        index, drain, undrain_end, is_monotonic, ahead_of_epoch, issued_sequence, is_unmute_pending, ..
+    } = *member;
+    let is_start_overdue = member.readiness == Readiness::Overdue;
     let death = death.filter(|_| member.liveness == Liveness::Dead);
-    let state = SavedOwner { address, drain, undrain_end, death, is_monotonic, ahead_of_epoch };
+    let state = SavedOwner {
+        address,
+        drain,
+        undrain_end,
+        death,
+        is_monotonic,
+        ahead_of_epoch,
+        issued_sequence,
+        is_unmute_pending,
+        is_start_overdue,
+    };
     let encoded = if member.is_purged { Vec::new() } else { encode_padded_state(&state, PADDED_STATE_BYTES) };
     if encoded != table.get_owner_state(index) {
         // Only a member's first state can fail to fit.

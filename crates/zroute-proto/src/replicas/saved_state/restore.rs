@@ -17,7 +17,7 @@ use crate::encoding::HashSet;
 use crate::environment::Environment;
 use crate::limits::VERSION_LIMIT;
 use crate::replicas::ReplicaStore;
-use crate::replicas::owner_state::OwnerState;
+use crate::replicas::owner_state::{OwnerState, Readiness};
 use crate::replicas::visibility::Visibility;
 use crate::state::{Death, Liveness};
 use crate::wire::LinkRecord;
@@ -244,7 +244,7 @@ impl ReplicaStore {
             boot_id: replica.epoch.boot_id,
             sequence: RESTORED_SEQUENCE,
             is_established: replica.epoch.start != 0,
-            is_ready: true,
+            is_ready: !state.is_start_overdue,
             drain: state.drain,
             committed_end: replica.get_watermark().max(state.undrain_end),
             links: Vec::new(),
@@ -256,7 +256,9 @@ impl ReplicaStore {
         (member.replica, member.is_monotonic) = (replica, state.is_monotonic);
         (member.ahead_of_epoch, member.lost_state) = (state.ahead_of_epoch, saved.lost_state);
         (member.is_established, member.drain) = (record.is_established, record.drain);
-        member.undrain_end = state.undrain_end;
+        (member.undrain_end, member.is_unmute_pending) = (state.undrain_end, state.is_unmute_pending);
+        member.issued_sequence = state.issued_sequence;
+        member.readiness = if state.is_start_overdue { Readiness::Overdue } else { Readiness::Ready };
         member.unfinished_merge = saved.unfinished_merge.filter(|_| !saved.is_loading);
         member.visibility = Visibility {
             routes,

@@ -26,6 +26,7 @@ mod slow_recoveries;
 mod sources;
 mod stalled_disks;
 mod starts;
+mod stored_removals;
 mod time_limits;
 mod unfinished_loads;
 mod unfinished_starts;

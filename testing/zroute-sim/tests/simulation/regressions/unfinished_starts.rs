@@ -40,3 +40,21 @@ fn owner_that_restarts_before_each_start_ends_is_unrouted_until_it_is_ready() ->
             .map(drop)
     })
 }
+
+#[test]
+fn restarted_peer_keeps_an_unready_owner_unrouted() -> TestResult {
+    run_scenario(&[("nrt", 4)], |simulation| {
+        simulation.apply_action(Action::Kill(3))?;
+        for round in 0..18 {
+            for &host in if round == 11 { &[OWNER, OBSERVER][..] } else { &[OWNER] } {
+                simulation.apply_action(Action::KeepTable(host))?;
+                simulation.restart_agent(host, DiskState::Current)?;
+            }
+            simulation.run_for(seconds(2.5))?;
+            assert!(round < 10 || simulation.get_routed_keys(OBSERVER, OWNER).is_empty(), "routed in round {round}");
+        }
+        simulation
+            .wait_until(seconds(8.0), |simulation| simulation.is_routed_everywhere(OWNER, &INITIAL_KEYS))
+            .map(drop)
+    })
+}
