@@ -81,7 +81,7 @@ pub struct LinkRecord {
     pub sequence: u64,
     /// The node has opened an epoch, so it answers head queries.
     pub is_established: bool,
-    /// The node has ended its start, so it accepts stops and acts on leases and checks.
+    /// The node has ended its start and its first checks, so it accepts stops and acts on leases and checks.
     pub is_ready: bool,
     /// The operator's drain switch.
     pub drain: DrainState,

@@ -61,7 +61,7 @@ impl Node {
         self.writer.take_check_updates()
     }
 
-    /// Reports that the result of a [`CheckTask`](crate::CheckTask) has changed. `None` means that it passes.
+    /// Reports the first result of a passing [`CheckTask`](crate::CheckTask), or a change. `None` means that it passes.
     pub fn handle_check_result(&mut self, now: Time, id: &str, generation: u64, failure: Option<CheckFailure>) {
         self.observe_time(now);
         self.with_writer(|writer, cx| writer.handle_check_result(cx, id, generation, failure));

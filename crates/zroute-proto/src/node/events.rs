@@ -88,10 +88,7 @@ impl Node {
                 self.topology.schedule_update(&mut self.env);
                 self.env.timers.schedule(Timer::Contacts, self.env.now);
             }
-            LifecycleEvent::Published => {
-                self.env.events.push_back(Event::Ready);
-                self.with_topology(Topology::mark_ready);
-            }
+            LifecycleEvent::Published => self.env.events.push_back(Event::Ready),
         }
         self.dispatch_events();
     }

@@ -91,6 +91,7 @@ impl Node {
         self.run_if_due(Timer::HeldTransactions, |node| node.replicas.withdraw_overdue_rows(&mut node.env));
         self.run_sync(Timer::Serve, |sync, cx| sync.serve_fetch_requests(cx, network));
         self.run_if_due(Timer::Owner, |node| node.with_writer(LocalWriter::advance));
+        self.publish_readiness();
         self.run_sync(Timer::Messages, Synchronizer::send_batched_messages);
         self.links.flush_live_items(&mut self.env, network);
         self.links.flush_outbox(&mut self.env, network);

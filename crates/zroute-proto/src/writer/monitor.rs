@@ -35,7 +35,7 @@ pub struct CheckTask {
     pub http_path: Option<Box<str>>,
     /// The time between two checks.
     pub interval: Duration,
-    /// The row's result when the task was created.
+    /// The row's result when the task was created. If it is `None`, the driver also reports a first result that passes.
     pub initial_failure: Option<CheckFailure>,
 }
 
@@ -114,6 +114,8 @@ pub(super) struct HealthMonitor {
     expiry_time: Duration,
     /// The rows whose stored check result is outdated.
     due_ids: BTreeSet<Arc<str>>,
+    /// The rows that pass by the result of an earlier task, until their current one reports.
+    unchecked_ids: BTreeSet<Arc<str>>,
     pub lease_times: LeaseTimes,
     check_updates: Vec<CheckUpdate>,
     task_count: u64,
@@ -197,6 +199,11 @@ impl HealthMonitor {
                 .into()
             });
             self.check_updates.push((key.clone(), row.task.clone()));
+            if row.task.is_some() && initial_failure.is_none() {
+                self.unchecked_ids.insert(key.clone());
+            } else {
+                self.unchecked_ids.remove(&key);
+            }
         }
         update_due_ids(&mut self.due_ids, &key, &row);
         self.rows.insert(key, row);
@@ -204,6 +211,7 @@ impl HealthMonitor {
 
     pub(super) fn forget_row(&mut self, id: &str) {
         self.due_ids.remove(id);
+        self.unchecked_ids.remove(id);
         let Some((key, row)) = self.take_row(id) else { return };
         self.lease_times.release_slot(row.slot);
         if row.task.is_some() {
@@ -223,8 +231,13 @@ impl HealthMonitor {
             && row.task.as_ref().is_some_and(|task| task.generation == generation)
         {
             row.failure = failure;
+            self.unchecked_ids.remove(id);
             update_due_ids(&mut self.due_ids, key, row);
         }
+    }
+
+    pub(super) fn has_all_results(&self) -> bool {
+        self.unchecked_ids.is_empty() && self.due_ids.is_empty()
     }
 
     pub(super) fn take_check_updates(&mut self) -> Vec<CheckUpdate> {

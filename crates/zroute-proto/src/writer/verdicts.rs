@@ -199,6 +199,13 @@ impl LocalWriter {
             && !cx.replicas[cx.env.own_index].replica.is_loading
     }
 
+    /// Returns whether this process has a result for each row with a passing check, and has stored it.
+    pub(crate) fn has_checked_all_rows(&self) -> bool {
+        self.verdicts.tracked_epoch != 0
+            && self.verdicts.untracked.is_empty()
+            && self.verdicts.monitor.has_all_results()
+    }
+
     /// Updates [`VerdictState::blocked_since`] after a step's planning.
     pub(super) fn update_blocked_time(&mut self, cx: &Context<'_>) {
         let is_blocked = self.allows_verdicts(cx) && self.verdicts.monitor.has_due_transition();

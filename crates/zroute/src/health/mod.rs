@@ -1,4 +1,4 @@
-//! The `health` thread: it runs the checks of this node's rows, and reports only the changes of their results.
+//! The `health` thread: it runs the checks of this node's rows, and reports only first passes and the changes of results.
 //!
 //! The protocol thread decides which checks run, keeps the leases, and writes the verdicts.
 
@@ -88,6 +88,8 @@ impl Checker {
         }
         if let Some(result) = result.filter(|&result| check.damper.record_result(result)) {
             self.report_result(&check.id, &task, result.err()).await;
+        } else if !check.has_run && result.is_some() && check.damper.is_passing() {
+            self.send_result(&check.id, &task, None).await;
         }
         // The first interval is random, which spreads the rows over time.
         let fraction = if std::mem::replace(&mut check.has_run, true) { 1.0 } else { rand::random() };
@@ -111,6 +113,10 @@ impl Checker {
             Some(cause) => tracing::info!(%id, address = %task.address, %cause, "the check fails"),
             None => tracing::info!(%id, address = %task.address, "the check passes"),
         }
+        self.send_result(id, task, failure).await;
+    }
+
+    async fn send_result(&self, id: &Arc<str>, task: &CheckTask, failure: Option<CheckFailure>) {
         let (id, generation) = (id.clone(), task.generation);
         // The agent exits when the protocol thread has ended.
         let _ =

@@ -1,6 +1,7 @@
 //! Owners whose heartbeats continue while they cannot end a route.
 
-use zroute_sim::{Action, DiskState, HostIndex};
+use zroute_proto::{Check, Health};
+use zroute_sim::{Action, ClientWrite, DiskState, HostIndex, Simulation};
 
 use crate::support::{INITIAL_KEYS, Scenario, TestResult, run_scenario, seconds};
 
@@ -57,4 +58,41 @@ fn restarted_peer_keeps_an_unready_owner_unrouted() -> TestResult {
             .wait_until(seconds(8.0), |simulation| simulation.is_routed_everywhere(OWNER, &INITIAL_KEYS))
             .map(drop)
     })
+}
+
+fn pass_checks(simulation: &mut Simulation) {
+    for (id, task) in simulation.get_node_mut(OWNER).unwrap().take_check_updates() {
+        simulation.report_check_result(OWNER, &id, task.unwrap().generation, None);
+    }
+}
+
+#[test]
+fn restarts_mask_an_owner_only_if_no_process_ends_its_checks() -> TestResult {
+    for (restart_interval, do_checks_end, is_mask_expected) in [(2, true, false), (40, false, false), (2, false, true)]
+    {
+        run_scenario(&[("nrt", 3)], |simulation| {
+            let check = Some(Check { http_path: None, interval_seconds: 5 });
+            simulation.commit_write(OWNER, ClientWrite::Monitored(0..1, Health { check, ..Health::default() }))?;
+            simulation.run_for(seconds(1.0))?;
+            pass_checks(simulation);
+            let mut was_masked = false;
+            for second in 0..40 {
+                if second % restart_interval == 0 {
+                    simulation.apply_action(Action::KeepTable(OWNER))?;
+                    simulation.restart_agent(OWNER, DiskState::Current)?;
+                }
+                simulation.run_for(seconds(1.0))?;
+                if do_checks_end {
+                    pass_checks(simulation);
+                }
+                was_masked |= simulation.get_routed_keys(OBSERVER, OWNER) != INITIAL_KEYS;
+            }
+            assert_eq!(was_masked, is_mask_expected);
+            pass_checks(simulation);
+            simulation
+                .wait_until(seconds(2.0), |simulation| simulation.is_routed_everywhere(OWNER, &INITIAL_KEYS))
+                .map(drop)
+        })?;
+    }
+    Ok(())
 }
