@@ -8,7 +8,6 @@ use crate::data::label::NodeId;
 use crate::durations::{START_BOUND, TABLE_SPACE_RETRY_INTERVAL};
 use crate::environment::Environment;
 use crate::event::Event;
-use crate::limits::SEQUENCE_JUMP;
 use crate::state::Liveness;
 use crate::timers::{NEVER, Time, Timer};
 use crate::wire::{DrainState, LinkRecord, OwnerHead};
@@ -16,11 +15,6 @@ use crate::wire::{DrainState, LinkRecord, OwnerHead};
 /// Returns the boot ID of `record`, unless a peer has derived the record from its table.
 fn get_issued_boot_id(record: &LinkRecord) -> Option<u64> {
     (record.sequence != RESTORED_SEQUENCE).then_some(record.boot_id)
-}
-
-/// Rounds `sequence` down to half of the jump by which a member outranks its removal, so that other records cause no write.
-fn round_sequence(sequence: u64) -> u64 {
-    sequence - sequence % (SEQUENCE_JUMP / 2)
 }
 
 impl ReplicaStore {
@@ -54,7 +48,7 @@ impl ReplicaStore {
             is_muted,
             drain: record.drain,
             record_boot_id: get_issued_boot_id(record),
-            issued_sequence: round_sequence(record.sequence),
+            issued_sequence: record.sequence,
             ..OwnerState::new(id, index, region, Liveness::Dead)
         });
         self.report_member_change(env, index);
@@ -121,7 +115,7 @@ impl ReplicaStore {
         self.members[index].is_established = record.is_established;
         self.members[index].record_boot_id = get_issued_boot_id(record);
         let known_sequence = if record.is_restored() { self.members[index].issued_sequence } else { 0 };
-        self.members[index].issued_sequence = known_sequence.max(round_sequence(record.sequence));
+        self.members[index].issued_sequence = known_sequence.max(record.sequence);
         // Until it has opened an epoch, the owner may still recover changes that precede an undrain.
         let committed_end = if record.is_established { record.committed_end } else { u64::MAX };
         self.members[index].observe_drain(record.drain, committed_end);
@@ -132,7 +126,7 @@ impl ReplicaStore {
 
     /// Records that an owner has issued a link record with `sequence`.
     pub(crate) fn raise_issued_sequence(&mut self, index: OwnerIndex, sequence: u64) {
-        self.members[index].issued_sequence = self.members[index].issued_sequence.max(round_sequence(sequence));
+        self.members[index].issued_sequence = self.members[index].issued_sequence.max(sequence);
         self.saved_state.mark_changed(index);
     }
 

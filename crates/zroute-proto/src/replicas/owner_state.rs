@@ -82,7 +82,7 @@ pub(crate) struct OwnerState {
     pub(super) readiness: Readiness,
     /// The boot ID in the last link record that the owner has issued. `None` for this node.
     pub(super) record_boot_id: Option<u64>,
-    /// The sequence of that record, rounded down, or 0 if it is unknown. A restored record lacks it.
+    /// The sequence of that record, or 0 if it is unknown. A restored record lacks it.
     pub issued_sequence: u64,
     /// The owner has confirmed the replica, and this node has not restarted, paused for long or been isolated since.
     pub is_witnessed: bool,

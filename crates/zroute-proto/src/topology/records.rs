@@ -185,7 +185,8 @@ impl Topology {
         }
         pacing.clear_change(Some(cx.env.now));
         self.own_record.is_outdated = false;
-        let sequence = member.record.sequence + 1;
+        // The sequence between two records is for a restored record that supersedes the marker of the first.
+        let sequence = member.record.sequence + 2;
         let committed_end = if drain == DrainState::default() { 0 } else { committed_end };
         let record = LinkRecord { links, drain, committed_end, sequence, ..LinkRecord::clone(&member.record) };
         self.members.replace_record(cx.env.own_index, record.into());

@@ -49,6 +49,23 @@ fn marker_from_before_a_rejoin_purges_no_row() -> TestResult {
     Ok(())
 }
 
+/// The owner never sees its marker, so its sequence does not jump.
+#[test]
+fn marker_from_the_other_side_of_a_cut_purges_no_row() -> TestResult {
+    run_scenario(&[("nrt", 4)], |simulation| {
+        let holder = 2;
+        simulation.isolate_hosts(0, &[OWNER, holder])?;
+        simulation.run_for(seconds(20.0))?;
+        simulation.apply_action(Action::RemoveMember(REMOVER, OWNER))?;
+        simulation.apply_to_hosts(&[OWNER, holder], Action::Kill)?;
+        start_with_tables(simulation, &[holder])?;
+        simulation.heal_paths(0)?;
+        simulation.run_for(seconds(20.0))?;
+        assert_eq!(simulation.get_held_keys(REMOVER, OWNER), INITIAL_KEYS);
+        Ok(())
+    })
+}
+
 /// Removes `removed` while `absent` are down, stops all nodes, and starts each group of `start_order` in turn.
 fn check_stored_removal(absent: &[HostIndex], removed: &[HostIndex], start_order: [&[HostIndex]; 2]) -> TestResult {
     run_scenario(&[("nrt", 5)], |simulation| {

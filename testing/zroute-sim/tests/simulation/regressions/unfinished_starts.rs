@@ -75,6 +75,7 @@ fn restarts_mask_an_owner_only_if_no_process_ends_its_checks() -> TestResult {
             simulation.commit_write(OWNER, ClientWrite::Monitored(0..1, Health { check, ..Health::default() }))?;
             simulation.run_for(seconds(1.0))?;
             pass_checks(simulation);
+            simulation.run_until_converged()?;
             let mut was_masked = false;
             for second in 0..40 {
                 if second % restart_interval == 0 {
