@@ -15,7 +15,7 @@ sequence between the two, which cancels the purge everywhere. A marker of a rest
 | Ignore the marker | The link maps never agree, and the owner still gets the marker |
 | Flood the exact sequence | A restored record has no links, and would keep the real one out |
 
-One version rounded the saved sequence, to write less. The script then failed in one of three runs: an owner that resumes can outrank its
+One version rounded the saved sequence, to write less. The script then failed in one of three runs, probably because an owner that resumes can outrank its
 marker by a single record. Records now advance by two, so that a sequence between any two exists.
 
 **Cost.** One small write to the table for each link record. A removal on a node that has missed the member's last record can be canceled by a restarted peer, and must then be repeated.

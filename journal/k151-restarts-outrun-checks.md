@@ -12,9 +12,10 @@ therefore mask such an owner after 25 s. A process that has run for 20 s shows i
 **Rejected, by reasoning.** A count of failed attempts in the table does not help if no process lives for one timeout. Starting
 each check as pending would unroute healthy instances at every restart.
 
-**Cost.** One more message to the protocol thread for each checked row at a start.
+**Cost.** The mask covers the whole owner, so in such a loop its healthy rows are only last known, although each restart is quick.
+`healthy_rows_stay_routed_while_restarts_interrupt_every_check` is expected to fail. There is one more message to the protocol thread for each checked row at a start.
 
 **What remains,** from the code. Restarts over 20 s apart can still precede the verdict, if the start and both timeouts take that long.
 
-**Tests.** `restarts_mask_an_owner_only_if_no_process_ends_its_checks`, and `crash_loop_of_ready_owner_keeps_failed_instance_routed.py`, also
+**Tests.** `neither_quick_restarts_nor_slow_checks_alone_change_a_route`, and `crash_loop_of_ready_owner_keeps_failed_instance_routed.py`, also
 with `--refused`. The script failed without the fix.

@@ -66,34 +66,38 @@ fn pass_checks(simulation: &mut Simulation) {
     }
 }
 
-#[test]
-fn restarts_mask_an_owner_only_if_no_process_ends_its_checks() -> TestResult {
-    for (restart_interval, do_checks_end, is_mask_expected) in [(2, true, false), (40, false, false), (2, false, true)]
-    {
-        run_scenario(&[("nrt", 3)], |simulation| {
-            let check = Some(Check { http_path: None, interval_seconds: 5 });
-            simulation.commit_write(OWNER, ClientWrite::Monitored(0..1, Health { check, ..Health::default() }))?;
-            simulation.run_for(seconds(1.0))?;
-            pass_checks(simulation);
-            simulation.run_until_converged()?;
-            let mut was_masked = false;
-            for second in 0..40 {
-                if second % restart_interval == 0 {
-                    simulation.apply_action(Action::KeepTable(OWNER))?;
-                    simulation.restart_agent(OWNER, DiskState::Current)?;
-                }
-                simulation.run_for(seconds(1.0))?;
-                if do_checks_end {
-                    pass_checks(simulation);
-                }
-                was_masked |= simulation.get_routed_keys(OBSERVER, OWNER) != INITIAL_KEYS;
+/// Restarts an owner with a checked row for 40 s. The checkers require that its routes stay.
+fn restart_checked_owner(interval_seconds: u32, do_checks_end: bool) -> TestResult {
+    run_scenario(&[("nrt", 3)], |simulation| {
+        let check = Some(Check { http_path: None, interval_seconds: 5 });
+        simulation.commit_write(OWNER, ClientWrite::Monitored(0..1, Health { check, ..Health::default() }))?;
+        simulation.run_for(seconds(1.0))?;
+        pass_checks(simulation);
+        simulation.run_until_converged()?;
+        for second in 0..40 {
+            if second % interval_seconds == 0 {
+                simulation.apply_action(Action::KeepTable(OWNER))?;
+                simulation.restart_agent(OWNER, DiskState::Current)?;
             }
-            assert_eq!(was_masked, is_mask_expected);
-            pass_checks(simulation);
-            simulation
-                .wait_until(seconds(2.0), |simulation| simulation.is_routed_everywhere(OWNER, &INITIAL_KEYS))
-                .map(drop)
-        })?;
-    }
-    Ok(())
+            simulation.run_for(seconds(1.0))?;
+            if do_checks_end {
+                pass_checks(simulation);
+            }
+            assert_eq!(simulation.get_routed_keys(OBSERVER, OWNER), INITIAL_KEYS);
+        }
+        Ok(())
+    })
+}
+
+#[test]
+fn neither_quick_restarts_nor_slow_checks_alone_change_a_route() -> TestResult {
+    restart_checked_owner(2, true)?;
+    restart_checked_owner(40, false)
+}
+
+/// The mask also covers the owner's rows that have no check.
+#[test]
+#[should_panic(expected = "HealthyRoutes")]
+fn healthy_rows_stay_routed_while_restarts_interrupt_every_check() {
+    restart_checked_owner(2, false).unwrap();
 }
