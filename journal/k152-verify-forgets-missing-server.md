@@ -6,7 +6,9 @@
 
 **Cause.** That release stored only a number. It is kept in memory, and any new member lowers it.
 
-**Why it stays open.** Without names, a new server cannot be told from the missing one, and a retired one cannot be removed. A stored count
+**Fix.** The upgrade now converts the tables, which name the members.
+
+**What remains.** An upgrade in which no server keeps its table. Without names, a new server cannot be told from the missing one, and a retired one cannot be removed. A stored count
 could therefore be wrong forever. It was not built.
 
-**Test.** `upgrade_check_forgets_missing_server.py` is expected to fail.
+**Test.** `upgrade_check_forgets_missing_server.py`, which is expected to fail with `--reboot`.

@@ -2,7 +2,7 @@
 
 Promises: docs/runbook.md ("A server that restarts later counts as dead until it does"; `verify` counts unchecked servers). It is K63.
 Trigger: 3 of 4 agents are upgraded, and then one restarts. --join adds a new server instead. It needs ZROUTE_PREVIOUS_BIN_DIR.
---control does neither.
+--reboot upgrades with a reboot, so that no table names the members. --control neither restarts nor adds one.
 Expected: `verify --all` fails or mentions an unchecked server.
 """
 
@@ -29,6 +29,9 @@ with Fleet(4) as fleet:
 
     time.sleep(15)
     harness.ZROUTE = new_program
+    if "--reboot" in sys.argv:
+        for upgraded_node in fleet.nodes[:3]:
+            upgraded_node.simulate_reboot()
     restart_nodes(*fleet.nodes[:3])
     if not IS_CONTROL:
         restart_nodes(fleet.add_node("new", "nrt") if "--join" in sys.argv else fleet.nodes[0])
