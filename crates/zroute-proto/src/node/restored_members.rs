@@ -60,7 +60,7 @@ impl Node {
         }
     }
 
-    /// Returns the sequence that ranks a restored record between the last two records that its member has issued.
+    /// Returns the sequence that ranks a restored record just below the last record that its member has issued.
     fn get_superseding_sequence(&self, index: OwnerIndex) -> u64 {
         self.replicas[index].issued_sequence.saturating_sub(1).max(RESTORED_SEQUENCE + 1)
     }

@@ -95,6 +95,7 @@ impl Node {
             self.detector.handle_long_pause(self.env.now, &self.topology);
             // Neighbors of higher rank consider this node dead, and would find it only by a probe.
             self.topology.restart_search();
+            self.topology.skip_own_sequence();
             self.sync.restart_holder_check();
             self.with_lifecycle(Lifecycle::handle_long_pause);
             self.dispatch_events();

@@ -42,6 +42,8 @@ pub type RecordInterner = Box<dyn Fn(LinkRecord) -> Arc<LinkRecord> + Send + Syn
 pub(crate) struct OwnRecordState {
     /// A field other than the links has changed.
     is_outdated: bool,
+    /// See [`Topology::skip_own_sequence`].
+    skips_sequence: bool,
     pub pacing: RecordPacing,
     /// The incarnation of the last other process whose record this node jumped above.
     duplicate_incarnation: Option<u64>,
@@ -118,6 +120,11 @@ impl Topology {
         }
     }
 
+    /// Leaves a sequence unused before the next record, with which a restarted peer can supersede a marker of the last one.
+    pub(crate) fn skip_own_sequence(&mut self) {
+        self.own_record.skips_sequence = true;
+    }
+
     /// Issues a record soon even if the links are unchanged.
     pub(crate) fn invalidate_own_record(&mut self, cx: &mut Context<'_>) {
         self.own_record.is_outdated = true;
@@ -185,8 +192,7 @@ impl Topology {
         }
         pacing.clear_change(Some(cx.env.now));
         self.own_record.is_outdated = false;
-        // The sequence between two records is for a restored record that supersedes the marker of the first.
-        let sequence = member.record.sequence + 2;
+        let sequence = member.record.sequence + 1 + u64::from(std::mem::take(&mut self.own_record.skips_sequence));
         let committed_end = if drain == DrainState::default() { 0 } else { committed_end };
         let record = LinkRecord { links, drain, committed_end, sequence, ..LinkRecord::clone(&member.record) };
         self.members.replace_record(cx.env.own_index, record.into());
