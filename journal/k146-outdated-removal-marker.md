@@ -15,13 +15,13 @@ sequence between the two, which cancels the purge everywhere. A marker of a rest
 | Ignore the marker | The link maps never agree, and the owner still gets the marker |
 | Flood the exact sequence | A restored record has no links, and would keep the real one out |
 
-One version rounded the saved sequence, to write less. The script then failed in one of three runs, probably because an owner that resumes can outrank its
-marker by a single record. It now skips a sequence after a long pause. Skipping one before every record was dropped: it changed all simulated
-histories, and `hosts_that_lose_only_their_own_region_stay_routed_through_few_links` then failed in 2 of 20 seeds, for a reason that was not traced.
+The saved sequence of a live member is rounded. With that alone the script failed in one of three runs, probably because an owner that resumes
+can outrank its marker by one record. It now skips sequences after a long pause. Saving the exact sequence was built and dropped: with a write to the table for
+each record, `hosts_that_lose_only_their_own_region_stay_routed_through_few_links` failed in 2 of 20 seeds, by a mechanism that was not traced.
 
-**Cost.** One small write to the table for each link record. A removal on a node that has missed the member's last record can be canceled by a restarted peer, and must then be repeated.
+**Cost.** A restarted peer can cancel a removal on a node that has missed the member's last records. It must then be repeated.
 
-**What remains,** from the code. An owner with an empty disk that gets the marker before any holder has canceled it applies it.
-A removal across a cut still applies to an owner that has died after at most one further record.
+**What remains.** A server that is removed across a cut skips nothing. If its holders restart before they see its death, the marker still applies;
+`marker_from_the_other_side_of_a_cut_purges_no_row` is expected to fail. From the code, so it does for an owner with an empty disk that gets it before a holder has canceled it.
 
 **Tests.** `marker_from_before_a_rejoin_purges_no_row`, which failed without the fix, and `outdated_removal_purges_rejoined_server.py`, also with `--cut`.

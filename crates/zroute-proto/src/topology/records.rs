@@ -11,7 +11,7 @@ use super::{Context, Topology};
 use crate::data::label::{NodeId, is_label};
 use crate::encoding::count_encoded_bytes;
 use crate::environment::Environment;
-use crate::limits::{MAX_LINKS, SEQUENCE_JUMP, SEQUENCE_LIMIT};
+use crate::limits::{MAX_LINKS, SAVED_SEQUENCE_STEP, SEQUENCE_JUMP, SEQUENCE_LIMIT};
 use crate::rate_limiter::Rate;
 use crate::rejection::{InputError, RejectionReason};
 use crate::timers::{NEVER, Time, Timer, millis};
@@ -120,7 +120,7 @@ impl Topology {
         }
     }
 
-    /// Leaves a sequence unused before the next record, with which a restarted peer can supersede a marker of the last one.
+    /// Makes peers save the sequence of the next record, so that it outranks a marker of the last one after their restart.
     pub(crate) fn skip_own_sequence(&mut self) {
         self.own_record.skips_sequence = true;
     }
@@ -192,7 +192,8 @@ impl Topology {
         }
         pacing.clear_change(Some(cx.env.now));
         self.own_record.is_outdated = false;
-        let sequence = member.record.sequence + 1 + u64::from(std::mem::take(&mut self.own_record.skips_sequence));
+        let step = if std::mem::take(&mut self.own_record.skips_sequence) { 2 * SAVED_SEQUENCE_STEP } else { 1 };
+        let sequence = member.record.sequence + step;
         let committed_end = if drain == DrainState::default() { 0 } else { committed_end };
         let record = LinkRecord { links, drain, committed_end, sequence, ..LinkRecord::clone(&member.record) };
         self.members.replace_record(cx.env.own_index, record.into());

@@ -26,6 +26,7 @@ use super::owner_state::{OwnerState, Readiness};
 use crate::data::archive::delete_archive;
 use crate::encoding::{append_checksum, encode_into, verify_checksum};
 use crate::environment::Environment;
+use crate::limits::SAVED_SEQUENCE_STEP;
 use crate::state::{Death, Liveness};
 use crate::timers::{Time, millis};
 use crate::wire::DrainState;
@@ -93,6 +94,7 @@ fn save_owner(table: &mut Writer, member: &OwnerState, address: SocketAddr, deat
     let OwnerState {
         index, drain, undrain_end, is_monotonic, ahead_of_epoch, issued_sequence, is_unmute_pending, ..
     } = *member;
+    let issued_sequence = issued_sequence - if member.is_alive() { issued_sequence % SAVED_SEQUENCE_STEP } else { 0 };
     let is_start_overdue = member.readiness == Readiness::Overdue;
     let death = death.filter(|_| member.liveness == Liveness::Dead);
     let state = SavedOwner {
