@@ -1,7 +1,8 @@
-"""After a power cut, `explain` says that a running instance in a cut-off region "was never written", and no command shows the cut.
+"""After a power cut, `explain` says that a running instance in a cut-off region "was never written", and no command
+shows the cut.
 
-Promises: O24 (`explain` names the reason; K81's "never written"), O27 (in a cut, `regions` shows the unreachable regions and
-`verify` counts the unchecked servers).
+Promises: docs/runbook.md (`explain` names the reason; K81's "never written"), docs/runbook.md (in a cut, `regions`
+shows the unreachable regions and `verify` counts the unchecked servers).
 Trigger: one of three regions is cut off and keeps running, while the servers of the other two reboot.
 --control restarts their agents without a reboot.
 Expected: `explain` does not deny the write, and `verify` or `status` shows that servers are missing.

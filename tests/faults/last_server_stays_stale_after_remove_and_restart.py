@@ -1,8 +1,11 @@
 """A fleet's last server stays stale, with no warning and no member to remove, if members.json predates `member remove`.
 
-Promises: R1, G13, and docs/runbook.md ("the last server of a fleet needs `member remove`"). It is K17 again.
-Trigger: the last server removes its dead peers, and then restarts on an earlier backup of its data directory, with its table.
---kill has no restore, and kills the agent right after the last removal; that depends on a race with the save of members.json.
+Promises: docs/concepts.md, docs/guarantees.md, and docs/runbook.md ("the last server of a fleet needs `member
+remove`"). It is K17 again.
+Trigger: the last server removes its dead peers, and then restarts on an earlier backup of its data directory, with its
+table.
+--kill has no restore, and kills the agent right after the last removal; that depends on a race with the save of
+members.json.
 --control restarts it 3 s after the removal, on its current directory.
 Expected: it gives a fresh route to its own instance.
 """

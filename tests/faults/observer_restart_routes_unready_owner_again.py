@@ -1,6 +1,7 @@
 """A restarted agent gives fresh routes again to the crashed instance of an owner that it had masked as not ready.
 
-Promises: docs/guarantees.md (the routes of a start that has not ended in time "are only last known until it ends"), G3, G10, R1.
+Promises: docs/guarantees.md (the routes of a start that has not ended in time "are only last known until it ends"),
+docs/concepts.md, docs/guarantees.md.
 Trigger: the crash loop of K140. After a peer has masked the owner, that peer's agent restarts with its table.
 --control omits that restart.
 Expected: the peer gives no fresh route to the instance after it has masked the owner.

@@ -1,6 +1,8 @@
-"""After a power cut, an outdated members.json keeps the whole fleet unready if the other members joined after it was saved.
+"""After a power cut, an outdated members.json keeps the whole fleet unready if the other members joined after it was
+saved.
 
-Promises: R1; docs/runbook.md ("It is ready once it reaches over half of the fleet"; removed servers do not count). It is K129.
+Promises: docs/guarantees.md; docs/runbook.md ("It is ready once it reaches over half of the fleet"; removed servers do
+not count). It is K129.
 Trigger: while one of six servers is down, two new servers replace the other five, which are removed. All three reboot,
 and start 2 s apart. It holds if the last one passes its quorum before the outdated one has answered it.
 --control lets the absent server return before the reboot.

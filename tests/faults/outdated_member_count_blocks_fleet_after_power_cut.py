@@ -1,9 +1,10 @@
 """After a power cut, one outdated members.json keeps every server unready, although all members run and are connected.
 
-Promises: R1; docs/runbook.md ("It is ready once it reaches over half of the fleet"; dead servers count only "until they are
-removed or purged, or until all running agents have started without a table").
-Trigger: half of a fleet is retired with `member remove` while one of the remaining servers is down. Then the others lose
-power, and all remaining servers start. --backup keeps that server running, and restores its earlier backup at the power cut.
+Promises: docs/guarantees.md; docs/runbook.md ("It is ready once it reaches over half of the fleet"; dead servers count
+only "until they are removed or purged, or until all running agents have started without a table").
+Trigger: half of a fleet is retired with `member remove` while one of the remaining servers is down. Then the others
+lose power, and all remaining servers start. --backup keeps that server running, and restores its earlier backup at the
+power cut.
 --control lets it return before the power cut.
 Expected: all three remaining servers become ready.
 """

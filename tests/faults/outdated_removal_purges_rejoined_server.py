@@ -1,10 +1,11 @@
 """An outdated removal marker purges a server that has rejoined, so it recovers no row after a disk loss.
 
-Promises: P1 (after an empty disk the owner recovers what its peers hold), M12 (a removed server that returns joins again), R3.
+Promises: P1 (after an empty disk the owner recovers what its peers hold), docs/runbook.md (a removed server that
+returns joins again), docs/guarantees.md.
 Trigger: a server hangs and is removed. One agent then stops. The server resumes, and its row is routed again. Later it
 loses its disk, the running agents restart with their tables, and the absent agent starts with them.
---cut has no absent agent: one is cut off instead, while the removed server restarts and writes another row. The cut heals
-after the restart of the others.
+--cut has no absent agent: one is cut off instead, while the removed server restarts and writes another row. The cut
+heals after the restart of the others.
 --control lets that agent return before the disk loss.
 Expected: the owner recovers its acknowledged rows, which two peers held.
 """

@@ -1,8 +1,9 @@
 """One failed read of an intact rows.log undoes a stop and a drain if the resumed table is older than the log.
 
-Promises: P1 (an acknowledged write survives its owner's restart), P6, G6 (a failing disk fails only writes).
-Trigger: a fleet's only server moves to another `table-path`, stops `web-1` and drains. The setting is reverted, and at that start
-one read(2) of rows.log returns EIO (injected by strace).
+Promises: P1 (an acknowledged write survives its owner's restart), P6, docs/guarantees.md (a failing disk fails only
+writes).
+Trigger: a fleet's only server moves to another `table-path`, stops `web-1` and drains. The setting is reverted, and at
+that start one read(2) of rows.log returns EIO (injected by strace).
 Expected: after another restart `web-1` is stopped. --control injects nothing.
 """
 

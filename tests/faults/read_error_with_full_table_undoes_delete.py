@@ -1,6 +1,7 @@
 """One failed read of an intact rows.log loses acknowledged writes if the resumed table lacks them.
 
-Promises: P1 (an acknowledged write survives its owner's restart), G6 (a failing disk fails only writes).
+Promises: P1 (an acknowledged write survives its owner's restart), docs/guarantees.md (a failing disk fails only
+writes).
 Trigger: the table's file system of a fleet's only server is full, so lease expiries move its rows to private memory. It
 acknowledges a stop and a delete. The agent restarts, and one read(2) of rows.log returns EIO (injected by strace).
 Expected: after another restart `web-1` is stopped and `web-2` is absent. --control injects nothing.

@@ -1,8 +1,11 @@
-"""An owner that recovers from peers with full tables gets its rows without their stops, which those peers have received.
+"""An owner that recovers from peers with full tables gets its rows without their stops, which those peers have
+received.
 
-Promises: P1, B6, R2, docs/guarantees.md ("A row that a full table has unrouted for a stop becomes `stopped` everywhere").
+Promises: P1, P6, docs/guarantees.md, docs/guarantees.md ("A row that a full table has unrouted for a stop becomes
+`stopped` everywhere").
 Trigger: both peers' table file system is full, so two writes wait there. The owner's agent restarts, and a client stops
-`web-0`, which the peers' tables have, and `web-2999`, which only a waiting write has. The owner then loses its disk and table.
+`web-0`, which the peers' tables have, and `web-2999`, which only a waiting write has. The owner then loses its disk and
+table.
 --control leaves out the restart.
 Expected: no server routes to either instance afterwards.
 Got: the owner routes to both until the peers have space. From then on every server routes to `web-2999`.

@@ -1,7 +1,7 @@
 """A dead server that is removed after a power cut gets an empty marker, so its rows return as fresh routes.
 
-Promises: M12 (a removal purges everywhere), docs/runbook.md (a removed server returns "with the rows of its own disk"), G10.
-It is K6 within `retention` and with one disk loss.
+Promises: docs/runbook.md (a removal purges everywhere), docs/runbook.md (a removed server returns "with the rows of its
+own disk"), docs/concepts.md. It is K6 within `retention` and with one disk loss.
 Trigger: one agent is down. A server dies, the running servers reboot, and it is then removed. It returns with an empty
 disk in the same boot, and the absent agent starts with its table.
 --control removes it before the reboot.

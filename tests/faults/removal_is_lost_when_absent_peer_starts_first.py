@@ -1,9 +1,11 @@
-"""Agents discard their stored removal if the peers that missed it are ready first, so a stopped instance is routed again.
+"""Agents discard their stored removal if the peers that missed it are ready first, so a stopped instance is routed
+again.
 
-Promises: P6 (a server that has shown a stop never routes to that instance, also across its own restart), M12 (a removal
-purges everywhere). It is K6 within `retention` and with one disk loss.
-Trigger: two agents are down. The owner stops an instance, loses its disk and is removed. The other agents stop. The absent
-agents start first, and the others once they are ready, all with their disks and tables. The name joins with an empty disk.
+Promises: P6 (a server that has shown a stop never routes to that instance, also across its own restart),
+docs/runbook.md (a removal purges everywhere). It is K6 within `retention` and with one disk loss.
+Trigger: two agents are down. The owner stops an instance, loses its disk and is removed. The other agents stop. The
+absent agents start first, and the others once they are ready, all with their disks and tables. The name joins with an
+empty disk.
 --last-server instead removes all peers on one agent, restarts that agent, and then starts the absent one.
 --control starts the absent agents last, or omits the restart of --last-server.
 Expected: no server routes to the stopped instance.

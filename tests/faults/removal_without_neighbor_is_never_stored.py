@@ -1,6 +1,7 @@
 """An agent without a neighbor never stores a removal while another member remains, so its restart undoes the removal.
 
-Promises: P6, M12 (it is K6); with --reboot R1 and docs/runbook.md (dead servers count only until they are removed; it is K129).
+Promises: P6, docs/runbook.md (it is K6); with --reboot docs/guarantees.md and docs/runbook.md (dead servers count only
+until they are removed; it is K129).
 Trigger: one of five agents is down. Three servers die, one of them after a stop and with its disk. The survivor removes
 those three, and restarts 10 s later with the absent agent. The owner's name then joins with an empty disk.
 --reboot reboots both instead.

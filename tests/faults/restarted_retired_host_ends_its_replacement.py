@@ -1,8 +1,10 @@
-"""A replaced host whose agent starts before its network returns ends its healthy replacement, and all routes of the name.
+"""A replaced host whose agent starts before its network returns ends its healthy replacement, and all routes of the
+name.
 
-Promises: R1 (a restart or cut may cost time, but never a right answer), G1 (a healthy server's routes stay).
-Trigger: a server's agent is down and its host is cut off. A replacement with its name joins and writes its real instances. The
-old host's agent is started with its table, writes nothing, and the cut heals.
+Promises: docs/guarantees.md (a restart or cut may cost time, but never a right answer), docs/guarantees.md (a healthy
+server's routes stay).
+Trigger: a server's agent is down and its host is cut off. A replacement with its name joins and writes its real
+instances. The old host's agent is started with its table, writes nothing, and the cut heals.
 Expected: the replacement keeps running, and every peer routes to its instance `web-2`.
 --control starts the old host's agent after the heal.
 """

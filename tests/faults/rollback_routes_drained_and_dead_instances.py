@@ -1,8 +1,9 @@
 """The runbook's rollback makes every unroutable `running` row a fresh route.
 
-Promises: G8 (after a reboot, rows are unroutable), G9 (no route for a drained or muted owner or an expired lease), O32.
-Trigger: one server is drained, one has rebooted, one has an expired lease, and one mutes another. The fleet then runs the
-runbook's commands for the rollback to 0.1.0, or with --previous to 0.2.0.
+Promises: docs/guarantees.md (after a reboot, rows are unroutable), docs/concepts.md (no route for a drained or muted
+owner or an expired lease), docs/runbook.md.
+Trigger: one server is drained, one has rebooted, one has an expired lease, and one mutes another. The fleet then runs
+the runbook's commands for the rollback to 0.1.0, or with --previous to 0.2.0.
 Expected: the routes after the rollback are those before it, and the drain also covers a later row.
 """
 

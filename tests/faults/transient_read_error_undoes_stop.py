@@ -1,10 +1,12 @@
 """One failed read of an intact rows.log at a start makes the agent replace it, which loses a row and undoes a stop.
 
-Promises: B1, P1 (an acknowledged write survives its owner's restart and power loss), R3, G6 (a failing disk fails only writes).
-Trigger: all three agents start without tables, as after a power cut. On the owner exactly one read(2) of rows.log returns EIO
-(injected by strace); every other read succeeds. --nomem injects ENOMEM, which is no disk damage at all.
+Promises: P1 (an acknowledged write survives its owner's restart and power loss), docs/guarantees.md (a failing disk
+fails only writes).
+Trigger: all three agents start without tables, as after a power cut. On the owner exactly one read(2) of rows.log
+returns EIO (injected by strace); every other read succeeds. --nomem injects ENOMEM, which is no disk damage at all.
 --control injects nothing.
-Expected: the agent reads again, or exits so that its next start reads the log. All acknowledged rows are listed afterwards.
+Expected: the agent reads again, or exits so that its next start reads the log. All acknowledged rows are listed
+afterwards.
 """
 
 import os

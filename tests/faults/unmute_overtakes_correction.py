@@ -1,7 +1,8 @@
-"""In the runbook's "Bad update", an unmute takes effect before the correction arrives, so peers route to the wrong rows again.
+"""In the runbook's "Bad update", an unmute takes effect before the correction arrives, so peers route to the wrong rows
+again.
 
-Promises: O28 (mute, correct, then unmute removes a faulty writer's rows from routing), Q16 (after `unmute` the owner is
-routed once the agent has caught up). It is K37 on the procedure's other branch.
+Promises: docs/runbook.md (mute, correct, then unmute removes a faulty writer's rows from routing), docs/quarantine.md
+(after `unmute` the owner is routed once the agent has caught up). It is K37 on the procedure's other branch.
 Trigger: mute on every other server, `apply --replace` of 20,000 rows over a link of 10 Mbit/s, and then `unmute`.
 --control also waits for a passing `verify` before the unmute.
 Expected: after the mute, no fresh answer of a peer has a wrong row.

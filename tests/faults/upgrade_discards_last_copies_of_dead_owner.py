@@ -1,9 +1,10 @@
 """The documented upgrade deletes every copy of a dead server's changes, so its restore loses a row and undoes a stop.
 
-Promises: P1, P6, R3, and docs/storage.md (no backup is needed while the fleet is up). The limit in docs/guarantees.md needs
-every holder to have rebooted, purged the owner, lacked space or been loading; the runbook's upgrade has no such precondition.
-Trigger: a server is down with a failed disk while the others go from 0.2.0 (ZROUTE_PREVIOUS_BIN_DIR) to this release. It
-then starts from a backup, as in "Lost disk".
+Promises: P1, P6, docs/guarantees.md, and docs/storage.md (no backup is needed while the fleet is up). The limit in
+docs/guarantees.md needs every holder to have rebooted, purged the owner, lacked space or been loading; the runbook's
+upgrade has no such precondition.
+Trigger: a server is down with a failed disk while the others go from 0.2.0 (ZROUTE_PREVIOUS_BIN_DIR) to this release.
+It then starts from a backup, as in "Lost disk".
 --control restarts the same fleet without a change of release. --full leaves no space beside the tables.
 Expected: every server routes to the instance that was started after the backup, and not to the one that was stopped.
 """

@@ -1,8 +1,10 @@
 """An upgrade replaces the proxies' complete table with one that lacks a healthy owner, so they lose its routes.
 
-Promises: O33 and docs/runbook.md (in the upgrade "proxies serve their last known routes"); with --pause also G1.
+Promises: docs/runbook.md and docs/runbook.md (in the upgrade "proxies serve their last known routes"); with --pause
+also docs/guarantees.md.
 Trigger: all agents go from 0.2.0 (ZROUTE_PREVIOUS_BIN_DIR) to this release at the same moment. One server receives at
-10 Mbit/s, so one owner's 100,000 rows take it over 8 s. --pause instead has few rows, and pauses the owner for 3.8 s in its start.
+10 Mbit/s, so one owner's 100,000 rows take it over 8 s. --pause instead has few rows, and pauses the owner for 3.8 s in
+its start.
 --control restarts the same fleet without a change of release.
 Expected: a running reader on that server always gets the owner's instance, fresh or last known.
 """

@@ -1,7 +1,8 @@
 """After an upgrade from 0.1.0 on a full tmpfs, the agent has no table file and no warning, and cannot restart.
 
-Promises: G3 (a restarted agent continues from its previous table), G1.
-Trigger: the upgrade has no space for a second table, and a proxy of 0.1.0 keeps the first. The agent then restarts once more.
+Promises: docs/guarantees.md (a restarted agent continues from its previous table), docs/guarantees.md.
+Trigger: the upgrade has no space for a second table, and a proxy of 0.1.0 keeps the first. The agent then restarts once
+more.
 --control leaves space.
 Expected: the agent is ready again.
 """
