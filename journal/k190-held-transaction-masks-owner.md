@@ -17,3 +17,6 @@ before its epoch. Neither was attempted.
 
 **Tests.** `held_replacement_masks_other_apps.py` fails without the fix, and with `--canary` shows what remains. `quick_restart_masks_healthy_owner.py` is the original trigger.
 `replacement_after_a_restart_keeps_the_routes_of_other_apps_behind_a_long_merge` replaces a test that required the masking.
+
+**A regression of this fix,** found by a model that tested it: other metadata counted as a move, so running instances lost even their last known routes.
+Such a change is now only late, like any other on a slow link. `held_metadata_change_removes_healthy_routes.py` fails without that.

@@ -181,9 +181,10 @@ impl ReplicaStore {
             for (change, version) in ChangeIter(slice).zip(&mut versions) {
                 let (previous, next) = (table.get_row(index, change.id), change.to_row(member.id, version));
                 let (previous_route, next_route) = (previous.filter(is_routed), next.filter(Row::is_serving));
-                if previous_route.zip(next_route).is_some_and(|(previous, next)| {
-                    (previous.app, previous.address, previous.metadata) == (next.app, next.address, next.metadata)
-                }) || (is_over_budget && previous.is_none())
+                if previous_route
+                    .zip(next_route)
+                    .is_some_and(|(previous, next)| (previous.app, previous.address) == (next.app, next.address))
+                    || (is_over_budget && previous.is_none())
                 {
                     continue;
                 }
