@@ -25,3 +25,7 @@ each record, `hosts_that_lose_only_their_own_region_stay_routed_through_few_link
 `marker_from_the_other_side_of_a_cut_purges_no_row` is expected to fail. From the code, so it does for an owner with an empty disk that gets it before a holder has canceled it.
 
 **Tests.** `marker_from_before_a_rejoin_purges_no_row`, which failed without the fix, and `outdated_removal_purges_rejoined_server.py`, also with `--cut`.
+
+**A regression of this fix,** found by a model that tested it: a new removal counted as outdated if the server's last run had written nothing. A marker without a sequence
+is now outdated only by an epoch above its record's `committed_end`. Requiring a later write instead purged a server that had rejoined.
+A marker from `members.json` has no such value, and can still be canceled. `removal_is_canceled_by_epoch_without_writes.py` fails without that.

@@ -71,7 +71,9 @@ impl Node {
             && !self.topology[index].is_removed
             && match entry.record.sequence {
                 RESTORED_SEQUENCE => {
-                    (1..self.replicas[index].get_recoverable_coverage().epoch).contains(&entry.removed_version_end)
+                    // An epoch without writes starts above the removed versions, at the record's `committed_end`.
+                    let known_end = entry.removed_version_end.max(entry.record.committed_end);
+                    entry.removed_version_end != 0 && known_end < self.replicas[index].get_recoverable_coverage().epoch
                 }
                 sequence => sequence < self.get_superseding_sequence(index),
             }
