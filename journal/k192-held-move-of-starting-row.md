@@ -13,3 +13,5 @@
 **Cost.** A start that a held transaction repeats waits for the merge.
 
 **Tests.** `held_move_of_starting_row_keeps_outdated_route.py`, which fails without the fix.
+
+A model that tested the fix showed the move back on real agents, in 2 of 3 runs: `held_rollback_keeps_outdated_route.py`, which is expected to fail.
