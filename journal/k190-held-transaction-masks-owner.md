@@ -20,3 +20,5 @@ before its epoch. Neither was attempted.
 
 **A regression of this fix,** found by a model that tested it: other metadata counted as a move, so running instances lost even their last known routes.
 Such a change is now only late, like any other on a slow link. `held_metadata_change_removes_healthy_routes.py` fails without that.
+
+**The final fix.** [Successors](k192-held-move-of-starting-row.md#successors) replace these rules. The transaction is applied at once, so `--canary` holds too.

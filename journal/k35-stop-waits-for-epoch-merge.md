@@ -23,4 +23,4 @@ mix two histories in a replica that may turn out to be ahead of its owner.
 **Tests.** The simulator's `regressions/later_epochs.rs`, and the scripts of K35 in `tests/faults/cases.toml`. `change_after_owner_restart_waits_for_bulk_write.py` and
 `transaction_of_later_epoch_is_visible_in_part.py` fail with only the first fix.
 The simulator's checker of healthy routes now accepts a withdrawn row if a client has stopped it in a later write.
-The masking was [later narrowed](k190-held-transaction-masks-owner.md).
+The masking was [later narrowed](k190-held-transaction-masks-owner.md), and [successors](k192-held-move-of-starting-row.md#successors) then removed the wait and the 1.5 s.

@@ -40,8 +40,6 @@ pub(crate) struct OwnerView {
     pub(crate) overflow_revisions: Option<Vec<(Key, usize)>>,
     /// The rows held, by key, whether or not they are readable.
     pub(crate) rows: Vec<Option<ObservedRow>>,
-    /// The keys whose rows are withdrawn, and which a client has stopped, deleted or moved in a later revision.
-    pub(crate) withdrawn_keys: Vec<Key>,
     /// While the node loads a snapshot, the rows that it held before.
     pub(crate) rows_before_load: Option<Vec<(Key, ObservedRow)>>,
     /// A row that matches no write, or a route that matches no row.
@@ -165,16 +163,6 @@ impl Scanner {
                     owner.unknown_row = Some(format!("{row:?}"));
                     continue;
                 };
-                let mut later_revisions = history.keys[key].revisions[revision + 1..].iter();
-                if process.node.table().get_withdrawal(member.index, row.id).is_some_and(|reason| {
-                    // Each revision has its own address, so a later running one is a move.
-                    later_revisions.any(|later| {
-                        later.possible_write_count > 0
-                            && (later.state != Some(State::Running)) == (reason == Withdrawal::Stop)
-                    })
-                }) {
-                    owner.withdrawn_keys.push(key);
-                }
                 owner.rows.resize(owner.rows.len().max(key + 1), None);
                 owner.rows[key] = Some(ObservedRow {
                     revision,

@@ -212,6 +212,7 @@ impl Node {
         // Transactions that arrived ahead of the notice belong to the previous epoch.
         self.apply_live_transactions();
         if !self.replicas.enter_epoch(&mut self.env, index, head, epoch) {
+            self.replicas.add_successor(&mut self.env, index, epoch, &head.coverage.versions);
             self.with_sync(|sync, cx| sync.request_fetch(cx, index, &head.coverage, MERGE_GRACE, Some(connection)));
         }
     }

@@ -67,7 +67,7 @@ impl ReplicaStore {
     ) {
         if class == Class::Live
             && transaction.header.change_count as usize <= MAX_ATOMIC_CHANGES
-            && !self.is_of_later_epoch(env, index, &transaction.header)
+            && !self.must_hold_transaction(env, index, &transaction.header)
         {
             return self.live.push_back((index, transaction));
         }
@@ -81,7 +81,7 @@ impl ReplicaStore {
         header: TransactionHeader,
         changes: ChangeStream,
     ) {
-        if self.is_of_later_epoch(env, index, &header) {
+        if self.must_hold_transaction(env, index, &header) {
             return self.hold_transaction(env, index, header, changes);
         }
         let (next_version, staged_bytes) = (header.get_versions().start, changes.count_bytes() + STAGED_OVERHEAD_BYTES);
@@ -257,7 +257,7 @@ impl ReplicaStore {
         if index == env.own_index {
             return true;
         }
-        if !member.accepts_rows() || header.epoch != member.replica.epoch.start {
+        if !member.accepts_rows() || !member.accepts_transaction(header) {
             return false;
         }
         if member.replica.versions.contains_range(&header.get_versions()) {

@@ -98,7 +98,7 @@ impl ReplicaStore {
     }
 
     /// Unroutes the rows that the valid `changes` of a transaction of `epoch` stop, although it cannot be applied yet.
-    fn withdraw_for_transaction(
+    pub(super) fn withdraw_for_transaction(
         &mut self,
         env: &mut Environment,
         index: OwnerIndex,
@@ -130,7 +130,7 @@ impl ReplicaStore {
     }
 
     /// Withdraws the rows of `changes`, and their earlier versions that arrive later.
-    pub(super) fn withdraw_rows(&mut self, env: &mut Environment, index: OwnerIndex, changes: Vec<DeferredChange>) {
+    fn withdraw_rows(&mut self, env: &mut Environment, index: OwnerIndex, changes: Vec<DeferredChange>) {
         // Watchers route no row of a masked owner, and get all of them again when it returns.
         let is_routable = self.members[index].get_unroutable_reason().is_none();
         self.store.table.open_gap_for_rows(index, changes.iter().map(|change| &*change.id));

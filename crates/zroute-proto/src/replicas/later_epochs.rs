@@ -1,27 +1,24 @@
 //! Transactions that arrive before their replica has entered their epoch.
 //!
-//! They are held, and applied whole once it has. The merge that enters the epoch can be as large as the owner, so the rows
-//! that they stop or move are withdrawn if it takes long.
+//! They are held until the replica has entered it or knows that it is a [successor](super::successors), which normally
+//! takes no longer than the epoch's announcement. After [`HOLD_TIMEOUT`] the owner is masked and their stops take effect.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use zroute_table::{OwnerIndex, Row, Withdrawal, Writer};
+use zroute_table::OwnerIndex;
 
 use super::apply::STAGED_OVERHEAD_BYTES;
 use super::{Confirmation, ReplicaStore};
-use crate::data::change::ChangeIter;
-use crate::data::store::find_withdrawal_reason;
 use crate::data::stream::ChangeStream;
 use crate::data::transaction::TransactionHeader;
 use crate::data::version_set::Coverage;
-use crate::data::withdrawals::DeferredChange;
 use crate::durations::{MERGE_GRACE, SILENCE_TIMEOUT};
 use crate::environment::Environment;
-use crate::limits::{MAX_ATOMIC_CHANGES, MAX_REPLICA_TOMBSTONES, MAX_VERSION_RANGES};
+use crate::limits::MAX_VERSION_RANGES;
 use crate::timers::{NEVER, Time, Timer};
 
-/// A change may be this late on any link. The announcement of an epoch, or a small merge, takes less.
+/// A change may be this late on any link. The announcement of an epoch takes less.
 const HOLD_TIMEOUT: Duration = SILENCE_TIMEOUT;
 /// Beyond this total, the transactions of the owner with the most bytes are left to sync.
 const MAX_HELD_BYTES: usize = 16 << 20;
@@ -30,8 +27,7 @@ const MAX_HELD_BYTES: usize = 16 << 20;
 pub(super) struct HeldTransaction {
     header: TransactionHeader,
     changes: ChangeStream,
-    /// When its outdated rows are withdrawn. `None` if that was done on arrival.
-    deadline: Option<Time>,
+    deadline: Time,
 }
 
 #[derive(Debug, Default)]
@@ -70,15 +66,6 @@ fn get_coverage(header: &TransactionHeader) -> Coverage {
     Coverage { epoch: header.epoch, versions: header.get_versions().into() }
 }
 
-/// Yields the rows of `app` that the owner `index` has. `table` must have no uncommitted changes.
-fn iter_owner_app_rows<'a>(table: &'a Writer, index: OwnerIndex, app: &'a str) -> impl Iterator<Item = Row<'a>> {
-    let mut after = None;
-    while let Some((cursor, ..)) = table.iter_app_rows(app, after).next().filter(|(_, owner, _)| *owner != index) {
-        after = Some(cursor.skip_owner());
-    }
-    table.iter_app_rows(app, after).map_while(move |(_, owner, row)| (owner == index).then_some(row))
-}
-
 impl Confirmation {
     /// Adds `coverage` to the owner's answer, if that is of the same epoch.
     fn extend_target(&mut self, coverage: &Coverage) {
@@ -92,9 +79,17 @@ impl Confirmation {
 }
 
 impl ReplicaStore {
-    pub(super) fn is_of_later_epoch(&self, env: &Environment, index: OwnerIndex, header: &TransactionHeader) -> bool {
+    pub(super) fn must_hold_transaction(
+        &self,
+        env: &Environment,
+        index: OwnerIndex,
+        header: &TransactionHeader,
+    ) -> bool {
         let member = &self.members[index];
-        header.epoch > member.replica.epoch.start && index != env.own_index && member.accepts_rows()
+        header.epoch > member.replica.epoch.start
+            && index != env.own_index
+            && member.accepts_rows()
+            && !member.accepts_transaction(header)
     }
 
     pub(super) fn hold_transaction(
@@ -105,16 +100,9 @@ impl ReplicaStore {
         changes: ChangeStream,
     ) {
         self.request_fetch(index, get_coverage(&header), MERGE_GRACE);
-        let mut has_only_stops = true;
-        changes.visit_slices(|slice| has_only_stops &= ChangeIter(slice).all(|change| !change.is_routable()));
-        let deadline = (!has_only_stops).then(|| env.now + HOLD_TIMEOUT);
-        if let Some(deadline) = deadline {
-            self.held.deadlines.push_back((deadline, index));
-            env.timers.schedule(Timer::HeldTransactions, deadline);
-        } else {
-            // To lookups, that is the whole transaction.
-            self.withdraw_outdated_rows(env, index, &header, &changes);
-        }
+        let deadline = env.now + HOLD_TIMEOUT;
+        self.held.deadlines.push_back((deadline, index));
+        env.timers.schedule(Timer::HeldTransactions, deadline);
         let (queue, byte_count) =
             (self.held.queues.entry(index).or_default(), changes.count_bytes() + STAGED_OVERHEAD_BYTES);
         queue.transactions.push(HeldTransaction { header, changes, deadline });
@@ -127,9 +115,9 @@ impl ReplicaStore {
         }
     }
 
-    /// Stages the held transactions whose epoch the replica has reached. An owner that is masked stays so until they are applied.
+    /// Stages the held transactions that the replica now accepts. An owner that is masked stays so until they are applied.
     pub(super) fn release_held_transactions(&mut self, env: &mut Environment, index: OwnerIndex) {
-        let is_due = |held: &HeldTransaction| !self.is_of_later_epoch(env, index, &held.header);
+        let is_due = |held: &HeldTransaction| !self.must_hold_transaction(env, index, &held.header);
         if !self.held.queues.get(&index).is_some_and(|queue| queue.transactions.iter().any(is_due)) {
             return;
         }
@@ -142,8 +130,8 @@ impl ReplicaStore {
         }
     }
 
-    /// Withdraws the outdated rows of the held transactions that have reached their deadline.
-    pub(crate) fn withdraw_overdue_rows(&mut self, env: &mut Environment) {
+    /// Masks the owners of the held transactions that have reached their deadline, and applies the stops in those.
+    pub(crate) fn mask_overdue_owners(&mut self, env: &mut Environment) {
         while let Some((_, index)) = self.held.deadlines.pop_front_if(|(deadline, _)| *deadline <= env.now) {
             self.handle_deadlines(env, index, env.now);
         }
@@ -152,62 +140,17 @@ impl ReplicaStore {
 
     fn handle_deadlines(&mut self, env: &mut Environment, index: OwnerIndex, time: Time) {
         let Some(mut queue) = self.held.queues.remove(&index) else { return };
-        while let Some(held) = queue.transactions.get(queue.overdue_count).filter(|held| held.deadline <= Some(time)) {
-            queue.overdue_count += 1;
-            if held.deadline.is_some() {
-                self.withdraw_outdated_rows(env, index, &held.header, &held.changes);
+        while let Some(held) = queue.transactions.get(queue.overdue_count).filter(|held| held.deadline <= time) {
+            let member = &self.members[index];
+            // The answer to a query after the first deadline is of the held epoch, unless the owner has lost that.
+            if member.is_alive() && (queue.overdue_count == 0 || member.confirmation == Confirmation::Confirmed) {
+                self.require_confirmation(env, index, env.now);
             }
+            queue.overdue_count += 1;
+            let changes = (held.header.get_versions().start, &held.changes);
+            self.withdraw_for_transaction(env, index, held.header.epoch, changes);
         }
         self.held.queues.insert(index, queue);
-    }
-
-    /// Withdraws the earlier versions of each row of `changes`, also those that arrive later, unless the change keeps a route.
-    ///
-    /// Masks the owner if an app would then show its other routes without the replacements of the withdrawn ones.
-    fn withdraw_outdated_rows(
-        &mut self,
-        env: &mut Environment,
-        index: OwnerIndex,
-        header: &TransactionHeader,
-        changes: &ChangeStream,
-    ) {
-        self.store.table.commit();
-        let (table, member) = (&self.store.table, &self.members[index]);
-        let is_over_budget = member.replica.count_withdrawn_ids() >= MAX_REPLICA_TOMBSTONES;
-        let is_routed = |row: &Row<'_>| row.is_serving() && table.get_withdrawal(index, row.id).is_none();
-        let (mut versions, mut withdrawals) = (header.get_versions(), Vec::new());
-        let (mut apps_with_withdrawals, mut apps_with_starts) = (BTreeSet::new(), BTreeSet::new());
-        changes.visit_slices(|slice| {
-            for (change, version) in ChangeIter(slice).zip(&mut versions) {
-                let (previous, next) = (table.get_row(index, change.id), change.to_row(member.id, version));
-                let (previous_route, next_route) = (previous.filter(is_routed), next.filter(Row::is_serving));
-                if previous_route
-                    .zip(next_route)
-                    .is_some_and(|(previous, next)| (previous.app, previous.address) == (next.app, next.address))
-                    || (is_over_budget && previous.is_none())
-                {
-                    continue;
-                }
-                if header.change_count as usize <= MAX_ATOMIC_CHANGES {
-                    apps_with_withdrawals.extend(previous_route.map(|row| row.app.to_owned()));
-                    apps_with_starts.extend(next_route.map(|row| row.app.to_owned()));
-                }
-                // If the owner loses a move, `Withdrawal::Failure` lets the row run again.
-                let is_stop = find_withdrawal_reason(next.as_ref()) == Some(Withdrawal::Stop);
-                withdrawals.push(DeferredChange { id: change.id.into(), epoch: header.epoch, version, is_stop });
-            }
-        });
-        let withdrawn_ids = BTreeSet::from_iter(withdrawals.iter().map(|change| &*change.id));
-        let is_partly_visible = apps_with_withdrawals.intersection(&apps_with_starts).any(|app| {
-            iter_owner_app_rows(table, index, app).any(|row| is_routed(&row) && !withdrawn_ids.contains(row.id))
-        });
-        if (is_partly_visible || is_over_budget) && member.confirmation == Confirmation::Confirmed {
-            self.require_confirmation(env, index, env.now);
-        }
-        if !withdrawals.is_empty() {
-            self.withdraw_rows(env, index, withdrawals);
-            self.store.table.commit();
-        }
     }
 
     fn drop_held_transactions(&mut self, env: &mut Environment, index: OwnerIndex) {

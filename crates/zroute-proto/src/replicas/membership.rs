@@ -257,6 +257,7 @@ impl ReplicaStore {
         let member = &mut self.members[index];
         member.replica.clear(&mut self.store);
         (member.quarantined, member.deferral, member.unfinished_merge) = (None, None, None);
+        member.successors = None;
         self.commit_rows(env, index);
     }
 }

@@ -250,7 +250,7 @@ impl ReplicaStore {
     /// Returns whether a valid snapshot or page is new, and compatible with the replica and with earlier pages.
     pub(super) fn is_mergeable(&mut self, env: &mut Environment, index: OwnerIndex, snapshot: &Snapshot) -> bool {
         let (member, transfer) = (&self.members[index], self.transfers.get(index));
-        if !member.accepts_rows() {
+        if !member.accepts_rows() || member.would_mix_histories(snapshot.epoch.start, &snapshot.versions) {
             return false;
         }
         if let Some(merged) =
@@ -272,6 +272,7 @@ impl ReplicaStore {
         match member.replica.check_compatibility(snapshot, &received) {
             Compatibility::Mergeable => !member.replica.get_coverage().includes(&snapshot.get_coverage()),
             Compatibility::Outdated => false,
+            Compatibility::ReplicaIsAhead if member.is_ahead_only_within_successors(snapshot) => true,
             Compatibility::ReplicaIsAhead => {
                 self.mark_ahead(env, index, snapshot.epoch.start);
                 false
@@ -296,6 +297,7 @@ impl ReplicaStore {
         let epoch = member.replica.epoch.start;
         member.replica.drop_tombstones_below(member.replica.get_watermark());
         member.ahead_of_epoch.take_if(|later_epoch| *later_epoch <= epoch);
+        member.successors.take_if(|successors| successors.get_last_epoch() <= epoch);
         self.release_held_transactions(env, index);
         self.check_confirmation(env, index);
         self.update_visibility(env, index);

@@ -21,6 +21,9 @@ mod saved_state;
 mod space;
 #[cfg(test)]
 mod space_tests;
+mod successors;
+#[cfg(test)]
+mod successors_tests;
 #[cfg(test)]
 mod tests;
 mod transfers;

@@ -3,6 +3,7 @@
 use zroute_table::{OwnerIndex, RegionIndex};
 
 use super::deferral::Deferral;
+use super::successors::Successors;
 use super::visibility::Visibility;
 use crate::data::archive::Archive;
 use crate::data::label::NodeId;
@@ -67,6 +68,8 @@ pub(crate) struct OwnerState {
     /// The replica includes all that this node has ever shown of the owner, so reading it shows no version going back.
     pub is_monotonic: bool,
 
+    /// Later epochs of the owner that had all versions of the replica when it learned of them.
+    pub(super) successors: Option<Box<Successors>>,
     /// A later epoch of the owner that lacks versions which the replica holds.
     pub ahead_of_epoch: Option<u64>,
     /// That epoch and the replica's state, while they are kept outside the table because the owner is dead.
@@ -117,6 +120,7 @@ impl OwnerState {
             deferral: None,
             is_monotonic: false,
 
+            successors: None,
             ahead_of_epoch: None,
             lost_state: None,
             state_before_load: None,

@@ -25,7 +25,7 @@ impl ReplicaStore {
         let (index, coverage) = (member.index, member.get_recoverable_coverage());
         let max_count = (MAX_VERSION_RANGES - 1).saturating_sub(coverage.versions.get_ranges().len());
         let staged =
-            self.staged.iter().filter(move |staged| (staged.index, staged.header.epoch) == (index, coverage.epoch));
+            self.staged.iter().filter(move |staged| staged.index == index && staged.header.epoch >= coverage.epoch);
         let staged = staged.map(|staged| (&staged.header, staged.next_version, &staged.changes));
         let held =
             self.held.iter_transactions(index).map(|(header, changes)| (header, header.get_versions().start, changes));

@@ -10,7 +10,7 @@ use super::{ReplicaStore, SavedState, StagedSlice, can_resume_table};
 use crate::data::change::{Change, ChangeIter};
 use crate::data::change_set::ChangeSet;
 use crate::data::transaction::{Transaction, TransactionHeader};
-use crate::event::Event;
+use crate::durations::SILENCE_TIMEOUT;
 use crate::fixture::{EPOCH, Fixture, START, create_address, create_changes, create_transaction};
 use crate::state::{Class, Liveness};
 use crate::wire::{DrainState, OwnerHead};
@@ -78,6 +78,11 @@ impl Receiver {
             let slice = &mut StagedSlice::default();
             while replicas.apply_next_staged(env, slice) {}
         }
+    }
+
+    pub(super) fn expire_held_transactions(&mut self) {
+        self.fixture.env.now += SILENCE_TIMEOUT;
+        self.fixture.replicas.mask_overdue_owners(&mut self.fixture.env);
     }
 
     pub(super) fn merge_replica(&mut self, source: &Self) -> bool {
@@ -176,13 +181,12 @@ fn table_whose_restore_panics_is_not_resumed_again() {
 }
 
 #[test]
-fn withdrawal_of_a_routable_owners_row_reaches_watchers_and_outlasts_a_restart() {
+fn withdrawal_for_a_held_transaction_outlasts_a_restart() {
     let (mut receiver, mut delete) = (Receiver::new([create_upserts(0, 0..2)]), create_deletes(0, 0..1));
-    receiver.fixture.replicas.set_change_capture(true);
     delete.header.epoch += 100;
     receiver.apply_transaction(delete);
-    let Some(Event::RowsChanged { changes, .. }) = receiver.fixture.env.events.pop_back() else { panic!("no event") };
-    assert_eq!(Vec::from_iter(changes.changes.iter().map(|change| &*change.id)), ["row-0"]);
+    receiver.expire_held_transactions();
+    assert!(receiver.fixture.replicas[receiver.index].visibility.is_last_known());
     let receiver = receiver.restart();
     let withdrawals = receiver.fixture.replicas[receiver.index].replica.withdrawals.as_ref().unwrap();
     assert_eq!(*withdrawals.row_versions, [EPOCH.start].into());
@@ -193,6 +197,7 @@ fn restart_remembers_the_version_of_a_stop_of_a_later_epoch() {
     let (mut receiver, mut delete) = (Receiver::new([create_upserts(0, 0..2)]), create_deletes(0, 0..1));
     delete.header.epoch += 100;
     receiver.apply_transaction(delete);
+    receiver.expire_held_transactions();
     let mut receiver = receiver.restart();
     receiver.apply_transaction(create_upserts(2, 0..1));
     assert_eq!(receiver.count_routes(), 1);

@@ -164,7 +164,10 @@ impl Synchronizer {
                 self.add_waiting_link(cx, member.index, connection);
                 self.describe_fetch(cx, member.index, connection)
             })
-        } else if is_later_epoch && !replica.versions.is_superset(&seen.versions) {
+        } else if is_later_epoch
+            && seen.versions.difference(&replica.versions).intersects(&(0..replica.epoch.start).into())
+        {
+            // Only the requester knows whether its higher versions are of this epoch.
             FetchReply::RequesterIsAhead(replica.epoch.start)
         } else {
             find_cached_page().unwrap_or_else(|| match self.build_and_cache_page(cx, member, &skipped, max_bytes) {

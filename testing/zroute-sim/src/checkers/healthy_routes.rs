@@ -54,8 +54,7 @@ fn check_pair(evidence: &Evidence, observer: HostIndex, owner: HostIndex) -> Che
         }
         // A removal has purged the only copies of what the disk lost, which may include a stop of this row.
         let may_have_purged_stop = history.has_lost_disk() && row.revision < history.keys[key].removed_revision_count;
-        let may_be_stopped =
-            row.has_lost_stop || row.is_in_doubt || may_have_purged_stop || view.withdrawn_keys.contains(&key);
+        let may_be_stopped = row.has_lost_stop || row.is_in_doubt || may_have_purged_stop;
         let is_healthy = (row.is_healthy || !revision.is_monitored) && !may_be_stopped;
         if !row.is_routed && is_healthy && !is_drained && is_current && revision.state == Some(State::Running) {
             return Err(format!(

@@ -56,16 +56,32 @@ fn reboot_unroutes_the_rows_before_the_merge_although_no_death_was_seen() -> Tes
 }
 
 #[test]
-fn replacement_after_a_restart_keeps_the_routes_of_other_apps_behind_a_long_merge() -> TestResult {
+fn replacement_after_a_restart_is_applied_whole_before_a_long_merge() -> TestResult {
     run_after_unsent_write(Action::Kill, |simulation| {
         simulation.apply_action(Action::Start(OWNER, DiskState::Current))?;
         simulation.wait_until(seconds(10.0), |simulation| simulation.is_fresh(OWNER))?;
         let changes = vec![(0, Some(State::Stopped)), (2, Some(State::Running))];
         simulation.commit_write(OWNER, ClientWrite::Changes(changes))?;
-        for expected_keys in [vec![0, 1], vec![1]] {
+        for _ in 0..2 {
             simulation.run_for(seconds(1.0))?;
-            assert_eq!(simulation.get_routed_keys(OBSERVER, OWNER), expected_keys);
+            assert_eq!(simulation.get_routed_keys(OBSERVER, OWNER), [1, 2]);
         }
         Ok(())
+    })
+}
+
+#[test]
+fn writes_between_several_restarts_are_applied_before_a_long_merge() -> TestResult {
+    run_after_unsent_write(Action::Kill, |simulation| {
+        for key in 0..2 {
+            simulation.apply_action(Action::Start(OWNER, DiskState::Current))?;
+            simulation.wait_until(seconds(10.0), |simulation| simulation.is_fresh(OWNER))?;
+            let changes = vec![(key, Some(State::Stopped)), (key + 2, Some(State::Running))];
+            simulation.commit_write(OWNER, ClientWrite::Changes(changes))?;
+            simulation.run_for(seconds(1.0))?;
+            assert_eq!(simulation.get_routed_keys(OBSERVER, OWNER), [key + 1, key + 2]);
+            simulation.apply_action(Action::Kill(OWNER))?;
+        }
+        simulation.apply_action(Action::Start(OWNER, DiskState::Current)).map(drop)
     })
 }
