@@ -3,7 +3,7 @@
 use std::fs::{self, File, Metadata};
 use std::hash::Hash;
 use std::io::{self, ErrorKind, Seek, Write};
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
@@ -13,6 +13,9 @@ use xxhash_rust::xxh3::Xxh3Default;
 use zroute_proto::log::{self, Damage, Replay};
 
 use super::data_directory::{StagedFile, is_device_error, sync_parent_directory};
+
+/// The size of a page, which is the unit in which the kernel reports an unreadable sector.
+const COPY_BLOCK_BYTES: usize = 4096;
 
 fn open_if_present(path: &Path) -> io::Result<Option<File>> {
     match File::open(path) {
@@ -110,10 +113,31 @@ pub(super) fn archive_foreign_log(path: &Path, node: &str) -> anyhow::Result<()>
     Ok(())
 }
 
-/// Gives the file a second name, which needs no free space. [`LogFile`] never modifies a file that it did not create.
+/// Durably copies the file at `path` to `copy_path`, with zeros for each block that the device cannot read.
+fn copy_readable_blocks(path: &Path, copy_path: &Path) -> io::Result<()> {
+    let (source, mut staged) = (File::open(path)?, StagedFile::create(copy_path)?);
+    let (length, mut buffer) = (source.metadata()?.len(), [0; COPY_BLOCK_BYTES]);
+    for offset in (0..length).step_by(COPY_BLOCK_BYTES) {
+        let block = &mut buffer[..(length - offset).min(COPY_BLOCK_BYTES as u64) as usize];
+        match source.read_exact_at(block, offset) {
+            Err(error) if is_device_error(&error) => block.fill(0),
+            result => result?,
+        }
+        staged.file.write_all(block)?;
+    }
+    staged.commit().map(drop)
+}
+
+/// Keeps the content of `path` at `copy_path`, if possible by a hard link, which needs no free space. [`LogFile`] never
+/// modifies a file that it did not create.
 fn retain_file(path: &Path, copy_path: &Path) -> io::Result<()> {
     match fs::hard_link(path, copy_path) {
-        Err(error) if !matches!(error.kind(), ErrorKind::AlreadyExists | ErrorKind::NotFound) => Err(error),
+        // Some file systems have no hard links, and Linux refuses one to a read-only file of another user.
+        Err(error) if !matches!(error.kind(), ErrorKind::AlreadyExists | ErrorKind::NotFound) => {
+            copy_readable_blocks(path, copy_path).map_err(|error| {
+                io::Error::new(error.kind(), format!("cannot keep the corrupt log as {copy_path:?}: {error}"))
+            })
+        }
         _ => sync_parent_directory(path),
     }
 }
@@ -195,6 +219,22 @@ mod tests {
     use std::time::SystemTime;
 
     use super::*;
+
+    #[test]
+    fn corrupt_log_is_copied_if_its_hard_link_fails() {
+        // A link to another file system fails for every user.
+        let directory = tempfile::tempdir_in(std::env::current_exe().unwrap().parent().unwrap()).unwrap();
+        let copy_directory = tempfile::tempdir_in("/dev/shm").unwrap();
+        let (path, copy_path) = (directory.path().join("rows.log"), copy_directory.path().join("rows.log.corrupt"));
+        let corrupt_content = "corrupt".repeat(COPY_BLOCK_BYTES / 2);
+        fs::write(&path, &corrupt_content).unwrap();
+        assert_eq!(fs::hard_link(&path, &copy_path).unwrap_err().kind(), ErrorKind::CrossesDevices);
+
+        let mut log_file = LogFile::new(path.clone(), Some(copy_path.clone()));
+        log_file.replace_content(&["checkpoint".into()], true, true).unwrap();
+        assert_eq!(fs::read_to_string(&path).unwrap(), "checkpoint");
+        assert_eq!(fs::read_to_string(&copy_path).unwrap(), corrupt_content);
+    }
 
     #[test]
     fn append_fails_after_another_process_has_modified_the_log() {
