@@ -23,7 +23,7 @@ use crate::wire::{Payload, Phase, StoredFleet};
 const RETRY_INTERVAL: Duration = millis(600);
 /// Longest wait for answers since the first query or the last recovered rows. The node can still recover afterwards.
 const ANSWER_TIMEOUT: Duration = millis(10_000);
-/// A node whose disk is behind gives dead members this long after its start to return, as after a recent heal.
+/// A node that suspects lost rows gives dead members this long after its start to return, as after a recent heal.
 const DEAD_MEMBER_WAIT: Duration = millis(5000);
 /// Time that a node gives most of its stored addresses to answer. Its first neighbor may know only a fragment of the fleet.
 const CONTACT_WAIT: Duration = millis(3000);
@@ -66,6 +66,11 @@ pub(crate) struct HolderCheck {
 }
 
 impl Synchronizer {
+    /// Returns whether the disk is behind, or nothing on the host vouches for it and an answer is provisional.
+    fn suspects_lost_rows(&self, check: HolderCheck) -> bool {
+        check.is_disk_behind || (check.has_lost_table && !self.holders.provisional_members.is_empty())
+    }
+
     /// Returns the members whose answers the start waits for.
     fn list_possible_holders(&self, cx: &Context<'_>, check: HolderCheck) -> BTreeSet<NodeId> {
         if !check.may_lack_own_rows && !check.is_disk_behind {
@@ -73,8 +78,10 @@ impl Synchronizer {
         }
         let is_established = |id: &NodeId| cx.get_owner(*id).is_some_and(|member| member.is_established);
         let regions = cx.topology.get_graph().ranked_members.iter();
-        if check.is_disk_behind && !check.is_recovering {
-            return regions.flatten().copied().collect();
+        if self.suspects_lost_rows(check) && !check.is_recovering {
+            // The link map of a neighbor that is catching up can lack the path to a live member for a moment.
+            let live_members = cx.replicas.iter().filter(|member| check.has_lost_table && member.is_alive());
+            return regions.flatten().copied().chain(live_members.map(|member| member.id)).collect();
         }
         let hubs =
             regions.flat_map(|ids| ids.iter().copied().take(MAX_HUB_RANK).filter(is_established).take(HUB_COUNT));
@@ -125,7 +132,7 @@ impl Synchronizer {
             return false;
         }
         let may_return = |member: &OwnerState| !member.is_alive() && !member.is_purged;
-        if check.is_disk_behind && run_time < DEAD_MEMBER_WAIT && cx.replicas.iter().any(may_return) {
+        if self.suspects_lost_rows(check) && run_time < DEAD_MEMBER_WAIT && cx.replicas.iter().any(may_return) {
             return false;
         }
         if run_time < CONTACT_WAIT

@@ -117,3 +117,29 @@ fn start_and_hub_that_resumes_from_a_long_pause_do_not_wait_for_each_other() -> 
         Ok(())
     })
 }
+
+/// The only neighbor has just resumed, so its link map loses the path to the holder while that still counts as alive.
+#[test]
+fn start_without_a_table_waits_for_a_live_holder_whose_path_leaves_the_link_map() -> TestResult {
+    let (neighbor, owner, holder) = (0, 1, 2);
+    run_scenario(&[("scl", 1), ("eze", 1), ("icn", 1)], |simulation| {
+        simulation.apply_action(Action::BackUpDisk(owner))?;
+        simulation.apply_action(Action::Pause(neighbor))?;
+        simulation.run_for(seconds(25.0))?;
+        simulation.isolate_hosts(0, &[neighbor])?;
+        simulation.stop_instance(owner, 0)?;
+        simulation.run_for(seconds(5.0))?;
+        simulation.apply_action(Action::Kill(owner))?;
+        let lost_epoch = simulation.find_member(holder, owner).unwrap().epoch;
+        simulation.apply_action(Action::RemoveLinkFault(0))?;
+        simulation.isolate_hosts(0, &[holder])?;
+        simulation.apply_action(Action::Resume(neighbor))?;
+        simulation.apply_action(Action::Start(owner, DiskState::Old))?;
+        simulation.run_for(seconds(2.5))?;
+        simulation.apply_action(Action::RemoveLinkFault(0))?;
+        simulation
+            .wait_until(seconds(20.0), |simulation| simulation.find_member(owner, owner).unwrap().epoch > lost_epoch)?;
+        assert_eq!(simulation.find_row(owner, owner, 0).unwrap().state, State::Stopped);
+        simulation.run_until_converged().map(drop)
+    })
+}
