@@ -13,9 +13,11 @@ use super::{Context, Synchronizer};
 use crate::link::SLOW_RTT;
 use crate::network::ConnectionId;
 use crate::replicas::OwnerState;
+use crate::timers::{NEVER, Time};
 
-/// A direct link stays for this long after a request. A page is sized to take 1 s longer than the round trip.
-const RETENTION_TIME: Duration = SLOW_RTT.saturating_mul(3);
+/// A link that is not slow delivers a page within this time, since a page is sized to take 1 s longer than the round trip.
+/// A direct link stays for this long after a request.
+const PAGE_TIMEOUT: Duration = SLOW_RTT.saturating_mul(3);
 
 /// Returns whether only the network keeps an owner's routes from being fresh, on this node or on a child that asks it.
 fn is_awaiting_network(cx: &Context<'_>, head_requests: &HeadRequests, member: &OwnerState) -> bool {
@@ -25,6 +27,24 @@ fn is_awaiting_network(cx: &Context<'_>, head_requests: &HeadRequests, member: &
 }
 
 impl Synchronizer {
+    /// Returns when `connection` counts as slow, unless it answers the request of `sent_at` for a masked owner or any other.
+    ///
+    /// Loss stalls the reliable channels without raising the round trip of hellos.
+    pub(super) fn detect_stall(
+        &mut self,
+        cx: &Context<'_>,
+        index: OwnerIndex,
+        connection: ConnectionId,
+        sent_at: Time,
+    ) -> Time {
+        let is_needed =
+            cx.links.contains(connection) && is_awaiting_network(cx, &self.head_requests, &cx.replicas[index]);
+        let Some(session) = self.sessions.get_mut(&connection).filter(|_| is_needed) else { return NEVER };
+        let stalled_at = sent_at.max(session.fetch_answered_at) + PAGE_TIMEOUT;
+        session.is_stalled |= stalled_at <= cx.env.now;
+        stalled_at
+    }
+
     /// Returns the direct link to an owner if a request for it should use that instead of `usual_link`.
     pub(super) fn find_bypass(
         &mut self,
@@ -35,9 +55,11 @@ impl Synchronizer {
         let member = &cx.replicas[index];
         let direct_link = cx.links.find_working_link(member.id).filter(|link| !cx.links[*link].rtt.is_slow());
         let is_bypassed = direct_link == Some(usual_link) && self.delayed_owners.contains(&index);
-        if (is_bypassed || cx.links[usual_link].rtt.is_slow()) && is_awaiting_network(cx, &self.head_requests, member) {
+        let is_stalled = self.sessions.get(&usual_link).is_some_and(|session| session.is_stalled);
+        let is_slow = is_stalled || cx.links[usual_link].rtt.is_slow();
+        if (is_bypassed || is_slow) && is_awaiting_network(cx, &self.head_requests, member) {
             self.delayed_owners.insert(index);
-            direct_link.inspect(|link| cx.links.retain_link(*link, cx.env.now + RETENTION_TIME))
+            direct_link.inspect(|link| cx.links.retain_link(*link, cx.env.now + PAGE_TIMEOUT))
         } else {
             self.delayed_owners.remove(&index);
             None

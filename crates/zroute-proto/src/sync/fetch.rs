@@ -59,6 +59,8 @@ pub(super) struct Fetch {
     /// Neighbors that have asked for versions which this node lacked, and are told of the next page.
     waiting_links: BTreeSet<ConnectionId>,
     in_flight: Option<ConnectionId>,
+    /// When the request in flight was sent.
+    sent_at: Time,
     /// The reply to the request in flight is a snapshot or a page, which is in the merge queue.
     is_merging: bool,
     /// A neighbor has reported a merge since the request in flight was sent, so a refusal is outdated.
@@ -135,6 +137,7 @@ impl Synchronizer {
             last_source: None,
             waiting_links: BTreeSet::new(),
             in_flight: None,
+            sent_at: now,
             is_merging: false,
             has_new_report: false,
             incoming_below_until: Time::ZERO,
@@ -277,6 +280,15 @@ impl Synchronizer {
             }
             let is_active =
                 fetch.due_at > cx.env.now || self.advance_fetch(cx, index, fetch, last_bulk_time, &mut requests);
+            if let Some(connection) = fetch.in_flight.filter(|_| is_active && !fetch.is_merging) {
+                let stalled_at = self.detect_stall(cx, index, connection, fetch.sent_at);
+                if stalled_at > cx.env.now {
+                    deadline = deadline.min(stalled_at);
+                } else if let Some(bypass) = self.find_bypass(cx, index, connection).filter(|link| *link != connection)
+                {
+                    (fetch.in_flight, fetch.page_source, fetch.due_at) = (None, Some(bypass), cx.env.now);
+                }
+            }
             deadline = deadline.min(if is_active { fetch.due_at } else { NEVER });
             is_active
         });
@@ -356,7 +368,7 @@ impl Synchronizer {
                 let bypass = self.find_bypass(cx, index, usual_link).filter(|_| !fetch.is_rotating());
                 let connection = bypass.unwrap_or(usual_link);
                 (fetch.in_flight, fetch.due_at) = (Some(connection), now + REPLY_TIMEOUT);
-                fetch.has_new_report = false;
+                (fetch.has_new_report, fetch.sent_at) = (false, now);
                 requests.entry(connection).or_default().push(request);
             }
             None => fetch.due_at = now + BACKOFF_STEP,

@@ -92,6 +92,10 @@ struct Session {
     outstanding_reply_bytes: usize,
     /// Size of the neighbor's snapshots that this node has consumed since its last report.
     consumed_reply_bytes: usize,
+    /// When the neighbor last answered a fetch request of this node.
+    fetch_answered_at: Time,
+    /// A fetch request has been overdue since that time.
+    is_stalled: bool,
     routed_queue: Vec<Routed>,
     /// Encoded size of `routed_queue`.
     routed_bytes: usize,

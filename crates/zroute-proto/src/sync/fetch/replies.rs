@@ -26,6 +26,9 @@ impl Synchronizer {
         connection: ConnectionId,
         replies: Vec<(NodeId, FetchReply)>,
     ) {
+        if let Some(session) = self.sessions.get_mut(&connection) {
+            (session.fetch_answered_at, session.is_stalled) = (cx.env.now, false);
+        }
         for (owner, reply) in replies {
             let index = cx.topology.get_index(owner).filter(|index| *index != cx.env.own_index);
             match (index, reply) {

@@ -109,3 +109,24 @@ fn node_whose_uplinks_are_all_slow_asks_a_returned_owner_directly() -> TestResul
         Ok(())
     })
 }
+
+/// Lossy paths to the hubs stall the reliable channels for seconds, while the round trip of hellos stays below 1 s.
+#[test]
+fn node_whose_uplinks_answer_no_fetch_fetches_a_masked_owner_from_that_owner() -> TestResult {
+    let configure = |options: &mut FleetOptions| options.page_limits.max_page_bytes = 10_000;
+    run_configured_scenario(&[("cdg", 3), ("ams", 3)], 8, configure, |simulation| {
+        let (hosts, owner) = (list_ranked_hosts(simulation, 0), list_ranked_hosts(simulation, 1)[2]);
+        let observer = hosts[2];
+        simulation.isolate_hosts(0, &[owner])?;
+        simulation.run_for(seconds(10.0))?;
+        simulation.commit_write(owner, create_padded_write(2..200))?;
+        simulation.run_for(seconds(5.0))?;
+        for (id, effect) in (1..).zip([LinkEffect::Delay(seconds(0.9)), LinkEffect::Loss(0.6)]) {
+            let fault = LinkFault { is_bidirectional: false, ..LinkFault::new(&[observer], &hosts[..2], effect) };
+            simulation.apply_action(Action::AddLinkFault(id, fault))?;
+        }
+        simulation.apply_action(Action::RemoveLinkFault(0))?;
+        let is_routed = |simulation: &Simulation| simulation.get_routed_keys(observer, owner).len() == 200;
+        simulation.wait_until(seconds(15.0), is_routed).map(drop)
+    })
+}
