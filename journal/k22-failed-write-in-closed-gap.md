@@ -24,3 +24,6 @@ dropped and rows that it deleted return, so the write is reverted whole. Gaps al
 
 **Tests.** `failed_write_in_a_closed_gap_is_reverted_whole`, and in `tests/faults`: `failing_disk_and_reboot_delete_acknowledged_row.py`,
 `long_disk_outage_and_reboot_delete_an_acknowledged_row.py`.
+
+The setup of the last script failed in some runs, because the disk was not full. In 7 of 40 trials, ext4 failed the allocation of all free space with
+1.4 MB left, and `fill_file_system` then repeated it from offset 0, which allocated nothing. It now continues at the end of the file.

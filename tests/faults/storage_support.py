@@ -1,5 +1,6 @@
 """Additions to harness.py for storage faults: size-limited file systems, clock offsets and a shared-memory reader."""
 
+import contextlib
 import ctypes
 import glob
 import os
@@ -70,13 +71,12 @@ def fill_file_system(directory: Path, free_bytes: int = 0) -> None:
     release_file_system(directory)
     with open(directory / "filler", "wb") as file:
         for _ in range(20):
-            try:
-                size = shutil.disk_usage(directory).free - free_bytes
-                if size > 0:
-                    os.posix_fallocate(file.fileno(), 0, size)
+            size = shutil.disk_usage(directory).free - free_bytes
+            if size <= 0:
                 return
-            except OSError:
-                continue
+            # ext4 keeps the blocks of a failed allocation, so each attempt continues at the end of the file.
+            with contextlib.suppress(OSError):
+                os.posix_fallocate(file.fileno(), os.fstat(file.fileno()).st_size, size)
 
 
 def release_file_system(directory: Path) -> None:
