@@ -33,9 +33,17 @@ That deleted two rules: the one that let a later history replace the log, which 
 The simulator no longer excuses a vanished row. After two disk losses and a delete it accepts a row that is marked as in doubt.
 
 **What remains.** A row in doubt has no route until it is written again, and one that was really deleted is listed again. No bounded memory tells the two apart: 2^n sets of n deleted ids
-need n bits. `recovery_drops_rows_after_many_deletes.py --lagging` expects the route, and fails.
+need n bits. `recovery_drops_rows_after_many_deletes.py --lagging --excess` expects the route, and fails.
 
 **Cost.** Up to 32 more bytes in each snapshot, and one more version for each replacement that changes a row.
 
 **Tests.** `delete_whose_key_peers_have_evicted_leaves_the_rows_of_a_backup_unroutable_until_written_again`, whose scenario was an expected failure,
-`replacement_of_all_rows_supersedes_exactly_the_earlier_writes`, and `recovery_drops_rows_after_many_deletes.py --lagging --rewrite`, which fails without the fix.
+`replacement_of_all_rows_supersedes_exactly_the_earlier_writes`, and `recovery_drops_rows_after_many_deletes.py --lagging --excess --rewrite`, which fails without the fix.
+
+## A second peer has the key
+
+A model found seed 242002319, with `duplicate-name,clock-step-with-disk-loss`. The first peer to answer had caught up by a snapshot, so a deleted row became a row in doubt.
+The second sent its tombstone, which the owner ignored because it had that version by then. A tombstone now deletes an earlier row in doubt even so
+(`tombstone_from_a_second_peer_deletes_a_row_in_doubt`).
+
+The owner still asks no further peer for the sake of a row in doubt, so the checkers still accept such rows after two disk losses and a delete.

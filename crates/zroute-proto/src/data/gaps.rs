@@ -1,51 +1,98 @@
-//! Bounds the number of ranges in the owner's version set, to which each epoch with a write adds one.
+//! The gaps in the owner's version set, to which each epoch with a write adds one.
 //!
-//! A peer cannot tell that it holds changes of a closed gap, so the owner no longer recovers those.
+//! A peer cannot tell that it holds changes of a closed gap, so the owner no longer recovers those. It therefore closes
+//! first the gaps that hide none. The version above a gap encodes its [`GapKind`], which thus reaches every copy of the set.
+
+use std::ops::Range;
 
 use super::version_set::VersionSet;
 
 /// Above the first number of ranges, gaps are closed to leave the second. The heads of 3,000 owners with that many
 /// ranges fit in one control message.
 const RANGE_COUNT_BOUNDS: (usize, usize) = (128, 96);
-/// The same for the ranges from before the retention period, and for the local ones.
+/// The same for the gaps from before the retention period, and for those of [`GapKind::SameTable`].
 const SOFT_RANGE_COUNT_BOUNDS: (usize, usize) = (48, 24);
+/// The remainder of a version by this encodes a [`GapKind`]. A range that begins for any other reason than an epoch
+/// rarely has the remainder of a kind other than [`GapKind::Unknown`].
+pub(crate) const GAP_KIND_MODULUS: u64 = 64;
 
-fn count_excess_gaps(range_count: usize, (max_count, remaining_count): (usize, usize)) -> usize {
-    if range_count > max_count { range_count - remaining_count } else { 0 }
+/// What has connected the versions on both sides of a gap, from the least to the most likely to hide a lost change.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum GapKind {
+    /// The owner has kept its table, which no backup restores.
+    SameTable,
+    /// It has kept an intact log that is no copy, although it may be a snapshot of the whole device.
+    SameDisk,
+    /// Its disk was empty, damaged or restored.
+    #[default]
+    Unknown,
 }
 
-fn count_ranges_below(versions: &VersionSet, version: u64) -> usize {
-    versions.get_ranges().partition_point(|range| range.start < version)
-}
+impl GapKind {
+    fn get_remainder(self) -> u64 {
+        match self {
+            Self::Unknown => 0,
+            Self::SameDisk => 1,
+            Self::SameTable => 2,
+        }
+    }
 
-/// Closes the `gap_count` gaps that follow the range at `first_index`.
-fn close_gaps(versions: &mut VersionSet, first_index: usize, gap_count: usize) {
-    if let Some([first, .., last]) = versions.get_ranges().get(first_index..=first_index + gap_count) {
-        versions.insert(first.start..last.start);
+    /// Returns the kind of the gap that ends at `version`.
+    pub(crate) fn from_gap_end(version: u64) -> Self {
+        let has_remainder = |kind: &Self| kind.get_remainder() == version % GAP_KIND_MODULUS;
+        [Self::SameTable, Self::SameDisk].into_iter().find(has_remainder).unwrap_or_default()
+    }
+
+    /// Returns the lowest version from `min_version` on at which a gap of this kind can end.
+    pub(crate) fn align_gap_end(self, min_version: u64) -> u64 {
+        min_version + (self.get_remainder() + GAP_KIND_MODULUS - min_version % GAP_KIND_MODULUS) % GAP_KIND_MODULUS
     }
 }
 
-/// Closes the gaps of `versions` that exceed the bounds and are the least likely to hide a lost change.
+/// Returns whether a gap that ends at `expired_end` or above follows the loss of a disk.
+pub(crate) fn has_recent_unknown_gap(versions: &VersionSet, epoch_start: u64, expired_end: u64) -> bool {
+    let mut gap_ends = versions.get_ranges().iter().map(|range| range.start).chain([epoch_start]);
+    gap_ends.any(|end| end >= expired_end && GapKind::from_gap_end(end) == GapKind::Unknown)
+}
+
+/// Closes the gaps of `versions` that exceed the bounds, by kind and then oldest first.
 ///
-/// The versions below `expired_end` are older than the retention period. No disk was lost from `first_local_version` on.
+/// The versions below `expired_end` are older than the retention period. The table is the same from `first_local_version`
+/// on, also across the gaps of stalled writes, which end at any version.
 pub(crate) fn close_excess_gaps(versions: &mut VersionSet, expired_end: u64, first_local_version: u64) {
-    let expired_count = count_ranges_below(versions, expired_end);
-    close_gaps(versions, 0, count_excess_gaps(expired_count, SOFT_RANGE_COUNT_BOUNDS));
-    let local_index = count_ranges_below(versions, first_local_version);
-    let local_count = versions.get_ranges().len() - local_index;
-    close_gaps(versions, local_index, count_excess_gaps(local_count, SOFT_RANGE_COUNT_BOUNDS));
-    close_gaps(versions, 0, count_excess_gaps(versions.get_ranges().len(), RANGE_COUNT_BOUNDS));
+    let get_kind = |gap: &Range<u64>| match gap.start > first_local_version {
+        true => GapKind::SameTable,
+        false => GapKind::from_gap_end(gap.end),
+    };
+    let mut close_gaps = |(max_count, remaining_count): (usize, usize), is_selected: &dyn Fn(&Range<u64>) -> bool| {
+        let gaps = versions.get_ranges().windows(2).map(|pair| pair[0].end..pair[1].start);
+        let mut gaps = Vec::from_iter(gaps.filter(is_selected));
+        if gaps.len() >= max_count {
+            gaps.sort_by_key(get_kind);
+            gaps.truncate(gaps.len() + 1 - remaining_count);
+            gaps.into_iter().for_each(|gap| versions.insert(gap));
+        }
+    };
+    close_gaps(SOFT_RANGE_COUNT_BOUNDS, &|gap| gap.end < expired_end);
+    close_gaps(SOFT_RANGE_COUNT_BOUNDS, &|gap| get_kind(gap) == GapKind::SameTable);
+    close_gaps(RANGE_COUNT_BOUNDS, &|_| true);
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    /// Returns the versions after `epoch_count` epochs that start 10 versions apart and have one write each.
-    fn run_epochs(epoch_count: u64, retained_epoch_count: u64, first_local_version: u64) -> VersionSet {
+    const EPOCH_DISTANCE: u64 = 1000;
+    /// A version between the first two epochs.
+    const LOST_VERSION: u64 = 1500;
+
+    /// Returns the versions after `epoch_count` epochs with one write each. The gap below the second has `loss_kind`,
+    /// and all others `restart_kind`.
+    fn run_epochs(epoch_count: u64, retained_count: u64, loss_kind: GapKind, restart_kind: GapKind) -> VersionSet {
         let mut versions = VersionSet::default();
-        for start in (1..=epoch_count).map(|index| 10 * index) {
-            close_excess_gaps(&mut versions, start.saturating_sub(10 * retained_epoch_count), first_local_version);
+        for index in 1..=epoch_count {
+            let start = if index == 2 { loss_kind } else { restart_kind }.align_gap_end(EPOCH_DISTANCE * index);
+            close_excess_gaps(&mut versions, start.saturating_sub(EPOCH_DISTANCE * retained_count), u64::MAX);
             assert!(versions.get_ranges().len() <= RANGE_COUNT_BOUNDS.0);
             versions.insert(start..start + 1);
         }
@@ -53,18 +100,45 @@ mod tests {
     }
 
     #[test]
-    fn gap_below_the_local_versions_stays_open_for_the_retention_period() {
-        assert!(!run_epochs(1000, 1000, 20).contains(15));
+    fn aligned_version_encodes_its_kind() {
+        for kind in [GapKind::SameTable, GapKind::SameDisk, GapKind::Unknown] {
+            for min_version in 0..2 * GAP_KIND_MODULUS {
+                let version = kind.align_gap_end(min_version);
+                assert!((min_version..min_version + GAP_KIND_MODULUS).contains(&version));
+                assert_eq!(GapKind::from_gap_end(version), kind);
+            }
+        }
     }
 
     #[test]
-    fn recent_gaps_stay_open_without_local_versions() {
-        assert!(!run_epochs(129, 1000, u64::MAX).contains(15));
-        assert!(!run_epochs(1000, 1000, u64::MAX).contains(9055));
+    fn gap_outlasts_any_number_of_gaps_of_a_lower_kind_and_the_retention_period() {
+        use GapKind::{SameDisk, SameTable, Unknown};
+        for (loss_kind, restart_kind) in [(Unknown, SameDisk), (Unknown, SameTable), (SameDisk, SameTable)] {
+            for retained_count in [1, 1000] {
+                assert!(!run_epochs(1000, retained_count, loss_kind, restart_kind).contains(LOST_VERSION));
+            }
+        }
+    }
+
+    #[test]
+    fn gap_outlasts_any_number_of_gaps_above_the_first_local_version() {
+        let mut versions = VersionSet::default();
+        for start in (1..1000).map(|index| GapKind::Unknown.align_gap_end(EPOCH_DISTANCE * index)) {
+            close_excess_gaps(&mut versions, 0, 2 * EPOCH_DISTANCE);
+            versions.insert(start..start + 1);
+        }
+        assert!(!versions.contains(LOST_VERSION));
+    }
+
+    #[test]
+    fn recent_gaps_of_one_kind_stay_open() {
+        assert!(!run_epochs(129, 1000, GapKind::Unknown, GapKind::Unknown).contains(LOST_VERSION));
+        assert!(!run_epochs(1000, 1000, GapKind::Unknown, GapKind::Unknown).contains(905_500));
     }
 
     #[test]
     fn expired_gaps_are_closed_first() {
-        assert!(run_epochs(1000, 1, 20).get_ranges().len() <= SOFT_RANGE_COUNT_BOUNDS.0 + 2);
+        let versions = run_epochs(1000, 1, GapKind::SameDisk, GapKind::SameDisk);
+        assert!(versions.get_ranges().len() <= SOFT_RANGE_COUNT_BOUNDS.0 + 2);
     }
 }

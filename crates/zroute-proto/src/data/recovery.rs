@@ -177,6 +177,12 @@ impl Replica {
             true => is_own_higher,
             false => is_later_write((own, &self.versions), (write, other.versions), now_ms),
         };
+        // An earlier source may have had the version of this delete without its key.
+        if change.content.is_none() && row.is_some_and(|row| is_in_doubt(&row.into())) && !own.is_some_and(is_later) {
+            self.write_row(store, change.id, None);
+            self.tombstones.insert_latest(change.id, write);
+            return self.apply_change(store, version, change);
+        }
         // A replacement also writes the rows that it lists unchanged, which keep their versions.
         let is_own_replaced = own.is_some_and(|own| other.has_replaced(own, history, now_ms));
         if !is_own_replaced {

@@ -143,3 +143,17 @@ fn write_between_a_row_in_doubt_and_the_forgotten_delete_is_in_doubt_too() {
         assert!(owner.is_in_doubt(KEYS[0]), "is_owner_in_doubt {is_owner_in_doubt}");
     }
 }
+
+#[test]
+fn tombstone_from_a_second_peer_deletes_a_row_in_doubt() {
+    let (mut owner, mut peer) = (Owner::new(), Owner::new());
+    owner.run_epoch(1000, &[(0, Operation::Write), (1, Operation::Write)], &mut Weights::new());
+    peer.run_epoch(2000, &[(0, Operation::Delete)], &mut Weights::new());
+    owner.recover_from(&peer);
+    assert!(owner.is_in_doubt(KEYS[0]) && owner.is_in_doubt(KEYS[1]));
+
+    let snapshot = peer.replica.build_snapshot(&peer.store, &VersionSet::default(), 0);
+    let (floor, winners) = (&mut owner.tombstone_floor, &mut Winners::default());
+    owner.replica.recover(&mut owner.store, &snapshot, HashSet::default(), floor, 0, winners);
+    assert_eq!(Vec::from_iter(owner.iter_rows().map(|row| row.id)), [KEYS[1]]);
+}

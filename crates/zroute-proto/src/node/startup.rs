@@ -13,6 +13,7 @@ use crate::environment::Environment;
 use crate::flood::Flooder;
 use crate::lifecycle::{Lifecycle, OwnRows};
 use crate::link::LinkSet;
+use crate::log::Damage;
 use crate::replicas::{ReplicaStore, RestoredMember, SavedState};
 use crate::state::{LifecycleState, Liveness};
 use crate::sync::{HolderCheck, Synchronizer};
@@ -40,6 +41,8 @@ impl Node {
         let mut env = Environment::new(config, own_index, now, unix_time_us, seed);
         let has_log = replay.is_some();
         let mut writer = LocalWriter::new(boot_id);
+        let is_log_whole = replay.as_ref().is_some_and(|replay| replay.damage == Damage::None);
+        writer.set_original_log(is_log_whole && contacts.as_ref().is_some_and(|contacts| !contacts.is_copy));
         let log_epoch = replay.as_ref().map_or(0, |replay| replay.get_versions().0.start);
         let restored_members = replicas.restore_state(&mut env, log_epoch, |env, replicas, shown| {
             let cx = &mut writer::Context {

@@ -164,10 +164,7 @@ impl ReplicaStore {
         self.set_first_local_version(Some(first_local_version));
         let member = &mut self.members[env.own_index];
         let replica = &mut member.replica;
-        // An epoch starts at or above the Unix time in microseconds.
-        let retention_us = u64::try_from(env.config.retention.as_micros()).unwrap_or(u64::MAX);
-        let expired_end = env.get_unix_time_us().saturating_sub(retention_us);
-        close_excess_gaps(&mut replica.versions, expired_end, first_local_version);
+        close_excess_gaps(&mut replica.versions, env.get_expired_version_end(), first_local_version);
         replica.enter_epoch(&mut self.store, epoch);
         (member.confirmation, member.is_monotonic, member.is_established) = (Confirmation::Confirmed, true, true);
         self.commit_replica(env.own_index);

@@ -8,6 +8,7 @@ use zroute_table::OwnerIndex;
 use super::link_map::{MAX_SMALL_RECORD_LINKS, Member};
 use super::record_pacing::{RecordChange, RecordPacing};
 use super::{Context, Topology};
+use crate::data::gaps::GAP_KIND_MODULUS;
 use crate::data::label::{NodeId, is_label};
 use crate::encoding::count_encoded_bytes;
 use crate::environment::Environment;
@@ -113,7 +114,7 @@ impl Topology {
     /// Makes the next record supersede those of all processes before the epoch `epoch_start`, whatever their clocks were.
     pub(crate) fn raise_own_sequence(&mut self, env: &Environment, epoch_start: u64) {
         // Otherwise the clock has chosen the epoch, and the first sequence too.
-        if epoch_start > env.get_unix_time_us() {
+        if epoch_start >= env.get_unix_time_us() + GAP_KIND_MODULUS {
             let own = &self.members[env.own_index].record;
             let record = LinkRecord { sequence: own.sequence.max(epoch_start), ..LinkRecord::clone(own) };
             self.members.replace_record(env.own_index, record.into());

@@ -6,6 +6,7 @@ use rand::RngExt;
 
 use super::restatement::is_within_table_lifetime;
 use super::{Context, LocalWriter, WriterEvent};
+use crate::data::gaps::GapKind;
 use crate::data::label::NodeId;
 use crate::data::page::PageRequest;
 use crate::data::recovery::CurrentBoot;
@@ -54,6 +55,8 @@ impl RecoveryRequest {
 #[derive(Debug, Default)]
 pub(super) struct EpochState {
     pub boot_id: u64,
+    /// See [`LocalWriter::set_original_log`].
+    has_original_log: bool,
     /// The versions from this one on are of this process, and above all known ones of others. It is 0 until an epoch
     /// has opened.
     pub first_epoch: u64,
@@ -413,11 +416,34 @@ impl LocalWriter {
         let (replica, epochs) = (&cx.replicas[cx.env.own_index].replica, &self.epochs);
         let clock = cx.env.get_unix_time_us().min(VERSION_LIMIT / 2);
         let known = replica.versions.get_end().max(replica.epoch.start + 1).max(epochs.min_start);
-        if clock > known || known == epochs.rewritten_end {
-            clock.max(known)
+        let gap_kind = self.classify_next_gap(cx);
+        if clock > known {
+            gap_kind.align_gap_end(clock)
+        } else if known == epochs.rewritten_end {
+            known
         } else {
-            known + cx.env.rng.random_range(EPOCH_JUMP..2 * EPOCH_JUMP)
+            gap_kind.align_gap_end(known + cx.env.rng.random_range(EPOCH_JUMP..2 * EPOCH_JUMP))
         }
+    }
+
+    /// Records whether the start has read a whole log, from a data directory that is no copy.
+    pub(crate) fn set_original_log(&mut self, has_original_log: bool) {
+        self.epochs.has_original_log = has_original_log;
+    }
+
+    /// Returns the kind of the gap from the highest version to the next epoch.
+    fn classify_next_gap(&self, cx: &Context<'_>) -> GapKind {
+        let kind = if cx.replicas.get_first_local_version().is_some() {
+            GapKind::SameTable
+        } else if self.epochs.has_original_log && !self.epochs.is_disk_behind {
+            GapKind::SameDisk
+        } else {
+            GapKind::Unknown
+        };
+        let replica = &cx.replicas[cx.env.own_index].replica;
+        // The gap below an epoch without a write becomes a part of the next one.
+        let is_epoch_empty = replica.versions.get_end() <= replica.epoch.start;
+        if is_epoch_empty { kind.max(GapKind::from_gap_end(replica.epoch.start)) } else { kind }
     }
 
     /// Returns an epoch above every known version, and completes the state with which it opens, without a commit.

@@ -10,13 +10,14 @@ use crate::data::change::{Change, Content, InvalidChange};
 use crate::data::change_set::{ChangeSet, check_address_is_specified, is_within_limits};
 use crate::data::compression::BlockWriter;
 use crate::data::delete_bounds::format_marker_id;
+use crate::data::gaps::has_recent_unknown_gap;
 use crate::data::health::Health;
 use crate::data::order::locate_changes;
 use crate::data::planned_changes::PlannedChanges;
 use crate::data::transaction::TransactionHeader;
 use crate::encoding::{HashMap, HashSet, count_encoded_bytes};
 use crate::event::{Event, Write, WriteError};
-use crate::limits::MAX_ATOMIC_CHANGES;
+use crate::limits::{MAX_ATOMIC_CHANGES, MAX_REPLICA_TOMBSTONES};
 use crate::rate_limiter::Rate;
 use crate::storage::{Excess, Role, StorageBudget, Usage};
 use crate::timers::Timer;
@@ -26,6 +27,9 @@ use crate::wire::DrainState;
 ///
 /// They stop rows that are recovered from peers from undoing a later delete. Older rows are in doubt.
 const OWNER_TOMBSTONE_COUNT: usize = 16_384;
+/// The same for the retention period after the loss of a disk, while an absent peer may hold such rows. It is what a
+/// checkpoint can hold beside all rows and the largest transaction.
+const RECOVERY_TOMBSTONE_COUNT: usize = MAX_REPLICA_TOMBSTONES / 2;
 
 /// What a transaction, or all of them, add to the owner's rows.
 #[derive(Clone, Copy, Debug, Default)]
@@ -463,8 +467,14 @@ impl LocalWriter {
         if replica.tombstones.len() <= 2 * OWNER_TOMBSTONE_COUNT || replica.has_gap() || replica.is_loading {
             return;
         }
+        let may_recover =
+            has_recent_unknown_gap(&replica.versions, replica.epoch.start, cx.env.get_expired_version_end());
+        let kept_count = if may_recover { RECOVERY_TOMBSTONE_COUNT } else { OWNER_TOMBSTONE_COUNT };
+        if replica.tombstones.len() <= 2 * kept_count {
+            return;
+        }
         let mut stamps = Vec::from_iter(replica.tombstones.values().copied());
-        let (evicted, first_kept, _) = stamps.select_nth_unstable(replica.tombstones.len() - OWNER_TOMBSTONE_COUNT);
+        let (evicted, first_kept, _) = stamps.select_nth_unstable(replica.tombstones.len() - kept_count);
         evicted.iter().for_each(|stamp| self.tombstone_floor.raise_bound(stamp.to_bound()));
         cx.replicas.drop_own_tombstones(cx.env, first_kept.version);
     }

@@ -16,8 +16,18 @@ const REGIONS: &[(&str, usize)] = &[("nrt", 3)];
 ///
 /// The clock of the run that commits it is `clock_offset_seconds` ahead of that of the next.
 fn lose_write(simulation: &mut Simulation, write: ClientWrite, clock_offset_seconds: i64) -> TestResult {
+    lose_write_after_backup(simulation, Action::BackUpDisk(OWNER), write, clock_offset_seconds)
+}
+
+/// Like [`lose_write`], with the `backup` to take.
+fn lose_write_after_backup(
+    simulation: &mut Simulation,
+    backup: Action,
+    write: ClientWrite,
+    clock_offset_seconds: i64,
+) -> TestResult {
     simulation.run_until_converged()?;
-    simulation.apply_action(Action::BackUpDisk(OWNER))?;
+    simulation.apply_action(backup)?;
     simulation.isolate_hosts(0, &[LAGGING_PEER])?;
     simulation.run_for(seconds(10.0))?;
     simulation.apply_action(Action::StepClock(OWNER, clock_offset_seconds))?;
@@ -91,21 +101,40 @@ fn lost_stop_is_recovered_after_sixty_restarts_and_a_lost_table() -> TestResult 
     })
 }
 
-#[test]
-#[should_panic(expected = "which was not deleted")]
-fn lost_row_is_recovered_after_more_restarts_than_version_ranges() {
-    let scenario = |simulation: &mut Simulation| {
-        lose_write(simulation, ClientWrite::set_state([2], State::Running), 0)?;
-        for _ in 0..4 {
-            add_version_ranges(simulation, 35, 3)?;
+/// Loses a row with `backup`. Before its holder returns, [`OWNER`] loses its table `table_count` times, and starts
+/// `start_count` times with a write on each.
+fn recover_after_restarts(backup: Action, table_count: usize, start_count: usize) -> TestResult {
+    run_scenario(REGIONS, |simulation| {
+        lose_write_after_backup(simulation, backup.clone(), ClientWrite::set_state([2], State::Running), 0)?;
+        for _ in 0..table_count {
+            simulation.start_instance(OWNER, 3)?;
+            add_version_ranges(simulation, start_count - 1, 3)?;
             simulation.apply_action(Action::Kill(OWNER))?;
             simulation.apply_action(Action::DeleteTable(OWNER))?;
             simulation.apply_action(Action::Start(OWNER, DiskState::Current))?;
             simulation.run_until_converged()?;
         }
-        simulation.heal_paths(0).map(drop)
-    };
-    run_scenario(REGIONS, scenario).unwrap();
+        simulation.heal_paths(0)?;
+        assert!(simulation.is_routed_everywhere(OWNER, &[0, 1, 2, 3]));
+        Ok(())
+    })
+}
+
+#[test]
+fn lost_row_is_recovered_after_more_restarts_than_version_ranges() -> TestResult {
+    recover_after_restarts(Action::BackUpDisk(OWNER), 4, 36)?;
+    recover_after_restarts(Action::SnapshotDisk(OWNER), 4, 36)
+}
+
+#[test]
+fn lost_row_is_recovered_after_more_lost_tables_than_version_ranges() -> TestResult {
+    recover_after_restarts(Action::BackUpDisk(OWNER), 140, 1)
+}
+
+#[test]
+#[should_panic(expected = "which was not deleted")]
+fn row_lost_with_a_disk_snapshot_is_recovered_after_more_lost_tables_than_version_ranges() {
+    recover_after_restarts(Action::SnapshotDisk(OWNER), 140, 1).unwrap();
 }
 
 #[test]
