@@ -29,3 +29,32 @@ each record, `hosts_that_lose_only_their_own_region_stay_routed_through_few_link
 **A regression of this fix,** found by a model that tested it: a new removal counted as outdated if the server's last run had written nothing. A marker without a sequence
 is now outdated only by an epoch above its record's `committed_end`. Requiring a later write instead purged a server that had rejoined.
 A marker from `members.json` has no such value, and can still be canceled. `removal_is_canceled_by_epoch_without_writes.py` fails without that.
+
+## One value for each removal
+
+**Found by** a model that ran new simulator seeds (230006863), and one that read the rules above.
+
+**Symptoms.** A removal across a cut purged writes that were acknowledged after it. Another was canceled by any link record that the remover had missed.
+In the seed, peers purged their copies although the owner had returned with its disk, and showed older versions after that disk was damaged.
+
+**Cause.** A removal was a flag on a link record, so record sequences decided what it purged. Those say nothing about rows, and no table has them exactly.
+
+**Fix.** A removal is now a value of its own that merges by its maximum. It names the copies that it covers, and a node with a later copy revokes it.
+A copy that a node already held at the removal is covered too, by the removal's age on monotonic clocks. That replaces the saved and skipped sequences,
+the superseding records, the comparison by epoch, and the jump above a marker.
+
+**The expected failure was wrong.** In `marker_from_the_other_side_of_a_cut_purges_no_row` the owner wrote nothing and died at the moment of its removal.
+Had it died just before, every node would have the same inputs, and the removal would have to purge it. Its replacement acknowledges a write after the removal.
+
+| Rejected, by reasoning | Why |
+| --- | --- |
+| Compare write times with the remover's wall clock | A fast clock discards acknowledged writes |
+| Compare the removal with the time of the death | A node can fetch later rows of a member that it has long counted as dead |
+| The owner recovers from a covered copy and drops its rows | Those versions then count as deleted, also if a later holder has them validly |
+
+**Cost.** Two fields in each link map entry. A removal is revoked, and must be repeated, if a node has versions that the remover lacks and cannot show
+that it had them before: for example, if the member died across a cut less than 7 s before its removal.
+
+**Tests.** In the simulator's `stored_removals.rs`: `removal_on_the_other_side_of_a_cut_purges_no_later_write`, `outdated_removal_does_not_replace_an_owner_that_has_resumed`,
+`removal_covers_earlier_writes_and_records_that_a_cut_has_hidden`, `running_backup_unroutes_its_rows_when_it_learns_of_a_removal`, and for the seed
+`peers_keep_their_copies_if_the_owner_has_returned_with_its_rows`.

@@ -16,3 +16,9 @@ would discard acknowledged writes. That was not built; `removal_after_power_cut_
 
 **Tests.** `removal_is_lost_when_absent_peer_starts_first.py`, `removal_without_neighbor_is_never_stored.py`, and three tests in the simulator's
 `stored_removals.rs`, which failed without the fixes.
+
+**Second fix.** Peers now pass on [a removal's age](k146-outdated-removal-marker.md#one-value-for-each-removal), and the absent peer knows the age of its table from its
+host's monotonic clock. A table that is older than the removal is covered. That script and `removal_by_a_node_without_a_copy_covers_that_of_an_absent_peer` fail without it.
+
+**What still remains.** No monotonic clock spans a reboot, so no disk keeps the age. If all agents restart again before the peer returns, its copy may be later than the removal, and stays.
+`removal_by_a_node_without_a_copy_survives_a_second_reboot_of_all_nodes` is expected to fail.

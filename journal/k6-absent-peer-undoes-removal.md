@@ -30,3 +30,6 @@ since before the removal, and both the log's floor and those are gone, the rows 
 
 **Tests.** `peer_that_missed_a_removal_brings_no_row_back`, and `tests/faults/removed_server_rows_return_from_absent_peer.py`. The
 simulator's checkers now let a row vanish if a removal has purged it and its owner's disk has lost it.
+
+**Third fix.** Every disk now keeps [the removal](k146-outdated-removal-marker.md#one-value-for-each-removal), also after the name has returned and after the member has left the link map.
+That test now passes, as does `removal_outlasts_the_retention_period_and_a_rolling_restart`. It costs about 300 bytes of `members.json` for each of the last 1,024 removals.

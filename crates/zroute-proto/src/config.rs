@@ -222,7 +222,7 @@ pub struct Contacts {
     /// Number of members that are not purged, the node included. A start without a table must reach most of them.
     #[serde(default)]
     pub member_count: usize,
-    /// Those members, and the removed ones whose markers the node held. Releases up to 0.2.0 stored none.
+    /// Those members, and the removed ones. Releases up to 0.2.0 stored none.
     #[serde(default)]
     pub members: Vec<StoredMember>,
     /// The driver has read these from a copy of the file that it wrote, so the disk may be a backup.

@@ -79,7 +79,7 @@ pub(crate) fn create_entry(node: &str, region: &str, sequence: u64) -> MapEntry 
         committed_end: 0,
         links: Vec::new(),
     };
-    MapEntry { record, is_removed: false, removed_version_end: 0, death: None }
+    MapEntry { record, removal: None, removal_age_ms: None, death: None }
 }
 
 /// Returns the upsert of one running row.
@@ -135,7 +135,7 @@ impl Fixture {
         self.replicas.add_owner(&mut self.env, index, region, &record);
         self.detector.add_member(index, Death { as_of: self.env.now, dead_for: Duration::ZERO }, false);
         self.topology.add_region(region, "far");
-        self.topology.add_member(index, region, record, false);
+        self.topology.add_member(index, region, record);
         let head = self.replicas[index].to_head();
         assert!(self.replicas.enter_epoch(&mut self.env, index, &head, EPOCH));
         index

@@ -42,11 +42,9 @@ pub(crate) const MIN_COMPRESSED_CHANGE_BYTES: usize = 4 << 10;
 
 /// Sequences of link records and drain states stay below this value, so that no record can prevent a later one.
 pub(crate) const SEQUENCE_LIMIT: u64 = 1 << 62;
-/// How far a node jumps above its removal, or above another process's record under its name. No late record of a process
+/// How far a node jumps above another process's record under its name. No late record of a process
 /// that has ended reaches that far, so a record above the jump proves that the other process is alive.
 pub(crate) const SEQUENCE_JUMP: u64 = 1 << 20;
-/// The table has a live member's sequence rounded down to a multiple of this, so that few records cause a write.
-pub(crate) const SAVED_SEQUENCE_STEP: u64 = 1 << 10;
 /// Number of hubs, which form the first level of a region's tree.
 pub(crate) const HUB_COUNT: usize = 2;
 /// Bytes that may wait in one stage, for one owner and in total. Incomplete transactions have the first budget too.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::wire::{DrainState, LinkRecord};
+use crate::wire::{DrainState, LinkRecord, MapEntry, RESTORED_SEQUENCE, Removal, RemovalState, ReportedDeath};
 
 /// One entry of [`Contacts::members`](crate::Contacts::members).
 #[derive(Clone, Debug, Eq, Serialize, Deserialize)]
@@ -13,11 +13,25 @@ use crate::wire::{DrainState, LinkRecord};
 pub struct StoredMember {
     /// The link map shares it. Only [`MemberFields`] reach the disk.
     pub(crate) record: Arc<LinkRecord>,
-    /// [`MapEntry::removed_version_end`](crate::wire::MapEntry::removed_version_end), if the member is removed.
-    pub(crate) removed_version_end: Option<u64>,
+    pub(crate) removal: Option<Removal>,
 }
 
 impl StoredMember {
+    pub(crate) fn is_removed(&self) -> bool {
+        self.removal.is_some_and(Removal::is_active)
+    }
+
+    /// Returns the entry of a dead member, which any later record of the member replaces.
+    pub(crate) fn to_map_entry(&self) -> MapEntry {
+        let sequence = if self.is_removed() { self.record.sequence } else { RESTORED_SEQUENCE };
+        MapEntry {
+            record: LinkRecord { sequence, ..LinkRecord::clone(&self.record) },
+            removal: self.removal,
+            removal_age_ms: None,
+            death: Some(ReportedDeath { dead_for_ms: 0, is_unverified: false }),
+        }
+    }
+
     /// Returns the member as it is after serialization, which a driver that keeps its disk in memory omits.
     pub(crate) fn to_stored_fields(&self) -> Self {
         MemberFields::from(self.clone()).into()
@@ -28,7 +42,7 @@ impl StoredMember {
 impl PartialEq for StoredMember {
     fn eq(&self, other: &Self) -> bool {
         let (left, right) = (&self.record, &other.record);
-        self.removed_version_end == other.removed_version_end
+        self.removal == other.removal
             && (Arc::ptr_eq(left, right)
                 || (&left.node, &left.region, left.address) == (&right.node, &right.region, right.address))
     }
@@ -47,6 +61,12 @@ struct MemberFields {
 #[derive(Default, Serialize, Deserialize)]
 struct RemovalFields {
     version_end: u64,
+    #[serde(default)]
+    coverage_end: u64,
+    #[serde(default)]
+    sequence: u32,
+    #[serde(default)]
+    state: RemovalState,
     incarnation: u64,
     boot_id: u64,
     is_established: bool,
@@ -55,11 +75,14 @@ struct RemovalFields {
 }
 
 impl From<StoredMember> for MemberFields {
-    fn from(StoredMember { record, removed_version_end }: StoredMember) -> Self {
+    fn from(StoredMember { record, removal }: StoredMember) -> Self {
         let LinkRecord { address, sequence, incarnation, boot_id, is_established, drain, .. } = *record;
         let DrainState { sequence: drain_sequence, is_drained } = drain;
-        let removal = removed_version_end.map(|version_end| RemovalFields {
+        let removal = removal.map(|Removal { coverage_end, version_end, sequence, state }| RemovalFields {
             version_end,
+            coverage_end,
+            sequence,
+            state,
             incarnation,
             boot_id,
             is_established,
@@ -71,10 +94,12 @@ impl From<StoredMember> for MemberFields {
 }
 
 impl From<MemberFields> for StoredMember {
-    fn from(MemberFields { node, region, address, sequence, removal }: MemberFields) -> Self {
-        let removed_version_end = removal.as_ref().map(|removal| removal.version_end);
+    fn from(MemberFields { node, region, address, sequence, removal: fields }: MemberFields) -> Self {
+        let removal = fields.as_ref().map(|&RemovalFields { coverage_end, version_end, sequence, state, .. }| {
+            Removal { coverage_end: coverage_end.max(version_end), version_end, sequence, state }
+        });
         let RemovalFields { incarnation, boot_id, is_established, drain_sequence, is_drained, .. } =
-            removal.unwrap_or_default();
+            fields.unwrap_or_default();
         let drain = DrainState { sequence: drain_sequence, is_drained };
         let record = LinkRecord {
             node,
@@ -89,6 +114,6 @@ impl From<MemberFields> for StoredMember {
             committed_end: 0,
             links: Vec::new(),
         };
-        Self { record: record.into(), removed_version_end }
+        Self { record: record.into(), removal }
     }
 }

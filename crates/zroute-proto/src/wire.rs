@@ -26,6 +26,7 @@ pub use self::part::Part;
 use crate::data::compression::{append_block, read_block};
 use crate::data::label::NodeId;
 use crate::data::page::{Page, PageRequest};
+pub use crate::data::removal::{Removal, RemovalState};
 use crate::data::snapshot::{Epoch, Snapshot};
 use crate::data::version_set::Coverage;
 pub use crate::data::withdrawals::WithdrawnRows;
@@ -64,6 +65,9 @@ pub struct RecordLink {
     pub is_selected: bool,
 }
 
+/// The sequence of a restored member's link record. It lists no links, and any record of the member itself replaces it.
+pub(crate) const RESTORED_SEQUENCE: u64 = 0;
+
 /// A node's description of itself and of the neighbors that it hears.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LinkRecord {
@@ -91,22 +95,15 @@ pub struct LinkRecord {
     pub links: Vec<RecordLink>,
 }
 
-impl LinkRecord {
-    /// Returns whether a peer has derived the record from its table or disk, which keep no incarnation.
-    pub(crate) fn is_restored(&self) -> bool {
-        self.incarnation == 0
-    }
-}
-
 /// A link record with what other nodes add to it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MapEntry {
     /// The node's own record.
     pub record: LinkRecord,
-    /// An operator has removed the node. It takes effect only where the node is dead.
-    pub is_removed: bool,
-    /// The end of the versions whose rows the last removal has purged, or 0. Later processes under the name repeat it.
-    pub removed_version_end: u64,
+    /// The last removal of the node's name. It merges independently of `record`.
+    pub removal: Option<Removal>,
+    /// Time since the operator made that removal, or `None` if only a disk has kept it.
+    pub removal_age_ms: Option<u64>,
     /// `None` if the sender counts the node as alive.
     pub death: Option<ReportedDeath>,
 }
@@ -205,8 +202,8 @@ pub struct Differences {
     pub phase: Phase,
     /// Entries of buckets that are empty at the requester, and the entry with the requester's name.
     pub entries: Vec<MapEntry>,
-    /// Id, sequence and removal flag of the other entries.
-    pub entry_stamps: Vec<(NodeId, u64, bool)>,
+    /// Id, sequence and removal of the other entries.
+    pub entry_stamps: Vec<(NodeId, u64, Option<Removal>)>,
     /// Heads of the owners, or `None` if the digest covered only the link map.
     pub heads: Option<Vec<Head>>,
 }

@@ -22,6 +22,7 @@ pub(crate) mod pinned_rows;
 pub(crate) mod planned_changes;
 pub(crate) mod recent_deletes;
 pub(crate) mod recovery;
+pub(crate) mod removal;
 pub(crate) mod replica;
 pub(crate) mod rope;
 pub(crate) mod snapshot;

@@ -242,7 +242,7 @@ impl FailureDetector {
             deadline = deadline.min(self.update_member(now, index, is_reachable, &mut events));
             let member = &mut self.members[index];
             // Delays add up along a path, so the heartbeats of a member with a working path may only be late.
-            member.is_death_unverified &= (!can_verify_deaths || has_working_path) && !entry.is_removed;
+            member.is_death_unverified &= (!can_verify_deaths || has_working_path) && !entry.is_removed();
             let region_name = topology.get_regions().get_name(entry.region);
             let info = MemberInfo { index, id: entry.id, region: entry.region, region_name };
             if !is_reachable && is_purged(index) {

@@ -9,7 +9,6 @@ use crate::data::label::NodeId;
 use crate::event::{DiskError, Write, WriteId};
 use crate::timers::Time;
 use crate::topology::RecordInterner;
-use crate::wire::Notice;
 use crate::writer::CheckUpdate;
 
 /// Why a member was not removed.
@@ -112,10 +111,8 @@ impl Node {
     pub fn remove_member(&mut self, now: Time, node: &str) -> Result<(), RemoveError> {
         self.observe_time(now);
         let index = self.topology.get_index(NodeId::from_name(node)).ok_or(RemoveError::Unknown)?;
-        let death = self.detector.report_death(self.env.now, index).ok_or(RemoveError::Alive)?;
-        self.mark_removed(index, 0);
-        let notice = Notice::Record { origin: self.env.id, entry: self.topology[index].to_map_entry(Some(death)) };
-        self.flood_notice(&notice, self.env.id, None);
+        self.detector.get_death(index).ok_or(RemoveError::Alive)?;
+        self.issue_removal(index);
         self.update_topology();
         self.dispatch_events();
         Ok(())

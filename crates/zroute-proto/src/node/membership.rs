@@ -12,7 +12,7 @@ use crate::rejection::{InputError, RejectionReason};
 use crate::state::{Death, Liveness};
 use crate::timers::{NEVER, Time, Timer, millis};
 use crate::topology::{self, DuplicateName, EntryKind};
-use crate::wire::{LinkRecord, MapEntry, Notice, Phase};
+use crate::wire::{LinkRecord, MapEntry, Notice};
 
 /// Connected nodes date one death less than this far apart, so a smaller difference cancels no purge.
 const MAX_DEATH_TIME_SKEW: Duration = millis(9000);
@@ -128,10 +128,14 @@ impl Node {
         let (dead_for, retention) = (self.detector.get_dead_time(self.env.now, index)?, self.env.config.retention);
         let liveness = self.detector.get_liveness(index);
         self.replicas.mark_dead(&mut self.env, index, liveness);
+        if dead_for < retention && !self.topology[index].is_removed() {
+            self.replicas.cancel_purge(index);
+        }
+        self.apply_removal(index);
         if liveness == Liveness::Unverified {
             return Some(NEVER);
         }
-        let is_removed = self.topology[index].is_removed;
+        let is_removed = self.topology[index].is_removed();
         if !self.replicas[index].is_purged && (dead_for >= retention || is_removed) {
             if let Err(retry_at) = self.replicas.admit_pass(&mut self.env, index) {
                 return Some(retry_at);
@@ -148,20 +152,6 @@ impl Node {
             return Some(NEVER);
         }
         Some(self.env.now.saturating_add(expiry - dead_for))
-    }
-
-    /// Records a removal that purges the versions which this node holds, and those below `version_end`.
-    pub(super) fn mark_removed(&mut self, index: OwnerIndex, version_end: u64) {
-        let held_end = self.replicas[index].get_recoverable_coverage().versions.get_end();
-        self.topology.mark_removed(index, version_end.max(held_end));
-    }
-
-    /// Returns whether this node has a replica of a dead member with nothing later than a removal at `version_end`.
-    pub(super) fn holds_only_removed_rows(&self, index: OwnerIndex, version_end: u64) -> bool {
-        !self.replicas[index].is_alive() && {
-            let held = self.replicas[index].get_recoverable_coverage();
-            (1..version_end).contains(&held.epoch) && held.versions.get_end() <= version_end
-        }
     }
 
     fn forget_member(&mut self, index: OwnerIndex) {
@@ -201,9 +191,11 @@ impl Node {
                 self.handle_own_entry(&entry);
                 Ok(false)
             }
-            EntryKind::Update(index) | EntryKind::Moved(index) if self.is_outdated_removal(index, &entry) => {
-                self.supersede_removal(index);
-                Ok(false)
+            EntryKind::Removal(index) => {
+                self.topology.merge_removal(&mut self.env, index, entry.removal, entry.removal_age_ms);
+                self.extend_retention(&entry);
+                self.apply_removal(index);
+                Ok(true)
             }
             EntryKind::Update(index) => {
                 if self.replicas.has_refused_member() {
@@ -229,7 +221,8 @@ impl Node {
     fn extend_retention(&mut self, entry: &MapEntry) {
         let Some(index) = self.topology.get_index(NodeId::from_name(&entry.record.node)) else { return };
         let min_dead_time = self.env.config.retention.max(entry.get_dead_time().saturating_add(MAX_DEATH_TIME_SKEW));
-        if !self.topology[index].is_removed && self.detector.get_dead_time(self.env.now, index) >= Some(min_dead_time) {
+        if !self.topology[index].is_removed() && self.detector.get_dead_time(self.env.now, index) >= Some(min_dead_time)
+        {
             self.revise_death(index, entry);
             self.topology.schedule_update(&mut self.env);
         }
@@ -238,26 +231,19 @@ impl Node {
     fn revise_death(&mut self, index: OwnerIndex, entry: &MapEntry) {
         let dead_for = self.detector.revise_death(self.env.now, index, entry.get_dead_time());
         // All nodes keep a member's rows for the same period after the last one saw it alive.
-        if !entry.is_removed && dead_for.is_some_and(|dead_for| dead_for < self.env.config.retention) {
+        if !self.topology[index].is_removed() && dead_for.is_some_and(|dead_for| dead_for < self.env.config.retention) {
             self.replicas.cancel_purge(index);
         }
     }
 
-    pub(super) fn update_member(&mut self, index: OwnerIndex, entry: MapEntry) {
+    fn update_member(&mut self, index: OwnerIndex, entry: MapEntry) {
+        let has_new_removal = self.topology.merge_removal(&mut self.env, index, entry.removal, entry.removal_age_ms);
         self.revise_death(index, &entry);
-        let MapEntry { is_removed, removed_version_end, .. } = entry;
         if self.topology.replace_entry(&mut self.env, index, entry) {
             self.with_sync(|sync, cx| sync.retry_confirmation(cx, index));
         }
-        if is_removed {
-            self.mark_removed(index, removed_version_end);
-        } else {
-            self.topology.set_removed_version_end(index, removed_version_end);
-            if self.holds_only_removed_rows(index, removed_version_end) {
-                // This node has missed the marker.
-                self.replicas.purge_rows(&mut self.env, index);
-                self.replicas.cancel_purge(index);
-            }
+        if has_new_removal {
+            self.apply_removal(index);
         }
         self.replicas.observe_record(&mut self.env, index, &self.topology[index].record);
     }
@@ -298,7 +284,7 @@ impl Node {
             return Ok(false);
         }
         let (region, index) = self.allocate_for_entry(&entry, Self::allocate_owner)?;
-        let MapEntry { record, is_removed, removed_version_end, death } = entry;
+        let MapEntry { record, removal, removal_age_ms, death } = entry;
         self.replicas.add_owner(&mut self.env, index, region, &record);
         let is_unverified = death.is_some_and(|death| death.is_unverified);
         self.detector.add_member(index, Death { as_of: self.env.now, dead_for }, is_unverified);
@@ -306,19 +292,15 @@ impl Node {
         if death.is_none() {
             self.detector.presume_alive(self.env.now, index);
         }
-        self.topology.add_member(index, region, record, is_removed);
-        self.topology.set_removed_version_end(index, removed_version_end);
+        self.topology.add_member(index, region, record);
+        self.topology.merge_removal(&mut self.env, index, removal, removal_age_ms);
         self.topology.schedule_update(&mut self.env);
         Ok(true)
     }
 
     fn handle_own_entry(&mut self, entry: &MapEntry) {
         self.with_lifecycle(|lifecycle, cx| lifecycle.observe_own_entry(cx, entry));
-        if self.get_state().get_phase() == Phase::Joining {
-            let version_end = entry.removed_version_end.max(self.topology[self.env.own_index].removed_version_end);
-            self.topology.set_removed_version_end(self.env.own_index, version_end);
-        }
-        self.with_writer(|writer, cx| writer.observe_removal(cx, entry));
+        self.handle_own_removal(entry);
         self.with_writer(|writer, cx| writer.recover_drain(cx, entry.record.drain));
         if let Some(DuplicateName { must_fence }) =
             self.with_topology(|topology, cx| topology.supersede_entry(cx, entry))

@@ -7,6 +7,7 @@ mod commands;
 mod events;
 mod inputs;
 mod membership;
+mod removals;
 mod restored_members;
 mod startup;
 mod status;

@@ -16,6 +16,7 @@ use crate::link::LinkSet;
 use crate::log::Damage;
 use crate::replicas::{ReplicaStore, RestoredMember, SavedState};
 use crate::state::{LifecycleState, Liveness};
+use crate::stored_member::StoredMember;
 use crate::sync::{HolderCheck, Synchronizer};
 use crate::timers::{Time, Timer};
 use crate::topology::Topology;
@@ -57,7 +58,7 @@ impl Node {
         if replicas[own_index].is_monotonic && restored_members.is_empty() {
             // The table shows that the last peer is removed. The disk can lag behind it, or be a backup.
             let Contacts { others, purged, mut members, .. } = contacts.unwrap_or_default();
-            members.retain(|member| member.removed_version_end.is_some());
+            members.retain(StoredMember::is_removed);
             contacts =
                 Some(Contacts { others, purged, members, alive_count: 1, member_count: 1, ..Contacts::default() });
         }
@@ -77,8 +78,10 @@ impl Node {
             rejection_limiters: BTreeMap::new(),
             env,
         };
-        for RestoredMember { index, record, death } in restored_members {
-            node.topology.add_member(index, node.replicas[index].region, record, false);
+        for RestoredMember { index, record, death, table_age } in restored_members {
+            node.topology.add_member(index, node.replicas[index].region, record);
+            let coverage_end = node.replicas[index].get_recoverable_coverage().get_end();
+            node.topology.restore_copy(node.env.now, index, coverage_end, table_age);
             node.detector.add_member(index, death, node.replicas[index].liveness == Liveness::Unverified);
         }
         node.dispatch_events();
@@ -98,7 +101,6 @@ impl Node {
             self.detector.handle_long_pause(self.env.now, &self.topology);
             // Neighbors of higher rank consider this node dead, and would find it only by a probe.
             self.topology.restart_search();
-            self.topology.skip_own_sequence();
             self.sync.restart_holder_check();
             self.with_lifecycle(Lifecycle::handle_long_pause);
             self.dispatch_events();

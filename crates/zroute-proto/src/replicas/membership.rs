@@ -48,7 +48,6 @@ impl ReplicaStore {
             is_muted,
             drain: record.drain,
             record_boot_id: get_issued_boot_id(record),
-            issued_sequence: record.sequence,
             ..OwnerState::new(id, index, region, Liveness::Dead)
         });
         self.report_member_change(env, index);
@@ -114,20 +113,12 @@ impl ReplicaStore {
     pub(crate) fn observe_record(&mut self, env: &mut Environment, index: OwnerIndex, record: &LinkRecord) {
         self.members[index].is_established = record.is_established;
         self.members[index].record_boot_id = get_issued_boot_id(record);
-        let known_sequence = if record.is_restored() { self.members[index].issued_sequence } else { 0 };
-        self.members[index].issued_sequence = known_sequence.max(record.sequence);
         // Until it has opened an epoch, the owner may still recover changes that precede an undrain.
         let committed_end = if record.is_established { record.committed_end } else { u64::MAX };
         self.members[index].observe_drain(record.drain, committed_end);
         let overdue_at = self.update_readiness(env, index, record.is_ready);
         env.timers.schedule(Timer::Liveness, overdue_at);
         self.update_visibility(env, index);
-    }
-
-    /// Records that an owner has issued a link record with `sequence`.
-    pub(crate) fn raise_issued_sequence(&mut self, index: OwnerIndex, sequence: u64) {
-        self.members[index].issued_sequence = self.members[index].issued_sequence.max(sequence);
-        self.saved_state.mark_changed(index);
     }
 
     /// Masks a peer whose start has lasted for [`START_BOUND`], until it `is_ready`. Returns when that is due.

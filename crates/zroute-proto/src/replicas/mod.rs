@@ -42,8 +42,8 @@ use self::later_epochs::HeldTransactions;
 pub(crate) use self::overflow::ChangeSource;
 pub(crate) use self::owner_state::{Confirmation, OwnerState};
 pub(crate) use self::replies::{MERGED_SLICE_ENTRIES, MergeOutcome};
+pub(crate) use self::saved_state::RestoredMember;
 pub(crate) use self::saved_state::SavedState;
-pub(crate) use self::saved_state::{RESTORED_SEQUENCE, RestoredMember};
 pub use self::saved_state::{can_resume_table, hide_table_of_earlier_boot, migrate_saved_state};
 use self::transfers::Transfers;
 pub use self::visibility::UnroutableReason;
@@ -58,6 +58,7 @@ use crate::environment::Environment;
 use crate::owner_map::OwnerMap;
 use crate::state::Liveness;
 use crate::timers::Time;
+pub(crate) use crate::wire::RESTORED_SEQUENCE;
 
 /// What the replicas need from peers, or what peers should learn, in order.
 ///

@@ -85,8 +85,6 @@ pub(crate) struct OwnerState {
     pub(super) readiness: Readiness,
     /// The boot ID in the last link record that the owner has issued. `None` for this node.
     pub(super) record_boot_id: Option<u64>,
-    /// The sequence of that record, or 0 if it is unknown. A restored record lacks it.
-    pub issued_sequence: u64,
     /// The owner has confirmed the replica, and this node has not restarted, paused for long or been isolated since.
     pub is_witnessed: bool,
     /// The node's start waits for this owner.
@@ -129,7 +127,6 @@ impl OwnerState {
             is_established: false,
             readiness: Readiness::Ready,
             record_boot_id: None,
-            issued_sequence: 0,
             is_witnessed: false,
             is_awaited: false,
             liveness,

@@ -20,7 +20,7 @@ use crate::rejection::RejectionReason;
 use crate::replicas::{Confirmation, OwnerState, RESTORED_SEQUENCE};
 use crate::timers::{Timer, millis};
 use crate::topology::Member;
-use crate::wire::{Differences, DrainState, Head, Message, Payload, Phase};
+use crate::wire::{Differences, DrainState, Head, Message, Payload, Phase, Removal};
 
 const ROUND_INTERVAL: Duration = millis(2000);
 /// Interval while the node joins or its table is frozen, and the least interval when loss asks for an early round.
@@ -73,7 +73,12 @@ impl Synchronizer {
     }
 
     fn hash_map_buckets(&self, cx: &Context<'_>, bucket_count: usize) -> Vec<u32> {
-        let hash_entry = |member: &Member| hash_pair(member.id.0, member.sequence * 2 + u64::from(member.is_removed));
+        let hash_entry = |member: &Member| {
+            let hash = hash_pair(member.id.0, member.sequence);
+            member.removal.map_or(hash, |Removal { coverage_end, version_end, sequence, state }| {
+                [coverage_end, version_end, sequence.into(), state as u64].into_iter().fold(hash, hash_pair)
+            })
+        };
         sum_buckets(bucket_count, self.iter_shared_members(cx).map(|member| (member.id, hash_entry(member))))
     }
 
@@ -245,14 +250,15 @@ impl Synchronizer {
                 }
                 entries.push(entry);
             } else if map_buckets[bucket] != own_buckets[bucket] {
-                entry_stamps.push((member.id, member.sequence, member.is_removed));
+                entry_stamps.push((member.id, member.sequence, member.removal));
             }
         }
-        // A process under a removed name needs the marker also in the second retention period, when it is not shared.
+        // A process under a removed name needs the removal also after the retention period, when it is not shared.
         let has_expired = |index| cx.detector.get_dead_time(cx.env.now, index) >= Some(cx.env.config.retention);
         let predecessor = requester.and_then(|id| cx.topology.get_member(id));
-        let marker = predecessor.filter(|member| member.is_removed && has_expired(member.index));
+        let marker = predecessor.filter(|member| member.is_removed() && has_expired(member.index));
         entries.extend(marker.map(|member| cx.create_map_entry(member.index)));
+        entries.extend(requester.and_then(|id| cx.topology.find_unlisted_removal(id)));
         let heads = (!head_buckets.is_empty()).then(|| {
             let own_buckets = self.hash_head_buckets(cx, head_buckets.len());
             let differs = |bucket: usize| head_buckets[bucket] != own_buckets[bucket];
@@ -271,16 +277,17 @@ impl Synchronizer {
         &mut self,
         cx: &mut Context<'_>,
         connection: ConnectionId,
-        entry_stamps: Vec<(NodeId, u64, bool)>,
+        entry_stamps: Vec<(NodeId, u64, Option<Removal>)>,
     ) -> MissingEntries {
-        let is_newer = |&(id, sequence, is_removed): &(NodeId, u64, bool)| {
+        let is_newer = |&(id, sequence, removal): &(NodeId, u64, Option<Removal>)| {
             let is_unchecked_name = id == cx.env.id && !cx.state.is_joined();
             let Some(member) = cx.topology.get_member(id) else { return true };
             // The neighbor lists only members within their retention period, so it knows a later time of death.
             let has_expired = cx.detector.get_dead_time(cx.env.now, member.index) >= Some(cx.env.config.retention);
             is_unchecked_name
-                || (member.sequence, member.is_removed) < (sequence, is_removed)
-                || (has_expired && !member.is_removed)
+                || member.sequence < sequence
+                || member.removal < removal
+                || (has_expired && !member.is_removed())
         };
         let missing: Vec<NodeId> = entry_stamps.into_iter().filter(is_newer).map(|(id, ..)| id).collect();
         let includes_own_name = missing.contains(&cx.env.id);

@@ -319,7 +319,7 @@ impl Topology {
     /// Emits the addresses to store, if they have changed and the node has a fleet to describe.
     pub(crate) fn save_contacts(&mut self, cx: &mut Context<'_>, is_purged: impl Fn(OwnerIndex) -> bool) {
         self.prune_unmet_addresses(cx);
-        for member in self.members.iter().filter(|member| member.is_removed || !is_purged(member.index)) {
+        for member in self.members.iter().filter(|member| member.is_removed() || !is_purged(member.index)) {
             self.peering.purged_addresses.retain(|address| *address != member.record.address);
         }
         let get_address = |id| self.members.get(id).map(|member| member.record.address);
@@ -331,7 +331,7 @@ impl Topology {
             return;
         }
         if self.peering.has_pending_members || (neighbors.is_empty() && !(is_alone && cx.state.is_fresh())) {
-            return self.save_removals(cx.env, is_purged);
+            return self.save_removals(cx.env);
         }
         // The lowest ranks of all regions in turn: they change rarely, and every restarted node looks for them.
         let by_rank = (0..MAX_STORED_ADDRESSES)
@@ -342,12 +342,10 @@ impl Topology {
         let others = others.chain(self.peering.unmet_addresses.iter().copied()).take(MAX_STORED_ADDRESSES).collect();
         let purged = self.peering.purged_addresses.clone();
         let alive_count = self.graph.count_reachable();
-        let to_stored = |member: &Member| StoredMember {
-            record: member.record.clone(),
-            removed_version_end: is_purged(member.index).then_some(member.removed_version_end),
-        };
-        let members =
-            self.members.iter().filter(|member| member.is_removed || !is_purged(member.index)).map(to_stored).collect();
+        let to_stored = |member: &Member| StoredMember { record: member.record.clone(), removal: member.removal };
+        let listed = self.members.iter().filter(|member| member.is_removed() || !is_purged(member.index));
+        let unlisted = self.peering.unlisted_members.values().filter(|stored| stored.is_removed());
+        let members = listed.map(to_stored).chain(unlisted.cloned()).collect();
         let contacts = Contacts { neighbors, others, purged, alive_count, member_count, members, is_copy: false };
         if contacts != self.peering.contacts {
             self.peering.contacts = contacts.clone();

@@ -5,9 +5,12 @@ use std::sync::Arc;
 
 use zroute_table::{OwnerIndex, RegionIndex};
 
+use super::removals::{ObservedCopy, SignedTime};
 use crate::data::label::NodeId;
+use crate::data::removal::Removal;
 use crate::encoding::HashMap;
 use crate::owner_map::OwnerMap;
+use crate::timers::Time;
 use crate::wire::{LinkRecord, MapEntry, ReportedDeath};
 
 /// Records with more links than this share a budget.
@@ -18,19 +21,19 @@ pub(crate) struct Member {
     pub id: NodeId,
     pub index: OwnerIndex,
     pub region: RegionIndex,
-    /// An operator has removed the member. It takes effect only while the member is dead.
-    pub is_removed: bool,
-    /// See [`MapEntry::removed_version_end`].
-    pub removed_version_end: u64,
+    pub removal: Option<Removal>,
+    /// When the operator made `removal`, if that is known.
+    pub(super) removal_time: Option<SignedTime>,
+    pub(super) observed_copy: Option<ObservedCopy>,
     pub record: Arc<LinkRecord>,
     /// Equals `record.sequence`. Anti-entropy hashes it for all members, and each record would cost a cache miss.
     pub sequence: u64,
 }
 
 impl Member {
-    pub(crate) fn to_map_entry(&self, death: Option<ReportedDeath>) -> MapEntry {
-        let Self { is_removed, removed_version_end, .. } = *self;
-        MapEntry { record: LinkRecord::clone(&self.record), is_removed, removed_version_end, death }
+    pub(crate) fn to_map_entry(&self, now: Time, death: Option<ReportedDeath>) -> MapEntry {
+        let removal_age_ms = self.removal_time.map(|time| time.get_age_ms(now));
+        MapEntry { record: LinkRecord::clone(&self.record), removal: self.removal, removal_age_ms, death }
     }
 }
 

@@ -8,6 +8,7 @@ mod record_pacing;
 mod records;
 mod regions;
 mod relay_tree;
+mod removals;
 mod search;
 mod segments;
 mod standby;
@@ -120,7 +121,7 @@ impl Topology {
             search: PathSearch::default(),
         };
         regions.iter().for_each(|(index, name)| topology.regions.add(*index, name));
-        topology.add_member(env.own_index, regions[0].0, record, false);
+        topology.add_member(env.own_index, regions[0].0, record);
         topology
     }
 
@@ -132,14 +133,15 @@ impl Topology {
         self.regions.remove(index);
     }
 
-    pub(crate) fn add_member(&mut self, index: OwnerIndex, region: RegionIndex, record: LinkRecord, is_removed: bool) {
+    pub(crate) fn add_member(&mut self, index: OwnerIndex, region: RegionIndex, record: LinkRecord) {
         let (id, record) = (NodeId::from_name(&record.node), (self.record_interner)(record));
         self.members.insert(Member {
             id,
             index,
             region,
-            is_removed,
-            removed_version_end: 0,
+            removal: self.peering.unlisted_members.remove(&id).and_then(|stored| stored.removal),
+            removal_time: None,
+            observed_copy: None,
             sequence: record.sequence,
             record,
         });
@@ -148,6 +150,7 @@ impl Topology {
     }
 
     pub(crate) fn remove_member(&mut self, index: OwnerIndex) {
+        self.retain_removal(index);
         self.members.remove(index);
         self.graph.invalidate_all_records();
     }
@@ -156,15 +159,6 @@ impl Topology {
         self.members[index].region = region;
         self.graph.invalidate_all_records();
         self.schedule_update(env);
-    }
-
-    pub(crate) fn mark_removed(&mut self, index: OwnerIndex, version_end: u64) {
-        let member = &mut self.members[index];
-        (member.is_removed, member.removed_version_end) = (true, member.removed_version_end.max(version_end));
-    }
-
-    pub(crate) fn set_removed_version_end(&mut self, index: OwnerIndex, version_end: u64) {
-        self.members[index].removed_version_end = version_end;
     }
 
     pub(crate) fn get_index(&self, id: NodeId) -> Option<OwnerIndex> {

@@ -20,6 +20,7 @@ use crate::encoding::hash_pair;
 use crate::limits::HUB_COUNT;
 use crate::link::{Direction, Link};
 use crate::network::{ConnectionId, Network};
+use crate::stored_member::StoredMember;
 use crate::timers::{Time, Timer, millis};
 use crate::wire::Phase;
 
@@ -71,6 +72,8 @@ pub(crate) struct Peering {
     pub(super) has_pending_members: bool,
     /// Members that an earlier release has only counted, and that have not appeared in the link map.
     pub(super) unnamed_member_count: usize,
+    /// The stored members that have a removal and are not in the link map.
+    pub(super) unlisted_members: BTreeMap<NodeId, StoredMember>,
     pub(super) purged_addresses: Vec<SocketAddr>,
     /// Addresses that were stored at the start and belong to no member of the link map.
     pub(super) unmet_addresses: Vec<SocketAddr>,
@@ -98,8 +101,10 @@ impl Peering {
             dials: BTreeMap::new(),
             unmet_addresses: contacts.others.clone(),
             purged_addresses: contacts.purged.clone(),
-            has_pending_members: !contacts.is_sole_member()
-                || contacts.members.iter().any(|member| member.removed_version_end.is_some()),
+            has_pending_members: !contacts.is_sole_member() || contacts.members.iter().any(StoredMember::is_removed),
+            unlisted_members: (contacts.members.iter().filter(|member| member.removal.is_some()))
+                .map(|member| (NodeId::from_name(&member.record.node), member.to_stored_fields()))
+                .collect(),
             unnamed_member_count: if contacts.members.is_empty() { contacts.alive_count } else { 0 },
             contacts,
             searched_at: None,

@@ -12,7 +12,7 @@ use crate::data::gaps::GAP_KIND_MODULUS;
 use crate::data::label::{NodeId, is_label};
 use crate::encoding::count_encoded_bytes;
 use crate::environment::Environment;
-use crate::limits::{MAX_LINKS, SAVED_SEQUENCE_STEP, SEQUENCE_JUMP, SEQUENCE_LIMIT};
+use crate::limits::{MAX_LINKS, SEQUENCE_JUMP, SEQUENCE_LIMIT};
 use crate::rate_limiter::Rate;
 use crate::rejection::{InputError, RejectionReason};
 use crate::timers::{NEVER, Time, Timer, millis};
@@ -43,8 +43,6 @@ pub type RecordInterner = Box<dyn Fn(LinkRecord) -> Arc<LinkRecord> + Send + Syn
 pub(crate) struct OwnRecordState {
     /// A field other than the links has changed.
     is_outdated: bool,
-    /// See [`Topology::skip_own_sequence`].
-    skips_sequence: bool,
     pub pacing: RecordPacing,
     /// The incarnation of the last other process whose record this node jumped above.
     duplicate_incarnation: Option<u64>,
@@ -71,6 +69,8 @@ pub(crate) enum EntryKind {
     Outdated,
     /// It has this node's name: it is its own, an earlier process's, or that of a live process with the same name.
     Own,
+    /// Only its removal is later than the one held.
+    Removal(OwnerIndex),
     Update(OwnerIndex),
     /// The member is in another region now.
     Moved(OwnerIndex),
@@ -119,11 +119,6 @@ impl Topology {
             let record = LinkRecord { sequence: own.sequence.max(epoch_start), ..LinkRecord::clone(own) };
             self.members.replace_record(env.own_index, record.into());
         }
-    }
-
-    /// Makes peers save the sequence of the next record, so that it outranks a marker of the last one after their restart.
-    pub(crate) fn skip_own_sequence(&mut self) {
-        self.own_record.skips_sequence = true;
     }
 
     /// Issues a record soon even if the links are unchanged.
@@ -193,14 +188,13 @@ impl Topology {
         }
         pacing.clear_change(Some(cx.env.now));
         self.own_record.is_outdated = false;
-        let step = if std::mem::take(&mut self.own_record.skips_sequence) { 2 * SAVED_SEQUENCE_STEP } else { 1 };
-        let sequence = member.record.sequence + step;
+        let sequence = member.record.sequence + 1;
         let committed_end = if drain == DrainState::default() { 0 } else { committed_end };
         let record = LinkRecord { links, drain, committed_end, sequence, ..LinkRecord::clone(&member.record) };
         self.members.replace_record(cx.env.own_index, record.into());
         cx.env.counters.issued_records += 1;
         self.schedule_update(cx.env);
-        Some(Notice::Record { origin: cx.env.id, entry: self.members[cx.env.own_index].to_map_entry(None) })
+        Some(Notice::Record { origin: cx.env.id, entry: self.members[cx.env.own_index].to_map_entry(cx.env.now, None) })
     }
 
     /// Validates an entry from a peer, and charges its member's budget if it is new.
@@ -211,12 +205,13 @@ impl Topology {
             // No process reaches these sequences, and jumping above one could make this node's own records invalid.
             return Ok(if entry.record.sequence >= SEQUENCE_LIMIT / 2 { EntryKind::Outdated } else { EntryKind::Own });
         }
-        let held = self.members.get(id).map(|member| (member.record.sequence, member.is_removed));
-        if held.is_some_and(|held| (entry.record.sequence, entry.is_removed) <= held) {
+        let held = self.members.get(id);
+        if held.is_some_and(|held| entry.record.sequence <= held.sequence && entry.removal <= held.removal) {
             return Ok(EntryKind::Outdated);
         }
         self.admit_record(env.now, id, &entry.record)?;
         Ok(match self.members.get(id) {
+            Some(member) if entry.record.sequence <= member.sequence => EntryKind::Removal(member.index),
             Some(member) if member.record.region == entry.record.region => EntryKind::Update(member.index),
             Some(member) => EntryKind::Moved(member.index),
             None => EntryKind::New,
@@ -231,14 +226,13 @@ impl Topology {
         // Most records of a healthy fleet report an RTT, which matters only to hubs and to the member's own region.
         let is_remote_report = !self.is_hub()
             && self.members[index].region != self.members[env.own_index].region
-            && (entry.is_removed, entry.death) == (self.members[index].is_removed, None)
+            && entry.death.is_none()
             && (record.incarnation, record.is_established) == (previous.incarnation, previous.is_established);
         if !(is_remote_report && self.graph.update_edges(&self.members, index, &record.links)) {
             self.graph.invalidate_record(index);
             self.schedule_update(env);
         }
         self.members.replace_record(index, (self.record_interner)(record));
-        self.members[index].is_removed = entry.is_removed;
         is_newly_established
     }
 
@@ -273,13 +267,13 @@ impl Topology {
     pub(crate) fn supersede_entry(&mut self, cx: &mut Context<'_>, entry: &MapEntry) -> Option<DuplicateName> {
         let (other, own) = (&entry.record, &self.members[cx.env.own_index]);
         let is_other_process = other.incarnation != cx.env.incarnation;
-        if other.sequence < own.record.sequence || !(is_other_process || entry.is_removed) {
+        if other.sequence < own.record.sequence || !is_other_process {
             return None;
         }
         let record = LinkRecord { sequence: other.sequence + SEQUENCE_JUMP, ..LinkRecord::clone(&own.record) };
         self.members.replace_record(cx.env.own_index, record.into());
         self.invalidate_own_record(cx);
-        (is_other_process && cx.state.is_joined()).then(|| {
+        cx.state.is_joined().then(|| {
             let is_alive = self.own_record.duplicate_incarnation.replace(other.incarnation) == Some(other.incarnation);
             DuplicateName { must_fence: is_alive && other.incarnation < cx.env.incarnation }
         })

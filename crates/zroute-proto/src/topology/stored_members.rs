@@ -17,7 +17,7 @@ impl Topology {
 
     /// Returns whether `is_connected` holds for over half of the stored members that are not removed, or none is stored.
     pub(crate) fn has_stored_majority(&self, is_connected: impl Fn(OwnerIndex) -> bool) -> bool {
-        let members = self.peering.contacts.members.iter().filter(|member| member.removed_version_end.is_none());
+        let members = self.peering.contacts.members.iter().filter(|member| !member.is_removed());
         let indexes = members.clone().filter_map(|member| self.get_index(NodeId::from_name(&member.record.node)));
         let member_count = members.count();
         member_count == 0 || 2 * indexes.filter(|index| is_connected(*index)).count() > member_count
@@ -30,20 +30,23 @@ impl Topology {
     }
 
     /// Adds the link map's removals to the stored contacts, while that map cannot replace them.
-    pub(super) fn save_removals(&mut self, env: &mut Environment, is_purged: impl Fn(OwnerIndex) -> bool) {
+    pub(super) fn save_removals(&mut self, env: &mut Environment) {
         let contacts = &mut self.peering.contacts;
-        let mut removed_count = 0;
-        for stored in contacts.members.iter_mut().filter(|stored| stored.removed_version_end.is_none()) {
+        let mut has_changed = false;
+        for stored in &mut contacts.members {
             let member = self.members.get(NodeId::from_name(&stored.record.node));
-            if let Some(member) = member.filter(|member| member.is_removed && is_purged(member.index)) {
-                (stored.record, stored.removed_version_end) = (member.record.clone(), Some(member.removed_version_end));
-                removed_count += 1;
+            if let Some(member) = member.filter(|member| member.removal > stored.removal) {
+                let member_count = contacts.member_count + usize::from(stored.is_removed());
+                contacts.member_count = member_count.saturating_sub(usize::from(member.is_removed()));
+                (stored.removal, has_changed) = (member.removal, true);
+                if member.is_removed() {
+                    stored.record = member.record.clone();
+                }
             }
         }
-        if removed_count == 0 {
+        if !has_changed {
             return;
         }
-        contacts.member_count = contacts.member_count.saturating_sub(removed_count);
         contacts.alive_count = contacts.alive_count.min(contacts.member_count);
         let own_record = &self.members[env.own_index].record;
         // The own sequence orders this disk after those of absent peers, which requires that the node has caught up.

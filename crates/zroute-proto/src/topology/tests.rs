@@ -55,7 +55,7 @@ fn graph_follows_replaced_records_and_added_and_removed_members() {
     topology.update_graph(env);
     assert_eq!(topology.get_graph().count_reachable(), 2);
 
-    topology.add_member(other, topology[peer].region, create_entry("other", "far", 1).record, false);
+    topology.add_member(other, topology[peer].region, create_entry("other", "far", 1).record);
     for _ in 0..2 {
         topology.update_graph(env);
         assert!(topology.get_graph().has_working_path(other));

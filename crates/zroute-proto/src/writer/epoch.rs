@@ -16,7 +16,7 @@ use crate::data::withdrawals::WithdrawnRows;
 use crate::limits::{SEQUENCE_LIMIT, VERSION_LIMIT};
 use crate::network::ConnectionId;
 use crate::timers::{Time, Timer, millis};
-use crate::wire::{DrainState, MapEntry, Notice, Phase};
+use crate::wire::{DrainState, MapEntry, Notice, Phase, Removal, RemovalState};
 
 /// Time after which an overdue request for recovery is repeated, possibly to another peer.
 const RECOVERY_TIMEOUT: Duration = millis(3000);
@@ -73,7 +73,7 @@ pub(super) struct EpochState {
     withdrawn_rows: WithdrawnRows,
     /// A removal of this node's name before the start has purged the rows below this version.
     removed_version_end: u64,
-    /// The same for any earlier removal too, since which the name may have run. It is 0 from the first epoch on.
+    /// The same for any earlier removal too, since which the name may have run. The next epoch resets it to 0.
     purged_version_end: u64,
     /// A snapshot to recover before the next epoch.
     recovery_snapshot: Option<Snapshot>,
@@ -103,14 +103,18 @@ impl EpochState {
     }
 }
 
-/// Unroutes the rows below `purged_version_end` if this node lacks the last change that a removal has purged. The purged
-/// changes may have stopped any of them.
-fn unroute_outdated_rows(cx: &mut Context<'_>, purged_version_end: u64) {
+/// Returns whether this node may route rows below `purged_version_end`, and lacks the last change that a removal has
+/// purged. The purged changes may have stopped any of them.
+fn has_outdated_rows(cx: &Context<'_>, purged_version_end: u64) -> bool {
     let replica = &cx.replicas[cx.env.own_index].replica;
-    if replica.epoch.min_routable_version < purged_version_end
+    replica.epoch.min_routable_version < purged_version_end
         && !replica.versions.is_empty()
         && !replica.versions.contains(purged_version_end - 1)
-    {
+}
+
+fn unroute_outdated_rows(cx: &mut Context<'_>, purged_version_end: u64) {
+    if has_outdated_rows(cx, purged_version_end) {
+        let replica = &cx.replicas[cx.env.own_index].replica;
         cx.replicas.set_own_epoch(cx.env, Epoch { min_routable_version: purged_version_end, ..replica.epoch });
         cx.replicas.commit_rows(cx.env, cx.env.own_index);
         tracing::warn!(
@@ -304,19 +308,28 @@ impl LocalWriter {
 
     /// Keeps a start from recovering the rows and the drain state that a removal of its name has purged.
     ///
-    /// `entry` is the removal's marker, or any other entry of this node's name, which repeats its version.
-    pub(crate) fn observe_removal(&mut self, cx: &mut Context<'_>, entry: &MapEntry) {
-        if cx.state.get_phase() != Phase::Joining || entry.removed_version_end > MAX_PEER_VERSION {
+    /// `entry` has this node's name, and its removal `is_new` if it is the latest so far. After the start, that only
+    /// unroutes rows which the purged changes may have stopped.
+    pub(crate) fn observe_removal(&mut self, cx: &mut Context<'_>, entry: &MapEntry, is_new: bool) {
+        let is_valid = |removal: &Removal| removal.coverage_end.max(removal.version_end) < MAX_PEER_VERSION;
+        let Some(removal) = entry.removal.filter(is_valid) else { return };
+        let is_joining = cx.state.get_phase() == Phase::Joining;
+        if !(is_joining || (is_new && has_outdated_rows(cx, removal.version_end))) {
             return;
         }
         let epochs = &mut self.epochs;
-        epochs.purged_version_end = epochs.purged_version_end.max(entry.removed_version_end);
-        epochs.min_start = epochs.min_start.max(entry.removed_version_end);
-        if !entry.is_removed {
+        epochs.purged_version_end = epochs.purged_version_end.max(removal.version_end);
+        epochs.min_start = epochs.min_start.max(removal.coverage_end + 1);
+        if !is_joining {
+            return self.request_epoch(cx);
+        }
+        if is_new && removal.state != RemovalState::Replaced {
+            epochs.removed_version_end = if removal.is_active() { removal.version_end } else { 0 };
+        }
+        if !removal.is_active() {
             return;
         }
-        epochs.removed_version_end = epochs.removed_version_end.max(entry.removed_version_end);
-        unroute_outdated_rows(cx, entry.removed_version_end);
+        unroute_outdated_rows(cx, removal.version_end);
         // Peers keep the highest drain state, so this node's own must move above the marker's.
         let drain = cx.replicas[cx.env.own_index].drain;
         if entry.record.drain > drain {

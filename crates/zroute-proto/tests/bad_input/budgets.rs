@@ -229,7 +229,7 @@ fn regions_of_purged_members_give_way_to_a_new_region() {
         fixture.send_message(HEALTHY, &Message::Entries(vec![entry.clone()]));
         fixture.run_for(0);
         assert!(fixture.node.get_member(NodeId::from_name(&node)).is_some(), "{node} was refused");
-        entry.is_removed = true;
+        entry.removal = Some(zroute_proto::wire::Removal::default());
         fixture.send_message(HEALTHY, &Message::Entries(vec![entry]));
         fixture.run_for(100);
     }

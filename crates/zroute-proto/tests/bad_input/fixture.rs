@@ -60,7 +60,7 @@ pub(crate) fn create_entry(node: &str, sequence: u64, neighbors: impl Iterator<I
         committed_end: 0,
         links,
     };
-    MapEntry { record, is_removed: false, removed_version_end: 0, death: None }
+    MapEntry { record, removal: None, removal_age_ms: None, death: None }
 }
 
 pub(crate) fn create_header(owner: usize, offset: u64, change_count: usize) -> TransactionHeader {

@@ -189,10 +189,20 @@ impl<'a> Generator<'a> {
             committed_end: self.draw_number(),
             links,
         };
-        let is_removed = self.draw();
+        let removal = self.draw_removal();
         let death =
             self.draw::<bool>().then(|| ReportedDeath { dead_for_ms: self.draw_number(), is_unverified: self.draw() });
-        MapEntry { record, is_removed, removed_version_end: self.draw_number(), death }
+        MapEntry { record, removal, removal_age_ms: self.draw::<bool>().then(|| self.draw_number()), death }
+    }
+
+    fn draw_removal(&mut self) -> Option<Removal> {
+        let states = [RemovalState::Active, RemovalState::Revoked, RemovalState::Replaced];
+        self.draw::<bool>().then(|| Removal {
+            coverage_end: self.draw_number().min(VERSION_LIMIT),
+            version_end: self.draw_number().min(VERSION_LIMIT),
+            sequence: self.choose(&[0, 1, 2, u32::MAX]),
+            state: self.choose(&states),
+        })
     }
 
     pub(crate) fn draw_datagram<'b>(&mut self, kind: u8, items: &'b [u8]) -> Datagram<'b> {
@@ -387,7 +397,7 @@ impl<'a> Generator<'a> {
                 phase: self.choose(&[Phase::Joining, Phase::CatchingUp, Phase::Ready]),
                 entries: self.draw_list(Self::draw_entry),
                 entry_stamps: self
-                    .draw_list(|generator| (generator.draw_id(), generator.draw_number(), generator.draw())),
+                    .draw_list(|generator| (generator.draw_id(), generator.draw_number(), generator.draw_removal())),
                 heads: self.draw::<bool>().then(|| self.draw_list(Self::draw_head)),
             }),
             2 => Message::EntryRequest(self.draw_list(Self::draw_id)),

@@ -136,10 +136,8 @@ fn removal_survives_a_second_loss_of_the_disk() -> TestResult {
     })
 }
 
-/// Known issue: once the name runs again, only link maps hold the end of the purged versions.
 #[test]
-#[should_panic(expected = "get_held_keys")]
-fn removal_survives_a_second_loss_of_the_disk_during_a_restart_of_all_nodes() {
+fn removal_survives_a_second_loss_of_the_disk_during_a_restart_of_all_nodes() -> TestResult {
     let forget_marker = |simulation: &mut Simulation, owner| {
         let hosts = simulation.list_running_hosts();
         simulation.apply_action(Action::Start(owner, DiskState::Empty))?;
@@ -147,7 +145,7 @@ fn removal_survives_a_second_loss_of_the_disk_during_a_restart_of_all_nodes() {
         simulation.apply_action(Action::Kill(owner))?;
         reboot_hosts(simulation, &hosts)
     };
-    check_missed_removal(forget_marker).unwrap();
+    check_missed_removal(forget_marker)
 }
 
 #[test]

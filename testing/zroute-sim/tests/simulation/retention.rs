@@ -94,6 +94,28 @@ fn peer_that_missed_a_removal_brings_no_row_back() -> TestResult {
 }
 
 #[test]
+fn removal_outlasts_the_retention_period_and_a_rolling_restart() -> TestResult {
+    let mut simulation = create_fleet(0, 30.0)?;
+    let (owner, peer) = (3, 7);
+    simulation.apply_to_hosts(&[peer, owner], Action::Kill)?;
+    simulation.run_for(seconds(15.0))?;
+    simulation.apply_action(Action::RemoveMember(0, owner))?;
+    simulation.run_for(seconds(90.0))?;
+    for host in simulation.list_running_hosts() {
+        simulation.restart_agent(host, DiskState::Current)?;
+        simulation.run_for(seconds(10.0))?;
+    }
+    simulation.apply_action(Action::DeleteTable(owner))?;
+    simulation.apply_action(Action::Start(owner, DiskState::Empty))?;
+    simulation.run_for(seconds(20.0))?;
+    simulation.apply_action(Action::KeepTable(peer))?;
+    simulation.apply_action(Action::Start(peer, DiskState::Current))?;
+    simulation.run_for(seconds(30.0))?;
+    assert!(simulation.list_hosts().iter().all(|&host| simulation.get_held_keys(host, owner).is_empty()));
+    Ok(())
+}
+
+#[test]
 fn server_under_a_removed_name_is_drained_only_if_its_own_disk_says_so() -> TestResult {
     let cases = [(DiskState::Empty, 5.0), (DiskState::Empty, 70.0), (DiskState::Current, 5.0)];
     for (disk, delay_seconds) in cases {

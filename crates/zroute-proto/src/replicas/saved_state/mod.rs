@@ -19,14 +19,13 @@ use zroute_table::{OwnerIndex, Writer};
 
 pub(super) use self::journal::encode_journal_entry;
 pub use self::migration::migrate_saved_state;
-pub(crate) use self::restore::{RESTORED_SEQUENCE, RestoredMember};
+pub(crate) use self::restore::RestoredMember;
 pub use self::restore::{can_resume_table, hide_table_of_earlier_boot};
 use super::ReplicaStore;
 use super::owner_state::{OwnerState, Readiness};
 use crate::data::archive::delete_archive;
 use crate::encoding::{append_checksum, encode_into, verify_checksum};
 use crate::environment::Environment;
-use crate::limits::SAVED_SEQUENCE_STEP;
 use crate::state::{Death, Liveness};
 use crate::timers::{Time, millis};
 use crate::wire::DrainState;
@@ -70,7 +69,8 @@ struct SavedOwner {
     death: Option<Death>,
     is_monotonic: bool,
     ahead_of_epoch: Option<u64>,
-    issued_sequence: u64,
+    /// It keeps the layout of format 2, and is never read.
+    reserved: u64,
     is_unmute_pending: bool,
     is_start_overdue: bool,
 }
@@ -91,10 +91,7 @@ fn decode_state<T: for<'a> Deserialize<'a>>(bytes: &[u8]) -> Option<T> {
 
 /// Saves `member`, with its `death` on the host's clock. The next process discards a member that is purged.
 fn save_owner(table: &mut Writer, member: &OwnerState, address: SocketAddr, death: Option<Death>) {
-    let OwnerState {
-        index, drain, undrain_end, is_monotonic, ahead_of_epoch, issued_sequence, is_unmute_pending, ..
-    } = *member;
-    let issued_sequence = issued_sequence - if member.is_alive() { issued_sequence % SAVED_SEQUENCE_STEP } else { 0 };
+    let OwnerState { index, drain, undrain_end, is_monotonic, ahead_of_epoch, is_unmute_pending, .. } = *member;
     let is_start_overdue = member.readiness == Readiness::Overdue;
     let death = death.filter(|_| member.liveness == Liveness::Dead);
     let state = SavedOwner {
@@ -104,7 +101,7 @@ fn save_owner(table: &mut Writer, member: &OwnerState, address: SocketAddr, deat
         death,
         is_monotonic,
         ahead_of_epoch,
-        issued_sequence,
+        reserved: 0,
         is_unmute_pending,
         is_start_overdue,
     };

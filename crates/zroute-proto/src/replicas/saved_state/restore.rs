@@ -1,12 +1,13 @@
 //! The start from the previous process's table. Its content is validated like a peer's input.
 
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::time::Duration;
 
 use zroute_table::{OwnerIndex, OwnerInfo, OwnerVisibility, RegionIndex, Writer};
 
 use super::journal::SavedReplica;
 use super::own_transactions::complete_own_transactions;
-use super::{FORMAT_VERSION, NodeState, SavedOwner, decode_state, encode_padded_state, load_owner};
+use super::{FORMAT_VERSION, NodeState, RUN_TIME_INTERVAL, SavedOwner, decode_state, encode_padded_state, load_owner};
 use crate::config::{Config, StartError};
 use crate::data::archive::Archive;
 use crate::data::change::Change;
@@ -20,10 +21,7 @@ use crate::replicas::ReplicaStore;
 use crate::replicas::owner_state::{OwnerState, Readiness};
 use crate::replicas::visibility::Visibility;
 use crate::state::{Death, Liveness};
-use crate::wire::LinkRecord;
-
-/// The sequence of a restored member's link record. It lists no links, and any record of the member itself replaces it.
-pub(crate) const RESTORED_SEQUENCE: u64 = 0;
+use crate::wire::{LinkRecord, RESTORED_SEQUENCE};
 
 fn load_node_state(table: &Writer) -> Option<NodeState> {
     decode_state(table.get_table_state()).filter(|state: &NodeState| state.format_version == FORMAT_VERSION)
@@ -128,6 +126,8 @@ pub(crate) struct RestoredMember {
     pub index: OwnerIndex,
     pub record: LinkRecord,
     pub death: Death,
+    /// A lower bound on the time since the previous process last changed the table.
+    pub table_age: Duration,
 }
 
 impl ReplicaStore {
@@ -257,7 +257,6 @@ impl ReplicaStore {
         (member.ahead_of_epoch, member.lost_state) = (state.ahead_of_epoch, saved.lost_state);
         (member.is_established, member.drain) = (record.is_established, record.drain);
         (member.undrain_end, member.is_unmute_pending) = (state.undrain_end, state.is_unmute_pending);
-        member.issued_sequence = state.issued_sequence;
         member.readiness = if state.is_start_overdue { Readiness::Overdue } else { Readiness::Ready };
         member.unfinished_merge = saved.unfinished_merge.filter(|_| !saved.is_loading);
         member.visibility = Visibility {
@@ -272,6 +271,7 @@ impl ReplicaStore {
             self.commit_rows(env, index);
         }
         self.update_visibility(env, index);
-        Some(RestoredMember { index, record, death: Death { as_of: env.now, dead_for } })
+        let table_age = self.saved_state.host_start_time.saturating_sub(node_state.run_time + RUN_TIME_INTERVAL);
+        Some(RestoredMember { index, record, death: Death { as_of: env.now, dead_for }, table_age })
     }
 }

@@ -1,11 +1,19 @@
 //! Removals that only some disks have.
 
-use zroute_sim::{Action, DiskState, FleetOptions, HostIndex, Simulation, Topology};
+use zroute_sim::{Action, DiskState, FleetOptions, HostIndex, Key, Simulation, Topology};
 
 use crate::support::{INITIAL_KEYS, Scenario, TestResult, run_scenario, seconds};
 
 const REMOVER: HostIndex = 0;
 const OWNER: HostIndex = 1;
+const HOLDER: HostIndex = 2;
+
+#[track_caller]
+fn assert_keys_everywhere(simulation: &Simulation, expected: &[Key]) {
+    for host in simulation.list_running_hosts() {
+        assert_eq!(simulation.get_held_keys(host, OWNER), expected, "the held keys differ on n{host}");
+    }
+}
 
 fn start_with_tables(simulation: &mut Simulation, hosts: &[HostIndex]) -> TestResult {
     simulation.apply_to_hosts(hosts, Action::KeepTable)?;
@@ -49,23 +57,156 @@ fn marker_from_before_a_rejoin_purges_no_row() -> TestResult {
     Ok(())
 }
 
-/// Known issue: the owner never sees its marker, so its sequence does not jump.
 #[test]
-#[should_panic(expected = "the rows are purged")]
-fn marker_from_the_other_side_of_a_cut_purges_no_row() {
+fn removal_on_the_other_side_of_a_cut_purges_no_later_write() -> TestResult {
+    for is_holder_restarted in [false, true] {
+        run_scenario(&[("nrt", 4)], |simulation| {
+            simulation.isolate_hosts(0, &[OWNER, HOLDER])?;
+            simulation.run_for(seconds(20.0))?;
+            simulation.apply_action(Action::RemoveMember(REMOVER, OWNER))?;
+            simulation.start_instance(OWNER, 2)?;
+            simulation.run_for(seconds(0.5))?;
+            simulation.apply_action(Action::Kill(OWNER))?;
+            if is_holder_restarted {
+                simulation.apply_action(Action::Kill(HOLDER))?;
+                start_with_tables(simulation, &[HOLDER])?;
+            }
+            simulation.run_for(seconds(10.0))?;
+            simulation.heal_paths(0)?;
+            simulation.run_for(seconds(20.0))?;
+            assert_keys_everywhere(simulation, &[0, 1, 2]);
+            simulation.apply_action(Action::Start(OWNER, DiskState::Empty))?;
+            simulation.run_for(seconds(20.0))?;
+            assert_keys_everywhere(simulation, &[0, 1, 2]);
+            Ok(())
+        })?;
+    }
+    Ok(())
+}
+
+#[test]
+fn removal_covers_earlier_writes_and_records_that_a_cut_has_hidden() -> TestResult {
     run_scenario(&[("nrt", 4)], |simulation| {
-        let holder = 2;
-        simulation.isolate_hosts(0, &[OWNER, holder])?;
+        simulation.isolate_hosts(0, &[OWNER, HOLDER])?;
         simulation.run_for(seconds(20.0))?;
-        simulation.apply_action(Action::RemoveMember(REMOVER, OWNER))?;
-        simulation.apply_to_hosts(&[OWNER, holder], Action::Kill)?;
-        start_with_tables(simulation, &[holder])?;
+        simulation.start_instance(OWNER, 2)?;
+        simulation.run_for(seconds(0.5))?;
+        kill_and_remove(simulation, &[OWNER])?;
         simulation.heal_paths(0)?;
         simulation.run_for(seconds(20.0))?;
-        assert_eq!(simulation.get_held_keys(REMOVER, OWNER), INITIAL_KEYS, "the rows are purged");
+        assert!(simulation.list_running_hosts().iter().all(|&host| simulation.find_member(host, OWNER).is_none()));
+        assert_keys_everywhere(simulation, &[]);
         Ok(())
     })
-    .unwrap();
+}
+
+#[test]
+fn peers_keep_their_copies_if_the_owner_has_returned_with_its_rows() -> TestResult {
+    run_scenario(&[("nrt", 6)], |simulation| {
+        simulation.apply_action(Action::BackUpDisk(OWNER))?;
+        simulation.stop_instance(OWNER, 0)?;
+        simulation.run_until_converged()?;
+        simulation.isolate_hosts(0, &[REMOVER, OWNER])?;
+        kill_and_remove(simulation, &[OWNER])?;
+        // Without a quorum the owner opens no epoch, so the remover fetches no new copy.
+        simulation.apply_action(Action::DeleteTable(OWNER))?;
+        simulation.apply_action(Action::Start(OWNER, DiskState::Current))?;
+        simulation.run_for(seconds(5.0))?;
+        simulation.apply_action(Action::Kill(OWNER))?;
+        simulation.run_for(seconds(15.0))?;
+        simulation.apply_action(Action::RemoveLinkFault(0))?;
+        simulation.wait_until(seconds(30.0), |simulation| {
+            assert!((HOLDER..6).all(|host| simulation.get_held_keys(host, OWNER) == INITIAL_KEYS), "a copy is purged");
+            simulation.get_held_keys(REMOVER, OWNER) == INITIAL_KEYS
+        })?;
+        simulation.apply_action(Action::DeleteTable(OWNER))?;
+        simulation.apply_action(Action::Start(OWNER, DiskState::Old))?;
+        simulation.run_for(seconds(30.0))?;
+        assert!(simulation.is_routed_everywhere(OWNER, &[1]));
+        Ok(())
+    })
+}
+
+#[test]
+fn outdated_removal_does_not_replace_an_owner_that_has_resumed() -> TestResult {
+    run_scenario(&[("nrt", 4)], |simulation| {
+        simulation.apply_action(Action::Pause(OWNER))?;
+        simulation.run_for(seconds(20.0))?;
+        simulation.apply_action(Action::RemoveMember(REMOVER, OWNER))?;
+        simulation.run_for(seconds(5.0))?;
+        simulation.isolate_hosts(0, &[REMOVER])?;
+        simulation.apply_action(Action::Resume(OWNER))?;
+        simulation.run_for(seconds(30.0))?;
+        simulation.apply_action(Action::Kill(OWNER))?;
+        simulation.run_for(seconds(15.0))?;
+        // The next process gets the outdated removal first.
+        simulation.isolate_hosts(1, &[REMOVER, OWNER])?;
+        simulation.apply_action(Action::RemoveLinkFault(0))?;
+        simulation.apply_action(Action::DeleteTable(OWNER))?;
+        simulation.apply_action(Action::Start(OWNER, DiskState::Empty))?;
+        simulation.run_for(seconds(5.0))?;
+        simulation.heal_paths(1)?;
+        simulation.run_for(seconds(20.0))?;
+        assert_keys_everywhere(simulation, &INITIAL_KEYS);
+        Ok(())
+    })
+}
+
+#[test]
+fn running_backup_unroutes_its_rows_when_it_learns_of_a_removal() -> TestResult {
+    run_scenario(&[("nrt", 6)], |simulation| {
+        simulation.apply_action(Action::BackUpDisk(OWNER))?;
+        simulation.isolate_hosts(0, &[REMOVER, OWNER])?;
+        simulation.stop_instance(OWNER, 0)?;
+        simulation.run_for(seconds(1.0))?;
+        kill_and_remove(simulation, &[OWNER])?;
+        simulation.isolate_hosts(1, &[REMOVER])?;
+        simulation.apply_action(Action::RemoveLinkFault(0))?;
+        simulation.apply_action(Action::DeleteTable(OWNER))?;
+        simulation.apply_action(Action::Start(OWNER, DiskState::Old))?;
+        simulation.run_for(seconds(30.0))?;
+        simulation.heal_paths(1)?;
+        simulation.run_for(seconds(10.0))?;
+        assert!(simulation.is_routed_everywhere(OWNER, &[]));
+        Ok(())
+    })
+}
+
+/// Removes the owner after a reboot of all running nodes, and `reboot_count` more follow. Its name then returns with an
+/// empty disk, and a peer with its table.
+fn check_removal_without_copy(reboot_count: usize) -> TestResult {
+    run_scenario(&[("nrt", 5)], |simulation| {
+        let (running, absent) = ([REMOVER, 2, 3], 4);
+        let reboot_running_hosts = |simulation: &mut Simulation| {
+            simulation.apply_to_hosts(&running, Action::Reboot)?;
+            simulation.apply_to_hosts(&running, |host| Action::Start(host, DiskState::Current))?;
+            simulation.run_for(seconds(30.0))
+        };
+        simulation.run_for(seconds(2.0))?;
+        simulation.apply_to_hosts(&[absent, OWNER], Action::Kill)?;
+        reboot_running_hosts(simulation)?;
+        simulation.apply_action(Action::RemoveMember(REMOVER, OWNER))?;
+        simulation.run_for(seconds(5.0))?;
+        (0..reboot_count).try_for_each(|_| reboot_running_hosts(simulation))?;
+        simulation.apply_action(Action::DeleteTable(OWNER))?;
+        simulation.apply_action(Action::Start(OWNER, DiskState::Empty))?;
+        simulation.run_for(seconds(20.0))?;
+        start_with_tables(simulation, &[absent])?;
+        assert_keys_everywhere(simulation, &[]);
+        Ok(())
+    })
+}
+
+#[test]
+fn removal_by_a_node_without_a_copy_covers_that_of_an_absent_peer() -> TestResult {
+    check_removal_without_copy(0)
+}
+
+/// Known issue K147: no disk has the age of a removal, so the copy may be later than it.
+#[test]
+#[should_panic(expected = "the held keys differ")]
+fn removal_by_a_node_without_a_copy_survives_a_second_reboot_of_all_nodes() {
+    check_removal_without_copy(1).unwrap();
 }
 
 /// Removes `removed` while `absent` are down, stops all nodes, and starts each group of `start_order` in turn.

@@ -1,0 +1,70 @@
+//! An operator's removal of a member, which names the copies of its rows that it purges.
+//!
+//! Each name has at most one. It is independent of the member's link record, and the greater of two values wins, so
+//! every node and disk converges on the same one in any order.
+
+use serde::{Deserialize, Serialize};
+
+use super::version_set::{Coverage, deserialize_version_end};
+
+/// What has become of a removed member.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum RemovalState {
+    /// The member is purged wherever it is dead.
+    #[default]
+    Active,
+    /// The member has outlived the removal with rows of its own, so all copies stay.
+    Revoked,
+    /// A process without any covered version has taken the name. It must not recover rows from a covered copy.
+    Replaced,
+}
+
+/// The last removal of a name. The order of the fields is that of the merge.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Removal {
+    /// It covers the copies with neither an epoch nor an end of versions above this one.
+    #[serde(deserialize_with = "deserialize_version_end")]
+    pub coverage_end: u64,
+    /// The end of the versions that it has purged, or 0.
+    #[serde(deserialize_with = "deserialize_version_end")]
+    pub version_end: u64,
+    /// It rises with each removal of the name, and each return of the member with its rows.
+    pub sequence: u32,
+    /// What has become of the member.
+    pub state: RemovalState,
+}
+
+impl Removal {
+    /// Returns an active removal that outranks `previous`.
+    pub(crate) fn create_next(previous: Option<Self>) -> Self {
+        previous.map_or_else(Self::default, |previous| Self {
+            sequence: previous.sequence.saturating_add(1),
+            state: RemovalState::Active,
+            ..previous
+        })
+    }
+
+    /// Returns what a process under the name, which holds `own`, makes of this removal.
+    pub(crate) fn end_by_owner(self, own: &Coverage) -> Self {
+        let first_version = own.versions.iter().next().unwrap_or(own.epoch);
+        if own.get_end() == 0 || (1..first_version).contains(&self.coverage_end) {
+            return Self { state: RemovalState::Replaced, ..self };
+        }
+        // This outranks each extension and replacement by a node that has yet to learn of the return.
+        let coverage_end = self.coverage_end.max(own.get_end());
+        Self { coverage_end, state: RemovalState::Revoked, ..Self::create_next(Some(self)) }
+    }
+
+    pub(crate) fn is_active(self) -> bool {
+        self.state == RemovalState::Active
+    }
+
+    /// Returns this removal, extended so that it covers `copy`.
+    pub(crate) fn extend_to(self, copy: &Coverage) -> Self {
+        Self {
+            coverage_end: self.coverage_end.max(copy.get_end()),
+            version_end: self.version_end.max(copy.versions.get_end()),
+            ..self
+        }
+    }
+}

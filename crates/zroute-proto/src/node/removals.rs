@@ -1,0 +1,63 @@
+//! Applies [`Removal`]s. One covers the copies that were complete when the operator made it, and purges no other.
+
+use zroute_table::OwnerIndex;
+
+use super::Node;
+use crate::data::removal::{Removal, RemovalState};
+use crate::timers::Timer;
+use crate::topology::Topology;
+use crate::wire::{MapEntry, Notice};
+
+impl Node {
+    /// Removes a dead member on this node's own authority.
+    pub(super) fn issue_removal(&mut self, index: OwnerIndex) {
+        let held = self.replicas[index].get_recoverable_coverage();
+        let removal = Removal::create_next(self.topology[index].removal).extend_to(&held);
+        self.topology.merge_removal(&mut self.env, index, Some(removal), Some(0));
+        self.flood_entry(index);
+    }
+
+    /// Applies a member's removal to this node's copy of its rows, if the member is dead.
+    ///
+    /// An active removal that remains so leaves the purge to the next update of liveness.
+    pub(super) fn apply_removal(&mut self, index: OwnerIndex) {
+        if self.replicas[index].is_alive() {
+            return;
+        }
+        let held = self.replicas[index].get_recoverable_coverage();
+        self.topology.observe_copy(self.env.now, index, held.get_end());
+        let member = &self.topology[index];
+        let Some(removal) = member.removal.filter(|removal| removal.state != RemovalState::Revoked) else { return };
+        let is_covered = held.get_end() <= removal.coverage_end || member.is_copy_older_than_removal();
+        let revised = match is_covered {
+            true => removal.extend_to(&held),
+            false => Removal { state: removal.state.max(RemovalState::Revoked), ..removal },
+        };
+        if self.topology.revise_removal(&mut self.env, index, revised) && self.get_state().is_joined() {
+            self.flood_entry(index);
+        }
+        if is_covered && removal.state == RemovalState::Replaced && held.epoch != 0 {
+            // The new process may count as alive from the next update on, and would then be offered the copy.
+            self.replicas.purge_rows(&mut self.env, index);
+            self.env.timers.schedule(Timer::Liveness, self.env.now);
+        }
+    }
+
+    /// Merges the removal in an `entry` of this node's name, and ends it if it is active.
+    pub(super) fn handle_own_removal(&mut self, entry: &MapEntry) {
+        let index = self.env.own_index;
+        let is_new = self.topology.merge_removal(&mut self.env, index, entry.removal, entry.removal_age_ms);
+        self.with_writer(|writer, cx| writer.observe_removal(cx, entry, is_new));
+        if let Some(removal) = entry.removal.filter(|removal| is_new && removal.state != RemovalState::Revoked) {
+            let ended = removal.end_by_owner(&self.replicas[index].replica.get_coverage());
+            if self.topology.revise_removal(&mut self.env, index, ended) {
+                self.with_topology(Topology::invalidate_own_record);
+            }
+        }
+    }
+
+    fn flood_entry(&mut self, index: OwnerIndex) {
+        let entry = self.topology[index].to_map_entry(self.env.now, self.detector.report_death(self.env.now, index));
+        self.flood_notice(&Notice::Record { origin: self.env.id, entry }, self.env.id, None);
+    }
+}
