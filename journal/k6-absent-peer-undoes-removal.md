@@ -33,3 +33,4 @@ simulator's checkers now let a row vanish if a removal has purged it and its own
 
 **Third fix.** Every disk now keeps [the removal](k146-outdated-removal-marker.md#one-value-for-each-removal), also after the name has returned and after the member has left the link map.
 That test now passes, as does `removal_outlasts_the_retention_period_and_a_rolling_restart`. It costs about 300 bytes of `members.json` for each of the last 1,024 removals.
+A peer that had only paused kept its copy, since it presumed the name alive. `paused_peer_returns_no_row_to_a_replacement_that_has_lost_its_disk_too` shows that.

@@ -17,11 +17,12 @@ impl Node {
         self.flood_entry(index);
     }
 
-    /// Applies a member's removal to this node's copy of its rows, if the member is dead.
+    /// Applies a member's removal to this node's copy of its rows.
     ///
-    /// An active removal that remains so leaves the purge to the next update of liveness.
+    /// An active one applies only while the member is dead, and leaves the purge to the next update of liveness.
     pub(super) fn apply_removal(&mut self, index: OwnerIndex) {
-        if self.replicas[index].is_alive() {
+        let is_alive = self.replicas[index].is_alive();
+        if is_alive && self.topology[index].is_removed() {
             return;
         }
         let held = self.replicas[index].get_recoverable_coverage();
@@ -37,8 +38,12 @@ impl Node {
             self.flood_entry(index);
         }
         if is_covered && removal.state == RemovalState::Replaced && held.epoch != 0 {
-            // The new process may count as alive from the next update on, and would then be offered the copy.
+            // It cannot wait for an update of liveness, since the new process would recover the copy meanwhile.
             self.replicas.purge_rows(&mut self.env, index);
+            if is_alive {
+                let now = self.env.now;
+                self.replicas.mark_alive(&mut self.env, index, now);
+            }
             self.env.timers.schedule(Timer::Liveness, self.env.now);
         }
     }

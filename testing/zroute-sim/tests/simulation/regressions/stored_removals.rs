@@ -172,6 +172,26 @@ fn running_backup_unroutes_its_rows_when_it_learns_of_a_removal() -> TestResult 
     })
 }
 
+#[test]
+fn paused_peer_returns_no_row_to_a_replacement_that_has_lost_its_disk_too() -> TestResult {
+    run_scenario(&[("nrt", 5)], |simulation| {
+        simulation.apply_action(Action::Pause(HOLDER))?;
+        kill_and_remove(simulation, &[OWNER])?;
+        for _ in 0..2 {
+            simulation.apply_action(Action::DeleteTable(OWNER))?;
+            simulation.restart_agent(OWNER, DiskState::Empty)?;
+            simulation.run_for(seconds(20.0))?;
+        }
+        simulation.apply_action(Action::Resume(HOLDER))?;
+        simulation.run_for(seconds(30.0))?;
+        assert_keys_everywhere(simulation, &[]);
+        simulation.start_instance(OWNER, 2)?;
+        simulation.run_for(seconds(2.0))?;
+        assert!(simulation.is_routed_everywhere(OWNER, &[2]));
+        Ok(())
+    })
+}
+
 /// Removes the owner after a reboot of all running nodes, and `reboot_count` more follow. Its name then returns with an
 /// empty disk, and a peer with its table.
 fn check_removal_without_copy(reboot_count: usize) -> TestResult {
