@@ -8,7 +8,10 @@
 
 **Fix.** The upgrade now converts the tables, which name the members.
 
-**What remains.** An upgrade in which no server keeps its table. Without names, a new server cannot be told from the missing one, and a retired one cannot be removed. A stored count
-could therefore be wrong forever. It was not built.
+**Second fix.** That left an upgrade in which no server keeps its table. Without names, a new server cannot be told from the missing one, and a retired one cannot be removed,
+so a stored count could be wrong forever. But an agent that still runs the earlier release keeps dialing its former peers, and those handshakes fail with `version_mismatch`.
+Each answer to a survey now names the last such address within 60 s, unless a member has it, and `verify` counts them.
 
-**Test.** `upgrade_check_forgets_missing_server.py`, which is expected to fail with `--reboot`.
+**Cost.** A field in the survey's answer. The count is a lower bound, and includes any agent of another release that dials the fleet.
+
+**Test.** `upgrade_check_forgets_missing_server.py`, also with `--reboot`, which fails without the second fix.

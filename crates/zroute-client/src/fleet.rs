@@ -193,7 +193,7 @@ pub struct Survey {
     pub consistent: bool,
     /// Every live node, sorted by name.
     pub nodes: Vec<SurveyNode>,
-    /// Servers that were alive before this node's upgrade from 0.2.0 or earlier, and have not joined since.
+    /// A lower bound on the servers that are no members because they have missed an upgrade.
     #[serde(default)]
     pub missing_count: u64,
 }

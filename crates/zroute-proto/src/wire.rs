@@ -223,6 +223,8 @@ pub struct SurveyReport {
     pub lagging_owners: Vec<NodeId>,
     /// Owners of which both nodes have the same versions and different rows.
     pub differing_owners: Vec<NodeId>,
+    /// The address of an agent that is no member and has recently had no protocol version in common with the node.
+    pub incompatible_peer: Option<SocketAddr>,
 }
 
 /// The content of a [`Routed`] message.

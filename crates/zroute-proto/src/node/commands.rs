@@ -81,6 +81,11 @@ impl Node {
         self.sync.set_description(description);
     }
 
+    /// Reports that the agent at `address` has no protocol version in common with this one.
+    pub fn record_incompatible_peer(&mut self, now: Time, address: SocketAddr) {
+        self.sync.record_incompatible_peer(now, address);
+    }
+
     /// Asks every live member, this node included, to compare its table with this node's. Returns the survey's id.
     ///
     /// Answers arrive as [`Event::SurveyAnswer`](crate::Event::SurveyAnswer) after about two seconds. A closed connection can lose a query or an

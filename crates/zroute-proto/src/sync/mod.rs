@@ -5,6 +5,7 @@ mod anti_entropy;
 mod tests;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use zroute_table::OwnerIndex;
@@ -137,6 +138,8 @@ pub(crate) struct Synchronizer {
     surveys: Vec<PendingSurvey>,
     /// The driver's text for survey answers.
     description: String,
+    /// The last agent with which a handshake has found no common protocol version, and the time of that.
+    incompatible_peer: Option<(SocketAddr, Time)>,
 }
 
 impl Synchronizer {

@@ -1,5 +1,6 @@
 //! Comparison of the whole fleet's tables with one node's, which also works while changes are in flight.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use super::{Context, Synchronizer};
@@ -15,6 +16,8 @@ const COMPARISON_DELAY: Duration = millis(1500);
 const MAX_PENDING_HEADS: usize = 4 * zroute_table::MAX_OWNERS;
 /// Owners that a report names in each list.
 const MAX_REPORTED_OWNERS: usize = 64;
+/// Time for which reports name an agent of another protocol version. One that still runs keeps dialing its former peers.
+const INCOMPATIBLE_PEER_DURATION: Duration = millis(60_000);
 
 #[derive(Debug)]
 pub(super) struct PendingSurvey {
@@ -97,6 +100,10 @@ impl Synchronizer {
         lagging_owners.dedup();
         lagging_owners.truncate(MAX_REPORTED_OWNERS);
         differing_owners.truncate(MAX_REPORTED_OWNERS);
+        let incompatible_peer = self.incompatible_peer.filter(|&(address, time)| {
+            cx.env.now < time + INCOMPATIBLE_PEER_DURATION
+                && cx.topology.iter_members().all(|member| member.record.address != address)
+        });
 
         SurveyReport {
             description: self.description.clone(),
@@ -105,7 +112,12 @@ impl Synchronizer {
             digest: cx.replicas.compute_digest(),
             lagging_owners,
             differing_owners,
+            incompatible_peer: incompatible_peer.map(|(address, _)| address),
         }
+    }
+
+    pub(crate) fn record_incompatible_peer(&mut self, now: Time, address: SocketAddr) {
+        self.incompatible_peer = Some((address, now));
     }
 
     pub(crate) fn set_description(&mut self, description: String) {

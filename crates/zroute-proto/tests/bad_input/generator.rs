@@ -376,6 +376,7 @@ impl<'a> Generator<'a> {
                     digest: self.draw_number(),
                     lagging_owners: self.draw_list(Self::draw_id),
                     differing_owners: self.draw_list(Self::draw_id),
+                    incompatible_peer: self.draw::<bool>().then(|| get_address(NAMES[0])),
                 };
                 Payload::SurveyAnswer(self.draw_number(), Box::new(report))
             }

@@ -142,6 +142,9 @@ impl Driver {
                 }
                 TransportEvent::Closed { connection, address, reason } => {
                     peer_errors.record_close(now, address, reason);
+                    if reason == CloseReason::VersionMismatch {
+                        node.record_incompatible_peer(now, address);
+                    }
                     if reason == CloseReason::TooLarge {
                         agent.quarantine.record_rejection(
                             reason.as_str(),

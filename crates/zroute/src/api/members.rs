@@ -148,6 +148,7 @@ pub(super) async fn run_survey(
     let deadline = Instant::now() + timeout;
     let (nodes, mut answers) = agent.protocol.run_query(|driver| driver.start_survey()).await?;
     let (mut silent_nodes, mut nodes): (HashMap<_, _>, _) = (nodes, Vec::new());
+    let mut incompatible_peers = BTreeSet::new();
     let mut retry_time = Instant::now() + SURVEY_RETRY_INTERVAL;
     while !silent_nodes.is_empty() {
         let (id, report) = match timeout_at(deadline.min(retry_time), answers.recv()).await {
@@ -160,6 +161,7 @@ pub(super) async fn run_survey(
             }
             _ => break,
         };
+        incompatible_peers.extend(report.incompatible_peer);
         nodes.extend(silent_nodes.remove(&id).map(|node| zroute_client::SurveyNode {
             answered: true,
             ready: report.is_ready,
@@ -171,7 +173,8 @@ pub(super) async fn run_survey(
             ..node
         }));
     }
-    let missing_count = agent.protocol.run_query(|driver| driver.count_unnamed_members()).await?;
+    let unnamed_count = agent.protocol.run_query(|driver| driver.count_unnamed_members()).await?;
+    let missing_count = unnamed_count.max(incompatible_peers.len() as u64);
     encode_large(move || {
         nodes.extend(silent_nodes.into_values());
         nodes.sort_unstable_by(|a, b| a.node.cmp(&b.node));
