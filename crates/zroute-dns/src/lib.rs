@@ -18,5 +18,5 @@ mod zone;
 
 pub use server::{DnsServer, DnsSockets};
 pub use statistics::DnsStatistics;
-pub use tcp::MAX_TCP_CONNECTIONS;
+pub use tcp::get_tcp_connection_limit;
 pub use zone::MAX_ANSWER_INSTANCES;

@@ -12,7 +12,7 @@ use zroute_table::LastKnownReader;
 
 use crate::responder::Responder;
 use crate::statistics::{Counters, DnsStatistics};
-use crate::tcp::serve_tcp;
+use crate::tcp::{configure_listener, serve_tcp};
 use crate::udp::{configure_socket, serve_udp};
 use crate::zone::Zone;
 
@@ -58,7 +58,7 @@ impl DnsServer {
     pub fn start(sockets: DnsSockets, table: LastKnownReader, startup_timeout: Duration) -> io::Result<Self> {
         let DnsSockets { udp: socket, tcp: listener } = sockets;
         configure_socket(&socket)?;
-        listener.set_nonblocking(true)?;
+        configure_listener(&listener)?;
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let listener = {
             let _context = runtime.enter();

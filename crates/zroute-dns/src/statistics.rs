@@ -18,7 +18,7 @@ pub struct DnsStatistics {
     pub rejected_count: u64,
     /// UDP responses with the TC flag.
     pub truncated_count: u64,
-    /// TCP connections closed to stay within [`MAX_TCP_CONNECTIONS`](crate::MAX_TCP_CONNECTIONS).
+    /// TCP connections closed to stay within [`get_tcp_connection_limit`](crate::get_tcp_connection_limit).
     pub evicted_connection_count: u64,
 }
 

@@ -5,8 +5,9 @@ use std::io::{Read, Write};
 use hickory_proto::op::{Message, MessageType, OpCode, ResponseCode};
 use hickory_proto::rr::DNSClass;
 use hickory_proto::rr::RecordType::{A, AXFR, SRV};
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use proptest::prelude::*;
-use zroute_dns::{DnsSockets, MAX_TCP_CONNECTIONS};
+use zroute_dns::{DnsSockets, get_tcp_connection_limit};
 
 use crate::client::*;
 
@@ -92,10 +93,26 @@ fn pipelined_and_fragmented_tcp_requests_are_answered_in_order() {
     }
 }
 
+/// Returns a server that admits 1,024 connections, whatever the descriptor limit of the environment.
+fn start_with_descriptor_limit() -> Fixture {
+    setrlimit(Resource::RLIMIT_NOFILE, 4096, getrlimit(Resource::RLIMIT_NOFILE).unwrap().1).unwrap();
+    Fixture::start()
+}
+
+#[test]
+fn connections_that_open_together_before_their_queries_are_all_served() {
+    let fixture = start_with_descriptor_limit();
+    for mut stream in Vec::from_iter((0..500).map(|_| fixture.connect_tcp())) {
+        stream.write_all(&encode_frame(&build_query("shop", A))).unwrap();
+        assert_negative(&read_frame(&mut stream), ResponseCode::NXDomain);
+    }
+    assert_eq!(fixture.server.get_statistics().evicted_connection_count, 0);
+}
+
 #[test]
 fn idle_tcp_connections_are_evicted_and_lock_nobody_out() {
-    let fixture = Fixture::start();
-    let mut idle_streams: Vec<_> = (0..MAX_TCP_CONNECTIONS + 10).map(|_| fixture.connect_tcp()).collect();
+    let fixture = start_with_descriptor_limit();
+    let mut idle_streams: Vec<_> = (0..get_tcp_connection_limit() + 10).map(|_| fixture.connect_tcp()).collect();
     assert_negative(&fixture.exchange_tcp(&build_query("shop", A)), ResponseCode::NXDomain);
     assert_eq!(idle_streams[0].read(&mut [0]).unwrap(), 0);
     assert!(fixture.server.get_statistics().evicted_connection_count > 0);
