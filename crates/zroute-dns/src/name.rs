@@ -20,7 +20,8 @@ const PROXY_LABEL: &str = "_proxy";
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum View {
     Standard,
-    /// `_proxy.zroute.internal`: a target identifies an instance, and a name without a route has a placeholder.
+    /// `_proxy.zroute.internal`: a target identifies an instance, weights are in lowest terms, and a name without a route
+    /// has a placeholder.
     Proxy,
 }
 

@@ -116,6 +116,11 @@ fn write_placeholder(question: &AppQuestion<'_>, writer: &mut ResponseWriter) {
     }
 }
 
+/// Returns the greatest common divisor.
+fn compute_gcd(left: u16, right: u16) -> u16 {
+    if right == 0 { left } else { compute_gcd(right, left % right) }
+}
+
 struct AppRecords {
     table: LastKnownReader,
     instances: InstanceBuffer,
@@ -197,15 +202,19 @@ impl AppRecords {
         let has_ids = self.instances.len() == MAX_ANSWER_INSTANCES;
         self.written.clear();
         let (mut priority, mut previous_rank) = (0, None);
-        let max_weight = self.instances.iter().map(|instance| instance.weight).fold(1, u16::max);
-        let weight_scale = WEIGHT_SCALE.min(u16::MAX / max_weight);
+        let weights = self.instances.iter().map(|instance| instance.weight);
+        let (multiplier, divisor) = match question.view {
+            View::Standard => (WEIGHT_SCALE.min(u16::MAX / weights.fold(1, u16::max)), 1),
+            // A failure sets a server's weight in nginx to 0, and each request restores 1.
+            View::Proxy => (1, weights.fold(0, compute_gcd).max(1)),
+        };
         for instance in self.instances.iter().filter(|instance| self.written.insert(instance.address)) {
             if previous_rank.replace(instance.region_rank).is_some_and(|rank| rank != instance.region_rank) {
                 priority += 1;
             }
             let (hash, id) = (question.view.hash_target(&instance), has_ids.then_some(instance.id));
             let target = TargetName { hash, id, region: instance.region, app: question.app, view: question.view };
-            writer.add_service(priority, instance.weight * weight_scale, &target, instance.address);
+            writer.add_service(priority, instance.weight * multiplier / divisor, &target, instance.address);
             if writer.is_truncated() {
                 break;
             }

@@ -2,6 +2,7 @@
 
 use hickory_proto::op::ResponseCode::NoError;
 use hickory_proto::rr::RecordType::{A, AAAA, SRV};
+use zroute_table::State;
 
 use crate::client::*;
 
@@ -25,6 +26,19 @@ fn instances_at_one_address_have_different_targets() {
         fixture.table.stop_instance(node, id, "shop");
         assert_eq!(list_answers(&fixture.query(&target, A)), [PLACEHOLDER_IP]);
         previous_targets.push(target);
+    }
+}
+
+#[test]
+fn srv_weights_are_in_lowest_terms() {
+    let fixture = Fixture::start();
+    for (weights, expected_weights) in [([100, 100], [1, 1]), ([100, 250], [2, 5]), ([1, u16::MAX], [1, u16::MAX])] {
+        fixture.table.write_row("nrt-1", "a", "shop", "10.0.0.1:80", State::Running, weights[0]);
+        fixture.table.write_row("nrt-1", "b", "shop", "10.0.0.2:80", State::Running, weights[1]);
+        let mut weights =
+            Vec::from_iter(list_services(&fixture.query("shop._proxy", SRV)).iter().map(|srv| srv.weight));
+        weights.sort_unstable();
+        assert_eq!(weights, expected_weights);
     }
 }
 
