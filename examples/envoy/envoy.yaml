@@ -53,7 +53,8 @@ static_resources:
                             # region after every two attempts.
                             retry_policy:
                               retry_on: connect-failure
-                              num_retries: 5
+                              num_retries: 30
+                              retry_back_off: { base_interval: 0.005s, max_interval: 0.025s }
                               retry_priority:
                                 name: envoy.retry_priorities.previous_priorities
                                 typed_config:

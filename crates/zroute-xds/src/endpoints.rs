@@ -1,6 +1,7 @@
 //! An app's instances in the shape that xDS clients accept.
 
 use std::collections::{HashMap, HashSet};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::net::SocketAddr;
 
 use zroute_table::{InstanceBuffer, LastKnownReader, LookupError, Order, Query, Scope};
@@ -17,7 +18,7 @@ const METADATA_ENTRY_OVERHEAD: usize = 12;
 /// Envoy rejects a priority above 128.
 const MAX_TIERS: usize = 128;
 
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Debug, PartialEq)]
 pub(crate) struct Endpoint {
     pub(crate) weight: u16,
     pub(crate) address: SocketAddr,
@@ -80,7 +81,11 @@ pub(crate) fn read_tiers(table: &LastKnownReader, app: &str, previous: &[Tier]) 
         }
     }
     tiers.truncate(MAX_TIERS);
-    tiers.iter_mut().for_each(|tier| tier.endpoints.sort_unstable());
+    // Envoy retries in this order. Sorted by address, the instances of a failed server would be consecutive.
+    let hasher = BuildHasherDefault::<DefaultHasher>::default();
+    for tier in &mut tiers {
+        tier.endpoints.sort_by_cached_key(|endpoint| (endpoint.weight, hasher.hash_one(endpoint.address)));
+    }
     Ok(tiers)
 }
 

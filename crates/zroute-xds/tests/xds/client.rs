@@ -126,9 +126,16 @@ pub(crate) fn describe_assignment(assignment: &ClusterLoadAssignment) -> String 
     for locality in &assignment.endpoints {
         assert!(locality.load_balancing_weight.unwrap().value > 0);
         text += &format!("; {} {}", locality.priority, locality.locality.as_ref().unwrap().region);
-        text.extend(locality.lb_endpoints.iter().map(describe_endpoint));
+        text.extend(sort_strings(locality.lb_endpoints.iter().map(describe_endpoint)));
     }
     text
+}
+
+/// The order of a locality's endpoints depends on a hash.
+pub(crate) fn sort_strings(strings: impl Iterator<Item = String>) -> Vec<String> {
+    let mut strings = Vec::from_iter(strings);
+    strings.sort_unstable();
+    strings
 }
 
 fn describe_endpoint(endpoint: &LbEndpoint) -> String {

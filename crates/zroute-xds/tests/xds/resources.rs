@@ -186,6 +186,25 @@ async fn a_locality_has_the_endpoints_of_one_weight_and_the_sum_of_their_weights
 }
 
 #[tokio::test]
+async fn the_instances_of_one_server_are_not_consecutive() {
+    let table = TestTable::create();
+    for index in 0..200 {
+        let (node, address) = (format!("nrt-{}", index / 100), format!("10.0.{}.1:{}", index / 100, 8000 + index));
+        table.start_instance(&node, &format!("i{index}"), "shop", &address);
+    }
+    let server = start_server(&table);
+    let mut client = AdsClient::connect(&server).await;
+    client.subscribe(ENDPOINTS, &["shop"]);
+    let locality = client.accept::<ClusterLoadAssignment>().await.remove(0).endpoints.remove(0);
+    let is_on_first_server = Vec::from_iter(locality.lb_endpoints.iter().map(|endpoint| {
+        matches!(&endpoint.host_identifier, Some(HostIdentifier::Endpoint(host)) if host.hostname.ends_with("nrt-0"))
+    }));
+    // Envoy's route timeout allows 15 connection timeouts.
+    let max_run_length = is_on_first_server.chunk_by(|left, right| left == right).map(<[_]>::len).max().unwrap();
+    assert!(max_run_length < 15, "{max_run_length}");
+}
+
+#[tokio::test]
 async fn an_instance_keeps_its_hostname_until_it_stops() {
     let table = TestTable::create();
     table.start_instance("nrt-1", "a", "shop", "10.0.0.1:80");
@@ -196,7 +215,7 @@ async fn an_instance_keeps_its_hostname_until_it_stops() {
     let mut accept_hostnames = async || {
         let localities = client.accept::<ClusterLoadAssignment>().await.remove(0).endpoints;
         let endpoints = localities.into_iter().flat_map(|locality| locality.lb_endpoints);
-        Vec::from_iter(endpoints.map(|endpoint| match endpoint.host_identifier {
+        sort_strings(endpoints.map(|endpoint| match endpoint.host_identifier {
             Some(HostIdentifier::Endpoint(endpoint)) => endpoint.hostname,
             other => panic!("expected an endpoint, got {other:?}"),
         }))
