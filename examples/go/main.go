@@ -29,6 +29,8 @@ const maxAttempts = 4
 type router struct {
 	table     *zroute.Table
 	transport *http.Transport
+	// unpooledTransport opens a connection for each request.
+	unpooledTransport *http.Transport
 }
 
 // An attempt is the state of one request to one instance. It is in the request's context, under attemptKey.
@@ -101,6 +103,7 @@ func (r *router) RoundTrip(request *http.Request) (*http.Response, error) {
 	var failedRoutes []zroute.Route
 	var failure error
 	triedAddresses := map[netip.AddrPort]bool{}
+	transport := r.transport
 	for len(failedRoutes) < maxAttempts {
 		// Each attempt reads the table again, so a retry never goes to an instance that has stopped meanwhile.
 		route, err := r.table.PickNext(app, query, failedRoutes)
@@ -117,7 +120,7 @@ func (r *router) RoundTrip(request *http.Request) (*http.Response, error) {
 		if len(triedAddresses) > maxAttempts {
 			break
 		}
-		response, err := r.transport.RoundTrip(addressRequest(request, app, &route))
+		response, err := transport.RoundTrip(addressRequest(request, app, &route))
 		if err == nil {
 			if isStale {
 				response.Header.Set("X-Zroute-Stale", "true")
@@ -126,6 +129,8 @@ func (r *router) RoundTrip(request *http.Request) (*http.Response, error) {
 		}
 		failure = fmt.Errorf("instance %s failed: %w", route.ID(), err)
 		if errors.Is(err, errReplay) {
+			// If the request itself made the instance close the connection, it would do so on every pooled one.
+			transport = r.unpooledTransport
 			continue
 		}
 		if !canRetry(request, err) {
@@ -163,9 +168,11 @@ func main() {
 		MaxIdleConnsPerHost:   512,
 		DisableCompression:    true,
 	}
+	unpooledTransport := transport.Clone()
+	unpooledTransport.DisableKeepAlives = true
 	proxy := &httputil.ReverseProxy{
 		Rewrite:      (*httputil.ProxyRequest).SetXForwarded,
-		Transport:    &router{table, transport},
+		Transport:    &router{table, transport, unpooledTransport},
 		ErrorHandler: writeError,
 	}
 	listener, err := net.Listen("tcp", *listenAddress)
