@@ -18,6 +18,11 @@ model that tested them exhausted the source ports. `Connection: close` leaves `T
 
 nginx matches pooled connections by socket address, so no DNS answer separates two instances there. Its 1.3 s therefore count from when the old instance
 closes its listener. If that is after the stop, they add to nginx's refresh of 1 s. Only a lifetime of 0.4 s would keep the sum within 1.4 s, and that is the setting that failed.
+`keepalive_time 300ms` with `keepalive_timeout 100ms` was tried too. It passes `proxy_exhausts_source_ports.py` only because that ends after 25 s: run for 55 s, it failed
+8,993 of 16,960 requests, against none with the example's settings.
+
+The case `nginx --late` used to hold by chance, whenever no connection reached its lifetime in the last 0.5 s of the old listener. The old instance now closes its
+connections in that interval, so the case fails in every run.
 
 The row's version in the key of the Rust and Go pools would also separate two processes with one ID. It is left out because each change of a weight
 would then leave idle connections behind, and a row that its owner has written again is the same instance.

@@ -4,7 +4,8 @@ Promise (P6, docs/guarantees.md): a proxy follows a stop at most 1.4 s after its
 Trigger: instance "old" passes its address to "new" and still serves its open connections. One transaction writes both.
 Expected: "new" answers every request that starts 1.4 s later. The argument is haproxy, nginx, caddy, envoy or grpc.
 --shared first adds 64 light instances, and one that stays in the locality.
---late lets "old" accept connections for 0.9 s after its stop.
+--late lets "old" accept connections for 0.9 s after its stop. It closes the open ones after 0.6 s, so that the proxy
+reconnects in that time whatever their age.
 """
 
 import asyncio
@@ -29,6 +30,7 @@ from harness import make_upsert, report_result, wait_until
 MAX_DELAY_S = 1.4
 ADDRESS = "127.0.0.2:9100"
 proxy_name, listening_id = sys.argv[1], "old"
+transports = []
 
 
 class InstanceProtocol(BackendProtocol):
@@ -37,6 +39,7 @@ class InstanceProtocol(BackendProtocol):
     def connection_made(self, transport):
         super().connection_made(transport)
         self.body = listening_id.encode()
+        transports.append(transport)
 
 
 loop = asyncio.new_event_loop()
@@ -62,7 +65,10 @@ with create_fleet(["nrt"]) as fleet:
             [make_upsert("old", APP, "stopped", address=ADDRESS), make_upsert("new", APP, address=ADDRESS)]
         )
         deadline = time.monotonic() + MAX_DELAY_S
-        time.sleep(0.9)
+        time.sleep(0.6)
+        if "--late" in sys.argv:
+            loop.call_soon_threadsafe(lambda: [transport.close() for transport in transports])
+        time.sleep(0.3)
         listening_id = "new"
         time.sleep(3.1)
     counts = Counter(response.body for response in responses if response.start_time > deadline)
