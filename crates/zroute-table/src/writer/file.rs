@@ -64,7 +64,10 @@ pub(super) fn open_own_table(path: &Path) -> io::Result<File> {
     let file = open_previous_table(path)?.ok_or(io::ErrorKind::NotFound)?;
     let metadata = file.metadata()?;
     if metadata.uid() != rustix::process::geteuid().as_raw() || metadata.mode() & 0o022 != 0 {
-        return Err(io::Error::new(io::ErrorKind::PermissionDenied, format!("another user can write {path:?}")));
+        let (owner_id, mode) = (metadata.uid(), metadata.mode() & 0o777);
+        let message =
+            format!("another user can write {path:?}, which has the owner {owner_id} and the mode {mode:04o}");
+        return Err(io::Error::new(io::ErrorKind::PermissionDenied, message));
     }
     remove_staged_table(path)?;
     Ok(file)

@@ -65,7 +65,8 @@ impl Writer {
     /// at any instruction. Open readers are not disturbed, and the time of the last renewal stays.
     ///
     /// Everything stays as that writer left it, but its uncommitted changes other than withdrawals are rolled back. The
-    /// file's structure is validated, but not the values in rows or saved states. After an error, call [`Self::create`].
+    /// file's structure is validated, but not the values in rows or saved states. Only an error of the kind
+    /// [`InvalidData`](io::ErrorKind::InvalidData) means that the table is invalid, and calls for [`Self::create`].
     ///
     /// A table of writer format 2 is converted. Without space for that, the error has the kind
     /// [`StorageFull`](io::ErrorKind::StorageFull), and a later call continues.

@@ -44,6 +44,10 @@ struct Identity {
     node: String,
 }
 
+#[derive(Debug, thiserror::Error)]
+#[error("format {0} is not the supported {STATE_FORMAT_VERSION}")]
+struct UnsupportedFormat(u32);
+
 /// A data directory that this process has locked and that belongs to this node.
 pub(crate) struct DataDirectory {
     path: PathBuf,
@@ -65,13 +69,17 @@ impl DataDirectory {
             };
             match directory.load_state::<Identity>(IDENTITY_FILE) {
                 Ok(Some(identity)) => check_owner(identity.node)?,
-                Err(error) if is_file_damaged(&error) => {
-                    read_log_node(&directory.get_file_path(LOG_FILE)).context(LOG_FILE)?.map_or(Ok(()), check_owner)?;
+                Err(error) if error.is::<UnsupportedFormat>() => return Err(error),
+                Err(error) => {
+                    match read_log_node(&directory.get_file_path(LOG_FILE)).context(LOG_FILE)? {
+                        Some(owner) => check_owner(owner)?,
+                        None if is_file_damaged(&error) => {}
+                        None => return Err(error),
+                    }
                     // The log names the node too, so a full disk need not prevent the start.
                     let is_replaced = directory.save_state(IDENTITY_FILE, &Identity { node: node.to_owned() }).is_ok();
                     tracing::warn!(error = ?format!("{error:#}"), is_replaced, "ignoring an unreadable state file");
                 }
-                Err(error) => return Err(error),
                 Ok(None) => {
                     sync_ancestors(&directory.path)?;
                     archive_foreign_log(&directory.get_file_path(LOG_FILE), node).context(LOG_FILE)?;
@@ -99,9 +107,15 @@ impl DataDirectory {
 
     fn load_state_file<T: DeserializeOwned>(&self, file_name: &str) -> anyhow::Result<Option<StateFile<T>>> {
         let load = || {
-            let Some(bytes) = read_if_present(&self.get_file_path(file_name))? else { return Ok(None) };
+            let path = self.get_file_path(file_name);
+            let result = read_if_present(&path).or_else(|_| read_if_present(&path));
+            let Some(bytes) =
+                result.context("the file may be intact: start again, or move it away to lose its content")?
+            else {
+                return Ok(None);
+            };
             let StateFile::<Box<RawValue>> { format, content, .. } = serde_json::from_slice(&bytes)?;
-            ensure!(format == STATE_FORMAT_VERSION, "format {format} is not the supported {STATE_FORMAT_VERSION}");
+            ensure!(format == STATE_FORMAT_VERSION, UnsupportedFormat(format));
             let file = serde_json::from_slice(&bytes)?;
             self.states.lock().unwrap_or_else(PoisonError::into_inner).insert(file_name.into(), content);
             Ok(Some(file))
@@ -109,21 +123,28 @@ impl DataDirectory {
         load().with_context(|| format!("cannot read {file_name}"))
     }
 
-    /// Like [`Self::load_state`], for state that the agent can run without: an unreadable file is logged and ignored.
-    pub(super) fn load_replaceable_state<T: DeserializeOwned>(&self, file_name: &str) -> Option<T> {
-        ignore_unreadable_file(self.load_state(file_name))
+    /// Like [`Self::load_state`], but invalid content is logged and ignored. Only an I/O error is returned.
+    pub(super) fn load_valid_state<T: DeserializeOwned>(&self, file_name: &str) -> anyhow::Result<Option<T>> {
+        ignore_invalid_content(self.load_state(file_name))
     }
 
-    /// Reads [`CONTACTS_FILE`] like [`Self::load_replaceable_state`], and sets [`Contacts::is_copy`].
-    pub(super) fn load_contacts(&self) -> Option<Contacts> {
-        let file: StateFile<Contacts> = ignore_unreadable_file(self.load_state_file(CONTACTS_FILE))?;
-        let birth_time = self.get_file_path(CONTACTS_FILE).metadata().and_then(|metadata| metadata.created()).ok();
-        Some(Contacts { is_copy: file.birth_time.is_some() && file.birth_time != birth_time, ..file.content })
+    /// Like [`Self::load_state`], for state on which no route depends: any error is logged and ignored.
+    pub(super) fn load_replaceable_state<T: DeserializeOwned>(&self, file_name: &str) -> Option<T> {
+        self.load_state(file_name).inspect_err(log_ignored_file).unwrap_or_default()
+    }
+
+    /// Reads [`CONTACTS_FILE`] like [`Self::load_valid_state`], and sets [`Contacts::is_copy`].
+    pub(super) fn load_contacts(&self) -> anyhow::Result<Option<Contacts>> {
+        let Some(file) = ignore_invalid_content(self.load_state_file::<Contacts>(CONTACTS_FILE))? else {
+            return Ok(None);
+        };
+        let birth_time = self.get_file_path(CONTACTS_FILE).metadata().context(CONTACTS_FILE)?.created().ok();
+        Ok(Some(Contacts { is_copy: file.birth_time.is_some() && file.birth_time != birth_time, ..file.content }))
     }
 
     /// Durably replaces [`CONTACTS_FILE`]. After a failure, the file does not wrongly describe a fleet of one.
     pub(super) fn save_contacts(&self, contacts: &Contacts) -> io::Result<()> {
-        if !contacts.is_sole_member() && self.load_contacts().is_some_and(|stored| stored.is_sole_member()) {
+        if !contacts.is_sole_member() && matches!(self.load_contacts(), Ok(Some(stored)) if stored.is_sole_member()) {
             let path = self.get_file_path(CONTACTS_FILE);
             // If this fails, the save below still replaces the file or reports the disk's error.
             let _ = fs::remove_file(&path).and_then(|()| sync_parent_directory(&path));
@@ -200,16 +221,23 @@ pub(super) fn is_device_error(error: &io::Error) -> bool {
     matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::UCLEAN | Errno::BADMSG))
 }
 
-/// Returns whether `error` of [`DataDirectory::load_state`] means that the file's content is lost.
+/// Returns whether `error` of [`DataDirectory::load_state`] proves that the file's content is lost. No I/O error does.
 pub(super) fn is_file_damaged(error: &anyhow::Error) -> bool {
-    error.is::<serde_json::Error>() || error.downcast_ref().is_some_and(is_device_error)
+    error.is::<serde_json::Error>()
 }
 
-fn ignore_unreadable_file<T>(result: anyhow::Result<Option<T>>) -> Option<T> {
-    result.unwrap_or_else(|error| {
-        tracing::warn!(error = ?format!("{error:#}"), "ignoring an unreadable state file");
-        None
-    })
+fn log_ignored_file(error: &anyhow::Error) {
+    tracing::warn!(error = ?format!("{error:#}"), "ignoring an unreadable state file");
+}
+
+fn ignore_invalid_content<T>(result: anyhow::Result<Option<T>>) -> anyhow::Result<Option<T>> {
+    match result {
+        Err(error) if !error.is::<io::Error>() => {
+            log_ignored_file(&error);
+            Ok(None)
+        }
+        result => result,
+    }
 }
 
 /// Locks `path` until the returned file is closed or the process ends.

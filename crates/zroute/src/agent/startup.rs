@@ -16,7 +16,7 @@ use tracing_appender::non_blocking::ErrorCounter;
 use zroute_client::{ApiAddress, Status};
 use zroute_proto::log::{Damage, Replay};
 use zroute_proto::{
-    CheckUpdate, Config, Node, PROTOCOL_VERSION, Startup, can_resume_table, hide_table_of_earlier_boot,
+    CheckUpdate, Config, Contacts, Node, PROTOCOL_VERSION, Startup, can_resume_table, hide_table_of_earlier_boot,
     migrate_saved_state,
 };
 use zroute_table::{Writer, read_boot_clock};
@@ -85,6 +85,7 @@ impl PreparedAgent {
             }
             result => (result?.unwrap_or_default(), None),
         };
+        let contacts = directory.load_contacts()?;
         let (replay, corrupt_log) = replay_log(&directory.get_file_path(LOG_FILE))?;
         let (corrupt_copy_path, corruption_warning) = corrupt_log.map(|log| (log.copy_path, log.warning)).unzip();
         let log_file = LogFile::new(directory.get_file_path(LOG_FILE), corrupt_copy_path);
@@ -107,7 +108,7 @@ impl PreparedAgent {
             );
         }
         let frontends = Frontends::start(frontend_sockets, &table)?;
-        let mut node = create_node(config, boot_id, &directory, writer, replay)?;
+        let mut node = create_node(config, boot_id, contacts, writer, replay)?;
         let start_time = read_boot_clock();
         muted_nodes.iter().for_each(|name| node.set_muted(name, true));
         if has_resumed_table {
@@ -231,13 +232,15 @@ fn open_table(
             hide_table_of_earlier_boot(&mut table, boot_id);
             tracing::info!("starting without the previous table, which is of another node or boot");
         }
-        // A new table would overwrite this one, which may have the only copy of a dead owner's rows.
-        Err(error) if error.kind() == ErrorKind::StorageFull => {
-            return Err(error).context("no space to convert the table; enlarge its file system, or delete the table");
+        Err(error) if error.kind() == ErrorKind::NotFound => {}
+        Err(error) if error.kind() == ErrorKind::InvalidData => {
+            tracing::warn!(%error, "starting without the previous table");
         }
-        // Creating the table reports a file that is not a table.
-        Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::AlreadyExists) => {}
-        Err(error) => tracing::warn!(%error, "starting without the previous table"),
+        Err(error) if error.kind() == ErrorKind::AlreadyExists => return Err(error.into()),
+        // The table may be valid, and may have the only copy of a dead owner's rows.
+        Err(error) => {
+            return Err(error).context("cannot continue from the table; remove the cause, or delete the table");
+        }
     }
     Ok((Writer::create_with_capacity(path, own_row_bytes)?, lock))
 }
@@ -277,14 +280,14 @@ fn read_boot_id(settings: &Settings) -> anyhow::Result<u64> {
 fn create_node(
     config: Config,
     boot_id: u64,
-    directory: &DataDirectory,
+    contacts: Option<Contacts>,
     table: Writer,
     replay: Option<Replay>,
 ) -> anyhow::Result<Node> {
     let startup = Startup {
         table,
         replay,
-        contacts: directory.load_contacts(),
+        contacts,
         unix_time_us: get_unix_time().as_micros() as u64,
         host_time: read_boot_clock(),
         boot_id,

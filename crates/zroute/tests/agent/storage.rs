@@ -1,6 +1,7 @@
 //! The data directory through restarts, damage and a disk that is full or stalled.
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
 
 use rustix::process::{Pid, Resource, Rlimit, Signal, prlimit};
@@ -141,6 +142,33 @@ async fn unreadable_member_list_and_quarantine_do_not_prevent_a_start() {
         fs::write(agent.get_path(name), "{\"format\": 1, \"con").unwrap();
     }
     assert_eq!(agent.start_with_table(TableState::Deleted).await.get_route_ids("web").await, ["a"]);
+}
+
+#[tokio::test]
+async fn read_error_in_mutes_or_members_fails_the_start() {
+    for name in ["muted.json", "members.json"] {
+        let mut agent = TestAgent::start_single().await;
+        agent.stop(Signal::TERM).await;
+        // Every read of a directory fails with EISDIR.
+        let path = agent.get_path("data").join(name);
+        let _ = fs::remove_file(&path);
+        fs::create_dir(&path).unwrap();
+        fs::remove_file(agent.get_path("stderr")).unwrap();
+        let error = agent.get_startup_error().await;
+        assert!(error.contains(name) && error.contains("may be intact"), "{error}");
+    }
+}
+
+#[tokio::test]
+async fn group_writable_table_fails_the_start_and_is_kept() {
+    let mut agent = TestAgent::start_single().await;
+    let table_path = agent.client.get_status().await.unwrap().table_path;
+    agent.stop(Signal::TERM).await;
+    fs::set_permissions(&table_path, fs::Permissions::from_mode(0o660)).unwrap();
+    let content = fs::read(&table_path).unwrap();
+    let successor = TestAgent::new("nrt-1").with_flag("bootstrap", true).with_flag("table-path", &table_path);
+    let error = successor.get_startup_error().await;
+    assert!(error.contains("mode 0660") && fs::read(&table_path).unwrap() == content, "{error}");
 }
 
 #[tokio::test]

@@ -1,0 +1,16 @@
+# K280: one ENOMEM at a restart discarded a valid table
+
+**Found by** a model that tested the operator's procedures.
+
+**Symptom.** One failed `mmap` or `fallocate` at the restart of the only holder of a restored owner's changes lost a row and undid a stop.
+
+**Cause.** The start replaced the table after every error of `Writer::reopen` but a full file system. That included a table with the wrong
+owner or mode.
+
+**Fix.** Only the table's own validation, whose errors have the kind `InvalidData`, leads to a new table. Every other error ends the start, and
+the service manager repeats it. The special case for a full file system is gone.
+
+**Cost.** A table that another user can write needs `chmod`, `chown` or a deletion before the agent starts. It is not adopted, since its content
+is not the agent's alone.
+
+**Tests.** `transient_memory_error_discards_valid_table.py` and `group_writable_table_fails_the_start_and_is_kept`.
