@@ -16,3 +16,5 @@ commands need `jq`.
 **Tests.** `rollback_routes_drained_and_dead_instances.py`, which failed with the earlier steps, and
 `rollback_to_previous_release_never_becomes_ready.py`. Both run the runbook's own commands, for either release, and check that it refuses
 the log and leaves it unchanged.
+
+[K282](k282-rollback-undoes-stops.md) has since replaced the listing with a conversion of the log.

@@ -1,7 +1,8 @@
 """A fleet that follows the runbook's rollback to an earlier release must become ready with its rows.
 
 Trigger: the upgrade from 0.1.0, or with --previous from 0.2.0, and then the runbook's commands on every server.
-Expected: every agent is ready and routes to all instances, also after a second upgrade.
+Expected: all agents are ready within 60 s, without `bootstrap`, and 5 s later route to all instances, also after a second
+upgrade.
 """
 
 import signal

@@ -44,7 +44,7 @@ def test_three_agents_start_with_the_documented_commands(tmp_path: Path) -> None
 
 
 def test_every_command_is_documented() -> None:
-    commands = re.findall(r"^  ([a-z]+) ", subprocess.check_output(["zroute", "--help"], text=True), re.MULTILINE)
+    commands = re.findall(r"^  ([a-z][a-z-]*) ", subprocess.check_output(["zroute", "--help"], text=True), re.MULTILINE)
     page = read_page("cli.md")
     assert [name for name in commands if not re.search(rf"`(zroute )?{name}\b", page)] == ["help"]
 

@@ -5,6 +5,7 @@
 //! A frame is its payload length (8 bytes), a checksum of that length, the payload and a checksum of the payload.
 
 mod checkpoint;
+mod downgrade;
 mod reader;
 mod replay;
 
@@ -16,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3Default;
 
 pub(crate) use self::checkpoint::CheckpointWriter;
+pub use self::downgrade::{DowngradedLog, EarlierFormat, downgrade_log};
 pub use self::replay::{Replay, replay, replay_source};
 use crate::data::compression::append_block;
 use crate::data::delete_bounds::DeleteBounds;
@@ -118,6 +120,10 @@ impl From<io::Error> for LogError {
     }
 }
 
+fn encode_file_header(format_version: u32) -> Bytes {
+    append_checksum([MAGIC.as_slice(), &format_version.to_le_bytes()].concat()).into()
+}
+
 /// Appends a frame whose payload is the concatenation of `payload`.
 fn append_frame(output: &mut Vec<Bytes>, payload: Vec<Bytes>) {
     let mut hasher = Xxh3Default::new();
@@ -167,7 +173,7 @@ impl LogContent {
         let mut output = Vec::new();
         let page = self.checkpoint.map(|part| match part {
             CheckpointPart::First(checkpoint) => {
-                output.push(append_checksum([MAGIC.as_slice(), &FORMAT_VERSION.to_le_bytes()].concat()).into());
+                output.push(encode_file_header(FORMAT_VERSION));
                 encode_into(Vec::new(), &checkpoint)
             }
             CheckpointPart::Later(page) => encode_into(Vec::new(), &CheckpointPage(*page)),

@@ -20,7 +20,7 @@ use super::log_file::{archive_foreign_log, read_log_node};
 
 const STATE_FORMAT_VERSION: u32 = 1;
 const IDENTITY_FILE: &str = "identity.json";
-const LOCK_FILE: &str = "lock";
+pub(super) const LOCK_FILE: &str = "lock";
 /// Whoever can read a file can lock it, and so keep the agent from starting.
 const LOCK_FILE_MODE: u32 = 0o600;
 pub(super) const LOG_FILE: &str = "rows.log";
@@ -123,17 +123,12 @@ impl DataDirectory {
         load().with_context(|| format!("cannot read {file_name}"))
     }
 
-    /// Like [`Self::load_state`], but invalid content is logged and ignored. Only an I/O error is returned.
-    pub(super) fn load_valid_state<T: DeserializeOwned>(&self, file_name: &str) -> anyhow::Result<Option<T>> {
-        ignore_invalid_content(self.load_state(file_name))
-    }
-
     /// Like [`Self::load_state`], for state on which no route depends: any error is logged and ignored.
     pub(super) fn load_replaceable_state<T: DeserializeOwned>(&self, file_name: &str) -> Option<T> {
         self.load_state(file_name).inspect_err(log_ignored_file).unwrap_or_default()
     }
 
-    /// Reads [`CONTACTS_FILE`] like [`Self::load_valid_state`], and sets [`Contacts::is_copy`].
+    /// Reads [`CONTACTS_FILE`] and sets [`Contacts::is_copy`]. Invalid content is logged and ignored.
     pub(super) fn load_contacts(&self) -> anyhow::Result<Option<Contacts>> {
         let Some(file) = ignore_invalid_content(self.load_state_file::<Contacts>(CONTACTS_FILE))? else {
             return Ok(None);
