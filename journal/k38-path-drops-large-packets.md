@@ -19,7 +19,7 @@ If only one direction dropped large packets, the sender still heard its neighbor
 A node now ignores a link's heartbeats once it has asked for padding for 1.5 s and heard no hello. Counting only padded hellos
 killed healthy members on paths with a longer round trip, in two tests of the simulator.
 
-**What remains.** Such a path counts as cut only after up to 7 s, so the script measures 13.0 to 15.3 s of fresh routes, where a full cut takes 7 s.
+**What remained.** Such a path counts as cut only after up to 7 s, so the script measures 13.0 to 15.3 s of fresh routes, where a full cut takes 7 s.
 `--like-full-cut` shows that. Only padding every hello would remove the difference; that was not tried.
 
 **Rejected, by reasoning.**
@@ -34,3 +34,17 @@ killed healthy members on paths with a longer round trip, in two tests of the si
 
 **Tests.** `tests/faults/small_path_mtu_keeps_stopped_instance_fresh.py`, also with `--one-byte-short`, and
 `link_that_drops_only_the_largest_datagrams_stops_working`.
+
+## The remaining 7 s
+
+**Cause.** The test ran only every 5 s, whether or not a change needed the path.
+
+**Fix.** Any live data on a link, received or missed, makes the next hello ask for padding. A bulk transaction is announced there, so that covers every change.
+Heartbeats are ignored after 700 ms without a hello instead of 1.5 s. A standby link forgets its test while it is idle. The script measures 7.6 to 8.3 s in 12 runs, also in one direction.
+
+**What failed.** With only the first part, some runs took over 10 s. Testing all links after data on any changed nothing. The heartbeats had come over a standby link
+whose test dated from the start.
+
+**Cost.** A link that carries changes now has up to 2.4 kB/s of padding, computed, and its hellos are lost as often as its full-size packets. An idle link costs what it did.
+
+**Tests.** `--like-full-cut`, which was expected to fail, also with `--one-way`, and `live_data_requests_padding_until_a_padded_hello_arrives`.
