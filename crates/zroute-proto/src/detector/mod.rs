@@ -15,7 +15,7 @@ use zroute_table::{OwnerIndex, RegionIndex};
 pub use self::heartbeats::OVERDUE_LAG;
 use self::heartbeats::{Heartbeats, MemberInfo};
 use self::roles::iter_link_roles;
-use crate::durations::{PROBE_TIMEOUT, SILENCE_TIMEOUT, WITHDRAWAL_TIMEOUT, assert_ascending};
+use crate::durations::{DEATH_BOUND, PROBE_TIMEOUT, SILENCE_TIMEOUT, WITHDRAWAL_TIMEOUT, assert_ascending};
 use crate::environment::Environment;
 use crate::link::{LinkEvent, LinkSet};
 use crate::network::{ConnectionId, Network};
@@ -31,10 +31,13 @@ use crate::wire::{HeartbeatPacket, ReportedDeath};
 pub(crate) const MAX_RETURN_ANSWER_AGE: Duration = millis(2500);
 /// A node that has heard peers for this long would have heard of every member that is alive.
 const VERIFICATION_TIME: Duration = WITHDRAWAL_TIMEOUT;
+/// A dead member to which the link map still has a path keeps its last known routes up to this lag, since nodes on that
+/// path may be paused in turn. It leaves proxies the rest of [`DEATH_BOUND`] to follow.
+const MAX_UNVERIFIED_LAG: Duration = millis(13_000);
 /// Least time between two passes over the members that no update of the topology has caused.
 const MIN_LIVENESS_INTERVAL: Duration = millis(20);
 
-const _: () = assert_ascending(&[MAX_RETURN_ANSWER_AGE, WITHDRAWAL_TIMEOUT]);
+const _: () = assert_ascending(&[MAX_RETURN_ANSWER_AGE, WITHDRAWAL_TIMEOUT, MAX_UNVERIFIED_LAG, DEATH_BOUND]);
 
 /// What an update has found out about one member.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -241,8 +244,12 @@ impl FailureDetector {
             self.heartbeats.observe_path(now, index, has_working_path);
             deadline = deadline.min(self.update_member(now, index, is_reachable, &mut events));
             let member = &mut self.members[index];
-            // Delays add up along a path, so the heartbeats of a member with a working path may only be late.
-            member.is_death_unverified &= (!can_verify_deaths || has_working_path) && !entry.is_removed();
+            // Delays and pauses add up along a path, so the heartbeats of a member with one may only be late.
+            let lag = (member.is_death_unverified && is_reachable).then(|| self.heartbeats.get_lag(now, index));
+            let remaining_time = lag.flatten().and_then(|lag| MAX_UNVERIFIED_LAG.checked_sub(lag));
+            deadline = deadline.min(remaining_time.map_or(NEVER, |remaining_time| now + remaining_time));
+            let may_be_late = has_working_path || remaining_time.is_some();
+            member.is_death_unverified &= (!can_verify_deaths || may_be_late) && !entry.is_removed();
             let region_name = topology.get_regions().get_name(entry.region);
             let info = MemberInfo { index, id: entry.id, region: entry.region, region_name };
             if !is_reachable && is_purged(index) {

@@ -1,8 +1,10 @@
 //! Deaths that were late or false.
 
-use zroute_sim::{Action, DiskState, LinkEffect, LinkFault, Simulation};
+use zroute_sim::{Action, DiskState, FleetOptions, LinkEffect, LinkFault, Simulation};
 
-use crate::support::{Scenario, THREE_REGIONS, TestResult, assert_no_flaps, run_scenario, seconds};
+use crate::support::{
+    Scenario, THREE_REGIONS, TestResult, assert_no_flaps, run_configured_scenario, run_scenario, seconds,
+};
 
 #[test]
 fn witnesses_that_fail_one_after_another_do_not_delay_a_death() -> TestResult {
@@ -319,6 +321,38 @@ fn server_whose_only_chain_keeps_breaking_stays_routed_while_it_answers() -> Tes
             simulation.run_for(seconds(0.2))?;
         }
         assert_no_flaps(simulation, &[]);
+        Ok(())
+    })
+}
+
+#[test]
+fn three_consecutive_pauses_along_the_only_path_keep_the_last_known_routes() -> TestResult {
+    let regions = [("ams", 1), ("fra", 1), ("cdg", 1), ("lhr", 1)];
+    let configure = |options: &mut FleetOptions| options.forbids_masking = false;
+    run_configured_scenario(&regions, 4, configure, |simulation| {
+        form_chain(simulation)?;
+        for host in [3, 2, 1] {
+            simulation.apply_action(Action::Pause(host))?;
+            simulation.run_for(seconds(3.9))?;
+            let member = simulation.find_member(0, 3).unwrap();
+            assert!(member.is_routable || member.is_last_known, "after the pause of n{host}: {member:?}");
+            simulation.apply_action(Action::Resume(host))?;
+        }
+        simulation.wait_until(seconds(3.0), |simulation| simulation.get_routed_keys(0, 3) == [0, 1]).map(drop)
+    })
+}
+
+#[test]
+fn old_records_keep_no_last_known_route_to_a_dead_server_for_fourteen_seconds() -> TestResult {
+    let regions = [("ams", 1), ("fra", 1), ("cdg", 1), ("lhr", 1), ("waw", 1), ("arn", 1)];
+    run_scenario(&regions, |simulation| {
+        form_chain(simulation)?;
+        for host in [5, 4, 3] {
+            simulation.apply_action(Action::Kill(host))?;
+            simulation.run_for(seconds(4.4))?;
+        }
+        let member = simulation.find_member(0, 5).unwrap();
+        assert!(!member.is_routable && !member.is_last_known, "{member:?}");
         Ok(())
     })
 }
