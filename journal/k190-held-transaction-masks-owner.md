@@ -22,3 +22,5 @@ before its epoch. Neither was attempted.
 Such a change is now only late, like any other on a slow link. `held_metadata_change_removes_healthy_routes.py` fails without that.
 
 **The final fix.** [Successors](k192-held-move-of-starting-row.md#successors) replace these rules. The transaction is applied at once, so `--canary` holds too.
+
+A model that tested fd8db26 found that a stop was visible without the change of metadata or weight in its transaction. `held_stop_is_visible_without_its_metadata_change.py` holds with successors.

@@ -41,3 +41,4 @@ dead owner's rows until it returns.
 **Tests.** `held_rollback_keeps_outdated_route.py` and `held_replacement_masks_other_apps.py --canary`, which were expected to fail. `replicas/successors_tests.rs`, and two
 tests in the simulator's `regressions/later_epochs.rs`, of which one required the start to be missing and now requires it. The checker of healthy routes no longer excuses withdrawn rows.
 Two tests in `restart_tests.rs` now let the 1.5 s pass before they expect a withdrawal, and one expects a masked owner instead of an event for watchers.
+`random_faults_during_the_merge_of_a_later_epoch_violate_no_promise` adds restarts, deaths and disk losses; it passed 500 seeds.

@@ -24,3 +24,6 @@ flight. That is 2 MiB with 3,000 servers and 8 GiB, less than one write of 100,0
 **Tests.** `receiver_stores_what_owners_have_admitted_at_the_same_time`. In `tests/faults`: `rebooted_server_never_loads_admitted_rows.py`,
 `admitted_writes_exceed_receiver_budgets_for_ever.py` and `recovery_above_the_row_limit_masks_the_owner_everywhere.py`. The tests in
 `bad_input/budgets.rs` keep their bound of 1,250 rows through a setting of 625, and two tests of exact bounds have the new values.
+
+**Review by another model.** The argument for the file system holds. It does not cover the 500,000 rows, which are a chosen bound. An owner cannot refuse recovered writes, and each disk loss can add
+250,000, so enough losses exceed any bound. Without one, a faulty owner could fill every table. Reaching it takes two disk losses, each followed by new rows while all holders are out of reach.

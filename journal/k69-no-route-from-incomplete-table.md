@@ -30,3 +30,20 @@ or a death keeps that instance. SERVFAIL would not give any client the route eit
 **Tests.** `first_table_has_the_routes_of_an_owner_whose_agent_restarts` and `proxies_drop_healthy_instance_after_start_without_table.py` failed
 before the fix. `a_stale_negative_answer_differs_from_a_fresh_one_without_edns` covers the mark. `isolated_dns_denies_running_app.py` requires
 another response code, and is expected to fail.
+
+## Review by another model
+
+**The rows of the isolated agent cannot be served.** The agent has the same state whether the owner has returned or is still dead. In the second history, serving its rows would route a server again
+that was confirmed dead minutes ago, which breaks P7. The other hidden rows of a live owner may be older than a stop that this host has shown: those of a start without a table, and those
+of a load that can be rolled back. Any other rows are served as last known.
+
+**The tests that K65 reversed are right.** Each still asserts exact responses.
+
+| Earlier requirement | Verdict |
+| --- | --- |
+| DNS: SERVFAIL from a wholly stale table | It keeps a local stop routed during a cut. The part about an unready table is kept |
+| DNS, two tests: SERVFAIL for a name that never had a route | The agent cannot know what a proxy holds from before its start. The denial is marked, and the tests check the mark |
+| xDS: no response for such an app | The same. The empty assignment is unmarked, which remains a known issue |
+| xDS: a stale table adds no endpoint | No promise needs it, since last known routes include no seen stop. It would keep a local start unrouted |
+
+No code changed.

@@ -16,3 +16,6 @@ shows a version going backward in the first. Listings could agree only if no nod
 in order to start those instances elsewhere, or if replicas wrote every version to disk before showing it. Neither was built.
 
 **Test.** `tests/faults/dead_owner_rows_are_not_listed.py`, which holds with `--mute` and is expected to fail without.
+
+**Review by another model.** The argument holds, and also covers a server with a new name: an earlier process of that name may have joined through the dead owner alone, and then lost its disk.
+It does not cover a clean shutdown, at which a node could write to disk what it has shown. That was not built.

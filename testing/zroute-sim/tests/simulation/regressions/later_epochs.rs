@@ -1,6 +1,8 @@
 //! Peers that need a long merge before they can enter an owner's new epoch.
 
-use zroute_sim::{Action, ClientWrite, DiskState, FleetOptions, HostIndex, Simulation};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use zroute_sim::{Action, ClientWrite, DiskState, FleetOptions, HostIndex, Simulation, Topology};
 use zroute_table::State;
 
 use crate::support::{Scenario, TestResult, run_configured_scenario, seconds};
@@ -84,4 +86,45 @@ fn writes_between_several_restarts_are_applied_before_a_long_merge() -> TestResu
         }
         simulation.apply_action(Action::Start(OWNER, DiskState::Current)).map(drop)
     })
+}
+
+/// Applies random writes and faults while the peers of a restarted [`OWNER`] still merge, and then lets the fleet converge.
+fn run_faults_during_merge(seed: u64) -> TestResult {
+    let mut options = FleetOptions::new(seed, Topology::new(&[("syd", 1), ("ams", 2), ("gru", 2)]));
+    (options.page_limits.max_page_bytes, options.forbids_masking) = (400, false);
+    let (simulation, rng) = (&mut Simulation::new(&options), &mut StdRng::seed_from_u64(seed));
+    let hosts = simulation.list_hosts();
+    simulation.form_fleet(&hosts)?;
+    simulation.apply_action(Action::BackUpDisk(OWNER))?;
+    simulation.isolate_hosts(0, if rng.random() { &[OWNER] } else { &[OWNER, NEIGHBOR] })?;
+    simulation.commit_write(OWNER, ClientWrite::set_state(2..KEY_END, State::Running))?;
+    simulation.apply_action(Action::Kill(OWNER))?;
+    simulation.apply_action(Action::RemoveLinkFault(0))?;
+    simulation.apply_action(Action::Start(OWNER, DiskState::Current))?;
+    for _ in 0..12 {
+        let states = [None, Some(State::Stopped), Some(State::Running)];
+        let changes = [0..4, 4..8].map(|keys| (rng.random_range(keys), states[rng.random_range(0..3)]));
+        simulation.apply_action(Action::Write(OWNER, ClientWrite::Changes(changes.into())))?;
+        simulation.run_for(seconds(rng.random_range(0.0..1.5)))?;
+        let host = hosts[rng.random_range(0..hosts.len())];
+        match rng.random_range(0..12) {
+            0 => simulation.restart_agent(OWNER, DiskState::Current)?,
+            1 => simulation.restart_agent(host, DiskState::Current)?,
+            2 => simulation.apply_action(Action::ResetConnections(host)).map(drop)?,
+            _ => {}
+        }
+    }
+    simulation.apply_action(Action::Kill(OWNER))?;
+    if rng.random() {
+        simulation.run_for(seconds(20.0))?;
+        simulation.run_until_converged()?;
+    }
+    let disk = [DiskState::Current, DiskState::Old, DiskState::Empty][rng.random_range(0..3)];
+    simulation.apply_action(Action::Start(OWNER, disk))?;
+    simulation.run_until_converged().map(drop)
+}
+
+#[test]
+fn random_faults_during_the_merge_of_a_later_epoch_violate_no_promise() -> TestResult {
+    (0..40).inspect(|seed| println!("seed {seed}")).try_for_each(run_faults_during_merge)
 }
