@@ -6,7 +6,7 @@ use zroute_table::State;
 
 use super::pending::{PendingRow, PlannedTransaction};
 use super::{Context, LocalWriter, QueuedWrite, Waiter};
-use crate::data::change::{Change, Content, InvalidChange};
+use crate::data::change::{Change, Content, InvalidChange, MAX_CHANGE_BYTES};
 use crate::data::change_set::{ChangeSet, check_address_is_specified, is_within_limits};
 use crate::data::compression::BlockWriter;
 use crate::data::delete_bounds::format_marker_id;
@@ -60,11 +60,13 @@ pub(super) struct Plan {
     /// For a replacement: the hashes of its ids, and then the encoded deletes of other rows that remain to be planned.
     listed_ids: Option<HashSet<u128>>,
     deletes: Option<Bytes>,
+    /// The compressed transactions of a stop that exceeds one. They precede `changes` in the same log write.
+    full_transactions: Vec<(PlannedChanges, BlockWriter)>,
     changes: PlannedChanges,
     has_marker: bool,
     /// The marker of a replacement that fills its transaction. It follows in the same log write.
     separate_marker: Option<ChangeSet>,
-    /// The entries of `changes` for `pending_rows`.
+    /// The entries of all changes for `pending_rows`.
     rows: HashMap<u64, PendingRow>,
     block: BlockWriter,
     growth: Growth,
@@ -77,8 +79,18 @@ pub(super) struct Plan {
 }
 
 impl Plan {
+    fn count_changes(&self) -> usize {
+        self.full_transactions.iter().map(|(changes, _)| changes.change_count).sum::<usize>()
+            + self.changes.change_count
+    }
+
+    /// Returns whether the next slice of a stop may not fit in `changes`. The client sends only ids, so it cannot know.
+    fn needs_next_transaction(&self) -> bool {
+        self.is_stop && !is_within_limits(0, self.changes.count_bytes() + MAX_ATOMIC_CHANGES * MAX_CHANGE_BYTES)
+    }
+
     fn push_change(&mut self, change: &Change<'_>, row: PendingRow) {
-        let (version, offset) = (self.base.1 + self.changes.change_count as u64, self.changes.count_bytes() as u32);
+        let (version, offset) = (self.base.1 + self.count_changes() as u64, self.changes.count_bytes() as u32);
         self.rows.insert(xxh3_64(change.id.as_bytes()), PendingRow { version, offset, ..row });
         self.has_health |= change.content.is_some_and(|content| !content.health.is_empty());
         self.changes.push(change);
@@ -139,7 +151,7 @@ impl LocalWriter {
                             .iter()
                             .any(|change| blocked.changed_id_hashes.contains(&xxh3_64(change.id.as_bytes()))));
                 if is_independent
-                    && plan.changes.change_count == 0
+                    && plan.count_changes() == 0
                     && plan.invalid_change.is_none()
                     && let Some(queued) = self.queue.remove(blocked.count)
                 {
@@ -306,6 +318,14 @@ impl LocalWriter {
             ..Plan::default()
         });
         let remaining = &changes.encoded[plan.planned_bytes..];
+        if !remaining.is_empty() && plan.needs_next_transaction() {
+            if plan.block.compress_frame(plan.changes.flush_pieces()) {
+                let full_changes = std::mem::replace(&mut plan.changes, PlannedChanges::new(changes));
+                plan.full_transactions.push((full_changes, std::mem::take(&mut plan.block)));
+            }
+            self.plan = Some(plan);
+            return None;
+        }
         plan.planned_bytes += self.plan_slice(cx, &mut plan, remaining);
         let mut is_complete = plan.planned_bytes == changes.encoded.len();
         if is_complete && let Some(listed_ids) = &plan.listed_ids {
@@ -329,7 +349,7 @@ impl LocalWriter {
     fn accept_plan(&mut self, cx: &mut Context<'_>, queued: QueuedWrite, mut plan: Plan) {
         let (start, epoch) = (self.next_version, cx.replicas[cx.env.own_index].replica.epoch.start);
         let marker = plan.separate_marker.take();
-        let end = start + plan.changes.change_count as u64 + u64::from(marker.is_some());
+        let end = start + plan.count_changes() as u64 + u64::from(marker.is_some());
         let mut waiter = self.create_waiter(cx, queued);
         waiter.versions = start..end;
         if let Some((low, high)) = plan.repeated_versions.filter(|(_, high)| *high >= epoch) {
@@ -373,7 +393,8 @@ impl LocalWriter {
             return Err(WriteError::TooLarge);
         }
         let added = plan.growth.to_usage();
-        if is_admitted || (!plan.is_limited && added == Usage::default()) {
+        // A stop repeats a stopped row at most once in each process, so that needs no limit either.
+        if is_admitted || ((plan.is_stop || !plan.is_limited) && added == Usage::default()) {
             return Ok(());
         }
         let planned = self.get_planned_size(cx);
@@ -430,18 +451,15 @@ impl LocalWriter {
     fn queue_plan(
         &mut self,
         cx: &mut Context<'_>,
-        Plan { mut changes, rows, block, growth, is_limited, has_health, .. }: Plan,
+        Plan { full_transactions, changes, rows, block, growth, is_limited, has_health, .. }: Plan,
         write_time_ms: u64,
     ) {
-        if changes.change_count == 0 {
+        if rows.is_empty() {
             return;
         }
         let Growth { row_count, byte_count } = self.get_planned_size(cx);
         self.planned_size =
             Growth { row_count: row_count + growth.row_count, byte_count: byte_count + growth.byte_count };
-        let epoch = cx.replicas[cx.env.own_index].replica.epoch.start;
-        let (offset, change_count) = (self.next_version - epoch, changes.change_count as u32);
-        let header = TransactionHeader { owner: cx.env.id, epoch, offset, change_count, write_time_ms };
         if rows.len() > self.pending_rows.len() {
             for (id_hash, earlier_row) in std::mem::replace(&mut self.pending_rows, rows) {
                 self.pending_rows.entry(id_hash).or_insert(earlier_row);
@@ -449,16 +467,22 @@ impl LocalWriter {
         } else {
             self.pending_rows.extend(rows);
         }
-        self.next_version = header.get_versions().end;
-        let pieces = changes.flush_pieces();
-        let encoded = header.finish_encoding(pieces, block);
-        self.verdicts.push_changes(pieces, self.next_version, has_health);
-        self.unapplied.push(PlannedTransaction {
-            versions: header.get_versions(),
-            write_time_ms,
-            changes: pieces.clone(),
-        });
-        self.log.push(encoded, header, changes.into_stream(), !is_limited);
+        let epoch = cx.replicas[cx.env.own_index].replica.epoch.start;
+        let transactions = full_transactions.into_iter().chain([(changes, block)]);
+        for (mut changes, block) in transactions.filter(|(changes, _)| changes.change_count > 0) {
+            let (offset, change_count) = (self.next_version - epoch, changes.change_count as u32);
+            let header = TransactionHeader { owner: cx.env.id, epoch, offset, change_count, write_time_ms };
+            self.next_version = header.get_versions().end;
+            let pieces = changes.flush_pieces();
+            let encoded = header.finish_encoding(pieces, block);
+            self.verdicts.push_changes(pieces, self.next_version, has_health);
+            self.unapplied.push(PlannedTransaction {
+                versions: header.get_versions(),
+                write_time_ms,
+                changes: pieces.clone(),
+            });
+            self.log.push(encoded, header, changes.into_stream(), !is_limited);
+        }
     }
 
     pub(super) fn evict_tombstones(&mut self, cx: &mut Context<'_>) {

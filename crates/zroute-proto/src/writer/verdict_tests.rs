@@ -291,3 +291,20 @@ fn first_check_does_not_pass_a_row_whose_app_has_changed_since() {
     owner.run_for(millis(500), |_| {});
     assert_eq!(owner.get_verdict(), HealthVerdict::Unhealthy);
 }
+
+#[test]
+fn stop_that_includes_a_stopped_row_of_an_earlier_process_is_exempt_from_the_write_rate() {
+    let mut owner = TestOwner::new(create_lease());
+    owner.submit_write(Write::Stop(create_changes("a")));
+    owner.run_for(millis(200), |_| {});
+    owner.writer.epochs.first_epoch = owner.writer.next_version;
+    owner.submit_write(Write::Changes(create_changes("b")));
+    owner.run_for(millis(200), |_| {});
+    (owner.fixture.env.config.max_changes_per_second, owner.fixture.env.config.max_burst_changes) = (1, 1);
+    owner.submit_write(Write::Changes(create_changes("c")));
+    let mut ids = create_changes("a");
+    ids.push(&Change::new("b", None));
+    owner.submit_write(Write::Stop(ids));
+    owner.run_for(millis(200), |_| {});
+    assert_eq!(owner.acknowledged_count, 4);
+}
