@@ -87,9 +87,7 @@ impl TestOwner {
 
     fn submit_write(&mut self, write: Write) {
         let token = Arc::new(());
-        if let Write::Changes(changes) | Write::Replace(changes) = &write {
-            self.call_writer(|writer, cx| writer.renew_leases(cx, changes.clone(), Arc::downgrade(&token)));
-        }
+        self.call_writer(|writer, cx| writer.renew_leases(cx, write.clone(), Arc::downgrade(&token)));
         self.client_tokens.push_back(token);
         self.call_writer(|writer, cx| writer.submit_write(cx, WriteId(1), write));
     }
@@ -145,15 +143,78 @@ fn lease_ends_although_the_queue_is_never_empty() {
     assert_eq!(owner.get_verdict(), HealthVerdict::Expired);
 }
 
+/// Returns the upsert of the row `other`, which has a lease.
+fn create_other_renewal() -> Write {
+    let (upsert, mut changes) =
+        (create_upsert(Health { ttl_seconds: Some(60), ..create_lease() }, |_| {}), ChangeSet::default());
+    changes.push(&Change::new("other", upsert.iter().next().unwrap().content));
+    Write::Changes(changes)
+}
+
 #[test]
-fn lease_ends_while_a_write_of_another_row_or_its_stop_waits_for_the_disk() {
-    for changes in [create_changes("b"), create_upsert(create_lease(), |row| row.state = State::Stopped as u8)] {
-        let mut owner = TestOwner { disk_delay: millis(60_000), ..TestOwner::new(create_lease()) };
-        owner.submit_write(Write::Changes(changes));
+fn lease_ends_during_a_stall_unless_its_writer_may_be_blocked() {
+    let cases: [fn(&mut TestOwner); 5] = [
+        |owner| owner.client_tokens.clear(),
+        |owner| owner.submit_write(create_other_renewal()),
+        |owner| {
+            let mut ids = ChangeSet::default();
+            ids.push(&Change::new("a", None));
+            owner.submit_write(Write::Stop(ids));
+        },
+        |owner| {
+            owner.submit_write(Write::Changes(create_upsert(create_lease(), |row| row.state = State::Stopped as u8)))
+        },
+        |owner| {
+            owner.client_tokens.clear();
+            owner.submit_write(Write::Replace(create_changes("b")));
+        },
+    ];
+    for (index, prepare) in cases.into_iter().enumerate() {
+        let mut owner = TestOwner::new(create_lease());
+        owner.submit_write(create_other_renewal());
+        owner.run_for(millis(150), |_| {});
+        owner.disk_delay = millis(60_000);
+        owner.submit_write(Write::Changes(create_changes("b")));
+        prepare(&mut owner);
+        // The renewal of `other` is answered, which frees its own token and not the oldest one.
+        let _blocked_token = owner.client_tokens.pop_front();
         owner.run_for(millis(2000), |_| {});
-        assert_eq!(owner.get_verdict(), HealthVerdict::Expired);
+        assert_eq!(owner.get_verdict(), HealthVerdict::Expired, "case {index}");
         assert!(!owner.fixture.replicas[owner.fixture.env.own_index].replica.has_gap());
     }
+}
+
+#[test]
+fn lease_does_not_age_while_the_disk_blocks_the_last_client() {
+    for write in [Write::Changes(create_changes("b")), Write::Drain(true), create_other_renewal()] {
+        let mut owner = TestOwner { disk_delay: millis(20_000), ..TestOwner::new(create_lease()) };
+        owner.submit_write(write);
+        owner.run_for(millis(20_500), |owner| assert_eq!(owner.get_verdict(), HealthVerdict::Healthy));
+        assert_eq!(owner.acknowledged_count, 1);
+        owner.run_for(millis(800), |_| {});
+        assert_eq!(owner.get_verdict(), HealthVerdict::Expired);
+    }
+}
+
+#[test]
+fn lease_ends_while_a_client_retries_a_blocked_write_and_renews_nothing() {
+    let mut owner = TestOwner { disk_delay: millis(60_000), ..TestOwner::new(create_lease()) };
+    for _ in 0..2 {
+        owner.client_tokens.clear();
+        owner.submit_write(Write::Changes(create_changes("b")));
+        owner.run_for(millis(2000), |_| {});
+    }
+    assert_eq!(owner.get_verdict(), HealthVerdict::Expired);
+}
+
+/// The owner sees the same requests as in `lease_does_not_age_while_the_disk_blocks_the_last_client`.
+#[test]
+#[should_panic(expected = "the lease has outlasted its writer")]
+fn lease_of_a_dead_writer_ends_while_the_disk_blocks_the_only_other_client() {
+    let mut owner = TestOwner { disk_delay: millis(60_000), ..TestOwner::new(create_lease()) };
+    owner.submit_write(Write::Changes(create_changes("b")));
+    owner.run_for(millis(2000), |_| {});
+    assert_eq!(owner.get_verdict(), HealthVerdict::Expired, "the lease has outlasted its writer");
 }
 
 #[test]
