@@ -6,10 +6,14 @@
 
 **Cause.** The client counts from its send, and the agent from its read. The rule had no way to shed the difference.
 
-**Fix.** The rule in docs/api.md has the client reconnect if the response takes over 1 s to begin. The agent is unchanged, and no client in this repository computes the age.
+**First fix.** The rule in docs/api.md had the client reconnect if the response took over 1 s to begin. A client without that still stayed stale.
 
-**Rejected, by reasoning.** The agent cannot measure the wait on a Unix socket or behind a proxy. A client that counted from the response would underestimate all ages if it read that late.
+**Fix.** Over TCP, `elapsed_ms` counts from the time at which the kernel received the request (`tcpi_last_data_recv`), less one tick. That is never before the
+client has sent it, so no age is too low.
 
-**Cost.** A second request after a slow response.
+**What remains.** The kernel records no such time for a Unix stream socket, and the agent cannot see a wait in a proxy. Assuming that a request has waited for the
+agent's whole pause would make ages too low, and so would a client that counts from the response. The rule to reconnect stays for those two.
 
-**Tests.** `watch_opened_during_pause_stays_stale.py`. Its client follows the new rule, and fails without the reconnect.
+**Cost.** One system call for each watch.
+
+**Tests.** `watch_opened_during_pause_stays_stale.py`, whose client does not reconnect, failed before the fix. With `--unix` it is expected to fail.

@@ -83,6 +83,22 @@ pub fn count_unacknowledged_bytes(socket: BorrowedFd<'_>) -> io::Result<usize> {
     if result < 0 { Err(io::Error::last_os_error()) } else { Ok(byte_count as usize) }
 }
 
+/// Returns the time since the TCP `socket` last received data. It may be too long by one tick of the kernel's clock.
+pub fn measure_receive_idle_time(socket: BorrowedFd<'_>) -> io::Result<std::time::Duration> {
+    // SAFETY: `tcp_info` has only integers, for which zero is valid.
+    let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
+    let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
+    // SAFETY: `TCP_INFO` stores at most `length` bytes at the given address.
+    let result = unsafe {
+        libc::getsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, libc::TCP_INFO, (&raw mut info).cast(), &raw mut length)
+    };
+    if result < 0 {
+        Err(io::Error::last_os_error())
+    } else {
+        Ok(std::time::Duration::from_millis(info.tcpi_last_data_recv.into()))
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use std::sync::atomic::Ordering;

@@ -11,7 +11,7 @@ use std::os::fd::AsFd;
 use std::pin::Pin;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::task::{Context, Poll};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::http::StatusCode;
 use futures_util::FutureExt;
@@ -33,6 +33,8 @@ const RESPONSE_PREFIX: &[u8] = b"H";
 const MAX_PROBE_POLLS: usize = 500;
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
 const END_OF_INPUT_POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// The longest tick of the kernel's clock, with `CONFIG_HZ=100`.
+const MAX_KERNEL_TICK: Duration = Duration::from_millis(10);
 
 pub(super) trait Socket: AsyncRead + AsyncWrite + AsFd + Unpin + Send + 'static {}
 
@@ -70,7 +72,8 @@ impl ConnectionState {
         if events.is_empty() || is_acknowledged || matches!(self.kind, SocketKind::Unix) {
             return Ok(Some(true));
         }
-        if self.sent_prefix_length == 0 {
+        // `100 Continue` may have taken the previous probe as its first byte, and be only partly written.
+        if self.sent_prefix_length == 0 && !self.has_unflushed_output {
             self.sent_prefix_length = rustix::io::write(&self.socket, RESPONSE_PREFIX).unwrap_or(0);
         }
         Ok(None)
@@ -97,6 +100,15 @@ impl ClientConnection {
     pub(super) fn enable_reset_on_close(&self) {
         // It fails only for a descriptor that is not a socket.
         let _ = set_socket_linger(&self.lock_state().socket, Some(Duration::ZERO));
+    }
+
+    /// Returns the earliest time at which the request is known to have reached this host, even if the agent was paused then.
+    ///
+    /// The kernel does not record that for a Unix socket.
+    pub(super) fn get_arrival_time(&self) -> Instant {
+        let idle_time = zroute_sys::measure_receive_idle_time(self.lock_state().socket.as_fd()).unwrap_or_default();
+        let now = Instant::now();
+        now.checked_sub(idle_time.saturating_sub(MAX_KERNEL_TICK)).unwrap_or(now)
     }
 
     /// Returns soon after the client has closed the connection, or its sending side.
@@ -200,9 +212,30 @@ impl AsyncWrite for ClientConnection {
 mod tests {
     use std::net::{Shutdown, TcpStream};
 
+    use tokio::io::AsyncWriteExt;
     use tokio::net::TcpListener;
 
     use super::*;
+
+    #[tokio::test]
+    async fn probe_is_not_sent_within_an_interim_response() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let client = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let (socket, _) = listener.accept().await.unwrap();
+        let mut connection = ClientConnection::new(socket, SocketKind::Tcp, Semaphore::new(0).into());
+        client.shutdown(Shutdown::Write).unwrap();
+        connection.wait_for_end_of_input().await;
+        let responses = ["HTTP/1.1 100 Continue\r\n\r\n", "HTTP/1.1 200 OK\r\n\r\n"];
+        for response in responses {
+            connection.lock_state().probe_client().unwrap();
+            let written_length = connection.write(response.as_bytes()).await.unwrap();
+            connection.lock_state().probe_client().unwrap();
+            connection.write_all(&response.as_bytes()[written_length..]).await.unwrap();
+            connection.flush().await.unwrap();
+        }
+        connection.shutdown().await.unwrap();
+        assert_eq!(io::read_to_string(client).unwrap(), responses.concat());
+    }
 
     #[tokio::test]
     async fn request_keeps_its_position_while_its_half_closed_client_is_probed() {

@@ -11,6 +11,7 @@ pub(super) mod top;
 use std::sync::Arc;
 use std::time::Instant;
 
+use axum::Extension;
 use axum::extract::State;
 use axum::response::Response;
 use serde::Deserialize;
@@ -21,6 +22,7 @@ pub(crate) use self::dispatcher::Dispatcher;
 pub(super) use self::dispatcher::DispatcherHandle;
 use self::dispatcher::Subscriber;
 use self::queue::{StatusEncoder, WatchQueue};
+use super::client_connection::ClientConnection;
 use super::error::{ApiError, ApiResult};
 use super::json::{encode_event_line, encode_member_line, write_upsert_line};
 use super::parameters::{Query, parse_optional_name};
@@ -44,12 +46,13 @@ pub(super) struct WatchParameters {
     responses((status = 200, description = "One event per line, without end", body = WatchEvent, content_type = JSON_LINES)))]
 pub(super) async fn watch_changes(
     State(api): State<Arc<ApiState>>,
+    client: Extension<ClientConnection>,
     Query(parameters): Query<WatchParameters>,
 ) -> ApiResult<Response> {
     let app = parse_optional_name("app", parameters.app)?;
     api.agent.check_ready()?;
     let (sender, response) = StreamSender::create(&api, JSON_LINES)?;
-    let watcher = Watcher { api, app, sender, request_time: Instant::now() };
+    let watcher = Watcher { api, app, sender, request_time: client.get_arrival_time() };
     tokio::spawn(async move {
         tokio::select! {
             () = watcher.run(parameters.snapshot.unwrap_or(true)) => {}

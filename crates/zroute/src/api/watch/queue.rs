@@ -85,7 +85,7 @@ impl Chunk {
 
 /// Writes the lines that differ between the watchers of one app.
 pub(super) struct StatusEncoder {
-    /// When the agent received the request.
+    /// When the request reached this host.
     pub(super) request_time: Instant,
     /// As of the last chunk that was taken.
     pub(super) table_freshness: Freshness,
