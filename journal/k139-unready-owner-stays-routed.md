@@ -22,6 +22,10 @@ The first version used 15 s, the bound for a dead server. A start's own timeouts
 
 **Cost.** One more link record for each start. The routes of an owner whose start takes over 25 s are stale until it ends.
 
+**Why a bound is unavoidable.** An unready owner can publish nothing, so a peer sees the same whether its instances run or have crashed, and whether the start
+will end or not. Any bound masks a slower healthy start, and none routes crashed instances without end. A mask of only the leased and checked rows would
+keep the route of an instance whose stop gets 503. `running_instances_stay_routed_however_long_a_start_takes` is expected to fail.
+
 **What remains.** Each peer measures the time by itself, so [its own restart](k150-peer-restart-unmasks-owner.md) can prolong that.
 
 **Tests.** `unfinished_starts.rs` in the simulator, `start_without_quorum_keeps_crashed_instances_routed.py` and `crash_loop_keeps_crashed_instance_routed.py`.

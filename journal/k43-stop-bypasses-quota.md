@@ -15,5 +15,9 @@ routed. Such writes now have limits of their own, between the owner's and the re
 unavoidable: storing the stop without its metadata would lose confirmed data after a 200, or apply a part of a refused write after a 507.
 `POST /v1/stop`, a delete, and a stop with unchanged fields always pass.
 
+A model looked for a way to end the routes of such a refused stop, and built none. Marking the rows `unhealthy` applies a part of a
+rejected update, and that verdict enlarges each row too, on a table that has no space. Accepting the write makes every peer mask all of
+the owner's healthy routes, which was the first symptom. `stop_with_reason_is_refused_at_quota.py --large` is expected to fail.
+
 **Tests.** `stop_may_grow_beyond_every_quota_but_not_beyond_what_receivers_store`. In `tests/faults`: `stop_with_metadata_bypasses_quota.py`, and
 `stop_with_reason_is_refused_at_quota.py`, which failed with the first fix.

@@ -3,7 +3,7 @@
 Promises: docs/health.md (two failed attempts make a row unhealthy), docs/concepts.md (a fresh answer's routes are running). It is K140.
 Trigger: an instance with a TCP check every 5 s stops answering. Its agent is killed and started every 2.5 s, and is ready each time.
 --refused closes the listener of a default TCP check instead, and kills the agent 150 ms after it is ready.
---control starts the agent once.
+--delete-table deletes the table at each restart. --control starts the agent once.
 Expected: within 40 s no peer has a fresh route to the instance.
 """
 
@@ -30,6 +30,8 @@ with Fleet(3) as fleet:
     while time.monotonic() < deadline and routes != []:
         if not (IS_CONTROL and owner.process):
             owner.kill()
+            if "--delete-table" in sys.argv:
+                owner.table_path.unlink(missing_ok=True)
             owner.start()
         if IS_REFUSED:
             wait_until(owner.is_ready, 20)

@@ -23,7 +23,8 @@ def run_renewals() -> None:
             with contextlib.suppress(*REQUEST_ERRORS):
                 owner.commit_changes([make_upsert(f"web-{index}", "web", ttl_seconds=3)])
         if "--own-write" in sys.argv and stall_path.exists():
-            owner.commit_changes([make_upsert("job-1", "job")])
+            with contextlib.suppress(*REQUEST_ERRORS):
+                owner.commit_changes([make_upsert("job-1", "job")])
         time.sleep(1)
 
 

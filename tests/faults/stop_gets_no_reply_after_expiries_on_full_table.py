@@ -4,9 +4,11 @@ Promise: stops need no space (crates/zroute-table/README.md) and pass every limi
 Trigger: another program fills the table's file system. Then 900 leases expire, and a client stops an unrelated row. No
 client adds anything. Expected: 200, and a fresh route for the remaining instance. Got: no reply, and stale answers.
 --control writes the 900 rows without leases.
+--lookup also expects that the acknowledged stop fits in the table, so that the owner's own lookup is fresh.
 """
 
 import os
+import sys
 import time
 
 from harness import Fleet, make_upsert, report_result
@@ -23,6 +25,6 @@ with fleet:
     fill_file_system(owner.table_path.parent)
     time.sleep(5)
     status, _ = send_changes(owner, [make_upsert("web-1", "web", "stopped")], timeout_s=20)
-    report_result(
-        status != 200, f"the stop got {status or 'no reply in 20 s'}; fresh routes: {owner.get_route_ids('web')}"
-    )
+    route_ids = owner.get_route_ids("web")
+    is_stale = "--lookup" in sys.argv and route_ids is None
+    report_result(status != 200 or is_stale, f"the stop got {status or 'no reply in 20 s'}; fresh routes: {route_ids}")

@@ -57,7 +57,7 @@ pub use node::{MemberView, Node, RemoveError, Status};
 pub use rejection::{InputError, RejectionReason};
 pub use replicas::{UnroutableReason, can_resume_table, hide_table_of_earlier_boot, migrate_saved_state};
 pub use topology::RecordInterner;
-pub use writer::{CheckTask, CheckUpdate};
+pub use writer::{CheckTask, CheckUpdate, HealthAges};
 
 pub use storage::Usage;
 pub use stored_member::StoredMember;

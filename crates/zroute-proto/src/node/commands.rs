@@ -8,7 +8,7 @@ use crate::data::label::NodeId;
 use crate::event::{DiskError, Write, WriteId};
 use crate::timers::Time;
 use crate::topology::RecordInterner;
-use crate::writer::CheckUpdate;
+use crate::writer::{CheckUpdate, HealthAges};
 
 /// Why a member was not removed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -58,6 +58,22 @@ impl Node {
     /// Returns the checks to start and to stop, in order.
     pub fn take_check_updates(&mut self) -> Vec<CheckUpdate> {
         self.writer.take_check_updates()
+    }
+
+    /// Hands over the last [`Self::export_health_ages`] of an earlier process. It must precede the first [`Self::advance`].
+    pub fn restore_health_ages(&mut self, ages: HealthAges) {
+        self.writer.restore_health_ages(ages);
+    }
+
+    /// Returns the ages to save, or `None` until the node has read its rows.
+    pub fn export_health_ages(&self) -> Option<HealthAges> {
+        self.writer.export_health_ages()
+    }
+
+    /// Reports that the first check of a passing [`CheckTask`](crate::CheckTask) begins.
+    pub fn handle_check_start(&mut self, now: Time, id: &str, generation: u64) {
+        self.observe_time(now);
+        self.with_writer(|writer, cx| writer.handle_check_start(cx, id, generation));
     }
 
     /// Reports the first result of a passing [`CheckTask`](crate::CheckTask), or a change. `None` means that it passes.

@@ -8,7 +8,6 @@ use super::Node;
 use crate::config::{Config, Contacts, MAX_STORED_ADDRESSES, StartError, Startup};
 use crate::data::label::{parse_label, parse_region};
 use crate::detector::FailureDetector;
-use crate::durations::{START_BOUND, WITHDRAWAL_TIMEOUT};
 use crate::environment::Environment;
 use crate::flood::Flooder;
 use crate::lifecycle::{Lifecycle, OwnRows};
@@ -135,14 +134,9 @@ impl Node {
         self.lifecycle.schedule_check(&mut self.env);
     }
 
-    /// Tells the peers that this process monitors its routes, once it accepts writes and has checked each routed instance.
+    /// Tells the peers that this process can end its routes, once it accepts writes.
     pub(super) fn publish_readiness(&mut self) {
-        if self.topology[self.env.own_index].record.is_ready || !self.get_state().accepts_writes() {
-            return;
-        }
-        // Slow checks alone must not mask a process that keeps running.
-        if self.writer.has_checked_all_rows() || self.env.now + WITHDRAWAL_TIMEOUT >= self.env.started_at + START_BOUND
-        {
+        if !self.topology[self.env.own_index].record.is_ready && self.get_state().accepts_writes() {
             self.with_topology(Topology::mark_ready);
         }
     }

@@ -4,6 +4,7 @@
 
 mod commit;
 mod epoch;
+mod first_checks;
 mod lease_clock;
 mod lease_times;
 mod monitor;
@@ -28,6 +29,7 @@ use bytes::Bytes;
 use self::commit::LogState;
 use self::epoch::EpochState;
 use self::lease_clock::RenewalState;
+pub use self::lease_times::HealthAges;
 pub use self::monitor::{CheckTask, CheckUpdate};
 use self::pending::{PendingRow, PlannedTransaction};
 use self::plan::{Growth, Plan};

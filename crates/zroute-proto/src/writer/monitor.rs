@@ -13,7 +13,8 @@ use std::time::Duration;
 use xxhash_rust::xxh3::xxh3_64;
 use zroute_table::{OwnerIndex, Writer};
 
-use super::lease_times::{LeaseSlot, LeaseTimes};
+use super::first_checks::{FirstChecks, compute_check_key};
+use super::lease_times::{HealthAges, LeaseSlot, LeaseTimes};
 use crate::data::change::Content;
 use crate::data::health::{CheckFailure, Health, MAX_TTL_SECONDS};
 use crate::timers::{Time, millis};
@@ -22,6 +23,8 @@ use crate::timers::{Time, millis};
 pub(super) const TICK_INTERVAL: Duration = millis(100);
 /// The most that leases age between two ticks, however long a pause has delayed the second.
 const MAX_TICK_DURATION: Duration = TICK_INTERVAL.saturating_mul(2);
+
+const MAX_CHECK_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A check that the driver is to run until a later [`CheckUpdate`] names the same row. The node holds it until then.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -36,8 +39,18 @@ pub struct CheckTask {
     pub http_path: Option<Box<str>>,
     /// The time between two checks.
     pub interval: Duration,
-    /// The row's result when the task was created. If it is `None`, the driver also reports a first result that passes.
+    /// The row's result when the task was created. If it is `None`, the driver also reports the start of the first check,
+    /// and its end.
     pub initial_failure: Option<CheckFailure>,
+    /// A restart has interrupted the first check. Its timeout continues, so it must not wait for other first checks.
+    pub is_resumed: bool,
+}
+
+impl CheckTask {
+    /// Returns the timeout of one attempt. An attempt and its confirmation fit in one interval.
+    pub fn get_timeout(&self) -> Duration {
+        (self.interval / 2).min(MAX_CHECK_TIMEOUT)
+    }
 }
 
 /// The id of a row, and the task that replaces its previous one, if any.
@@ -114,7 +127,7 @@ impl MonitoredRow {
 }
 
 /// A row with another app or address is another instance, to which no earlier result or renewal applies.
-fn hash_instance(content: &Content<'_>) -> u64 {
+pub(super) fn hash_instance(content: &Content<'_>) -> u64 {
     BuildHasherDefault::<DefaultHasher>::new().hash_one((content.app, content.address))
 }
 
@@ -138,8 +151,7 @@ pub(super) struct HealthMonitor {
     extension_time: Duration,
     /// The rows whose stored check result is outdated.
     due_ids: BTreeSet<Arc<str>>,
-    /// The rows that pass by the result of an earlier task, until their current one reports.
-    unchecked_ids: BTreeSet<Arc<str>>,
+    first_checks: FirstChecks,
     pub lease_times: LeaseTimes,
     check_updates: Vec<CheckUpdate>,
     task_count: u64,
@@ -164,6 +176,10 @@ impl HealthMonitor {
 
     pub(super) fn save_lease_times(&mut self, now: Time, table: &mut Writer, owner: OwnerIndex) {
         self.lease_times.save(now, table, owner, self.expiry_time);
+    }
+
+    pub(super) fn export_ages(&self) -> HealthAges {
+        self.lease_times.export_ages(self.expiry_time)
     }
 
     /// Renews the lease of `id`, if `content` is of the stored instance. Returns the `ttl_seconds` of a running lease.
@@ -243,25 +259,31 @@ impl HealthMonitor {
             stored.failure == Some(CheckFailure::Pending) && (is_new_instance || previous_failure != stored.failure);
         if settings != task_settings || has_restarted {
             self.task_count += 1;
-            let (generation, initial_failure) = (self.task_count, stored.failure);
-            row.failure = initial_failure;
+            self.first_checks.end_check(&mut self.lease_times, id);
+            row.failure = stored.failure;
             row.task = settings.map(|(address, http_path, interval)| {
-                CheckTask {
-                    generation,
+                let age =
+                    self.first_checks.resume_check(&mut self.lease_times, &key, compute_check_key(id, instance_hash));
+                let mut task = CheckTask {
+                    generation: self.task_count,
                     app_hash: xxh3_64(content.app.as_bytes()),
                     address,
                     http_path: http_path.map(Into::into),
                     interval,
-                    initial_failure,
+                    initial_failure: None,
+                    is_resumed: age.is_some(),
+                };
+                // One process would have ended an attempt and its confirmation by now.
+                if age >= Some(2 * task.get_timeout()) {
+                    row.failure.get_or_insert(CheckFailure::TimedOut);
                 }
-                .into()
+                task.initial_failure = row.failure;
+                task.into()
             });
             self.check_updates.push((key.clone(), row.task.clone()));
-            if row.task.is_some() && initial_failure.is_none() {
-                self.unchecked_ids.insert(key.clone());
-            } else {
-                self.unchecked_ids.remove(&key);
-            }
+        }
+        if stored.failure.is_some() {
+            self.first_checks.end_check(&mut self.lease_times, id);
         }
         update_due_ids(&mut self.due_ids, &key, &row);
         self.rows.insert(key, row);
@@ -269,7 +291,7 @@ impl HealthMonitor {
 
     pub(super) fn forget_row(&mut self, id: &str) {
         self.due_ids.remove(id);
-        self.unchecked_ids.remove(id);
+        self.first_checks.end_check(&mut self.lease_times, id);
         let Some((key, row)) = self.take_row(id) else { return };
         self.lease_times.release_slot(row.slot);
         if row.task.is_some() {
@@ -289,22 +311,30 @@ impl HealthMonitor {
             && row.task.as_ref().is_some_and(|task| task.generation == generation)
         {
             row.failure = failure;
-            self.unchecked_ids.remove(id);
+            if failure.is_none() {
+                self.first_checks.end_check(&mut self.lease_times, id);
+            }
             update_due_ids(&mut self.due_ids, key, row);
         }
     }
 
-    pub(super) fn has_all_results(&self) -> bool {
-        self.unchecked_ids.is_empty() && self.due_ids.is_empty()
+    /// Records that the first check of a passing row has begun, unless its task has been replaced.
+    pub(super) fn record_check_start(&mut self, now: Time, id: &str, generation: u64) {
+        if let Some((id, row)) = self.rows.get_key_value(id)
+            && row.task.as_ref().is_some_and(|task| task.generation == generation)
+        {
+            let key = compute_check_key(id, row.instance_hash);
+            self.first_checks.begin_check(&mut self.lease_times, id, key, self.clock.read(now));
+        }
     }
 
     pub(super) fn take_check_updates(&mut self) -> Vec<CheckUpdate> {
         std::mem::take(&mut self.check_updates)
     }
 
-    /// Returns the time of the next tick, or `None` if no lease is running.
+    /// Returns the time of the next tick, or `None` if neither a lease nor a first check is running.
     pub(super) fn get_tick_time(&self) -> Option<Time> {
-        (!self.deadlines.is_empty()).then(|| self.clock.ticked_at + TICK_INTERVAL)
+        (!self.deadlines.is_empty() || !self.first_checks.is_empty()).then(|| self.clock.ticked_at + TICK_INTERVAL)
     }
 
     /// Ages the leases by the time since the last tick, if `is_running`.

@@ -197,6 +197,24 @@ fn lease_does_not_age_while_the_disk_blocks_the_last_client() {
 }
 
 #[test]
+fn more_leases_than_one_slice_outlast_a_stall() {
+    let (mut owner, mut changes) = (TestOwner::new(create_lease()), ChangeSet::default());
+    let upsert = create_upsert(Health { ttl_seconds: Some(3), ..create_lease() }, |_| {});
+    (0..10_000).for_each(|index| changes.push(&Change::new(&index.to_string(), upsert.iter().next().unwrap().content)));
+    changes.push(&upsert.iter().next().unwrap());
+    owner.submit_write(Write::Changes(changes));
+    owner.run_for(millis(2000), |_| {});
+    assert_eq!(owner.acknowledged_count, 1);
+    owner.disk_delay = millis(60_000);
+    owner.submit_write(Write::Changes(create_changes("b")));
+    owner.run_for(millis(10_000), |_| {});
+    assert_eq!(owner.fixture.env.counters.health_verdicts, 0);
+    owner.client_tokens.clear();
+    owner.run_for(millis(8000), |_| {});
+    assert_eq!(owner.fixture.env.counters.health_verdicts, 10_001);
+}
+
+#[test]
 fn lease_ends_while_a_client_retries_a_blocked_write_and_renews_nothing() {
     let mut owner = TestOwner { disk_delay: millis(60_000), ..TestOwner::new(create_lease()) };
     for _ in 0..2 {
@@ -368,4 +386,18 @@ fn stop_that_includes_a_stopped_row_of_an_earlier_process_is_exempt_from_the_wri
     owner.submit_write(Write::Stop(ids));
     owner.run_for(millis(200), |_| {});
     assert_eq!(owner.acknowledged_count, 4);
+}
+
+#[test]
+#[should_panic(expected = "the lease of a blocked client has ended")]
+fn lease_of_a_blocked_client_continues_while_another_client_renews() {
+    let mut owner = TestOwner::new(create_lease());
+    owner.submit_write(create_other_renewal());
+    owner.run_for(millis(150), |_| {});
+    owner.disk_delay = millis(60_000);
+    owner.submit_write(Write::Changes(create_changes("b")));
+    let _blocked_token = owner.client_tokens.pop_front();
+    owner.submit_write(create_other_renewal());
+    owner.run_for(millis(2000), |_| {});
+    assert_eq!(owner.get_verdict(), HealthVerdict::Healthy, "the lease of a blocked client has ended");
 }

@@ -6,10 +6,12 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
+use xxhash_rust::xxh3::xxh3_64;
 use zroute_table::{Row, State};
 
-use super::lease_times::LeaseTimes;
-use super::monitor::{CheckUpdate, HealthMonitor, TICK_INTERVAL};
+use super::first_checks::compute_check_key;
+use super::lease_times::{HealthAges, LeaseTimes, compute_key};
+use super::monitor::{CheckUpdate, HealthMonitor, TICK_INTERVAL, hash_instance};
 use super::plan::Growth;
 use super::{Context, LocalWriter, MAX_PENDING_BYTES};
 use crate::data::change::{Change, ChangeIter, Content};
@@ -42,6 +44,8 @@ pub(super) struct VerdictState {
     /// What joins `untracked` once the transaction whose versions end at the key is applied or abandoned.
     deferred: BTreeMap<u64, Vec<(Bytes, Tracking)>>,
     tracked_epoch: u64,
+    /// What the driver has saved of an earlier process, until the monitor reads the rows.
+    restored_ages: HealthAges,
     /// A verdict waits for an uncommitted write of its row. No further write is planned, since it could be of that row too.
     pub is_awaiting_commit: bool,
     /// Verdicts have been planned since a write last left the queue.
@@ -77,6 +81,13 @@ fn get_lease_version(row: &Row<'_>) -> Option<u64> {
     let health = Health::decode(row.health);
     let is_active = row.state == State::Running && health.ttl_seconds.is_some() && !health.is_expired;
     is_active.then(|| health.write_version.unwrap_or(row.version))
+}
+
+/// Returns the key under which an earlier process may have saved the first check of `row`, if that passes.
+fn find_check_key(cx: &Context<'_>, row: Row<'_>) -> Option<u32> {
+    let content = Change::from(row).content.filter(|content| is_running(cx, row.version, content))?;
+    let health = Health::decode(row.health);
+    (health.check.is_some() && health.failure.is_none()).then(|| compute_check_key(row.id, hash_instance(&content)))
 }
 
 /// Returns what a verdict depends on.
@@ -153,18 +164,24 @@ impl LocalWriter {
     pub(super) fn track_changed_rows(&mut self, cx: &mut Context<'_>) {
         let (verdicts, epoch) = (&mut self.verdicts, cx.replicas[cx.env.own_index].replica.epoch.start);
         if self.epochs.first_epoch != 0 && verdicts.tracked_epoch == 0 {
-            let rows = cx.replicas.get_own_table(cx.env).iter_rows(cx.env.own_index);
-            let write_versions = rows.filter_map(|row| get_lease_version(&row));
+            let rows =
+                cx.replicas.get_own_table(cx.env).iter_rows(cx.env.own_index).filter(|row| !row.health.is_empty());
+            let keys =
+                rows.flat_map(|row| [get_lease_version(&row).map(compute_key), find_check_key(cx, row)]).flatten();
             let words = cx.replicas.get_table().iter_owner_words(cx.env.own_index);
-            verdicts.monitor.lease_times = LeaseTimes::load(words, write_versions);
+            verdicts.monitor.lease_times =
+                LeaseTimes::load(words, &keys.collect(), std::mem::take(&mut verdicts.restored_ages));
         }
         // Rows change without a plan only before an epoch opens: by replay, recovery, a reboot or a failed log write.
         if self.epochs.first_epoch != 0 && std::mem::replace(&mut verdicts.tracked_epoch, epoch) != epoch {
             let mut encoded = Vec::new();
             let rows =
                 cx.replicas.get_own_table(cx.env).iter_rows(cx.env.own_index).filter(|row| !row.health.is_empty());
-            let ids = rows.map(|row| row.id).chain(verdicts.monitor.iter_ids());
-            ids.for_each(|id| Change::new(id, None).encode(&mut encoded));
+            let mut ids = Vec::from_iter(rows.map(|row| row.id).chain(verdicts.monitor.iter_ids()));
+            // First checks run in this order, and a process in a restart loop may reach only some of them.
+            let first_index = xxh3_64(&epoch.to_le_bytes()) as usize % ids.len().max(1);
+            ids.rotate_left(first_index);
+            ids.into_iter().for_each(|id| Change::new(id, None).encode(&mut encoded));
             verdicts.untracked.push_back((encoded.into(), Tracking::All));
         }
         let is_applied = |end: &u64| self.unapplied.binary_search_by_key(end, |planned| planned.versions.end).is_err();
@@ -197,13 +214,6 @@ impl LocalWriter {
         cx.state.accepts_writes()
             && !self.is_recovering(cx.run_time)
             && !cx.replicas[cx.env.own_index].replica.is_loading
-    }
-
-    /// Returns whether this process has a result for each row with a passing check, and has stored it.
-    pub(crate) fn has_checked_all_rows(&self) -> bool {
-        self.verdicts.tracked_epoch != 0
-            && self.verdicts.untracked.is_empty()
-            && self.verdicts.monitor.has_all_results()
     }
 
     /// Updates [`VerdictState::blocked_since`] after a step's planning.
@@ -271,6 +281,19 @@ impl LocalWriter {
 
     pub(crate) fn take_check_updates(&mut self) -> Vec<CheckUpdate> {
         self.verdicts.monitor.take_check_updates()
+    }
+
+    pub(crate) fn restore_health_ages(&mut self, ages: HealthAges) {
+        self.verdicts.restored_ages = ages;
+    }
+
+    pub(crate) fn export_health_ages(&self) -> Option<HealthAges> {
+        (self.verdicts.tracked_epoch != 0).then(|| self.verdicts.monitor.export_ages())
+    }
+
+    pub(crate) fn handle_check_start(&mut self, cx: &mut Context<'_>, id: &str, generation: u64) {
+        self.verdicts.monitor.record_check_start(cx.env.now, id, generation);
+        cx.env.timers.schedule(Timer::Owner, cx.env.now);
     }
 
     pub(crate) fn handle_check_result(

@@ -26,6 +26,8 @@ const LOCK_FILE_MODE: u32 = 0o600;
 pub(super) const LOG_FILE: &str = "rows.log";
 pub(super) const CONTACTS_FILE: &str = "members.json";
 pub(super) const QUARANTINE_FILE: &str = "quarantine.json";
+pub(super) const HEALTH_FILE: &str = "health.json";
+pub(super) const USERS_FILE: &str = "users.json";
 pub(crate) const MUTED_FILE: &str = "muted.json";
 /// The running agent's status at its start, from which scripts learn the bound ports.
 pub(super) const STATUS_FILE: &str = "agent.json";

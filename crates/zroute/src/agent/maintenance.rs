@@ -9,15 +9,19 @@ use std::{io, thread};
 use tokio::sync::{oneshot, watch};
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::sleep;
-use zroute_proto::Contacts;
+use zroute_proto::{Contacts, HealthAges};
 
-use super::Agent;
-use super::data_directory::{CONTACTS_FILE, DataDirectory, QUARANTINE_FILE};
+use super::data_directory::{CONTACTS_FILE, DataDirectory, HEALTH_FILE, QUARANTINE_FILE, USERS_FILE};
+use super::{Agent, KnownUsers};
 
 const SEED_INTERVAL: Duration = Duration::from_secs(30);
 const SEED_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 /// Bounds the disk load of a stream of rejections, and spaces the retries of a failed save.
 const MIN_SAVE_INTERVAL: Duration = Duration::from_secs(1);
+/// The interval between saves of [`HealthAges`] starts at this, and grows by one part in [`AGE_INTERVAL_DIVISOR`] each
+/// time. So a long lease causes few saves, and a kill loses at most that part of the process's time.
+const FIRST_AGE_INTERVAL: Duration = Duration::from_millis(100);
+const AGE_INTERVAL_DIVISOR: u32 = 4;
 
 /// Uses a thread of its own, since a silent name server would occupy the blocking pool, which also reloads secrets.
 async fn resolve_seed(seed: String) -> anyhow::Result<Vec<SocketAddr>> {
@@ -99,4 +103,39 @@ pub(super) async fn persist_contacts(
         }
     }
     Ok(())
+}
+
+pub(super) async fn persist_known_users(
+    agent: Arc<Agent>,
+    mut users: watch::Receiver<KnownUsers>,
+) -> anyhow::Result<()> {
+    while users.changed().await.is_ok() {
+        let latest = users.borrow_and_update().clone();
+        if !save_state(&agent, USERS_FILE, move |directory| directory.save_state(USERS_FILE, &latest)).await {
+            users.mark_changed();
+            sleep(MIN_SAVE_INTERVAL).await;
+        }
+    }
+    Ok(())
+}
+
+/// Saves nothing once each lease has been renewed or has ended, and each check has run.
+///
+/// `is_file_in_use` tells whether the file has any age at the start.
+pub(super) async fn persist_health_ages(agent: Arc<Agent>, mut is_file_in_use: bool) -> anyhow::Result<()> {
+    let mut interval = FIRST_AGE_INTERVAL;
+    loop {
+        sleep(interval).await;
+        let Ok(ages) = agent.protocol.run_query(|driver| driver.node.export_health_ages()).await else { return Ok(()) };
+        let Some(ages) = ages else { continue };
+        let has_ages = ages != HealthAges::default();
+        if has_ages || is_file_in_use {
+            let is_saved =
+                save_state(&agent, HEALTH_FILE, move |directory| directory.save_state(HEALTH_FILE, &ages)).await;
+            is_file_in_use = has_ages || !is_saved;
+        }
+        if agent.is_ready() {
+            interval += interval / AGE_INTERVAL_DIVISOR;
+        }
+    }
 }

@@ -6,6 +6,7 @@ mod expected_writes;
 mod feed;
 mod frontends;
 mod handle;
+mod known_users;
 mod log_downgrade;
 mod log_file;
 mod log_thread;
@@ -29,6 +30,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Mutex, PoisonError};
 use std::time::{Duration, SystemTime};
 
+use tokio::sync::watch;
 use zroute_client::Status;
 use zroute_table::Reader;
 
@@ -38,6 +40,7 @@ pub(crate) use self::expected_writes::ExpectedWrite;
 pub(crate) use self::feed::{FeedItem, FeedReceiver, Freshness, MAX_QUEUED_CHANGE_BYTES, Subscription, TableFreshness};
 use self::frontends::Frontends;
 pub(crate) use self::handle::{ProtocolHandle, ProtocolStopped};
+pub(crate) use self::known_users::KnownUsers;
 pub(crate) use self::log_downgrade::downgrade_log_file;
 pub(crate) use self::metrics::{Metrics, Sample};
 pub(crate) use self::page::{OwnerView, RowFilter, RowPage, to_canonical_address};
@@ -55,6 +58,7 @@ pub(crate) struct Agent {
     pub(crate) quarantine: Quarantine,
     pub(crate) metrics: Metrics,
     pub(crate) directory: DataDirectory,
+    pub(crate) known_users: watch::Sender<KnownUsers>,
     pub(crate) frontends: Frontends,
     pub(crate) page_budget: PageBudget,
     /// The fields of the status that never change.

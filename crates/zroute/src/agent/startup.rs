@@ -16,13 +16,13 @@ use tracing_appender::non_blocking::ErrorCounter;
 use zroute_client::{ApiAddress, Status};
 use zroute_proto::log::{Damage, Replay};
 use zroute_proto::{
-    CheckUpdate, Config, Contacts, Node, PROTOCOL_VERSION, Startup, can_resume_table, hide_table_of_earlier_boot,
-    migrate_saved_state,
+    CheckUpdate, Config, Contacts, HealthAges, Node, PROTOCOL_VERSION, Startup, can_resume_table,
+    hide_table_of_earlier_boot, migrate_saved_state,
 };
 use zroute_table::{Writer, read_boot_clock};
 use zroute_transport::{ClusterKeys, Transport, TransportConfig};
 
-use super::data_directory::{LOG_FILE, QUARANTINE_FILE, STATUS_FILE, is_file_damaged, lock_file};
+use super::data_directory::{HEALTH_FILE, LOG_FILE, QUARANTINE_FILE, STATUS_FILE, is_file_damaged, lock_file};
 use super::driver::{Driver, DriverOutputs};
 use super::feed::{Feed, FeedReceiver};
 use super::frontends::FrontendSockets;
@@ -32,7 +32,7 @@ use super::log_thread::run_log_thread;
 use super::tasks::{EssentialTasks, spawn_thread};
 use super::trace::Trace;
 use super::watchdog::Heartbeat;
-use super::{Agent, DataDirectory, Frontends, MUTED_FILE, Metrics, ProtocolHandle, Quarantine};
+use super::{Agent, DataDirectory, Frontends, KnownUsers, MUTED_FILE, Metrics, ProtocolHandle, Quarantine};
 use super::{get_unix_time, maintenance};
 use crate::config::Settings;
 use crate::socket_activation::SocketStore;
@@ -59,6 +59,7 @@ pub(crate) struct PreparedAgent {
     log_file: LogFile,
     trace: Option<Arc<Trace>>,
     table_lock: Option<File>,
+    has_health_ages: bool,
 }
 
 /// What the protocol thread sends to the watch thread and to the health thread.
@@ -110,6 +111,9 @@ impl PreparedAgent {
         let frontends = Frontends::start(frontend_sockets, &table)?;
         let mut node = create_node(config, boot_id, contacts, writer, replay)?;
         let start_time = read_boot_clock();
+        let health_ages: HealthAges = directory.load_replaceable_state(HEALTH_FILE).unwrap_or_default();
+        let has_health_ages = health_ages != HealthAges::default();
+        node.restore_health_ages(health_ages);
         muted_nodes.iter().for_each(|name| node.set_muted(name, true));
         if has_resumed_table {
             frontends.mark_published();
@@ -135,6 +139,7 @@ impl PreparedAgent {
             table,
             quarantine: Quarantine::new(directory.load_replaceable_state(QUARANTINE_FILE).unwrap_or_default()),
             metrics: Metrics::new(dropped_log_lines),
+            known_users: watch::Sender::new(KnownUsers::load(&directory, boot_id)),
             directory,
             frontends,
             page_budget: Default::default(),
@@ -146,7 +151,18 @@ impl PreparedAgent {
         });
         agent.set_warning("corrupt-log", corruption_warning);
         agent.set_warning("corrupt-mutes", mute_warning);
-        Ok(Self { agent, muted_nodes, node, transport, keys, command_queues, log_file, trace, table_lock })
+        Ok(Self {
+            agent,
+            muted_nodes,
+            node,
+            transport,
+            keys,
+            command_queues,
+            log_file,
+            trace,
+            table_lock,
+            has_health_ages,
+        })
     }
 
     /// Adds the agent's threads and tasks to `tasks`. It must be called within the main runtime.
@@ -176,6 +192,8 @@ impl PreparedAgent {
         }
         tasks.spawn(maintenance::resolve_seeds(agent.clone(), settings.join.clone()));
         tasks.spawn(maintenance::persist_quarantine(agent.clone()));
+        tasks.spawn(maintenance::persist_health_ages(agent.clone(), self.has_health_ages));
+        tasks.spawn(maintenance::persist_known_users(agent.clone(), agent.known_users.subscribe()));
         tasks.spawn(maintenance::persist_contacts(agent.clone(), contacts_receiver));
         Ok((
             RunningAgent { agent, protocol_heartbeat, trace, _table_lock: table_lock },

@@ -10,6 +10,7 @@ use subtle::ConstantTimeEq;
 use super::client_connection::create_disconnected_error;
 use super::error::{ApiError, ApiResult, quote_value};
 use super::loopback_user::{authorize_user, find_socket_owner};
+use crate::agent::Agent;
 use crate::config::{TokenScope, Tokens};
 
 /// The type of socket on which a request arrived.
@@ -39,6 +40,7 @@ impl AccessPolicy {
     /// Checks the user who writes over TCP if no token is set. The file's mode has admitted the user of a Unix socket.
     pub(super) async fn check_user(
         &self,
+        agent: &Agent,
         method: &Method,
         tcp_addresses: Option<(SocketAddr, SocketAddr)>,
     ) -> ApiResult<()> {
@@ -50,7 +52,7 @@ impl AccessPolicy {
             ))
         };
         let user_id = find_socket_owner(client, server).map_err(refuse)?.ok_or_else(create_disconnected_error)?;
-        authorize_user(user_id).await.map_err(refuse)
+        authorize_user(user_id, &agent.known_users).await.map_err(refuse)
     }
 
     pub(super) fn check_request<B>(&self, request: &Request<B>, socket_kind: SocketKind) -> ApiResult<()> {

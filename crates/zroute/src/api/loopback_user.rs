@@ -1,6 +1,5 @@
 //! Applies the permissions of the Unix API socket to the user at the other end of a loopback TCP connection.
 
-use std::collections::BTreeSet;
 use std::ffi::CString;
 use std::io::ErrorKind;
 use std::net::SocketAddr;
@@ -14,8 +13,10 @@ use netlink_packet_sock_diag::constants::{AF_INET, AF_INET6, IPPROTO_TCP};
 use netlink_packet_sock_diag::inet::{ExtensionFlags, InetRequest, SocketId, StateFlags};
 use nix::libc::NETLINK_SOCK_DIAG;
 use nix::unistd::{Gid, Uid, User, getgrouplist};
-use tokio::sync::{Mutex, Semaphore};
+use tokio::sync::{Semaphore, watch};
 use tokio::time::timeout;
+
+use crate::agent::KnownUsers;
 
 /// The same in every network namespace.
 const LOOPBACK_INTERFACE_INDEX: u32 = 1;
@@ -24,35 +25,37 @@ const ANY_COOKIE: [u8; 8] = [0xff; 8];
 
 /// A user database that hangs must not occupy the blocking pool, which also parses writes.
 static USER_DATABASE_PERMIT: Semaphore = Semaphore::const_new(1);
-/// The users whose last completed lookup has found them in the agent's group.
-static KNOWN_MEMBERS: Mutex<BTreeSet<u32>> = Mutex::const_new(BTreeSet::new());
-/// How long a request of one of those waits for another lookup. It may be a renewal or a stop.
+/// How long a request of one of the [`KnownUsers`] waits for another lookup. It may be a renewal or a stop.
 const KNOWN_MEMBER_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// Fails unless `user_id` is root, the agent's user or a member of the agent's primary group.
-pub(super) async fn authorize_user(user_id: Uid) -> anyhow::Result<()> {
+pub(super) async fn authorize_user(user_id: Uid, known_users: &watch::Sender<KnownUsers>) -> anyhow::Result<()> {
     if user_id.is_root() || user_id == Uid::effective() {
         return Ok(());
     }
     let group_id = Gid::effective();
-    let mut lookup = pin!(look_up_membership(user_id, group_id));
+    let mut lookup = pin!(look_up_membership(user_id, group_id, known_users.clone()));
     let is_member = match timeout(KNOWN_MEMBER_TIMEOUT, &mut lookup).await {
         Ok(result) => result?,
-        Err(_) if KNOWN_MEMBERS.lock().await.contains(&user_id.as_raw()) => true,
+        Err(_) if known_users.borrow().user_ids.contains(&user_id.as_raw()) => true,
         Err(_) => lookup.await?,
     };
     ensure!(is_member, "user {user_id} is not in the agent's primary group {group_id}");
     Ok(())
 }
 
-/// A lookup that has begun updates [`KNOWN_MEMBERS`] even if the call is cancelled.
-async fn look_up_membership(user_id: Uid, group_id: Gid) -> anyhow::Result<bool> {
+/// A lookup that has begun updates `known_users` even if the call is cancelled.
+async fn look_up_membership(
+    user_id: Uid,
+    group_id: Gid,
+    known_users: watch::Sender<KnownUsers>,
+) -> anyhow::Result<bool> {
     let permit = USER_DATABASE_PERMIT.acquire().await?;
     let lookup = tokio::task::spawn_blocking(move || {
         let (_permit, is_member) = (permit, is_group_member(user_id, group_id)?);
-        let mut members = KNOWN_MEMBERS.blocking_lock();
-        members.remove(&user_id.as_raw());
-        members.extend(is_member.then_some(user_id.as_raw()));
+        known_users.send_if_modified(|KnownUsers { user_ids, .. }| {
+            if is_member { user_ids.insert(user_id.as_raw()) } else { user_ids.remove(&user_id.as_raw()) }
+        });
         Ok(is_member)
     });
     lookup.await?

@@ -247,7 +247,7 @@ impl Connection {
         let Ok(addresses) = stream.get_tcp_addresses() else { return };
         let client = ClientConnection::new(stream, S::KIND, self.permit.semaphore().clone());
         let mut stream = tokio::io::join(io::Cursor::new(unanswered).chain(client.clone()), client.clone());
-        let (router, access) = (&TowerToHyperService::new(self.router), &self.api.access);
+        let (router, access, agent) = (&TowerToHyperService::new(self.router), &self.api.access, &*self.api.agent);
         let service = service_fn(|mut request: Request<Incoming>| {
             let response = match access.check_request(&request, S::KIND) {
                 Ok(()) => routes::try_fast_lookup(&self.api.agent, &request),
@@ -262,7 +262,7 @@ impl Connection {
                     }
                     request.extensions_mut().insert(client.clone());
                     let respond = async move {
-                        match access.check_user(request.method(), addresses).await {
+                        match access.check_user(agent, request.method(), addresses).await {
                             Ok(()) => router.call(request).await,
                             Err(error) => Ok(error.into_response()),
                         }

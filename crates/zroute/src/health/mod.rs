@@ -1,4 +1,4 @@
-//! The `health` thread: it runs the checks of this node's rows, and reports only first passes and the changes of results.
+//! The `health` thread: it runs the checks of this node's rows, and reports only first checks and the changes of results.
 //!
 //! The protocol thread decides which checks run, keeps the leases, and writes the verdicts.
 
@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rustix::process::{Resource, getrlimit};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 use zroute_proto::{CheckFailure, CheckTask, CheckUpdate};
@@ -26,15 +26,15 @@ use crate::agent::Agent;
 const MAX_RUNNING_CHECKS: u64 = 4096;
 /// The least time from a failed attempt's start to the one that confirms it.
 const CONFIRMATION_DELAY: Duration = Duration::from_millis(250);
-const MAX_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// When a check runs again.
+enum Repetition {
+    At(Instant, CheckState),
+    Preempted(CheckState),
+}
 
 struct Checker {
     agent: Arc<Agent>,
-}
-
-/// An attempt and its confirmation fit in one interval.
-fn get_timeout(task: &CheckTask) -> Duration {
-    (task.interval / 2).min(MAX_TIMEOUT)
 }
 
 /// Starts and stops checks as `updates` say, until the protocol thread ends.
@@ -58,15 +58,17 @@ pub(crate) fn run_health_thread(
                     }
                 }
                 check = schedule.take_due_check() => ready.push_check(check),
-                (permit, check) = ready.start_check() => {
+                (permit, check, preemption) = ready.start_check() => {
                     let checker = checker.clone();
-                    running.spawn(async move { (permit, checker.run_check(check).await) });
+                    running.spawn(async move { (permit, checker.run_check(check, preemption).await) });
                 }
                 Some(result) = running.join_next() => {
                     let (permit, repetition) = result?;
                     ready.finish_check(permit);
-                    if let Some((next_time, check)) = repetition {
-                        schedule.insert_check(next_time, check);
+                    match repetition {
+                        Some(Repetition::At(next_time, check)) => schedule.insert_check(next_time, check),
+                        Some(Repetition::Preempted(check)) => ready.push_preempted_check(check),
+                        None => {}
                     }
                 }
             }
@@ -75,30 +77,50 @@ pub(crate) fn run_health_thread(
 }
 
 impl Checker {
-    /// Runs an attempt, and its confirmation if it fails. Returns when `check` is due again, unless it has ended.
-    async fn run_check(self: Arc<Self>, mut check: CheckState) -> Option<(Instant, CheckState)> {
+    /// Runs `check` and reports its result. Returns when it is due again, unless it has ended.
+    async fn run_check(
+        self: Arc<Self>,
+        mut check: CheckState,
+        preemption: oneshot::Receiver<()>,
+    ) -> Option<Repetition> {
         let (task, start_time) = (CheckTask::clone(&*check.task.upgrade()?), Instant::now());
-        let mut result = self.run_attempt(&task).await;
-        if check.damper.is_passing() && matches!(result, Some(Err(_))) {
-            sleep_until(start_time + CONFIRMATION_DELAY).await;
-            result = if check.has_ended() { None } else { self.run_attempt(&task).await };
+        let is_first_of_passing_row = !check.has_run && check.damper.is_passing();
+        if is_first_of_passing_row {
+            let (id, generation) = (check.id.clone(), task.generation);
+            self.agent.protocol.send_command(move |driver| driver.handle_check_start(&id, generation)).await.ok()?;
         }
+        let result = tokio::select! {
+            biased;
+            _ = preemption => return Some(Repetition::Preempted(check)),
+            result = self.run_attempts(&check, &task) => result,
+        };
         if check.has_ended() {
             return None;
         }
         if let Some(result) = result.filter(|&result| check.damper.record_result(result)) {
             self.report_result(&check.id, &task, result.err()).await;
-        } else if !check.has_run && result.is_some() && check.damper.is_passing() {
+        } else if is_first_of_passing_row {
             self.send_result(&check.id, &task, None).await;
         }
         // The first interval is random, which spreads the rows over time.
         let fraction = if std::mem::replace(&mut check.has_run, true) { 1.0 } else { rand::random() };
-        Some((start_time + task.interval.mul_f64(fraction), check))
+        Some(Repetition::At(start_time + task.interval.mul_f64(fraction), check))
+    }
+
+    /// Runs an attempt, and its confirmation if it fails.
+    async fn run_attempts(&self, check: &CheckState, task: &CheckTask) -> Option<Result<(), CheckFailure>> {
+        let start_time = Instant::now();
+        let result = self.run_attempt(task).await;
+        if !check.damper.is_passing() || !matches!(result, Some(Err(_))) {
+            return result;
+        }
+        sleep_until(start_time + CONFIRMATION_DELAY).await;
+        if check.has_ended() { None } else { self.run_attempt(task).await }
     }
 
     /// Returns `None` if this host lacked the resources to check the instance.
     async fn run_attempt(&self, task: &CheckTask) -> Option<Result<(), CheckFailure>> {
-        let result = Box::pin(run_probe(task.address, task.http_path.as_deref(), get_timeout(task))).await;
+        let result = Box::pin(run_probe(task.address, task.http_path.as_deref(), task.get_timeout())).await;
         let metrics = &self.agent.metrics;
         match result {
             Some(Ok(())) => metrics.passed_checks.increment(),

@@ -1,6 +1,8 @@
 //! Owners whose heartbeats continue while they cannot end a route.
 
-use zroute_proto::{Check, Health};
+use std::time::Duration;
+
+use zroute_proto::{Check, CheckTask, Health};
 use zroute_sim::{Action, ClientWrite, DiskState, HostIndex, Simulation};
 
 use crate::support::{INITIAL_KEYS, Scenario, TestResult, run_scenario, seconds};
@@ -66,14 +68,19 @@ fn pass_checks(simulation: &mut Simulation) {
     }
 }
 
+/// Gives the owner's key 0 a passing check with an interval of 5 s.
+fn commit_checked_row(simulation: &mut Simulation) -> TestResult {
+    let check = Some(Check { http_path: None, interval_seconds: 5 });
+    simulation.commit_write(OWNER, ClientWrite::Monitored(0..1, Health { check, ..Health::default() }))?;
+    simulation.run_for(seconds(1.0))?;
+    pass_checks(simulation);
+    simulation.run_until_converged().map(drop)
+}
+
 /// Restarts an owner with a checked row for 40 s. The checkers require that its routes stay.
 fn restart_checked_owner(interval_seconds: u32, do_checks_end: bool) -> TestResult {
     run_scenario(&[("nrt", 3)], |simulation| {
-        let check = Some(Check { http_path: None, interval_seconds: 5 });
-        simulation.commit_write(OWNER, ClientWrite::Monitored(0..1, Health { check, ..Health::default() }))?;
-        simulation.run_for(seconds(1.0))?;
-        pass_checks(simulation);
-        simulation.run_until_converged()?;
+        commit_checked_row(simulation)?;
         for second in 0..40 {
             if second % interval_seconds == 0 {
                 simulation.apply_action(Action::KeepTable(OWNER))?;
@@ -95,9 +102,72 @@ fn neither_quick_restarts_nor_slow_checks_alone_change_a_route() -> TestResult {
     restart_checked_owner(40, false)
 }
 
-/// The mask also covers the owner's rows that have no check.
 #[test]
-#[should_panic(expected = "HealthyRoutes")]
-fn healthy_rows_stay_routed_while_restarts_interrupt_every_check() {
-    restart_checked_owner(2, false).unwrap();
+fn healthy_rows_stay_routed_while_restarts_interrupt_every_check() -> TestResult {
+    restart_checked_owner(2, false)
+}
+
+/// Runs the owner for `duration` after a restart. Its check begins, and ends only if it `passes`.
+fn interrupt_check(simulation: &mut Simulation, duration: Duration, passes: bool) -> TestResult {
+    simulation.apply_action(Action::KeepTable(OWNER))?;
+    simulation.restart_agent(OWNER, DiskState::Current)?;
+    simulation.run_for(seconds(0.5))?;
+    let (id, task) = simulation.get_node_mut(OWNER).unwrap().take_check_updates().pop().unwrap();
+    let CheckTask { generation, initial_failure, .. } = *task.unwrap();
+    if initial_failure.is_none() {
+        simulation.get_node_mut(OWNER).unwrap().handle_check_start(Duration::ZERO, &id, generation);
+    }
+    simulation.run_for(duration)?;
+    if passes {
+        simulation.report_check_result(OWNER, &id, generation, None);
+    }
+    simulation.run_for(seconds(0.1))
+}
+
+#[test]
+fn interrupted_checks_add_up_to_a_verdict_on_their_own_row_unless_one_passes() -> TestResult {
+    run_scenario(&[("nrt", 3)], |simulation| {
+        commit_checked_row(simulation)?;
+        for round in 0..12 {
+            interrupt_check(simulation, seconds(1.5), round % 3 == 2)?;
+            assert_eq!(simulation.get_routed_keys(OBSERVER, OWNER), INITIAL_KEYS, "round {round}");
+        }
+        for round in 0..20 {
+            interrupt_check(simulation, seconds(1.5), false)?;
+            let expected = &INITIAL_KEYS[usize::from(round >= 3)..];
+            assert_eq!(simulation.get_routed_keys(OBSERVER, OWNER), expected, "round {round}");
+        }
+        Ok(())
+    })
+}
+
+#[test]
+fn owner_that_died_during_its_first_check_is_routed_as_soon_as_it_returns() -> TestResult {
+    run_scenario(&[("nrt", 3)], |simulation| {
+        commit_checked_row(simulation)?;
+        interrupt_check(simulation, seconds(0.5), false)?;
+        simulation.apply_action(Action::KeepTable(OWNER))?;
+        simulation.apply_action(Action::Kill(OWNER))?;
+        simulation.run_for(seconds(30.0))?;
+        simulation.apply_action(Action::Start(OWNER, DiskState::Current))?;
+        simulation.run_for(seconds(3.0))?;
+        assert_eq!(simulation.get_routed_keys(OBSERVER, OWNER), INITIAL_KEYS);
+        Ok(())
+    })
+}
+
+/// Peers cannot tell this owner from one whose instances have crashed.
+#[test]
+#[should_panic(expected = "the running instances are unrouted")]
+fn running_instances_stay_routed_however_long_a_start_takes() {
+    run_scenario(&[("nrt", 5)], |simulation| {
+        simulation.isolate_hosts(0, &[OBSERVER, OWNER])?;
+        simulation.apply_action(Action::Kill(OWNER))?;
+        simulation.apply_action(Action::DeleteTable(OWNER))?;
+        simulation.apply_action(Action::Start(OWNER, DiskState::Current))?;
+        simulation.run_for(seconds(60.0))?;
+        assert_eq!(simulation.get_routed_keys(OBSERVER, OWNER), INITIAL_KEYS, "the running instances are unrouted");
+        Ok(())
+    })
+    .unwrap();
 }
