@@ -151,7 +151,9 @@ impl Replica {
     ) {
         let write = Stamp::from_change(version, &change);
         let is_failed = |own: Stamp| own.version > write.version && other_versions.contains(own.version);
-        if self.find_write(store, change.id).is_some_and(is_failed) {
+        // A peer's recent delete need not be the last of its key, since a snapshot can imply a later one.
+        let is_deleted_in_both = change.content.is_none() && self.tombstones.contains_key(change.id);
+        if !is_deleted_in_both && self.find_write(store, change.id).is_some_and(is_failed) {
             self.tombstones.remove(change.id);
             self.tombstones.extend(change.content.is_none().then(|| (change.id.into(), write)));
             self.write_row(store, change.id, change.to_row(self.owner, version).as_ref());

@@ -157,3 +157,23 @@ fn tombstone_from_a_second_peer_deletes_a_row_in_doubt() {
     owner.replica.recover(&mut owner.store, &snapshot, HashSet::default(), floor, 0, winners);
     assert_eq!(Vec::from_iter(owner.iter_rows().map(|row| row.id)), [KEYS[1]]);
 }
+
+#[test]
+fn outdated_recent_delete_of_a_peer_does_not_replace_a_later_tombstone() {
+    let (mut owner, mut peer, mut holder) = (Owner::new(), Owner::new(), Owner::new());
+    for history in [&mut owner, &mut peer] {
+        history.run_epoch(1000, &[(0, Operation::Delete)], &mut Weights::new());
+    }
+    holder.run_epoch(2000, &[(0, Operation::Write)], &mut Weights::new());
+    owner.run_epoch(3000, &[(0, Operation::Delete)], &mut Weights::new());
+    // The peer gets the second delete by a snapshot, which has no key.
+    let snapshot = owner.replica.build_snapshot(&owner.store, &peer.replica.versions, owner.replica.get_watermark());
+    peer.replica.merge(&mut peer.store, &snapshot, |_| true);
+    peer.replica.drop_tombstones_below(peer.replica.get_watermark());
+
+    let mut snapshot = peer.replica.build_snapshot(&peer.store, &VersionSet::default(), 0);
+    peer.replica.add_recent_deletes(&peer.store, &mut snapshot);
+    let (floor, winners) = (&mut owner.tombstone_floor, &mut Winners::default());
+    owner.replica.recover(&mut owner.store, &snapshot, HashSet::default(), floor, 0, winners);
+    assert_eq!(owner.recover_from(&holder), Weights::new());
+}
