@@ -112,7 +112,7 @@ impl ReplicaStore {
     /// Adopts what an owner's new link record says.
     pub(crate) fn observe_record(&mut self, env: &mut Environment, index: OwnerIndex, record: &LinkRecord) {
         self.members[index].is_established = record.is_established;
-        self.members[index].record_boot_id = get_issued_boot_id(record);
+        self.members[index].set_record_boot_id(get_issued_boot_id(record));
         // Until it has opened an epoch, the owner may still recover changes that precede an undrain.
         let committed_end = if record.is_established { record.committed_end } else { u64::MAX };
         self.members[index].observe_drain(record.drain, committed_end);
@@ -212,6 +212,7 @@ impl ReplicaStore {
             member.confirmation = Confirmation::Needed;
         }
         member.liveness = liveness;
+        member.is_reboot_unverified &= liveness != Liveness::Dead;
         self.update_visibility(env, index);
         if liveness == Liveness::Dead {
             self.discard_unfinished_merge(env, index);

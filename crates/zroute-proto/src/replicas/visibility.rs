@@ -6,7 +6,7 @@
 use zroute_table::{MAX_OWNERS, OwnerIndex, OwnerVisibility};
 
 use super::ReplicaStore;
-use super::owner_state::{Confirmation, OwnerState};
+use super::owner_state::{Confirmation, OwnerState, Readiness};
 use crate::data::label::NodeId;
 use crate::environment::Environment;
 use crate::event::Event;
@@ -115,6 +115,18 @@ impl OwnerState {
         epoch.start != 0 && self.record_boot_id.is_some_and(|boot_id| boot_id != epoch.boot_id)
     }
 
+    pub(super) fn set_record_boot_id(&mut self, boot_id: Option<u64>) {
+        self.record_boot_id = boot_id;
+        self.is_reboot_unverified =
+            self.predates_reboot() && (self.is_reboot_unverified || self.visibility.routes != OwnerVisibility::Hidden);
+    }
+
+    /// Returns whether the host has certainly rebooted. A running process supersedes an earlier one's record long before
+    /// that start is overdue.
+    fn has_verified_reboot(&self) -> bool {
+        self.predates_reboot() && (!self.is_reboot_unverified || self.readiness == Readiness::Overdue)
+    }
+
     /// Returns whether none of the rows may be routed, not even as last known.
     fn must_hide_rows(&self) -> bool {
         !self.shows_rows()
@@ -159,7 +171,7 @@ impl OwnerState {
         let may_have_rows = match &self.confirmation {
             // A rebooted host has no routable row before its first epoch, however long its start waits. Pages of that
             // epoch can overtake its link record.
-            _ if self.is_alive() && !self.is_established && self.predates_reboot() => self.replica.is_loading,
+            _ if self.is_alive() && !self.is_established && self.has_verified_reboot() => self.replica.is_loading,
             _ if self.is_awaited || self.liveness == Liveness::Unverified || self.deferral.is_some() => true,
             _ if self.unfinished_merge.is_some() => true,
             _ if !self.replica.versions.is_empty() || self.replica.is_loading || self.lost_state.is_some() => true,

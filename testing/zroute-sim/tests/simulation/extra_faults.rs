@@ -108,6 +108,44 @@ fn link_record_of_an_earlier_boot_with_the_clock_ahead_changes_no_route() {
     assert!(!withdrawals.any(|&(observer, owner)| owner == OWNER && observer != WITNESS), "the routes have changed");
 }
 
+/// Returns whether a node other than the one that has kept the record withdraws the routes.
+fn flood_record_of_unfinished_start() -> bool {
+    const OWNER: usize = 1;
+    const WITNESS: usize = 2;
+    let mut options = FleetOptions::new(1, Topology::new(&[("nrt", 1), ("syd", 1), ("ams", 3)]));
+    options.forbids_masking = false;
+    let simulation = &mut Simulation::new(&options);
+    simulation.form_fleet(&simulation.list_hosts()).unwrap();
+    let start = Action::Start(OWNER, DiskState::Current);
+    // The start has no quorum, so no epoch is as high as its link record.
+    simulation.isolate_hosts(0, &[OWNER, WITNESS]).unwrap();
+    let loss = [Action::StepClock(OWNER, 86_400), Action::Kill(OWNER), Action::DeleteTable(OWNER), start.clone()];
+    apply_and_run(simulation, loss, 20.0);
+    assert!(!simulation.is_fresh(OWNER));
+    let correction =
+        [Action::Pause(WITNESS), Action::Reboot(OWNER), Action::StepClock(OWNER, -86_400), Action::RemoveLinkFault(0)];
+    apply_and_run(simulation, correction.into_iter().chain([start]), 30.0);
+    simulation.commit_write(OWNER, ClientWrite::set_state(INITIAL_KEYS, State::Running)).unwrap();
+    simulation.run_for(seconds(5.0)).unwrap();
+    let withdrawal_count = simulation.get_route_withdrawals().len();
+    apply_and_run(simulation, [Action::Resume(WITNESS)], 20.0);
+    assert!(simulation.is_routed_everywhere(OWNER, &INITIAL_KEYS));
+    let mut withdrawals = simulation.get_route_withdrawals()[withdrawal_count..].iter();
+    withdrawals.any(|&(observer, owner)| owner == OWNER && observer != WITNESS)
+}
+
+/// The Answers checker judges every view.
+#[test]
+fn link_record_of_an_unfinished_start_in_an_earlier_boot_causes_no_fresh_empty_answer() {
+    flood_record_of_unfinished_start();
+}
+
+#[test]
+#[should_panic(expected = "the routes have changed")]
+fn link_record_of_an_unfinished_start_in_an_earlier_boot_changes_no_route() {
+    assert!(!flood_record_of_unfinished_start(), "the routes have changed");
+}
+
 #[test]
 fn owner_is_routed_after_a_peer_has_heard_of_its_lost_later_epoch_from_a_process_that_exits() {
     for seed in 0..8 {
