@@ -77,6 +77,7 @@ pub(crate) fn create_entry(node: &str, region: &str, sequence: u64) -> MapEntry 
         is_ready: true,
         drain: DrainState::default(),
         committed_end: 0,
+        mutes: None,
         links: Vec::new(),
     };
     MapEntry { record, removal: None, removal_age_ms: None, death: None }

@@ -112,6 +112,7 @@ impl From<MemberFields> for StoredMember {
             drain,
             is_ready: true,
             committed_end: 0,
+            mutes: None,
             links: Vec::new(),
         };
         Self { record: record.into(), removal }

@@ -5,6 +5,7 @@
 mod datagram;
 mod fetch;
 mod heartbeat;
+mod mutes;
 mod pack;
 mod part;
 mod validation;
@@ -19,6 +20,7 @@ use smallvec::SmallVec;
 pub use self::datagram::{Congestion, Datagram, Hello, Padding, StandbyHello, split_items};
 pub use self::fetch::{FetchReply, FetchRequest};
 pub use self::heartbeat::{DelayReport, HeartbeatPacket, HeartbeatSection, RosterId};
+pub use self::mutes::MuteState;
 pub(crate) use self::pack::{LENGTH_PREFIX_BYTES, MAX_PACK_BYTES, fits_pack};
 pub use self::pack::{pack_items, unpack_items};
 pub(crate) use self::part::PART_KIND;
@@ -91,6 +93,8 @@ pub struct LinkRecord {
     pub drain: DrainState,
     /// The end of the node's committed versions, which must arrive before an undrain takes effect. 0 if it was never drained.
     pub committed_end: u64,
+    /// The node's mutes, which it recovers from its peers after the loss of its disk.
+    pub mutes: Option<Box<MuteState>>,
     /// Neighbors, in ascending order of id.
     pub links: Vec<RecordLink>,
 }

@@ -80,6 +80,7 @@ fn announce_owner(owner: usize) -> [Bytes; 2] {
         is_ready: true,
         drain: Default::default(),
         committed_end: 0,
+        mutes: None,
         links: Default::default(),
     };
     let (owner, entry) =

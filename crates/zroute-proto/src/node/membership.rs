@@ -302,6 +302,7 @@ impl Node {
         self.with_lifecycle(|lifecycle, cx| lifecycle.observe_own_entry(cx, entry));
         self.handle_own_removal(entry);
         self.with_writer(|writer, cx| writer.recover_drain(cx, entry.record.drain));
+        self.recover_mutes(entry);
         if let Some(DuplicateName { must_fence }) =
             self.with_topology(|topology, cx| topology.supersede_entry(cx, entry))
         {

@@ -7,6 +7,7 @@ mod commands;
 mod events;
 mod inputs;
 mod membership;
+mod mutes;
 mod removals;
 mod restored_members;
 mod startup;
@@ -31,6 +32,7 @@ use crate::state::LifecycleState;
 use crate::sync::Synchronizer;
 use crate::timers::{NEVER, Time, Timer, millis};
 use crate::topology::Topology;
+use crate::wire::MuteState;
 use crate::writer::LocalWriter;
 use crate::{flood, lifecycle, sync, topology, writer};
 
@@ -48,6 +50,7 @@ pub struct Node {
     sync: Synchronizer,
     writer: LocalWriter,
     lifecycle: Lifecycle,
+    mutes: MuteState,
     rejection_limiters: BTreeMap<RejectionReason, MemberLimiters>,
 }
 

@@ -74,6 +74,7 @@ impl Node {
             sync: Synchronizer::new(env.rng.random_range(0..1 << 40)),
             writer,
             lifecycle,
+            mutes: Default::default(),
             rejection_limiters: BTreeMap::new(),
             env,
         };

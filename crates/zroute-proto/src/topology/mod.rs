@@ -106,6 +106,7 @@ impl Topology {
             is_ready: false,
             drain: DrainState::default(),
             committed_end: 0,
+            mutes: None,
             links: Vec::new(),
         };
         let mut topology = Self {

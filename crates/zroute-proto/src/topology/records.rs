@@ -16,7 +16,7 @@ use crate::limits::{MAX_LINKS, SEQUENCE_JUMP, SEQUENCE_LIMIT};
 use crate::rate_limiter::Rate;
 use crate::rejection::{InputError, RejectionReason};
 use crate::timers::{NEVER, Time, Timer, millis};
-use crate::wire::{DrainState, LinkRecord, MapEntry, Notice, Phase, RecordLink};
+use crate::wire::{DrainState, LinkRecord, MapEntry, MuteState, Notice, Phase, RecordLink};
 
 /// Least time between two records, plus [`RECORD_INTERVAL_PER_LINK`] for each link, since large records cost more.
 const MIN_RECORD_INTERVAL: Duration = millis(60);
@@ -56,6 +56,8 @@ fn validate_entry(entry: &MapEntry) -> Result<(), InputError> {
         "too many links, or links out of order"
     } else if record.sequence >= SEQUENCE_LIMIT || record.drain.sequence >= SEQUENCE_LIMIT {
         "a sequence above the limit"
+    } else if record.mutes.as_ref().is_some_and(|mutes| !mutes.is_recordable()) {
+        "invalid or too many mutes"
     } else {
         return Ok(());
     };
@@ -109,6 +111,16 @@ impl Topology {
     pub(crate) fn mark_ready(&mut self, cx: &mut Context<'_>) {
         Arc::make_mut(&mut self.members[cx.env.own_index].record).is_ready = true;
         self.invalidate_own_record(cx);
+    }
+
+    /// Publishes this node's `mutes` at once, if a record can have them.
+    pub(crate) fn set_own_mutes(&mut self, cx: &mut Context<'_>, mutes: &MuteState) {
+        let mutes = mutes.is_recordable().then(|| Box::new(mutes.clone()));
+        if self.members[cx.env.own_index].record.mutes != mutes {
+            Arc::make_mut(&mut self.members[cx.env.own_index].record).mutes = mutes;
+            cx.env.timers.schedule(Timer::OwnRecord, cx.env.now);
+            self.invalidate_own_record(cx);
+        }
     }
 
     /// Makes the next record supersede those of all processes before the epoch `epoch_start`, whatever their clocks were.

@@ -58,6 +58,7 @@ pub(crate) fn create_entry(node: &str, sequence: u64, neighbors: impl Iterator<I
         is_ready: true,
         drain,
         committed_end: 0,
+        mutes: None,
         links,
     };
     MapEntry { record, removal: None, removal_age_ms: None, death: None }

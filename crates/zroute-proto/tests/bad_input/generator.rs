@@ -187,6 +187,7 @@ impl<'a> Generator<'a> {
             is_ready: self.draw(),
             drain: self.draw_drain(),
             committed_end: self.draw_number(),
+            mutes: None,
             links,
         };
         let removal = self.draw_removal();

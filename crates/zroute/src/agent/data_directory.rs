@@ -15,6 +15,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use zroute_proto::Contacts;
+use zroute_proto::wire::MuteState;
 
 use super::log_file::{archive_foreign_log, read_log_node};
 
@@ -29,6 +30,8 @@ pub(super) const QUARANTINE_FILE: &str = "quarantine.json";
 pub(super) const HEALTH_FILE: &str = "health.json";
 pub(super) const USERS_FILE: &str = "users.json";
 pub(crate) const MUTED_FILE: &str = "muted.json";
+/// Earlier releases accept only the names in [`MUTED_FILE`].
+pub(super) const MUTE_SEQUENCE_FILE: &str = "mute-sequence.json";
 /// The running agent's status at its start, from which scripts learn the bound ports.
 pub(super) const STATUS_FILE: &str = "agent.json";
 
@@ -147,6 +150,12 @@ impl DataDirectory {
             let _ = fs::remove_file(&path).and_then(|()| sync_parent_directory(&path));
         }
         self.save_state(CONTACTS_FILE, contacts)
+    }
+
+    /// Durably replaces the mutes. The sequence comes last, so that earlier names never have it.
+    pub(crate) fn save_mutes(&self, mutes: &MuteState) -> io::Result<()> {
+        self.save_state(MUTED_FILE, &mutes.nodes)?;
+        self.save_state(MUTE_SEQUENCE_FILE, &mutes.sequence)
     }
 
     /// Atomically writes [`STATUS_FILE`], which need not survive a power loss.

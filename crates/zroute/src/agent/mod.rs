@@ -96,6 +96,6 @@ impl Agent {
     }
 }
 
-fn get_unix_time() -> Duration {
+pub(crate) fn get_unix_time() -> Duration {
     SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default()
 }

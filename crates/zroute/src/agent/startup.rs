@@ -15,6 +15,7 @@ use tokio::task::spawn_blocking;
 use tracing_appender::non_blocking::ErrorCounter;
 use zroute_client::{ApiAddress, Status};
 use zroute_proto::log::{Damage, Replay};
+use zroute_proto::wire::MuteState;
 use zroute_proto::{
     CheckUpdate, Config, Contacts, HealthAges, Node, PROTOCOL_VERSION, Startup, can_resume_table,
     hide_table_of_earlier_boot, migrate_saved_state,
@@ -22,7 +23,7 @@ use zroute_proto::{
 use zroute_table::{Writer, read_boot_clock};
 use zroute_transport::{ClusterKeys, Transport, TransportConfig};
 
-use super::data_directory::{HEALTH_FILE, LOG_FILE, QUARANTINE_FILE, STATUS_FILE, is_file_damaged, lock_file};
+use super::data_directory::{HEALTH_FILE, LOG_FILE, MUTE_SEQUENCE_FILE, QUARANTINE_FILE, STATUS_FILE, is_file_damaged, lock_file};
 use super::driver::{Driver, DriverOutputs};
 use super::feed::{Feed, FeedReceiver};
 use super::frontends::FrontendSockets;
@@ -51,7 +52,8 @@ pub(crate) struct AgentInputs {
 /// An agent that has its resources, and whose threads have not started.
 pub(crate) struct PreparedAgent {
     pub(crate) agent: Arc<Agent>,
-    pub(crate) muted_nodes: BTreeSet<String>,
+    /// The sequence of the mutes on the disk.
+    pub(crate) mute_sequence: u64,
     node: Node,
     transport: Transport,
     keys: ClusterKeys,
@@ -114,7 +116,8 @@ impl PreparedAgent {
         let health_ages: HealthAges = directory.load_replaceable_state(HEALTH_FILE).unwrap_or_default();
         let has_health_ages = health_ages != HealthAges::default();
         node.restore_health_ages(health_ages);
-        muted_nodes.iter().for_each(|name| node.set_muted(name, true));
+        let mute_sequence = directory.load_replaceable_state(MUTE_SEQUENCE_FILE).unwrap_or_default();
+        node.set_mutes(MuteState { sequence: mute_sequence, nodes: muted_nodes });
         if has_resumed_table {
             frontends.mark_published();
         }
@@ -153,7 +156,7 @@ impl PreparedAgent {
         agent.set_warning("corrupt-mutes", mute_warning);
         Ok(Self {
             agent,
-            muted_nodes,
+            mute_sequence,
             node,
             transport,
             keys,

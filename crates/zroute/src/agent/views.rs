@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use tokio::sync::mpsc;
 use zroute_client::{ExplainedInstance, Member, MemberStatus, Region, RegionLink, Status, SurveyNode, Verdict};
+use zroute_proto::wire::MuteState;
 use zroute_proto::{MemberView, NodeId, OVERDUE_LAG, RemoveError, SurveyReport, UnroutableReason};
 
 use super::member_log::format_names;
@@ -310,8 +311,12 @@ impl Driver {
         self.node.get_member(NodeId::from_name(node)).is_some()
     }
 
-    pub(crate) fn set_muted(&mut self, node: &str, is_muted: bool) {
-        self.node.set_muted(node, is_muted);
+    pub(crate) fn get_mutes(&self) -> MuteState {
+        self.node.get_mutes().clone()
+    }
+
+    pub(crate) fn set_mutes(&mut self, mutes: MuteState) {
+        self.node.set_mutes(mutes);
     }
 
     pub(crate) fn remove_member(&mut self, node: &str) -> Result<(), RemoveError> {

@@ -16,12 +16,16 @@ use tokio::time::{Instant, timeout_at};
 use utoipa::IntoParams;
 use zroute_client::{Members, Regions, Survey};
 use zroute_proto::RemoveError;
+use zroute_proto::wire::MuteState;
 
 use super::ApiState;
 use super::client_connection::ClientConnection;
 use super::error::{ApiError, ApiResult};
 use super::parameters::{Query, Segment, parse_name, parse_seconds};
-use crate::agent::{Agent, MUTED_FILE};
+use crate::agent::{Agent, MUTED_FILE, get_unix_time};
+
+/// Time between two attempts to save recovered mutes.
+const MUTE_SAVE_INTERVAL: Duration = Duration::from_millis(250);
 
 /// A node answers 1.5 s after the query. One that has not after this time is asked again.
 const SURVEY_RETRY_INTERVAL: Duration = Duration::from_millis(2500);
@@ -100,31 +104,49 @@ pub(super) async fn unmute_member(
 }
 
 async fn set_muted(api: &ApiState, client: &ClientConnection, node: String, is_muted: bool) -> ApiResult<StatusCode> {
-    let muted_nodes = client.lock_if_connected(&api.muted_nodes).await?;
+    let saved_sequence = client.lock_if_connected(&api.mute_sequence).await?;
     // The task completes even if the client disconnects, so that the file and the protocol agree.
-    tokio::spawn(save_muted(api.agent.clone(), muted_nodes, node, is_muted)).await?
+    tokio::spawn(change_mute(api.agent.clone(), saved_sequence, node, is_muted)).await?
 }
 
-async fn save_muted(
+async fn change_mute(
     agent: Arc<Agent>,
-    mut muted_nodes: OwnedMutexGuard<BTreeSet<String>>,
+    mut saved_sequence: OwnedMutexGuard<u64>,
     node: String,
     is_muted: bool,
 ) -> ApiResult<StatusCode> {
-    let mut new_nodes = muted_nodes.clone();
+    let mut mutes = agent.protocol.run_query(|driver| driver.get_mutes()).await?;
+    mutes.sequence = mutes.sequence.saturating_add(1).max(get_unix_time().as_micros() as u64);
     if is_muted {
-        new_nodes.insert(node.clone());
+        mutes.nodes.insert(node.clone());
     } else {
-        new_nodes.remove(&node);
+        mutes.nodes.remove(&node);
     }
-    let saving_agent = agent.clone();
-    let save = move || saving_agent.directory.save_state(MUTED_FILE, &new_nodes).map(|()| new_nodes);
-    *muted_nodes = spawn_blocking(save).await?.map_err(|error| {
-        ApiError::new(StatusCode::INSUFFICIENT_STORAGE, "disk_error", format!("cannot save {MUTED_FILE}: {error}"))
-    })?;
+    save_mutes(agent.clone(), mutes.clone()).await?;
+    *saved_sequence = mutes.sequence;
     tracing::info!(node, is_muted, "changed whether a member is muted");
-    agent.protocol.run_query(move |driver| driver.set_muted(&node, is_muted)).await?;
+    agent.protocol.run_query(move |driver| driver.set_mutes(mutes)).await?;
     Ok(StatusCode::NO_CONTENT)
+}
+
+async fn save_mutes(agent: Arc<Agent>, mutes: MuteState) -> ApiResult<()> {
+    spawn_blocking(move || agent.directory.save_mutes(&mutes)).await?.map_err(|error| {
+        ApiError::new(StatusCode::INSUFFICIENT_STORAGE, "disk_error", format!("cannot save {MUTED_FILE}: {error}"))
+    })
+}
+
+/// Once the agent is ready, saves the mutes that its start has recovered from a peer. It retries while the disk fails.
+pub(crate) async fn save_recovered_mutes(api: Arc<ApiState>) {
+    loop {
+        if api.agent.is_ready() {
+            let saved_sequence = api.mute_sequence.lock().await;
+            let Ok(mutes) = api.agent.protocol.run_query(|driver| driver.get_mutes()).await else { return };
+            if mutes.sequence == *saved_sequence || save_mutes(api.agent.clone(), mutes).await.is_ok() {
+                return;
+            }
+        }
+        tokio::time::sleep(MUTE_SAVE_INTERVAL).await;
+    }
 }
 
 #[derive(Deserialize, IntoParams)]

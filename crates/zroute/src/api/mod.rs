@@ -24,7 +24,6 @@ mod stream;
 mod watch;
 mod writes;
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use axum::extract::FromRef;
@@ -41,6 +40,7 @@ use zroute_client::ErrorBody;
 pub(crate) use self::access::AccessPolicy;
 use self::body::BodyBudget;
 use self::error::{ApiError, ApiResult, quote_value};
+pub(crate) use self::members::save_recovered_mutes;
 pub(crate) use self::parse::{WRITABLE_FIELDS, borrow_check, parse_check};
 pub(crate) use self::server::Listener;
 use self::watch::{Dispatcher, DispatcherHandle};
@@ -60,15 +60,15 @@ pub(crate) struct ApiState {
     submission_lock: Arc<Mutex<()>>,
     large_lookup_permits: Arc<Semaphore>,
     sample_permits: Semaphore,
-    /// Locked from the save of a change until the protocol has it.
-    muted_nodes: Arc<Mutex<BTreeSet<String>>>,
+    /// The sequence of the mutes on the disk. Locked from the save of a change until the protocol has it.
+    mute_sequence: Arc<Mutex<u64>>,
     /// The protocol runs one survey at a time.
     survey_lock: Mutex<()>,
 }
 
 impl ApiState {
     /// Also returns the dispatcher, which the watch thread must run.
-    pub(crate) fn new(agent: Arc<Agent>, access: AccessPolicy, muted_nodes: BTreeSet<String>) -> (Self, Dispatcher) {
+    pub(crate) fn new(agent: Arc<Agent>, access: AccessPolicy, mute_sequence: u64) -> (Self, Dispatcher) {
         let (dispatcher, dispatcher_handle) = Dispatcher::new();
         let state = Self {
             agent,
@@ -80,7 +80,7 @@ impl ApiState {
             submission_lock: Arc::default(),
             large_lookup_permits: Semaphore::new(routes::MAX_CONCURRENT_LARGE_LOOKUPS).into(),
             sample_permits: Semaphore::new(watch::top::MAX_CONCURRENT_SAMPLES),
-            muted_nodes: Mutex::new(muted_nodes).into(),
+            mute_sequence: Mutex::new(mute_sequence).into(),
             survey_lock: Mutex::new(()),
         };
         (state, dispatcher)

@@ -247,6 +247,7 @@ impl ReplicaStore {
             is_ready: !state.is_start_overdue,
             drain: state.drain,
             committed_end: replica.get_watermark().max(state.undrain_end),
+            mutes: None,
             links: Vec::new(),
         };
         let death = state.death.unwrap_or(Death { as_of: node_state.run_time, dead_for: Default::default() });
