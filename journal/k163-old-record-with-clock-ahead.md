@@ -20,7 +20,8 @@ tried later, so that model scripted its schedule: a start with the clock ahead t
 quorum. Such a host has no routable row, so nodes hid the rows and counted their tables as complete.
 
 **Fix.** A real start after a reboot issues no record until its predecessor counts as dead. So a node that has not seen that death counts its table as
-incomplete, until it sees a death or an epoch, or that start is 25 s old.
+incomplete, until it sees an epoch, or that start is 25 s old. A first version also took a death after the record as proof. In seed 242035718 the
+owner's next process, in the same boot, then made the table complete.
 
 **What remains.** The rows are still hidden, with stale answers, for the round trip in which the running process supersedes the record. Keeping them
 routed would bring back [K12](k12-rebooted-host-stays-routed.md) on a node that has missed the death.

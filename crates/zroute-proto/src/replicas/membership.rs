@@ -212,7 +212,6 @@ impl ReplicaStore {
             member.confirmation = Confirmation::Needed;
         }
         member.liveness = liveness;
-        member.is_reboot_unverified &= liveness != Liveness::Dead;
         self.update_visibility(env, index);
         if liveness == Liveness::Dead {
             self.discard_unfinished_merge(env, index);

@@ -85,9 +85,9 @@ pub(crate) struct OwnerState {
     pub(super) readiness: Readiness,
     /// The boot ID in the last link record that the owner has issued. `None` for this node.
     pub(super) record_boot_id: Option<u64>,
-    /// The link record has named another boot since the rows were last routed or last known, with no death in between. It
-    /// may be that of an earlier process whose clock was ahead.
-    pub(super) is_reboot_unverified: bool,
+    /// The epoch whose rows were still routed or last known when the link record named another boot. That record may be
+    /// of an earlier process whose clock was ahead.
+    pub(super) unverified_reboot_epoch: Option<u64>,
     /// The owner has confirmed the replica, and this node has not restarted, paused for long or been isolated since.
     pub is_witnessed: bool,
     /// The node's start waits for this owner.
@@ -130,7 +130,7 @@ impl OwnerState {
             is_established: false,
             readiness: Readiness::Ready,
             record_boot_id: None,
-            is_reboot_unverified: false,
+            unverified_reboot_epoch: None,
             is_witnessed: false,
             is_awaited: false,
             liveness,

@@ -117,14 +117,18 @@ impl OwnerState {
 
     pub(super) fn set_record_boot_id(&mut self, boot_id: Option<u64>) {
         self.record_boot_id = boot_id;
-        self.is_reboot_unverified =
-            self.predates_reboot() && (self.is_reboot_unverified || self.visibility.routes != OwnerVisibility::Hidden);
+        if !self.predates_reboot() {
+            self.unverified_reboot_epoch = None;
+        } else if self.visibility.routes != OwnerVisibility::Hidden {
+            self.unverified_reboot_epoch = Some(self.replica.epoch.start);
+        }
     }
 
     /// Returns whether the host has certainly rebooted. A running process supersedes an earlier one's record long before
     /// that start is overdue.
     fn has_verified_reboot(&self) -> bool {
-        self.predates_reboot() && (!self.is_reboot_unverified || self.readiness == Readiness::Overdue)
+        let is_unverified = self.unverified_reboot_epoch == Some(self.replica.epoch.start);
+        self.predates_reboot() && (!is_unverified || self.readiness == Readiness::Overdue)
     }
 
     /// Returns whether none of the rows may be routed, not even as last known.
