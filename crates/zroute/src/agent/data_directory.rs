@@ -31,7 +31,7 @@ pub(super) const HEALTH_FILE: &str = "health.json";
 pub(super) const USERS_FILE: &str = "users.json";
 pub(crate) const MUTED_FILE: &str = "muted.json";
 /// Earlier releases accept only the names in [`MUTED_FILE`].
-pub(super) const MUTE_SEQUENCE_FILE: &str = "mute-sequence.json";
+const MUTE_SEQUENCE_FILE: &str = "mute-sequence.json";
 /// The running agent's status at its start, from which scripts learn the bound ports.
 pub(super) const STATUS_FILE: &str = "agent.json";
 
@@ -150,6 +150,11 @@ impl DataDirectory {
             let _ = fs::remove_file(&path).and_then(|()| sync_parent_directory(&path));
         }
         self.save_state(CONTACTS_FILE, contacts)
+    }
+
+    /// Reads the sequence of the mutes, which is 0 if its file is missing or invalid.
+    pub(super) fn load_mute_sequence(&self) -> anyhow::Result<u64> {
+        Ok(ignore_invalid_content(self.load_state(MUTE_SEQUENCE_FILE))?.unwrap_or_default())
     }
 
     /// Durably replaces the mutes. The sequence comes last, so that earlier names never have it.

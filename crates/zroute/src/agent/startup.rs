@@ -23,7 +23,7 @@ use zroute_proto::{
 use zroute_table::{Writer, read_boot_clock};
 use zroute_transport::{ClusterKeys, Transport, TransportConfig};
 
-use super::data_directory::{HEALTH_FILE, LOG_FILE, MUTE_SEQUENCE_FILE, QUARANTINE_FILE, STATUS_FILE, is_file_damaged, lock_file};
+use super::data_directory::{HEALTH_FILE, LOG_FILE, QUARANTINE_FILE, STATUS_FILE, is_file_damaged, lock_file};
 use super::driver::{Driver, DriverOutputs};
 use super::feed::{Feed, FeedReceiver};
 use super::frontends::FrontendSockets;
@@ -89,6 +89,7 @@ impl PreparedAgent {
             result => (result?.unwrap_or_default(), None),
         };
         let contacts = directory.load_contacts()?;
+        let mute_sequence = directory.load_mute_sequence()?;
         let (replay, corrupt_log) = replay_log(&directory.get_file_path(LOG_FILE))?;
         let (corrupt_copy_path, corruption_warning) = corrupt_log.map(|log| (log.copy_path, log.warning)).unzip();
         let log_file = LogFile::new(directory.get_file_path(LOG_FILE), corrupt_copy_path);
@@ -116,7 +117,6 @@ impl PreparedAgent {
         let health_ages: HealthAges = directory.load_replaceable_state(HEALTH_FILE).unwrap_or_default();
         let has_health_ages = health_ages != HealthAges::default();
         node.restore_health_ages(health_ages);
-        let mute_sequence = directory.load_replaceable_state(MUTE_SEQUENCE_FILE).unwrap_or_default();
         node.set_mutes(MuteState { sequence: mute_sequence, nodes: muted_nodes });
         if has_resumed_table {
             frontends.mark_published();
