@@ -18,6 +18,11 @@ Two attempts to fix it in the server were undone:
 
 A model that tested the second attempt found its failures. Tests: `grpc_keeps_connections_to_stopped_instances.py` and `grpc_fails_calls_to_returned_server.py`.
 
+A third attempt stayed a prototype. Each locality had a twin with one refusing endpoint, and the two exchanged their endpoints at every removal. gRPC replaces a list
+without a ready endpoint at once, and also adopts one whose endpoints have all failed. So `--default-timeout` held, the stop took no measurable time, and no locality was retained.
+But the twins update separately, and both are in `TRANSIENT_FAILURE` for a moment. Without any fault, 25 stops failed 14 of 49,711 calls on eight channels and 2 of 12,644 on one,
+even with a new host name for each refusing endpoint. Without twins none of 50,476 failed. The bug needs an instance that does not answer, whereas these failures would come with ordinary deploys.
+
 gRPC also acknowledges an update before it applies it, and fell 2 s behind in an app of 1,000 that changed often. The same interval fixes that. Test: `grpc_falls_behind_changes_of_large_app.py`.
 
 ## nginx
