@@ -22,7 +22,8 @@ closes its listener. If that is after the stop, they add to nginx's refresh of 1
 8,993 of 16,960 requests, against none with the example's settings.
 
 The case `nginx --late` used to hold by chance, whenever no connection reached its lifetime in the last 0.5 s of the old listener. The old instance now closes its
-connections in that interval, so the case fails in every run.
+connections in that interval, and the case failed in 31 of 32 runs. The other run, on an overloaded machine, was not traced. A pause
+of the load would explain it, so a run that holds after one now gives no verdict.
 
 The row's version in the key of the Rust and Go pools would also separate two processes with one ID. It is left out because each change of a weight
 would then leave idle connections behind, and a row that its owner has written again is the same instance.

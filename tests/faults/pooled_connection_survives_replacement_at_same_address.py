@@ -9,6 +9,7 @@ reconnects in that time whatever their age.
 """
 
 import asyncio
+import itertools
 import sys
 import threading
 import time
@@ -73,6 +74,10 @@ with create_fleet(["nrt"]) as fleet:
         time.sleep(3.1)
     counts = Counter(response.body for response in responses if response.start_time > deadline)
     assert counts, "no request started after the deadline"
+    if "--late" in sys.argv and "old" not in counts:
+        start_times = sorted(response.start_time for response in responses)
+        max_gap_s = max(later - earlier for earlier, later in itertools.pairwise(start_times) if earlier < deadline)
+        assert max_gap_s < 0.25, f"the load paused for {max_gap_s:.2f} s, in which idle connections may have expired"
     report_result(
         set(counts) - {*light_addresses, get_address(64)} != {"new"},
         f"{proxy_name}'s later requests were answered by {counts.most_common(3)}",
