@@ -29,7 +29,9 @@ failed `first_table_waits_for_a_holder_that_appears_after_the_first_epoch`: a se
 holds for a start without a table in the same boot.
 
 **What remains.** A clone joins if no peer that it reaches hears the original. It then has the same inputs as a replacement of a dead server,
-which must join. When the two meet, the later process exits. The other's rows are unrouted until it has opened a new epoch, 3 s in the simulator, and then all return.
+which must join. When the two meet, the later process exits. The other's rows are unrouted until it has opened a new epoch, and then all return.
+That took 3 s, for which it waited that one of the two exits. The [handover](k18-replaced-server-undoes-stops.md#a-restarted-original) now ends that wait, which leaves 240 ms in the simulator.
+To remove the rest, peers would have to ignore another boot's record and epoch until the first process had failed to outbid them. That delays the end of a rebooted host's routes, and was not built.
 `clone_that_has_joined_across_a_cut_changes_no_route_at_the_heal` is expected to fail.
 
 **Tests.** `clone_whose_only_seed_has_just_restarted_changes_no_route`,

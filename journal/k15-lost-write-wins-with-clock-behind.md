@@ -19,3 +19,25 @@ Recording the later versions in the log was not built, because these two histori
 
 **Test.** `lost_write_beats_newer_write_with_clock_behind.py`, which now sends the stop as soon as the owner is ready, and heals the
 cut first if that needs it. With `--last-survivor` it shows what remains.
+
+## Ages from peers
+
+Both fixes of [K18](k18-replaced-server-undoes-stops.md) widened this bug, as models that tested them reported. A lost write won with the table intact if the clock was behind by
+less than the lost run's length, if the lost run's clock had been slightly ahead, or if a forward step moved the table's lifetime over the lost epoch.
+
+**Cause.** By wall clocks alone, a lost run looks like a concurrent one on another host.
+
+**Fix.** A peer's last reply of a recovery says for how long, by its monotonic clock, its replica has gained no version. If that exceeds the table's age, also monotonic,
+the whole history is earlier than every local write. If its versions or times reach the local ones nevertheless, the owner restates those. With correct clocks nothing moves.
+
+| Option | Why not |
+| --- | --- |
+| Let local writes win over any history of the same boot | Containers of one host share a boot ID, and a replacement there would lose its later stops with correct clocks |
+| Restate before every recovery of an earlier history | Each disk loss would rewrite all local rows |
+
+**Cost.** A few bytes in that reply, and one more epoch if a clock was wrong.
+
+**What remains.** Without the table, or for runs that overlap, the two histories of the table above apply. A peer that has restarted, or has only since fetched the lost
+writes, reports too low an age; saving and forwarding ages would narrow that and is not built. A drain state has no age, so only the clocks order it.
+
+**Tests.** The simulator's `regressions::wrong_clocks`.

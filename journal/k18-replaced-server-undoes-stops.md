@@ -51,10 +51,9 @@ The first version added a column to compressed blocks, and so took every larger 
 
 **Cost.** 6 bytes for each row of the table, 8 for each tombstone, and 6 for each transaction before compression. The log has format 3, which 0.2.0 cannot
 read. One case is worse: after a disk loss that no reachable peer reveals, a clock that is behind by less than the previous run's length lets a lost write
-win, if the clock has passed that write's time at the recovery. It looks exactly like two concurrent hosts.
+win, if the clock has passed that write's time at the recovery. It looks like two concurrent hosts, unless [a peer dates it](k15-lost-write-wins-with-clock-behind.md#ages-from-peers).
 
-**What remains.** Two writes that are closer together than the hosts' clocks differ can swap. A write that repeats a row unchanged takes no version, and
-so no time; otherwise every renewal would use the disk and the network. `repeated_stop_wins_over_an_earlier_start_on_the_other_host` is expected to fail.
+**What remains.** Two writes that are closer together than the hosts' clocks differ can swap. See also [repeated writes](#repeated-writes).
 
 A drain state does not say which history it continues. If the replacement's clock is ahead by more than its run time, an
 earlier drain or undrain of the returning server wins. Over 64 deletes on the replacement put the rows that the other wrote during the cut
@@ -67,8 +66,41 @@ earlier drain or undrain of the returning server wins. Over 64 deletes on the re
 A model that tested the write times restarted the original's agent during the cut. As the later process it then exited at the heal, often before any peer had its stop.
 
 **Tried and undone.** The process with the newer table exited instead. Another model showed the mirror image, which is worse: a retired host that restarts with
-its old table ended its healthy replacement, and that one's later stop was lost. No choice of the survivor avoids both. The process that exits must first hand its
-writes to the other, which is not built.
+its old table ended its healthy replacement, and that one's later stop was lost. No choice of the survivor avoids both.
 
-**Tests,** in `tests/faults`: `restarted_original_loses_later_stop.py` is expected to fail. `restarted_retired_host_ends_its_replacement.py` and
-`cut_off_replacement_loses_later_stop.py` failed with the attempt.
+**Fix.** A fenced process hands its rows to the other before it exits (`handover`). It leaves the fleet, and connects under another id to the survivor or to a
+former neighbor, since routed messages name no process and a copy may advertise the survivor's address. The survivor recovers from it as from any peer that is ahead.
+A start that is refused at its name check does the same, since its disk may have the only copy too.
+
+The new test found a second loss with correct clocks (seed 23). An epoch that the other process had just opened, by a clock a few milliseconds ahead, lay after "now",
+and so counted as that of an earlier run with a wrong clock. The survivor restated its older writes above it. That check now has the 1 s tolerance of write times.
+
+| Option | Why not |
+| --- | --- |
+| Stay in the fleet until a peer has the rows | A peer that holds the other history refuses them. Only an owner unites two histories, and both processes would keep outbidding each other |
+
+**Cost.** The exit takes under a second longer, or 10 s if the survivor does not answer. A retired host that starts again delivers all that it had acknowledged, also a
+drain or a replacement of all rows, where that is the later write.
+
+**Tests.** `exiting_process_hands_over_writes_that_no_peer_has`, and the variants `RestartsDuring` and `RestartsBeside`, in the simulator's `regressions::replaced_hosts`.
+In `tests/faults`: `restarted_original_loses_later_stop.py`; `restarted_retired_host_ends_its_replacement.py` and `cut_off_replacement_loses_later_stop.py` failed with the undone attempt.
+
+## Repeated writes
+
+A write that repeated a row unchanged took no version, and so kept the time of the first. A second stop on one host lost to a start on the other that lay between the two.
+
+**Fix.** A repeated stop, delete or replacement takes a version while another host may have the name: the members that the node has lost would be a quorum for
+a start, or this process has recovered versions that its disk lacked, as a replacement does.
+
+| Option | Why not |
+| --- | --- |
+| Give every repeat a version | Each renewal would use the disk and the network, and fail on a full disk. A cut-off host's renewals would undo its replacement's stops |
+| Keep the time of a repeat in memory | A host that dies leaves its history to peers |
+
+**Cost.** Such a repeat is a real write, which fails on a full disk.
+
+**What remains.** A repeated `running` keeps its first time, so the other host's stop wins until the next renewal. So does a repeated stop on a replacement
+that has restarted or began with a current copy of the disk, or on a stalled disk. Nothing tells such a replacement from any other server.
+
+**Tests.** `repeated_stop_wins_over_an_earlier_start_on_the_other_host`. Its first version repeated the other host's start, and so could not pass.
+`repeated_start_wins_over_an_earlier_stop_on_the_other_host` is expected to fail.

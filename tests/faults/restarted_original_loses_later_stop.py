@@ -1,9 +1,9 @@
-"""A cut-off server whose agent restarts exits at the heal, so its later stop loses to its replacement's earlier write.
+"""A cut-off server whose agent restarts exits at the heal, and its later stop must win over its replacement's earlier write.
 
 Promises: P1, docs/guarantees.md ("A server is replaced while it is cut off, and both write one row before the heal: the later
 write by their clocks wins"). All clocks are correct, and no disk is lost.
 Trigger: a server is cut off and replaced. The replacement writes `web-1`. The original's agent restarts, and stops `web-1`.
-The path between the two hosts heals first, or with --full-heal all paths at once. The loss depends on a race.
+The path between the two hosts heals first, or with --full-heal all paths at once.
 --control leaves out the restart.
 Expected: after the heal every peer lists `web-1` as stopped.
 """

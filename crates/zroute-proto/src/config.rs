@@ -27,6 +27,8 @@ pub struct Config {
     pub advertise_address: SocketAddr,
     /// The driver's socket is bound to `advertise_address`, so no other process of this host receives there.
     pub has_bound_address: bool,
+    /// Identifies, within the host's boot, an exclusive lock that this process holds until it ends.
+    pub lock_id: Option<u64>,
     /// Found a cluster if the disk is empty and no seed answers.
     pub bootstrap: bool,
     /// Addresses to dial in order to join.
@@ -60,6 +62,7 @@ impl Config {
             region: region.into(),
             advertise_address,
             has_bound_address: true,
+            lock_id: None,
             bootstrap: false,
             seeds: Vec::new(),
             has_seed_names: false,

@@ -73,6 +73,7 @@ pub(crate) fn create_entry(node: &str, region: &str, sequence: u64) -> MapEntry 
         incarnation: 1,
         sequence,
         boot_id: EPOCH.boot_id,
+        lock_id: None,
         is_established: true,
         is_ready: true,
         drain: DrainState::default(),
@@ -121,7 +122,7 @@ impl Fixture {
         let topology =
             Topology::new(&env, 1, EPOCH.boot_id, &[(replicas[own_index].region, "home".into())], Contacts::default());
         Self {
-            links: LinkSet::new(env.id),
+            links: LinkSet::new(&env),
             topology,
             detector: FailureDetector::new(&env, replicas[own_index].region),
             replicas,
@@ -161,7 +162,7 @@ impl Fixture {
             nonce: 0,
             sent_at_us: 0,
             echo_us: Some(0),
-            root: id,
+            root: (id, 1),
             next_sequence: 0,
             subscription_ms: Some(0),
             needs_bulk: false,

@@ -16,6 +16,7 @@ mod event;
 #[cfg(test)]
 mod fixture;
 mod flood;
+mod handover;
 mod lifecycle;
 pub mod limits;
 mod link;

@@ -48,10 +48,6 @@ impl LifecycleState {
         self == Self::Fresh
     }
 
-    pub(crate) fn is_fenced(self) -> bool {
-        matches!(self, Self::Fenced { .. })
-    }
-
     pub(crate) fn accepts_writes(self) -> bool {
         matches!(self, Self::Stale | Self::Fresh)
     }

@@ -110,6 +110,7 @@ impl From<MemberFields> for StoredMember {
             sequence,
             is_established,
             drain,
+            lock_id: None,
             is_ready: true,
             committed_end: 0,
             mutes: None,

@@ -83,6 +83,8 @@ pub struct LinkRecord {
     pub incarnation: u64,
     /// Hash of the boot ID of the process's host.
     pub boot_id: u64,
+    /// See [`Config::lock_id`](crate::Config::lock_id).
+    pub lock_id: Option<u64>,
     /// The highest sequence wins.
     pub sequence: u64,
     /// The node has opened an epoch, so it answers head queries.
@@ -210,6 +212,8 @@ pub struct Differences {
     pub entry_stamps: Vec<(NodeId, u64, Option<Removal>)>,
     /// Heads of the owners, or `None` if the digest covered only the link map.
     pub heads: Option<Vec<Head>>,
+    /// The requester has not joined, and the sender has a heartbeat under its name that is not overdue.
+    pub is_name_running: bool,
 }
 
 /// How one node's table compares with the table of the node that started a survey.
@@ -244,8 +248,8 @@ pub enum Payload {
     Quarantined(Coverage),
     /// Asks for the next part of this owner's snapshot, for recovery or for repair of corruption.
     SnapshotQuery(NodeId, PageRequest),
-    /// The last answer to `SnapshotQuery`.
-    SnapshotAnswer(Box<Snapshot>),
+    /// The last answer to `SnapshotQuery`, and a lower bound on the milliseconds since the latest write in it.
+    SnapshotAnswer(Box<Snapshot>, u64),
     /// A survey's id, and the source's heads.
     SurveyQuery(u64, Vec<Head>),
     /// A survey's id, and the answer.
@@ -275,6 +279,13 @@ pub enum Payload {
     SnapshotPage(Box<Page>),
     /// Tells an owner of rows that the source has withdrawn for changes which the owner has lost.
     Withdrawn(Box<WithdrawnRows>),
+    /// Tells an owner what another process with its name has committed. That process is fenced, and has the source's id.
+    Handover(OwnerHead),
+    /// The answer to `Handover`.
+    HandoverAnswer {
+        /// The owner has all of it on its disk.
+        is_complete: bool,
+    },
 }
 
 /// A message that is forwarded along the link map, and split where the paths to its destinations diverge.

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 /// Each component and the components that it may name. An entry names only earlier ones, so there is no cycle.
 /// Any other module may name no component.
-const COMPONENTS: [(&str, &[&str]); 9] = [
+const COMPONENTS: [(&str, &[&str]); 10] = [
     ("link", &[]),
     ("replicas", &[]),
     ("topology", &["link"]),
@@ -12,8 +12,9 @@ const COMPONENTS: [(&str, &[&str]); 9] = [
     ("flood", &["link", "replicas", "topology"]),
     ("sync", &["link", "replicas", "topology", "detector"]),
     ("writer", &["replicas"]),
+    ("handover", &["replicas"]),
     ("lifecycle", &["replicas", "topology", "detector"]),
-    ("node", &["link", "replicas", "topology", "detector", "flood", "sync", "writer", "lifecycle"]),
+    ("node", &["link", "replicas", "topology", "detector", "flood", "sync", "writer", "handover", "lifecycle"]),
 ];
 
 fn list_files(path: &Path) -> Vec<PathBuf> {

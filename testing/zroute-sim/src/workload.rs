@@ -49,6 +49,8 @@ pub enum ClientWrite {
     Monitored(Range<Key>, Health<'static>),
     /// Sends the last value of each key again.
     Repeat(Vec<Key>),
+    /// Sends this revision of a key again. It is for an owner with two hosts, where the other has written the last one.
+    RepeatRevision(Key, usize),
     /// Gives these keys new values and deletes all others.
     Replace(Vec<(Key, State)>),
     /// Drains or undrains the owner.
@@ -96,6 +98,7 @@ impl ClientWrite {
             Self::Padded { keys, state, .. } => keys.clone().map(|key| create_change(key, Some(*state))).collect(),
             Self::Monitored(keys, _) => keys.clone().map(|key| create_change(key, Some(State::Running))).collect(),
             Self::Repeat(keys) => keys.iter().map(|&key| create_change(key, Some(State::Running))).collect(),
+            &Self::RepeatRevision(key, _) => vec![create_change(key, None)],
             Self::Replace(rows) => {
                 let mut states: BTreeMap<_, _> = (0..history.keys.len()).map(|key| (key, None)).collect();
                 states.extend(rows.iter().map(|&(key, state)| (key, Some(state))));
@@ -103,7 +106,11 @@ impl ClientWrite {
             }
         };
         let padding_bytes = if let Self::Padded { padding_bytes, .. } = self { *padding_bytes } else { 0 };
-        let write = history.record_write(&changes, padding_bytes, matches!(self, Self::Repeat(_)));
+        let write =
+            history.record_write(&changes, padding_bytes, matches!(self, Self::Repeat(_) | Self::RepeatRevision(..)));
+        if let &Self::RepeatRevision(key, revision) = self {
+            history.writes[write].changes = vec![(key, revision)];
+        }
         let is_replace = matches!(self, Self::Replace(_));
         let health = if let Self::Monitored(_, health) = self { Some(*health) } else { None };
         let mut builder = ChangeSetBuilder::default();

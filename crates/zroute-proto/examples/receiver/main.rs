@@ -76,6 +76,7 @@ fn announce_owner(owner: usize) -> [Bytes; 2] {
         incarnation: 1,
         sequence: 1,
         boot_id: 0,
+        lock_id: None,
         is_established: true,
         is_ready: true,
         drain: Default::default(),

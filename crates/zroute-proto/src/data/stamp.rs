@@ -11,7 +11,7 @@ use super::health::Health;
 use super::version_set::{VersionSet, deserialize_version_end};
 
 /// The most by which a correct clock is behind the versions, of which one transaction takes up to 250 ms.
-const CLOCK_TOLERANCE_MS: u64 = 1000;
+pub(crate) const CLOCK_TOLERANCE_MS: u64 = 1000;
 
 /// A version, and the time of the client's write.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

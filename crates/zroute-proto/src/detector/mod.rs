@@ -198,11 +198,6 @@ impl FailureDetector {
         self.heartbeats.record_own_heartbeat(now);
     }
 
-    /// Returns whether another process has recently run under this node's name. The node must not have joined.
-    pub(crate) fn has_duplicate_heartbeat(&self, now: Time) -> bool {
-        self.heartbeats.has_own_name_heartbeat(now)
-    }
-
     /// Sends the heartbeats that are due, and if `may_be_early`, those that are due before the next batch.
     pub(crate) fn send_heartbeats(
         &mut self,

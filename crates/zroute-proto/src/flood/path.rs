@@ -34,7 +34,7 @@ pub(super) struct Path {
     origin_segment: Option<SegmentId>,
     /// For a part, the links that lead to the next segments of its relay tree.
     relay_links: Option<SmallVec<[ConnectionId; 8]>>,
-    root: NodeId,
+    root: (NodeId, u64),
     topology: FloodingTopology,
     uplinks: SmallVec<[ConnectionId; UPLINK_COPIES]>,
 }

@@ -20,7 +20,6 @@ use crate::detector::FailureDetector;
 use crate::durations::{WITHDRAWAL_TIMEOUT, assert_ascending};
 use crate::encoding::HashMap;
 use crate::environment::Environment;
-use crate::event::Event;
 use crate::replicas::{OwnerState, RESTORED_SEQUENCE, ReplicaStore};
 use crate::state::LifecycleState;
 use crate::stored_member::StoredMember;
@@ -50,6 +49,8 @@ struct NameConflict {
     /// The run times of the first and the last report.
     first_reported_at: Duration,
     last_reported_at: Duration,
+    /// A peer has had a current heartbeat of it, [`NAME_CONFLICT_TIMEOUT`] after the first report.
+    is_proven: bool,
 }
 
 /// What the lifecycle uses.
@@ -77,6 +78,8 @@ pub(crate) enum LifecycleEvent {
     CaughtUp,
     /// It publishes its table, which happens once.
     Published,
+    /// Its name is alive at this address, so it must exit.
+    Fenced(SocketAddr),
 }
 
 #[derive(Debug)]
@@ -221,7 +224,7 @@ impl Lifecycle {
 
     /// Records a peer's link map entry under this node's name.
     pub(crate) fn observe_own_entry(&mut self, cx: &Context<'_>, entry: &MapEntry) {
-        let LinkRecord { address, incarnation, boot_id, sequence, .. } = entry.record;
+        let LinkRecord { address, incarnation, boot_id, lock_id, sequence, .. } = entry.record;
         let is_resumed = cx.replicas.get_previous_incarnation() == Some(incarnation);
         if incarnation != cx.env.incarnation {
             self.has_predecessor = true;
@@ -231,26 +234,36 @@ impl Lifecycle {
         if self.state.is_joined() {
             return;
         }
-        // Any process can advertise an address, but only one of a host can bind it.
+        // Any process can advertise an address, but only one of a host can bind it, or hold a lock.
         let own_record = &cx.topology[cx.env.own_index].record;
-        let is_replaced = is_resumed
-            || (cx.env.config.has_bound_address && (boot_id, address) == (own_record.boot_id, own_record.address));
+        let has_taken_resource = (cx.env.config.has_bound_address && address == own_record.address)
+            || (lock_id.is_some() && lock_id == own_record.lock_id);
+        let is_replaced = is_resumed || (boot_id == own_record.boot_id && has_taken_resource);
         self.is_previous_host |= is_replaced;
         self.is_predecessor_unverified = entry.death.is_some_and(|death| death.is_unverified);
         if is_replaced || entry.death.is_some_and(|death| !death.is_unverified) {
             self.name_conflict = None;
         } else if entry.death.is_none() {
             let last_reported_at = cx.get_run_time();
-            let first_reported_at = self.name_conflict.map_or(last_reported_at, |conflict| conflict.first_reported_at);
-            self.name_conflict = Some(NameConflict { address, first_reported_at, last_reported_at });
+            let first =
+                NameConflict { address, first_reported_at: last_reported_at, last_reported_at, is_proven: false };
+            self.name_conflict =
+                Some(NameConflict { address, last_reported_at, ..self.name_conflict.unwrap_or(first) });
+        }
+    }
+
+    /// Records that a peer has a current heartbeat under this node's name. Its entries alone prove nothing, since a peer
+    /// that has paused presumes its members alive.
+    pub(crate) fn observe_running_namesake(&mut self, cx: &mut Context<'_>) {
+        if let Some(conflict) = &mut self.name_conflict {
+            conflict.is_proven = cx.get_run_time() >= conflict.first_reported_at + NAME_CONFLICT_TIMEOUT;
         }
     }
 
     /// Ends the node, because its name is alive at `address`.
-    pub(crate) fn fence(&mut self, env: &mut Environment, address: SocketAddr) {
+    pub(crate) fn fence(&mut self, address: SocketAddr) -> LifecycleEvent {
         self.state = LifecycleState::Fenced { phase: self.state.get_phase(), is_joined: self.state.is_joined() };
-        let node = &env.config.node;
-        env.events.push_back(Event::Fenced(format!("another live agent has the node name {node:?}, at {address}")));
+        LifecycleEvent::Fenced(address)
     }
 
     /// Schedules the next step, unless the table is fresh.
@@ -297,13 +310,7 @@ impl Lifecycle {
             (self.best_neighbor_phase, self.map_count) = (None, 0);
         }
         if let Some(conflict) = self.name_conflict {
-            // A peer that has paused presumes its members alive, so its reports alone prove nothing.
-            if conflict.last_reported_at >= conflict.first_reported_at + NAME_CONFLICT_TIMEOUT
-                && cx.detector.has_duplicate_heartbeat(cx.env.now)
-            {
-                self.fence(cx.env, conflict.address);
-            }
-            return None;
+            return conflict.is_proven.then(|| self.fence(conflict.address));
         }
         (self.can_start_alone(cx) || self.is_name_free()).then(|| {
             self.state = LifecycleState::Recovering;

@@ -65,12 +65,12 @@ fn name_that_stays_alive_at_another_address_fences_the_node() {
         let mut lifecycle = Lifecycle::new(&fixture.env.config, true, None);
         for expected in [false, has_heartbeat] {
             let Fixture { env, topology, detector, replicas, .. } = &mut fixture;
-            if has_heartbeat {
-                detector.record_own_heartbeat(env.now);
-            }
             let cx = &mut Context { env, topology, detector, replicas };
             lifecycle.observe_own_entry(cx, &create_entry("local", "home", 9));
-            assert_eq!((lifecycle.check_name(cx), lifecycle.get_state().is_fenced()), (None, expected));
+            if has_heartbeat {
+                lifecycle.observe_running_namesake(cx);
+            }
+            assert_eq!(matches!(lifecycle.check_name(cx), Some(LifecycleEvent::Fenced(_))), expected);
             cx.env.now += NAME_CONFLICT_TIMEOUT;
         }
     }

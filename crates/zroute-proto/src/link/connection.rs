@@ -54,7 +54,7 @@ pub(crate) struct Peer {
     pub direction: Direction,
     pub incarnation: u64,
     pub(super) nonce: u32,
-    pub root: NodeId,
+    pub root: (NodeId, u64),
     pub is_subscribed: bool,
     pub needs_bulk: bool,
     pub is_forwarding: bool,

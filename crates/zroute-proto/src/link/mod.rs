@@ -96,8 +96,8 @@ pub(crate) struct LocalView<'a> {
 pub(crate) struct LinkSet {
     links: BTreeMap<ConnectionId, Link>,
     adjacencies: BTreeMap<NodeId, Adjacency>,
-    /// The lowest rank that this node reaches through uplinks.
-    root: NodeId,
+    /// The lowest rank that this node reaches through uplinks, and its incarnation.
+    root: (NodeId, u64),
     /// The last [`LocalView::lacks_members`].
     lacks_members: bool,
     /// Working uplinks, with those that deliver on time first, then in order of preference.
@@ -125,11 +125,11 @@ impl Index<ConnectionId> for LinkSet {
 }
 
 impl LinkSet {
-    pub(crate) fn new(id: NodeId) -> Self {
+    pub(crate) fn new(env: &Environment) -> Self {
         Self {
             links: BTreeMap::new(),
             adjacencies: BTreeMap::new(),
-            root: id,
+            root: (env.id, env.incarnation),
             lacks_members: false,
             uplinks: SmallVec::new(),
             parent_heard_at: Time::ZERO,
@@ -257,7 +257,7 @@ impl LinkSet {
         &self.adjacencies
     }
 
-    pub(crate) fn get_root(&self) -> NodeId {
+    pub(crate) fn get_root(&self) -> (NodeId, u64) {
         self.root
     }
 

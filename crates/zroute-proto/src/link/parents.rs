@@ -91,10 +91,11 @@ impl LinkSet {
                 Some(peer) if peer.direction == Direction::Up && peer.is_joined && link.is_working => {
                     let preference = uplink_candidates.iter().position(|id| *id == peer.id);
                     uplinks.push((
-                        peer.root.min(peer.id),
+                        peer.root.0.min(peer.id),
                         peer.lacks_members,
                         link.rtt.is_slow(),
                         preference.unwrap_or(usize::MAX),
+                        peer.root.min((peer.id, peer.incarnation)).1,
                         connection,
                     ));
                 }
@@ -102,7 +103,7 @@ impl LinkSet {
             }
         }
         uplinks.sort_unstable();
-        let root = uplinks.first().map_or(env.id, |(root, ..)| *root);
+        let root = uplinks.first().map_or((env.id, env.incarnation), |&(id, .., incarnation, _)| (id, incarnation));
         if std::mem::replace(&mut self.root, root) != root {
             self.announce_root();
             env.timers.schedule(Timer::Peering, now);

@@ -73,7 +73,7 @@ fn uplink_that_lacks_members_is_the_parent_only_if_all_do() {
         for ((connection, name), lacks_members) in uplinks.iter().zip(flags) {
             fixture.receive_hello(name, "home", *connection, lacks_members);
             // Both uplinks belong to one tree.
-            fixture.links.links.get_mut(connection).unwrap().peer.as_mut().unwrap().root = NodeId(0);
+            fixture.links.links.get_mut(connection).unwrap().peer.as_mut().unwrap().root = (NodeId(0), 1);
         }
         fixture.links.select_parents(&mut fixture.env, &[]);
         assert_eq!(fixture.links.find_parent_link(), Some(ConnectionId(expected)), "lacks_members: {flags:?}");

@@ -11,6 +11,7 @@ use crate::data::version_set::Coverage;
 use crate::durations::MERGE_GRACE;
 use crate::event::Event;
 use crate::flood::ReceivedNotice;
+use crate::lifecycle::Lifecycle;
 use crate::network::{Channel, ConnectionId};
 use crate::rejection::{InputError, RejectionReason};
 use crate::state::{Class, Priority};
@@ -28,6 +29,9 @@ impl Node {
     /// Handles a new inbound or outbound connection.
     pub fn handle_connected(&mut self, now: Time, connection: ConnectionId) {
         self.observe_time(now);
+        if let Some(handover) = &mut self.handover {
+            return handover.handle_connected(connection);
+        }
         self.links.open_link(&mut self.env, connection, self.topology.get_dialed_address(connection));
         self.dispatch_events();
     }
@@ -35,6 +39,9 @@ impl Node {
     /// Handles the end of a connection or a failed attempt.
     pub fn handle_closed(&mut self, now: Time, connection: ConnectionId) {
         self.observe_time(now);
+        if let Some(handover) = &mut self.handover {
+            return handover.handle_closed(connection);
+        }
         self.links.remove_link(&mut self.env, connection);
         self.dispatch_events();
     }
@@ -42,6 +49,9 @@ impl Node {
     /// Handles a datagram from an authenticated peer.
     pub fn handle_datagram(&mut self, now: Time, connection: ConnectionId, datagram: &[u8]) {
         self.observe_time(now);
+        if let Some(handover) = &mut self.handover {
+            return handover.handle_datagram(self.env.now, connection, datagram);
+        }
         self.env.counters.received_datagram_bytes += datagram.len() as u64;
         match Datagram::decode(datagram) {
             Ok(Datagram::Hello(hello)) => self.handle_hello(connection, &hello),
@@ -65,6 +75,9 @@ impl Node {
     /// Handles a message from an authenticated peer.
     pub fn handle_message(&mut self, now: Time, connection: ConnectionId, channel: Channel, message: Bytes) {
         self.observe_time(now);
+        if let Some(handover) = &mut self.handover {
+            return handover.handle_message(&self.env, connection, channel, &message);
+        }
         let is_standby = self.links.get_standby().contains(connection);
         if !self.links.contains(connection) && !is_standby {
             return;
@@ -297,8 +310,11 @@ impl Node {
     }
 
     fn handle_differences(&mut self, connection: ConnectionId, differences: Differences) {
-        let Differences { phase, entries, entry_stamps, heads } = differences;
+        let Differences { phase, entries, entry_stamps, heads, is_name_running } = differences;
         self.handle_entries(connection, entries);
+        if is_name_running {
+            self.with_lifecycle(Lifecycle::observe_running_namesake);
+        }
         let missing = self.with_sync(|sync, cx| sync.request_entries(cx, connection, entry_stamps));
         if missing.includes_unknown_member {
             self.lifecycle.set_awaits_entries(true);
@@ -354,14 +370,16 @@ impl Node {
                 self.handle_holder_answer(source, incarnation, &held, &missing, is_provisional)
             }
             Payload::Withdrawn(rows) => self.with_writer(|writer, cx| writer.handle_withdrawn_rows(cx, *rows)),
+            Payload::Handover(head) => self.handle_handover(source, &head),
+            Payload::HandoverAnswer { .. } => {}
             Payload::Drain(drain) => self.with_writer(|writer, cx| writer.recover_drain(cx, drain)),
             Payload::SnapshotQuery(owner, request) => {
                 self.with_sync(|sync, cx| sync.queue_snapshot_query(cx, SnapshotQuery { source, owner, request }))
             }
-            Payload::SnapshotAnswer(snapshot) if snapshot.owner == self.env.id => {
-                self.with_writer(|writer, cx| writer.handle_recovery_snapshot(cx, *snapshot))
+            Payload::SnapshotAnswer(snapshot, age_ms) if snapshot.owner == self.env.id => {
+                self.with_writer(|writer, cx| writer.handle_recovery_snapshot(cx, *snapshot, millis(age_ms)))
             }
-            Payload::SnapshotAnswer(snapshot) => {
+            Payload::SnapshotAnswer(snapshot, _) => {
                 self.with_sync(|sync, cx| sync.handle_repair_reply(cx, source, &PageReply::Last(snapshot)))
             }
             Payload::SnapshotPage(page) if page.snapshot.owner == self.env.id => {

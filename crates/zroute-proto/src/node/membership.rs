@@ -308,7 +308,8 @@ impl Node {
         {
             self.with_writer(|writer, cx| writer.observe_duplicate(cx, entry.record.incarnation));
             if must_fence {
-                self.lifecycle.fence(&mut self.env, entry.record.address);
+                let event = self.lifecycle.fence(entry.record.address);
+                self.dispatch_lifecycle_event(event);
             }
         }
     }

@@ -5,6 +5,7 @@
 
 mod commands;
 mod events;
+mod fencing;
 mod inputs;
 mod membership;
 mod mutes;
@@ -14,7 +15,6 @@ mod startup;
 mod status;
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 pub use self::commands::RemoveError;
 pub use self::status::{MemberView, Status};
@@ -22,6 +22,7 @@ use crate::detector::FailureDetector;
 use crate::environment::Environment;
 use crate::event::Event;
 use crate::flood::Flooder;
+use crate::handover::Handover;
 use crate::lifecycle::Lifecycle;
 use crate::link::{LinkSet, LocalView};
 use crate::network::Network;
@@ -30,14 +31,11 @@ use crate::rejection::RejectionReason;
 use crate::replicas::{ReplicaStore, StagedSlice};
 use crate::state::LifecycleState;
 use crate::sync::Synchronizer;
-use crate::timers::{NEVER, Time, Timer, millis};
+use crate::timers::{NEVER, Time, Timer};
 use crate::topology::Topology;
 use crate::wire::MuteState;
 use crate::writer::LocalWriter;
 use crate::{flood, lifecycle, sync, topology, writer};
-
-/// Interval at which a fenced node asks to be called.
-const FENCED_INTERVAL: Duration = millis(1000);
 
 /// One member of the fleet.
 pub struct Node {
@@ -51,6 +49,8 @@ pub struct Node {
     writer: LocalWriter,
     lifecycle: Lifecycle,
     mutes: MuteState,
+    /// Replaces all other components once the node is fenced.
+    handover: Option<Handover>,
     rejection_limiters: BTreeMap<RejectionReason, MemberLimiters>,
 }
 
@@ -61,8 +61,8 @@ impl Node {
     /// any waiting input without sleeping and calls again.
     pub fn advance(&mut self, now: Time, network: &mut dyn Network) -> Time {
         self.observe_time(now);
-        if self.get_state().is_fenced() {
-            return now + FENCED_INTERVAL;
+        if let Some(deadline) = self.advance_handover(network) {
+            return deadline;
         }
         // Heartbeats that leave with a batch cost the nodes below no wake-up of their own.
         if self.env.timers.get_deadline(Timer::FlushDown) <= self.env.now {

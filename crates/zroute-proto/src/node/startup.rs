@@ -66,7 +66,7 @@ impl Node {
             lifecycle.resume_own_rows(replicas.has_saved_all_own_rows());
         }
         let mut node = Self {
-            links: LinkSet::new(env.id),
+            links: LinkSet::new(&env),
             topology: Topology::new(&env, unix_time_us, boot_id, &regions, contacts.unwrap_or_default()),
             detector: FailureDetector::new(&env, replicas[own_index].region),
             replicas,
@@ -75,6 +75,7 @@ impl Node {
             writer,
             lifecycle,
             mutes: Default::default(),
+            handover: None,
             rejection_limiters: BTreeMap::new(),
             env,
         };

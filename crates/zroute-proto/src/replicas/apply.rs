@@ -375,6 +375,7 @@ impl ReplicaStore {
         }
         self.update_gap(index);
         self.hide_undone_withdrawals(env, index);
+        self.members[index].record_change(env.now);
         self.queue_row_events(env, index, [versions.clone()]);
         self.check_deferral(env, index);
         let replica = &mut self.members[index].replica;
@@ -411,6 +412,10 @@ impl ReplicaStore {
         ranges: impl IntoIterator<Item = Range<u64>>,
     ) {
         self.saved_state.mark_changed(index);
+        let mut ranges = ranges.into_iter().peekable();
+        if ranges.peek().is_some() {
+            self.members[index].record_change(env.now);
+        }
         self.queue_row_events(env, index, ranges);
     }
 

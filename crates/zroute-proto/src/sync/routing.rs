@@ -31,7 +31,7 @@ impl Payload {
     /// Returns the entries of a snapshot or a page.
     pub(crate) fn get_snapshot(&self) -> Option<&Snapshot> {
         match self {
-            Self::SnapshotAnswer(snapshot) => Some(snapshot),
+            Self::SnapshotAnswer(snapshot, _) => Some(snapshot),
             Self::SnapshotPage(page) => Some(&page.snapshot),
             _ => None,
         }
@@ -40,6 +40,7 @@ impl Payload {
     fn is_answer(&self) -> bool {
         self.get_snapshot().is_some()
             || matches!(self, Self::HeadAnswer(..) | Self::HolderAnswer { .. } | Self::SurveyAnswer(..))
+            || matches!(self, Self::HandoverAnswer { .. })
     }
 
     fn is_large(&self) -> bool {
@@ -126,7 +127,7 @@ impl Synchronizer {
         let get_local_index =
             |owner| cx.topology.get_index(owner).filter(|_| message.destinations.contains(&cx.env.id));
         match &message.payload {
-            Payload::SnapshotAnswer(snapshot) => {
+            Payload::SnapshotAnswer(snapshot, _) => {
                 get_local_index(snapshot.owner).map_or_else(copy_work, |index| cx.replicas.estimate_scan_work(index))
             }
             // A repair scans the owner's rows for each page, and a recovery does not.

@@ -224,7 +224,7 @@ impl Synchronizer {
                 PageReply::Page(page) => Payload::SnapshotPage(page),
                 PageReply::Last(mut snapshot) => {
                     replica.add_recent_deletes(store, &mut snapshot);
-                    Payload::SnapshotAnswer(snapshot)
+                    Payload::SnapshotAnswer(snapshot, 0)
                 }
             };
             return self.send_routed(cx, &[source], payload);
@@ -253,7 +253,8 @@ impl Synchronizer {
                 if source == owner {
                     member.replica.add_recent_deletes(cx.replicas.get_store(), &mut snapshot);
                 }
-                self.send_routed(cx, &[source], Payload::SnapshotAnswer(snapshot))
+                let age = member.get_replica_age(cx.env);
+                self.send_routed(cx, &[source], Payload::SnapshotAnswer(snapshot, age.as_millis() as u64))
             }
             None => {}
         }

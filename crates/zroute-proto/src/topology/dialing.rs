@@ -114,7 +114,8 @@ impl Topology {
             return None;
         }
         let pending_count = self.peering.dials.values().filter(|dial| dial.connection.is_some()).count();
-        let new_dial = Dial { connection: None, time: cx.env.now, failure_count: 0, purpose };
+        let time = self.peering.redial_times.get(&address).map_or(cx.env.now, |time| cx.env.now.max(*time));
+        let new_dial = Dial { connection: None, time, failure_count: 0, purpose };
         let dial = self.peering.dials.entry(address).or_insert(new_dial);
         if dial.connection.is_none() || dial.purpose != DialPurpose::Discovery {
             dial.purpose = purpose;
@@ -145,7 +146,8 @@ impl Topology {
     }
 
     pub(super) fn complete_dial(&mut self, connection: ConnectionId) {
-        self.peering.dials.retain(|_, dial| dial.connection != Some(connection));
+        let completed = self.peering.dials.extract_if(.., |_, dial| dial.connection == Some(connection));
+        self.peering.redial_times.extend(completed.map(|(address, dial)| (address, dial.time + BACKOFF_STEP)));
     }
 
     pub(super) fn fail_dial(&mut self, env: &mut Environment, connection: ConnectionId) {
@@ -201,6 +203,7 @@ impl Topology {
     pub(super) fn expire_dials(&mut self, cx: &mut Context<'_>) {
         let now = cx.env.now;
         self.peering.dials.retain(|_, dial| dial.connection.is_some() || now < dial.time + DIAL_TIMEOUT);
+        self.peering.redial_times.retain(|_, time| now < *time);
         let is_expired = |dial: &&Dial| now >= dial.time + dial.purpose.get_timeout();
         let expired: Vec<ConnectionId> = (self.peering.dials.values().filter(is_expired))
             .filter_map(|dial| dial.connection.filter(|connection| !cx.links.contains(*connection)))

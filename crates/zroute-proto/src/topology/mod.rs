@@ -101,6 +101,7 @@ impl Topology {
             address: env.config.advertise_address,
             incarnation: env.incarnation,
             boot_id,
+            lock_id: env.config.lock_id,
             sequence: first_sequence,
             is_established: false,
             is_ready: false,

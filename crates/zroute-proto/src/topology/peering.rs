@@ -67,6 +67,8 @@ pub(crate) struct Peering {
     /// Dead members that are not purged, in order of region and rank.
     pub(super) dead_members: Vec<(RegionIndex, NodeId)>,
     pub(super) dials: BTreeMap<SocketAddr, Dial>,
+    /// The earliest next attempt after one that has succeeded. A peer that has a link to a namesake closes each new one at once.
+    pub(super) redial_times: BTreeMap<SocketAddr, Time>,
     pub(super) contacts: Contacts,
     /// `contacts` are those of the previous run, and may name members that the link map still lacks.
     pub(super) has_pending_members: bool,
@@ -99,6 +101,7 @@ impl Peering {
             serving_since: None,
             dead_members: Vec::new(),
             dials: BTreeMap::new(),
+            redial_times: BTreeMap::new(),
             unmet_addresses: contacts.others.clone(),
             purged_addresses: contacts.purged.clone(),
             has_pending_members: !contacts.is_sole_member() || contacts.members.iter().any(StoredMember::is_removed),

@@ -77,8 +77,8 @@ pub struct Hello<'a> {
     pub sent_at_us: u64,
     /// `sent_at_us` of the last hello received, plus the time since its arrival. `None` if that is too long ago.
     pub echo_us: Option<u64>,
-    /// The lowest rank that the sender reaches through uplinks.
-    pub root: NodeId,
+    /// The lowest rank that the sender reaches through uplinks, and its incarnation. Two processes with one name are two roots.
+    pub root: (NodeId, u64),
     /// Sequence of the sender's next `Data`.
     pub next_sequence: u64,
     /// The sender subscribes to all flooded items, starting this many milliseconds in the past.

@@ -45,7 +45,7 @@ impl Routed {
             matches!(self.payload, Payload::HeadQuery(_) | Payload::HolderQuery(_) | Payload::SurveyQuery(..));
         check_limit("destinations", self.destinations.len(), if is_multicast { MAX_OWNERS } else { 1 })?;
         match &self.payload {
-            Payload::HeadAnswer(_, head) => head.validate(),
+            Payload::HeadAnswer(_, head) | Payload::Handover(head) => head.validate(),
             Payload::SnapshotPage(page) => page.validate_sets(),
             Payload::SurveyQuery(_, heads) => {
                 check_limit("heads in a survey", heads.len(), MAX_OWNERS)?;

@@ -16,7 +16,7 @@ use crate::data::withdrawals::WithdrawnRows;
 use crate::limits::{SEQUENCE_LIMIT, VERSION_LIMIT};
 use crate::network::ConnectionId;
 use crate::timers::{Time, Timer, millis};
-use crate::wire::{DrainState, MapEntry, Notice, Phase, Removal, RemovalState};
+use crate::wire::{DrainState, MapEntry, Notice, OwnerHead, Phase, Removal, RemovalState};
 
 /// Time after which an overdue request for recovery is repeated, possibly to another peer.
 const RECOVERY_TIMEOUT: Duration = millis(3000);
@@ -139,6 +139,19 @@ impl LocalWriter {
         }
     }
 
+    /// Handles the `head` of a fenced process with this node's name. Returns whether the disk here has all of it.
+    pub(crate) fn handle_handover(&mut self, cx: &mut Context<'_>, source: NodeId, head: &OwnerHead) -> bool {
+        if std::mem::take(&mut self.epochs.duplicate_wait_end) > cx.env.now {
+            cx.env.timers.schedule(Timer::Owner, cx.env.now);
+        }
+        self.recover_drain(cx, head.drain);
+        let has_versions = self.get_committed_coverage(cx).versions.is_superset(&head.coverage.versions);
+        if !has_versions || self.epochs.is_outranked {
+            self.handle_ahead_peer(cx, source, &head.coverage);
+        }
+        has_versions && cx.state.get_phase() != Phase::Joining && !self.is_checkpoint_pending()
+    }
+
     /// Records the link on which the last [`WriterEvent::RecoveryNeeded`] was sent.
     ///
     /// If `connection` is `None`, the request had no route and was dropped, so another is allowed at once.
@@ -198,15 +211,10 @@ impl LocalWriter {
             cx.replicas.record_own_removal(cx.env, self.epochs.removed_version_end);
         }
         if let Some(version) = self.find_outranked_version(cx, held) {
-            let outranked_version = self.epochs.first_outranked_version.get_or_insert(version);
-            *outranked_version = version.min(*outranked_version);
+            self.request_restatement(cx, version);
             if cx.state.get_phase() != Phase::Joining {
-                return self.request_epoch(cx);
+                return;
             }
-            // A start recovers before it announces an epoch. This one keeps it out of the lost epoch and its boot.
-            let epoch = self.prepare_epoch(cx);
-            cx.replicas.set_own_epoch(cx.env, epoch);
-            cx.replicas.commit_rows(cx.env, cx.env.own_index);
         } else if self.is_outranked_by(cx, held) {
             // A later process has had this node's name, so the rows here keep their versions and write times.
             self.epochs.is_outranked = true;
@@ -231,6 +239,19 @@ impl LocalWriter {
             let request = if is_repetition { transfer.repeat_request() } else { transfer.request_page(cx.env.now) };
             self.send_recovery_query(peer, PageRequest { retry_offset_ms, ..request }, seen);
         }
+    }
+
+    /// Moves the entries from `min_version` on above all known versions: at once in a start, or else with the next epoch.
+    fn request_restatement(&mut self, cx: &mut Context<'_>, min_version: u64) {
+        let outranked_version = self.epochs.first_outranked_version.get_or_insert(min_version);
+        *outranked_version = min_version.min(*outranked_version);
+        if cx.state.get_phase() != Phase::Joining {
+            return self.request_epoch(cx);
+        }
+        // A start recovers before it announces an epoch. This one keeps it out of the lost epoch and its boot.
+        let epoch = self.prepare_epoch(cx);
+        cx.replicas.set_own_epoch(cx.env, epoch);
+        cx.replicas.commit_rows(cx.env, cx.env.own_index);
     }
 
     /// Restarts the timeouts of the request, after a peer has answered it with a page.
@@ -265,9 +286,19 @@ impl LocalWriter {
             && !self.is_outranked_by(cx, &snapshot.get_coverage())
     }
 
-    /// Handles a validated snapshot of this node's own rows.
-    pub(crate) fn handle_recovery_snapshot(&mut self, cx: &mut Context<'_>, snapshot: Snapshot) {
+    /// Handles a validated snapshot of this node's own rows, none of which was written within the last `age`.
+    pub(crate) fn handle_recovery_snapshot(&mut self, cx: &mut Context<'_>, snapshot: Snapshot, age: Duration) {
         self.epochs.recovery_request = None;
+        if let Some(misdated) =
+            self.find_misdated_range(cx, &snapshot, age).filter(|range| range.end <= MAX_PEER_VERSION)
+        {
+            self.epochs.min_start = self.epochs.min_start.max(misdated.end);
+            self.request_restatement(cx, misdated.start);
+            if cx.state.get_phase() != Phase::Joining {
+                // The peer repeats its statement, and the recovery follows the new epoch.
+                return;
+            }
+        }
         if cx.state.get_phase() == Phase::Joining {
             self.recover_rows(cx, &snapshot);
             self.writer_events.push_back(WriterEvent::RecoveryAnswered);

@@ -76,6 +76,8 @@ pub(super) struct Plan {
     has_limited_growth: bool,
     /// The range of the versions that the write repeats.
     repeated_versions: Option<(u64, u64)>,
+    /// [`LocalWriter::must_date_repeats`], once a change has needed it.
+    dates_repeats: Option<bool>,
 }
 
 impl Plan {
@@ -256,6 +258,9 @@ impl LocalWriter {
         if let Some(latest) =
             latest.filter(|latest| latest.version >= min_version && latest.content_hash == new.content_hash)
         {
+            if !change.is_routable() && *plan.dates_repeats.get_or_insert_with(|| self.must_date_repeats(cx)) {
+                return plan.push_change(change, new);
+            }
             let (low, high) = plan.repeated_versions.unwrap_or((latest.version, latest.version));
             plan.repeated_versions = Some((low.min(latest.version), high.max(latest.version)));
             return;
@@ -271,6 +276,25 @@ impl LocalWriter {
         plan.is_limited |= is_limited;
         plan.has_limited_growth |= is_limited && get_size(new.row) > get_size(old_row);
         plan.push_change(change, new);
+    }
+
+    /// Returns whether a repeated stop, delete or replacement takes a version, and with it a new write time.
+    ///
+    /// It does if another host may have written the row meanwhile under this node's name: this process has taken the
+    /// name with a disk that lacked versions, or the members that it does not follow would be a quorum for such a start.
+    fn must_date_repeats(&self, cx: &Context<'_>) -> bool {
+        let region = cx.replicas[cx.env.own_index].region;
+        let count_peers = |is_regional: bool| {
+            let peers = cx.replicas.iter().filter(|member| member.index != cx.env.own_index && !member.is_purged);
+            peers.filter(|member| !is_regional || member.region == region).fold((0, 0), |(lost, all), member| {
+                (lost + usize::from(!member.is_alive() || !cx.state.is_fresh()), all + 1)
+            })
+        };
+        let [(lost_count, peer_count), (regional_lost_count, regional_count)] = [false, true].map(count_peers);
+        let has_lost_quorum =
+            (lost_count > 0 && 2 * lost_count >= peer_count) || 2 * regional_lost_count > regional_count;
+        // A stalled disk accepts only the writes that take no version.
+        !self.stall.is_abandoned && (has_lost_quorum || self.epochs.is_disk_behind)
     }
 
     fn get_plan_base(&self, cx: &Context<'_>) -> (u64, u64) {
@@ -334,7 +358,8 @@ impl LocalWriter {
             (plan.deletes, is_complete) = (Some(deletes.slice(length..)), length == deletes.len());
             // A replacement from before the start may come from an old disk, so repeating it is not redundant.
             let previous_end = cx.replicas[cx.env.own_index].replica.delete_bounds.replacement_end.version;
-            let is_repeated = plan.changes.change_count == 0 && previous_end > self.epochs.first_epoch;
+            let is_repeated =
+                plan.changes.change_count == 0 && previous_end > self.epochs.first_epoch && !self.must_date_repeats(cx);
             if is_complete && !is_repeated && !std::mem::replace(&mut plan.has_marker, true) {
                 plan.push_replacement_marker();
             }

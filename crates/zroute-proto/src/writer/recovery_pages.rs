@@ -103,7 +103,7 @@ impl LocalWriter {
     }
 
     /// Undoes the pages so far, so that the next request starts from the first.
-    pub(super) fn discard_recovery_pages(&mut self, cx: &mut Context<'_>) {
+    pub(crate) fn discard_recovery_pages(&mut self, cx: &mut Context<'_>) {
         self.recovery.seen = std::mem::take(&mut self.recovery).seen;
         cx.replicas.roll_back_own_load(cx.env);
     }

@@ -3,11 +3,16 @@
 //! With correct clocks nothing moves, and the times of the writes order them. In particular a process that has replaced
 //! this one on another host has no earlier history.
 
+use std::ops::Range;
+use std::time::Duration;
+
 use super::{Context, LocalWriter};
 use crate::data::change::{Change, Content};
 use crate::data::change_set::ChangeSet;
 use crate::data::delete_bounds::{format_marker_id, parse_marker_id};
 use crate::data::health::Health;
+use crate::data::snapshot::Snapshot;
+use crate::data::stamp::CLOCK_TOLERANCE_MS;
 use crate::data::version_set::Coverage;
 use crate::limits::MAX_ATOMIC_CHANGES;
 
@@ -15,8 +20,9 @@ use crate::limits::MAX_ATOMIC_CHANGES;
 ///
 /// The table's age comes from the monotonic clock, so a correction of the wall clock also corrects the time of creation.
 pub(super) fn is_within_table_lifetime(cx: &Context<'_>, version: u64) -> bool {
-    let age_us = cx.env.get_unix_time_us().checked_sub(version);
-    age_us.is_some_and(|age_us| u128::from(age_us) <= cx.replicas.get_table_age(cx.env.now).as_micros())
+    let (now_us, age_us) = (cx.env.get_unix_time_us(), cx.replicas.get_table_age(cx.env.now).as_micros() as u64);
+    // Another host may have opened an epoch a moment ago, by a clock that is slightly ahead.
+    (now_us.saturating_sub(age_us)..=now_us.saturating_add(1000 * CLOCK_TOLERANCE_MS)).contains(&version)
 }
 
 /// A row counts as written anew if the client's write, and not only a verdict on it, has `min_version` or a later one.
@@ -43,6 +49,34 @@ impl LocalWriter {
         let is_reached =
             held.epoch > first_version || held.versions.difference(&own.versions).get_end() > first_version;
         (is_reached && !continues_local_versions && !is_within_table_lifetime(cx, held.epoch)).then_some(first_version)
+    }
+
+    /// Returns the range from the first local version to a bound on the versions and write times of `snapshot`, if those reach
+    /// it although a peer has held all of them for `age`, and so since before the table's creation.
+    ///
+    /// Both ages come from monotonic clocks, so this finds a wall clock that was wrong by any amount.
+    pub(super) fn find_misdated_range(
+        &self,
+        cx: &Context<'_>,
+        snapshot: &Snapshot,
+        age: Duration,
+    ) -> Option<Range<u64>> {
+        let first_version = cx.replicas.get_first_local_version()?;
+        if age <= cx.replicas.get_table_age(cx.env.now) {
+            return None;
+        }
+        let own = self.get_committed_coverage(cx);
+        let entries = self.recovery.transfer.iter_held_entries(snapshot).chain(snapshot.iter_entries());
+        let lost_entries = entries.filter(|(version, _)| !own.versions.contains(*version));
+        let bounds = [snapshot.delete_bounds.delete_end, snapshot.delete_bounds.replacement_end];
+        let lost_bounds = bounds.into_iter().filter(|bound| !own.versions.contains(bound.version.saturating_sub(1)));
+        let times_ms =
+            lost_entries.map(|(_, change)| change.write_time_ms).chain(lost_bounds.map(|bound| bound.write_time_ms));
+        // A time in the future orders no write.
+        let last_time_ms = times_ms.filter(|time_ms| *time_ms <= cx.env.get_unix_time_ms() + CLOCK_TOLERANCE_MS).max();
+        let end = snapshot.versions.difference(&own.versions).get_end().max(1000 * last_time_ms.unwrap_or(0));
+        // No plausible time of a later write then lies below those of `snapshot`.
+        (end > first_version).then_some(first_version..end + 1000 * CLOCK_TOLERANCE_MS)
     }
 
     /// Gives the entries from `min_version` on the versions from `first_version` on, and returns the end of those.

@@ -186,7 +186,7 @@ fn recovery_after_the_first_epoch_lasts_until_its_rows_are_merged() {
     };
     let coverage = snapshot.get_coverage();
     writer.handle_ahead_peer(cx, NodeId(2), &coverage);
-    writer.handle_recovery_snapshot(cx, snapshot);
+    writer.handle_recovery_snapshot(cx, snapshot, Default::default());
     // The merge waits for the least interval between two epochs.
     for expected in [false, true] {
         writer.advance(cx);

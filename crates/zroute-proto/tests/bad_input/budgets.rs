@@ -74,11 +74,16 @@ fn snapshot_that_replaces_rows_passes_a_full_table() {
 fn repair_of_corruption_stays_within_the_row_budget() {
     let mut fixture = start_with_small_table();
     let head = Head { owner: get_id(FAULTY), coverage: Coverage { epoch: EPOCH, ..Coverage::default() }, digest: 1 };
-    let differences =
-        Differences { phase: Phase::Ready, entries: vec![], entry_stamps: vec![], heads: Some(vec![head]) };
+    let differences = Differences {
+        phase: Phase::Ready,
+        entries: vec![],
+        entry_stamps: vec![],
+        heads: Some(vec![head]),
+        is_name_running: false,
+    };
     fixture.send_message(FAULTY, &Message::Differences(differences));
     let snapshot = create_partial_snapshot(0, &create_upserts(&create_ids("i", 5000)));
-    fixture.send_routed(FAULTY, NODE, Payload::SnapshotAnswer(snapshot), 1);
+    fixture.send_routed(FAULTY, NODE, Payload::SnapshotAnswer(snapshot, 0), 1);
     fixture.run_for(0);
     assert_eq!(fixture.count_rows(FAULTY), 0);
     assert_deferred(&fixture, "table rows");

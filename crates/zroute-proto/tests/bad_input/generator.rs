@@ -19,7 +19,7 @@ use crate::inputs::{create_snapshot, create_upsert, encode_changes};
 pub(crate) const DATAGRAM_KINDS: u8 = 7;
 pub(crate) const NOTICE_KINDS: u8 = 3;
 pub(crate) const MESSAGE_KINDS: u8 = 15;
-pub(crate) const PAYLOAD_KINDS: u8 = 13;
+pub(crate) const PAYLOAD_KINDS: u8 = 15;
 pub(crate) const REPLY_KINDS: u8 = 6;
 const ROW_IDS: [&str; 6] = ["a", "b", "c", "d", "e", "f"];
 
@@ -183,6 +183,7 @@ impl<'a> Generator<'a> {
             incarnation: self.draw_number(),
             sequence: self.draw_number(),
             boot_id: self.draw_below(2).into(),
+            lock_id: self.draw(),
             is_established: self.draw(),
             is_ready: self.draw(),
             drain: self.draw_drain(),
@@ -215,7 +216,7 @@ impl<'a> Generator<'a> {
                 nonce: self.draw_below(4).into(),
                 sent_at_us: self.draw_number(),
                 echo_us: self.draw::<bool>().then(|| self.draw_number()),
-                root: self.draw_id(),
+                root: (self.draw_id(), self.draw_number()),
                 next_sequence: self.draw_number(),
                 subscription_ms: self.draw(),
                 needs_bulk: self.draw(),
@@ -343,7 +344,7 @@ impl<'a> Generator<'a> {
             4 => Payload::SnapshotQuery(self.draw_id(), self.draw_page_request()),
             5 => {
                 let owner = self.draw_id();
-                Payload::SnapshotAnswer(self.draw_snapshot(owner))
+                Payload::SnapshotAnswer(self.draw_snapshot(owner), self.draw_number())
             }
             6 => Payload::SurveyQuery(self.draw_number(), self.draw_list(Self::draw_head)),
             11 => {
@@ -354,6 +355,8 @@ impl<'a> Generator<'a> {
                 let [stopped, failed] = [(); 2].map(|()| self.draw_coverage().versions);
                 Payload::Withdrawn(Box::new(WithdrawnRows { stopped, failed }))
             }
+            13 => Payload::Handover(self.draw_owner_head()),
+            14 => Payload::HandoverAnswer { is_complete: self.draw() },
             8 => Payload::Drain(self.draw_drain()),
             9 => Payload::HolderQuery(self.draw_number()),
             10 => Payload::HolderAnswer {
@@ -401,6 +404,7 @@ impl<'a> Generator<'a> {
                 entry_stamps: self
                     .draw_list(|generator| (generator.draw_id(), generator.draw_number(), generator.draw_removal())),
                 heads: self.draw::<bool>().then(|| self.draw_list(Self::draw_head)),
+                is_name_running: self.draw(),
             }),
             2 => Message::EntryRequest(self.draw_list(Self::draw_id)),
             3 => Message::Entries(self.draw_list(Self::draw_entry)),

@@ -136,13 +136,19 @@ fn repair_replaces_wrong_rows_page_by_page() {
     fixture.run_for(0);
     let coverage = Coverage { epoch: EPOCH, versions: (EPOCH..EPOCH + 4).into() };
     let heads = Some(vec![Head { owner: get_id(OWNER), coverage, digest: 0 }]);
-    let differences = Differences { phase: Phase::Ready, entries: Vec::new(), entry_stamps: Vec::new(), heads };
+    let differences = Differences {
+        phase: Phase::Ready,
+        entries: Vec::new(),
+        entry_stamps: Vec::new(),
+        heads,
+        is_name_running: false,
+    };
     fixture.send_message(FAULTY, &Message::Differences(differences));
     for (offset, id) in [(0, "a"), (1, "b")] {
         fixture.send_routed(OWNER, NODE, Payload::SnapshotPage(create_page(offset, id)), 1);
     }
     let last = Snapshot { held: (EPOCH..EPOCH + 3).into(), ..create_entries(2, "c") };
-    fixture.send_routed(OWNER, NODE, Payload::SnapshotAnswer(Box::new(last)), 1);
+    fixture.send_routed(OWNER, NODE, Payload::SnapshotAnswer(Box::new(last), 0), 1);
     let rows = fixture.node.table().iter_rows(fixture.node.get_member(get_id(OWNER)).unwrap().index);
     let mut rows = Vec::from_iter(rows.map(|row| (row.id, row.state)));
     rows.sort_by_key(|row| row.0);

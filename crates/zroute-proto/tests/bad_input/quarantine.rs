@@ -135,7 +135,7 @@ fn endless_corruption_cannot_hide_an_invalid_transaction_of_the_same_source() {
 fn invalid_snapshot_is_not_relayed() {
     let mut fixture = Fixture::start();
     let snapshot = create_snapshot(get_id(FAULTY), EPOCH, &[create_upsert("a", State::Running, 0)]);
-    fixture.send_routed(FAULTY, HEALTHY, Payload::SnapshotAnswer(Box::new(snapshot)), 1);
+    fixture.send_routed(FAULTY, HEALTHY, Payload::SnapshotAnswer(Box::new(snapshot), 0), 1);
     fixture.run_for(0);
     assert_eq!(list_rejections(&fixture), [(RejectionReason::InvalidChange, NAMES[FAULTY])]);
     assert!(fixture.network.messages.is_empty());
@@ -172,7 +172,7 @@ fn peer_cannot_exhaust_the_versions_of_a_joining_node() {
     let mut fixture = Fixture::create(None, |config| config.seeds = vec![([10, 0, 0, 9], 1).into()]).unwrap();
     fixture.connect_neighbors();
     let snapshot = create_snapshot(get_id(NODE), VERSION_LIMIT - 2, &[create_upsert("a", State::Running, 1)]);
-    fixture.send_routed(FAULTY, NODE, Payload::SnapshotAnswer(Box::new(snapshot)), 1);
+    fixture.send_routed(FAULTY, NODE, Payload::SnapshotAnswer(Box::new(snapshot), 0), 1);
     fixture.run_for(4000);
     assert!((EPOCH..VERSION_LIMIT / 2).contains(&fixture.node.get_member(get_id(NODE)).unwrap().epoch));
 }

@@ -31,7 +31,7 @@ fn repeated_snapshot_queries_get_few_answers_and_another_neighbor_gets_its_own()
         get_id(NODE),
         PageRequest { skipped: (EPOCH..EPOCH + 20_000).into(), ..PageRequest::default() },
     );
-    let is_answer = |message: &Message| matches!(message, Message::Routed(routed) if matches!(routed[0].payload, Payload::SnapshotAnswer(_)));
+    let is_answer = |message: &Message| matches!(message, Message::Routed(routed) if matches!(routed[0].payload, Payload::SnapshotAnswer(..)));
     fixture.send_routed(FAULTY, NODE, query.clone(), 2000);
     assert!((1..=100).contains(&count_sent_messages(&mut fixture, FAULTY, is_answer)));
     fixture.send_routed(HEALTHY, NODE, query, 1);
@@ -173,7 +173,7 @@ fn oversized_surveys_are_not_kept() {
 #[test]
 fn answer_to_many_destinations_is_rejected() {
     let mut fixture = Fixture::start();
-    let payload = Payload::SnapshotAnswer(Box::new(create_snapshot(get_id(FAULTY), EPOCH, &[])));
+    let payload = Payload::SnapshotAnswer(Box::new(create_snapshot(get_id(FAULTY), EPOCH, &[])), 0);
     let destinations = (0..NAMES.len()).map(get_id).collect();
     fixture.send_message(
         FAULTY,

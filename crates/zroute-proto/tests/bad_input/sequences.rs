@@ -58,7 +58,7 @@ pub(crate) fn check_output(fixture: &mut Fixture) {
                 }
             }),
             Message::Routed(messages) => messages.iter().for_each(|routed| {
-                if let Payload::SnapshotAnswer(snapshot) = &routed.payload {
+                if let Payload::SnapshotAnswer(snapshot, _) = &routed.payload {
                     snapshot.validate().unwrap();
                 }
             }),

@@ -43,7 +43,7 @@ fn count_sent_snapshots(fixture: &mut Fixture) -> usize {
     let count_snapshots = |(_, message): (usize, Message)| match message {
         Message::FetchReplies(replies) => replies.iter().filter(|(_, reply)| reply.get_snapshot().is_some()).count(),
         Message::Routed(routed) => {
-            routed.iter().filter(|one| matches!(one.payload, Payload::SnapshotAnswer(_))).count()
+            routed.iter().filter(|one| matches!(one.payload, Payload::SnapshotAnswer(..))).count()
         }
         _ => 0,
     };

@@ -96,6 +96,15 @@ impl DataDirectory {
         open().with_context(|| format!("data directory {path:?}"))
     }
 
+    /// Returns a hash of the lock file's identity. A copy or a snapshot has another inode or device, and a file that reuses
+    /// the inode has another birth time.
+    pub(super) fn compute_lock_id(&self) -> Option<u64> {
+        let metadata = self.lock.lock().unwrap_or_else(PoisonError::into_inner).metadata().ok()?;
+        let birth_time = metadata.created().ok()?.duration_since(SystemTime::UNIX_EPOCH).ok()?;
+        let fields = [metadata.dev(), metadata.ino(), birth_time.as_nanos() as u64];
+        Some(xxhash_rust::xxh3::xxh3_64(fields.map(u64::to_le_bytes).as_flattened()))
+    }
+
     pub(super) fn get_file_path(&self, file_name: &str) -> PathBuf {
         self.path.join(file_name)
     }

@@ -78,7 +78,7 @@ impl PreparedAgent {
         })?;
         let table_path =
             std::path::absolute(settings.table_path.clone().unwrap_or(directory.get_default_table_path()))?;
-        let (config, boot_id) = (create_config(settings, &transport), read_boot_id(settings)?);
+        let (config, boot_id) = (create_config(settings, &transport, &directory), read_boot_id(settings)?);
         let frontend_sockets = FrontendSockets::acquire(settings, sockets)?;
         let open_trace = |path| Trace::open(path).map(Arc::new).with_context(|| format!("trace-file {path:?}"));
         let trace = settings.trace_file.as_deref().map(open_trace).transpose()?;
@@ -272,10 +272,11 @@ fn is_bound_to(local_address: SocketAddr, address: SocketAddr) -> bool {
     local_address == address || (is_wildcard && UdpSocket::bind((address.ip(), 0)).is_ok())
 }
 
-fn create_config(settings: &Settings, transport: &Transport) -> Config {
+fn create_config(settings: &Settings, transport: &Transport, directory: &DataDirectory) -> Config {
     let advertised_address = settings.advertise_addr.unwrap_or(transport.get_local_address());
     let mut config = Config::new(&settings.node, &settings.region, advertised_address);
     config.has_bound_address = is_bound_to(transport.get_local_address(), advertised_address);
+    config.lock_id = directory.compute_lock_id();
     config.bootstrap = settings.bootstrap;
     config.seeds = settings.join.iter().filter_map(|seed| seed.parse().ok()).collect();
     config.has_seed_names = config.seeds.len() < settings.join.len();

@@ -63,11 +63,7 @@ impl RandomScenario {
         let scenario_random =
             std::mem::replace(&mut self.random, Random::seed_from_u64(self.options.seed ^ STREAM_MASK));
         let kind_count = self.draw_item(&[1, 1, 2, 3, kinds.len()]);
-        let mut kinds: Vec<_> = kinds.sample(&mut self.random, kind_count).copied().collect();
-        if kinds.contains(&ExtraFaultKind::DuplicateName) {
-            // `clone_in_another_region_refuses_to_start` shows the open bug of this combination.
-            kinds.retain(|&kind| kind != ExtraFaultKind::RegionChange);
-        }
+        let kinds: Vec<_> = kinds.sample(&mut self.random, kind_count).copied().collect();
         // Two hosts that both move may have no address of each other, and host 0 may bootstrap a second fleet.
         let moved_host = targets.iter().copied().find(|&host| host != 0).unwrap_or(0);
         for _ in 0..1 + draw_skewed_index(&mut self.random, 6) {

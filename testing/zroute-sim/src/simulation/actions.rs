@@ -5,7 +5,6 @@ use zroute_proto::{CheckFailure, PageLimits, Time, WriteId};
 use super::Simulation;
 use crate::faulty_owner::FaultyOwner;
 use crate::health::{HostHealth, ProcessState, STABILITY_WINDOW};
-use crate::view::NodeView;
 use crate::workload::{format_node_name, parse_index};
 use crate::{Action, ClientWrite, DiskMode, DiskState, HostIndex, Promise, Violation};
 
@@ -204,6 +203,10 @@ impl Simulation {
         let (now, simulated_host) = (self.fleet.now, &mut self.fleet.hosts[host]);
         let kept_until = simulated_host.disk.prepare_start(disk);
         let kept_until = kept_until.filter(|_| simulated_host.start_count > 0);
+        if kept_until.is_some() || simulated_host.config.lock_id.is_none() {
+            // Each data directory has its own lock file.
+            simulated_host.config.lock_id = Some((host as u64) << 32 | simulated_host.start_count as u64);
+        }
         let loses_table = kept_until.is_some() || simulated_host.deletes_table;
         if loses_table && !std::mem::take(&mut simulated_host.keeps_table) {
             simulated_host.table = None;
@@ -236,12 +239,6 @@ impl Simulation {
         }
         self.evidence.health.hosts[host].has_lost_table =
             !has_resumed_table && (self.fleet.hosts[host].start_count > 1 || self.host_owners[host] != host);
-        let address = Some(self.fleet.hosts[host].config.advertise_address);
-        let has_other_address = |view: &NodeView| view.owners[host].is_known && view.owners[host].address != address;
-        if !has_resumed_table && self.evidence.views.iter().any(has_other_address) {
-            // Nothing tells this start from that of a clone, so it waits until its predecessor counts as dead.
-            self.evidence.health.record_long_outage(now, host);
-        }
         self.evidence.health.record_process_state(now, host, ProcessState::Running);
         self.scan_table(host, true)
     }

@@ -44,7 +44,6 @@ fn route_to_a_muted_owner_is_detected() {
 }
 
 #[test]
-#[should_panic(expected = "the routes have changed")]
 fn quick_restart_at_another_address_without_a_table_changes_no_route() {
     let mut simulation = create_fleet(THREE_REGIONS, &[]);
     let restart =
@@ -55,7 +54,6 @@ fn quick_restart_at_another_address_without_a_table_changes_no_route() {
 }
 
 #[test]
-#[should_panic(expected = "the clone still runs")]
 fn clone_in_another_region_refuses_to_start() {
     let mut simulation = create_fleet(&[("nrt", 3), ("syd", 3)], &[5]);
     apply_and_run(&mut simulation, [Action::CloneHost(1, 5), Action::Start(5, DiskState::Current)], 60.0);
@@ -179,7 +177,6 @@ fn undrain_on_a_full_table_exposes_no_own_row_that_an_earlier_write_has_replaced
 }
 
 #[test]
-#[should_panic(expected = "both still run")]
 fn one_of_two_namesakes_in_one_region_exits_within_ten_seconds_of_a_heal() {
     const CLONE: usize = 5;
     // It takes a name that is the region's first hub, and a heal that adds no link to both of its processes.

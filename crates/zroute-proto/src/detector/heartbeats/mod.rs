@@ -108,7 +108,7 @@ impl Heartbeats {
     pub(crate) fn new(own: MemberInfo<'_>) -> Self {
         let mut table = HeartbeatTable::default();
         table.insert_member(own.index, own.id, own.region, own.region_name);
-        let mut heartbeats = Self {
+        Self {
             own_index: own.index,
             own_region: own.region.0.into(),
             table,
@@ -122,10 +122,7 @@ impl Heartbeats {
             path_delay: 0,
             is_round: false,
             has_parent_batch: false,
-        };
-        // Until its first own heartbeat, the node requests those of any other process with its name.
-        heartbeats.replace_expectation(own.index, Expectation::Alive);
-        heartbeats
+        }
     }
 
     fn get_state(&self, index: usize) -> MemberState {
@@ -228,12 +225,6 @@ impl Heartbeats {
 
     pub(crate) fn record_own_heartbeat(&mut self, now: Time) {
         self.table.record_own_heartbeat(self.own_index, to_millis(now));
-        self.replace_expectation(self.own_index, Expectation::None);
-    }
-
-    /// Returns whether a heartbeat under this node's name is recent enough to keep a member alive.
-    pub(crate) fn has_own_name_heartbeat(&self, now: Time) -> bool {
-        to_millis(now) < self.table.get_alive_time(self.own_index.0.into()) + MAX_AGE
     }
 
     /// Makes the next [`Self::send_packets`] send what accompanies a round of hellos.

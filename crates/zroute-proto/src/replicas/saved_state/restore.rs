@@ -237,6 +237,7 @@ impl ReplicaStore {
         };
         ids.insert(id);
         let record = LinkRecord {
+            lock_id: None,
             node,
             region: region_name,
             address: state.address,

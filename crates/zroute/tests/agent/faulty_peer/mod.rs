@@ -87,7 +87,7 @@ async fn malformed_oversized_and_over_compressed_input_is_quarantined_within_the
     let long_list = Message::FetchReplies(vec![(owner, FetchReply::Unavailable); 2_200_000]).encode();
     let snapshot =
         create_snapshot(owner, 1, &[create_upsert("a", State::Running, 1), create_upsert("A", State::Running, 1)]);
-    let payload = Payload::SnapshotAnswer(Box::new(snapshot));
+    let payload = Payload::SnapshotAnswer(Box::new(snapshot), 0);
     let relayed =
         Routed { source: owner, destinations: vec![NodeId::from_name("nrt-2")].into(), hop_count: 0, payload };
     let header = |offset, change_count| TransactionHeader { owner, epoch: 1, offset, change_count, write_time_ms: 0 };

@@ -105,12 +105,29 @@ fn later_drain_on_the_original_host_wins() -> TestResult {
 }
 
 #[test]
-#[should_panic(expected = "left: [Some(Running)]")]
-fn repeated_stop_wins_over_an_earlier_start_on_the_other_host() {
+fn repeated_stop_wins_over_an_earlier_start_on_the_other_host() -> TestResult {
+    [(REPLACEMENT, ORIGINAL), (ORIGINAL, REPLACEMENT)].into_iter().try_for_each(|(starting_host, stopping_host)| {
+        let writes = [
+            (stopping_host, create_write(&[Some(Stopped), None])),
+            (starting_host, create_write(&[Some(Running); 2])),
+            (stopping_host, ClientWrite::RepeatRevision(0, 1)),
+            (stopping_host, ClientWrite::RepeatRevision(1, 1)),
+        ];
+        check_union(&writes, |simulation, _| {
+            assert_states(simulation, &[Some(Stopped)]);
+            assert_eq!(simulation.get_routed_keys(NEIGHBOR, ORIGINAL), []);
+        })
+    })
+}
+
+/// Known issue: a renewal takes no version, and so has the time of the first write.
+#[test]
+#[should_panic(expected = "left: [Some(Stopped)]")]
+fn repeated_start_wins_over_an_earlier_stop_on_the_other_host() {
     let writes = [
-        (ORIGINAL, create_write(&[Some(Stopped)])),
-        (REPLACEMENT, create_write(&[Some(Running)])),
-        (ORIGINAL, ClientWrite::Repeat(vec![0])),
+        (ORIGINAL, create_write(&[Some(Running)])),
+        (REPLACEMENT, create_write(&[Some(Stopped)])),
+        (ORIGINAL, ClientWrite::RepeatRevision(0, 1)),
     ];
-    check_union(&writes, |simulation, _| assert_states(simulation, &[Some(Stopped)])).unwrap();
+    check_union(&writes, |simulation, _| assert_states(simulation, &[Some(Running)])).unwrap();
 }

@@ -30,3 +30,4 @@ mod stored_removals;
 mod time_limits;
 mod unfinished_loads;
 mod unfinished_starts;
+mod wrong_clocks;

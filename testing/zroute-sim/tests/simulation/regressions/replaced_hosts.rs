@@ -15,6 +15,10 @@ enum Variant {
     RestartsBefore,
     /// No peer has a version that was assigned since the table's creation.
     LosesTableBefore,
+    /// It restarts during the cut, after the start of the replacement, and so exits at the heal.
+    RestartsDuring,
+    /// Its agent ends during the cut, and starts again beside the replacement after the heal.
+    RestartsBeside,
     /// It restarts after the replacement has ended.
     RestartsAfter,
     ReplacementClockIsAhead,
@@ -25,7 +29,8 @@ enum Variant {
 fn check_return(writes: &[ClientWrite], expected_keys: &[usize]) -> TestResult {
     use Variant::*;
     let is_drained = matches!(writes.last(), Some(ClientWrite::Drain(true)));
-    let mut variants = vec![KeepsRunning, RestartsBefore, LosesTableBefore, RestartsAfter];
+    let mut variants =
+        vec![KeepsRunning, RestartsBefore, LosesTableBefore, RestartsDuring, RestartsBeside, RestartsAfter];
     // Only the clocks order two drain states.
     variants.extend((!is_drained).then_some(ReplacementClockIsAhead));
     for (variant, seed) in variants.into_iter().flat_map(|variant| (0..4).map(move |seed| (variant, seed))) {
@@ -54,10 +59,18 @@ fn check_return(writes: &[ClientWrite], expected_keys: &[usize]) -> TestResult {
         simulation.clone_host(ORIGINAL, REPLACEMENT);
         simulation.apply_action(Action::Start(REPLACEMENT, DiskState::Empty))?;
         simulation.wait_until(seconds(30.0), |simulation| simulation.is_fresh(REPLACEMENT))?;
+        if let RestartsDuring = variant {
+            simulation.apply_action(Action::KeepTable(ORIGINAL))?;
+            simulation.restart_agent(ORIGINAL, DiskState::Current)?;
+            simulation.run_for(seconds(15.0))?;
+        }
         writes.iter().try_for_each(|write| simulation.commit_write(REPLACEMENT, write.clone()).map(drop))?;
         simulation.run_for(seconds(2.0))?;
 
         simulation.apply_action(Action::RemoveLinkFault(0))?;
+        if let RestartsBeside = variant {
+            simulation.restart_agent(ORIGINAL, DiskState::Current)?;
+        }
         if let RestartsAfter = variant {
             simulation.apply_to_hosts(&[ORIGINAL, REPLACEMENT], Action::Kill)?;
             simulation.run_for(seconds(10.0))?;
@@ -69,9 +82,25 @@ fn check_return(writes: &[ClientWrite], expected_keys: &[usize]) -> TestResult {
             let keys = simulation.get_routed_keys(0, ORIGINAL);
             assert!(is_drained || keys.iter().all(|key| *key > 3 || expected_keys.contains(key)), "routes to {keys:?}");
         }
-        assert_eq!(simulation.list_running_hosts(), [0, 1, 2, 3]);
-        for observer in 0..4 {
-            assert_eq!(simulation.get_routed_keys(observer, ORIGINAL), expected_keys, "on n{observer}");
+        let survivor = if let RestartsDuring | RestartsBeside = variant { REPLACEMENT } else { ORIGINAL };
+        let expected_hosts = Vec::from_iter((0..5).filter(|host| *host != ORIGINAL + REPLACEMENT - survivor));
+        assert_eq!(simulation.list_running_hosts(), expected_hosts);
+        for observer in expected_hosts {
+            let routed_keys = simulation.get_routed_keys(observer, ORIGINAL);
+            if survivor == ORIGINAL {
+                assert_eq!(routed_keys, expected_keys, "on n{observer}");
+                continue;
+            }
+            // The rows of the host that has exited are stored, and only the replacement's own row 4 is routed.
+            let is_running = |key: &usize| {
+                simulation.find_row(observer, ORIGINAL, *key).is_some_and(|row| row.state == State::Running)
+            };
+            assert_eq!(
+                Vec::from_iter((0..4).filter(is_running)),
+                if is_drained { &[0, 1, 2, 3] } else { expected_keys }
+            );
+            assert_eq!(routed_keys, Vec::from_iter((4..5).filter(is_running)), "on n{observer}");
+            assert_eq!(routed_keys.is_empty(), is_drained, "on n{observer}");
         }
     }
     Ok(())
@@ -96,4 +125,42 @@ fn returning_host_keeps_the_routes_that_its_replacement_did_not_change() -> Test
 #[test]
 fn returning_host_adopts_the_drain_of_its_replacement() -> TestResult {
     check_return(&[ClientWrite::Drain(true)], &[])
+}
+
+#[test]
+fn exiting_process_hands_over_writes_that_no_peer_has() -> TestResult {
+    for seed in 0..24 {
+        let simulation =
+            &mut Simulation::new(&FleetOptions::new(seed, Topology::new(&[("nrt", 2), ("syd", 2), ("nrt", 1)])));
+        simulation.form_fleet(&[0, 1, 2, 3])?;
+        simulation.isolate_hosts(0, &[ORIGINAL])?;
+        simulation.run_for(seconds(10.0))?;
+        simulation.clone_host(ORIGINAL, REPLACEMENT);
+        if seed % 3 == 0 {
+            simulation.get_config_mut(REPLACEMENT).advertise_address =
+                simulation.get_config_mut(ORIGINAL).advertise_address;
+        }
+        simulation.apply_action(Action::Start(REPLACEMENT, DiskState::Empty))?;
+        simulation.wait_until(seconds(30.0), |simulation| simulation.is_fresh(REPLACEMENT))?;
+        simulation.commit_write(REPLACEMENT, ClientWrite::set_state([0, 1], State::Running))?;
+        // The original has a small page size, so its rows take many replies.
+        simulation.get_config_mut(ORIGINAL).page_limits.max_page_bytes = 4096;
+        simulation.restart_agent(ORIGINAL, DiskState::Current)?;
+        simulation.run_for(seconds(15.0))?;
+        simulation.stop_instance(ORIGINAL, 0)?;
+        simulation.commit_write(ORIGINAL, ClientWrite::set_state(2..1500, State::Draining))?;
+        simulation.apply_action(Action::RemoveLinkFault(0))?;
+        if seed % 2 == 0 {
+            simulation.restart_agent(ORIGINAL, DiskState::Current)?;
+        }
+        simulation.run_for(seconds(40.0))?;
+
+        let [(ORIGINAL, message)] = simulation.get_fence_messages() else { panic!("seed {seed}: no exit") };
+        assert!(!message.contains("not confirmed"), "seed {seed}: {message}");
+        for observer in simulation.list_running_hosts() {
+            assert_eq!(simulation.get_routed_keys(observer, ORIGINAL), [1], "seed {seed}, n{observer}");
+            assert_eq!(simulation.get_held_keys(observer, ORIGINAL).len(), 1500, "seed {seed}, n{observer}");
+        }
+    }
+    Ok(())
 }
