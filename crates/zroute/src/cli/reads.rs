@@ -127,16 +127,18 @@ pub(super) async fn print_instances(session: &mut Session, arguments: InstancesA
 
 pub(super) async fn print_changes(session: &mut Session, arguments: WatchArguments) -> Result<Outcome, Error> {
     let mut stream = session.client.watch_changes(arguments.app.as_deref(), !arguments.no_snapshot).await?;
-    let mut freshness = (false, false);
+    let (mut freshness, mut has_uncommitted_lines) = ((false, false), false);
     while let Some(event) = stream.next().await? {
         match event {
-            WatchEvent::Unknown | WatchEvent::Heartbeat | WatchEvent::Commit { .. } => continue,
+            WatchEvent::Unknown | WatchEvent::Heartbeat => continue,
+            WatchEvent::Commit { .. } if !has_uncommitted_lines => continue,
             WatchEvent::Freshness { stale, incomplete } if (stale, incomplete) == freshness => continue,
             WatchEvent::Freshness { stale, incomplete } | WatchEvent::Synced { stale, incomplete, .. } => {
                 freshness = (stale, incomplete);
             }
             _ => {}
         }
+        has_uncommitted_lines = !matches!(event, WatchEvent::Commit { .. } | WatchEvent::Synced { .. });
         session.output.print_result(&event, |output| {
             output.print_line(format_args!(
                 "{}  {}",

@@ -148,6 +148,7 @@ async fn watch_prints_each_change_at_once_and_fails_when_the_agent_exits() -> Re
     run_on_fleet(&fleet, PUT_WEB_1).assert_output(0, "Wrote");
     assert!(lines.any(|line| line.ends_with("web-1 on nrt-1: shop 10.0.0.1:80 running, routable")));
     agent.terminate(TIMEOUT).await?;
+    assert!(lines.any(|line| line.ends_with("commit")));
     assert_eq!(watch.wait()?.code(), Some(3));
     Ok(())
 }
