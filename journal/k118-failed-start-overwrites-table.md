@@ -13,9 +13,10 @@ Deleting the file frees nothing while the proxy maps it, and a refused start wou
 unlinks a table of another format, and keeps its own in a memfd. The code that restores a deleted table gives it the path once it fits.
 
 **Cost.** Until then the table's memory is outside the file system's limit, no new library reader can open it, and a restart
-finds no table and needs space for one.
+finds no table.
 
 **Test.** `upgrade_on_full_tmpfs_fails_running_proxy.py`, also with `--start`. Each failed without its fix.
 
-**Open.** A model that tested the fix showed that such a restart exits (`upgrade_without_table_file_cannot_restart.py`). `status` now warns
-before it. The fix stays, since failed requests at running proxies were worse. A memfd for every start without space was not tried.
+**A restart in that state** exited, as a model that tested the fix showed (`upgrade_without_table_file_cannot_restart.py`). An empty marker beside the path
+now lasts as long as the state, and lets the next start use a memfd too. A memfd for every start without space was rejected: readers of a
+deleted table of this format would stay fresh without its stops, and the file system would no longer bound the table.

@@ -24,8 +24,12 @@ open the successor at all, such as at its descriptor limit, still has only stale
 A model that tested the fix found a gap in that exception. If the table's directory is deleted and created again, the path stays unused in a bind mount
 of the old one, and the old table was fresh for 5 s. An unused path now counts only outside a deleted directory, which has a link count of 0.
 `reader_of_recreated_directory_routes_stopped_instance.py` and `table_without_a_writer_is_stale_if_its_path_leads_to_a_deleted_directory` failed before.
-A mount of a directory that was renamed still shows nothing, as if the agent had been given another `table-path`. Only a wait of 5 s in every start without a table would
-cover that, so the script is expected to fail with `--rename`.
+
+A mount of a directory that was renamed shows the reader nothing, and neither does another `table-path`. So the agent stores the table's name and
+the identity of its directory, and a start of the same boot at another location waits 5 s, until the previous table is stale. The script failed with
+`--rename` before. Cost: such a start can outlast the 4 s within which a restart changes no route. Rejected: a wait in every start without a table,
+and the directory's ctime as the reader's evidence, which misses the rename of an ancestor. A new container with its own `/dev/shm` can also wait,
+since the agent cannot tell whether a reader still has the previous one.
 
 Tests: `crates/zroute-table/src/reader/tests.rs`, `reader_stays_stale_within_documented_address_space.py`,
 `unreachable_successor_leaves_old_table_fresh.py` and `paused_reader_routes_from_deleted_table.py`.

@@ -1,9 +1,10 @@
 //! Creating an empty table, and giving a table its path.
 
 use std::{
+    fs::{self, File},
     hash::{BuildHasher, RandomState},
     io,
-    path::Path,
+    path::{Path, PathBuf},
 };
 
 use rustix::fs::{MemfdFlags, memfd_create};
@@ -28,7 +29,7 @@ impl Writer {
     ///
     /// If the previous table leaves too little space, the new one overwrites it and is published at once. Its readers
     /// then have a stale, empty table. Readers of another format could not read that, so their table is only unlinked,
-    /// and the new one has no path until [`Self::restore_path`] finds space.
+    /// and the new one has no path until [`Self::restore_path`] finds space. Neither has its successor until then.
     pub fn create_with_capacity(path: impl AsRef<Path>, byte_count: usize) -> io::Result<Self> {
         let path = std::path::absolute(path)?;
         let seed = RandomState::new().hash_one(&path);
@@ -41,14 +42,13 @@ impl Writer {
         let created = initialize(MemoryWriter::map_file(file::create_unnamed_file(&path)?)?);
         let mut previous = file::open_own_table(&path).and_then(MemoryWriter::map_file).ok();
         previous.iter_mut().for_each(expire_future_renewal);
-        if !matches!(created, Ok((_, true)))
-            && let Some(previous) = previous
-        {
+        if !matches!(created, Ok((_, true))) && (previous.is_some() || is_detached(&path)) {
             drop(created);
-            let memory = empty_previous_table(previous).map_or_else(|| unlink_previous_table(&path), Ok)?;
+            let memory = previous.and_then(empty_previous_table).map_or_else(|| detach_table(&path), Ok)?;
             return Ok(Self { is_published: true, ..initialize(memory)?.0 });
         }
         let (writer, _) = created?;
+        remove_detached_marker(&path);
         file::stage_file(writer.heap.memory.get_memory(), &path).map(|()| writer)
     }
 
@@ -90,7 +90,10 @@ impl Writer {
         if path.try_exists()? {
             return Ok(false);
         }
-        self.move_to_copy(&path.clone()).map(|()| true)
+        let path = path.clone();
+        self.move_to_copy(&path)?;
+        remove_detached_marker(&path);
+        Ok(true)
     }
 
     /// Continues in a copy at `path`, since a file that has lost its last name cannot be given another.
@@ -118,10 +121,28 @@ fn expire_future_renewal(memory: &mut MemoryWriter) {
     }
 }
 
-/// Unlinks the table at `path`, whose space is free once its last reader ends. Returns memory outside its file system.
-fn unlink_previous_table(path: &Path) -> io::Result<MemoryWriter> {
+/// Returns the path of an empty file that exists while the table is outside the file system of `path`.
+fn get_detached_marker_path(path: &Path) -> PathBuf {
+    path.with_added_extension("detached")
+}
+
+fn is_detached(path: &Path) -> bool {
+    get_detached_marker_path(path).exists() && matches!(path.try_exists(), Ok(false))
+}
+
+fn remove_detached_marker(path: &Path) {
+    let _ = fs::remove_file(get_detached_marker_path(path));
+}
+
+/// Unlinks any table at `path`, whose space is free once its last reader ends. Returns memory outside its file system.
+fn detach_table(path: &Path) -> io::Result<MemoryWriter> {
     let memory = MemoryWriter::map_file(memfd_create("zroute-table", MemfdFlags::CLOEXEC)?.into())?;
-    std::fs::remove_file(path).map(|()| memory)
+    // The marker exists already, or only a restart depends on it.
+    let _ = File::create_new(get_detached_marker_path(path));
+    match fs::remove_file(path) {
+        Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+        _ => Ok(memory),
+    }
 }
 
 /// Makes a table stale and then empty for its readers. Returns `None` if it has another format.

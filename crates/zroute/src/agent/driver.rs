@@ -203,9 +203,8 @@ impl Driver {
             Ok(true) => tracing::warn!(?path, "recreated the deleted table file"),
             Err(_) => self.next_restore_time = now + RESTORE_RETRY_INTERVAL,
         }
-        let describe = |error| {
-            format!("cannot recreate the deleted table file {path:?}, so no new reader or agent can open it: {error}")
-        };
+        let describe =
+            |error| format!("cannot recreate the deleted table file {path:?}, so no new reader can open it: {error}");
         self.agent.set_warning("table-path", result.err().map(describe));
     }
 

@@ -20,6 +20,7 @@ mod publishing;
 mod quarantine;
 mod row_reads;
 mod startup;
+mod table_location;
 mod tasks;
 mod trace;
 mod views;

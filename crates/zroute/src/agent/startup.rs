@@ -30,6 +30,7 @@ use super::frontends::FrontendSockets;
 use super::handle::CommandQueues;
 use super::log_file::{LogFile, replay_log};
 use super::log_thread::run_log_thread;
+use super::table_location::wait_for_moved_table;
 use super::tasks::{EssentialTasks, spawn_thread};
 use super::trace::Trace;
 use super::watchdog::Heartbeat;
@@ -93,6 +94,7 @@ impl PreparedAgent {
         let (replay, corrupt_log) = replay_log(&directory.get_file_path(LOG_FILE))?;
         let (corrupt_copy_path, corruption_warning) = corrupt_log.map(|log| (log.copy_path, log.warning)).unzip();
         let log_file = LogFile::new(directory.get_file_path(LOG_FILE), corrupt_copy_path);
+        wait_for_moved_table(&directory, &table_path, boot_id);
         // This comes last, since it may overwrite the table that proxies read.
         let (writer, table_lock) = open_table(
             &table_path,

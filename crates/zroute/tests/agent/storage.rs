@@ -160,6 +160,17 @@ async fn read_error_in_mutes_or_members_fails_the_start() {
 }
 
 #[tokio::test]
+async fn table_at_the_previous_path_is_stale_before_the_agent_serves_at_another() {
+    let mut agent = TestAgent::start_single().await;
+    agent.client.put_instance(&create_row("a", "web")).await.unwrap();
+    let reader = Reader::open(&agent.status.table_path).unwrap();
+    agent.stop(Signal::KILL).await;
+    agent.set_flag("table-path", agent.get_path("other-table").display());
+    let _agent = agent.start().await;
+    assert!(matches!(reader.lookup("web", 1), Err(LookupError::Stale(_))));
+}
+
+#[tokio::test]
 async fn group_writable_table_fails_the_start_and_is_kept() {
     let mut agent = TestAgent::start_single().await;
     let table_path = agent.client.get_status().await.unwrap().table_path;
