@@ -11,4 +11,6 @@
 
 The three browser tests fail without their fixes. **Cost.** A visible page keeps one of the agent's 16 samples running.
 
-**Open.** "Most changes" counts the rows that the agent applies, so a catch-up counts as changes of their owner. No fix was tried.
+**Open.** "Most changes" counts the rows that the agent applies, so a catch-up counts as changes of their owner. Two filters were considered and not built.
+Counting only flooded changes, or only those written during the sample, would both omit the busiest owner under overload, whose changes arrive
+late and by sync.

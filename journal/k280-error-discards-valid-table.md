@@ -14,3 +14,7 @@ the service manager repeats it. The special case for a full file system is gone.
 is not the agent's alone.
 
 **Tests.** `transient_memory_error_discards_valid_table.py` and `group_writable_table_fails_the_start_and_is_kept`.
+
+**A conversion that fails** for lack of space has already changed the header, since growth needs the new one. 0.3.0 continues from that table
+(`migration_without_space_fails_and_continues_later`), and 0.2.0 refuses it, as after any rollback. Two servers on a full tmpfs did not show the
+failure: the table's reserve of 64 KiB covered the conversion. A trial conversion of a private copy would avoid it, and was not built.

@@ -8,7 +8,8 @@
 error did.
 
 **Fix.** Only content that was read and does not parse counts as lost. A read is repeated once, as for the log, and a second failure ends the
-start. `identity.json` is replaced only if the log names this node. Files on which no route depends are still ignored.
+start. `identity.json` is replaced only if the log names this node. The quarantine, the known users and the ages of leases are still
+ignored after the second failure.
 
 **Cost.** An unreadable sector in such a file keeps the agent down until an operator moves the file away. Continuing after the second failure
 was rejected: a short outage of the device fails both reads, and a wrong fresh route ranks above availability.

@@ -137,7 +137,7 @@ impl DataDirectory {
         load().with_context(|| format!("cannot read {file_name}"))
     }
 
-    /// Like [`Self::load_state`], for state on which no route depends: any error is logged and ignored.
+    /// Like [`Self::load_state`], for state whose loss only delays the agent or its verdicts: any error is logged and ignored.
     pub(super) fn load_replaceable_state<T: DeserializeOwned>(&self, file_name: &str) -> Option<T> {
         self.load_state(file_name).inspect_err(log_ignored_file).unwrap_or_default()
     }
