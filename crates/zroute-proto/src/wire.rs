@@ -274,6 +274,8 @@ pub enum Payload {
         is_witness: bool,
         /// What the source's disk says of the fleet, during its own start.
         stored_fleet: Option<StoredFleet>,
+        /// The last removal of the receiver's name that the source knows.
+        removal: Option<Box<Removal>>,
     },
     /// An answer to `SnapshotQuery` after which more remain.
     SnapshotPage(Box<Page>),

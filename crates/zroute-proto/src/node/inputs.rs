@@ -359,7 +359,17 @@ impl Node {
                 let stored_fleet = self.lifecycle.get_stored_fleet(&self.topology, self.env.id, source);
                 self.with_sync(|sync, cx| sync.handle_holder_query(cx, source, incarnation, stored_fleet))
             }
-            Payload::HolderAnswer { incarnation, held, missing, is_provisional, drain, is_witness, stored_fleet } => {
+            Payload::HolderAnswer {
+                incarnation,
+                held,
+                missing,
+                is_provisional,
+                drain,
+                is_witness,
+                stored_fleet,
+                removal,
+            } => {
+                removal.into_iter().for_each(|removal| self.handle_own_removal(*removal, None));
                 if let Some(stored_fleet) = stored_fleet {
                     self.with_lifecycle(|lifecycle, cx| lifecycle.observe_stored_fleet(cx, source, stored_fleet));
                 }

@@ -300,7 +300,12 @@ impl Node {
 
     fn handle_own_entry(&mut self, entry: &MapEntry) {
         self.with_lifecycle(|lifecycle, cx| lifecycle.observe_own_entry(cx, entry));
-        self.handle_own_removal(entry);
+        if let Some(removal) = entry.removal {
+            self.handle_own_removal(removal, entry.removal_age_ms);
+            if removal.is_active() {
+                self.with_writer(|writer, cx| writer.supersede_removed_drain(cx, entry.record.drain));
+            }
+        }
         self.with_writer(|writer, cx| writer.recover_drain(cx, entry.record.drain));
         self.recover_mutes(entry);
         if let Some(DuplicateName { must_fence }) =

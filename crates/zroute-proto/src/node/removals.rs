@@ -6,7 +6,7 @@ use super::Node;
 use crate::data::removal::{Removal, RemovalState};
 use crate::timers::Timer;
 use crate::topology::Topology;
-use crate::wire::{MapEntry, Notice};
+use crate::wire::Notice;
 
 impl Node {
     /// Removes a dead member on this node's own authority.
@@ -48,12 +48,12 @@ impl Node {
         }
     }
 
-    /// Merges the removal in an `entry` of this node's name, and ends it if it is active.
-    pub(super) fn handle_own_removal(&mut self, entry: &MapEntry) {
+    /// Merges a `removal` of this node's name that was made `age_ms` ago, and ends it if it is active.
+    pub(super) fn handle_own_removal(&mut self, removal: Removal, age_ms: Option<u64>) {
         let index = self.env.own_index;
-        let is_new = self.topology.merge_removal(&mut self.env, index, entry.removal, entry.removal_age_ms);
-        self.with_writer(|writer, cx| writer.observe_removal(cx, entry, is_new));
-        if let Some(removal) = entry.removal.filter(|removal| is_new && removal.state != RemovalState::Revoked) {
+        let is_new = self.topology.merge_removal(&mut self.env, index, Some(removal), age_ms);
+        self.with_writer(|writer, cx| writer.observe_removal(cx, removal, is_new));
+        if is_new && removal.state != RemovalState::Revoked {
             let ended = removal.end_by_owner(&self.replicas[index].replica.get_coverage());
             if self.topology.revise_removal(&mut self.env, index, ended) {
                 self.with_topology(Topology::invalidate_own_record);

@@ -16,7 +16,7 @@ use crate::data::withdrawals::WithdrawnRows;
 use crate::limits::{SEQUENCE_LIMIT, VERSION_LIMIT};
 use crate::network::ConnectionId;
 use crate::timers::{Time, Timer, millis};
-use crate::wire::{DrainState, MapEntry, Notice, OwnerHead, Phase, Removal, RemovalState};
+use crate::wire::{DrainState, Notice, OwnerHead, Phase, Removal, RemovalState};
 
 /// Time after which an overdue request for recovery is repeated, possibly to another peer.
 const RECOVERY_TIMEOUT: Duration = millis(3000);
@@ -71,9 +71,9 @@ pub(super) struct EpochState {
     first_outranked_version: Option<u64>,
     /// Rows that a peer has withdrawn for lost changes. The next epoch opens with their replacements.
     withdrawn_rows: WithdrawnRows,
-    /// A removal of this node's name before the start has purged the rows below this version.
-    removed_version_end: u64,
-    /// The same for any earlier removal too, since which the name may have run. The next epoch resets it to 0.
+    /// A removal of this node's name that the start has found active.
+    active_removal: Option<Removal>,
+    /// The end of the versions that any removal has purged. The next epoch resets it to 0.
     purged_version_end: u64,
     /// A snapshot to recover before the next epoch.
     recovery_snapshot: Option<Snapshot>,
@@ -206,9 +206,9 @@ impl LocalWriter {
         if !self.observe_coverage(cx, held) {
             return;
         }
-        // A later version shows that the name outlived its removal, as across a cut, so that its rows are still valid.
-        if (1..=self.epochs.removed_version_end).contains(&held.versions.get_end()) {
-            cx.replicas.record_own_removal(cx.env, self.epochs.removed_version_end);
+        // A copy that it does not cover shows that the name outlived its removal, so that its rows are still valid.
+        if let Some(removal) = self.epochs.active_removal.filter(|removal| held.get_end() <= removal.coverage_end) {
+            cx.replicas.record_own_removal(cx.env, removal.version_end);
         }
         if let Some(version) = self.find_outranked_version(cx, held) {
             self.request_restatement(cx, version);
@@ -337,13 +337,13 @@ impl LocalWriter {
         tracing::warn!(entry_count = snapshot.held.count_versions(), "recovered changes that the log lacked");
     }
 
-    /// Keeps a start from recovering the rows and the drain state that a removal of its name has purged.
+    /// Keeps a start from recovering the rows that a `removal` of its name has purged. It `is_new` if it is the latest so far.
     ///
-    /// `entry` has this node's name, and its removal `is_new` if it is the latest so far. After the start, that only
-    /// unroutes rows which the purged changes may have stopped.
-    pub(crate) fn observe_removal(&mut self, cx: &mut Context<'_>, entry: &MapEntry, is_new: bool) {
-        let is_valid = |removal: &Removal| removal.coverage_end.max(removal.version_end) < MAX_PEER_VERSION;
-        let Some(removal) = entry.removal.filter(is_valid) else { return };
+    /// After the start, it only unroutes rows which the purged changes may have stopped.
+    pub(crate) fn observe_removal(&mut self, cx: &mut Context<'_>, removal: Removal, is_new: bool) {
+        if removal.coverage_end.max(removal.version_end) >= MAX_PEER_VERSION {
+            return;
+        }
         let is_joining = cx.state.get_phase() == Phase::Joining;
         if !(is_joining || (is_new && has_outdated_rows(cx, removal.version_end))) {
             return;
@@ -355,16 +355,18 @@ impl LocalWriter {
             return self.request_epoch(cx);
         }
         if is_new && removal.state != RemovalState::Replaced {
-            epochs.removed_version_end = if removal.is_active() { removal.version_end } else { 0 };
+            epochs.active_removal = removal.is_active().then_some(removal);
         }
-        if !removal.is_active() {
-            return;
+        if removal.is_active() {
+            unroute_outdated_rows(cx, removal.version_end);
         }
-        unroute_outdated_rows(cx, removal.version_end);
-        // Peers keep the highest drain state, so this node's own must move above the marker's.
+    }
+
+    /// Moves a start's drain state above `removed_drain`, that of a removed process, since peers keep the highest one.
+    pub(crate) fn supersede_removed_drain(&mut self, cx: &mut Context<'_>, removed_drain: DrainState) {
         let drain = cx.replicas[cx.env.own_index].drain;
-        if entry.record.drain > drain {
-            self.recover_drain(cx, DrainState { sequence: entry.record.drain.sequence + 1, ..drain });
+        if cx.state.get_phase() == Phase::Joining && removed_drain > drain {
+            self.recover_drain(cx, DrainState { sequence: removed_drain.sequence + 1, ..drain });
         }
     }
 
@@ -508,7 +510,7 @@ impl LocalWriter {
     /// The announcement does not wait for the disk, so that a node with a failed disk still serves. No write of the
     /// epoch is acknowledged before its checkpoint.
     pub(crate) fn open_epoch(&mut self, cx: &mut Context<'_>) {
-        cx.replicas.record_own_removal(cx.env, self.epochs.removed_version_end);
+        cx.replicas.record_own_removal(cx.env, self.epochs.active_removal.map_or(0, |removal| removal.version_end));
         unroute_outdated_rows(cx, std::mem::take(&mut self.epochs.purged_version_end));
         self.announce_bulk(cx);
         let epoch = self.prepare_epoch(cx);

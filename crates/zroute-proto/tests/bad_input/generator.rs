@@ -371,6 +371,7 @@ impl<'a> Generator<'a> {
                     peer_sequence: number ^ 2,
                 }),
                 drain: self.draw_drain(),
+                removal: self.draw_removal().map(Box::new),
             },
             _ => {
                 let report = SurveyReport {

@@ -2,7 +2,7 @@
 
 use zroute_sim::{Action, DiskState, FleetOptions, HostIndex, Key, Simulation, Topology};
 
-use crate::support::{INITIAL_KEYS, Scenario, TestResult, run_scenario, seconds};
+use crate::support::{INITIAL_KEYS, Scenario, THREE_REGIONS, TestResult, run_scenario, seconds};
 
 const REMOVER: HostIndex = 0;
 const OWNER: HostIndex = 1;
@@ -190,6 +190,54 @@ fn paused_peer_returns_no_row_to_a_replacement_that_has_lost_its_disk_too() -> T
         assert!(simulation.is_routed_everywhere(OWNER, &[2]));
         Ok(())
     })
+}
+
+/// Starts the owner with an empty disk, and lets it join through `lagging`, which link fault 0 isolates.
+fn join_through_lagging_peer(simulation: &mut Simulation, lagging: HostIndex, heal_delay_s: f64) -> TestResult {
+    simulation.isolate_hosts(1, &[OWNER, lagging])?;
+    simulation.apply_action(Action::RemoveLinkFault(0))?;
+    simulation.get_config_mut(OWNER).seeds = vec![simulation.get_config_mut(lagging).advertise_address];
+    simulation.apply_action(Action::DeleteTable(OWNER))?;
+    simulation.apply_action(Action::Start(OWNER, DiskState::Empty))?;
+    simulation.run_for(seconds(heal_delay_s))?;
+    simulation.apply_action(Action::RemoveLinkFault(1))
+}
+
+#[test]
+fn name_that_joins_through_a_peer_without_the_removal_undoes_no_stop() -> TestResult {
+    for heal_delay_s in [0.0, 1.5, 12.0] {
+        run_scenario(THREE_REGIONS, |simulation| {
+            simulation.isolate_hosts(0, &[HOLDER])?;
+            simulation.stop_instance(OWNER, 0)?;
+            simulation.run_for(seconds(5.0))?;
+            kill_and_remove(simulation, &[OWNER])?;
+            join_through_lagging_peer(simulation, HOLDER, heal_delay_s)?;
+            let end = simulation.get_elapsed() + seconds(20.0);
+            simulation.wait_until(seconds(21.0), |simulation| {
+                assert!(!simulation.get_routed_keys(REMOVER, OWNER).contains(&0), "the stopped instance is routed");
+                simulation.get_elapsed() >= end
+            })?;
+            Ok(())
+        })?;
+    }
+    Ok(())
+}
+
+#[test]
+fn name_that_joins_through_a_peer_with_an_outdated_removal_recovers_its_rows() -> TestResult {
+    for heal_delay_s in [0.0, 1.5, 12.0] {
+        run_scenario(THREE_REGIONS, |simulation| {
+            kill_and_remove(simulation, &[OWNER])?;
+            simulation.isolate_hosts(0, &[HOLDER])?;
+            start_with_tables(simulation, &[OWNER])?;
+            simulation.apply_action(Action::Kill(OWNER))?;
+            join_through_lagging_peer(simulation, HOLDER, heal_delay_s)?;
+            simulation.run_for(seconds(30.0))?;
+            assert!(simulation.is_routed_everywhere(OWNER, &INITIAL_KEYS));
+            Ok(())
+        })?;
+    }
+    Ok(())
 }
 
 /// Removes the owner after a reboot of all running nodes, and `reboot_count` more follow. Its name then returns with an
