@@ -5,5 +5,7 @@
 At 3,000 agents, a change of 100,000 rows took 2.2 s from one owner and 2.8 s from all. 38 agents shared each tunnel of 40 to 55 MB/s, and that was the bottleneck.
 HTTP and DNS lookups exceed 5 ms when their threads wait for a core during such a write.
 
-No timeout, lost message or wrong priority is known to contribute, so only more throughput or spare cores would help. A test would measure its machine, so there is none.
-`zroute-lab` measures both with its `bulk-owner` and `bulk-spread` phases.
+No timeout, lost message or wrong priority is known to contribute, so only more throughput or spare cores would help.
+
+**Tests.** `change_of_100000_rows_crosses_shared_links_in_two_seconds` simulates the testbed's share of a link. It is expected to fail, and takes 3.5 s.
+A test of the lookups would measure its machine's scheduler, so there is none. `zroute-lab` measures both with its `bulk-owner` and `bulk-spread` phases.

@@ -16,3 +16,4 @@
 give their histories, and were not traced.
 
 **Test.** `lost_recovery_queries_do_not_extend_the_retry_timeout` loses three queries in a row. It failed before the fix.
+`recovery_that_loses_six_queries_ends_in_twenty_seconds` is expected to fail, and takes 30 s.

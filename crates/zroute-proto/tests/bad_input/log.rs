@@ -1,11 +1,15 @@
 //! Properties of the log format.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::Cursor;
 
 use proptest::prelude::*;
-use zroute_proto::log::{Damage, LogError, replay};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+use zroute_proto::log::{Damage, LogError, replay, replay_source};
+use zroute_proto::{ChangeSetBuilder, Write, WriteId};
+use zroute_table::State;
 
-use crate::fixture::Fixture;
+use crate::fixture::{Fixture, NAMES, NODE, get_address};
 use crate::inputs::{create_ids, seal_bytes};
 
 const FILE_HEADER_BYTES: usize = 20;
@@ -110,6 +114,33 @@ proptest! {
         prop_assert!(allocations.bytes_max < 64 << 10, "allocated {}", allocations.bytes_max);
         prop_assert_eq!(restore_log(&file).1, log.find_frame(offset).1);
     }
+}
+
+/// A group commit is one frame, which holds up to 192 MiB (K103).
+#[test]
+#[should_panic(expected = "the replay allocated")]
+fn replay_holds_less_than_half_of_a_large_group_commit() {
+    let mut fixture = Fixture::start();
+    for id in 0..40 {
+        let mut builder = ChangeSetBuilder::default();
+        for index in 0..100u64 {
+            let hashes = (0..60u64).map(|offset| xxh3_64_with_seed(&(index * 60 + offset).to_le_bytes(), id));
+            let metadata = BTreeMap::from([("key".to_owned(), hashes.map(|hash| format!("{hash:016x}")).collect())]);
+            let address = get_address(NAMES[NODE]);
+            builder.push_upsert(&format!("{id}-{index}"), "web", address, State::Running, 1, &metadata).unwrap();
+        }
+        fixture.node.submit_write(fixture.now, WriteId(id), Write::Changes(builder.finish().unwrap()));
+    }
+    // The first write to the log stays outstanding until all the others are queued.
+    for _ in 0..100 {
+        fixture.node.advance(fixture.now, &mut fixture.network);
+    }
+    fixture.run_for(10);
+    let file_bytes = fixture.log_file.len() as u64;
+    let source = Cursor::new(fixture.log_file);
+    let allocated_bytes = allocation_counter::measure(|| drop(replay_source(source).unwrap())).bytes_max;
+    assert!(file_bytes > 1 << 20, "the log has only {file_bytes} bytes");
+    assert!(2 * allocated_bytes < file_bytes, "the replay allocated {allocated_bytes} bytes for a log of {file_bytes}");
 }
 
 #[test]

@@ -5,15 +5,15 @@ use zroute_table::State;
 
 use crate::support::{Scenario, TestResult, run_configured_scenario, seconds};
 
-#[test]
-fn lost_recovery_queries_do_not_extend_the_retry_timeout() -> TestResult {
+/// Loses one query for each of `loss_count` pages. The recovery must end within 20 s of the first page.
+fn recover_with_lost_queries(row_count: usize, loss_count: u64) -> TestResult {
     let configure = |options: &mut FleetOptions| options.page_limits.max_page_bytes = 200;
     run_configured_scenario(&[("nrt", 1), ("syd", 1), ("iad", 1)], 4, configure, |simulation| {
         let (relay, owner, holder) = (0, 1, 2);
         simulation.apply_action(Action::BackUpDisk(owner))?;
         simulation.isolate_hosts(0, &[relay])?;
         simulation.run_for(seconds(6.0))?;
-        simulation.commit_write(owner, ClientWrite::set_state(0..20, State::Running))?;
+        simulation.commit_write(owner, ClientWrite::set_state(0..row_count, State::Running))?;
         simulation.run_for(seconds(1.0))?;
         simulation.cut_paths(1, &[holder], &[owner])?;
         simulation.cut_paths(2, &[holder], &[relay])?;
@@ -25,7 +25,8 @@ fn lost_recovery_queries_do_not_extend_the_retry_timeout() -> TestResult {
 
         let count_pages = |simulation: &Simulation| simulation.sum_counters()["recovered_pages"];
         simulation.wait_until(seconds(30.0), |simulation| count_pages(simulation) == 1)?;
-        for page_count in 2..5 {
+        let start = simulation.get_elapsed();
+        for page_count in 2..2 + loss_count {
             // The query is lost on its second hop, of which the owner learns nothing.
             let fault = LinkFault::new(&[relay], &[holder], LinkEffect::Corruption(1.0));
             simulation.apply_action(Action::AddLinkFault(3, fault))?;
@@ -35,9 +36,23 @@ fn lost_recovery_queries_do_not_extend_the_retry_timeout() -> TestResult {
             assert!(delay > seconds(1.0), "the query for page {page_count} was not lost");
         }
         simulation
-            .wait_until(seconds(5.0), |simulation| simulation.get_routed_keys(holder, owner).len() == 20)
-            .map(drop)
+            .wait_until(seconds(5.0), |simulation| simulation.get_routed_keys(holder, owner).len() == row_count)?;
+        let duration = simulation.get_elapsed() - start;
+        assert!(duration < seconds(20.0), "the recovery took {duration:?}");
+        Ok(())
     })
+}
+
+#[test]
+fn lost_recovery_queries_do_not_extend_the_retry_timeout() -> TestResult {
+    recover_with_lost_queries(20, 3)
+}
+
+/// Each loss costs a whole retry timeout (K92).
+#[test]
+#[should_panic(expected = "the recovery took")]
+fn recovery_that_loses_six_queries_ends_in_twenty_seconds() {
+    recover_with_lost_queries(60, 6).unwrap();
 }
 
 /// The owner writes 2.5 pages in each round trip. With the default page size that takes 20 MB/s.

@@ -87,3 +87,13 @@ fn merge_above_the_staging_limit_masks_no_owner() {
     };
     run_configured_scenario(&[("nrt", 1), ("syd", 1)], 2, configure, scenario).unwrap();
 }
+
+/// Every joiner dials the seed, whose uplink then has no capacity left for answers (K99). The fleet and the bandwidth are
+/// scaled down from 87 hosts and 10 Mbit/s.
+#[test]
+#[should_panic(expected = "although both are healthy and connected")]
+fn cold_start_over_slow_uplinks_masks_no_owner() {
+    let configure = |options: &mut FleetOptions| options.profile.region_bits_per_second = Some(2_500_000);
+    let regions = [("nrt", 14), ("jnb", 5), ("scl", 5), ("fra", 4), ("iad", 4), ("hkg", 4)];
+    run_configured_scenario(&regions, 4, configure, |_| Ok(())).unwrap();
+}
