@@ -172,6 +172,7 @@ impl Fixture {
             needs_reply: false,
             needs_redundancy: false,
             lacks_members,
+            load: Default::default(),
             padding: Padding { is_requested: false, is_present: true },
         };
         let (peer, confirmed_at) =

@@ -17,7 +17,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-pub use self::datagram::{Congestion, Datagram, Hello, Padding, StandbyHello, split_items};
+pub use self::datagram::{Congestion, Datagram, Hello, Load, Padding, StandbyHello, split_items};
 pub use self::fetch::{FetchReply, FetchRequest};
 pub use self::heartbeat::{DelayReport, HeartbeatPacket, HeartbeatSection, RosterId};
 pub use self::mutes::MuteState;

@@ -270,7 +270,7 @@ impl Host {
             let duration = processor.finish_step(&process.node, self.outbox.count_packets(), process.inputs.iter());
             let has_stalls = !processor.max_stall.is_zero();
             let stall = if has_stalls { processor.max_stall.mul_f64(self.random.random()) } else { Duration::ZERO };
-            process.runnable_time = process.runnable_time.max(now + duration + stall);
+            process.runnable_time = process.runnable_time.max(now + duration + processor.min_stall + stall);
         }
     }
 }

@@ -23,6 +23,8 @@ pub(crate) struct Processor {
     core_share: f64,
     /// After each step the thread waits for a core for a random time of up to this.
     pub(crate) max_stall: Duration,
+    /// It waits this long in addition.
+    pub(crate) min_stall: Duration,
     socket_buffer_bytes: usize,
     buffered_bytes: usize,
     /// The packets that the current step has read.
@@ -44,6 +46,7 @@ impl Processor {
         Self {
             core_share,
             max_stall: Duration::ZERO,
+            min_stall: Duration::ZERO,
             socket_buffer_bytes,
             buffered_bytes: 0,
             read_packet_count: 0,

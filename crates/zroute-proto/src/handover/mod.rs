@@ -213,6 +213,7 @@ fn encode_hello(env: &Environment, id: NodeId, relay: &Relay, (sent_at_us, recei
         needs_reply: false,
         needs_redundancy: false,
         lacks_members: false,
+        load: Default::default(),
         padding: Padding { is_requested: false, is_present: true },
     })
     .encode()

@@ -13,6 +13,7 @@ use crate::data::label::NodeId;
 use crate::durations::SILENCE_TIMEOUT;
 use crate::network::ConnectionId;
 use crate::timers::{Time, millis};
+use crate::wire::Load;
 
 /// A round trip above this is a fault of the path or of the neighbor. The longest one between regions is a third of it.
 pub(crate) const SLOW_RTT: Duration = millis(1000);
@@ -62,6 +63,7 @@ pub(crate) struct Peer {
     pub needs_link: bool,
     pub needs_redundancy: bool,
     pub lacks_members: bool,
+    pub load: Load,
 }
 
 /// This node's request for all of an uplink's items.

@@ -55,6 +55,7 @@ impl LinkSet {
             needs_redundancy: link.get_direction() == Some(Direction::Across)
                 && self.needs_redundancy(env, link.role.is_sole),
             lacks_members: self.lacks_members,
+            load: self.load,
             padding,
         })
         .encode()
@@ -98,6 +99,7 @@ impl LinkSet {
             needs_link: hello.needs_link,
             needs_redundancy: hello.needs_redundancy,
             lacks_members: hello.lacks_members,
+            load: hello.load,
         };
         let previous = link.peer.replace(peer);
         let arrived_at = clock.estimate_arrival(now, hello.sent_at_us, link.last_hello);

@@ -46,6 +46,7 @@ use crate::network::ConnectionId;
 use crate::rate_limiter::MemberLimiters;
 use crate::stall_clock::StallClock;
 use crate::timers::{Time, Timer};
+use crate::wire::Load;
 
 /// What has happened to a link, in order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -110,6 +111,8 @@ pub(crate) struct LinkSet {
     is_lossy: bool,
     input_rate: InputRate,
     backlog: InputBacklog,
+    /// What this node's hellos report of `backlog`.
+    load: Load,
     decoding_limiters: MemberLimiters,
     outbox: Vec<OutgoingMessage>,
     closing: Vec<ConnectionId>,
@@ -138,6 +141,7 @@ impl LinkSet {
             is_lossy: false,
             input_rate: InputRate::default(),
             backlog: InputBacklog::default(),
+            load: Load::Normal,
             decoding_limiters: MemberLimiters::default(),
             outbox: Vec::new(),
             closing: Vec::new(),

@@ -27,7 +27,7 @@ impl LinkSet {
     /// Returns whether any timer was due.
     pub(crate) fn run_timers(&mut self, env: &mut Environment, view: LocalView<'_>, network: &mut dyn Network) -> bool {
         let now = env.now;
-        self.backlog.finish_step(now);
+        self.update_load(env);
         // A timer that fires slightly early, while the node is awake for a batch, saves a wake-up.
         let slack = env.config.tuning.get_max_tree_interval() + millis(2);
         if env.timers.take_due(Timer::Hello, now + slack) {

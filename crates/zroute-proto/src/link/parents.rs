@@ -93,7 +93,7 @@ impl LinkSet {
                     uplinks.push((
                         peer.root.0.min(peer.id),
                         peer.lacks_members,
-                        link.rtt.is_slow(),
+                        link.rtt.is_slow() || link.is_starved(),
                         preference.unwrap_or(usize::MAX),
                         peer.root.min((peer.id, peer.incarnation)).1,
                         connection,

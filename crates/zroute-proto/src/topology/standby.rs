@@ -7,7 +7,7 @@ use rand::seq::IndexedRandom;
 use super::peering::MIN_RELAY_LINK_AGE;
 use super::{Context, Topology};
 use crate::data::label::NodeId;
-use crate::durations::PROBE_TIMEOUT;
+use crate::durations::{PROBE_TIMEOUT, SILENCE_TIMEOUT};
 use crate::limits::HUB_COUNT;
 use crate::link::{Direction, Link};
 use crate::network::Network;
@@ -40,8 +40,10 @@ impl Topology {
     /// Returns since when items may have been missed, unless an uplink is on time or this hub's own links suffice.
     fn find_supply_gap(&self, cx: &Context<'_>) -> Option<Time> {
         let (now, links) = (cx.env.now, &*cx.links);
-        if links.find_parent_link().is_some_and(|parent| links[parent].is_on_time(now)) {
-            return None;
+        if let Some(parent) = links.find_parent_link().map(|parent| &links[parent]).filter(|link| link.is_on_time(now))
+        {
+            // A starved parent can still hold any recent item. A second stream would overload a node with a backlog.
+            return (parent.is_starved() && !links.has_backlog()).then(|| now.saturating_sub(SILENCE_TIMEOUT));
         }
         if !self.is_hub() {
             return Some(links.get_parent_heard_time());

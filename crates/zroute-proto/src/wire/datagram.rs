@@ -97,8 +97,22 @@ pub struct Hello<'a> {
     pub needs_redundancy: bool,
     /// The sender's table has no space for some live members, so it forwards none of their transactions and queries.
     pub lacks_members: bool,
+    /// Whether the sender keeps up with its input.
+    pub load: Load,
     /// The test of the path's MTU.
     pub padding: Padding,
+}
+
+/// The state of a node's socket buffer.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Load {
+    /// It has no lasting backlog.
+    #[default]
+    Normal,
+    /// It has one, and so have most of the nodes that supply this one. Another path would only add load.
+    Overloaded,
+    /// It has one, although those nodes keep up. Its children need another path.
+    Starved,
 }
 
 /// The flags with which hellos test that a link carries the largest datagrams.

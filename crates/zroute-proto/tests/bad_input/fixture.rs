@@ -247,6 +247,7 @@ impl Fixture {
             needs_reply: false,
             needs_redundancy: false,
             lacks_members: false,
+            load: Default::default(),
             padding: Padding { is_requested: false, is_present: true },
         };
         self.send_datagram(peer, &Datagram::Hello(hello).encode());

@@ -226,6 +226,7 @@ impl<'a> Generator<'a> {
                 needs_reply: self.draw(),
                 needs_redundancy: self.draw(),
                 lacks_members: self.draw(),
+                load: [Load::Normal, Load::Overloaded, Load::Starved][usize::from(self.draw_below(3))],
                 padding: Padding { is_requested: self.draw(), is_present: self.draw() },
             }),
             1 => Datagram::Data {

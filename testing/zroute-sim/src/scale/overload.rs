@@ -9,6 +9,7 @@ use zroute_proto::{ChangeSetBuilder, Node, Tuning, Write};
 use zroute_table::State;
 
 use super::driver::Driver;
+use super::failover::{Failure, select_hosts};
 use super::propagation::PropagationRecorder;
 use super::traffic::TrafficMeter;
 use super::{SETTLING_TIME, configure_rank_order, measure_ordered_start, wait_for_convergence};
@@ -74,6 +75,12 @@ pub struct OverloadOptions {
     /// After each step, a protocol thread waits for a core for a random time of up to this many milliseconds.
     #[arg(long, default_value_t = 0)]
     pub max_stall_ms: u16,
+    /// The first region's hubs wait this many milliseconds after each step. They write nothing, and no delay counts them.
+    #[arg(long, default_value_t = 0)]
+    pub hub_stall_ms: u16,
+    /// Number of those hubs that wait.
+    #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u8).range(1..=2))]
+    pub stalled_hubs: u8,
     /// Size of each node's socket buffer in KiB. Linux allows 416 by default.
     #[arg(long, default_value_t = 8192, value_parser = clap::value_parser!(u32).range(4..))]
     pub socket_buffer_kib: u32,
@@ -191,17 +198,30 @@ fn start_fleet(options: &OverloadOptions) -> anyhow::Result<Driver> {
     Ok(driver)
 }
 
+/// Makes `hub_count` of the first region's hubs wait for `stall` after each step. Returns them, unless `stall` is zero.
+fn stall_hubs(driver: &mut Driver, hub_count: u8, stall: Duration) -> Vec<HostIndex> {
+    let mut hubs = select_hosts(driver, Failure::PauseHubs);
+    hubs.truncate(hub_count.into());
+    for &hub in &hubs {
+        driver.fleet.hosts[hub].processor.iter_mut().for_each(|processor| processor.min_stall = stall);
+    }
+    if stall.is_zero() { Vec::new() } else { hubs }
+}
+
 /// Runs the overload, and passes a line of text to `report` for each second. Fails if the tables do not converge.
 pub fn measure_overload(options: &OverloadOptions, mut report: impl FnMut(&str)) -> anyhow::Result<OverloadReport> {
     let mut driver = start_fleet(options)?;
     let (host_count, start, initial_flap_count) = (driver.fleet.hosts.len(), driver.fleet.now, count_flaps(&driver));
-    let owners = sample(&mut driver.random, host_count, host_count).into_vec();
+    let stalled_hubs =
+        stall_hubs(&mut driver, options.stalled_hubs, Duration::from_millis(options.hub_stall_ms.into()));
+    let mut owners = sample(&mut driver.random, host_count, host_count).into_vec();
+    owners.retain(|host| !stalled_hubs.contains(host));
     let add_weight = |sum: &mut f64, rank: usize| {
         *sum += (rank as f64).powf(-OWNER_SKEW);
         Some(*sum)
     };
-    let cumulative_weights: Vec<_> = (1..=host_count).scan(0.0, add_weight).collect();
-    (driver.recorder, driver.refused_write_count) = (Some(PropagationRecorder::default()), Some(0));
+    let cumulative_weights: Vec<_> = (1..=owners.len()).scan(0.0, add_weight).collect();
+    (driver.recorder, driver.refused_write_count) = (Some(PropagationRecorder::excluding(&stalled_hubs)), Some(0));
     report(&format!("{options:?}; all figures are simulated"));
     let names =
         ["sent kB", "applied", "link drop", "sock drop"].into_iter().chain(REPORTED_COUNTERS.map(|pair| pair.1));
@@ -237,6 +257,7 @@ pub fn measure_overload(options: &OverloadOptions, mut report: impl FnMut(&str))
             report(&format!("{:10}{}", "delivered", driver.fleet.meter.take().unwrap_or_default()));
         }
     }
+    stall_hubs(&mut driver, options.stalled_hubs, Duration::ZERO);
     let end = driver.fleet.now;
     let convergence_time = wait_for_convergence(&mut driver, end, host_count)?;
     let recorder = driver.recorder.take().context("the recorder is missing")?;

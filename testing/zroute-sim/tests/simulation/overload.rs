@@ -10,11 +10,15 @@ const OVERLOAD: std::ops::Range<usize> = 2..12;
 /// The fleets below cannot carry this rate.
 const RATE: u64 = 10_000;
 
+fn run_command(arguments: &str) -> OverloadReport {
+    let options = OverloadOptions::parse_from(["overload"].into_iter().chain(arguments.split_whitespace()));
+    measure_overload(&options, |line| println!("{line}")).unwrap()
+}
+
 fn run_overload(rate: u64, limits: &str) -> OverloadReport {
-    let arguments = format!(
-        "overload --regions iad,fra --region-nodes 12 --rate {rate} --seconds 10 --recovery-seconds 6 {limits}"
-    );
-    measure_overload(&OverloadOptions::parse_from(arguments.split_whitespace()), |line| println!("{line}")).unwrap()
+    run_command(&format!(
+        "--regions iad,fra --region-nodes 12 --rate {rate} --seconds 10 --recovery-seconds 6 {limits}"
+    ))
 }
 
 fn assert_only_ordinary_changes_wait(report: &OverloadReport) {
@@ -93,4 +97,30 @@ fn scheduling_delays_at_the_normal_load_shed_nothing() {
     let report = run_overload(2000, "--max-stall-ms 200");
     assert!(report.tails[1] > Duration::from_millis(300), "the nodes do not stall: {report:?}");
     assert!(report.tails.iter().all(|tail| *tail < Duration::from_millis(800)), "{report:?}");
+}
+
+/// The hubs read 256 packets in each step, which is less than arrives, and their links keep working.
+#[test]
+fn starved_hubs_delay_no_change_between_other_servers() {
+    for fleet in [
+        "--regions iad,fra,syd --region-nodes 4 --rate 2000",
+        "--regions iad,fra --region-nodes 14 --rate 4000",
+        "--regions iad --region-nodes 10 --rate 4000 --stalled-hubs 1",
+    ] {
+        let report = run_command(&format!("{fleet} --seconds 4 --recovery-seconds 0 --hub-stall-ms 600"));
+        assert!(report.tails.iter().all(|tail| *tail < Duration::from_secs(2)), "{report:?}");
+        assert!(report.max_stop_delay < Duration::from_secs(2) && report.flap_count == 0, "{report:?}");
+    }
+}
+
+/// Each server's share of a link is 10 Mbit/s, as where 38 agents of the testbed shared one tunnel (K102).
+#[test]
+#[should_panic(expected = "100,000 rows took")]
+fn change_of_100000_rows_crosses_shared_links_in_two_seconds() {
+    let report = run_command(
+        "--regions iad,fra --region-nodes 8 --nodes-per-link 4 --link-megabits 40 --rate 2000 --seconds 1 \
+        --recovery-seconds 0 --burst-rows 100000",
+    );
+    let delay = report.tails[OVERLOAD.start];
+    assert!(delay < Duration::from_secs(2), "100,000 rows took {delay:?}");
 }

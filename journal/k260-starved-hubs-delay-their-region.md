@@ -1,0 +1,25 @@
+# K260: starved hubs delayed changes between healthy servers
+
+**Found by** a model that tested the fix of [K97](k97-deaths-under-cpu-overload.md), which caused it.
+
+**Symptom.** Both hubs of a region ran for 2 ms in every 400, under 2,000 changes/s. Changes into and out of that region took up to 10 s.
+
+| `propagation_load.py rate=2000 batch=2 starve=400 victims=2 seconds=15`, on a busy machine | p99 between healthy servers | Route changes |
+| --- | --- | --- |
+| 0.2.0 | 0.74 s | 44 |
+| fd8db26 | 9.3 s | 0 |
+| With the fix, two runs | 0.13 s | 0 |
+
+**Cause.** A starved hub discards old data so that its hellos stay on time. Its links therefore kept working, and its children took it for a parent that is
+only busy. Their changes waited for sync through the same hub. In 0.2.0 the hub's links failed, which cost its routes but freed its children.
+
+**Fix.** Hellos report a backlog. A node that has one while its suppliers have none is starved. Its children prefer another uplink, or subscribe over a standby link.
+In an overload of the whole fleet the suppliers have backlogs too, so no second stream adds to it.
+
+**What failed.** With a report after 750 ms, steps of 600 ms delayed it to 1.2 s. A replay covers one second, so the changes of the first moments still took 9.6 s.
+
+**Cost.** One byte in each hello. After a pause of 400 ms or more under load, the children keep their other path for 2 s.
+
+**What remains.** A fleet of one region has no standby links, so there the changes wait while both hubs are starved.
+
+**Tests.** `starved_hubs_delay_no_change_between_other_servers`, whose first fleet took 11 s without the fix, and `starved_hubs_delay_changes_between_healthy_servers.py`.
