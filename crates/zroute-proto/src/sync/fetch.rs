@@ -54,6 +54,8 @@ pub(super) struct Fetch {
     asked_links: BTreeSet<ConnectionId>,
     /// The neighbor that is asked for the next page.
     page_source: Option<ConnectionId>,
+    /// The neighbor that has made this fetch wait, until the next request.
+    awaited_link: Option<ConnectionId>,
     /// A neighbor has made this fetch wait for a page until the limit, so it no longer follows the relay tree.
     has_stalled: bool,
     /// Neighbors that have asked for versions which this node lacked, and are told of the next page.
@@ -133,6 +135,7 @@ impl Synchronizer {
             hint: None,
             asked_links: BTreeSet::new(),
             page_source: None,
+            awaited_link: None,
             has_stalled: false,
             last_source: None,
             waiting_links: BTreeSet::new(),
@@ -242,7 +245,7 @@ impl Synchronizer {
         let Some(fetch) = self.fetches.get(&index) else { return FetchReply::Unavailable };
         let source = fetch.in_flight.and_then(|connection| cx.links.get(connection));
         // A fetch that depends on `requester` cannot supply it, and each would wait for the other.
-        if !fetch.is_merging && fetch.in_flight.or(fetch.page_source) == Some(requester) {
+        if !fetch.is_merging && fetch.in_flight.or(fetch.page_source).or(fetch.awaited_link) == Some(requester) {
             return FetchReply::Unavailable;
         }
         let is_receiving = fetch.is_merging
@@ -362,6 +365,7 @@ impl Synchronizer {
             // The owner may have lost that epoch too, and then nothing else makes it open a later one.
             self.send_routed(cx, &[request.owner], Payload::Ahead(Coverage { epoch, ..Coverage::default() }));
         }
+        fetch.awaited_link = None;
         let page_source = fetch.page_source.take().filter(|connection| cx.links.is_link_working(*connection));
         match page_source.or_else(|| self.choose_source(cx, index, fetch)) {
             Some(usual_link) => {

@@ -107,6 +107,20 @@ fn fetch_is_unavailable_to_the_neighbor_from_which_it_awaits_a_page() {
 }
 
 #[test]
+fn fetch_is_unavailable_to_the_neighbor_that_has_made_it_wait() {
+    for refusal in [FetchReply::InProgress, FetchReply::Incoming] {
+        run_with_neighbor(|sync, cx, index| {
+            let target = Coverage { epoch: EPOCH.start, versions: (EPOCH.start..EPOCH.start + 1).into() };
+            sync.handle_replica_event(cx, ReplicaEvent::FetchNeeded { index, target, grace: Duration::ZERO });
+            assert_eq!(count_fetch_requests(sync, cx), 1);
+            sync.handle_fetch_replies(cx, CONNECTION, vec![(NodeId::from_name("peer"), refusal)]);
+            let replies = [CONNECTION, ConnectionId(2)].map(|requester| sync.describe_fetch(cx, index, requester));
+            assert_eq!(replies, [FetchReply::Unavailable, FetchReply::InProgress]);
+        });
+    }
+}
+
+#[test]
 fn owner_whose_staged_transaction_has_no_table_space_is_unavailable() {
     run_with_neighbor(|sync, cx, index| {
         let header = TransactionHeader { change_count: 1000, ..create_transaction(0).header };

@@ -152,7 +152,7 @@ impl Synchronizer {
                     _ => {}
                 }
             }
-            fetch.page_source = is_loading.then_some(connection);
+            (fetch.page_source, fetch.awaited_link) = (is_loading.then_some(connection), Some(connection));
             (fetch.due_at, fetch.attempt_count, fetch.wait_count) = (cx.env.now + WAIT_TIME, 1, fetch.wait_count + 1);
         } else if is_recheck {
             fetch.due_at = cx.env.now;
