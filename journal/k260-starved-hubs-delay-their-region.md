@@ -20,7 +20,9 @@ In an overload of the whole fleet the suppliers have backlogs too, so no second 
 
 **Cost.** One byte in each hello. After a pause of 400 ms or more under load, the children keep their other path for 2 s.
 
-**What remains.** A fleet of one region has no standby links, so there the changes wait while both hubs are starved.
+**What remains.** A fleet of one region has no standby links, so it depends on other uplinks. With both hubs starved, changes took under 0.5 s among 10 servers at 4,000/s,
+and 3.6 s among 4 at 8,000/s, which the fix does not change.
 A transaction in parts still leaves the region only through its hubs, as in [K86](k86-bulk-write-waits-for-paused-hubs.md).
 
 **Tests.** `starved_hubs_delay_no_change_between_other_servers`, whose first fleet took 11 s without the fix, and `starved_hubs_delay_changes_between_healthy_servers.py`.
+`starved_hubs_of_the_only_region_delay_no_change` is expected to fail.

@@ -113,6 +113,15 @@ fn starved_hubs_delay_no_change_between_other_servers() {
     }
 }
 
+/// A fleet of one region has no standby links, and four servers have too few other uplinks (K260).
+#[test]
+#[should_panic(expected = "the changes took")]
+fn starved_hubs_of_the_only_region_delay_no_change() {
+    let report =
+        run_command("--regions iad --region-nodes 4 --rate 8000 --seconds 4 --recovery-seconds 0 --hub-stall-ms 600");
+    assert!(report.tails.iter().all(|tail| *tail < Duration::from_secs(2)), "the changes took {:?}", report.tails);
+}
+
 /// Each server's share of a link is 10 Mbit/s, as where 38 agents of the testbed shared one tunnel (K102).
 #[test]
 #[should_panic(expected = "100,000 rows took")]
