@@ -9,4 +9,5 @@ depended only while a request or a page was outstanding, and not between two req
 
 **Cost.** None measured. A cycle of three or more nodes still ends only at the bound on waits.
 
-**Test.** `fetch_is_unavailable_to_the_neighbor_that_has_made_it_wait` fails without the fix. The seed no longer gives its history.
+**Test.** `fetch_is_unavailable_to_the_neighbor_that_has_made_it_wait` fails without the fix. The first seed no longer gives its history.
+Another model found the same in seed 247021322, which fails P3 without the fix and passes with it.

@@ -20,4 +20,7 @@ Its uplink carries 1,500 to 2,900 datagrams of link records a second at first, a
 Datagrams go before the channels, so the queries of the starts get no answers, and the first start ends at a timeout after 13 s.
 Requests and replies for overdue heartbeats are limited for each link, and nothing limits their sum.
 
+**What failed.** With those requests and replies at most every 500 ms instead of 100, the first seed passed and the second did not.
+That interval also slows the repair of heartbeats in every fleet. A bound on a node's links to joiners was not tried.
+
 **Test.** `cold_start_over_slow_uplinks_masks_no_owner` has 36 hosts and 2.5 Mbit/s, and is expected to fail.
