@@ -27,11 +27,11 @@ verdicts get a turn in a series of such writes.
 **Rejected.** Holding a row until its write completes would let the queued renewals of a dead client hold it for the whole stall.
 Holding the rows that were last renewed on a blocked connection would again keep crashed instances routed without end.
 
-**Cost.** A client that sends no renewal while it waits for another reply lost its routes once a stall outlasted the lease. [K199](k199-blocked-client-loses-leases.md)
-fixed that, and reopened one case of this bug. A client also loses them if it stops renewing after a 507. Each write's changes are read once more, and it sends one more command to the protocol thread.
+**Cost.** A client that sends no renewal while it waits for another reply loses its routes once a stall outlasts the lease, until the disk
+works. So does one that stops renewing after a 507. Each write's changes are read once more, and it sends one more command to the protocol thread.
 
 **Tests.** In `writer/verdict_tests.rs`: `lease_ends_although_the_queue_is_never_empty`,
-`lease_ends_during_a_stall_unless_its_writer_may_be_blocked`, `stalled_write_renews_its_rows_until_its_client_disconnects`,
+`lease_ends_while_a_write_of_another_row_or_its_stop_waits_for_the_disk`, `stalled_write_renews_its_rows_until_its_client_disconnects`,
 `renewal_is_acknowledged_during_an_abandoned_write_unless_a_queued_write_changes_its_row`,
 `lease_continues_while_its_renewal_is_queued` and `only_a_write_of_the_running_instance_renews_its_lease_on_a_full_disk`. In
 `tests/faults`: `lease_does_not_expire_on_stalled_disk.py` and `lease_never_expires_while_recovery_exceeds_table.py`, which failed with the first fix,

@@ -231,7 +231,9 @@ impl Host {
             node.handle_log_result(clock, result);
         }
         for (id, write) in process.writes.drain(..) {
-            node.renew_leases(clock, write.clone(), std::sync::Weak::new());
+            if let Write::Changes(changes) | Write::Replace(changes) = &write {
+                node.renew_leases(clock, changes.clone(), std::sync::Weak::new());
+            }
             node.submit_write(clock, id, write);
         }
         let deadline = node.advance(clock, &mut Endpoint { network, outbox: &mut self.outbox });

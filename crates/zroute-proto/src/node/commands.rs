@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 
 use super::Node;
+use crate::data::change_set::ChangeSet;
 use crate::data::health::CheckFailure;
 use crate::data::label::NodeId;
 use crate::event::{DiskError, Write, WriteId};
@@ -28,13 +29,12 @@ impl Node {
         self.with_writer(|writer, cx| writer.submit_write(cx, id, write));
     }
 
-    /// Renews the leases of the running instances in `write`, and keeps renewing them until `token` is dropped. While the
-    /// disk blocks it and no other renewal arrives, it also extends the leases that it does not name.
+    /// Renews the leases of the running instances in `changes`, and keeps renewing them until `token` is dropped.
     ///
     /// The driver calls it before it submits or refuses a write, and holds `token` while the client waits for the reply.
-    pub fn renew_leases(&mut self, now: Time, write: Write, token: std::sync::Weak<()>) {
+    pub fn renew_leases(&mut self, now: Time, changes: ChangeSet, token: std::sync::Weak<()>) {
         self.observe_time(now);
-        self.with_writer(|writer, cx| writer.renew_leases(cx, write, token));
+        self.with_writer(|writer, cx| writer.renew_leases(cx, changes, token));
     }
 
     /// Announces a write whose rows are still unknown. No lease that is running now ends until `token` is dropped.

@@ -30,7 +30,7 @@ const ANNOUNCEMENT_INTERVAL: Duration = millis(100);
 const BULK_DELAY_MS: usize = 1200;
 const BULK_BYTES_PER_MS: usize = 400;
 /// Time for which a verdict waits for the disk. Unlike a client's write it is not lost with the disk, but recomputed.
-pub(super) const VERDICT_SYNC_TIMEOUT: Duration = millis(250);
+const VERDICT_SYNC_TIMEOUT: Duration = millis(250);
 
 #[derive(Debug)]
 struct LoggedTransaction {

@@ -1,23 +1,19 @@
 //! Renews leases as writes arrive, apart from the queue of writes, and decides up to when leases end.
 //!
-//! A lease ends once its time has passed and every renewal that was due by then has been read. It does not age
-//! while the disk blocks a write after which no renewal has arrived, since that write's client may be its only writer.
+//! A lease ends once its time has passed and every renewal that was due by then has been read.
 
 use std::collections::VecDeque;
-use std::ops::Range;
 use std::sync::Weak;
 use std::time::Duration;
 
 use zroute_table::State;
 
-use super::commit::VERDICT_SYNC_TIMEOUT;
 use super::monitor::TICK_INTERVAL;
 use super::verdicts::TRACKED_SLICE_CHANGES;
 use super::{Context, LocalWriter, MAX_PENDING_BYTES};
 use crate::data::change::{Change, ChangeIter};
 use crate::data::change_set::ChangeSet;
 use crate::data::health::Health;
-use crate::event::Write;
 use crate::timers::{Time, Timer};
 
 /// The owner renews for a waiting client this often in each lease's duration, as the client itself would.
@@ -27,8 +23,6 @@ const RENEWALS_PER_LEASE: u32 = 3;
 #[derive(Debug)]
 struct Renewal {
     changes: ChangeSet,
-    /// Its position in the order of arrival.
-    sequence: u64,
     /// Is alive while the client waits for the reply.
     token: Weak<()>,
     /// The reading of the lease clock at its arrival, or at its next repetition.
@@ -38,23 +32,8 @@ struct Renewal {
     min_ttl_seconds: Option<u32>,
 }
 
-/// A write whose client may send no renewal until it has the reply.
-#[derive(Debug)]
-struct BlockingWrite {
-    sequence: u64,
-    token: Weak<()>,
-    /// The reading of the lease clock at its arrival.
-    arrived_at: Duration,
-    has_waited_for_disk: bool,
-}
-
 #[derive(Debug, Default)]
 pub(super) struct RenewalState {
-    write_count: u64,
-    /// The unanswered writes from the last one with a renewal on.
-    blocking_writes: VecDeque<BlockingWrite>,
-    /// The readings of the lease clock between which the disk has last blocked the oldest of those.
-    blocked_period: Range<Duration>,
     /// The renewals to read, in the order of `due_at`, and their size.
     due: VecDeque<Renewal>,
     due_bytes: usize,
@@ -78,18 +57,8 @@ impl RenewalState {
     /// Queues the repetitions that are due at `lease_time`, a reading of the lease clock.
     fn queue_repetitions(&mut self, lease_time: Duration) {
         self.waiting.retain(|renewal| renewal.token.strong_count() > 0);
-        self.blocking_writes.retain(|write| write.token.strong_count() > 0);
         for renewal in self.waiting.extract_if(.., |renewal| renewal.due_at <= lease_time).collect::<Vec<_>>() {
             self.push_due(Renewal { due_at: lease_time, read_bytes: 0, ..renewal });
-        }
-    }
-
-    fn update_blocked_period(&mut self, lease_time: Duration, is_disk_late: bool) {
-        while self.blocking_writes.pop_front_if(|write| write.token.strong_count() == 0).is_some() {}
-        if let Some(write) = self.blocking_writes.front_mut().filter(|write| write.has_waited_for_disk || is_disk_late)
-        {
-            write.has_waited_for_disk = true;
-            self.blocked_period = write.arrived_at..lease_time;
         }
     }
 }
@@ -100,23 +69,12 @@ impl LocalWriter {
         cx.env.timers.schedule(Timer::Owner, cx.env.now);
     }
 
-    pub(crate) fn renew_leases(&mut self, cx: &mut Context<'_>, write: Write, token: Weak<()>) {
-        if !cx.state.accepts_writes() {
-            return;
+    pub(crate) fn renew_leases(&mut self, cx: &mut Context<'_>, changes: ChangeSet, token: Weak<()>) {
+        if cx.state.accepts_writes() {
+            let due_at = self.verdicts.monitor.read_clock(cx.env.now);
+            self.renewals.push_due(Renewal { changes, token, due_at, read_bytes: 0, min_ttl_seconds: None });
+            cx.env.timers.schedule(Timer::Owner, cx.env.now);
         }
-        let (renewals, due_at) = (&mut self.renewals, self.verdicts.monitor.read_clock(cx.env.now));
-        renewals.write_count += 1;
-        let sequence = renewals.write_count;
-        // A replacement names every row that its client renews.
-        if !matches!(write, Write::Replace(_)) {
-            let write =
-                BlockingWrite { sequence, token: token.clone(), arrived_at: due_at, has_waited_for_disk: false };
-            renewals.blocking_writes.push_back(write);
-        }
-        if let Write::Changes(changes) | Write::Replace(changes) | Write::Stop(changes) = write {
-            renewals.push_due(Renewal { changes, sequence, token, due_at, read_bytes: 0, min_ttl_seconds: None });
-        }
-        cx.env.timers.schedule(Timer::Owner, cx.env.now);
     }
 
     pub(super) fn age_leases(&mut self, cx: &mut Context<'_>) {
@@ -137,13 +95,7 @@ impl LocalWriter {
         renewals.expected_writes.retain(|(_, token)| token.strong_count() > 0);
         let announced_at = renewals.expected_writes.first().map(|(time, _)| *time);
         let due_at = renewals.due.front().map(|renewal| renewal.due_at);
-        let is_disk_late =
-            (self.log.is_writing() || self.stall.is_abandoned) && self.stall.started_at + VERDICT_SYNC_TIMEOUT <= now;
-        renewals.update_blocked_period(self.verdicts.monitor.read_clock(now), is_disk_late);
-        let monitor = &mut self.verdicts.monitor;
-        let unextended_deadline = monitor.extend_leases(&renewals.blocked_period, TRACKED_SLICE_CHANGES);
-        let due_at = due_at.into_iter().chain(unextended_deadline).min();
-        monitor.end_leases(due_at.into_iter().chain(announced_at).min());
+        self.verdicts.monitor.end_leases(due_at.into_iter().chain(announced_at).min());
         if self.epochs.first_epoch != 0 {
             self.verdicts.monitor.save_lease_times(now, cx.replicas.lend_table(), cx.env.own_index);
         }
@@ -170,7 +122,6 @@ impl LocalWriter {
             }
             self.renewals.due_bytes -= encoded.len();
             if let Some(seconds) = renewal.min_ttl_seconds {
-                while self.renewals.blocking_writes.pop_front_if(|write| write.sequence < renewal.sequence).is_some() {}
                 renewal.due_at += Duration::from_secs(seconds.into()) / RENEWALS_PER_LEASE;
                 self.renewals.waiting.push(renewal);
             }
@@ -179,7 +130,6 @@ impl LocalWriter {
 
     /// Returns the shorter of the stored and the written `ttl_seconds`, if `change` is of a running row.
     fn renew_lease(&mut self, cx: &Context<'_>, change: &Change<'_>) -> Option<u32> {
-        self.verdicts.monitor.forbid_extension(change.id);
         let content = change.content.filter(|content| content.state == State::Running as u8)?;
         self.track_unread_row(cx, change.id);
         let stored_seconds = self.verdicts.monitor.renew_lease(cx.env.now, change.id, &content);

@@ -5,8 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::net::SocketAddr;
-use std::ops::Bound::{Included, Unbounded};
-use std::ops::Range;
+use std::ops::Bound::Included;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -84,10 +83,6 @@ struct MonitoredRow {
     instance_hash: u64,
     /// A reading of the lease clock.
     renewed_at: Duration,
-    /// How long a blocked client has been unable to renew since then.
-    extension_ms: u32,
-    /// The last write of the row has not renewed it, so its client does not intend to.
-    is_extension_forbidden: bool,
     /// It exists while the lease runs.
     slot: Option<LeaseSlot>,
     /// `None` also once the stored row is expired.
@@ -100,24 +95,7 @@ struct MonitoredRow {
 
 impl MonitoredRow {
     fn get_deadline(&self) -> Option<Duration> {
-        self.ttl_seconds.map(|seconds| self.get_lease_start() + Duration::from_secs(seconds.into()))
-    }
-
-    fn get_lease_start(&self) -> Duration {
-        self.renewed_at + millis(self.extension_ms.into())
-    }
-
-    fn restart_lease(&mut self, renewed_at: Duration) {
-        (self.renewed_at, self.extension_ms, self.is_extension_forbidden) = (renewed_at, 0, false);
-    }
-
-    /// Ignores a `blocked_period` that began after the lease would have ended, so that a series of writes does not add up.
-    fn extend_lease(&mut self, blocked_period: &Range<Duration>) {
-        let ttl = Duration::from_secs(self.ttl_seconds.unwrap_or(0).into());
-        if !self.is_extension_forbidden && blocked_period.start <= self.renewed_at + ttl {
-            let duration = blocked_period.end.saturating_sub(blocked_period.start.max(self.renewed_at));
-            self.extension_ms = self.extension_ms.max(duration.as_millis().try_into().unwrap_or(u32::MAX));
-        }
+        self.ttl_seconds.map(|seconds| self.renewed_at + Duration::from_secs(seconds.into()))
     }
 
     /// Returns the check result that the row should store. A task without a result leaves the stored one.
@@ -147,8 +125,6 @@ pub(super) struct HealthMonitor {
     deadlines: BTreeSet<(Duration, Arc<str>)>,
     /// Leases have ended up to this reading. Every write that arrived before it has renewed its rows.
     expiry_time: Duration,
-    /// The deadlines up to this reading have been extended.
-    extension_time: Duration,
     /// The rows whose stored check result is outdated.
     due_ids: BTreeSet<Arc<str>>,
     first_checks: FirstChecks,
@@ -187,44 +163,10 @@ impl HealthMonitor {
         let entry = self.rows.range_mut::<str, _>((Included(id), Included(id))).next();
         let (key, row) = entry.filter(|(_, row)| row.instance_hash == hash_instance(content))?;
         row.get_deadline().inspect(|&deadline| _ = self.deadlines.remove(&(deadline, key.clone())));
-        row.restart_lease(self.clock.read(now));
+        row.renewed_at = self.clock.read(now);
         self.lease_times.record_renewal(row.slot, row.renewed_at);
         self.deadlines.extend(row.get_deadline().map(|deadline| (deadline, key.clone())));
         row.ttl_seconds
-    }
-
-    /// Keeps [`Self::extend_leases`] from extending the lease of `id` until its next renewal.
-    pub(super) fn forbid_extension(&mut self, id: &str) {
-        self.rows.get_mut(id).into_iter().for_each(|row| row.is_extension_forbidden = true);
-    }
-
-    /// Adds `blocked_period` to about `max_count` of the leases that are about to end.
-    ///
-    /// If more remain, it returns the reading up to which leases may end.
-    pub(super) fn extend_leases(&mut self, blocked_period: &Range<Duration>, max_count: usize) -> Option<Duration> {
-        if blocked_period.is_empty() {
-            return None;
-        }
-        let start = (self.extension_time + Duration::from_nanos(1), Arc::from(""));
-        let mut ending = Vec::new();
-        let mut is_complete = true;
-        for entry in self.deadlines.range((Included(start), Unbounded)).take_while(|entry| entry.0 <= self.clock.ticked)
-        {
-            if ending.len() >= max_count && entry.0 > self.extension_time {
-                is_complete = false;
-                break;
-            }
-            self.extension_time = entry.0;
-            ending.push(entry.clone());
-        }
-        for entry in ending {
-            let Some(row) = self.rows.get_mut(&entry.1) else { continue };
-            row.extend_lease(blocked_period);
-            self.lease_times.record_renewal(row.slot, row.get_lease_start());
-            self.deadlines.remove(&entry);
-            self.deadlines.extend(row.get_deadline().map(|deadline| (deadline, entry.1)));
-        }
-        (!is_complete).then_some(self.extension_time)
     }
 
     /// Returns whether `content` is of a stored instance without a running lease, and its own lease has ended too.
@@ -245,9 +187,9 @@ impl HealthMonitor {
         self.lease_times.release_slot(std::mem::replace(&mut row.slot, assigned.map(|(slot, _)| slot)));
         if is_new_instance {
             let inherited_age = assigned.and_then(|(_, age)| age);
-            row.restart_lease(inherited_age.map_or(self.clock.read(now), |age| CLOCK_START.saturating_sub(age)));
+            row.renewed_at = inherited_age.map_or(self.clock.read(now), |age| CLOCK_START.saturating_sub(age));
         }
-        self.lease_times.record_renewal(row.slot, row.get_lease_start());
+        self.lease_times.record_renewal(row.slot, row.renewed_at);
         row.ttl_seconds = stored.ttl_seconds.filter(|_| !stored.is_expired);
         self.deadlines.extend(row.get_deadline().map(|deadline| (deadline, key.clone())));
 
@@ -346,7 +288,6 @@ impl HealthMonitor {
     /// Ends leases up to the last tick, or up to `due_at`, the reading for the oldest unread renewal.
     pub(super) fn end_leases(&mut self, due_at: Option<Duration>) {
         self.expiry_time = self.clock.ticked.min(due_at.unwrap_or(Duration::MAX));
-        self.extension_time = self.extension_time.max(self.expiry_time);
     }
 
     fn iter_expired_ids(&self) -> impl Iterator<Item = &Arc<str>> {

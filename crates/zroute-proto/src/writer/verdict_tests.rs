@@ -87,7 +87,9 @@ impl TestOwner {
 
     fn submit_write(&mut self, write: Write) {
         let token = Arc::new(());
-        self.call_writer(|writer, cx| writer.renew_leases(cx, write.clone(), Arc::downgrade(&token)));
+        if let Write::Changes(changes) | Write::Replace(changes) = &write {
+            self.call_writer(|writer, cx| writer.renew_leases(cx, changes.clone(), Arc::downgrade(&token)));
+        }
         self.client_tokens.push_back(token);
         self.call_writer(|writer, cx| writer.submit_write(cx, WriteId(1), write));
     }
@@ -143,96 +145,15 @@ fn lease_ends_although_the_queue_is_never_empty() {
     assert_eq!(owner.get_verdict(), HealthVerdict::Expired);
 }
 
-/// Returns the upsert of the row `other`, which has a lease.
-fn create_other_renewal() -> Write {
-    let (upsert, mut changes) =
-        (create_upsert(Health { ttl_seconds: Some(60), ..create_lease() }, |_| {}), ChangeSet::default());
-    changes.push(&Change::new("other", upsert.iter().next().unwrap().content));
-    Write::Changes(changes)
-}
-
 #[test]
-fn lease_ends_during_a_stall_unless_its_writer_may_be_blocked() {
-    let cases: [fn(&mut TestOwner); 5] = [
-        |owner| owner.client_tokens.clear(),
-        |owner| owner.submit_write(create_other_renewal()),
-        |owner| {
-            let mut ids = ChangeSet::default();
-            ids.push(&Change::new("a", None));
-            owner.submit_write(Write::Stop(ids));
-        },
-        |owner| {
-            owner.submit_write(Write::Changes(create_upsert(create_lease(), |row| row.state = State::Stopped as u8)))
-        },
-        |owner| {
-            owner.client_tokens.clear();
-            owner.submit_write(Write::Replace(create_changes("b")));
-        },
-    ];
-    for (index, prepare) in cases.into_iter().enumerate() {
-        let mut owner = TestOwner::new(create_lease());
-        owner.submit_write(create_other_renewal());
-        owner.run_for(millis(150), |_| {});
-        owner.disk_delay = millis(60_000);
-        owner.submit_write(Write::Changes(create_changes("b")));
-        prepare(&mut owner);
-        // The renewal of `other` is answered, which frees its own token and not the oldest one.
-        let _blocked_token = owner.client_tokens.pop_front();
+fn lease_ends_while_a_write_of_another_row_or_its_stop_waits_for_the_disk() {
+    for changes in [create_changes("b"), create_upsert(create_lease(), |row| row.state = State::Stopped as u8)] {
+        let mut owner = TestOwner { disk_delay: millis(60_000), ..TestOwner::new(create_lease()) };
+        owner.submit_write(Write::Changes(changes));
         owner.run_for(millis(2000), |_| {});
-        assert_eq!(owner.get_verdict(), HealthVerdict::Expired, "case {index}");
+        assert_eq!(owner.get_verdict(), HealthVerdict::Expired);
         assert!(!owner.fixture.replicas[owner.fixture.env.own_index].replica.has_gap());
     }
-}
-
-#[test]
-fn lease_does_not_age_while_the_disk_blocks_the_last_client() {
-    for write in [Write::Changes(create_changes("b")), Write::Drain(true), create_other_renewal()] {
-        let mut owner = TestOwner { disk_delay: millis(20_000), ..TestOwner::new(create_lease()) };
-        owner.submit_write(write);
-        owner.run_for(millis(20_500), |owner| assert_eq!(owner.get_verdict(), HealthVerdict::Healthy));
-        assert_eq!(owner.acknowledged_count, 1);
-        owner.run_for(millis(800), |_| {});
-        assert_eq!(owner.get_verdict(), HealthVerdict::Expired);
-    }
-}
-
-#[test]
-fn more_leases_than_one_slice_outlast_a_stall() {
-    let (mut owner, mut changes) = (TestOwner::new(create_lease()), ChangeSet::default());
-    let upsert = create_upsert(Health { ttl_seconds: Some(3), ..create_lease() }, |_| {});
-    (0..10_000).for_each(|index| changes.push(&Change::new(&index.to_string(), upsert.iter().next().unwrap().content)));
-    changes.push(&upsert.iter().next().unwrap());
-    owner.submit_write(Write::Changes(changes));
-    owner.run_for(millis(2000), |_| {});
-    assert_eq!(owner.acknowledged_count, 1);
-    owner.disk_delay = millis(60_000);
-    owner.submit_write(Write::Changes(create_changes("b")));
-    owner.run_for(millis(10_000), |_| {});
-    assert_eq!(owner.fixture.env.counters.health_verdicts, 0);
-    owner.client_tokens.clear();
-    owner.run_for(millis(8000), |_| {});
-    assert_eq!(owner.fixture.env.counters.health_verdicts, 10_001);
-}
-
-#[test]
-fn lease_ends_while_a_client_retries_a_blocked_write_and_renews_nothing() {
-    let mut owner = TestOwner { disk_delay: millis(60_000), ..TestOwner::new(create_lease()) };
-    for _ in 0..2 {
-        owner.client_tokens.clear();
-        owner.submit_write(Write::Changes(create_changes("b")));
-        owner.run_for(millis(2000), |_| {});
-    }
-    assert_eq!(owner.get_verdict(), HealthVerdict::Expired);
-}
-
-/// The owner sees the same requests as in `lease_does_not_age_while_the_disk_blocks_the_last_client`.
-#[test]
-#[should_panic(expected = "the lease has outlasted its writer")]
-fn lease_of_a_dead_writer_ends_while_the_disk_blocks_the_only_other_client() {
-    let mut owner = TestOwner { disk_delay: millis(60_000), ..TestOwner::new(create_lease()) };
-    owner.submit_write(Write::Changes(create_changes("b")));
-    owner.run_for(millis(2000), |_| {});
-    assert_eq!(owner.get_verdict(), HealthVerdict::Expired, "the lease has outlasted its writer");
 }
 
 #[test]
@@ -386,6 +307,14 @@ fn stop_that_includes_a_stopped_row_of_an_earlier_process_is_exempt_from_the_wri
     owner.submit_write(Write::Stop(ids));
     owner.run_for(millis(200), |_| {});
     assert_eq!(owner.acknowledged_count, 4);
+}
+
+/// Returns the upsert of the row `other`, which has a lease.
+fn create_other_renewal() -> Write {
+    let (upsert, mut changes) =
+        (create_upsert(Health { ttl_seconds: Some(60), ..create_lease() }, |_| {}), ChangeSet::default());
+    changes.push(&Change::new("other", upsert.iter().next().unwrap().content));
+    Write::Changes(changes)
 }
 
 #[test]

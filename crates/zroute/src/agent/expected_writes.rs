@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use zroute_proto::Write;
+use zroute_proto::ChangeSet;
 
 use super::{Agent, ProtocolStopped};
 
@@ -19,16 +19,16 @@ impl Agent {
         Ok(ExpectedWrite { _token: token })
     }
 
-    /// Renews the leases in `write` until the returned token is dropped. That replaces `expected_write`.
+    /// Renews the leases in `changes` until the returned token is dropped. That replaces `expected_write`.
     pub(crate) async fn renew_leases(
         &self,
-        write: Write,
+        changes: ChangeSet,
         expected_write: Option<ExpectedWrite>,
     ) -> Result<Arc<()>, ProtocolStopped> {
         let token = Arc::new(());
         let weak_token = Arc::downgrade(&token);
         let command = self.protocol.send_command(|driver| {
-            driver.node.renew_leases(driver.get_time(), write, weak_token);
+            driver.node.renew_leases(driver.get_time(), changes, weak_token);
             drop(expected_write);
         });
         command.await.map(|()| token)

@@ -19,7 +19,7 @@ use super::client_connection::ClientConnection;
 use super::error::{ApiError, ApiResult};
 use super::parameters::Segment;
 use super::parse::{Form, parse_body};
-use crate::agent::{Agent, ExpectedWrite, MAX_SAMPLE_BYTES, ProtocolStopped};
+use crate::agent::{Agent, MAX_SAMPLE_BYTES, ProtocolStopped};
 
 /// Writes that the protocol holds, including those whose client has disconnected.
 pub(super) const MAX_PENDING_WRITES: u32 = 8192;
@@ -85,14 +85,14 @@ pub(super) async fn delete_instance(
     let mut builder = ChangeSetBuilder::default();
     let changes = builder.push_delete(&id).and_then(|()| builder.finish());
     let changes = changes.map_err(|error| quarantine_write(&api.agent, error.into(), id.as_bytes()))?;
-    run_write(&api, &client, Write::Changes(changes), None, None).await
+    submit_write(&api, &client, Write::Changes(changes), None).await
 }
 
 /// Makes this node's instances unroutable in the whole fleet. It changes no row and survives restarts.
 #[utoipa::path(put, path = "/v1/drain", tag = "writes",
     responses((status = 200, description = "The drain is durable", body = WriteResult)))]
 pub(super) async fn drain_node(State(api): State<Arc<ApiState>>, client: Extension<ClientConnection>) -> WriteResponse {
-    run_write(&api, &client, Write::Drain(true), None, None).await
+    submit_write(&api, &client, Write::Drain(true), None).await
 }
 
 /// Makes this node's instances routable again.
@@ -102,7 +102,7 @@ pub(super) async fn undrain_node(
     State(api): State<Arc<ApiState>>,
     client: Extension<ClientConnection>,
 ) -> WriteResponse {
-    run_write(&api, &client, Write::Drain(false), None, None).await
+    submit_write(&api, &client, Write::Drain(false), None).await
 }
 
 async fn write_body(
@@ -126,19 +126,9 @@ async fn write_body(
         (changes, permit)
     };
     let (changes, permit) = if is_small { parse() } else { tokio::task::spawn_blocking(parse).await? };
-    run_write(&api, client, create_write(changes?), permit, expected_write).await
-}
-
-/// Submits `write`, and keeps leases running while its client waits.
-async fn run_write(
-    api: &ApiState,
-    client: &ClientConnection,
-    write: Write,
-    body_permit: Option<OwnedSemaphorePermit>,
-    expected_write: Option<ExpectedWrite>,
-) -> WriteResponse {
-    let token = api.agent.renew_leases(write.clone(), expected_write).await?;
-    let reply = submit_write(api, client, write, body_permit);
+    let changes = changes?;
+    let token = agent.renew_leases(changes.clone(), expected_write).await?;
+    let reply = submit_write(&api, client, create_write(changes), permit);
     run_with_guard(reply, token, client.wait_for_end_of_input()).await
 }
 
