@@ -158,8 +158,9 @@ async fn node_that_moves_and_is_cut_off_does_not_take_its_old_address_for_a_clon
     fleet.get_network().add_node(port.get_address(), 0)?;
     moved.set_extra_arguments(["--gossip-addr", &address, "--advertise-addr", &address]);
     moved.kill()?;
-    // Without its table, the node cannot tell that the process at the old address has ended.
+    // Without its table and its lock file, the node cannot tell that the process at the old address has ended.
     fs::remove_file(&moved.table_path)?;
+    fs::remove_file(moved.data_directory.join("lock"))?;
     moved.start()?;
     tokio::time::sleep(Duration::from_secs(1)).await;
     [first, second].iter().try_for_each(|agent| agent.pause())?;
