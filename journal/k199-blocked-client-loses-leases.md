@@ -22,4 +22,4 @@ writer's instances routed, which is K50 again, and a route to a dead instance is
 replacement had deleted, and that two blocked writes in turn still ended the leases. Adding up the blocked periods would restore all of K50.
 
 **Tests.** Expected to fail in `tests/faults`: `stalled_disk_expires_leases_of_sequential_client.py --own-write` and `second_blocked_write_expires_leases.py`.
-`lease_omitted_by_replacement_is_extended.py` failed with the attempt.
+So is `lease_of_a_blocked_client_continues_while_another_client_renews`. `lease_omitted_by_replacement_is_extended.py` failed with the attempt.
