@@ -7,7 +7,7 @@ some requests got 500 after 24 s.
 Each change of the routes ended the pass, and nginx allows ten internal redirects.
 
 **Fix.** That upstream begins with the next region, and interrupted passes alternate between the two upstreams. Without the alternation, a next
-region that drops packets would use up the passes in the same way.
+region that drops packets would use up the passes in the same way. Alternating from the first pass on caused [K330](k330-nginx-waits-for-next-region.md).
 
 **Cost.** For up to 2 s after a GET that all instances abort, requests go to the next region. A third upstream would avoid that, for half as many DNS queries again.
 

@@ -6,7 +6,7 @@ Trigger: the four instances of the nearest region drop connection attempts while
 without a check do. The healthy next region gains an instance every 2 s.
 Expected: every request gets 200. Got: 500 after about 21 s. `retry.checkout` has `max_fails=0`, so each pass starts
 with the nearest region at 1 s per instance, each route change ends the pass, and nginx allows 10 internal redirects.
---control starts no instance.
+--control starts no instance. --one-client leaves no concurrent requests whose failures would make nginx skip instances.
 """
 
 import sys
@@ -21,7 +21,8 @@ with create_fleet(["nrt", "syd"]) as fleet:
     write_instances(nearest_owner, range(4))
     write_instances(distant_owner, range(10, 14))
     start_proxy(fleet, "nginx")
-    with record_load("nginx", client_count=8, interval_s=0.01, path="/close") as responses:
+    client_count = 1 if "--one-client" in sys.argv else 8
+    with record_load("nginx", client_count=client_count, interval_s=0.01, path="/close") as responses:
         time.sleep(1.5)
         run_nft("add rule ip faults input ip daddr 127.2.0.1-127.2.0.4 tcp dport 9000 tcp flags syn drop")
         for index in range(20, 34):
