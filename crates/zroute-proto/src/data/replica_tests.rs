@@ -32,6 +32,11 @@ impl Peer {
         rows.map(|row| (row.id.to_owned(), Stamp::from_row(&row).version)).collect()
     }
 
+    /// Returns the version of each row, in doubt or not.
+    fn get_versions(&self) -> BTreeMap<String, u64> {
+        self.store.table.iter_rows(self.replica.index).map(|row| (row.id.to_owned(), row.version)).collect()
+    }
+
     fn apply(&mut self, version: u64, (key, is_delete): (usize, bool)) {
         let content = Content {
             app: "app",
@@ -118,6 +123,8 @@ struct Model {
     disk_loss_budget: usize,
     replicas: Vec<Peer>,
     highest_seen: Vec<BTreeMap<String, u64>>,
+    /// Like `highest_seen`, for the rows' own versions, which a recovery raises.
+    highest_row_versions: Vec<BTreeMap<String, u64>>,
     history: BTreeMap<u64, (usize, bool)>,
     in_flight: Vec<(usize, Packet)>,
 }
@@ -209,6 +216,10 @@ impl Model {
             Packet::Snapshot(snapshot) => peer.merge(snapshot),
         }
         peer.replica.drop_tombstones_below(peer.replica.get_watermark());
+        for (id, version) in peer.get_versions() {
+            let previous = self.highest_row_versions[receiver].insert(id, version);
+            assert!(previous <= Some(version), "row version {version} follows {previous:?}");
+        }
         for (id, version) in peer.get_rows() {
             let mut later_changes = self.history.range(version + 1..).filter(|(_, (key, _))| KEYS[*key] == id);
             assert!(!later_changes.any(|(later, _)| peer.replica.versions.contains(*later)), "{id} is superseded");
@@ -228,6 +239,7 @@ fn run_history(steps: &[Step], disk_loss_budget: usize) -> (BTreeMap<String, u64
         disk_loss_budget,
         replicas: (0..REPLICA_COUNT).map(|_| Peer::new()).collect(),
         highest_seen: vec![BTreeMap::new(); REPLICA_COUNT],
+        highest_row_versions: vec![BTreeMap::new(); REPLICA_COUNT],
         history: BTreeMap::new(),
         in_flight: Vec::new(),
     };
@@ -238,6 +250,7 @@ fn run_history(steps: &[Step], disk_loss_budget: usize) -> (BTreeMap<String, u64
         model.deliver(receiver, &Packet::Snapshot(model.owner.build_snapshot(&model.replicas[receiver])));
         let peer = &model.replicas[receiver];
         assert_eq!(peer.get_rows(), model.owner.get_rows());
+        assert_eq!(peer.get_versions(), model.owner.get_versions());
         assert_eq!(peer.replica.digest, model.owner.replica.digest);
         assert!(peer.replica.tombstones.is_empty());
     }
@@ -250,6 +263,8 @@ fn run_history(steps: &[Step], disk_loss_budget: usize) -> (BTreeMap<String, u64
     }
     let Peer { store, replica } = &model.owner;
     expected_rows.keys().for_each(|id| assert!(store.table.get_row(replica.index, id).is_some(), "{id} was dropped"));
+    let doubtful_count = store.table.iter_rows(replica.index).filter(|row| !row.is_serving()).count();
+    assert!(disk_loss_budget > 1 || doubtful_count == 0, "{doubtful_count} rows are in doubt after one disk loss");
     (model.owner.get_rows(), expected_rows)
 }
 

@@ -248,3 +248,30 @@ fn store_row(table: &mut Writer, owner: OwnerIndex, id: &str, row: Option<&Row<'
         None => table.delete_row(owner, id),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn captured_changes_count_their_metadata_and_stop_at_the_memory_bound() {
+        let metadata = vec![0; 1 << 20];
+        let row = Row {
+            id: "a",
+            app: "web",
+            address: ([10, 0, 0, 1], 80).into(),
+            state: zroute_table::State::Running,
+            weight: 1,
+            metadata: &metadata,
+            health: &[],
+            version: 1,
+            write_time_ms: 0,
+            checksum: 0,
+        };
+        let mut captured = CapturedChanges::default();
+        (0..100).for_each(|_| captured.push_change(row.id, None, Some(&row)));
+        let expected_count = MAX_CAPTURED_BYTES / metadata.len();
+        assert_eq!((captured.changes.len(), captured.omitted_count), (expected_count, 100 - expected_count));
+        assert!((MAX_CAPTURED_BYTES..MAX_CAPTURED_BYTES + metadata.len()).contains(&captured.byte_count));
+    }
+}

@@ -18,6 +18,8 @@ use zroute_table::{State, Writer};
 
 use crate::inputs::encode_changes;
 
+/// First byte of an item that is a fragment of another.
+const FRAGMENT_KIND: u8 = 2;
 /// The first epoch of the node and of every neighbor.
 pub(crate) const EPOCH: u64 = 1_000_000;
 /// The node, its three neighbors, and a name that is not a member.
@@ -323,12 +325,24 @@ impl Fixture {
         messages
     }
 
-    /// Returns the flooded items that the node has sent since [`Self::take_sent_messages`].
+    /// Returns the flooded items that the node has sent since [`Self::take_sent_messages`], with fragments reassembled.
     pub(crate) fn list_sent_items(&self) -> Vec<Bytes> {
         let mut sent_items = Vec::new();
-        for (_, datagram) in &self.network.datagrams {
+        let mut partial_items = BTreeMap::<_, BTreeMap<u8, &[u8]>>::new();
+        for (connection, datagram) in &self.network.datagrams {
             let Datagram::Data { items, .. } = Datagram::decode(datagram).unwrap() else { continue };
-            sent_items.extend(split_items(items).map(|item| Bytes::copy_from_slice(item.unwrap())));
+            for item in split_items(items).map(Result::unwrap) {
+                if item[0] != FRAGMENT_KIND {
+                    sent_items.push(Bytes::copy_from_slice(item));
+                    continue;
+                }
+                let (item_id, index, count, bytes): ([u8; 8], u8, u8, &[u8]) = postcard::from_bytes(&item[1..]).unwrap();
+                let fragments = partial_items.entry((connection, item_id)).or_default();
+                fragments.insert(index, bytes);
+                if fragments.len() == usize::from(count) {
+                    sent_items.push(std::mem::take(fragments).into_values().flatten().copied().collect());
+                }
+            }
         }
         for (_, channel, bytes) in &self.network.messages {
             if *channel == Channel::Bulk {
