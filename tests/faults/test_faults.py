@@ -25,6 +25,8 @@ MARKS = {
     "fixed-exclusive": [pytest.mark.exclusive],
     # Many bugs depend on a race, so the script of an open one may hold.
     "open": [pytest.mark.xfail(raises=PromiseViolation, strict=False, reason="known issue")],
+    # No timing can make these hold, so a pass means that the bug is fixed or that the script no longer shows it.
+    "open-strict": [pytest.mark.xfail(raises=PromiseViolation, strict=True, reason="known issue")],
 }
 
 
@@ -63,5 +65,5 @@ def test_promise_holds(command: str) -> None:
 
 def test_every_open_bug_is_a_known_issue() -> None:
     section = (REPOSITORY / "README.md").read_text().split("## Known issues")[1].split("\n## ")[0]
-    open_ids = {bug_id for bug_id, commands in CASES.items() if "open" in commands.values()}
+    open_ids = {bug_id for bug_id, commands in CASES.items() if {"open", "open-strict"} & set(commands.values())}
     assert open_ids - set(re.findall(r"K\d+", section)) == set()

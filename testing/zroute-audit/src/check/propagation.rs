@@ -11,6 +11,8 @@ use crate::rows::{FIRST_BULK_INDEX, RowKey};
 
 pub(super) const BOUND_FOR_MOST: Time = 2 * SECOND;
 pub(super) const BOUND_FOR_ALL: Time = 10 * SECOND;
+/// A fault can take effect this long before its recorded start.
+const FAULT_START_MARGIN: Time = SECOND;
 
 /// Returns the first time from the sending of `write` at which the watch of `node` showed it or a later write.
 fn find_arrival(run: &Run, node: u16, key: RowKey, write: &Write) -> Time {
@@ -42,8 +44,16 @@ fn format_delay(delay: Time) -> String {
 pub(super) fn check_propagation(run: &Run, report: &mut Report) {
     let [mut small_delays, mut bulk_delays, mut degraded_delays] = [const { Vec::new() }; 3];
     for write in run.writes.all.iter().filter(|write| write.is_acknowledged_by(NEVER)) {
-        let (start, end) = (write.finished - RECOVERY_TIME, write.finished + BOUND_FOR_ALL);
+        // A fault that begins after a bound has expired does not excuse that bound.
+        let (start, end) = (write.finished - RECOVERY_TIME, write.finished + BOUND_FOR_MOST + FAULT_START_MARGIN);
         let is_healthy = |node: u16| !run.timeline.get_node(node).impaired.overlaps(start, end);
+        let is_impaired_later = |node: u16| {
+            let (timeline, last_end) = (run.timeline.get_node(node), write.finished + BOUND_FOR_ALL);
+            timeline.impaired.overlaps(end, last_end)
+                || (node != write.owner && timeline.full_tables.overlaps(end, last_end))
+                || run.timeline.network_faults.overlaps(end, last_end)
+                || run.timeline.is_separated(node, write.owner, end, last_end)
+        };
         // A full table may mask an owner instead. Its routes have a check of their own.
         let has_space =
             |node: u16| node == write.owner || !run.timeline.get_node(node).full_tables.overlaps(start, end);
@@ -56,7 +66,9 @@ pub(super) fn check_propagation(run: &Run, report: &mut Report) {
                 .map(|node| ((find_arrival(run, node, key, write) - write.finished).max(0), node))
                 .collect();
             delays.sort_unstable_by(|first, second| second.cmp(first));
-            let (delay_for_all, slowest_node) = delays[0];
+            let (slowest_delay, slowest_node) = delays[0];
+            let unimpaired = delays.iter().find(|(_, node)| !is_impaired_later(*node) && !is_impaired_later(write.owner));
+            let delay_for_all = unimpaired.map_or(0, |(delay, _)| *delay);
             let delay_for_most = delays[delays.len() / 100].0;
             if run.timeline.network_faults.overlaps(start, end)
                 || run.timeline.peak_loads.overlaps(start, write.finished + BOUND_FOR_MOST)
@@ -82,7 +94,7 @@ pub(super) fn check_propagation(run: &Run, report: &mut Report) {
                     write.indexes.len(),
                     delays.len(),
                     run.get_name(slowest_node),
-                    format_delay(delay_for_all),
+                    format_delay(slowest_delay),
                 );
                 report.add_finding(severity, Promise::Propagation, write.finished, description);
             }

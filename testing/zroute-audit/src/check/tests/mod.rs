@@ -127,6 +127,20 @@ fn late_or_missing_change_violates_propagation_on_a_healthy_network() {
 }
 
 #[test]
+fn fault_that_begins_after_two_seconds_does_not_excuse_a_late_change() {
+    for (arrival, expected) in [(32.5, &[Promise::Propagation][..]), (31.5, &[])] {
+        let mut scenario = Scenario::new(true);
+        let stamp = scenario.write(30.0, RUNNING);
+        for node in 0..4 {
+            let time = if node == OBSERVER { arrival } else { 30.1 };
+            scenario.observe(node, time, stamp, Presence::Routable, Source::Watch);
+        }
+        scenario.add_fault(34.0, 38.0, FaultKind::Loss(20));
+        scenario.assert_findings(expected, &[]);
+    }
+}
+
+#[test]
 fn change_that_is_late_on_a_saturated_host_is_inconclusive_up_to_10_seconds() {
     for (arrival, is_in_bound) in [(33.0, true), (40.5, false)] {
         let mut scenario = Scenario::new(true);
