@@ -67,7 +67,8 @@ pub(super) fn check_propagation(run: &Run, report: &mut Report) {
                 .collect();
             delays.sort_unstable_by(|first, second| second.cmp(first));
             let (slowest_delay, slowest_node) = delays[0];
-            let unimpaired = delays.iter().find(|(_, node)| !is_impaired_later(*node) && !is_impaired_later(write.owner));
+            let unimpaired =
+                delays.iter().find(|(_, node)| !is_impaired_later(*node) && !is_impaired_later(write.owner));
             let delay_for_all = unimpaired.map_or(0, |(delay, _)| *delay);
             let delay_for_most = delays[delays.len() / 100].0;
             if run.timeline.network_faults.overlaps(start, end)
