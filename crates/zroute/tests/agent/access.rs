@@ -45,7 +45,7 @@ async fn keys_rotate_without_a_restart_or_a_route_change() {
         }
     }
     first.client.put_instance(&create_row("b", "web")).await.unwrap();
-    second.wait_for_routes("web", &["a", "b"]).await;
+    second.wait_for_routes_while_fresh("web", &["a", "b"]).await;
     assert_eq!(second.get_metric("zroute_member_deaths_total").await, 0.0);
     let joiner = TestAgent::new("ams-1").with_file("key-file", OTHER_KEY);
     joiner.with_flag("join", &first.status.gossip_address).start().await.wait_for_routes("web", &["a", "b"]).await;

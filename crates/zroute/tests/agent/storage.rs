@@ -233,7 +233,7 @@ async fn stalled_disk_delays_only_this_nodes_writes() {
     assert!(!write.is_finished());
     fs::remove_file(&stall_path).unwrap();
     write.await.unwrap().unwrap();
-    peer.wait_for_routes("web", &["a", "stalled"]).await;
+    peer.wait_for_routes_while_fresh("web", &["a", "stalled"]).await;
 }
 
 #[tokio::test]

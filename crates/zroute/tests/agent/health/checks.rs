@@ -198,7 +198,7 @@ async fn explain_warns_of_running_rows_of_one_server_with_one_address() {
     let peer = agent.start_peer("syd-1").await;
     peer.client.put_instance(&create_row("remote", "web")).await.unwrap();
     agent.client.replace_instances(&[create_row("a", "web"), create_row("b", "mail")]).await.unwrap();
-    peer.wait_for_routes("web", &["a", "remote"]).await;
+    peer.wait_for_routes_while_fresh("web", &["a", "remote"]).await;
     let warning = "a shares the address 10.0.0.1:8080 with the running instance b of app mail on nrt-1";
     assert_eq!(wait_for_verdict(&peer, "a", Verdict::Routable).await.warning.as_deref(), Some(warning));
     assert_eq!(wait_for_verdict(&peer, "remote", Verdict::Routable).await.warning, None);

@@ -55,7 +55,7 @@ async fn owner_with_an_empty_disk_gets_its_leases_and_checks_back_from_a_peer() 
 async fn pause_ends_no_lease_and_fails_no_check() {
     let (agent, backend) = (TestAgent::start_single().await, Backend::start(OK).await);
     agent.client.put_instance(&backend.create_http_row("checked")).await.unwrap();
-    agent.wait_for_routes("web", &["checked"]).await;
+    agent.wait_for_routes_while_fresh("web", &["checked"]).await;
     let verdict_count = count_verdicts(&agent).await;
     backend.set_delay(Duration::from_millis(50));
     backend.wait_for_more_requests(1).await;
@@ -74,7 +74,7 @@ async fn no_verdict_routes_a_row_from_before_a_reboot() {
     let (mut agent, backend) = (TestAgent::start_single().await, Backend::start(UNAVAILABLE).await);
     let (failing, passing) = (backend.create_http_row("failing"), backend.create_tcp_row("passing"));
     agent.client.replace_instances(&[failing, passing, create_leased_row("leased", 2 * TTL)]).await.unwrap();
-    agent.wait_for_routes("web", &["leased", "passing"]).await;
+    agent.wait_for_routes_while_fresh("web", &["leased", "passing"]).await;
     agent.stop(Signal::KILL).await;
     backend.set_responses(&[OK]);
 
@@ -97,7 +97,7 @@ async fn stalled_disk_ends_no_lease_and_its_verdicts_follow_the_writes_that_wait
     let stall_path = agent.get_path("stall");
     let agent = agent.with_flag("disk-stall-file", stall_path.display()).start().await;
     agent.client.replace_instances(&[backend.create_tcp_row("edited"), backend.create_tcp_row("gone")]).await.unwrap();
-    agent.wait_for_routes("web", &["edited", "gone"]).await;
+    agent.wait_for_routes_while_fresh("web", &["edited", "gone"]).await;
     agent.client.put_instance(&create_leased_row("leased", TTL)).await.unwrap();
     fs::write(&stall_path, "").unwrap();
     let (client, row) = (agent.client.clone(), Row { weight: 7, ..backend.create_tcp_row("edited") });
@@ -121,7 +121,7 @@ async fn row_gets_verdicts_while_its_own_write_waits_for_a_stalled_disk() {
     let stall_path = agent.get_path("stall");
     let agent = agent.with_flag("disk-stall-file", stall_path.display()).start().await;
     agent.client.replace_instances(&[backend.create_http_row("a"), create_row("b", "web")]).await.unwrap();
-    agent.wait_for_routes("web", &["a", "b"]).await;
+    agent.wait_for_routes_while_fresh("web", &["a", "b"]).await;
     fs::write(&stall_path, "").unwrap();
     let (client, row) = (agent.client.clone(), Row { weight: 7, ..backend.create_http_row("a") });
     let edited_row = row.clone();
@@ -129,7 +129,7 @@ async fn row_gets_verdicts_while_its_own_write_waits_for_a_stalled_disk() {
     agent.wait_for_warning("disk has not completed").await;
     for (response, expected) in [(UNAVAILABLE, &["b"][..]), (OK, &["a", "b"]), (UNAVAILABLE, &["b"])] {
         backend.set_responses(&[response]);
-        agent.wait_for_routes("web", expected).await;
+        agent.wait_for_routes_while_fresh("web", expected).await;
     }
     assert!(!write.is_finished());
 
@@ -144,7 +144,7 @@ async fn row_gets_verdicts_while_its_own_write_waits_for_a_stalled_disk() {
 async fn verdict_that_the_disk_refuses_is_written_once_the_disk_works() {
     let (agent, backend) = (TestAgent::start_single().await, Backend::start(OK).await);
     agent.client.replace_instances(&[backend.create_tcp_row("a"), create_row("b", "web")]).await.unwrap();
-    agent.wait_for_routes("web", &["a", "b"]).await;
+    agent.wait_for_routes_while_fresh("web", &["a", "b"]).await;
     // A directory in its place fails every append to the log and every replacement of it.
     let log_path = agent.get_path("data/rows.log");
     fs::remove_file(&log_path).and_then(|()| fs::create_dir(&log_path)).unwrap();
@@ -154,7 +154,7 @@ async fn verdict_that_the_disk_refuses_is_written_once_the_disk_works() {
     assert_eq!(count_verdicts(&agent).await, verdict_count + 1, "each further attempt would open an epoch");
 
     fs::remove_dir(&log_path).unwrap();
-    agent.wait_for_routes("web", &["b"]).await;
+    agent.wait_for_routes_while_fresh("web", &["b"]).await;
     assert_eq!(agent.restart(Signal::KILL).await.get_route_ids("web").await, ["b"]);
 }
 
@@ -177,14 +177,14 @@ async fn verdicts_reach_a_peer_while_the_disk_is_stalled_or_failing() {
         let write = tokio::spawn(async move { client.put_instance(&create_row("c", "web")).await });
         for (response, expected) in [(UNAVAILABLE, &["b"][..]), (OK, &["a", "b"]), (UNAVAILABLE, &["b"])] {
             backend.set_responses(&[response]);
-            peer.wait_for_routes("web", expected).await;
+            peer.wait_for_routes_while_fresh("web", expected).await;
         }
 
         fs::remove_file(&stall_path).or_else(|_| fs::remove_dir(&log_path)).unwrap();
         assert_eq!(write.await.unwrap().is_ok(), is_stalled);
         agent.client.put_instance(&create_row("c", "web")).await.unwrap();
         agent.client.put_instance(&create_row("d", "web")).await.unwrap();
-        peer.wait_for_routes("web", &["b", "c", "d"]).await;
+        peer.wait_for_routes_while_fresh("web", &["b", "c", "d"]).await;
         let digest = peer.client.get_status().await.unwrap().digest;
         agent.stop(Signal::KILL).await;
         fs::remove_file(agent.get_path("table")).unwrap();

@@ -26,7 +26,7 @@ async fn row_expires_everywhere_after_its_ttl_and_a_renewal_routes_it_again() {
 
     assert_eq!(agent.client.put_instance(&row).await.unwrap(), version + 2);
     assert_eq!(agent.get_route_ids("web").await, ["a", "b"]);
-    agent.wait_for_routes("web", &["b"]).await;
+    agent.wait_for_routes_while_fresh("web", &["b"]).await;
 }
 
 #[tokio::test]
@@ -75,7 +75,7 @@ async fn lease_ends_with_its_row_or_its_field_and_follows_a_new_ttl() {
         create_leased_row("shortened", TTL + SHORT_TTL),
     ];
     let version = agent.client.replace_instances(&rows).await.unwrap();
-    agent.wait_for_routes("web", &["extended", "permanent"]).await;
+    agent.wait_for_routes_while_fresh("web", &["extended", "permanent"]).await;
     assert_eq!(get_write_marks(&agent).await.0, version + 1);
 }
 
@@ -96,6 +96,6 @@ async fn many_leases_expire_and_are_renewed_in_slices() {
     for round in 1..=2 {
         agent.client.replace_instances(&rows).await.unwrap();
         wait_until("every lease has ended", async || count_verdicts(&agent).await == round * 10_000).await;
-        agent.wait_for_routes("web", &[]).await;
+        agent.wait_for_routes_while_fresh("web", &[]).await;
     }
 }
