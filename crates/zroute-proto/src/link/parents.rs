@@ -84,7 +84,8 @@ impl LinkSet {
         let now = env.now;
         let mut uplinks = SmallVec::<[_; 8]>::new();
         for (&connection, link) in &mut self.links {
-            if link.subscription.is_some() {
+            // The uplink of a new link may have just started, and still lack the items that it was asked to replay.
+            if link.subscription.is_some() && link.last_heard_at >= link.opened_at + MIN_SUBSCRIPTION_TIME {
                 self.parent_heard_at = self.parent_heard_at.max(link.last_heard_at);
             }
             match link.peer {

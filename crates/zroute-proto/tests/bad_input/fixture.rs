@@ -336,7 +336,8 @@ impl Fixture {
                     sent_items.push(Bytes::copy_from_slice(item));
                     continue;
                 }
-                let (item_id, index, count, bytes): ([u8; 8], u8, u8, &[u8]) = postcard::from_bytes(&item[1..]).unwrap();
+                let (item_id, index, count, bytes): ([u8; 8], u8, u8, &[u8]) =
+                    postcard::from_bytes(&item[1..]).unwrap();
                 let fragments = partial_items.entry((connection, item_id)).or_default();
                 fragments.insert(index, bytes);
                 if fragments.len() == usize::from(count) {
