@@ -33,8 +33,10 @@ pub struct FleetOptions {
     pub retention: Option<Duration>,
     /// Sizes for snapshots in pages.
     pub page_limits: PageLimits,
-    /// Whether to check healthy routes and P3. Both fail if a merge above the staging limit masks its owner.
+    /// Whether to check healthy routes and P3.
     pub forbids_masking: bool,
+    /// Whether healthy routes and P3 exempt an owner while any node loads its pages, which masks it.
+    pub allows_loads: bool,
     /// Hosts run only at multiples of this interval, so that many run at once and can use several cores.
     /// It adds half its value to each hop's delay on average. With `None`, times are exact and one core is used.
     pub time_step: Option<Duration>,
@@ -52,6 +54,7 @@ impl FleetOptions {
             retention: None,
             page_limits: PageLimits::default(),
             forbids_masking: true,
+            allows_loads: false,
             time_step: None,
             is_tracing: false,
         }

@@ -1,15 +1,14 @@
 //! The true state of hosts and paths, from which the checkers decide which promises apply.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use crate::network::{LinkFaults, PathFaults};
 use crate::{HostIndex, Time};
 
-/// Longest pause that must not change any route.
-const MAX_BRIEF_PAUSE: Duration = Duration::from_secs(4);
-/// Longest time between an agent's end and its start that must not change any route.
-const MAX_BRIEF_DOWNTIME: Duration = Duration::from_secs(3);
+/// Longest pause, or time between an agent's end and its start, that must not change any route.
+const MAX_BRIEF_OUTAGE: Duration = Duration::from_secs(4);
 /// Outages of a host that are closer together than this count as one long outage.
 const MIN_OUTAGE_GAP: Duration = Duration::from_secs(2);
 /// Highest loss that must not change any route.
@@ -82,6 +81,10 @@ pub(crate) struct HostHealth {
     pub(crate) table_fault_end: Time,
     /// When no running host had this host's address, nor this host the address of one.
     pub(crate) undiscoverable_end: Time,
+    /// When a ready process last ended.
+    pub(crate) last_ready_time: Time,
+    /// The regions with which the host has started.
+    pub(crate) regions: BTreeSet<String>,
     /// The process has restarted without a table.
     pub(crate) has_lost_table: bool,
     /// When such a start was last unfinished while at most half of the hosts were connected to it.
@@ -99,7 +102,8 @@ pub(crate) struct HostHealth {
     /// The host is a clone that has not passed its name check, and so is no member.
     pub(crate) is_waiting_clone: bool,
     is_restart: bool,
-    is_starved: bool,
+    /// When the process was last starved of CPU time.
+    starvation_end: Time,
 }
 
 /// Each `*_end` field is the last time at which its condition held, and zero if it has not held since the fleet last
@@ -108,6 +112,8 @@ pub(crate) struct Health {
     pub(crate) hosts: Vec<HostHealth>,
     /// For each pair of hosts: when the path was last cut or too poor to rely on, in either direction.
     unusable_path_ends: Vec<Vec<Time>>,
+    /// For each pair of hosts: when any link fault last applied, in either direction.
+    faulty_path_ends: Vec<Vec<Time>>,
     /// For each source and destination: when the path was last not cut.
     open_path_ends: Vec<Vec<Time>>,
     /// For each observer and owner: `ONGOING` while a chain of uncut paths joins them, and otherwise the last time at
@@ -122,6 +128,7 @@ pub(crate) struct Health {
     is_any_path_degraded: bool,
     /// When a restart last overlapped another host's brief outage, or connections were reset.
     overlap_time: Time,
+    pub(crate) connection_reset_time: Time,
     /// When any link fault last applied.
     pub(crate) link_fault_end: Time,
     /// When any fault last began or ended, apart from disk faults.
@@ -134,6 +141,7 @@ impl Health {
         Self {
             hosts: vec![stopped_host; host_count],
             unusable_path_ends: vec![vec![Time::ZERO; host_count]; host_count],
+            faulty_path_ends: vec![vec![Time::ZERO; host_count]; host_count],
             open_path_ends: vec![vec![ONGOING; host_count]; host_count],
             connection_ends: vec![vec![Time::ZERO; host_count]; host_count],
             long_delays: Vec::new(),
@@ -141,6 +149,7 @@ impl Health {
             degradation_end: Time::ZERO,
             is_any_path_degraded: false,
             overlap_time: Time::ZERO,
+            connection_reset_time: Time::ZERO,
             link_fault_end: Time::ZERO,
             last_change_time: Time::ZERO,
         }
@@ -184,11 +193,11 @@ impl Health {
 
     /// Records failed connections. They must be tolerated alone, and lengthen the effect of any other fault.
     pub(crate) fn record_connection_reset(&mut self, now: Time) {
-        (self.overlap_time, self.last_change_time) = (now, now);
+        (self.overlap_time, self.connection_reset_time, self.last_change_time) = (now, now, now);
     }
 
     pub(crate) fn record_starvation(&mut self, now: Time, host: HostIndex, is_starved: bool) {
-        self.hosts[host].is_starved = is_starved;
+        update_end(&mut self.hosts[host].starvation_end, now, is_starved);
         self.update_degradation(now);
     }
 
@@ -217,6 +226,7 @@ impl Health {
                 };
                 let is_unusable = is_cut || paths.iter().any(is_poor);
                 let is_faulty = paths != [PathFaults::default(); 2];
+                update_end(&mut self.faulty_path_ends[left][right], now, is_faulty);
                 if is_unusable != (self.unusable_path_ends[left][right] == ONGOING) {
                     self.topology_change_time = now;
                     update_end(&mut self.unusable_path_ends[left][right], now, is_unusable);
@@ -244,15 +254,20 @@ impl Health {
 
     /// Records that all nodes agree, so that faults which have ended no longer exempt anything from a check.
     pub(crate) fn record_convergence(&mut self) {
-        let host_ends = self.hosts.iter_mut().flat_map(|host| [&mut host.outage_end, &mut host.long_outage_end]);
+        let host_ends = self
+            .hosts
+            .iter_mut()
+            .flat_map(|host| [&mut host.outage_end, &mut host.long_outage_end, &mut host.starvation_end]);
         let fleet_ends = [
             &mut self.topology_change_time,
             &mut self.degradation_end,
             &mut self.overlap_time,
+            &mut self.connection_reset_time,
             &mut self.link_fault_end,
             &mut self.last_change_time,
         ];
-        for end in host_ends.chain(self.unusable_path_ends.iter_mut().flatten()).chain(fleet_ends) {
+        let path_ends = self.unusable_path_ends.iter_mut().chain(&mut self.faulty_path_ends).flatten();
+        for end in host_ends.chain(path_ends).chain(fleet_ends) {
             if *end != ONGOING {
                 *end = Time::ZERO;
             }
@@ -263,8 +278,10 @@ impl Health {
     pub(crate) fn classify_outages(&mut self, now: Time) {
         for host in 0..self.hosts.len() {
             let health = &self.hosts[host];
-            let limit = if health.is_restart { MAX_BRIEF_DOWNTIME } else { MAX_BRIEF_PAUSE };
-            if health.outage_end == ONGOING && health.long_outage_end != ONGOING && now > health.outage_start + limit {
+            if health.outage_end == ONGOING
+                && health.long_outage_end != ONGOING
+                && now > health.outage_start + MAX_BRIEF_OUTAGE
+            {
                 self.record_long_outage(now, host);
             }
         }
@@ -275,7 +292,7 @@ impl Health {
     }
 
     fn update_degradation(&mut self, now: Time) {
-        let is_degraded = self.is_any_path_degraded || self.hosts.iter().any(|host| host.is_starved);
+        let is_degraded = self.is_any_path_degraded || self.hosts.iter().any(|host| host.starvation_end == ONGOING);
         update_end(&mut self.degradation_end, now, is_degraded);
         self.last_change_time = now;
     }
@@ -333,9 +350,44 @@ impl Health {
         self.last_change_time.max(self.link_fault_end).max(self.degradation_end) <= start
     }
 
+    /// Iterates over the other hosts that have ever shared a region with `host`.
+    pub(crate) fn iter_regional_peers(&self, host: HostIndex) -> impl Iterator<Item = HostIndex> + Clone {
+        let is_regional = move |peer: HostIndex| !self.hosts[peer].regions.is_disjoint(&self.hosts[host].regions);
+        (0..self.hosts.len()).filter(move |&peer| peer != host && is_regional(peer))
+    }
+
+    /// Whether over half of the regional peers of `host` have begun an outage since `start`.
+    pub(crate) fn has_region_failed_since(&self, host: HostIndex, start: Time) -> bool {
+        let peers = self.iter_regional_peers(host);
+        let has_failed = |&peer: &HostIndex| self.hosts[peer].outage_start > start;
+        2 * peers.clone().filter(has_failed).count() > peers.count()
+    }
+
     /// Whether no link fault or CPU starvation has applied since `start`.
     pub(crate) fn is_network_healthy_since(&self, start: Time) -> bool {
         self.link_fault_end.max(self.degradation_end) <= start
+    }
+
+    /// Whether no link fault has applied between `left` and `right` since `start`, and neither has been starved.
+    pub(crate) fn is_path_healthy_since(&self, left: HostIndex, right: HostIndex, start: Time) -> bool {
+        let starvation_end = self.hosts[left].starvation_end.max(self.hosts[right].starvation_end);
+        self.faulty_path_ends[left][right].max(starvation_end) <= start
+    }
+
+    /// Whether the hosts with a faultless path to `host` have had no link fault among them and no starvation since
+    /// `start`, and have been cut off from all other hosts throughout.
+    pub(crate) fn is_component_healthy_since(&self, host: HostIndex, start: Time) -> bool {
+        let hosts = 0..self.hosts.len();
+        let is_inside = |other: HostIndex| other == host || self.faulty_path_ends[host][other] <= start;
+        hosts.clone().filter(|&left| is_inside(left)).all(|left| {
+            hosts.clone().all(|right| {
+                if is_inside(right) {
+                    self.is_path_healthy_since(left, right, start)
+                } else {
+                    self.open_path_ends[left][right].max(self.open_path_ends[right][left]) <= start
+                }
+            })
+        })
     }
 
     /// Returns the components of the running hosts that satisfy `is_included`, under the usable paths.
@@ -347,17 +399,22 @@ impl Health {
     /// Returns the components of the hosts and paths that have worked throughout the last [`STABILITY_WINDOW`].
     ///
     /// Brief outages, degradation and topology changes must each be tolerated alone. Their delays add up, so where two
-    /// kinds meet, the hosts with a brief outage are left out, and degradation with a topology change leaves out all.
+    /// kinds meet, the hosts with a brief outage are left out, and degradation with a topology change leaves out the
+    /// degraded paths and the starved hosts.
     pub(crate) fn find_stable_components(&self, now: Time) -> Vec<Option<usize>> {
         let start = now - STABILITY_WINDOW;
         let (is_changed, is_degraded) = (self.topology_change_time > start, self.degradation_end > start);
         let are_brief_outages_tolerated = !is_changed && !is_degraded && self.overlap_time <= start;
         let is_stable = |host: HostIndex| {
             let health = &self.hosts[host];
-            !(is_changed && is_degraded)
-                && health.long_outage_end.max(health.undiscoverable_end).max(health.minority_start_end) <= start
+            health.long_outage_end.max(health.undiscoverable_end).max(health.minority_start_end) <= start
+                && !(is_changed && health.starvation_end > start)
                 && (health.outage_end <= start || are_brief_outages_tolerated)
         };
-        find_components(self.hosts.len(), is_stable, |left, right| self.unusable_path_ends[left][right] <= start)
+        let is_linked = |left: HostIndex, right: HostIndex| {
+            self.unusable_path_ends[left][right] <= start
+                && (!(is_changed && is_degraded) || self.is_path_healthy_since(left, right, start))
+        };
+        find_components(self.hosts.len(), is_stable, is_linked)
     }
 }

@@ -40,6 +40,8 @@ pub(crate) struct KeyHistory {
     pub(crate) lost_revision_count: usize,
     /// The number of revisions when an operator last removed the owner.
     pub(crate) removed_revision_count: usize,
+    /// Some node has unrouted the row for a stop that it could not apply.
+    pub(crate) was_withdrawn: bool,
 }
 
 impl KeyHistory {
@@ -122,12 +124,18 @@ pub(crate) struct OwnerHistory {
     pub(crate) pending_write_count: usize,
     /// Whether a second host has used this name. Two writers have no single history, so checkers skip the owner.
     pub(crate) is_duplicated: bool,
+    /// When a node was last loading this owner's pages, if [`crate::FleetOptions::allows_loads`] is set.
+    pub(crate) load_end: Time,
+    /// When a node last purged this owner. Each does so by its own clock, so tables differ for a while.
+    pub(crate) last_purge_time: Time,
     pub(crate) has_backward_clock_step: bool,
     /// The first version of each epoch that the owner has had.
     pub(crate) epochs: BTreeSet<u64>,
     /// Whether a run has begun below the versions of an earlier one, of which neither its disk nor a peer could tell it.
     /// Only the clock orders such runs, and it has gone backward.
     pub(crate) has_unordered_runs: bool,
+    /// When the last such run began.
+    pub(crate) unordered_run_time: Time,
 }
 
 impl OwnerHistory {

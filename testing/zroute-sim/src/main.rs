@@ -26,7 +26,7 @@ struct Arguments {
     #[arg(long, global = true, default_value_t = 0, hide_default_value = true)]
     threads: usize,
     /// In `run` and `replay`, loads all pages into the table, as above the staging limit. That masks owners, so
-    /// healthy routes and P3 are not checked.
+    /// healthy routes and P3 exempt an owner that is being loaded.
     #[arg(long, global = true)]
     force_loads: bool,
     /// In `run` and `replay`, gives every seed extra faults of these kinds.

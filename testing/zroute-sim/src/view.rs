@@ -1,5 +1,6 @@
 //! What one node shows: its rows from the table's writer, and its routes from lookups through a reader.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::net::SocketAddr;
 
@@ -40,6 +41,10 @@ pub(crate) struct OwnerView {
     pub(crate) overflow_revisions: Option<Vec<(Key, usize)>>,
     /// The rows held, by key, whether or not they are readable.
     pub(crate) rows: Vec<Option<ObservedRow>>,
+    /// The keys whose rows are unrouted for a stop that the node could not apply.
+    pub(crate) withdrawn_keys: Vec<Key>,
+    /// For each key whose row this process has seen disappear, the earliest delete that explains it.
+    pub(crate) deletes: BTreeMap<Key, usize>,
     /// While the node loads a snapshot, the rows that it held before.
     pub(crate) rows_before_load: Option<Vec<(Key, ObservedRow)>>,
     /// A row that matches no write, or a route that matches no row.
@@ -57,6 +62,23 @@ impl OwnerView {
 
     pub(crate) fn iter_rows(&self) -> impl Iterator<Item = (Key, ObservedRow)> {
         self.rows.iter().enumerate().filter_map(|(key, row)| Some((key, (*row)?)))
+    }
+
+    /// Returns the revision of the row of `key`, or else that of the delete which has removed it.
+    pub(crate) fn get_held_revision(&self, key: Key) -> Option<usize> {
+        self.get_revision(key).or_else(|| self.deletes.get(&key).copied())
+    }
+
+    /// Derives `deletes` from the `previous` view. An unfinished load can still be rolled back, so it adds none.
+    fn update_deletes(&mut self, previous: &Self, history: &OwnerHistory) {
+        if !self.is_readable || !previous.is_readable {
+            return;
+        }
+        let removed_rows = previous.iter_rows().filter(|(key, _)| self.get_row(*key).is_none());
+        let new_deletes =
+            removed_rows.filter_map(|(key, row)| Some((key, history.keys[key].find_delete(row.revision)?)));
+        let deletes = previous.deletes.clone().into_iter().chain(new_deletes);
+        self.deletes = deletes.filter(|(key, _)| self.get_row(*key).is_none()).collect();
     }
 
     /// Returns the rows without the pages of an unfinished load, which may hold a part of a transaction.
@@ -163,6 +185,8 @@ impl Scanner {
                     owner.unknown_row = Some(format!("{row:?}"));
                     continue;
                 };
+                let is_withdrawn = process.node.table().get_withdrawal(member.index, row.id) == Some(Withdrawal::Stop);
+                owner.withdrawn_keys.extend(is_withdrawn.then_some(key));
                 owner.rows.resize(owner.rows.len().max(key + 1), None);
                 owner.rows[key] = Some(ObservedRow {
                     revision,
@@ -172,8 +196,7 @@ impl Scanner {
                     is_healthy: HealthVerdict::decode(row.health) == HealthVerdict::Healthy,
                     is_in_doubt: Health::decode(row.health).is_in_doubt() && history.may_have_rows_in_doubt(),
                     has_lost_stop: history.keys[key].has_lost_stop(revision)
-                        && (row.state != State::Running
-                            || process.node.table().get_withdrawal(member.index, row.id) == Some(Withdrawal::Stop)),
+                        && (row.state != State::Running || is_withdrawn),
                 });
             }
         }
@@ -197,7 +220,8 @@ impl Scanner {
                 }
             }
         }
-        for (owner, previous) in view.owners.iter_mut().zip(&self.previous) {
+        for ((owner, previous), history) in view.owners.iter_mut().zip(&self.previous).zip(histories) {
+            owner.update_deletes(previous, history);
             owner.generation += u32::from(previous.is_known && !owner.is_known);
         }
         view.is_incomplete = process.reader.are_rows_missing();

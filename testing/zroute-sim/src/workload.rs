@@ -196,6 +196,7 @@ pub(crate) fn identify_row(history: &OwnerHistory, row: &Row<'_>) -> Option<(Key
     // An owner stops a running row by itself once a peer reports that it has lost the client's stop.
     let is_stopped_by_owner = (revision.state, row.state) == (Some(State::Running), State::Stopped)
         && Health::decode(row.health).write_version.is_some()
+        && history.keys[key].was_withdrawn
         && history.keys[key].has_lost_stop(index);
     let is_equal = (revision.state == Some(row.state) || is_stopped_by_owner)
         && row.app == APP_NAMES[revision.app]

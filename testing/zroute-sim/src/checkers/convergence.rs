@@ -1,5 +1,5 @@
-//! P8: two minutes after the last fault began or ended and after the last purge,
-//! connected nodes hold identical tables.
+//! P8: two minutes after the last fault began or ended, connected nodes hold identical tables. A disk fault or a purge
+//! restarts that time only for its owner.
 
 use std::time::Duration;
 
@@ -45,8 +45,16 @@ pub(crate) fn get_convergence_hold_time(evidence: &Evidence) -> Duration {
 
 /// Describes a difference between connected nodes: in rows, digests, or whether an owner is alive, readable and routed.
 pub(crate) fn find_divergence(evidence: &Evidence) -> Option<String> {
+    find_divergence_without(evidence, &[])
+}
+
+/// Like [`find_divergence`], without the rows of `exempt_hosts`, their unfinished starts, and the digests that cover them.
+fn find_divergence_without(evidence: &Evidence, exempt_hosts: &[HostIndex]) -> Option<String> {
     let components = find_compared_components(evidence);
-    let hosts: Vec<_> = (0..components.len()).filter(|&host| !evidence.is_starting_in_minority(host)).collect();
+    let is_compared = |&host: &HostIndex| {
+        !evidence.is_starting_in_minority(host) && (evidence.is_fresh(host) || !exempt_hosts.contains(&host))
+    };
+    let hosts: Vec<_> = (0..components.len()).filter(is_compared).collect();
     let mut namesakes = hosts.iter().filter(|&&host| evidence.owners[host].is_duplicated && evidence.is_fresh(host));
     if let (Some(&left), Some(&right)) = (namesakes.next(), namesakes.next())
         && components[left] == components[right]
@@ -66,7 +74,9 @@ pub(crate) fn find_divergence(evidence: &Evidence) -> Option<String> {
             }
             return Some(format!("n{host} has no fresh table"));
         }
-        for &owner in hosts.iter().filter(|&&owner| !evidence.owners[owner].is_duplicated) {
+        for &owner in
+            hosts.iter().filter(|&owner| !evidence.owners[*owner].is_duplicated && !exempt_hosts.contains(owner))
+        {
             let owner_view = &view.owners[owner];
             let is_connected = components[owner] == components[host];
             if owner_view.is_alive != is_connected
@@ -85,6 +95,9 @@ pub(crate) fn find_divergence(evidence: &Evidence) -> Option<String> {
                 return Some(format!("n{owner}/k{key} is {row:?} on n{host} and {first_row:?} on n{first_host}"));
             }
         }
+        if !exempt_hosts.is_empty() {
+            continue;
+        }
         if (view.is_incomplete || view.has_gap_apps) && view.owners.iter().all(|owner| owner.is_alive) {
             return Some(format!("n{host} has an incomplete table, although all owners are alive"));
         }
@@ -101,14 +114,14 @@ impl Checker for ConvergenceChecker {
     }
 
     fn check_periodically(&mut self, evidence: &Evidence) -> CheckResult {
-        let health = &evidence.health;
-        let last_disk_fault = health.hosts.iter().map(|host| host.disk_fault_end).max().unwrap_or_default();
-        if health.last_change_time.max(last_disk_fault).max(evidence.last_purge_time)
-            > evidence.now + CHECK_INTERVAL - LIMIT
-            || evidence.last_write_time > evidence.now - PROPAGATION_LIMIT
-        {
+        let start = evidence.now + CHECK_INTERVAL - LIMIT;
+        if evidence.health.last_change_time > start || evidence.last_write_time > evidence.now - PROPAGATION_LIMIT {
             return Ok(());
         }
-        find_divergence(evidence).map_or(Ok(()), Err)
+        let is_exempt = |&host: &HostIndex| {
+            evidence.health.hosts[host].disk_fault_end.max(evidence.owners[host].last_purge_time) > start
+        };
+        let exempt_hosts: Vec<_> = (0..evidence.views.len()).filter(is_exempt).collect();
+        find_divergence_without(evidence, &exempt_hosts).map_or(Ok(()), Err)
     }
 }

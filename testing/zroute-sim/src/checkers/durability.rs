@@ -1,7 +1,7 @@
 //! P1: an owner's own table reflects every write that it acknowledged and that its disk still holds.
 //!
 //! P3 and P8 carry that to the other nodes. A write that the disk lost must be recovered while any running node holds
-//! it: P2 forbids that node to drop it, and P8 requires the owner to agree with that node. On a healthy network, the
+//! it: P2 forbids that node to drop it, and P8 requires the owner to agree with that node. If their paths are healthy, the
 //! owner's first fresh table must already have it. Once shown, it must survive a restart, unless the disk accepted no
 //! write from then until the process ended.
 
@@ -27,12 +27,17 @@ fn check_key(evidence: &Evidence, owner: HostIndex, key: Key, expected: usize) -
     Err(format!("n{owner} saved revision {expected} of k{key}, but shows {observed:?}"))
 }
 
-/// Checks that the first table of `owner` has every row of its own that a settled node holds.
+/// Checks that the first table of `owner` has every row and delete of its own that a settled node holds.
 fn check_recovery(evidence: &Evidence, owner: HostIndex) -> CheckResult {
     for holder in evidence.iter_settled_peers(owner).filter(|_| evidence.is_fresh(owner)) {
         for (key, row) in evidence.get_view(holder, owner).list_recoverable_rows() {
             if !evidence.is_revision_visible(owner, owner, key, row.revision) {
                 return Err(format!("n{owner} is fresh without {row:?} of its k{key}, which n{holder} holds"));
+            }
+        }
+        for (&key, &delete) in &evidence.get_view(holder, owner).deletes {
+            if !evidence.is_revision_visible(owner, owner, key, delete) {
+                return Err(format!("n{owner} is fresh without delete {delete} of its k{key}, which n{holder} holds"));
             }
         }
     }

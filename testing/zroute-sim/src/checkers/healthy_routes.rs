@@ -1,12 +1,17 @@
 //! Between two nodes that are stably connected, the routes are exactly the running rows, unless the owner is drained
 //! or its host has rebooted since the row was written. A restarted node's first table includes every such owner.
 
+use std::time::Duration;
+
 use zroute_table::State;
 
 use super::{CheckResult, Checker, Evidence, Promise};
 use crate::HostIndex;
 use crate::health::STABILITY_WINDOW;
 use crate::view::OwnerView;
+
+/// Time after an unmute by which an undisturbed fleet routes to the owner again.
+const UNMUTE_LIMIT: Duration = Duration::from_secs(2);
 
 pub(super) struct HealthyRouteChecker;
 
@@ -18,11 +23,23 @@ fn check_first_table(evidence: &Evidence, observer: HostIndex, owner: HostIndex)
         && evidence.has_run_since(owner, start)
         && !evidence.is_masked_for_space(observer, owner, start)
         && !evidence.was_muted_since(observer, owner, start)
+        && evidence.owners[owner].load_end <= start
         && !(view.is_alive && view.is_readable && (view.is_routable || view.is_drained))
     {
         return Err(format!("n{observer} published its table without the healthy n{owner}: {view}"));
     }
     Ok(())
+}
+
+/// Whether `observer` may mask `owner`, if that is alive and both are stably connected.
+fn may_be_masked(evidence: &Evidence, observer: HostIndex, owner: HostIndex) -> bool {
+    let (history, start) = (&evidence.owners[owner], evidence.now - STABILITY_WINDOW);
+    let is_undisturbed =
+        evidence.health.is_undisturbed_since(start) && evidence.health.hosts[owner].slow_repair_time <= start;
+    let unmute_start = if is_undisturbed { evidence.now - UNMUTE_LIMIT } else { start };
+    !evidence.is_write_ordered(owner, evidence.now)
+        || history.load_end > start
+        || evidence.was_muted_since(observer, owner, unmute_start)
 }
 
 fn check_pair(evidence: &Evidence, observer: HostIndex, owner: HostIndex) -> CheckResult {
@@ -31,8 +48,8 @@ fn check_pair(evidence: &Evidence, observer: HostIndex, owner: HostIndex) -> Che
     if component.is_none()
         || component != evidence.stable_components[owner]
         || !evidence.is_fresh(observer)
-        || !history.is_ordered()
-        || view.is_alive && evidence.was_muted_since(observer, owner, evidence.now - STABILITY_WINDOW)
+        || history.is_duplicated
+        || view.is_alive && may_be_masked(evidence, observer, owner)
         || evidence.is_masked_for_space(observer, owner, evidence.now - STABILITY_WINDOW)
     {
         return Ok(());
@@ -42,7 +59,9 @@ fn check_pair(evidence: &Evidence, observer: HostIndex, owner: HostIndex) -> Che
         return Err(format!("n{observer} considers n{owner} {status}, although both are healthy and connected"));
     }
     let window_start = (evidence.now - STABILITY_WINDOW).max(evidence.convergence_time);
-    let Some(is_drained) = history.is_drained.filter(|_| history.attribute_change_time <= window_start) else {
+    let Some(is_drained) =
+        history.is_drained.filter(|_| history.is_ordered() && history.attribute_change_time <= window_start)
+    else {
         return Ok(());
     };
     for (key, row) in view.iter_rows() {

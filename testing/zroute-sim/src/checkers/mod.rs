@@ -24,7 +24,7 @@ use crate::{HostIndex, Time};
 /// Interval of [`Checker::check_periodically`].
 pub(crate) const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
-/// Time before a start for which the network must have been healthy, and a holder of rows running, to be found.
+/// Time before a start for which the paths must have been healthy, and a holder of rows running, to be found.
 const HOLDER_SETTLING_TIME: Duration = Duration::from_secs(10);
 
 /// What a [`Violation`] breaks.
@@ -77,8 +77,6 @@ pub(crate) struct Evidence {
     /// Result of [`Health::find_stable_components`] at the last periodic check or fault.
     pub(crate) stable_components: Vec<Option<usize>>,
     pub(crate) last_write_time: Time,
-    /// When a node last purged an owner. Each does so by its own clock, so tables differ for a while.
-    pub(crate) last_purge_time: Time,
     /// When all nodes last agreed.
     pub(crate) convergence_time: Time,
 }
@@ -92,7 +90,6 @@ impl Evidence {
             views: vec![NodeView::new(host_count); host_count],
             stable_components: vec![None; host_count],
             last_write_time: Time::ZERO,
-            last_purge_time: Time::ZERO,
             convergence_time: Time::ZERO,
         }
     }
@@ -150,8 +147,8 @@ impl Evidence {
             || self.owners[host].has_lost_disk() && !self.is_fresh(host) && !(0..self.views.len()).any(is_contact)
     }
 
-    /// Whether `host` has restarted without a table, is not ready, and is connected to at most half of the hosts. The
-    /// others may hold writes that its disk has lost, so it may wait for them.
+    /// Whether `host` has restarted without a table, is not ready, is connected to at most half of the hosts, and has no
+    /// regional quorum. The others may hold writes that its disk has lost, so it may wait for them.
     fn is_starting_in_minority(&self, host: HostIndex) -> bool {
         let health = &self.health.hosts[host];
         if !health.has_lost_table || health.state != ProcessState::Running || self.views[host].is_ready {
@@ -159,7 +156,30 @@ impl Evidence {
         }
         let components = self.health.find_current_components(|other| !self.is_undiscoverable(other));
         let connected_count = components.iter().filter(|other| other.is_some() && **other == components[host]).count();
-        2 * connected_count <= components.len()
+        2 * connected_count <= components.len() && !self.has_regional_quorum(host, &components)
+    }
+
+    /// Whether most other hosts of the region of `host` are in its component, and have followed its last process to the end.
+    fn has_regional_quorum(&self, host: HostIndex, components: &[Option<usize>]) -> bool {
+        let health = &self.health.hosts[host];
+        let start = health.last_ready_time.saturating_sub(HOLDER_SETTLING_TIME);
+        let peers = self.health.iter_regional_peers(host);
+        let is_heard_by = |listener: HostIndex, peer: HostIndex| {
+            peer != listener
+                && self.has_run_since(peer, start)
+                && self.health.is_path_healthy_since(listener, peer, start)
+        };
+        let is_witness = |&peer: &HostIndex| {
+            components[peer] == components[host]
+                && self.health.hosts[peer].regions.len() == 1
+                && is_heard_by(host, peer)
+                // A node that has heard nobody cannot tell the owner's end from its own isolation.
+                && (0..components.len()).any(|other| is_heard_by(peer, other))
+        };
+        health.regions.len() == 1
+            && self.owners[host].last_purge_time <= start
+            && health.last_ready_time >= self.convergence_time
+            && 2 * peers.clone().filter(is_witness).count() > peers.count()
     }
 
     /// Whether `observer` has lacked table space since `start`, and therefore gives no fresh answer about `owner`.
@@ -184,12 +204,19 @@ impl Evidence {
             && self.health.hosts[host].known_hosts.iter().any(is_running_contact)
     }
 
-    /// Returns the nodes that the last start of `host` must not have missed.
+    /// Returns the nodes that the last start of `host` must not have missed: those with faultless paths to it and to one
+    /// of its running contacts.
     fn iter_settled_peers(&self, host: HostIndex) -> impl Iterator<Item = HostIndex> {
         let health = &self.health.hosts[host];
         let start = health.outage_end.saturating_sub(HOLDER_SETTLING_TIME);
-        let is_clear = health.state == ProcessState::Running && self.has_clear_start(host, start);
-        (0..self.views.len()).filter(move |&peer| is_clear && self.has_run_since(peer, start))
+        let is_reachable = move |left, right| self.health.is_path_healthy_since(left, right, start);
+        let is_settled = move |&peer: &HostIndex| {
+            health.state == ProcessState::Running && self.has_run_since(peer, start) && is_reachable(host, peer)
+        };
+        let contacts = health.known_hosts.iter().copied().filter(move |&contact| contact != host).filter(is_settled);
+        (0..self.views.len())
+            .filter(is_settled)
+            .filter(move |&peer| contacts.clone().any(|contact| is_reachable(contact, peer)))
     }
 
     /// Records that the agent of `owner` has the epoch with the first version `epoch`.
@@ -199,8 +226,18 @@ impl Evidence {
         if is_below_earlier_run && history.has_backward_clock_step && history.has_lost_disk() {
             let holds_later_version = |peer| self.get_view(peer, owner).iter_rows().any(|(_, row)| row.version > epoch);
             let could_learn = self.iter_settled_peers(owner).any(holds_later_version);
-            self.owners[owner].has_unordered_runs |= !could_learn;
+            if !could_learn {
+                (self.owners[owner].has_unordered_runs, self.owners[owner].unordered_run_time) = (true, self.now);
+            }
         }
+    }
+
+    /// Whether a write that `owner` acknowledges at `time` must supersede all of its earlier ones. After unordered runs,
+    /// that holds again once the fleet has converged.
+    pub(crate) fn is_write_ordered(&self, owner: HostIndex, time: Time) -> bool {
+        let history = &self.owners[owner];
+        history.is_ordered()
+            || !history.is_duplicated && (history.unordered_run_time..=time).contains(&self.convergence_time)
     }
 
     /// Whether `observer` shows revision `expected` of `key` or a later one.
@@ -218,7 +255,7 @@ impl Evidence {
         let is_common_holder = |holder: HostIndex| {
             let view = self.get_view(holder, owner);
             view.is_readable
-                && view.get_revision(key) >= Some(revision)
+                && view.get_held_revision(key) >= Some(revision)
                 && self.iter_settled_peers(observer).any(|peer| peer == holder)
         };
         generation != self.get_view(observer, owner).generation

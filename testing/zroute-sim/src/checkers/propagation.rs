@@ -1,7 +1,8 @@
 //! P3: on a healthy network, 99% of the nodes show an acknowledged write within 2 s, and all within 10 s.
 //!
-//! The 2 s limit applies if no fault began or ended from 10 s before the write. The 10 s limit also applies while
-//! other processes stop, pause and start.
+//! Both limits apply within the owner's side of a complete cut, if that side has had no link fault or starvation from
+//! 10 s before the write. They apply while other processes stop, pause and start, except that the 2 s do not after a
+//! connection reset or an outage of most of the owner's or the observer's region.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -19,6 +20,7 @@ type Acknowledgment = (HostIndex, usize, Time);
 #[derive(Default)]
 pub(super) struct PropagationChecker {
     awaiting_quantile: VecDeque<Acknowledgment>,
+    awaiting_failover: VecDeque<Acknowledgment>,
     awaiting_maximum: VecDeque<Acknowledgment>,
 }
 
@@ -30,7 +32,9 @@ fn pop_due(queue: &mut VecDeque<Acknowledgment>, now: Time, limit: Duration) -> 
 /// Returns the nodes that do not show the write, among those that have been running since the settling time began.
 fn find_late_nodes(evidence: &Evidence, (owner, write, time): Acknowledgment) -> Vec<HostIndex> {
     let is_eligible = |host: HostIndex| {
-        evidence.health.hosts[host].outage_end <= time - SETTLING_TIME && evidence.views[host].is_ready
+        evidence.health.hosts[host].outage_end <= time - SETTLING_TIME
+            && evidence.views[host].is_ready
+            && evidence.health.is_path_healthy_since(owner, host, time - SETTLING_TIME)
     };
     let changes = &evidence.owners[owner].writes[write].changes;
     let is_late = |observer: HostIndex| {
@@ -39,7 +43,13 @@ fn find_late_nodes(evidence: &Evidence, (owner, write, time): Acknowledgment) ->
             && changes.iter().any(|&(key, revision)| !evidence.is_revision_visible(observer, owner, key, revision))
     };
     (0..evidence.views.len())
-        .filter(|&host| evidence.owners[owner].is_ordered() && is_eligible(owner) && is_eligible(host) && is_late(host))
+        .filter(|&host| {
+            evidence.is_write_ordered(owner, time)
+                && evidence.owners[owner].load_end <= time - SETTLING_TIME
+                && is_eligible(owner)
+                && is_eligible(host)
+                && is_late(host)
+        })
         .collect()
 }
 
@@ -56,27 +66,42 @@ impl Checker for PropagationChecker {
 
     fn check_periodically(&mut self, evidence: &Evidence) -> CheckResult {
         // All nodes agreed after these writes and before their limits. The faults up to then are no longer on record.
-        for queue in [&mut self.awaiting_quantile, &mut self.awaiting_maximum] {
+        for queue in [&mut self.awaiting_quantile, &mut self.awaiting_failover, &mut self.awaiting_maximum] {
             queue.retain(|(_, _, time)| *time >= evidence.convergence_time);
         }
-        let check_write = |acknowledgment: Acknowledgment, limit: Duration, allowed_count: usize| {
-            let (late_nodes, (owner, write, _)) = (find_late_nodes(evidence, acknowledgment), acknowledgment);
+        let check_write = |acknowledgment: Acknowledgment, limit: Duration, allowed_count: usize, is_failover: bool| {
+            let (mut late_nodes, (owner, write, time)) = (find_late_nodes(evidence, acknowledgment), acknowledgment);
+            let has_region_failed = |host| evidence.health.has_region_failed_since(host, time - SETTLING_TIME);
+            late_nodes.retain(|&host| !(is_failover && (has_region_failed(owner) || has_region_failed(host))));
             if late_nodes.len() > allowed_count {
                 return Err(format!("nodes {late_nodes:?} do not show write {write} of n{owner} within {limit:?}"));
             }
             Ok(())
         };
+        let (health, quantile_count) = (&evidence.health, evidence.views.len() / 100);
+        let is_quantile_due = |(owner, _, time): Acknowledgment| {
+            let start = time - SETTLING_TIME;
+            health.is_component_healthy_since(owner, start)
+                && health.connection_reset_time.max(health.hosts[owner].slow_repair_time) <= start
+        };
         while let Some(acknowledgment) = pop_due(&mut self.awaiting_quantile, evidence.now, QUANTILE_LIMIT) {
-            let start = acknowledgment.2 - SETTLING_TIME;
-            if evidence.health.is_undisturbed_since(start)
-                && evidence.health.hosts[acknowledgment.0].slow_repair_time <= start
-            {
-                check_write(acknowledgment, QUANTILE_LIMIT, evidence.views.len() / 100)?;
+            if is_quantile_due(acknowledgment) && health.is_undisturbed_since(acknowledgment.2 - SETTLING_TIME) {
+                check_write(acknowledgment, QUANTILE_LIMIT, quantile_count, false)?;
+            } else {
+                self.awaiting_failover.push_back(acknowledgment);
+            }
+        }
+        // A failover can take nearly the whole limit, so this check follows the limit and does not precede it.
+        while let Some(acknowledgment) =
+            pop_due(&mut self.awaiting_failover, evidence.now, QUANTILE_LIMIT + CHECK_INTERVAL)
+        {
+            if is_quantile_due(acknowledgment) {
+                check_write(acknowledgment, QUANTILE_LIMIT, quantile_count, true)?;
             }
         }
         while let Some(acknowledgment) = pop_due(&mut self.awaiting_maximum, evidence.now, MAXIMUM_LIMIT) {
-            if evidence.health.is_network_healthy_since(acknowledgment.2 - SETTLING_TIME) {
-                check_write(acknowledgment, MAXIMUM_LIMIT, 0)?;
+            if health.is_component_healthy_since(acknowledgment.0, acknowledgment.2 - SETTLING_TIME) {
+                check_write(acknowledgment, MAXIMUM_LIMIT, 0, false)?;
             }
         }
         Ok(())

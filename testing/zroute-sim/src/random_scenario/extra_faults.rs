@@ -40,8 +40,15 @@ pub enum ExtraFaultKind {
 
 impl ExtraFaultKind {
     /// The kinds that seeds have by default.
-    pub const DEFAULT: [Self; 5] =
-        [Self::Mute, Self::DrainWithCorrection, Self::RegionChange, Self::AddressChange, Self::KillInsideStep];
+    pub const DEFAULT: [Self; 7] = [
+        Self::Mute,
+        Self::DrainWithCorrection,
+        Self::RegionChange,
+        Self::AddressChange,
+        Self::KillInsideStep,
+        Self::DuplicateName,
+        Self::ClockStepWithDiskLoss,
+    ];
 
     /// Returns the kinds from which the scenario of `seed` draws by default.
     pub(super) fn list_for_seed(seed: u64) -> &'static [Self] {

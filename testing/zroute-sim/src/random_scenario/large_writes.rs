@@ -76,7 +76,7 @@ impl RandomScenario {
     pub fn force_loads(&mut self) {
         self.limit_page_size();
         self.options.page_limits.max_staged_bytes = (self.options.seed % 2) as usize;
-        self.options.forbids_masking = false;
+        self.options.allows_loads = true;
     }
 
     /// Makes the largest owner's snapshot take several pages, so that those meet every fault.

@@ -217,6 +217,7 @@ impl Simulation {
             self.evidence.owners[self.host_owners[host]].record_disk_loss(now, kept_until);
             self.evidence.health.record_long_outage(now, host);
         }
+        self.evidence.health.hosts[host].regions.insert(simulated_host.config.region.clone());
         self.evidence.health.hosts[host].has_stored_members = simulated_host.disk.files.contacts.is_some();
         let contacts = simulated_host.disk.files.contacts.iter();
         let addresses = contacts.flat_map(|contacts| contacts.neighbors.iter().chain(&contacts.others));
@@ -245,6 +246,9 @@ impl Simulation {
 
     fn end_agent(&mut self, host: HostIndex, is_graceful: bool) {
         let Some(process) = &self.fleet.hosts[host].process else { return };
+        if process.is_ready {
+            self.evidence.health.hosts[host].last_ready_time = self.fleet.now;
+        }
         if process.renewal_time.is_none() {
             // The start did not finish, so this outage continues the previous one.
             self.evidence.health.record_long_outage(self.fleet.now, host);

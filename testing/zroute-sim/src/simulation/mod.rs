@@ -12,6 +12,7 @@ use crate::fleet::{Fleet, START_TIME};
 use crate::history::WriteOutcome;
 use crate::queue::EventQueue;
 use crate::view::Scanner;
+use crate::workload::parse_index;
 use crate::{Action, FleetOptions, HostIndex, Promise, Time, Topology, Violation};
 
 /// Lookups turn stale this long after the last renewal.
@@ -27,6 +28,8 @@ pub struct Simulation {
     evidence: Evidence,
     checkers: Vec<Box<dyn Checker>>,
     scanner: Scanner,
+    /// See [`FleetOptions::allows_loads`].
+    allows_loads: bool,
     schedule: EventQueue<Action>,
     next_check_time: Time,
     last_action_time: Time,
@@ -51,6 +54,7 @@ impl Simulation {
             evidence: Evidence::new(START_TIME, host_count),
             checkers: create_checkers(options.forbids_masking),
             scanner: Scanner::default(),
+            allows_loads: options.allows_loads,
             schedule: EventQueue::new(),
             next_check_time: START_TIME,
             last_action_time: START_TIME,
@@ -156,6 +160,7 @@ impl Simulation {
         if let Some(epoch) = own_member.map(|member| member.epoch) {
             self.evidence.record_epoch(owner, epoch);
         }
+        self.record_loads(host);
         let (mut acknowledged_writes, mut has_purged) = (Vec::new(), false);
         for event in std::mem::take(&mut self.fleet.hosts[host].events) {
             if let Some(tracer) = self.fleet.tracer.as_ref().filter(|_| !matches!(event, Event::RowsChanged { .. })) {
@@ -205,12 +210,21 @@ impl Simulation {
         }
         let is_required = view.first_scan_time.is_zero() || has_purged || !acknowledged_writes.is_empty();
         self.scan_table(host, is_required)?;
-        if self.evidence.owners[owner].is_ordered() {
+        if self.evidence.is_write_ordered(owner, now) {
             for write in acknowledged_writes {
                 self.run_checkers(|checker, evidence, _| checker.check_acknowledgment(evidence, owner, write))?;
             }
         }
         Ok(())
+    }
+
+    /// Records the owners whose pages `host` is loading, if [`FleetOptions::allows_loads`] exempts them.
+    fn record_loads(&mut self, host: HostIndex) {
+        let Some(process) = self.fleet.hosts[host].process.as_ref().filter(|_| self.allows_loads) else { return };
+        let loading_members = process.node.iter_members().filter(|member| member.is_loading);
+        for owner in loading_members.filter_map(|member| parse_index(member.node)) {
+            self.evidence.owners[owner].load_end = self.fleet.now;
+        }
     }
 
     /// Updates and checks the view of `host` if its table has changed. Skips a large table unless `is_required`.
@@ -229,7 +243,10 @@ impl Simulation {
         for owner in self.scanner.scan(self.fleet.now, process, &self.evidence.owners, view) {
             let view = &self.evidence.views[host].owners[owner];
             if self.scanner.previous[owner].generation != view.generation {
-                self.evidence.last_purge_time = self.fleet.now;
+                self.evidence.owners[owner].last_purge_time = self.fleet.now;
+            }
+            for &key in &view.withdrawn_keys {
+                self.evidence.owners[owner].keys[key].was_withdrawn = true;
             }
             if self.scanner.previous[owner].has_routes() && !view.has_routes() {
                 self.route_withdrawals.push((host, owner));

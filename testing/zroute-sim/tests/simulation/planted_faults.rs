@@ -173,6 +173,70 @@ fn propagation_checker_detects_a_late_change() {
 }
 
 #[test]
+fn propagation_checker_detects_a_late_change_beside_a_paused_node_or_a_cut_off_group() {
+    let cut = LinkFault::new(&[4, 5], &[0, 1, 2, 3, 6, 7, 8, 9], LinkEffect::Cut);
+    for (action, delay_seconds) in [(Action::Pause(5), 0.1), (Action::AddLinkFault(0, cut), 11.0)] {
+        assert_violation(Promise::Propagation, "nodes [8] do not show write 1 of n1 within 2s", |simulation| {
+            simulation.apply_action(action.clone())?;
+            simulation.run_for(seconds(delay_seconds))?;
+            plant_cut(simulation);
+            simulation.start_instance(OWNER, 2).map(drop)
+        });
+    }
+}
+
+#[test]
+fn durability_checker_detects_a_first_table_without_a_held_row_or_delete_during_an_unrelated_link_fault() {
+    for (write, detail) in [
+        (ClientWrite::set_state([2], State::Running), "of its k2, which n"),
+        (ClientWrite::delete(0), "delete 1 of its k0"),
+    ] {
+        assert_violation(Promise::Durability, detail, |simulation| {
+            simulation.apply_action(Action::BackUpDisk(OWNER))?;
+            simulation.commit_write(OWNER, write.clone())?;
+            simulation.run_until_converged()?;
+            simulation.cut_paths(0, &[5], &[OBSERVER])?;
+            simulation.plant_link_fault(LinkFault::new(&[OWNER], &simulation.list_hosts(), LinkEffect::Cut));
+            simulation.apply_action(Action::ForceNextStart(OWNER))?;
+            simulation.restart_agent(OWNER, DiskState::Old)
+        });
+    }
+}
+
+#[test]
+fn convergence_checker_detects_tables_that_differ_while_another_owners_disk_fails() {
+    assert_violation(Promise::Convergence, "n1/k0 is", |simulation| {
+        simulation.apply_action(Action::SetDiskMode(5, DiskMode::Failing))?;
+        let mut saved = save_row(simulation, 0);
+        saved.row.version += 100;
+        plant_row(simulation, &saved)
+    });
+}
+
+#[test]
+fn healthy_route_checker_detects_a_missing_route_seconds_after_an_unmute() {
+    assert_violation(Promise::HealthyRoutes, "n8 does not route to", |simulation| {
+        simulation.apply_action(Action::SetMuted(OBSERVER, OWNER, true))?;
+        simulation.apply_action(Action::SetMuted(OBSERVER, OWNER, false))?;
+        simulation.get_node_mut(OBSERVER).unwrap().set_muted("n1", true);
+        simulation.run_for(seconds(3.0))?;
+        panic!("no violation 3 s after the unmute");
+    });
+}
+
+#[test]
+fn healthy_route_checker_detects_a_missing_route_while_loss_and_a_death_affect_other_nodes() {
+    assert_violation(Promise::HealthyRoutes, "n8 does not route to", |simulation| {
+        simulation.apply_action(Action::AddLinkFault(0, LinkFault::new(&[4], &[0], LinkEffect::Loss(0.2))))?;
+        simulation.apply_action(Action::Kill(5))?;
+        simulation.run_for(seconds(10.0))?;
+        change_table(simulation, |table, owner| table.set_owner_visibility(owner, OwnerVisibility::Hidden));
+        simulation.run_for(seconds(1.0))?;
+        panic!("no violation 1 s after the routes have ended");
+    });
+}
+
+#[test]
 fn availability_checker_detects_a_stale_table() {
     assert_violation(Promise::Availability, "n8 has a stale table", |simulation| {
         simulation.plant_stale_table(OBSERVER);

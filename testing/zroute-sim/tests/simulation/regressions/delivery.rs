@@ -1,5 +1,7 @@
 //! Changes and heartbeats that depend on one relay, or that overtake each other.
 
+use std::time::Duration;
+
 use zroute_sim::{Action, ClientWrite, DiskState, FleetOptions, LinkEffect, LinkFault, Simulation};
 use zroute_table::State;
 
@@ -94,4 +96,40 @@ fn small_bulk_transaction_leaves_its_region_before_the_paused_hubs_are_replaced(
         })?;
     }
     Ok(())
+}
+
+#[test]
+fn change_during_a_hubs_downtime_arrives_promptly_although_its_restart_fails() -> TestResult {
+    for (hub_rank, uptime_ms) in [0, 1].into_iter().flat_map(|rank| [1, 2, 5, 20, 100].map(|uptime| (rank, uptime))) {
+        run_scenario(&[("qro", 7), ("sin", 4)], |simulation| {
+            let hosts = list_ranked_hosts(simulation, 0);
+            let (hub, owner) = (hosts[hub_rank], hosts[6]);
+            simulation.apply_action(Action::Kill(hub))?;
+            simulation.run_for(seconds(0.04))?;
+            simulation.stop_instance(owner, 0)?;
+            simulation.run_for(seconds(0.15))?;
+            simulation.apply_action(Action::Start(hub, DiskState::Current))?;
+            simulation.run_for(Duration::from_millis(uptime_ms))?;
+            simulation.apply_action(Action::Kill(hub))?;
+            simulation.run_for(seconds(1.0))?;
+            assert!(simulation.is_routed_everywhere(owner, &[1]), "hub_rank {hub_rank}, uptime_ms {uptime_ms}");
+            Ok(())
+        })?;
+    }
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "the stop takes over 2 s")]
+fn change_arrives_in_two_seconds_although_most_servers_of_the_other_regions_die_at_once() {
+    let configure = |options: &mut FleetOptions| options.profile.cross_region_loss = 0.01;
+    let (owner, dead_hosts) = (11, [2, 3, 4, 5, 6, 7, 8, 9, 12, 13, 17, 18, 19, 20, 22]);
+    let scenario = |simulation: &mut Simulation| {
+        simulation.apply_to_hosts(&dead_hosts, Action::Kill)?;
+        simulation.stop_instance(owner, 0)?;
+        simulation.run_for(seconds(2.0))?;
+        assert!(simulation.is_routed_everywhere(owner, &[1]), "the stop takes over 2 s");
+        Ok(())
+    };
+    run_configured_scenario(&[("phx", 9), ("icn", 7), ("gru", 4), ("cdg", 3)], 32, configure, scenario).unwrap();
 }

@@ -26,6 +26,26 @@ fn start_waits_for_an_owner_that_has_answered_and_whose_fetch_takes_seconds() ->
 }
 
 #[test]
+fn first_table_has_a_missed_bulk_transaction_whose_fetch_would_take_seconds() -> TestResult {
+    let configure = |options: &mut FleetOptions| options.page_limits.max_page_bytes = 200;
+    run_configured_scenario(&[("syd", 1), ("ams", 1)], 4, configure, |simulation| {
+        simulation.commit_write(0, ClientWrite::set_state(0..50, State::Running))?;
+        simulation.run_until_converged()?;
+        simulation.apply_action(Action::Kill(1))?;
+        simulation.commit_write(0, ClientWrite::set_state(0..50, State::Running))?;
+        simulation.apply_action(Action::KeepTable(1))?;
+        simulation.apply_action(Action::Start(1, DiskState::Current))?;
+        simulation.wait_until(seconds(15.0), |simulation| simulation.is_fresh(1))?;
+        assert_eq!(simulation.get_routed_keys(1, 0).len(), 50);
+        for key in 0..50 {
+            let [expected, observed] = [0, 1].map(|host| simulation.find_row(host, 0, key).unwrap().version);
+            assert_eq!(observed, expected, "the version of k{key}");
+        }
+        Ok(())
+    })
+}
+
+#[test]
 fn node_with_an_empty_disk_finds_the_members_of_its_table_while_the_seeds_are_down() -> TestResult {
     run_scenario(&[("nrt", 8)], |simulation| {
         let seed_addresses = simulation.get_config_mut(0).seeds.clone();
