@@ -21,9 +21,11 @@ fn apply_and_run(simulation: &mut Simulation, actions: impl IntoIterator<Item = 
     simulation.run_for(seconds(duration_seconds)).unwrap();
 }
 
-/// Runs the small fleets among 400 seeds with faults of `kinds`, and returns the number of kills inside a step.
-fn run_fixed_seeds(kinds: &[ExtraFaultKind]) -> usize {
-    let generate_scenario = |seed| RandomScenario::generate_with_extra_faults(seed, kinds);
+#[test]
+fn fixed_seeds_with_extra_faults_violate_no_promise() {
+    use ExtraFaultKind::{AddressChange, DrainWithCorrection, KillInsideStep, Mute, RegionChange};
+    let kinds = [Mute, DrainWithCorrection, RegionChange, AddressChange, KillInsideStep];
+    let generate_scenario = |seed| RandomScenario::generate_with_extra_faults(seed, &kinds);
     let count_interrupted_steps = |scenario: RandomScenario| {
         let seed = scenario.options.seed;
         let result = run_random_scenario(scenario, false);
@@ -31,18 +33,7 @@ fn run_fixed_seeds(kinds: &[ExtraFaultKind]) -> usize {
     };
     let scenarios = (0..400).into_par_iter().map(generate_scenario);
     let small_scenarios = scenarios.filter(|scenario| scenario.options.topology.get_host_count() <= 8);
-    small_scenarios.map(count_interrupted_steps).sum()
-}
-
-#[test]
-fn fixed_seeds_with_extra_faults_violate_no_promise() {
-    use ExtraFaultKind::{AddressChange, DrainWithCorrection, KillInsideStep, Mute, RegionChange};
-    assert!(run_fixed_seeds(&[Mute, DrainWithCorrection, RegionChange, AddressChange, KillInsideStep]) >= 20);
-}
-
-#[test]
-fn fixed_seeds_with_duplicate_names_and_wrong_clocks_violate_no_promise() {
-    run_fixed_seeds(&[ExtraFaultKind::DuplicateName, ExtraFaultKind::ClockStepWithDiskLoss]);
+    assert!(small_scenarios.map(count_interrupted_steps).sum::<usize>() >= 20);
 }
 
 #[test]

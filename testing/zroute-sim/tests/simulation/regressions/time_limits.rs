@@ -25,7 +25,7 @@ fn three_consecutive_pauses_along_the_only_path_change_no_route() {
 }
 
 #[test]
-#[should_panic(expected = "the transaction took")]
+#[should_panic(expected = "do not show write 1 of n3 within 2s")]
 fn transaction_in_parts_leaves_its_region_in_two_seconds_while_both_hubs_are_paused() {
     let scenario = |simulation: &mut Simulation| {
         simulation.run_for(seconds(6.0))?;
