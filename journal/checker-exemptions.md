@@ -23,8 +23,8 @@ went through them after the fixes. An exemption is "argued" if no design avoids 
 | --- | --- | --- |
 | W11 | P2 and P6 forget a write that the owner's disk and the observer have both lost | Narrowed: not if a node that both starts must have found has the row, or has applied its delete. The rest is K27 and K13 |
 | W12 | Rows may vanish after two disk losses and a delete | Removed. After two disk losses and a delete, a row may instead be kept in doubt and unrouted, which is the remainder of K23 and K24 |
-| W13 | A first table is checked only after 10 s of healthy network; rows on an unwritable disk and unfinished loads are exempt | Narrowed: only the paths between the owner, one contact and the holder must be healthy, and the table must also have the holder's deletes. The rest is argued in K13 and [K89](k89-incomplete-last-copy.md) |
-| W14 | The 2 s of P3 are not checked near any fault | Narrowed: both bounds apply on each side of a complete cut, and while other processes stop, pause or start. That found [K270](k270-unconfirmed-parent-shortens-replay.md). Near such a fault the check falls between 2 and 2.25 s. Connection resets count as a network fault. Gaps: an outage of most of the owner's or the receiver's region, which is [K271](k271-failover-after-most-of-a-region-dies.md), and a faulty owner with pages of a few rows |
+| W13 | A first table is checked only after 10 s of healthy network; rows on an unwritable disk and unfinished loads are exempt | Narrowed: only the paths between the owner, one contact and the holder must be healthy, and the table must also have the holder's deletes. That found [K272](k272-start-asks-one-seed.md). The rest is argued in K13 and [K89](k89-incomplete-last-copy.md) |
+| W14 | The 2 s of P3 are not checked near any fault | Narrowed: both bounds apply on each side of a complete cut, and while other processes stop, pause or start. That found [K270](k270-new-parent-shortens-replay.md). Near such a fault the check falls between 2 and 2.25 s. Connection resets count as a network fault. Gaps: an outage of most of the owner's or the receiver's region, which is [K271](k271-failover-after-most-of-a-region-dies.md), and a faulty owner with pages of a few rows |
 | W15 | Healthy routes are not checked where faults meet; a restart is brief up to 3 s | Narrowed: a restart is brief up to 4 s, and loss with a change of topology exempts only the degraded paths. A host's brief outage beside another fault stays exempt, as in W6. Gap: that other fault may be anywhere |
 | W16 | A group could stay stale; nodes that nobody can dial are left out; a disk fault or purge restarts P8's clock | The first is narrowed to a lone node, and to nodes that all have empty disks and so need `bootstrap`. The last two restart the clock only for that owner's rows and start, and for digests, which cover them. Without an address there is no connection, a failed disk opens no epoch, and nodes purge by their own clocks |
 | W17 | Injected delay extends P7; duplicate names are skipped | The first is kept: a packet that arrives after a cut looks like one of a live owner. The second is narrowed: in random scenarios all checks apply until the clone has joined, it must not join beside a healthy fleet, and connected namesakes must not both go on |

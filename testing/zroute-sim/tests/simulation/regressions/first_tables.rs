@@ -1,6 +1,6 @@
 //! Starts that ended without a healthy owner, or never ended. The checker of healthy routes judges each first table.
 
-use zroute_sim::{Action, ClientWrite, DiskState, FleetOptions, LinkEffect, LinkFault};
+use zroute_sim::{Action, ClientWrite, DiskState, FleetOptions, LinkEffect, LinkFault, Simulation};
 use zroute_table::State;
 
 use crate::support::{INITIAL_KEYS, Scenario, TestResult, run_configured_scenario, run_scenario, seconds};
@@ -118,4 +118,21 @@ fn only_two_running_nodes_converge_although_both_have_lost_their_disks() -> Test
         assert_eq!(hosts.map(|host| simulation.is_fresh(host)), [true, true]);
         Ok(())
     })
+}
+
+#[test]
+#[should_panic(expected = "n2 is fresh without")]
+fn empty_disk_recovers_from_its_second_seed_although_the_first_has_founded_another_fleet() {
+    let scenario = |simulation: &mut Simulation| {
+        let seeds = [0, 1].map(|host| simulation.get_config_mut(host).advertise_address);
+        simulation.get_config_mut(2).seeds = seeds.to_vec();
+        simulation.isolate_hosts(0, &[0])?;
+        simulation.restart_agent(0, DiskState::Empty)?;
+        simulation.run_for(seconds(40.0))?;
+        simulation.apply_action(Action::Kill(2))?;
+        simulation.apply_action(Action::RemoveLinkFault(0))?;
+        simulation.apply_action(Action::Start(2, DiskState::Empty))?;
+        simulation.run_for(seconds(5.0))
+    };
+    run_configured_scenario(&[("ewr", 1), ("dfw", 2)], 32, |_| {}, scenario).unwrap();
 }
