@@ -39,7 +39,7 @@ killed healthy members on paths with a longer round trip, in two tests of the si
 
 **Cause.** The test ran only every 5 s, whether or not a change needed the path.
 
-**Fix.** Any live data on a link, received or missed, makes the next hello ask for padding. A bulk transaction is announced there, so that covers every change.
+**An attempt, since reverted.** Any live data on a link, received or missed, makes the next hello ask for padding. A bulk transaction is announced there, so that covers every change.
 Heartbeats are ignored after 700 ms without a hello instead of 1.5 s. A standby link forgets its test while it is idle. The script measures 7.6 to 8.3 s in 12 runs, also in one direction.
 
 **What failed.** With only the first part, some runs took over 10 s. Testing all links after data on any changed nothing. The heartbeats had come over a standby link
@@ -48,3 +48,5 @@ whose test dated from the start.
 **Cost.** A link that carries changes now has up to 2.4 kB/s of padding, computed, and its hellos are lost as often as its full-size packets. An idle link costs what it did.
 
 **Tests.** `--like-full-cut`, which was expected to fail, also with `--one-way`, and `live_data_requests_padding_until_a_padded_hello_arrives`.
+
+**Why it was reverted.** The padding [filled narrow links](k310-padded-hellos-fill-narrow-link.md). The 7 s remain, and `--like-full-cut` is expected to fail again.

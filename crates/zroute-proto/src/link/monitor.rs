@@ -64,7 +64,7 @@ impl LinkSet {
                 deadline = deadline.min(confirmed_at + PROBE_TIMEOUT);
             }
             if link.hello_due_at <= now {
-                hello_links.push((connection, link.padding.create_flags(now, link.receiver.get_sequence_end())));
+                hello_links.push((connection, link.padding.create_flags(now)));
                 link.hello_sent_at = now;
                 link.hello_due_at = if link.needs_reply(now) { now + PROBE_INTERVAL } else { NEVER };
             }

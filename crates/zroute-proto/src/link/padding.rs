@@ -1,16 +1,15 @@
 //! The test that a link carries the largest datagrams.
 //!
-//! A link begins with a padded hello. A node asks for another after any live data, which every transaction or its
-//! announcement is, and otherwise periodically. Its neighbor then pads all hellos until one arrives. So a link that drops
-//! only large packets falls silent as soon as a change depends on it.
+//! A link begins with a padded hello. A node periodically asks for another, and its neighbor then pads all hellos until
+//! one arrives. So a link that drops only large packets falls silent.
 
 use std::time::Duration;
 
-use crate::durations::PROBE_TIMEOUT;
+use crate::durations::SILENCE_TIMEOUT;
 use crate::timers::{Time, millis};
 use crate::wire::Padding;
 
-/// This long after a padded hello, a node asks for the next even without live data.
+/// This long after a padded hello, a node asks for the next.
 pub(super) const PADDING_INTERVAL: Duration = millis(5000);
 
 #[derive(Debug, Default)]
@@ -18,8 +17,6 @@ pub(super) struct PaddingState {
     /// From this time on, the node asks for a padded hello. `None` until any hello arrives.
     due_at: Option<Time>,
     has_received_padding: bool,
-    /// The `sequence_end` of the last call of [`Self::create_flags`].
-    sequence_end: u64,
     /// The times of the first and the last request since the last hello.
     unanswered_requests: Option<(Time, Time)>,
     has_sent_hello: bool,
@@ -28,18 +25,15 @@ pub(super) struct PaddingState {
 }
 
 impl PaddingState {
-    /// Returns whether a padded hello has arrived, and no hello is overdue while the next one is requested.
+    /// Returns whether a padded hello has arrived, and the link has not fallen silent while the next one is due.
     ///
     /// A neighbor that hears this node keeps sending heartbeats, even if none of its own hellos arrives.
     pub(super) fn has_received_padding(&self) -> bool {
-        self.has_received_padding && self.unanswered_requests.is_none_or(|(first, last)| last - first < PROBE_TIMEOUT)
+        self.has_received_padding && self.unanswered_requests.is_none_or(|(first, last)| last - first < SILENCE_TIMEOUT)
     }
 
-    /// Returns the flags for a hello that is sent at `now`. The neighbor's known live datagrams end at `sequence_end`.
-    pub(super) fn create_flags(&mut self, now: Time, sequence_end: u64) -> Padding {
-        if std::mem::replace(&mut self.sequence_end, sequence_end) != sequence_end {
-            self.due_at = self.due_at.map(|due_at| due_at.min(now));
-        }
+    /// Returns the flags for a hello that is sent at `now`.
+    pub(super) fn create_flags(&mut self, now: Time) -> Padding {
         let is_first = !std::mem::replace(&mut self.has_sent_hello, true);
         let is_requested = self.due_at.is_some_and(|due_at| now >= due_at);
         if is_requested {
@@ -55,22 +49,5 @@ impl PaddingState {
         self.unanswered_requests = None;
         self.has_received_padding |= padding.is_present;
         self.has_received_padding
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn live_data_requests_padding_until_a_padded_hello_arrives() {
-        let (mut state, padded) = (PaddingState::default(), Padding { is_requested: false, is_present: true });
-        state.admit_hello(millis(0), padded);
-        assert!(!state.create_flags(millis(100), 0).is_requested);
-        assert!(state.create_flags(millis(600), 1).is_requested);
-        state.admit_hello(millis(700), Padding::default());
-        assert!(state.create_flags(millis(1100), 1).is_requested);
-        state.admit_hello(millis(1200), padded);
-        assert!(!state.create_flags(millis(1600), 1).is_requested);
     }
 }

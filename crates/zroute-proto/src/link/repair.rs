@@ -59,11 +59,6 @@ impl LiveReceiver {
         end.saturating_sub(start) as usize
     }
 
-    /// Returns the sequence after the last datagram that is known to have been sent.
-    pub(super) fn get_sequence_end(&self) -> u64 {
-        self.next_sequence
-    }
-
     pub(crate) fn is_congested(&self) -> bool {
         self.detector.has_standing_queue()
     }

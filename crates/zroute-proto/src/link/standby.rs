@@ -339,10 +339,7 @@ impl StandbyLinks {
             }
             if std::mem::take(&mut link.needs_reply) {
                 if link.is_in_use() {
-                    hello.padding = link.padding.create_flags(now, link.receiver.get_sequence_end());
-                } else {
-                    // The path may change while the link is idle, so each use begins with a test.
-                    link.padding = PaddingState::default();
+                    hello.padding = link.padding.create_flags(now);
                 }
                 send(&Datagram::StandbyHello(hello).encode());
             }
