@@ -6,7 +6,7 @@ primary of `db`, and changes the metadata of a replica to `role=primary`.
 --weight raises the other instance's weight instead.
 --other-owner gives the replica to the peer, and the transaction replaces the primary with a new instance.
 --control omits the restart.
-Expected: each fresh answer of the peer is the state before the transaction or the state after it.
+Expected: each fresh answer of the peer is the state before the transaction or the state after it, and the last is the latter.
 """
 
 import sys
@@ -38,4 +38,6 @@ with Fleet(2) as fleet:
     expected.append(get_fresh_routes(owner))
     samples = sample_values(lambda: get_fresh_routes(peer), 20)
 has_partial_answer = any(routes not in expected for _, routes in samples)
-report_result(has_partial_answer, f"the peer's routes (None if stale) by time: {samples}")
+report_result(
+    has_partial_answer or samples[-1][1] != expected[-1], f"the peer's routes (None if stale) by time: {samples}"
+)

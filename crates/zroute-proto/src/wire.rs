@@ -30,7 +30,7 @@ use crate::data::label::NodeId;
 use crate::data::page::{Page, PageRequest};
 pub use crate::data::removal::{Removal, RemovalState};
 use crate::data::snapshot::{Epoch, Snapshot};
-use crate::data::version_set::Coverage;
+use crate::data::version_set::{Coverage, VersionSet};
 pub use crate::data::withdrawals::WithdrawnRows;
 use crate::encoding::{append_checksum, decode, encode_into, verify_checksum};
 use crate::network::Channel;
@@ -288,6 +288,10 @@ pub enum Payload {
         /// The owner has all of it on its disk.
         is_complete: bool,
     },
+    /// Asks for an epoch of this owner that starts after this version. The source may have missed its announcement.
+    EpochQuery(NodeId, u64),
+    /// The answer to `EpochQuery`: the owner, its epoch, and versions of it that include all those of earlier epochs.
+    EpochAnswer(NodeId, Epoch, Box<VersionSet>),
 }
 
 /// A message that is forwarded along the link map, and split where the paths to its destinations diverge.

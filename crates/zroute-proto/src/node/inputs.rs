@@ -382,6 +382,15 @@ impl Node {
             Payload::Withdrawn(rows) => self.with_writer(|writer, cx| writer.handle_withdrawn_rows(cx, *rows)),
             Payload::Handover(head) => self.handle_handover(source, &head),
             Payload::HandoverAnswer { .. } => {}
+            Payload::EpochQuery(owner, known_epoch) => {
+                self.with_sync(|sync, cx| sync.handle_epoch_query(cx, source, owner, known_epoch))
+            }
+            Payload::EpochAnswer(owner, epoch, versions) => {
+                if let Some(index) = self.topology.get_index(owner).filter(|index| *index != self.env.own_index) {
+                    self.apply_live_transactions();
+                    self.replicas.add_successor(&mut self.env, index, epoch, &versions);
+                }
+            }
             Payload::Drain(drain) => self.with_writer(|writer, cx| writer.recover_drain(cx, drain)),
             Payload::SnapshotQuery(owner, request) => {
                 self.with_sync(|sync, cx| sync.queue_snapshot_query(cx, SnapshotQuery { source, owner, request }))

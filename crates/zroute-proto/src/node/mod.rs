@@ -92,7 +92,7 @@ impl Node {
         self.run_flooder(Timer::BulkExpiry, Flooder::remove_expired_bulk_items);
         self.run_if_due(Timer::Staged, Self::apply_staged_slice);
         self.run_sync(Timer::Merge, Synchronizer::merge_next_slice);
-        self.run_if_due(Timer::HeldTransactions, |node| node.replicas.mask_overdue_owners(&mut node.env));
+        self.run_if_due(Timer::HeldTransactions, |node| node.replicas.run_hold_timers(&mut node.env));
         self.run_sync(Timer::Serve, |sync, cx| sync.serve_fetch_requests(cx, network));
         self.run_if_due(Timer::Owner, |node| node.with_writer(LocalWriter::advance));
         self.publish_readiness();

@@ -131,6 +131,10 @@ impl ReplicaStore {
 
     /// Withdraws the rows of `changes`, and their earlier versions that arrive later.
     fn withdraw_rows(&mut self, env: &mut Environment, index: OwnerIndex, changes: Vec<DeferredChange>) {
+        if !changes.is_empty() {
+            // The remaining routes would show a part of a transaction, so they must not be fresh.
+            self.mask_frozen_routes(env, index);
+        }
         // Watchers route no row of a masked owner, and get all of them again when it returns.
         let is_routable = self.members[index].get_unroutable_reason().is_none();
         self.store.table.open_gap_for_rows(index, changes.iter().map(|change| &*change.id));

@@ -1,7 +1,8 @@
 //! Transactions that arrive before their replica has entered their epoch.
 //!
 //! They are held until the replica has entered it or knows that it is a [successor](super::successors), which normally
-//! takes no longer than the epoch's announcement. After [`HOLD_TIMEOUT`] the owner is masked and their stops take effect.
+//! takes no longer than the epoch's announcement. A node that has missed that asks for the epoch. After [`HOLD_TIMEOUT`] the
+//! owner is masked and their stops take effect.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -9,17 +10,19 @@ use std::time::Duration;
 use zroute_table::OwnerIndex;
 
 use super::apply::STAGED_OVERHEAD_BYTES;
-use super::{Confirmation, ReplicaStore};
+use super::{Confirmation, ReplicaEvent, ReplicaStore};
 use crate::data::stream::ChangeStream;
 use crate::data::transaction::TransactionHeader;
 use crate::data::version_set::Coverage;
 use crate::durations::{MERGE_GRACE, SILENCE_TIMEOUT};
 use crate::environment::Environment;
 use crate::limits::MAX_VERSION_RANGES;
-use crate::timers::{NEVER, Time, Timer};
+use crate::timers::{NEVER, Time, Timer, millis};
 
 /// A change may be this late on any link. The announcement of an epoch takes less.
 const HOLD_TIMEOUT: Duration = SILENCE_TIMEOUT;
+/// The epoch is queried after each such interval, until [`HOLD_TIMEOUT`].
+const EPOCH_QUERY_INTERVAL: Duration = millis(300);
 /// Beyond this total, the transactions of the owner with the most bytes are left to sync.
 const MAX_HELD_BYTES: usize = 16 << 20;
 
@@ -44,9 +47,16 @@ pub(super) struct HeldTransactions {
     byte_count: usize,
     /// Earliest first. It may have those of released transactions.
     deadlines: VecDeque<(Time, OwnerIndex)>,
+    /// When to query an owner's epoch, earliest first. It may have owners without a queue.
+    query_times: VecDeque<(Time, OwnerIndex)>,
 }
 
 impl HeldTransactions {
+    fn schedule_timer(&self, env: &mut Environment) {
+        let times = [&self.deadlines, &self.query_times].map(|times| times.front().map_or(NEVER, |entry| entry.0));
+        env.timers.schedule(Timer::HeldTransactions, times[0].min(times[1]));
+    }
+
     pub(super) fn iter_transactions(
         &self,
         index: OwnerIndex,
@@ -102,7 +112,10 @@ impl ReplicaStore {
         self.request_fetch(index, get_coverage(&header), MERGE_GRACE);
         let deadline = env.now + HOLD_TIMEOUT;
         self.held.deadlines.push_back((deadline, index));
-        env.timers.schedule(Timer::HeldTransactions, deadline);
+        if !self.held.queues.contains_key(&index) {
+            self.held.query_times.push_back((env.now + EPOCH_QUERY_INTERVAL, index));
+        }
+        self.held.schedule_timer(env);
         let (queue, byte_count) =
             (self.held.queues.entry(index).or_default(), changes.count_bytes() + STAGED_OVERHEAD_BYTES);
         queue.transactions.push(HeldTransaction { header, changes, deadline });
@@ -131,11 +144,21 @@ impl ReplicaStore {
     }
 
     /// Masks the owners of the held transactions that have reached their deadline, and applies the stops in those.
-    pub(crate) fn mask_overdue_owners(&mut self, env: &mut Environment) {
+    /// Queries the epochs of the other owners with held transactions.
+    pub(crate) fn run_hold_timers(&mut self, env: &mut Environment) {
         while let Some((_, index)) = self.held.deadlines.pop_front_if(|(deadline, _)| *deadline <= env.now) {
             self.handle_deadlines(env, index, env.now);
         }
-        env.timers.schedule(Timer::HeldTransactions, self.held.deadlines.front().map_or(NEVER, |entry| entry.0));
+        while let Some((_, index)) = self.held.query_times.pop_front_if(|(due_at, _)| *due_at <= env.now) {
+            if self.held.queues.get(&index).is_some_and(|queue| queue.overdue_count == 0) {
+                self.held.query_times.push_back((env.now + EPOCH_QUERY_INTERVAL, index));
+                let member = &self.members[index];
+                if let Some((epoch, _)) = member.get_last_epoch().filter(|_| !member.predates_reboot()) {
+                    self.replica_events.push_back(ReplicaEvent::EpochNeeded(member.id, epoch.start));
+                }
+            }
+        }
+        self.held.schedule_timer(env);
     }
 
     fn handle_deadlines(&mut self, env: &mut Environment, index: OwnerIndex, time: Time) {

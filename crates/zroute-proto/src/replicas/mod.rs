@@ -69,6 +69,8 @@ pub(crate) enum ReplicaEvent {
     FetchNeeded { index: OwnerIndex, target: Coverage, grace: Duration },
     /// The owner must give an answer after `valid_from`.
     ConfirmationNeeded { index: OwnerIndex, valid_from: Time },
+    /// A transaction of this owner is held, because its epoch is later than this one, which is the last known.
+    EpochNeeded(NodeId, u64),
     /// The owner's rows and versions have been dropped.
     Cleared(OwnerIndex),
     /// A snapshot has raised the replica to this coverage.

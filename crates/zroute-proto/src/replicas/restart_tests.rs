@@ -11,6 +11,7 @@ use crate::data::change::{Change, ChangeIter};
 use crate::data::change_set::ChangeSet;
 use crate::data::transaction::{Transaction, TransactionHeader};
 use crate::durations::SILENCE_TIMEOUT;
+use crate::event::Event;
 use crate::fixture::{EPOCH, Fixture, START, create_address, create_changes, create_transaction};
 use crate::state::{Class, Liveness};
 use crate::wire::{DrainState, OwnerHead};
@@ -82,7 +83,7 @@ impl Receiver {
 
     pub(super) fn expire_held_transactions(&mut self) {
         self.fixture.env.now += SILENCE_TIMEOUT;
-        self.fixture.replicas.mask_overdue_owners(&mut self.fixture.env);
+        self.fixture.replicas.run_hold_timers(&mut self.fixture.env);
     }
 
     pub(super) fn merge_replica(&mut self, source: &Self) -> bool {
@@ -181,15 +182,27 @@ fn table_whose_restore_panics_is_not_resumed_again() {
 }
 
 #[test]
-fn withdrawal_for_a_held_transaction_outlasts_a_restart() {
-    let (mut receiver, mut delete) = (Receiver::new([create_upserts(0, 0..2)]), create_deletes(0, 0..1));
-    delete.header.epoch += 100;
-    receiver.apply_transaction(delete);
-    receiver.expire_held_transactions();
-    assert!(receiver.fixture.replicas[receiver.index].visibility.is_last_known());
-    let receiver = receiver.restart();
-    let withdrawals = receiver.fixture.replicas[receiver.index].replica.withdrawals.as_ref().unwrap();
-    assert_eq!(*withdrawals.row_versions, [EPOCH.start].into());
+fn withdrawal_for_a_held_transaction_reaches_watchers_and_outlasts_a_restart() {
+    for is_frozen in [false, true] {
+        let (mut receiver, mut delete) = (Receiver::new([create_upserts(0, 0..2)]), create_deletes(0, 0..1));
+        receiver.fixture.replicas.set_change_capture(true);
+        if is_frozen {
+            receiver.fixture.replicas.freeze_visibility();
+        }
+        delete.header.epoch += 100;
+        receiver.apply_transaction(delete);
+        receiver.fixture.env.events.clear();
+        receiver.expire_held_transactions();
+        let Fixture { env, replicas, .. } = &receiver.fixture;
+        let owner = &replicas[receiver.index];
+        assert!(owner.visibility.is_last_known(), "is_frozen: {is_frozen}");
+        // For this event, a watcher drops all routes of an owner that is masked.
+        assert!(env.events.iter().any(|event| matches!(event, Event::MemberChanged { id, .. } if *id == owner.id)));
+        assert_eq!(receiver.count_routes(), 1);
+        let receiver = receiver.restart();
+        let withdrawals = receiver.fixture.replicas[receiver.index].replica.withdrawals.as_ref().unwrap();
+        assert_eq!(*withdrawals.row_versions, [EPOCH.start].into());
+    }
 }
 
 #[test]

@@ -41,6 +41,16 @@ fn has_extra_version_below(versions: &VersionSet, other: &VersionSet, end: u64) 
 }
 
 impl OwnerState {
+    /// Returns the last successor or else the replica's epoch, with versions that include all those of earlier epochs.
+    /// `None` if the replica may not be served.
+    pub(crate) fn get_last_epoch(&self) -> Option<(Epoch, &VersionSet)> {
+        let epoch = self.replica.epoch;
+        self.can_serve().then(|| match &self.successors {
+            Some(successors) => (Epoch { start: successors.get_last_epoch(), ..epoch }, &successors.base_versions),
+            None => (epoch, &self.replica.versions),
+        })
+    }
+
     /// Returns whether `epoch` is a successor, whose history has `versions` and still has those of the replica.
     fn is_successor(&self, epoch: u64, versions: &VersionSet) -> bool {
         self.successors.as_ref().is_some_and(|successors| {

@@ -1,3 +1,6 @@
+use std::time::Duration;
+
+use super::ReplicaEvent;
 use super::restart_tests::{Receiver, create_deletes, create_upserts};
 use crate::data::snapshot::Epoch;
 use crate::data::transaction::Transaction;
@@ -40,6 +43,30 @@ fn create_receiver_with_successor() -> Receiver {
     receiver.announce_epoch(NEXT_EPOCH, 6);
     assert_eq!(receiver.count_routes(), 0);
     receiver
+}
+
+#[test]
+fn epoch_is_queried_while_a_transaction_is_held() {
+    let count_queries = |receiver: &mut Receiver| {
+        let Fixture { env, replicas, .. } = &mut receiver.fixture;
+        env.now += Duration::from_millis(400);
+        replicas.run_hold_timers(env);
+        std::iter::from_fn(|| replicas.poll_event())
+            .filter(|event| matches!(event, ReplicaEvent::EpochNeeded(..)))
+            .count()
+    };
+    for is_answered in [false, true] {
+        let mut receiver = Receiver::new([create_upserts(0, 0..2)]);
+        for offset in 0..2 {
+            receiver.apply_transaction(move_to_next_epoch(create_upserts(offset, 2..3)));
+            assert_eq!(count_queries(&mut receiver), 1);
+        }
+        if is_answered {
+            receiver.announce_epoch(NEXT_EPOCH, 6);
+        }
+        assert_eq!([(); 3].map(|()| count_queries(&mut receiver)), [usize::from(!is_answered), 0, 0]);
+        assert_eq!(receiver.is_routable(), is_answered);
+    }
 }
 
 #[test]

@@ -110,7 +110,7 @@ impl OwnerState {
     }
 
     /// Returns whether the owner's host has rebooted since the replica's epoch, so that none of its instances runs.
-    fn predates_reboot(&self) -> bool {
+    pub(super) fn predates_reboot(&self) -> bool {
         let epoch = self.replica.epoch;
         epoch.start != 0 && self.record_boot_id.is_some_and(|boot_id| boot_id != epoch.boot_id)
     }
@@ -201,15 +201,27 @@ impl ReplicaStore {
     pub(super) fn update_visibility(&mut self, env: &mut Environment, index: OwnerIndex) {
         self.saved_state.mark_changed(index);
         self.update_gap(index);
-        let member = &mut self.members[index];
+        let member = &self.members[index];
         // A routable member that stays so is the common case: it has issued a link record.
         self.member_revision += u64::from(!member.visibility.is_routable() || member.get_unroutable_reason().is_some());
         let is_own_and_current = index == env.own_index && member.confirmation == Confirmation::Confirmed;
         if self.is_frozen && !is_own_and_current && member.is_readable() && !member.must_hide_rows() {
             return;
         }
-        let visibility = member.derive_visibility();
-        let previous = std::mem::replace(&mut member.visibility, visibility);
+        self.publish_visibility(env, index, member.derive_visibility());
+    }
+
+    /// Makes an unroutable owner's rows last known, if only the frozen table still routes them.
+    pub(super) fn mask_frozen_routes(&mut self, env: &mut Environment, index: OwnerIndex) {
+        let member = &self.members[index];
+        if self.is_frozen && member.visibility.is_routable() && member.get_unroutable_reason().is_some() {
+            let masked = Visibility { routes: OwnerVisibility::LastKnown, may_lack_rows: true, ..member.visibility };
+            self.publish_visibility(env, index, masked);
+        }
+    }
+
+    fn publish_visibility(&mut self, env: &mut Environment, index: OwnerIndex, visibility: Visibility) {
+        let previous = std::mem::replace(&mut self.members[index].visibility, visibility);
         if previous == visibility {
             return;
         }

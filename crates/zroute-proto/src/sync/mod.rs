@@ -38,6 +38,7 @@ use crate::wire::{FetchRequest, MapEntry, Payload, Routed};
 
 mod bypass;
 mod confirmation;
+mod epoch_queries;
 mod fetch;
 mod head_requests;
 mod holders;
@@ -173,6 +174,7 @@ impl Synchronizer {
         match event {
             ReplicaEvent::FetchNeeded { index, target, grace } => self.request_fetch(cx, index, &target, grace, None),
             ReplicaEvent::ConfirmationNeeded { index, valid_from } => self.open_query(cx, index, valid_from),
+            ReplicaEvent::EpochNeeded(owner, known_epoch) => self.send_epoch_query(cx, owner, known_epoch),
             ReplicaEvent::Cleared(index) => self.discard_fetch(cx, index),
             ReplicaEvent::Merged(owner, coverage) => {
                 self.merged_owners.push((owner, coverage));

@@ -40,7 +40,7 @@ impl Payload {
     fn is_answer(&self) -> bool {
         self.get_snapshot().is_some()
             || matches!(self, Self::HeadAnswer(..) | Self::HolderAnswer { .. } | Self::SurveyAnswer(..))
-            || matches!(self, Self::HandoverAnswer { .. })
+            || matches!(self, Self::HandoverAnswer { .. } | Self::EpochAnswer(..))
     }
 
     fn is_large(&self) -> bool {

@@ -41,8 +41,10 @@ impl OwnerHead {
 
 impl Routed {
     fn validate(&self) -> Result<(), InputError> {
-        let is_multicast =
-            matches!(self.payload, Payload::HeadQuery(_) | Payload::HolderQuery(_) | Payload::SurveyQuery(..));
+        let is_multicast = matches!(
+            self.payload,
+            Payload::HeadQuery(_) | Payload::HolderQuery(_) | Payload::SurveyQuery(..) | Payload::EpochQuery(..)
+        );
         check_limit("destinations", self.destinations.len(), if is_multicast { MAX_OWNERS } else { 1 })?;
         match &self.payload {
             Payload::HeadAnswer(_, head) | Payload::Handover(head) => head.validate(),

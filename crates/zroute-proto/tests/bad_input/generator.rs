@@ -19,7 +19,7 @@ use crate::inputs::{create_snapshot, create_upsert, encode_changes};
 pub(crate) const DATAGRAM_KINDS: u8 = 7;
 pub(crate) const NOTICE_KINDS: u8 = 3;
 pub(crate) const MESSAGE_KINDS: u8 = 15;
-pub(crate) const PAYLOAD_KINDS: u8 = 15;
+pub(crate) const PAYLOAD_KINDS: u8 = 17;
 pub(crate) const REPLY_KINDS: u8 = 6;
 const ROW_IDS: [&str; 6] = ["a", "b", "c", "d", "e", "f"];
 
@@ -358,6 +358,8 @@ impl<'a> Generator<'a> {
             }
             13 => Payload::Handover(self.draw_owner_head()),
             14 => Payload::HandoverAnswer { is_complete: self.draw() },
+            15 => Payload::EpochQuery(self.draw_id(), self.draw_number()),
+            16 => Payload::EpochAnswer(self.draw_id(), self.draw_epoch(), Box::new(self.draw_coverage().versions)),
             8 => Payload::Drain(self.draw_drain()),
             9 => Payload::HolderQuery(self.draw_number()),
             10 => Payload::HolderAnswer {
