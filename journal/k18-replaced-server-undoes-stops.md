@@ -70,7 +70,7 @@ its old table ended its healthy replacement, and that one's later stop was lost.
 
 **Fix.** A fenced process hands its rows to the other before it exits (`handover`). It leaves the fleet, and connects under another id to the survivor or to a
 former neighbor, since routed messages name no process and a copy may advertise the survivor's address. The survivor recovers from it as from any peer that is ahead.
-A start that is refused at its name check does the same, since its disk may have the only copy too.
+A start that was refused at its name check did the same at first, since its disk may have the only copy too. That [lost rows of live servers](k300-handover-from-refused-start.md), and is undone.
 
 The new test found a second loss with correct clocks (seed 23). An epoch that the other process had just opened, by a clock a few milliseconds ahead, lay after "now",
 and so counted as that of an earlier run with a wrong clock. The survivor restated its older writes above it. That check now has the 1 s tolerance of write times.
@@ -79,8 +79,9 @@ and so counted as that of an earlier run with a wrong clock. The survivor restat
 | --- | --- |
 | Stay in the fleet until a peer has the rows | A peer that holds the other history refuses them. Only an owner unites two histories, and both processes would keep outbidding each other |
 
-**Cost.** The exit takes under a second longer, or 10 s if the survivor does not answer. A retired host that starts again delivers all that it had acknowledged, also a
-drain or a replacement of all rows, where that is the later write.
+**Cost.** The exit takes under a second longer, or 10 s if the survivor does not answer.
+
+**What remains.** Writes that only the disk of a refused start has take no effect. `refused_start_hands_over_writes_that_no_peer_has` is expected to fail.
 
 **Tests.** `exiting_process_hands_over_writes_that_no_peer_has`, and the variants `RestartsDuring` and `RestartsBeside`, in the simulator's `regressions::replaced_hosts`.
 In `tests/faults`: `restarted_original_loses_later_stop.py`; `restarted_retired_host_ends_its_replacement.py` and `cut_off_replacement_loses_later_stop.py` failed with the undone attempt.

@@ -68,7 +68,7 @@ impl CurrentBoot {
 }
 
 /// Rows that wait for [`Replica::rewrite_winners`]. Each has won over a higher version of its key, ends a withdrawal, is
-/// in doubt, or is of this boot and below the minimum routable version.
+/// in doubt, was purged from another history, or is of this boot and below the minimum routable version.
 #[derive(Debug, Default)]
 pub(crate) struct Winners {
     encoded: Vec<u8>,
@@ -240,6 +240,34 @@ impl Replica {
         deleted_ids.iter().for_each(|id| self.write_row(store, id, None));
     }
 
+    /// Adds to `winners` the rows whose versions `snapshot` has without their keys only because a removal has purged them.
+    ///
+    /// The union deletes them, as every replica of that history has, so they return under new versions. That requires
+    /// that no version which this replica lacks can be a purged change or a delete of an unknown key.
+    fn keep_purged_rows(
+        &self,
+        store: &Store,
+        snapshot: &Snapshot,
+        lacks_key: impl Fn(&Row<'_>) -> bool,
+        winners: &mut Winners,
+    ) {
+        let DeleteBounds { removal_end, replacement_end, .. } = snapshot.delete_bounds;
+        let unseen = snapshot.versions.difference(&self.versions);
+        if removal_end == 0
+            || unseen.intersects(&(0..removal_end).into())
+            || replacement_end.version.checked_sub(1).is_some_and(|marker| !self.versions.contains(marker))
+            || snapshot.find_doubt_end(&self.versions) != Stamp::default()
+        {
+            return;
+        }
+        for row in store.get_table(self.index).iter_rows(self.index) {
+            let write_version = Stamp::from_row(&row).version;
+            if write_version < removal_end && snapshot.versions.contains(write_version) && lacks_key(&row) {
+                winners.push(&row.into(), row.version, self.tombstones.get(row.id).copied());
+            }
+        }
+    }
+
     /// Restores the owner's rows from a peer that holds versions which the owner's disk lost.
     ///
     /// `held_ids` has the hashes of the ids in earlier pages. With them, `snapshot` must name every key that the peer
@@ -265,11 +293,13 @@ impl Replica {
         let rows = snapshot.iter_entries().filter(|(_, change)| change.content.is_some());
         held_ids.extend(rows.map(|(_, change)| xxh3_64(change.id.as_bytes())));
         let lacks_key = |row: &Row<'_>| {
-            !snapshot.versions.contains(row.version)
+            !snapshot.held.contains(row.version)
                 && !snapshot.held.contains(Stamp::from_row(row).version)
                 && !held_ids.contains(&xxh3_64(row.id.as_bytes()))
         };
-        self.apply_delete_bounds(store, context, lacks_key, winners);
+        self.keep_purged_rows(store, snapshot, lacks_key, winners);
+        let is_unseen = |row: &Row<'_>| !snapshot.versions.contains(row.version) && lacks_key(row);
+        self.apply_delete_bounds(store, context, is_unseen, winners);
         self.finish_merge(store, snapshot);
         tombstone_floor.raise_bound(doubt_end);
     }

@@ -177,3 +177,33 @@ fn outdated_recent_delete_of_a_peer_does_not_replace_a_later_tombstone() {
     owner.replica.recover(&mut owner.store, &snapshot, HashSet::default(), floor, 0, winners);
     assert_eq!(owner.recover_from(&holder), Weights::new());
 }
+
+#[test]
+fn row_that_only_a_removal_has_purged_from_another_history_stays() {
+    use Operation::{Delete, Verdict, Write};
+    // The steps that the original has lost, its steps after the removal, the replacement's steps, and the keys that remain.
+    let cases: [([&[Step]; 3], &[&str]); 5] = [
+        ([&[], &[], &[(2, Write)]], &["a", "b", "c"]),
+        ([&[], &[(0, Verdict)], &[]], &["a", "b"]),
+        ([&[], &[(0, Delete)], &[]], &["b"]),
+        // The original has lost a purged delete, and so cannot tell which row that has deleted.
+        ([&[(0, Delete)], &[], &[]], &[]),
+        // The snapshot has no tombstone for this delete.
+        ([&[], &[], &[(0, Delete)]], &[]),
+    ];
+    for ([lost_steps, later_steps, replacement_steps], expected_ids) in cases {
+        let (mut original, mut peer, mut replacement) = (Owner::new(), Owner::new(), Owner::new());
+        let steps = [(0, Write), (1, Write)];
+        original.run_epoch(1000, &steps, &mut Weights::new());
+        original.run_epoch(2000, later_steps, &mut Weights::new());
+        peer.run_epoch(1000, &[&steps, lost_steps].concat(), &mut Weights::new());
+        replacement.replica.delete_bounds.removal_end = peer.replica.versions.get_end();
+        replacement.run_epoch(3000, replacement_steps, &mut Weights::new());
+        assert!(replacement.recover_from(&peer).keys().all(|id| id == "c"));
+
+        assert_eq!(Vec::from_iter(original.recover_from(&replacement).into_keys()), expected_ids);
+        // Replicas of the replacement's history have deleted the rows of the versions in it.
+        let is_purged = |row: Row<'_>| row.id != "c" && replacement.replica.versions.contains(row.version);
+        assert!(!original.iter_rows().any(is_purged));
+    }
+}

@@ -146,6 +146,11 @@ impl FailureDetector {
         self.heartbeats.get_lag(now, index)
     }
 
+    /// Returns whether the last heartbeat of the member `index`, which may be this node, is not overdue.
+    pub(crate) fn has_current_heartbeat(&self, now: Time, index: OwnerIndex) -> bool {
+        self.heartbeats.get_heartbeat_age(now, index).is_some_and(|age| age < OVERDUE_LAG)
+    }
+
     pub(crate) fn get_dead_time(&self, now: Time, index: OwnerIndex) -> Option<Duration> {
         self.get_death(index).map(|death| death.dead_for + (now - death.as_of))
     }

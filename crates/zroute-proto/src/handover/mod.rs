@@ -3,6 +3,8 @@
 //! It may be the only holder of acknowledged writes, and peers cannot take them, since only an owner unites two histories.
 //! So it leaves the fleet, connects to one member under an id of its own, and serves the other process's recovery like
 //! any peer that is ahead.
+//!
+//! A process that has never accepted writes exits at once. Its data directory may be from anywhere, even another cluster.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::net::SocketAddr;
@@ -19,10 +21,10 @@ use crate::event::Event;
 use crate::network::{Channel, ConnectionId, Network};
 use crate::replicas::ReplicaStore;
 use crate::timers::{NEVER, Time, millis};
-use crate::wire::{Datagram, Hello, Message, OwnerHead, Padding, Payload, Routed};
+use crate::wire::{Datagram, Hello, Message, OwnerHead, Padding, Payload, Phase, Routed};
 
 const OFFER_INTERVAL: Duration = millis(100);
-/// The process exits after this much run time without a request for its rows. Its next start offers them again.
+/// The process exits after this much run time without a request for its rows.
 const PROGRESS_TIMEOUT: Duration = millis(10_000);
 
 #[derive(Debug)]
@@ -50,7 +52,9 @@ pub(crate) struct Handover {
     request: Option<PageRequest>,
     /// The run time of the fence, or of the last request.
     progressed_at: Duration,
-    is_confirmed: bool,
+    /// There is nothing to offer, or the other process has confirmed an offer. A fenced writer acknowledges nothing, so
+    /// every offer covers all acknowledged writes.
+    is_complete: bool,
     has_ended: bool,
 }
 
@@ -58,6 +62,7 @@ impl Handover {
     /// `links` has each connection of the node, with its neighbor's address if that is known.
     pub(crate) fn new(
         env: &Environment,
+        phase: Phase,
         run_time: Duration,
         survivor_address: SocketAddr,
         links: Vec<(ConnectionId, Option<SocketAddr>)>,
@@ -72,7 +77,7 @@ impl Handover {
             next_offer_at: env.now,
             request: None,
             progressed_at: run_time,
-            is_confirmed: false,
+            is_complete: phase != Phase::Ready,
             has_ended: false,
         }
     }
@@ -120,7 +125,7 @@ impl Handover {
         {
             match message.payload {
                 Payload::SnapshotQuery(_, request) => self.request = Some(request),
-                Payload::HandoverAnswer { is_complete } => self.is_confirmed |= is_complete,
+                Payload::HandoverAnswer { is_complete } => self.is_complete |= is_complete,
                 _ => continue,
             }
             self.relay.iter_mut().for_each(|relay| relay.heard_at = env.now);
@@ -137,9 +142,8 @@ impl Handover {
     ) -> Time {
         let (now, member) = (env.now, &replicas[env.own_index]);
         let head = OwnerHead { coverage: member.replica.get_coverage(), drain: member.drain };
-        let is_complete = self.is_confirmed || (head.coverage.epoch == 0 && head.coverage.versions.is_empty());
-        if self.has_ended || is_complete || run_time >= self.progressed_at + PROGRESS_TIMEOUT {
-            self.emit_exit(env, is_complete);
+        if self.has_ended || self.is_complete || run_time >= self.progressed_at + PROGRESS_TIMEOUT {
+            self.emit_exit(env);
             return NEVER;
         }
         let silent_relay = self.relay.take_if(|relay| now >= relay.heard_at + SILENCE_TIMEOUT);
@@ -181,12 +185,12 @@ impl Handover {
         self.next_offer_at
     }
 
-    fn emit_exit(&mut self, env: &mut Environment, is_complete: bool) {
+    fn emit_exit(&mut self, env: &mut Environment) {
         if !std::mem::replace(&mut self.has_ended, true) {
             let (node, address) = (&env.config.node, self.survivor_address);
             let mut message = format!("another live agent has the node name {node:?}, at {address}");
-            if !is_complete {
-                message += "; it has not confirmed that it has this agent's writes, which the next start offers again";
+            if !self.is_complete {
+                message += "; it has not confirmed that it has this agent's writes";
             }
             env.events.push_back(Event::Fenced(message));
         }

@@ -60,14 +60,19 @@ fn restart_without_its_fleet_or_its_table_publishes_nothing_after_the_timeout() 
 
 #[test]
 fn name_that_stays_alive_at_another_address_fences_the_node() {
-    for has_heartbeat in [true, false] {
-        let mut fixture = Fixture::new();
+    // The age of the other process's last heartbeat when a peer answers.
+    for (age_ms, is_fenced) in [(Some(0), true), (Some(1900), true), (Some(2100), false), (None, false)] {
+        let (mut fixture, mut namesake) = (Fixture::new(), Fixture::new());
         let mut lifecycle = Lifecycle::new(&fixture.env.config, true, None);
-        for expected in [false, has_heartbeat] {
+        for expected in [false, is_fenced] {
             let Fixture { env, topology, detector, replicas, .. } = &mut fixture;
             let cx = &mut Context { env, topology, detector, replicas };
             lifecycle.observe_own_entry(cx, &create_entry("local", "home", 9));
-            if has_heartbeat {
+            if age_ms.is_some() {
+                namesake.detector.record_own_heartbeat(cx.env.now);
+            }
+            let answered_at = cx.env.now + millis(age_ms.unwrap_or(0));
+            if namesake.detector.has_current_heartbeat(answered_at, namesake.env.own_index) {
                 lifecycle.observe_running_namesake(cx);
             }
             assert_eq!(matches!(lifecycle.check_name(cx), Some(LifecycleEvent::Fenced(_))), expected);

@@ -19,7 +19,8 @@ impl Node {
             (connection, address.filter(|_| link.is_working))
         });
         let run_time = self.detector.get_clock().get_run_time(self.env.now);
-        self.handover.get_or_insert(Handover::new(&self.env, run_time, survivor_address, links.collect()));
+        let phase = self.get_state().get_phase();
+        self.handover.get_or_insert(Handover::new(&self.env, phase, run_time, survivor_address, links.collect()));
     }
 
     /// Takes the place of [`Self::advance`] in a fenced node. Returns `None` in any other.

@@ -323,7 +323,7 @@ impl Node {
             if let Some(OwnHeadDiffers { peer, coverage }) =
                 self.with_sync(|sync, cx| sync.compare_head(cx, connection, head))
             {
-                self.with_writer(|writer, cx| writer.handle_ahead_peer(cx, peer, &coverage));
+                self.handle_ahead_peer(peer, &coverage);
                 self.dispatch_events();
             }
         }
@@ -351,7 +351,7 @@ impl Node {
                 }
             }
             Payload::HeadAnswer(nonce, head) => self.handle_head_answer(source, nonce, head),
-            Payload::Ahead(coverage) => self.with_writer(|writer, cx| writer.handle_ahead_peer(cx, source, &coverage)),
+            Payload::Ahead(coverage) => self.handle_ahead_peer(source, &coverage),
             Payload::Quarantined(coverage) => {
                 self.with_writer(|writer, cx| writer.handle_quarantine_report(cx, coverage))
             }
@@ -431,6 +431,18 @@ impl Node {
         }
     }
 
+    /// Recovers the own rows that `peer` has `held`, unless another process may still own them.
+    ///
+    /// A recovery rewrites rows, which a refused start would leave in its table as if a client had written them.
+    fn handle_ahead_peer(&mut self, peer: NodeId, held: &Coverage) {
+        if self.lifecycle.get_conflicting_address().is_some() {
+            // The holder check then asks every member, once the name is free.
+            self.with_writer(|writer, cx| writer.observe_coverage(cx, held));
+        } else {
+            self.with_writer(|writer, cx| writer.handle_ahead_peer(cx, peer, held));
+        }
+    }
+
     fn handle_holder_answer(
         &mut self,
         source: NodeId,
@@ -443,7 +455,7 @@ impl Node {
             return;
         }
         let is_fetching = self.with_writer(|writer, cx| writer.observe_coverage(cx, missing));
-        self.with_writer(|writer, cx| writer.handle_ahead_peer(cx, source, held));
+        self.handle_ahead_peer(source, held);
         if self.with_writer(|writer, cx| writer.observe_coverage(cx, held)) {
             self.sync.record_ahead_holder(source);
         } else {

@@ -12,7 +12,6 @@ use zroute_table::MAX_OWNERS;
 use super::{Context, Synchronizer};
 use crate::data::label::NodeId;
 use crate::data::version_set::Coverage;
-use crate::detector::OVERDUE_LAG;
 use crate::durations::FLOOD_GRACE;
 use crate::encoding::hash_pair;
 use crate::link::Link;
@@ -269,10 +268,8 @@ impl Synchronizer {
                 .map(OwnerState::to_head)
                 .collect()
         });
-        let is_name_running = predecessor.is_some_and(|member| {
-            let lag = cx.detector.get_lag(cx.env.now, member.index);
-            lag.map_or(member.id == cx.env.id && cx.state.is_joined(), |lag| lag < OVERDUE_LAG)
-        });
+        let is_name_running =
+            predecessor.is_some_and(|member| cx.detector.has_current_heartbeat(cx.env.now, member.index));
         let differences = Differences { phase: cx.state.get_phase(), entries, entry_stamps, heads, is_name_running };
         cx.links.send_message(connection, Channel::Control, &Message::Differences(differences));
     }

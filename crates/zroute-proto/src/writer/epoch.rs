@@ -72,7 +72,7 @@ pub(super) struct EpochState {
     /// Rows that a peer has withdrawn for lost changes. The next epoch opens with their replacements.
     withdrawn_rows: WithdrawnRows,
     /// A removal of this node's name that the start has found active.
-    active_removal: Option<Removal>,
+    pub active_removal: Option<Removal>,
     /// The end of the versions that any removal has purged. The next epoch resets it to 0.
     purged_version_end: u64,
     /// A snapshot to recover before the next epoch.

@@ -281,7 +281,8 @@ impl LocalWriter {
     /// Returns whether a repeated stop, delete or replacement takes a version, and with it a new write time.
     ///
     /// It does if another host may have written the row meanwhile under this node's name: this process has taken the
-    /// name with a disk that lacked versions, or the members that it does not follow would be a quorum for such a start.
+    /// name after a removal or with a disk that lacked versions, or the members that it does not follow would be a
+    /// quorum for such a start.
     fn must_date_repeats(&self, cx: &Context<'_>) -> bool {
         let region = cx.replicas[cx.env.own_index].region;
         let count_peers = |is_regional: bool| {
@@ -293,8 +294,9 @@ impl LocalWriter {
         let [(lost_count, peer_count), (regional_lost_count, regional_count)] = [false, true].map(count_peers);
         let has_lost_quorum =
             (lost_count > 0 && 2 * lost_count >= peer_count) || 2 * regional_lost_count > regional_count;
+        let may_be_replacement = self.epochs.is_disk_behind || self.epochs.active_removal.is_some();
         // A stalled disk accepts only the writes that take no version.
-        !self.stall.is_abandoned && (has_lost_quorum || self.epochs.is_disk_behind)
+        !self.stall.is_abandoned && (has_lost_quorum || may_be_replacement)
     }
 
     fn get_plan_base(&self, cx: &Context<'_>) -> (u64, u64) {

@@ -219,8 +219,13 @@ impl Heartbeats {
 
     /// Returns an upper bound on the time since another member last ran, if this node has had a heartbeat of it.
     pub(crate) fn get_lag(&self, now: Time, index: OwnerIndex) -> Option<Duration> {
+        self.get_heartbeat_age(now, index).filter(|_| index != self.own_index)
+    }
+
+    /// Like [`Self::get_lag`], also for this node.
+    pub(crate) fn get_heartbeat_age(&self, now: Time, index: OwnerIndex) -> Option<Duration> {
         let alive_at = self.table.get_alive_time(index.0.into());
-        (alive_at != NO_HEARTBEAT && index != self.own_index).then(|| to_time(to_millis(now) - alive_at))
+        (alive_at != NO_HEARTBEAT).then(|| to_time(to_millis(now) - alive_at))
     }
 
     pub(crate) fn record_own_heartbeat(&mut self, now: Time) {

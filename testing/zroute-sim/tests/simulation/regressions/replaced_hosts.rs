@@ -95,10 +95,10 @@ fn check_return(writes: &[ClientWrite], expected_keys: &[usize]) -> TestResult {
             let is_running = |key: &usize| {
                 simulation.find_row(observer, ORIGINAL, *key).is_some_and(|row| row.state == State::Running)
             };
-            assert_eq!(
-                Vec::from_iter((0..4).filter(is_running)),
-                if is_drained { &[0, 1, 2, 3] } else { expected_keys }
-            );
+            let mut stored_keys = Vec::from(if is_drained { &[0, 1, 2, 3] } else { expected_keys });
+            // A refused start hands nothing over, and no peer has row 3.
+            stored_keys.retain(|key| *key != 3 || !matches!(variant, RestartsBeside));
+            assert_eq!(Vec::from_iter((0..4).filter(is_running)), stored_keys);
             assert_eq!(routed_keys, Vec::from_iter((4..5).filter(is_running)), "on n{observer}");
             assert_eq!(routed_keys.is_empty(), is_drained, "on n{observer}");
         }
@@ -129,6 +129,18 @@ fn returning_host_adopts_the_drain_of_its_replacement() -> TestResult {
 
 #[test]
 fn exiting_process_hands_over_writes_that_no_peer_has() -> TestResult {
+    check_unreplicated_writes(false)
+}
+
+/// K18
+#[test]
+#[should_panic(expected = "the original's stop is lost")]
+fn refused_start_hands_over_writes_that_no_peer_has() {
+    check_unreplicated_writes(true).unwrap();
+}
+
+/// Expects that the writes of a cut-off original reach all nodes. With `restarts_at_heal`, its agent ends before any has them.
+fn check_unreplicated_writes(restarts_at_heal: bool) -> TestResult {
     for seed in 0..24 {
         let simulation =
             &mut Simulation::new(&FleetOptions::new(seed, Topology::new(&[("nrt", 2), ("syd", 2), ("nrt", 1)])));
@@ -150,7 +162,7 @@ fn exiting_process_hands_over_writes_that_no_peer_has() -> TestResult {
         simulation.stop_instance(ORIGINAL, 0)?;
         simulation.commit_write(ORIGINAL, ClientWrite::set_state(2..1500, State::Draining))?;
         simulation.apply_action(Action::RemoveLinkFault(0))?;
-        if seed % 2 == 0 {
+        if restarts_at_heal {
             simulation.restart_agent(ORIGINAL, DiskState::Current)?;
         }
         simulation.run_for(seconds(40.0))?;
@@ -158,7 +170,9 @@ fn exiting_process_hands_over_writes_that_no_peer_has() -> TestResult {
         let [(ORIGINAL, message)] = simulation.get_fence_messages() else { panic!("seed {seed}: no exit") };
         assert!(!message.contains("not confirmed"), "seed {seed}: {message}");
         for observer in simulation.list_running_hosts() {
-            assert_eq!(simulation.get_routed_keys(observer, ORIGINAL), [1], "seed {seed}, n{observer}");
+            let routed_keys = simulation.get_routed_keys(observer, ORIGINAL);
+            assert!(!routed_keys.contains(&0), "seed {seed}, n{observer}: the original's stop is lost");
+            assert_eq!(routed_keys, [1], "seed {seed}, n{observer}");
             assert_eq!(simulation.get_held_keys(observer, ORIGINAL).len(), 1500, "seed {seed}, n{observer}");
         }
     }
