@@ -58,3 +58,5 @@ that it had them before: for example, if the member died across a cut less than 
 **Tests.** In the simulator's `stored_removals.rs`: `removal_on_the_other_side_of_a_cut_purges_no_later_write`, `outdated_removal_does_not_replace_an_owner_that_has_resumed`,
 `removal_covers_earlier_writes_and_records_that_a_cut_has_hidden`, `running_backup_unroutes_its_rows_when_it_learns_of_a_removal`, and for the seed
 `peers_keep_their_copies_if_the_owner_has_returned_with_its_rows`.
+
+The rule by age [was later deleted](k340-removal-purges-by-age.md).

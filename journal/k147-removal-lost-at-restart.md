@@ -22,3 +22,5 @@ host's monotonic clock. A table that is older than the removal is covered. That 
 
 **What still remains.** No monotonic clock spans a reboot, so no disk keeps the age. If all agents restart again before the peer returns, its copy may be later than the removal, and stays.
 `removal_by_a_node_without_a_copy_survives_a_second_reboot_of_all_nodes` is expected to fail.
+
+**The second fix is undone,** since [ages lost acknowledged writes](k340-removal-purges-by-age.md). Its script and test are expected to fail again.

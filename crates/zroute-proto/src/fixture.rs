@@ -81,7 +81,7 @@ pub(crate) fn create_entry(node: &str, region: &str, sequence: u64) -> MapEntry 
         mutes: None,
         links: Vec::new(),
     };
-    MapEntry { record, removal: None, removal_age_ms: None, death: None }
+    MapEntry { record, removal: None, death: None }
 }
 
 /// Returns the upsert of one running row.

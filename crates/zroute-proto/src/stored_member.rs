@@ -27,7 +27,6 @@ impl StoredMember {
         MapEntry {
             record: LinkRecord { sequence, ..LinkRecord::clone(&self.record) },
             removal: self.removal,
-            removal_age_ms: None,
             death: Some(ReportedDeath { dead_for_ms: 0, is_unverified: false }),
         }
     }

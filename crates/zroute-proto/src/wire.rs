@@ -108,8 +108,6 @@ pub struct MapEntry {
     pub record: LinkRecord,
     /// The last removal of the node's name. It merges independently of `record`.
     pub removal: Option<Removal>,
-    /// Time since the operator made that removal, or `None` if only a disk has kept it.
-    pub removal_age_ms: Option<u64>,
     /// `None` if the sender counts the node as alive.
     pub death: Option<ReportedDeath>,
 }

@@ -84,8 +84,7 @@ fn announce_owner(owner: usize) -> [Bytes; 2] {
         mutes: None,
         links: Default::default(),
     };
-    let (owner, entry) =
-        (NodeId::from_name(&record.node), MapEntry { record, removal: None, removal_age_ms: None, death: None });
+    let (owner, entry) = (NodeId::from_name(&record.node), MapEntry { record, removal: None, death: None });
     let head = Head { owner, coverage: Coverage { epoch: EPOCH, ..Coverage::default() }, digest: 0 };
     let epoch = Epoch { start: EPOCH, ..Epoch::default() };
     [Notice::Record { origin: owner, entry }.encode(), Notice::EpochOpened { head, epoch }.encode()]

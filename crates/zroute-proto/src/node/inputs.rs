@@ -369,7 +369,7 @@ impl Node {
                 stored_fleet,
                 removal,
             } => {
-                removal.into_iter().for_each(|removal| self.handle_own_removal(*removal, None));
+                removal.into_iter().for_each(|removal| self.handle_own_removal(*removal));
                 if let Some(stored_fleet) = stored_fleet {
                     self.with_lifecycle(|lifecycle, cx| lifecycle.observe_stored_fleet(cx, source, stored_fleet));
                 }

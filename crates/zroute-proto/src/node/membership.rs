@@ -192,7 +192,7 @@ impl Node {
                 Ok(false)
             }
             EntryKind::Removal(index) => {
-                self.topology.merge_removal(&mut self.env, index, entry.removal, entry.removal_age_ms);
+                self.topology.merge_removal(&mut self.env, index, entry.removal);
                 self.extend_retention(&entry);
                 self.apply_removal(index);
                 Ok(true)
@@ -237,7 +237,7 @@ impl Node {
     }
 
     fn update_member(&mut self, index: OwnerIndex, entry: MapEntry) {
-        let has_new_removal = self.topology.merge_removal(&mut self.env, index, entry.removal, entry.removal_age_ms);
+        let has_new_removal = self.topology.merge_removal(&mut self.env, index, entry.removal);
         self.revise_death(index, &entry);
         if self.topology.replace_entry(&mut self.env, index, entry) {
             self.with_sync(|sync, cx| sync.retry_confirmation(cx, index));
@@ -284,7 +284,7 @@ impl Node {
             return Ok(false);
         }
         let (region, index) = self.allocate_for_entry(&entry, Self::allocate_owner)?;
-        let MapEntry { record, removal, removal_age_ms, death } = entry;
+        let MapEntry { record, removal, death } = entry;
         self.replicas.add_owner(&mut self.env, index, region, &record);
         let is_unverified = death.is_some_and(|death| death.is_unverified);
         self.detector.add_member(index, Death { as_of: self.env.now, dead_for }, is_unverified);
@@ -293,7 +293,7 @@ impl Node {
             self.detector.presume_alive(self.env.now, index);
         }
         self.topology.add_member(index, region, record);
-        self.topology.merge_removal(&mut self.env, index, removal, removal_age_ms);
+        self.topology.merge_removal(&mut self.env, index, removal);
         self.topology.schedule_update(&mut self.env);
         Ok(true)
     }
@@ -301,7 +301,7 @@ impl Node {
     fn handle_own_entry(&mut self, entry: &MapEntry) {
         self.with_lifecycle(|lifecycle, cx| lifecycle.observe_own_entry(cx, entry));
         if let Some(removal) = entry.removal {
-            self.handle_own_removal(removal, entry.removal_age_ms);
+            self.handle_own_removal(removal);
             if removal.is_active() {
                 self.with_writer(|writer, cx| writer.supersede_removed_drain(cx, entry.record.drain));
             }

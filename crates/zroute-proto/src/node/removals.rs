@@ -1,4 +1,4 @@
-//! Applies [`Removal`]s. One covers the copies that were complete when the operator made it, and purges no other.
+//! Applies [`Removal`]s. One purges only the copies whose versions it names, since no clock proves that a copy is older.
 
 use zroute_table::OwnerIndex;
 
@@ -13,7 +13,7 @@ impl Node {
     pub(super) fn issue_removal(&mut self, index: OwnerIndex) {
         let held = self.replicas[index].get_recoverable_coverage();
         let removal = Removal::create_next(self.topology[index].removal).extend_to(&held);
-        self.topology.merge_removal(&mut self.env, index, Some(removal), Some(0));
+        self.topology.merge_removal(&mut self.env, index, Some(removal));
         self.flood_entry(index);
     }
 
@@ -26,15 +26,14 @@ impl Node {
             return;
         }
         let held = self.replicas[index].get_recoverable_coverage();
-        self.topology.observe_copy(self.env.now, index, held.get_end());
         let member = &self.topology[index];
         let Some(removal) = member.removal.filter(|removal| removal.state != RemovalState::Revoked) else { return };
-        let is_covered = held.get_end() <= removal.coverage_end || member.is_copy_older_than_removal();
+        let is_covered = held.get_end() <= removal.coverage_end;
         let revised = match is_covered {
             true => removal.extend_to(&held),
             false => Removal { state: removal.state.max(RemovalState::Revoked), ..removal },
         };
-        if self.topology.revise_removal(&mut self.env, index, revised) && self.get_state().is_joined() {
+        if self.topology.merge_removal(&mut self.env, index, Some(revised)) && self.get_state().is_joined() {
             self.flood_entry(index);
         }
         if is_covered && removal.state == RemovalState::Replaced && held.epoch != 0 {
@@ -48,21 +47,21 @@ impl Node {
         }
     }
 
-    /// Merges a `removal` of this node's name that was made `age_ms` ago, and ends it if it is active.
-    pub(super) fn handle_own_removal(&mut self, removal: Removal, age_ms: Option<u64>) {
+    /// Merges a `removal` of this node's name, and ends it if it is active.
+    pub(super) fn handle_own_removal(&mut self, removal: Removal) {
         let index = self.env.own_index;
-        let is_new = self.topology.merge_removal(&mut self.env, index, Some(removal), age_ms);
+        let is_new = self.topology.merge_removal(&mut self.env, index, Some(removal));
         self.with_writer(|writer, cx| writer.observe_removal(cx, removal, is_new));
         if is_new && removal.state != RemovalState::Revoked {
             let ended = removal.end_by_owner(&self.replicas[index].replica.get_coverage());
-            if self.topology.revise_removal(&mut self.env, index, ended) {
+            if self.topology.merge_removal(&mut self.env, index, Some(ended)) {
                 self.with_topology(Topology::invalidate_own_record);
             }
         }
     }
 
     fn flood_entry(&mut self, index: OwnerIndex) {
-        let entry = self.topology[index].to_map_entry(self.env.now, self.detector.report_death(self.env.now, index));
+        let entry = self.topology[index].to_map_entry(self.detector.report_death(self.env.now, index));
         self.flood_notice(&Notice::Record { origin: self.env.id, entry }, self.env.id, None);
     }
 }

@@ -79,10 +79,8 @@ impl Node {
             rejection_limiters: BTreeMap::new(),
             env,
         };
-        for RestoredMember { index, record, death, table_age } in restored_members {
+        for RestoredMember { index, record, death } in restored_members {
             node.topology.add_member(index, node.replicas[index].region, record);
-            let coverage_end = node.replicas[index].get_recoverable_coverage().get_end();
-            node.topology.restore_copy(node.env.now, index, coverage_end, table_age);
             node.detector.add_member(index, death, node.replicas[index].liveness == Liveness::Unverified);
         }
         node.dispatch_events();

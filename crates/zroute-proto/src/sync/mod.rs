@@ -81,7 +81,7 @@ impl Context<'_> {
     }
 
     fn create_map_entry(&self, index: OwnerIndex) -> MapEntry {
-        self.topology[index].to_map_entry(self.env.now, self.detector.report_death(self.env.now, index))
+        self.topology[index].to_map_entry(self.detector.report_death(self.env.now, index))
     }
 }
 

@@ -5,12 +5,10 @@ use std::sync::Arc;
 
 use zroute_table::{OwnerIndex, RegionIndex};
 
-use super::removals::{ObservedCopy, SignedTime};
 use crate::data::label::NodeId;
 use crate::data::removal::Removal;
 use crate::encoding::HashMap;
 use crate::owner_map::OwnerMap;
-use crate::timers::Time;
 use crate::wire::{LinkRecord, MapEntry, ReportedDeath};
 
 /// Records with more links than this share a budget.
@@ -22,18 +20,14 @@ pub(crate) struct Member {
     pub index: OwnerIndex,
     pub region: RegionIndex,
     pub removal: Option<Removal>,
-    /// When the operator made `removal`, if that is known.
-    pub(super) removal_time: Option<SignedTime>,
-    pub(super) observed_copy: Option<ObservedCopy>,
     pub record: Arc<LinkRecord>,
     /// Equals `record.sequence`. Anti-entropy hashes it for all members, and each record would cost a cache miss.
     pub sequence: u64,
 }
 
 impl Member {
-    pub(crate) fn to_map_entry(&self, now: Time, death: Option<ReportedDeath>) -> MapEntry {
-        let removal_age_ms = self.removal_time.map(|time| time.get_age_ms(now));
-        MapEntry { record: LinkRecord::clone(&self.record), removal: self.removal, removal_age_ms, death }
+    pub(crate) fn to_map_entry(&self, death: Option<ReportedDeath>) -> MapEntry {
+        MapEntry { record: LinkRecord::clone(&self.record), removal: self.removal, death }
     }
 }
 

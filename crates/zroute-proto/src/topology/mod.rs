@@ -142,8 +142,6 @@ impl Topology {
             index,
             region,
             removal: self.peering.unlisted_members.remove(&id).and_then(|stored| stored.removal),
-            removal_time: None,
-            observed_copy: None,
             sequence: record.sequence,
             record,
         });

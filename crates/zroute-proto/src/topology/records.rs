@@ -206,7 +206,7 @@ impl Topology {
         self.members.replace_record(cx.env.own_index, record.into());
         cx.env.counters.issued_records += 1;
         self.schedule_update(cx.env);
-        Some(Notice::Record { origin: cx.env.id, entry: self.members[cx.env.own_index].to_map_entry(cx.env.now, None) })
+        Some(Notice::Record { origin: cx.env.id, entry: self.members[cx.env.own_index].to_map_entry(None) })
     }
 
     /// Validates an entry from a peer, and charges its member's budget if it is new.

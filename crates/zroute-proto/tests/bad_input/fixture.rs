@@ -64,7 +64,7 @@ pub(crate) fn create_entry(node: &str, sequence: u64, neighbors: impl Iterator<I
         mutes: None,
         links,
     };
-    MapEntry { record, removal: None, removal_age_ms: None, death: None }
+    MapEntry { record, removal: None, death: None }
 }
 
 pub(crate) fn create_header(owner: usize, offset: u64, change_count: usize) -> TransactionHeader {

@@ -194,7 +194,7 @@ impl<'a> Generator<'a> {
         let removal = self.draw_removal();
         let death =
             self.draw::<bool>().then(|| ReportedDeath { dead_for_ms: self.draw_number(), is_unverified: self.draw() });
-        MapEntry { record, removal, removal_age_ms: self.draw::<bool>().then(|| self.draw_number()), death }
+        MapEntry { record, removal, death }
     }
 
     fn draw_removal(&mut self) -> Option<Removal> {

@@ -1,13 +1,12 @@
 //! The start from the previous process's table. Its content is validated like a peer's input.
 
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
-use std::time::Duration;
 
 use zroute_table::{OwnerIndex, OwnerInfo, OwnerVisibility, RegionIndex, Writer};
 
 use super::journal::SavedReplica;
 use super::own_transactions::complete_own_transactions;
-use super::{FORMAT_VERSION, NodeState, RUN_TIME_INTERVAL, SavedOwner, decode_state, encode_padded_state, load_owner};
+use super::{FORMAT_VERSION, NodeState, SavedOwner, decode_state, encode_padded_state, load_owner};
 use crate::config::{Config, StartError};
 use crate::data::archive::Archive;
 use crate::data::change::Change;
@@ -126,8 +125,6 @@ pub(crate) struct RestoredMember {
     pub index: OwnerIndex,
     pub record: LinkRecord,
     pub death: Death,
-    /// A lower bound on the time since the previous process last changed the table.
-    pub table_age: Duration,
 }
 
 impl ReplicaStore {
@@ -273,7 +270,6 @@ impl ReplicaStore {
             self.commit_rows(env, index);
         }
         self.update_visibility(env, index);
-        let table_age = self.saved_state.host_start_time.saturating_sub(node_state.run_time + RUN_TIME_INTERVAL);
-        Some(RestoredMember { index, record, death: Death { as_of: env.now, dead_for }, table_age })
+        Some(RestoredMember { index, record, death: Death { as_of: env.now, dead_for } })
     }
 }
