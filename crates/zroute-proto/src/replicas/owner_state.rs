@@ -91,7 +91,7 @@ pub(crate) struct OwnerState {
     /// The boot ID in the last link record that the owner has issued. `None` for this node.
     pub(super) record_boot_id: Option<u64>,
     /// The epoch whose rows were still routed or last known when the link record named another boot. That record may be
-    /// of an earlier process whose clock was ahead.
+    /// of an earlier process whose clock was ahead. It is kept, also across a restart, until the rows are routed again.
     pub(super) unverified_reboot_epoch: Option<u64>,
     /// The owner has confirmed the replica, and this node has not restarted, paused for long or been isolated since.
     pub is_witnessed: bool,

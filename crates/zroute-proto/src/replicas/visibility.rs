@@ -117,9 +117,7 @@ impl OwnerState {
 
     pub(super) fn set_record_boot_id(&mut self, boot_id: Option<u64>) {
         self.record_boot_id = boot_id;
-        if !self.predates_reboot() {
-            self.unverified_reboot_epoch = None;
-        } else if self.visibility.routes != OwnerVisibility::Hidden {
+        if self.predates_reboot() && self.visibility.routes != OwnerVisibility::Hidden {
             self.unverified_reboot_epoch = Some(self.replica.epoch.start);
         }
     }
@@ -221,6 +219,7 @@ impl ReplicaStore {
     }
 
     fn publish_visibility(&mut self, env: &mut Environment, index: OwnerIndex, visibility: Visibility) {
+        self.members[index].unverified_reboot_epoch.take_if(|_| visibility.is_routable());
         let previous = std::mem::replace(&mut self.members[index].visibility, visibility);
         if previous == visibility {
             return;
