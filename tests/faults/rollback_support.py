@@ -35,7 +35,7 @@ def downgrade_log(node: Node) -> None:
     _, *arguments = find_command("runuser ").split(" -- ")[1].split()
     values = {"/var/lib/zroute": node.data_directory, "0.2.0": "0.2.0" if IS_PREVIOUS else "0.1.0"}
     command = [BIN_DIRECTORY / "zroute", *(values.get(argument, argument) for argument in arguments)]
-    result = subprocess.run(command, capture_output=True, text=True)
+    result = subprocess.run([*node.command_prefix, *command], capture_output=True, text=True)
     if result.returncode != 0:
         report_result(True, f"on {node.name}, {command} failed: {result.stdout}{result.stderr}")
 

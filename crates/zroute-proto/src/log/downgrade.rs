@@ -31,6 +31,8 @@ pub struct DowngradedLog {
     pub row_count: usize,
     /// The running rows that it has as stopped, because the format cannot express why they are unroutable.
     pub stopped_ids: Vec<String>,
+    /// The position of the invalid tail that it lacks.
+    pub invalid_tail_offset: Option<usize>,
 }
 
 /// Returns the health bytes that `format` can store, and whether they keep the row's verdict.
@@ -43,8 +45,15 @@ fn convert_health(health: &[u8], format: EarlierFormat) -> (Vec<u8>, bool) {
     (converted, HealthVerdict::decode(health) == HealthVerdict::Healthy)
 }
 
-/// Returns a log of `format` with the rows, versions, epoch and drain of `source`. A damaged log is an error.
-pub fn downgrade_log(mut source: impl LogSource, format: EarlierFormat) -> Result<DowngradedLog, LogError> {
+/// Returns a log of `format` with the rows, versions, epoch and drain of `source`.
+///
+/// Damage is an error, unless a power loss explains it: an invalid tail in a log from before the boot `boot_id`. Within
+/// one boot, such a tail has acknowledged writes, which the agent can recover from its table.
+pub fn downgrade_log(
+    mut source: impl LogSource,
+    format: EarlierFormat,
+    boot_id: u64,
+) -> Result<DowngradedLog, LogError> {
     let mut latest_changes = BTreeMap::<String, (u64, Vec<u8>)>::new();
     let LogSummary { checkpoint, damage } = read_log(&mut source, &mut |version, change| {
         let latest = latest_changes.entry(change.id.to_owned()).or_default();
@@ -52,8 +61,12 @@ pub fn downgrade_log(mut source: impl LogSource, format: EarlierFormat) -> Resul
             *latest = (version, encode_into(Vec::new(), &change));
         }
     })?;
-    let (Some(checkpoint), Damage::None | Damage::TornTail) = (checkpoint, damage) else {
-        return Err(LogError::Read(format!("it is damaged ({damage:?}); let the agent recover its rows first")));
+    let (checkpoint, invalid_tail_offset) = match (checkpoint, damage) {
+        (Some(checkpoint), Damage::None | Damage::TornTail) => (checkpoint, None),
+        (Some(checkpoint), Damage::InvalidTail { offset }) if checkpoint.snapshot.epoch.boot_id != boot_id => {
+            (checkpoint, Some(offset))
+        }
+        _ => return Err(LogError::Read(format!("it is damaged ({damage:?}); let the agent recover its rows first"))),
     };
     let Checkpoint { node, snapshot, delete_bounds, drain } = checkpoint;
     let mut changes = Vec::from_iter(latest_changes.into_values());
@@ -83,7 +96,7 @@ pub fn downgrade_log(mut source: impl LogSource, format: EarlierFormat) -> Resul
     let checkpoint = encode_into(Vec::new(), &Checkpoint { node, snapshot, delete_bounds: tombstone_floor, drain });
     let mut pieces = vec![encode_file_header(format as u32)];
     append_frame(&mut pieces, vec![append_block(Vec::new(), &checkpoint).into()]);
-    Ok(DowngradedLog { content: pieces.concat(), row_count, stopped_ids })
+    Ok(DowngradedLog { content: pieces.concat(), row_count, stopped_ids, invalid_tail_offset })
 }
 
 #[cfg(test)]
@@ -129,7 +142,7 @@ mod tests {
     fn downgrade_keeps_the_epoch_and_the_drain_and_routes_no_further_row() {
         let formats = [(EarlierFormat::Version1, &["expired", "doubt"][..]), (EarlierFormat::Version2, &["doubt"])];
         for (format, stopped_ids) in formats {
-            let downgraded = downgrade_log(Cursor::new(create_log()), format).unwrap();
+            let downgraded = downgrade_log(Cursor::new(create_log()), format, EPOCH.boot_id).unwrap();
             assert_eq!(downgraded.stopped_ids, stopped_ids);
             let mut rows = Vec::new();
             let summary = read_log(&mut Cursor::new(downgraded.content), &mut |version, change| {
@@ -147,6 +160,15 @@ mod tests {
     #[test]
     fn damaged_log_is_not_downgraded() {
         let log = [create_log(), vec![1; 100]].concat();
-        assert!(downgrade_log(Cursor::new(log), EarlierFormat::Version2).is_err());
+        assert!(downgrade_log(Cursor::new(log), EarlierFormat::Version2, EPOCH.boot_id).is_err());
+    }
+
+    #[test]
+    fn invalid_tail_is_the_only_damage_that_is_dropped_after_a_reboot() {
+        let downgrade = |log| downgrade_log(Cursor::new(log), EarlierFormat::Version2, EPOCH.boot_id + 1);
+        let downgraded = downgrade([create_log(), vec![0; 120]].concat()).unwrap();
+        assert_eq!(downgraded.content, downgrade(create_log()).unwrap().content);
+        assert_eq!(downgraded.invalid_tail_offset, Some(create_log().len()));
+        assert!(downgrade([create_log(), vec![0; 120], create_log()].concat()).is_err());
     }
 }

@@ -9,6 +9,8 @@ use anyhow::{Context, ensure};
 use zroute_proto::log::{DowngradedLog, EarlierFormat, downgrade_log};
 
 use super::data_directory::{LOCK_FILE, LOG_FILE, StagedFile, lock_file};
+use super::log_file::{add_content_extension, retain_file};
+use super::startup::read_boot_id;
 
 /// Atomically converts the log in `data_directory` to `format`. The directory's lock excludes a running agent.
 pub(crate) fn downgrade_log_file(data_directory: &Path, format: EarlierFormat) -> anyhow::Result<DowngradedLog> {
@@ -21,7 +23,10 @@ pub(crate) fn downgrade_log_file(data_directory: &Path, format: EarlierFormat) -
         metadata.uid()
     );
     let _lock = lock_file(&data_directory.join(LOCK_FILE))?;
-    let downgraded = downgrade_log(File::open(&path).context(LOG_FILE)?, format)?;
+    let downgraded = downgrade_log(File::open(&path).context(LOG_FILE)?, format, read_boot_id(None)?)?;
+    if downgraded.invalid_tail_offset.is_some() {
+        retain_file(&path, &add_content_extension(&path, "corrupt")).context("cannot keep the damaged log")?;
+    }
     let mut staged = StagedFile::create(&path)?;
     staged.file.set_permissions(metadata.permissions())?;
     staged.file.write_all(&downgraded.content)?;

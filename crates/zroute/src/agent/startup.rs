@@ -79,7 +79,8 @@ impl PreparedAgent {
         })?;
         let table_path =
             std::path::absolute(settings.table_path.clone().unwrap_or(directory.get_default_table_path()))?;
-        let (config, boot_id) = (create_config(settings, &transport, &directory), read_boot_id(settings)?);
+        let (config, boot_id) =
+            (create_config(settings, &transport, &directory), read_boot_id(settings.boot_id.as_deref())?);
         let frontend_sockets = FrontendSockets::acquire(settings, sockets)?;
         let open_trace = |path| Trace::open(path).map(Arc::new).with_context(|| format!("trace-file {path:?}"));
         let trace = settings.trace_file.as_deref().map(open_trace).transpose()?;
@@ -291,10 +292,10 @@ fn create_config(settings: &Settings, transport: &Transport, directory: &DataDir
     config
 }
 
-/// Returns the hash of the kernel's boot ID.
-fn read_boot_id(settings: &Settings) -> anyhow::Result<u64> {
-    let boot_id = match &settings.boot_id {
-        Some(boot_id) => boot_id.clone(),
+/// Returns the hash of the kernel's boot ID, or of `configured_boot_id`.
+pub(super) fn read_boot_id(configured_boot_id: Option<&str>) -> anyhow::Result<u64> {
+    let boot_id = match configured_boot_id {
+        Some(boot_id) => boot_id.to_owned(),
         None => fs::read_to_string(BOOT_ID_PATH).with_context(|| format!("cannot read {BOOT_ID_PATH}"))?,
     };
     Ok(xxhash_rust::xxh3::xxh3_64(boot_id.trim().as_bytes()))

@@ -36,6 +36,12 @@ pub(super) fn downgrade_log(arguments: DowngradeArguments) -> Result<Outcome, Er
     let log = downgrade_log_file(&data_directory, format)
         .map_err(|error| Error::Invalid(format!("data directory {data_directory:?}: {error:#}")))?;
     let mut output = Output::new(false);
+    if let Some(offset) = log.invalid_tail_offset {
+        output.print_line(format_args!(
+            "Dropped the invalid bytes from offset {offset} on, and kept the original as rows.log.corrupt-HASH. Unless \
+             the host has lost power, write its instances again."
+        ))?;
+    }
     for id in &log.stopped_ids {
         output.print_line(format_args!("Stopped {id}, which was not routable."))?;
     }
