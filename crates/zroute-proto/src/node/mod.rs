@@ -49,6 +49,7 @@ pub struct Node {
     writer: LocalWriter,
     lifecycle: Lifecycle,
     mutes: MuteState,
+    mute_recovery: mutes::MuteRecovery,
     /// Replaces all other components once the node is fenced.
     handover: Option<Handover>,
     rejection_limiters: BTreeMap<RejectionReason, MemberLimiters>,

@@ -1,8 +1,19 @@
 //! The mutes that the driver stores, and their recovery from the link record of an earlier process.
 
+use std::collections::BTreeMap;
+
 use super::Node;
 use crate::data::label::NodeId;
 use crate::wire::{MapEntry, MuteState, Phase, Removal};
+
+/// What a start needs to combine a predecessor's mutes with the requests that it has accepted before it learns of them.
+#[derive(Debug, Default)]
+pub(super) struct MuteRecovery {
+    /// The sequence of the latest mutes of an earlier process.
+    base_sequence: u64,
+    /// Whether each name that a client has muted or unmuted during the start is muted.
+    changes: BTreeMap<String, bool>,
+}
 
 impl Node {
     /// Returns the value of [`Self::set_mutes`], or a later one that the start has recovered from a peer.
@@ -12,6 +23,21 @@ impl Node {
 
     /// Applies [`Self::set_muted`] to each name that `mutes` adds or omits, and gives the peers a copy.
     pub fn set_mutes(&mut self, mutes: MuteState) {
+        self.mute_recovery.base_sequence = mutes.sequence;
+        self.replace_mutes(mutes);
+        self.dispatch_events();
+    }
+
+    /// Mutes or unmutes `node` after the driver has stored the result as `saved`. If the start has recovered other mutes
+    /// meanwhile, they stay, and the sequence exceeds that of `saved`.
+    pub fn apply_mute_change(&mut self, node: String, is_muted: bool, saved: &MuteState) {
+        let mut mutes = self.mutes.clone();
+        mutes.set_muted(&node, is_muted);
+        let min_sequence = saved.sequence.saturating_add(u64::from(mutes.nodes != saved.nodes));
+        mutes.sequence = mutes.sequence.saturating_add(1).max(min_sequence);
+        if self.get_state().get_phase() == Phase::Joining {
+            self.mute_recovery.changes.insert(node, is_muted);
+        }
         self.replace_mutes(mutes);
         self.dispatch_events();
     }
@@ -26,13 +52,22 @@ impl Node {
     }
 
     /// During a start, adopts the mutes of a peer's `entry` under this node's name if they are later than the disk's.
+    /// The changes that this start has accepted apply on top of them.
     pub(super) fn recover_mutes(&mut self, entry: &MapEntry) {
         if self.get_state().get_phase() == Phase::Joining
             && !entry.removal.is_some_and(Removal::is_active)
-            && let Some(mutes) = entry.record.mutes.as_deref().filter(|mutes| mutes.sequence > self.mutes.sequence)
+            && entry.record.incarnation != self.env.incarnation
+            && let Some(mutes) = entry.record.mutes.as_deref()
+            && mutes.sequence > self.mute_recovery.base_sequence
         {
             tracing::warn!(nodes = ?mutes.nodes, "recovered mutes that the disk lacked");
-            self.replace_mutes(mutes.clone());
+            self.mute_recovery.base_sequence = mutes.sequence;
+            let mut mutes = mutes.clone();
+            for (node, &is_muted) in &self.mute_recovery.changes {
+                mutes.set_muted(node, is_muted);
+                mutes.sequence = mutes.sequence.max(self.mutes.sequence).saturating_add(1);
+            }
+            self.replace_mutes(mutes);
         }
     }
 }

@@ -75,6 +75,7 @@ impl Node {
             writer,
             lifecycle,
             mutes: Default::default(),
+            mute_recovery: Default::default(),
             handover: None,
             rejection_limiters: BTreeMap::new(),
             env,

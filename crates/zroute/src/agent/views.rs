@@ -315,6 +315,10 @@ impl Driver {
         self.node.get_mutes().clone()
     }
 
+    pub(crate) fn apply_mute_change(&mut self, node: String, is_muted: bool, saved: &MuteState) {
+        self.node.apply_mute_change(node, is_muted, saved);
+    }
+
     pub(crate) fn set_mutes(&mut self, mutes: MuteState) {
         self.node.set_mutes(mutes);
     }

@@ -117,15 +117,11 @@ async fn change_mute(
 ) -> ApiResult<StatusCode> {
     let mut mutes = agent.protocol.run_query(|driver| driver.get_mutes()).await?;
     mutes.sequence = mutes.sequence.saturating_add(1).max(get_unix_time().as_micros() as u64);
-    if is_muted {
-        mutes.nodes.insert(node.clone());
-    } else {
-        mutes.nodes.remove(&node);
-    }
+    mutes.set_muted(&node, is_muted);
     save_mutes(agent.clone(), mutes.clone()).await?;
     *saved_sequence = mutes.sequence;
     tracing::info!(node, is_muted, "changed whether a member is muted");
-    agent.protocol.run_query(move |driver| driver.set_mutes(mutes)).await?;
+    agent.protocol.run_query(move |driver| driver.apply_mute_change(node, is_muted, &mutes)).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 
@@ -135,12 +131,21 @@ async fn save_mutes(agent: Arc<Agent>, mutes: MuteState) -> ApiResult<()> {
     })
 }
 
-/// Once the agent is ready, saves the mutes that its start has recovered from a peer. It retries while the disk fails.
+/// Once the agent is ready, saves the mutes that its start has recovered from a peer, and gives a sequence to those
+/// without one, so that the peers keep a copy. It retries while the disk fails.
 pub(crate) async fn save_recovered_mutes(api: Arc<ApiState>) {
     loop {
         if api.agent.is_ready() {
             let saved_sequence = api.mute_sequence.lock().await;
-            let Ok(mutes) = api.agent.protocol.run_query(|driver| driver.get_mutes()).await else { return };
+            let get_mutes = api.agent.protocol.run_query(|driver| {
+                let mut mutes = driver.get_mutes();
+                if mutes.sequence == 0 && !mutes.nodes.is_empty() {
+                    mutes.sequence = MuteState::FIRST_SEQUENCE;
+                    driver.set_mutes(mutes.clone());
+                }
+                mutes
+            });
+            let Ok(mutes) = get_mutes.await else { return };
             if mutes.sequence == *saved_sequence || save_mutes(api.agent.clone(), mutes).await.is_ok() {
                 return;
             }
