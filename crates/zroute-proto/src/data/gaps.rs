@@ -136,6 +136,16 @@ mod tests {
         assert!(!run_epochs(1000, 1000, GapKind::Unknown, GapKind::Unknown).contains(905_500));
     }
 
+    /// K324: the epochs of earlier releases start at any version, so 1 in 32 encodes a kind that is closed early.
+    #[test]
+    #[should_panic(expected = "the gap of a disk loss is closed")]
+    fn gap_of_an_earlier_release_outlasts_restarts_with_the_table() {
+        for remainder in 0..GAP_KIND_MODULUS {
+            let versions = run_epochs(100, 1000, GapKind::from_gap_end(remainder), GapKind::SameTable);
+            assert!(!versions.contains(LOST_VERSION), "the gap of a disk loss is closed");
+        }
+    }
+
     #[test]
     fn expired_gaps_are_closed_first() {
         let versions = run_epochs(1000, 1, GapKind::SameDisk, GapKind::SameDisk);

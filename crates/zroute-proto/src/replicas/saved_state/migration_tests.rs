@@ -66,14 +66,28 @@ fn released_table_is_resumed_whole_also_after_an_interrupted_migration() {
     }
 }
 
-#[test]
-fn migration_without_space_fails_and_continues_later() {
-    let file = copy_released_table();
-    let mut table = Writer::reopen(&file).unwrap();
+fn fail_migration_without_space(file: &tempfile::NamedTempFile) {
+    let mut table = Writer::reopen(file).unwrap();
     table.set_capacity_limit(Some(0));
     (0..1 << 18).rev().step_by(8).find(|&length| table.allocate_owner_archive(OwnerIndex(0), length).is_ok()).unwrap();
     migrate_saved_state(&mut table).unwrap_err();
-    drop(table);
+}
+
+/// K325: release 0.2.0 needs its record map in header word 17, where the conversion stores the writer format.
+#[test]
+#[should_panic(expected = "release 0.2.0 refuses the header")]
+fn failed_migration_keeps_the_header_of_the_release() {
+    let file = copy_released_table();
+    let read_record_map = || std::fs::read(&file).unwrap().as_chunks::<8>().0[17];
+    let expected = read_record_map();
+    fail_migration_without_space(&file);
+    assert_eq!(read_record_map(), expected, "release 0.2.0 refuses the header");
+}
+
+#[test]
+fn migration_without_space_fails_and_continues_later() {
+    let file = copy_released_table();
+    fail_migration_without_space(&file);
 
     let (mut table, expected) = (Writer::reopen(&file).unwrap(), migrate_released_table(0));
     migrate_saved_state(&mut table).unwrap();
