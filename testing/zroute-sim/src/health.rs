@@ -87,6 +87,8 @@ pub(crate) struct HostHealth {
     pub(crate) regions: BTreeSet<String>,
     /// The process has restarted without a table.
     pub(crate) has_lost_table: bool,
+    /// The host whose node name this one has taken.
+    pub(crate) original_host: Option<HostIndex>,
     /// When such a start was last unfinished while at most half of the hosts were connected to it.
     pub(crate) minority_start_end: Time,
     /// The seeds and stored contacts with which the process started.

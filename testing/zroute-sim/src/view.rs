@@ -120,6 +120,8 @@ pub(crate) struct NodeView {
     pub(crate) first_renewal_time: Time,
     pub(crate) last_renewal_time: Time,
     pub(crate) fresh_until: Time,
+    /// When the process lost its node name to another, and began its handover.
+    pub(crate) fenced_at: Option<Time>,
     pub(crate) digest: u64,
     /// Whether an app without a route gets a stale answer, and not a fresh empty one.
     pub(crate) is_incomplete: bool,

@@ -233,7 +233,7 @@ fn build_reply(env: &Environment, replicas: &ReplicaStore, request: &PageRequest
         }
         PageReply::Last(mut snapshot) => {
             replica.add_recent_deletes(store, &mut snapshot);
-            Payload::SnapshotAnswer(snapshot, 0)
+            Payload::SnapshotAnswer(snapshot, replicas[env.own_index].get_replica_age(env).as_millis() as u64)
         }
     }
 }

@@ -10,6 +10,11 @@ use crate::timers::{Time, Timer};
 use crate::wire::{OwnerHead, Payload};
 
 impl Node {
+    /// Returns whether another process keeps the node name, so that this one only hands over its rows and exits.
+    pub fn is_fenced(&self) -> bool {
+        self.handover.is_some()
+    }
+
     /// Leaves the fleet, and gives all further input from peers to a [`Handover`].
     pub(super) fn start_handover(&mut self, survivor_address: SocketAddr) {
         self.with_writer(|writer, cx| writer.discard_recovery_pages(cx));

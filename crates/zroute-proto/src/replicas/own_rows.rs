@@ -88,6 +88,9 @@ impl ReplicaStore {
         tombstone_floor: &mut Stamp,
         winners: &mut Winners,
     ) {
+        if !self.members[env.own_index].replica.versions.is_superset(&snapshot.versions) {
+            self.members[env.own_index].record_change(env.now);
+        }
         self.members[env.own_index].replica.recover(
             &mut self.store,
             snapshot,

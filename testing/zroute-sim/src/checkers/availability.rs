@@ -1,5 +1,6 @@
 //! P4, as far as virtual time can show it: once a node's table is fresh, it stays fresh whatever arrives, until the
-//! process is stopped or paused for long. The latency of a lookup needs real processes and is not simulated.
+//! process is stopped, paused for long or fenced. A fenced process must exit. The latency of a lookup needs real
+//! processes and is not simulated.
 
 use super::{CheckResult, Checker, Evidence, Promise};
 use crate::health::{ProcessState, STABILITY_WINDOW};
@@ -16,6 +17,12 @@ impl Checker for AvailabilityChecker {
         for (host, view) in evidence.views.iter().enumerate() {
             let health = &evidence.health.hosts[host];
             if health.state != ProcessState::Running || evidence.is_fresh(host) {
+                continue;
+            }
+            if let Some(fenced_at) = view.fenced_at {
+                if fenced_at.max(health.outage_end) <= evidence.now - STABILITY_WINDOW {
+                    return Err(format!("n{host} has not exited {STABILITY_WINDOW:?} after it lost its name"));
+                }
                 continue;
             }
             if view.is_ready && view.last_renewal_time > health.long_outage_end {

@@ -13,6 +13,7 @@ mod quarantine;
 mod stops;
 mod withdrawals;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 pub(crate) use self::convergence::{find_divergence, get_convergence_hold_time};
@@ -155,8 +156,14 @@ impl Evidence {
             return false;
         }
         let components = self.health.find_current_components(|other| !self.is_undiscoverable(other));
-        let connected_count = components.iter().filter(|other| other.is_some() && **other == components[host]).count();
-        2 * connected_count <= components.len() && !self.has_regional_quorum(host, &components)
+        // Two hosts with one node name are one member.
+        let count_members = |is_included: &dyn Fn(&HostIndex) -> bool| {
+            let hosts = (0..components.len()).filter(is_included);
+            BTreeSet::from_iter(hosts.map(|other| self.health.hosts[other].original_host.unwrap_or(other))).len()
+        };
+        let connected_count =
+            count_members(&|&other| components[other].is_some() && components[other] == components[host]);
+        2 * connected_count <= count_members(&|_| true) && !self.has_regional_quorum(host, &components)
     }
 
     /// Whether most other hosts of the region of `host` are in its component, and have followed its last process to the end.

@@ -133,6 +133,7 @@ impl Simulation {
         hosts[clone].config.node = hosts[original].config.node.clone();
         hosts[clone].disk.files = hosts[original].disk.files.clone();
         self.host_owners[clone] = original;
+        self.evidence.health.hosts[clone].original_host = Some(original);
         for host in [original, clone] {
             self.evidence.owners[host].is_duplicated = true;
         }

@@ -198,6 +198,7 @@ impl Simulation {
         }
         let view = &mut self.evidence.views[host];
         if let Some(process) = &self.fleet.hosts[host].process {
+            view.fenced_at = view.fenced_at.or(process.node.is_fenced().then_some(now));
             if std::mem::replace(&mut view.is_ready, process.is_ready) != process.is_ready {
                 view.mutation_count = None;
             }

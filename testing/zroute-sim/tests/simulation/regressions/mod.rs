@@ -10,6 +10,7 @@ mod delivery;
 mod first_tables;
 mod flooding;
 mod full_tables;
+mod handovers;
 mod heartbeat_ages;
 mod holders;
 mod inferred_deletes;

@@ -1,0 +1,76 @@
+//! A process that loses its node name hands its rows to the process that keeps the name.
+
+use zroute_sim::{Action, DiskState, FleetOptions, HostIndex, Simulation, Topology, Violation};
+use zroute_table::State;
+
+use crate::support::{Scenario, TestResult, seconds};
+
+const ORIGINAL: HostIndex = 1;
+const CLONE: HostIndex = 4;
+
+fn create_fleet(seed: u64) -> Simulation {
+    let mut simulation = Simulation::new(&FleetOptions::new(seed, Topology::new(&[("nrt", 5)])));
+    simulation.form_fleet(&[0, 1, 2, 3]).unwrap();
+    simulation
+}
+
+/// The original starts row 2 behind a cut. A replacement whose clock is 30 s behind then stops it, and keeps the name.
+///
+/// The original returns to `connected_hosts`. Returns the final state of the row.
+fn run_replacement_with_clock_behind(seed: u64, connected_hosts: &[HostIndex]) -> Result<State, Violation> {
+    let simulation = &mut create_fleet(seed);
+    simulation.run_for(seconds(60.0))?;
+    simulation.isolate_hosts(0, &[ORIGINAL])?;
+    let clone_address = simulation.get_config_mut(CLONE).advertise_address;
+    simulation.get_config_mut(ORIGINAL).seeds = vec![clone_address];
+    simulation.restart_agent(ORIGINAL, DiskState::Current)?;
+    simulation.run_for(seconds(15.0))?;
+    simulation.start_instance(ORIGINAL, 2)?;
+    simulation.run_for(seconds(2.0))?;
+    simulation.apply_action(Action::StepClock(CLONE, -30))?;
+    simulation.clone_host(ORIGINAL, CLONE);
+    simulation.apply_action(Action::Start(CLONE, DiskState::Empty))?;
+    simulation.wait_until(seconds(30.0), |simulation| simulation.is_fresh(CLONE))?;
+    simulation.stop_instance(CLONE, 2)?;
+    simulation.run_for(seconds(40.0))?;
+
+    let unreachable_hosts = simulation.get_topology().get_other_hosts(&[&[ORIGINAL], connected_hosts].concat());
+    simulation.cut_paths(1, &[ORIGINAL], &unreachable_hosts)?;
+    simulation.apply_action(Action::RemoveLinkFault(0))?;
+    simulation.run_for(seconds(30.0))?;
+    assert!(matches!(simulation.get_fence_messages(), [(ORIGINAL, _)]), "seed {seed}");
+    Ok(simulation.find_row(0, ORIGINAL, 2).expect("both processes have written the row").state)
+}
+
+#[test]
+fn earlier_write_of_the_exiting_process_loses_although_the_clock_of_the_survivor_is_behind() -> TestResult {
+    for seed in 0..8 {
+        assert_eq!(run_replacement_with_clock_behind(seed, &[CLONE])?, State::Stopped, "seed {seed}");
+    }
+    Ok(())
+}
+
+/// K15: a peer that has just fetched the write reports too low an age.
+#[test]
+#[should_panic(expected = "the earlier write has won")]
+fn earlier_write_loses_although_a_peer_fetches_it_before_the_survivor() {
+    for seed in 0..32 {
+        let state = run_replacement_with_clock_behind(seed, &[0, 2, 3, CLONE]).unwrap();
+        assert_eq!(state, State::Stopped, "the earlier write has won with seed {seed}");
+    }
+}
+
+#[test]
+fn refused_process_exits_while_the_survivor_waits_for_a_quorum() -> TestResult {
+    let simulation = &mut create_fleet(0);
+    simulation.apply_action(Action::CloneHost(ORIGINAL, CLONE))?;
+    simulation.run_for(seconds(20.0))?;
+    // The survivor reaches 2 of 4 members, and 1 of its 3 regional peers.
+    simulation.apply_to_hosts(&[2, 3], Action::Kill)?;
+    simulation.restart_agent(ORIGINAL, DiskState::Empty)?;
+    simulation.apply_action(Action::Start(CLONE, DiskState::Current))?;
+    simulation.run_for(seconds(30.0))?;
+    assert!(!simulation.is_fresh(ORIGINAL));
+    assert!(matches!(simulation.get_fence_messages(), [(CLONE, _)]), "the clone still runs");
+    Ok(())
+}
