@@ -90,6 +90,8 @@ pub(crate) struct OwnerState {
     pub(super) readiness: Readiness,
     /// The boot ID in the last link record that the owner has issued. `None` for this node.
     pub(super) record_boot_id: Option<u64>,
+    /// The replica had that boot when the record arrived. An epoch of another boot is then later than the record.
+    pub(super) has_held_record_boot: bool,
     /// The epoch whose rows were still routed or last known when the link record named another boot. That record may be
     /// of an earlier process whose clock was ahead. It is kept, also across a restart, until the rows are routed again.
     pub(super) unverified_reboot_epoch: Option<u64>,
@@ -136,6 +138,7 @@ impl OwnerState {
             is_established: false,
             readiness: Readiness::Ready,
             record_boot_id: None,
+            has_held_record_boot: false,
             unverified_reboot_epoch: None,
             is_witnessed: false,
             is_awaited: false,

@@ -116,6 +116,7 @@ impl OwnerState {
     }
 
     pub(super) fn set_record_boot_id(&mut self, boot_id: Option<u64>) {
+        self.has_held_record_boot = self.replica.epoch.start != 0 && boot_id == Some(self.replica.epoch.boot_id);
         self.record_boot_id = boot_id;
         if self.predates_reboot() && self.visibility.routes != OwnerVisibility::Hidden {
             self.unverified_reboot_epoch = Some(self.replica.epoch.start);
@@ -126,7 +127,7 @@ impl OwnerState {
     /// that start is overdue.
     fn has_verified_reboot(&self) -> bool {
         let is_unverified = self.unverified_reboot_epoch == Some(self.replica.epoch.start);
-        self.predates_reboot() && (!is_unverified || self.readiness == Readiness::Overdue)
+        self.predates_reboot() && !self.has_held_record_boot && (!is_unverified || self.readiness == Readiness::Overdue)
     }
 
     /// Returns whether none of the rows may be routed, not even as last known.

@@ -74,3 +74,29 @@ fn refused_process_exits_while_the_survivor_waits_for_a_quorum() -> TestResult {
     assert!(matches!(simulation.get_fence_messages(), [(CLONE, _)]), "the clone still runs");
     Ok(())
 }
+
+/// K291: the owner's queries go to a name, and reach only the process that lacks its lost write.
+#[test]
+#[should_panic(expected = "is fresh without")]
+fn owner_recovers_a_write_that_only_one_of_two_namesakes_holds() {
+    const OWNER: HostIndex = 1;
+    const PEER: HostIndex = 0;
+    const PEER_CLONE: HostIndex = 2;
+    for seed in 0..32 {
+        let simulation = &mut Simulation::new(&FleetOptions::new(seed, Topology::new(&[("dfw", 3)])));
+        simulation.form_fleet(&[PEER, OWNER]).unwrap();
+        let owner_address = simulation.get_config_mut(OWNER).advertise_address;
+        simulation.get_config_mut(PEER_CLONE).seeds = vec![owner_address];
+        let replacement = [Action::CloneHost(PEER, PEER_CLONE), Action::Pause(PEER), Action::BackUpDisk(OWNER)];
+        for action in replacement.into_iter().chain([Action::Start(PEER_CLONE, DiskState::Current)]) {
+            simulation.apply_action(action).unwrap();
+        }
+        simulation.run_for(seconds(30.0)).unwrap();
+        simulation.stop_instance(OWNER, 0).unwrap();
+        simulation.run_for(seconds(1.0)).unwrap();
+        for action in [Action::Kill(OWNER), Action::Resume(PEER), Action::Start(OWNER, DiskState::Old)] {
+            simulation.apply_action(action).unwrap();
+        }
+        simulation.run_for(seconds(15.0)).unwrap();
+    }
+}

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use zroute_proto::{Check, CheckTask, Health};
-use zroute_sim::{Action, ClientWrite, DiskState, HostIndex, Simulation};
+use zroute_sim::{Action, ClientWrite, DiskState, FleetOptions, HostIndex, Simulation, Topology};
 
 use crate::support::{INITIAL_KEYS, Scenario, TestResult, run_scenario, seconds};
 
@@ -170,4 +170,38 @@ fn running_instances_stay_routed_however_long_a_start_takes() {
         Ok(())
     })
     .unwrap();
+}
+
+/// The witness has the link record of a start in one boot, and then fetches an epoch of the next boot.
+#[test]
+fn epoch_of_a_later_boot_than_the_link_record_causes_no_fresh_empty_answer() {
+    const WITNESS: HostIndex = 2;
+    let mut options = FleetOptions::new(1, Topology::new(&[("nrt", 1), ("syd", 1), ("ams", 3)]));
+    options.forbids_masking = false;
+    let simulation = &mut Simulation::new(&options);
+    simulation.form_fleet(&simulation.list_hosts()).unwrap();
+    let start = Action::Start(OWNER, DiskState::Current);
+    simulation.isolate_hosts(0, &[OWNER, WITNESS]).unwrap();
+    // The start has no quorum, so no epoch is as high as its link record.
+    for action in [Action::StepClock(OWNER, 86_400), Action::Kill(OWNER), Action::DeleteTable(OWNER), start.clone()] {
+        simulation.apply_action(action).unwrap();
+    }
+    simulation.run_for(seconds(2.0)).unwrap();
+    let correction =
+        [Action::Pause(WITNESS), Action::Reboot(OWNER), Action::StepClock(OWNER, -86_400), Action::RemoveLinkFault(0)];
+    correction.into_iter().chain([start]).for_each(|action| simulation.apply_action(action).unwrap());
+    simulation.wait_until(seconds(30.0), |simulation| simulation.is_fresh(OWNER)).unwrap();
+    simulation.start_instance(OWNER, 2).unwrap();
+    simulation.run_for(seconds(1.0)).unwrap();
+    // The owner cannot supersede the record while it is paused.
+    simulation.apply_action(Action::Pause(OWNER)).unwrap();
+    simulation.apply_action(Action::Resume(WITNESS)).unwrap();
+    simulation.run_for(seconds(0.5)).unwrap();
+    simulation.wait_until(seconds(5.0), |simulation| simulation.is_fresh(WITNESS)).unwrap();
+    let member = simulation.find_member(WITNESS, OWNER).unwrap();
+    assert!(member.is_alive && (member.is_routable || member.may_lack_rows), "{member:?}");
+    simulation.apply_action(Action::Resume(OWNER)).unwrap();
+    simulation.run_for(seconds(5.0)).unwrap();
+    assert!(simulation.is_routed_everywhere(OWNER, &[2]));
+    assert!(!simulation.find_member(WITNESS, OWNER).unwrap().may_lack_rows);
 }
