@@ -27,4 +27,4 @@ Seed 240000316 and ten of 20,000 others failed the Availability checker, whose m
 ## A refused clone's rows
 
 In seeds 249035655 and 249046246 a refused clone held writes that the original had lost. It handed them over under its own boot ID, so they replaced routed rows with unroutable ones.
-Passing on the boot ID of the copied log fixed both, but not seeds 249202582 and 249223122, where the clone had given some rows new versions. That attempt was dropped.
+Passing on the boot ID of the copied log fixed both, but not seeds 249202582 and 249223122, where the clone had given some rows new versions. That attempt was dropped, since only a process that became ready now hands over.
