@@ -68,3 +68,20 @@ impl Removal {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::encoding::{decode, encode_into};
+    use crate::limits::VERSION_LIMIT;
+
+    #[test]
+    fn removal_with_an_end_above_the_version_limit_is_rejected() {
+        for (end, is_valid) in [(VERSION_LIMIT, true), (VERSION_LIMIT + 1, false), (u64::MAX, false)] {
+            for (coverage_end, version_end) in [(end, 0), (0, end)] {
+                let removal = Removal { coverage_end, version_end, ..Removal::default() };
+                assert_eq!(decode::<Removal>(&encode_into(Vec::new(), &removal)).is_ok(), is_valid, "{removal:?}");
+            }
+        }
+    }
+}
