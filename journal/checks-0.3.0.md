@@ -9,6 +9,9 @@
 | The audit, 16 agents, seed 541 | 573827e | No violation. It counted 7 cases of P1 and 3 flaps as limits |
 | `cargo test --workspace` | 3825e7c | `start_ends_in_time_on_slow_paths_although_every_neighbor_is_starting_too` failed on the first bound of K139, which was then changed |
 | The lab, 70 agents, seed 402, three times in turn with 26a8a18 | f8fe211 | No wrong answer, flap or stale table. P4 was inconclusive on both: 11,777, 71,005 and 171,653 of 5.6 million lookups began or ended late, against 4,780, 5,212 and 17,856. That difference is not traced |
+| `.ci/run` | 8decdc9 | One test failed, whose premise the fix of K160 had removed. It now deletes the lock file too |
+| The lab, 70 agents, seed 403, three times in turn with 26a8a18 | 2056ba0 | No wrong answer, flap or stale table. P4 was inconclusive. CPU 10.5, 11.8 and 11.1% at 12, 32 and 14% steal, against 7.9 and 9.8% at 0 and 7%. The third run of 26a8a18, at 49% steal, failed P3 and P4. Late lookups rose with the steal on both |
+| Simulator seeds 260,000,000 to 260,011,999 | 2056ba0 | 260009727 failed P3 ([K356](k356-untraced-seeds.md)) |
 
 Models that wrote none of the fixes then tried to break them, and about two thirds of their finds were regressions. The scripts are in
 `tests/faults`, listed under the bug whose fix they concern.

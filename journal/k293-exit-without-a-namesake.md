@@ -5,4 +5,4 @@
 **Symptom.** A server restarted with its clock 121 s ahead, rebooted with the correct clock behind a cut, and started from an empty disk at the heal.
 It exited 0.4 s later, and named its own address as that of another live agent.
 
-**Open.** The cause is not traced, and there is no scripted test. A guess: `supersede_entry` takes two records of one earlier process, which arrive from both sides of the cut, for a live process.
+**Open.** The cause is not traced, and its only test is that seed, in `untraced_seeds.rs`. A guess: `supersede_entry` takes two records of one earlier process, which arrive from both sides of the cut, for a live process.
