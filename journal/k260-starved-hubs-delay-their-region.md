@@ -26,7 +26,7 @@ A transaction in parts still leaves the region only through its hubs, as in [K86
 
 A model that tested the fix measured more, at 2,000 changes/s on a saturated machine: 12.5 s among 20 servers of one region, 17 s with all hubs of two regions
 starved, and 11.7 s for a write of 1,500 rows. Hubs whose suppliers are all starved report an overload, so no child leaves them. Its script,
-`starved_hubs_delay_changes_despite_backlog_reports.py`, is expected to fail.
+`starved_hubs_delay_changes_despite_backlog_reports.py`, is expected to fail. Its default mode can hold on an idle machine.
 
 **Tests.** `starved_hubs_delay_no_change_between_other_servers`, whose first fleet took 11 s without the fix, and `starved_hubs_delay_changes_between_healthy_servers.py`.
 `starved_hubs_of_the_only_region_delay_no_change` is expected to fail.

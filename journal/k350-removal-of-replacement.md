@@ -6,6 +6,7 @@
 
 **Cause,** from reading the code. `has_outdated_rows` takes the lack of the replacement's last version for an outdated backup.
 
-**Open.** No fix was tried.
+**Open.** No fix was built. `version_end` cannot tell the replacement's unrelated write from a stop of one of the original's rows. Exempting a live original would route
+a stop that nodes have seen, as fd8db26 does. A fix needs the removal to keep the purged stops and deletes.
 
 **Test.** `tests/faults/removal_of_replacement_unroutes_live_original.py`, expected to fail.

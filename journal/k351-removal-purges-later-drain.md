@@ -6,6 +6,6 @@
 
 **Cause,** from reading the code. A holder compares only row versions with the removal, and a drain takes none. Neither does an unchanged `running` row.
 
-**Open.** No fix was tried.
+**Open.** No fix was built. It needs a drain sequence in `Removal`, and a version for the unchanged row. Folding the sequence into `coverage_end` would bring back K340.
 
 **Test.** `tests/faults/removal_purges_later_drain.py`, expected to fail.
