@@ -1,8 +1,6 @@
-# K301, K303: a cut-off server was removed and replaced
+# K301: a removed and replaced original lost its rows
 
-A model that tested the runbook's procedure for a dead server on one that was only cut off found both.
-
-## K301: the original lost its rows
+**Found by** a model that followed the runbook's procedure for a dead server on one that was only cut off: it removed and replaced it.
 
 **Symptom.** The original kept the name at the heal, but its rows from before the cut were deleted on every server.
 
@@ -16,15 +14,3 @@ A refused start also [neither recovers nor hands over](k300-handover-from-refuse
 **Cost.** One more pass over the owner's rows in a recovery of a name that was once removed. If the replacement has forgotten the id of a delete, the purged rows stay deleted.
 
 **Tests.** `row_that_only_a_removal_has_purged_from_another_history_stays`, and `removal_and_replacement_delete_rows_of_live_server.py`, whose `--alternate` needs no handover.
-
-## K303: a repeated stop was undone
-
-**Symptom.** A repeated stop on the replacement lost to an earlier start on the original.
-
-**Cause.** A [repeat takes a version](k18-replaced-server-undoes-stops.md#repeated-writes) on a process that has recovered versions which its disk lacked. After a removal there are none.
-
-**Fix.** It also does on a process whose start has found a removal of its name.
-
-**Cost.** On that process a repeated stop is a real write, which fails on a full disk.
-
-**Test.** `repeated_stop_is_undone_after_member_remove.py`.
