@@ -76,6 +76,12 @@ impl Node {
         self.with_writer(|writer, cx| writer.handle_check_start(cx, id, generation));
     }
 
+    /// Reports that a check for which [`Self::handle_check_start`] was called has given up its connection.
+    pub fn handle_check_preemption(&mut self, now: Time, id: &str, generation: u64) {
+        self.observe_time(now);
+        self.with_writer(|writer, cx| writer.handle_check_preemption(cx, id, generation));
+    }
+
     /// Reports the first result of a passing [`CheckTask`](crate::CheckTask), or a change. `None` means that it passes.
     pub fn handle_check_result(&mut self, now: Time, id: &str, generation: u64, failure: Option<CheckFailure>) {
         self.observe_time(now);

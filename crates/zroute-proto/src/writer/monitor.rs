@@ -270,13 +270,20 @@ impl HealthMonitor {
         }
     }
 
+    /// Records that such a check waits for a connection again, unless its task has been replaced.
+    pub(super) fn record_check_preemption(&mut self, id: &str, generation: u64) {
+        if self.rows.get(id).and_then(|row| row.task.as_ref()).is_some_and(|task| task.generation == generation) {
+            self.first_checks.requeue_check(&mut self.lease_times, id, self.expiry_time);
+        }
+    }
+
     pub(super) fn take_check_updates(&mut self) -> Vec<CheckUpdate> {
         std::mem::take(&mut self.check_updates)
     }
 
     /// Returns the time of the next tick, or `None` if neither a lease nor a first check is running.
     pub(super) fn get_tick_time(&self) -> Option<Time> {
-        (!self.deadlines.is_empty() || !self.first_checks.is_empty()).then(|| self.clock.ticked_at + TICK_INTERVAL)
+        (!self.deadlines.is_empty() || self.first_checks.is_any_running()).then(|| self.clock.ticked_at + TICK_INTERVAL)
     }
 
     /// Ages the leases by the time since the last tick, if `is_running`.
@@ -287,7 +294,10 @@ impl HealthMonitor {
 
     /// Ends leases up to the last tick, or up to `due_at`, the reading for the oldest unread renewal.
     pub(super) fn end_leases(&mut self, due_at: Option<Duration>) {
-        self.expiry_time = self.clock.ticked.min(due_at.unwrap_or(Duration::MAX));
+        let expiry_time = self.clock.ticked.min(due_at.unwrap_or(Duration::MAX));
+        if std::mem::replace(&mut self.expiry_time, expiry_time) != expiry_time {
+            self.first_checks.keep_queued_ages(&mut self.lease_times, expiry_time);
+        }
     }
 
     fn iter_expired_ids(&self) -> impl Iterator<Item = &Arc<str>> {

@@ -296,6 +296,11 @@ impl LocalWriter {
         cx.env.timers.schedule(Timer::Owner, cx.env.now);
     }
 
+    pub(crate) fn handle_check_preemption(&mut self, cx: &mut Context<'_>, id: &str, generation: u64) {
+        self.verdicts.monitor.record_check_preemption(id, generation);
+        cx.env.timers.schedule(Timer::Owner, cx.env.now);
+    }
+
     pub(crate) fn handle_check_result(
         &mut self,
         cx: &mut Context<'_>,

@@ -304,6 +304,10 @@ impl Driver {
         self.node.handle_check_start(self.get_time(), id, generation);
     }
 
+    pub(crate) fn handle_check_preemption(&mut self, id: &str, generation: u64) {
+        self.node.handle_check_preemption(self.get_time(), id, generation);
+    }
+
     pub(crate) fn handle_check_result(&mut self, id: &str, generation: u64, failure: Option<CheckFailure>) {
         self.node.handle_check_result(self.get_time(), id, generation, failure);
     }

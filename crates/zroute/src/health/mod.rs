@@ -91,8 +91,19 @@ impl Checker {
         }
         let result = tokio::select! {
             biased;
-            _ = preemption => return Some(Repetition::Preempted(check)),
-            result = self.run_attempts(&check, &task) => result,
+            _ = preemption => None,
+            result = self.run_attempts(&check, &task) => Some(result),
+        };
+        let Some(result) = result else {
+            if is_first_of_passing_row {
+                let (id, generation) = (check.id.clone(), task.generation);
+                self.agent
+                    .protocol
+                    .send_command(move |driver| driver.handle_check_preemption(&id, generation))
+                    .await
+                    .ok()?;
+            }
+            return Some(Repetition::Preempted(check));
         };
         if check.has_ended() {
             return None;

@@ -1,9 +1,10 @@
 //! Owners whose heartbeats continue while they cannot end a route.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use zroute_proto::{Check, CheckTask, Health};
-use zroute_sim::{Action, ClientWrite, DiskState, FleetOptions, HostIndex, Simulation, Topology};
+use zroute_sim::{Action, ClientWrite, DiskState, FleetOptions, HostIndex, Simulation, Topology, Violation};
 
 use crate::support::{INITIAL_KEYS, Scenario, TestResult, run_scenario, seconds};
 
@@ -107,13 +108,18 @@ fn healthy_rows_stay_routed_while_restarts_interrupt_every_check() -> TestResult
     restart_checked_owner(2, false)
 }
 
-/// Runs the owner for `duration` after a restart. Its check begins, and ends only if it `passes`.
-fn interrupt_check(simulation: &mut Simulation, duration: Duration, passes: bool) -> TestResult {
+fn restart_and_take_check(simulation: &mut Simulation) -> Result<(Arc<str>, Arc<CheckTask>), Violation> {
     simulation.apply_action(Action::KeepTable(OWNER))?;
     simulation.restart_agent(OWNER, DiskState::Current)?;
     simulation.run_for(seconds(0.5))?;
     let (id, task) = simulation.get_node_mut(OWNER).unwrap().take_check_updates().pop().unwrap();
-    let CheckTask { generation, initial_failure, .. } = *task.unwrap();
+    Ok((id, task.unwrap()))
+}
+
+/// Runs the owner for `duration` after a restart. Its check begins, and ends only if it `passes`.
+fn interrupt_check(simulation: &mut Simulation, duration: Duration, passes: bool) -> TestResult {
+    let (id, task) = restart_and_take_check(simulation)?;
+    let CheckTask { generation, initial_failure, .. } = *task;
     if initial_failure.is_none() {
         simulation.get_node_mut(OWNER).unwrap().handle_check_start(Duration::ZERO, &id, generation);
     }
@@ -129,16 +135,42 @@ fn interrupted_checks_add_up_to_a_verdict_on_their_own_row_unless_one_passes() -
     run_scenario(&[("nrt", 3)], |simulation| {
         commit_checked_row(simulation)?;
         for round in 0..12 {
-            interrupt_check(simulation, seconds(1.5), round % 3 == 2)?;
+            interrupt_check(simulation, seconds(2.0), round % 3 == 2)?;
             assert_eq!(simulation.get_routed_keys(OBSERVER, OWNER), INITIAL_KEYS, "round {round}");
         }
         for round in 0..20 {
-            interrupt_check(simulation, seconds(1.5), false)?;
+            interrupt_check(simulation, seconds(2.0), false)?;
             let expected = &INITIAL_KEYS[usize::from(round >= 3)..];
             assert_eq!(simulation.get_routed_keys(OBSERVER, OWNER), expected, "round {round}");
         }
         Ok(())
     })
+}
+
+#[test]
+fn first_check_does_not_age_while_it_waits_for_a_connection() -> TestResult {
+    for (is_resumed, is_preempted) in [(false, true), (true, true), (true, false)] {
+        run_scenario(&[("nrt", 3)], |simulation| {
+            commit_checked_row(simulation)?;
+            // A lease keeps the lease clock running.
+            let health = Health { ttl_seconds: Some(3600), ..Health::default() };
+            simulation.commit_write(OWNER, ClientWrite::Monitored(1..2, health))?;
+            if is_resumed {
+                interrupt_check(simulation, seconds(1.0), false)?;
+            }
+            let (id, task) = restart_and_take_check(simulation)?;
+            if is_preempted {
+                let node = simulation.get_node_mut(OWNER).unwrap();
+                node.handle_check_start(Duration::ZERO, &id, task.generation);
+                node.handle_check_preemption(Duration::ZERO, &id, task.generation);
+            }
+            simulation.run_for(seconds(10.0))?;
+            let (_, task) = restart_and_take_check(simulation)?;
+            assert_eq!((task.initial_failure, task.is_resumed), (None, is_resumed));
+            Ok(())
+        })?;
+    }
+    Ok(())
 }
 
 #[test]
