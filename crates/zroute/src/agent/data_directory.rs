@@ -189,6 +189,12 @@ impl DataDirectory {
         Ok(())
     }
 
+    /// Deletes a state file. It may return after a power loss.
+    pub(super) fn remove_state(&self, file_name: &str) -> io::Result<()> {
+        self.states.lock().unwrap_or_else(PoisonError::into_inner).remove(file_name);
+        fs::remove_file(self.get_file_path(file_name))
+    }
+
     /// If another process has deleted the directory or its lock file, creates them and the missing state files again.
     pub(super) fn restore_if_deleted(&self) -> io::Result<()> {
         let mut lock = self.lock.lock().unwrap_or_else(PoisonError::into_inner);

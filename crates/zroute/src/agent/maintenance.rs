@@ -8,7 +8,7 @@ use std::{io, thread};
 
 use tokio::sync::{oneshot, watch};
 use tokio::task::{JoinSet, spawn_blocking};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, timeout_at};
 use zroute_proto::{Contacts, HealthAges};
 
 use super::data_directory::{CONTACTS_FILE, DataDirectory, HEALTH_FILE, QUARANTINE_FILE, USERS_FILE};
@@ -124,18 +124,30 @@ pub(super) async fn persist_known_users(
 /// `is_file_in_use` tells whether the file has any age at the start.
 pub(super) async fn persist_health_ages(agent: Arc<Agent>, mut is_file_in_use: bool) -> anyhow::Result<()> {
     let mut interval = FIRST_AGE_INTERVAL;
+    let mut due_time = Instant::now() + interval;
     loop {
-        sleep(interval).await;
+        sleep(FIRST_AGE_INTERVAL).await;
+        let is_outdated = timeout_at(due_time, agent.unstored_renewal.notified()).await.is_ok();
         let Ok(ages) = agent.protocol.run_query(|driver| driver.node.export_health_ages()).await else { return Ok(()) };
         let Some(ages) = ages else { continue };
         let has_ages = ages != HealthAges::default();
         if has_ages || is_file_in_use {
-            let is_saved =
-                save_state(&agent, HEALTH_FILE, move |directory| directory.save_state(HEALTH_FILE, &ages)).await;
+            let save_file = move |directory: &DataDirectory| {
+                let result = directory.save_state(HEALTH_FILE, &ages);
+                // This needs no space. Without the file a lease ends late, and with an outdated one early.
+                if result.is_err() && is_outdated {
+                    let _ = directory.remove_state(HEALTH_FILE);
+                }
+                result
+            };
+            let is_saved = save_state(&agent, HEALTH_FILE, save_file).await;
             is_file_in_use = has_ages || !is_saved;
         }
-        if agent.is_ready() {
-            interval += interval / AGE_INTERVAL_DIVISOR;
+        if due_time <= Instant::now() {
+            if agent.is_ready() {
+                interval += interval / AGE_INTERVAL_DIVISOR;
+            }
+            due_time = Instant::now() + interval;
         }
     }
 }
