@@ -89,6 +89,8 @@ impl Supervisor {
         self.api_servers.iter().for_each(AbortHandle::abort);
         if is_requested {
             tracing::info!("stopping");
+            // Renewals on new connections no longer arrive, so leases must not age.
+            let _expected_write = timeout(SHUTDOWN_STEP_TIMEOUT, self.api.agent.expect_write()).await;
             let _ = timeout(SHUTDOWN_STEP_TIMEOUT, self.api.finish_writes()).await;
             let _ = timeout(SHUTDOWN_STEP_TIMEOUT, self.agent.stop_protocol()).await;
         }
