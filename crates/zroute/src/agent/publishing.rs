@@ -48,6 +48,8 @@ impl Driver {
     /// Publishes [`FeedItem::Commit`] if any item has followed the last one.
     pub(super) fn publish_commit(&mut self) {
         if self.outputs.feed.sequence != self.outputs.feed.committed_sequence {
+            // After a pause, the commit's time would otherwise make outdated rows fresh.
+            self.publish_incompleteness();
             let (now, age) = (Instant::now(), self.get_time() - self.advance_time);
             let feed = &mut self.outputs.feed;
             feed.publish_item(FeedItem::Commit(now - age));
@@ -77,12 +79,12 @@ impl Driver {
         }
     }
 
-    /// Tells subscribers which apps have become incomplete, which they must learn before they lose a route to that.
+    /// Tells subscribers which apps have become stale or incomplete, which they must learn before they lose a route to that.
     pub(super) fn publish_incompleteness(&mut self) {
         let feed = &mut self.outputs.feed;
         let Some(PublishedState { freshness: previous, .. }) = &feed.published else { return };
         let mut freshness = get_freshness(&self.node, &self.agent.table);
-        freshness.all_apps.stale = previous.all_apps.stale;
+        freshness.all_apps.stale |= previous.all_apps.stale;
         freshness.all_apps.incomplete |= previous.all_apps.incomplete;
         freshness.gap_apps.insert_all(&previous.gap_apps);
         feed.publish_freshness(freshness, false);
