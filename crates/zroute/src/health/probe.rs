@@ -4,19 +4,16 @@ use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use hyper::Request;
-use hyper::client::conn::http1;
-use hyper::header::{CONNECTION, HOST, USER_AGENT};
-use hyper_util::rt::TokioIo;
+use hyper::http::uri::PathAndQuery;
 use rustix::io::Errno;
 use socket2::{Domain, SockRef, Socket, Type};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use zroute_proto::CheckFailure;
 
 /// A timeout runs as this many consecutive sleeps, so that a pause of the agent uses up only one of them.
 const TIMEOUT_STEPS: u32 = 4;
-const MAX_RESPONSE_HEAD_BYTES: usize = 64 << 10;
-/// hyper allocates 64 bytes for each of these at every response.
+const MAX_RESPONSE_HEAD_BYTES: u64 = 64 << 10;
 const MAX_RESPONSE_HEADERS: usize = 1024;
 
 /// Returns `None` if this host lacked the resources to connect, which says nothing about the instance.
@@ -66,29 +63,43 @@ fn classify_connect_error(error: &io::Error, address: SocketAddr) -> Option<Chec
     }
 }
 
-/// Reads only the head of the response.
-async fn send_request(stream: TcpStream, address: SocketAddr, path: &str) -> Result<(), CheckFailure> {
+/// Reads only the head of the response. hyper's client would reject one that arrives before the request is written.
+async fn send_request(mut stream: TcpStream, address: SocketAddr, path: &str) -> Result<(), CheckFailure> {
     let exchange = async {
-        let request = Request::get(path).header(HOST, address.to_string()).header(CONNECTION, "close");
-        let request = request.header(USER_AGENT, "zroute-check").body(String::new()).ok()?;
-        let mut builder = http1::Builder::new();
-        builder.max_headers(MAX_RESPONSE_HEADERS).allow_obsolete_multiline_headers_in_responses(true);
-        let (mut sender, connection) =
-            builder.max_buf_size(MAX_RESPONSE_HEAD_BYTES).handshake(TokioIo::new(stream)).await.ok()?;
-        let mut response = std::pin::pin!(sender.send_request(request));
-        tokio::select! {
-            response = &mut response => return response.ok(),
-            _ = connection => {}
+        let path = PathAndQuery::try_from(path).ok()?;
+        let request =
+            format!("GET {path} HTTP/1.1\r\nhost: {address}\r\nconnection: close\r\nuser-agent: zroute-check\r\n\r\n");
+        stream.write_all(request.as_bytes()).await.ok()?;
+        let (mut stream, mut received) = (stream.take(MAX_RESPONSE_HEAD_BYTES), Vec::with_capacity(1024));
+        loop {
+            match parse_response_head(&received).ok()? {
+                // An informational response precedes the final one, unless it switches protocols.
+                Some((length, 100 | 102..200)) => drop(received.drain(..length)),
+                Some((_, status)) => return Some(status),
+                None if stream.read_buf(&mut received).await.ok()? == 0 => return None,
+                None => {}
+            }
         }
-        response.await.ok()
     };
-    let status = exchange.await.ok_or(CheckFailure::InvalidResponse)?.status();
-    if status.is_success() { Ok(()) } else { Err(CheckFailure::Status(status.as_u16())) }
+    match exchange.await {
+        Some(200..300) => Ok(()),
+        Some(status @ 100..) => Err(CheckFailure::Status(status)),
+        _ => Err(CheckFailure::InvalidResponse),
+    }
+}
+
+/// Returns the length and the status of the response head at the start of `bytes`, or `None` if it is incomplete.
+fn parse_response_head(bytes: &[u8]) -> Result<Option<(usize, u16)>, httparse::Error> {
+    let mut headers = [httparse::EMPTY_HEADER; MAX_RESPONSE_HEADERS];
+    let (mut response, mut config) = (httparse::Response::new(&mut headers), httparse::ParserConfig::default());
+    Ok(match config.allow_obsolete_multiline_headers_in_responses(true).parse_response(&mut response, bytes)? {
+        httparse::Status::Complete(length) => response.code.map(|status| (length, status)),
+        httparse::Status::Partial => None,
+    })
 }
 
 #[cfg(test)]
 mod tests {
-    use tokio::io::{AsyncReadExt, AsyncWriteExt};
     use tokio::net::TcpListener;
 
     use super::*;
@@ -105,6 +116,28 @@ mod tests {
             };
             let probe = run_probe(listener.local_addr().unwrap(), Some("/"), Duration::from_secs(60));
             assert_eq!(tokio::join!(probe, respond).0, Some(Ok(())));
+        }
+    }
+
+    #[tokio::test]
+    async fn response_that_precedes_the_request_decides_the_result() {
+        for (response, expected) in [
+            ("HTTP/1.1 200 OK\r\n\r\n", Ok(())),
+            ("HTTP/1.0 204\n\n", Ok(())),
+            ("HTTP/1.1 103 Early Hints\r\nlink: </a>\r\n\r\nHTTP/1.1 200 OK\r\n\r\n", Ok(())),
+            ("HTTP/1.1 100 Continue\r\n\r\nHTTP/1.1 503 Busy\r\n\r\n", Err(CheckFailure::Status(503))),
+            ("HTTP/1.1 101 Switching Protocols\r\n\r\n", Err(CheckFailure::Status(101))),
+            ("HTTP/1.1 200 OK\r\n", Err(CheckFailure::InvalidResponse)),
+            ("SSH-2.0-server\r\n", Err(CheckFailure::InvalidResponse)),
+        ] {
+            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let address = listener.local_addr().unwrap();
+            let client = TcpStream::connect(address).await.unwrap();
+            let (mut server, _) = listener.accept().await.unwrap();
+            server.write_all(response.as_bytes()).await.unwrap();
+            server.shutdown().await.unwrap();
+            client.readable().await.unwrap();
+            assert_eq!(send_request(client, address, "/").await, expected, "{response:?}");
         }
     }
 }
