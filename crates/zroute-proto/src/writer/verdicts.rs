@@ -272,7 +272,7 @@ impl LocalWriter {
             if changes.change_count > 0 {
                 cx.env.counters.health_verdicts += changes.change_count as u64;
                 self.queue_changes(cx, changes, growth, is_urgent, 0);
-                self.log.set_verdict_deadline(cx.env.now);
+                self.set_verdict_deadline(cx.env.now);
                 self.verdicts.has_delayed_queue = !self.queue.is_empty();
                 cx.env.timers.schedule(Timer::Owner, cx.env.now);
             }
