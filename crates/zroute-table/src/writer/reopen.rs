@@ -12,7 +12,7 @@ use super::{
     directory::Directory,
     file,
     heap::{Heap, MAX_COUNTER},
-    migration::{has_format_2_header, migrate_header},
+    migration::{has_format_2_header, initialize_new_header_words},
     templates::Templates,
     topology::Topology,
     trie::{MAX_PATH_WORDS, normalize_toggles},
@@ -68,8 +68,8 @@ impl Writer {
     /// file's structure is validated, but not the values in rows or saved states. Only an error of the kind
     /// [`InvalidData`](io::ErrorKind::InvalidData) means that the table is invalid, and calls for [`Self::create`].
     ///
-    /// A table of writer format 2 is converted. Without space for that, the error has the kind
-    /// [`StorageFull`](io::ErrorKind::StorageFull), and a later call continues.
+    /// A table of writer format 2 is converted, and keeps space for the conversion of its saved states. Without space for
+    /// both, the error has the kind [`StorageFull`](io::ErrorKind::StorageFull), and the table stays in format 2.
     pub fn reopen(path: impl AsRef<Path>) -> io::Result<Self> {
         let path = std::path::absolute(path)?;
         let memory = MemoryWriter::map_file(file::open_own_table(&path)?)?;
@@ -85,7 +85,7 @@ impl Writer {
     pub(super) fn adopt(mut heap: Heap) -> io::Result<Self> {
         let record_map = check_header(&heap)?;
         if has_format_2_header(&heap) {
-            migrate_header(&mut heap, record_map);
+            initialize_new_header_words(&mut heap, record_map);
         }
         let mut writer = Self::from_heap(heap);
         let inventory = writer.load_structures(record_map)?;
@@ -94,6 +94,7 @@ impl Writer {
             writer.resolve_interrupted_changes(&inventory.current_offsets, &inventory.obsolete_offsets);
         }
         writer.heap.adopt(&inventory.blocks.used);
+        writer.migrate_header()?;
         writer.migrate_owner_table()?;
         let Self { heap, rows, tries, directory, topology, .. } = &mut writer;
         topology.resume(heap);

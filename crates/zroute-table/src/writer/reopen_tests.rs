@@ -7,7 +7,9 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Writer, heap::Heap, tests::STORE_HOOK};
 use crate::{
-    LookupError, OwnerIndex, OwnerVisibility, Row, State, Withdrawal, layout::header, shared_memory::MemoryWriter,
+    LookupError, OwnerIndex, OwnerVisibility, Row, State, Withdrawal,
+    layout::{Span, header},
+    shared_memory::MemoryWriter,
 };
 
 /// Every fact that must survive, by name.
@@ -303,6 +305,25 @@ fn kill_after_any_store_of_a_migration_loses_nothing() {
     STORE_HOOK.set(None);
     assert!(outcomes.borrow().len() > 100);
     outcomes.take().into_iter().for_each(|outcome| assert_eq!(outcome, list_facts(&migrated)));
+}
+
+#[test]
+fn failed_migration_keeps_the_header_of_the_release() {
+    let mut words = load_released_words();
+    let record_map = Span::decode(words[header::WRITER_VERSION]);
+    // The table's state fills all words after this offset, which leaves fewer than a reservation keeps free.
+    let first_offset = 4096;
+    words[header::TABLE_STATE] = Span { offset: first_offset, count: 8 * (record_map.offset - first_offset) }.encode();
+
+    let mut heap = create_table(0).heap;
+    heap.set_capacity_limit(Some(0));
+    heap.memory = create_heap(&words).memory;
+    let memory = heap.memory.get_memory().clone();
+    let error = Writer::adopt(heap.restart()).unwrap_err();
+    assert_eq!(error.kind(), std::io::ErrorKind::StorageFull);
+    let words_after_failure = Vec::from_iter(memory.get_words().iter());
+    assert_eq!(words_after_failure[header::WRITER_VERSION], record_map.encode(), "release 0.2.0 refuses the header");
+    assert_eq!(list_facts(&reopen_words(&words_after_failure).unwrap()), list_facts(&reopen_words(&words).unwrap()));
 }
 
 #[test]

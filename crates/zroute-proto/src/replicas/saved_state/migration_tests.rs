@@ -6,11 +6,14 @@ use xxhash_rust::xxh3::xxh3_64;
 use zroute_table::{LookupError, OwnerIndex, Writer};
 
 use super::migration::{migrate_owner, migrate_saved_state};
-use super::{ReplicaStore, SavedState, can_resume_table};
+use super::{ReplicaStore, SavedState, can_resume_table, encode_state};
 use crate::config::Config;
+use crate::data::snapshot::Epoch;
+use crate::data::version_set::VersionSet;
 use crate::environment::Environment;
 use crate::fixture::{START, UNIX_TIME_US, create_address};
-use crate::state::Liveness;
+use crate::state::{Death, Liveness};
+use crate::wire::DrainState;
 
 fn copy_released_table() -> tempfile::NamedTempFile {
     let mut file = tempfile::NamedTempFile::new().unwrap();
@@ -73,15 +76,30 @@ fn fail_migration_without_space(file: &tempfile::NamedTempFile) {
     migrate_saved_state(&mut table).unwrap_err();
 }
 
-/// K325: release 0.2.0 needs its record map in header word 17, where the conversion stores the writer format.
+/// Release 0.2.0 refuses the table once it has been reopened, so nothing may fail for lack of space after that.
 #[test]
-#[should_panic(expected = "release 0.2.0 refuses the header")]
-fn failed_migration_keeps_the_header_of_the_release() {
-    let file = copy_released_table();
-    let read_record_map = || std::fs::read(&file).unwrap().as_chunks::<8>().0[17];
-    let expected = read_record_map();
-    fail_migration_without_space(&file);
-    assert_eq!(read_record_map(), expected, "release 0.2.0 refuses the header");
+fn reopen_reserves_the_space_for_the_migration() {
+    const FREE_OFFSET: usize = 4096;
+    let (file, owner) = (copy_released_table(), OwnerIndex(2));
+    let mut words = std::fs::read(&file).unwrap().as_chunks::<8>().0.to_vec();
+    let released_state = Writer::reopen(&file).unwrap().get_owner_state(owner).to_vec();
+    let encode_span = |offset: usize, byte_count: usize| ((byte_count << 32 | offset) as u64).to_le_bytes();
+    let offset = (0..FREE_OFFSET).find(|&offset| words[offset..].as_flattened().starts_with(&released_state)).unwrap();
+    let span_index = words.iter().position(|&word| word == encode_span(offset, released_state.len())).unwrap();
+    for tombstone_count in (0..70_000).step_by(500) {
+        // The shortest tombstones grow most.
+        let tombstones = vec![("a", 1_u64); tombstone_count];
+        let replica = (Epoch::default(), VersionSet::default(), tombstones, [None::<u64>; 3]);
+        let state = encode_state(&(create_address(3), DrainState::default(), None::<Death>, true, replica));
+        words[FREE_OFFSET..].as_flattened_mut()[..state.len()].copy_from_slice(&state);
+        words[span_index] = encode_span(FREE_OFFSET, state.len());
+        std::fs::write(&file, words.as_flattened()).unwrap();
+
+        let mut table = Writer::reopen(&file).unwrap();
+        table.set_capacity_limit(Some(0));
+        migrate_saved_state(&mut table).unwrap_or_else(|error| panic!("with {tombstone_count} tombstones: {error}"));
+        assert!(table.get_owner_journal_bytes(owner) > 4 * tombstone_count);
+    }
 }
 
 #[test]

@@ -90,7 +90,7 @@ fn fits_name_slot(byte_count: usize) -> bool {
     get_name_size(byte_count) < NAME_SLOT_WORDS
 }
 
-fn get_owner_table_size(capacity: usize) -> usize {
+pub(super) fn get_owner_table_size(capacity: usize) -> usize {
     get_owner_fields(Span { offset: 1, count: capacity }, capacity)
 }
 
