@@ -43,7 +43,7 @@ went through them after the fixes. An exemption is "argued" if no design avoids 
 | | Weakness | State |
 | --- | --- | --- |
 | W21, W22 | One seed, while others fail | See [K93](k93-stops-under-overload.md) and [K101](k101-second-copies-in-a-heal.md) |
-| W24 | Waits between two invalid transactions | Kept. The test asserts an entry for each, and a transaction of an outdated epoch gets none, which is [K96](k96-invalid-duplicates.md) |
+| W24 | Waits between two invalid transactions | Kept. The test asserts an entry for each, and a transaction of an outdated epoch got none until the fix of [K96](k96-invalid-duplicates.md) |
 | W28 | A timeout of 120 s; no test of the feed's byte count | The timeout guards against a hang, and no promise depends on it. The count has a unit test again |
 | W29 | The fixtures miss packs that span datagrams; no start misses a bulk transaction | The fixture of bad input reassembles fragments, and that start has a test. Gap: the simulator's faulty owner leaves fragments valid |
 | W30 | The lab's owners load in turn | Gap. `bulk-spread:rows=400000` has the simultaneous load, and needs 3,000 agents |

@@ -141,7 +141,7 @@ impl Flooder {
 
     pub(crate) fn remove_expired_bulk_items(&mut self, cx: &mut Context<'_>) {
         let deadline = self.offers.remove_expired(cx.env.now).min(self.partial.remove_expired(cx.env.now));
-        cx.env.timers.schedule(Timer::BulkExpiry, deadline);
+        cx.env.timers.schedule(Timer::BulkExpiry, deadline.min(self.duplicates.partial.remove_expired(cx.env.now)));
     }
 
     pub(crate) fn send_bulk_transactions(&mut self, cx: &mut Context<'_>, network: &mut dyn Network) {

@@ -5,6 +5,7 @@
 
 mod adoption;
 mod bulk;
+mod duplicates;
 mod forward;
 mod offers;
 mod parts;
@@ -20,6 +21,7 @@ mod validation;
 use std::collections::BTreeMap;
 
 use self::bulk::BulkQueue;
+use self::duplicates::DuplicateTransactions;
 use self::offers::Offers;
 use self::parts::PartialTransactions;
 use self::recent::RecentItems;
@@ -56,6 +58,7 @@ pub(crate) struct Flooder {
     bulk_queues: BTreeMap<ConnectionId, BulkQueue>,
     offers: Offers,
     partial: PartialTransactions,
+    duplicates: DuplicateTransactions,
     /// Arrival of the last item on a bulk channel. Unlike for offers, requested ones count: a fetch would repeat them too.
     bulk_received_at: Option<Time>,
 }

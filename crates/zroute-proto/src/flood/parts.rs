@@ -27,23 +27,23 @@ use crate::timers::{NEVER, Time, Timer, millis};
 use crate::wire::Part;
 
 /// A transaction that has got no part for this long is left to sync. It outlasts a relay's pause of 4 s.
-const PART_TIMEOUT: Duration = millis(5000);
+pub(super) const PART_TIMEOUT: Duration = millis(5000);
 
 const _: () = assert_ascending(&[TOLERATED_PAUSE, PART_TIMEOUT]);
 
 /// What the parts of one transaction have in common: the owner, the epoch, the offset, the number of changes, the
 /// checksum and the number of parts.
-type TransactionKey = (OwnerIndex, u64, u64, u32, u64, u32);
+pub(super) type TransactionKey = (OwnerIndex, u64, u64, u32, u64, u32);
 
-fn create_key(owner: OwnerIndex, part: &Part) -> TransactionKey {
+pub(super) fn create_key(owner: OwnerIndex, part: &Part) -> TransactionKey {
     let TransactionHeader { epoch, offset, change_count, .. } = part.header;
     (owner, epoch, offset, change_count, part.transaction_checksum, part.part_count)
 }
 
 #[derive(Debug, Default)]
-struct PartialTransaction {
+pub(super) struct PartialTransaction {
     /// The content of the parts before the first missing one, and their number.
-    prefix: Rope,
+    pub(super) prefix: Rope,
     prefix_part_count: u32,
     /// The content of the other parts, by position.
     later_parts: BTreeMap<u32, Bytes>,
@@ -65,7 +65,7 @@ pub(super) struct PartialTransactions {
 
 impl PartialTransactions {
     /// Returns whether the transaction of `key` has its memory, or can get `byte_count` beside `count_staged_bytes`.
-    fn reserve_memory(
+    pub(super) fn reserve_memory(
         &mut self,
         key: TransactionKey,
         byte_count: usize,
@@ -85,7 +85,7 @@ impl PartialTransactions {
     }
 
     /// Stores a new part of a reserved transaction. Returns the transaction if it is complete.
-    fn insert(
+    pub(super) fn insert(
         &mut self,
         now: Time,
         key: TransactionKey,
@@ -93,7 +93,9 @@ impl PartialTransactions {
         withheld_item: Option<Bytes>,
     ) -> Option<(PartialTransaction, PrefixValidation)> {
         let partial = self.transactions.get_mut(&key)?;
-        partial.later_parts.insert(part.position, part.content);
+        if part.position >= partial.prefix_part_count {
+            partial.later_parts.insert(part.position, part.content);
+        }
         while let Some(content) = partial.later_parts.remove(&partial.prefix_part_count) {
             partial.prefix.push(content);
             partial.prefix_part_count += 1;
@@ -104,10 +106,27 @@ impl PartialTransactions {
         (partial.prefix_part_count == part.part_count).then(|| self.remove(key))?
     }
 
-    fn contains(&self, key: TransactionKey, position: u32) -> bool {
+    pub(super) fn contains(&self, key: TransactionKey, position: u32) -> bool {
         self.transactions
             .get(&key)
             .is_some_and(|partial| position < partial.prefix_part_count || partial.later_parts.contains_key(&position))
+    }
+
+    pub(super) fn contains_transaction(&self, key: TransactionKey) -> bool {
+        self.transactions.contains_key(&key)
+    }
+
+    pub(super) fn get_reserved_bytes(&self) -> usize {
+        self.reserved_bytes
+    }
+
+    /// Replaces the parts of the reserved transaction of `key` with those that `source` has, if it has any.
+    pub(super) fn move_parts_from(&mut self, source: &mut Self, key: TransactionKey) {
+        if let Some(target) = self.transactions.get_mut(&key)
+            && let Some((partial, _)) = source.remove(key)
+        {
+            *target = PartialTransaction { withheld_parts: Vec::new(), ..partial };
+        }
     }
 
     fn remove(&mut self, key: TransactionKey) -> Option<(PartialTransaction, PrefixValidation)> {
@@ -193,10 +212,14 @@ impl Flooder {
         let header = part.header;
         let Some(index) = find_interested_replica(cx, &header) else { return Ok(()) };
         if self.detect_duplicate(cx, index, &header, item) {
-            return Ok(());
+            return self.handle_duplicate_part(cx, connection, index, part);
+        }
+        if header.epoch < cx.replicas[index].replica.epoch.start {
+            cx.env.counters.duplicate_items += 1;
+            return self.handle_duplicate_part(cx, connection, index, part);
         }
         let (key, transaction_bytes) = (create_key(index, &part), part.part_count as usize * PART_BYTES);
-        if header.epoch < cx.replicas[index].replica.epoch.start || self.partial.contains(key, part.position) {
+        if self.partial.contains(key, part.position) {
             cx.env.counters.duplicate_items += 1;
             return Ok(());
         }

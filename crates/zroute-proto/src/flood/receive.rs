@@ -94,7 +94,8 @@ impl Flooder {
                     self.forward_merged_stop(cx, &transaction, item, index, connection)
                 }
                 Some(Err(error)) => cx.env.reject(Some(header.owner), error, item),
-                _ => {}
+                Some(Ok(_)) => {}
+                None => self.handle_duplicate_transaction(cx, connection, &header, item)?,
             }
             return Ok(());
         }

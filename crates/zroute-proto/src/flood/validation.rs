@@ -54,11 +54,16 @@ impl Flooder {
         }
     }
 
-    /// Continues the validation whose turn it is, or else that of an incomplete transaction.
+    /// Continues the validation whose turn it is, or else that of an incomplete transaction or of a duplicate.
     pub(crate) fn validate_next_slice(&mut self, cx: &mut Context<'_>) {
         if let Some(pending) = cx.replicas.pop_unvalidated() {
             self.advance_validation(cx, pending);
         } else if self.partial.validate_next_slice() {
+            cx.env.timers.schedule(Timer::Validation, cx.env.now);
+        } else {
+            self.duplicates.validate_next_slice(cx);
+        }
+        if self.duplicates.has_queued_validation() {
             cx.env.timers.schedule(Timer::Validation, cx.env.now);
         }
     }

@@ -8,13 +8,17 @@ use zroute_proto::{Change, Channel, RejectionReason};
 use zroute_table::State;
 
 use crate::fixture::{FAULTY, Fixture, HEALTHY, NAMES, create_header, create_transaction};
-use crate::inputs::{create_upsert, create_upserts};
+use crate::inputs::{create_ids, create_upsert, create_upserts, encode_changes};
 
 const ROW_COUNT: usize = 20_000;
 
+fn create_hashed_ids() -> Vec<String> {
+    (0..ROW_COUNT).map(|index| format!("{:x}", xxh3_64(&index.to_le_bytes()))).collect()
+}
+
 /// Returns the encoded parts of a transaction of [`FAULTY`] in which `edit` has changed the rows.
 fn create_edited_parts(edit: impl FnOnce(&mut [Change<'_>])) -> Vec<Bytes> {
-    let ids: Vec<_> = (0..ROW_COUNT).map(|index| format!("{:x}", xxh3_64(&index.to_le_bytes()))).collect();
+    let ids = create_hashed_ids();
     let mut changes = create_upserts(&ids);
     edit(&mut changes);
     let transaction = create_transaction(FAULTY, 0, &changes);
@@ -174,13 +178,56 @@ fn requests_for_the_offers_of_one_neighbor_are_bounded() {
     assert_eq!(take_requests(&mut fixture).into_iter().map(count_items).sum::<usize>(), 65_536);
 }
 
+fn assert_single_rejection(fixture: &Fixture) {
+    let rejections = Vec::from_iter(fixture.rejections.iter().map(|entry| (entry.reason, entry.source.as_str())));
+    assert_eq!(rejections, [(RejectionReason::InvalidChange, NAMES[FAULTY])]);
+}
+
 #[test]
-#[should_panic(expected = "the invalid transaction has no entry")]
 fn invalid_parts_with_held_versions_are_reported() {
-    let mut fixture = Fixture::start();
-    for last_weight in [1, 0] {
-        send_parts(&mut fixture, FAULTY, &create_parts(last_weight));
+    let (mut fixture, invalid_parts) = (Fixture::start(), create_parts(0));
+    for parts in [&create_parts(1), &create_parts(2), &invalid_parts] {
+        assert_eq!(fixture.rejections, []);
+        send_parts(&mut fixture, FAULTY, parts);
         assert_eq!(fixture.count_rows(FAULTY), ROW_COUNT);
     }
-    assert!(!fixture.rejections.is_empty(), "the invalid transaction has no entry");
+    assert_single_rejection(&fixture);
+    assert_eq!(count_sent_parts(&fixture, &invalid_parts), 0);
+}
+
+#[test]
+fn invalid_parts_are_reported_if_their_versions_arrive_between_them() {
+    let (mut fixture, invalid_parts) = (Fixture::start(), create_parts(0));
+    for parts in [&invalid_parts[..2], &create_parts(1), &invalid_parts[2..]] {
+        send_parts(&mut fixture, FAULTY, parts);
+    }
+    assert_single_rejection(&fixture);
+    assert_eq!(fixture.count_rows(FAULTY), ROW_COUNT);
+}
+
+#[test]
+fn invalid_transaction_of_several_frames_with_held_versions_is_reported() {
+    let (mut fixture, ids) = (Fixture::start(), create_ids("i", ROW_COUNT));
+    let mut changes = create_upserts(&ids);
+    for last_weight in [1, 0] {
+        changes[ROW_COUNT - 1] = create_upsert("last", State::Running, last_weight);
+        send_parts(&mut fixture, FAULTY, &[create_transaction(FAULTY, 0, &changes)]);
+        assert_eq!(fixture.count_rows(FAULTY), ROW_COUNT);
+    }
+    assert_single_rejection(&fixture);
+}
+
+#[test]
+fn invalid_parts_of_an_earlier_epoch_are_reported() {
+    let (mut fixture, ids) = (Fixture::start(), create_hashed_ids());
+    let mut changes = create_upserts(&ids);
+    changes[ROW_COUNT - 1] = create_upsert("last", State::Running, 0);
+    fixture.send_item(FAULTY, &create_transaction(FAULTY, 0, &changes[..1]));
+    fixture.run_for(20);
+    let mut header = create_header(FAULTY, 0, ROW_COUNT);
+    header.epoch -= ROW_COUNT as u64;
+    let transaction = header.encode(&encode_changes(&changes));
+    send_parts(&mut fixture, FAULTY, &Vec::from_iter(Part::split(&header, &transaction).map(|part| part.encode())));
+    assert_single_rejection(&fixture);
+    assert_eq!(fixture.count_rows(FAULTY), 1);
 }
