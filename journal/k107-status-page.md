@@ -11,6 +11,8 @@
 
 The three browser tests fail without their fixes. **Cost.** A visible page keeps one of the agent's 16 samples running.
 
-**Open.** "Most changes" counts the rows that the agent applies, so a catch-up counts as changes of their owner. Two filters were considered and not built.
-Counting only flooded changes, or only those written during the sample, would both omit the busiest owner under overload, whose changes arrive
-late and by sync.
+**A catch-up counted as changes of its owner,** because "Most changes" and `top` counted the rows that the agent applies. Counting only flooded changes, or only those
+written during the sample, would omit the busiest owner under overload, whose changes arrive late and by sync. So both kinds are counted apart, and ranked by their sum.
+`top_counts_catch_up_as_changes.py` failed before. **Cost.** Changes in flight at a sample's start are late too, as are those of an owner whose clock is behind.
+
+**Changed test.** The script now waits 1 s between the write and the sample, whose start is exact only to milliseconds, and gives no verdict if the rows miss the sample.

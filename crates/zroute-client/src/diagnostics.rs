@@ -128,8 +128,11 @@ pub struct Quarantine {
 pub struct ChangeCount {
     /// The owner's or the app's name.
     pub name: String,
-    /// The number of row changes during the sample.
+    /// The number of row changes that were written during the sample.
     pub change_count: u64,
+    /// The number of other changes that the agent applied: those written earlier, and those of a catch-up.
+    #[serde(default)]
+    pub late_change_count: u64,
 }
 
 /// The owners and apps with the most changes during a sample.
@@ -138,11 +141,14 @@ pub struct ChangeCount {
 pub struct Top {
     /// The duration of the sample.
     pub seconds: f64,
-    /// The number of row changes in the whole fleet.
+    /// The number of row changes that were written during the sample in the whole fleet.
     pub change_count: u64,
-    /// Most changes first.
+    /// The number of other changes that the agent applied: those written earlier, and those of a catch-up.
+    #[serde(default)]
+    pub late_change_count: u64,
+    /// Most changes first, including late ones.
     pub owners: Vec<ChangeCount>,
-    /// Most changes first.
+    /// Most changes first, including late ones.
     pub apps: Vec<ChangeCount>,
 }
 

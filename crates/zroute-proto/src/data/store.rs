@@ -93,6 +93,9 @@ pub struct CapturedChanges {
     pub omitted_count: usize,
     /// The previous and new apps of those.
     pub omitted_apps: OmittedApps,
+    /// The time since the commit of their transaction, by the clocks of the owner and of this node. It is zero for
+    /// verdicts, and `None` if no transaction has brought them, as in a catch-up.
+    pub transaction_age: Option<Duration>,
 }
 
 impl CapturedChanges {
@@ -209,6 +212,14 @@ impl Store {
         self.table.withdraw_row(owner, id, reason);
         if let Some(overflow) = self.overflow.as_mut().filter(|overflow| overflow.owner == owner) {
             overflow.table.withdraw_row(owner, id, reason);
+        }
+    }
+
+    /// Marks the captured changes as those of a transaction whose header has `write_time_ms`.
+    pub(crate) fn set_captured_transaction_age(&mut self, write_time_ms: u64, now_ms: u64) {
+        if let Some(captured) = self.captured.as_mut().filter(|captured| !captured.changes.is_empty()) {
+            let age_ms = if write_time_ms == 0 { 0 } else { now_ms.saturating_sub(write_time_ms) };
+            captured.transaction_age = Some(Duration::from_millis(age_ms));
         }
     }
 

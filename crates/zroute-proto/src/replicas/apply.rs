@@ -376,6 +376,7 @@ impl ReplicaStore {
         self.update_gap(index);
         self.hide_undone_withdrawals(env, index);
         self.members[index].record_change(env.now);
+        self.store.set_captured_transaction_age(write_time_ms, env.get_unix_time_ms());
         self.queue_row_events(env, index, [versions.clone()]);
         self.check_deferral(env, index);
         let replica = &mut self.members[index].replica;

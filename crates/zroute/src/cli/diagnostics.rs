@@ -205,16 +205,19 @@ pub(super) async fn print_top(session: &mut Session, arguments: TopArguments) ->
     let top = session.client.get_top(arguments.seconds, arguments.limit).await?;
     let format_rate = |change_count: u64| format!("{:.1}", change_count as f64 / top.seconds);
     let build_table = |title: &str, counts: &[ChangeCount]| {
-        let mut table = Table::with_header(&[title, "CHANGES/S", "SHARE"]);
+        let mut table = Table::with_header(&[title, "CHANGES/S", "LATE/S", "SHARE"]);
         for count in counts {
-            let share = format!("{:.1}%", 100.0 * count.change_count as f64 / top.change_count as f64);
-            table.push_row(&[&count.name, &format_rate(count.change_count), &share]);
+            let ChangeCount { name, change_count, late_change_count } = count;
+            let share = (change_count + late_change_count) as f64 / (top.change_count + top.late_change_count) as f64;
+            let share = format!("{:.1}%", 100.0 * share);
+            table.push_row(&[name, &format_rate(*change_count), &format_rate(*late_change_count), &share]);
         }
         table
     };
     session.output.print_result(&top, |output| {
         let (change_count, rate) = (format_count(top.change_count, "change"), format_rate(top.change_count));
-        output.print_line(format_args!("{change_count} in {:.1} s ({rate}/s)", top.seconds))?;
+        let (seconds, late_count) = (top.seconds, top.late_change_count);
+        output.print_line(format_args!("{change_count} in {seconds:.1} s ({rate}/s), and {late_count} late"))?;
         for (title, counts) in [("OWNER", &top.owners), ("APP", &top.apps)] {
             if !counts.is_empty() {
                 output.print_line("")?;

@@ -20,30 +20,52 @@ use crate::api::parameters::{Query, parse_limit, parse_seconds};
 const MAX_COUNTED_APPS: usize = 50_000;
 pub(crate) const MAX_CONCURRENT_SAMPLES: usize = 16;
 
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
+struct Count {
+    current: u64,
+    /// Changes that were written before the sample, or that a catch-up has brought.
+    late: u64,
+}
+
+impl Count {
+    fn add_changes(&mut self, change_count: usize, is_late: bool) {
+        *if is_late { &mut self.late } else { &mut self.current } += change_count as u64;
+    }
+}
+
 pub(super) struct ChangeCounts {
-    owners: HashMap<String, u64>,
-    apps: HashMap<String, u64>,
+    start_time: Instant,
+    owners: HashMap<String, Count>,
+    apps: HashMap<String, Count>,
 }
 
 impl ChangeCounts {
+    fn new() -> Self {
+        Self { start_time: Instant::now(), owners: HashMap::new(), apps: HashMap::new() }
+    }
+
     pub(super) fn add_changes(&mut self, node: &str, captured: &CapturedChanges) {
-        *self.owners.entry(node.to_owned()).or_default() += (captured.changes.len() + captured.omitted_count) as u64;
+        let is_late = captured.transaction_age.is_none_or(|age| age > self.start_time.elapsed());
+        let change_count = captured.changes.len() + captured.omitted_count;
+        self.owners.entry(node.to_owned()).or_default().add_changes(change_count, is_late);
         for change in &captured.changes {
             let Some(app) = change.row.as_ref().map(|row| &row.app).or(change.previous_app.as_ref()) else { continue };
             if let Some(count) = self.apps.get_mut(app) {
-                *count += 1;
+                count.add_changes(1, is_late);
             } else if self.apps.len() < MAX_COUNTED_APPS {
-                self.apps.insert(app.clone(), 1);
+                self.apps.entry(app.clone()).or_default().add_changes(1, is_late);
             }
         }
     }
 }
 
-fn select_highest(counts: HashMap<String, u64>, limit: usize) -> Vec<ChangeCount> {
-    let mut counts: Vec<_> =
-        counts.into_iter().map(|(name, change_count)| ChangeCount { name, change_count }).collect();
-    counts.sort_unstable_by(|a, b| b.change_count.cmp(&a.change_count).then_with(|| a.name.cmp(&b.name)));
+/// Late changes count in the order, since an owner that overloads this agent may have no others.
+fn select_highest(counts: HashMap<String, Count>, limit: usize) -> Vec<ChangeCount> {
+    let convert_count =
+        |(name, Count { current, late })| ChangeCount { name, change_count: current, late_change_count: late };
+    let get_total = |count: &ChangeCount| count.change_count + count.late_change_count;
+    let mut counts: Vec<_> = counts.into_iter().map(convert_count).collect();
+    counts.sort_unstable_by(|a, b| get_total(b).cmp(&get_total(a)).then_with(|| a.name.cmp(&b.name)));
     counts.truncate(limit);
     counts
 }
@@ -69,15 +91,20 @@ pub(crate) async fn get_top(
     let _permit = api.sample_permits.try_acquire().map_err(|_| {
         ApiError::unavailable("overloaded", format!("{MAX_CONCURRENT_SAMPLES} samples are already running"))
     })?;
-    let counts = Arc::new(Mutex::new(ChangeCounts::default()));
+    let counts = Arc::new(Mutex::new(ChangeCounts::new()));
     let subscriber = Subscriber::Counter(Arc::downgrade(&counts));
     let _subscription = api.dispatcher.add_subscriber(&api.agent.protocol, subscriber).await?;
-    let start_time = Instant::now();
     tokio::time::sleep(duration).await;
     let summarize = move || {
-        let ChangeCounts { owners, apps } = std::mem::take(&mut *counts.lock().unwrap_or_else(PoisonError::into_inner));
-        let (seconds, change_count) = (start_time.elapsed().as_secs_f64(), owners.values().sum());
-        Top { seconds, change_count, owners: select_highest(owners, limit), apps: select_highest(apps, limit) }
+        let ChangeCounts { start_time, owners, apps } =
+            std::mem::replace(&mut *counts.lock().unwrap_or_else(PoisonError::into_inner), ChangeCounts::new());
+        Top {
+            seconds: start_time.elapsed().as_secs_f64(),
+            change_count: owners.values().map(|count| count.current).sum(),
+            late_change_count: owners.values().map(|count| count.late).sum(),
+            owners: select_highest(owners, limit),
+            apps: select_highest(apps, limit),
+        }
     };
     Ok(Json(tokio::task::spawn_blocking(summarize).await?))
 }

@@ -16,8 +16,8 @@
  *   row: {id: string, app: string, address: string, state: string} | null}} ExplainedInstance
  * @typedef {{instances: ExplainedInstance[], instance_count: number, routable_count: number,
  *   quarantine: QuarantineEntry[]}} Explanation
- * @typedef {{name: string, change_count: number}} ChangeCount
- * @typedef {{change_count: number, owners: ChangeCount[], apps: ChangeCount[]}} Top
+ * @typedef {{name: string, change_count: number, late_change_count: number}} ChangeCount
+ * @typedef {{change_count: number, late_change_count: number, owners: ChangeCount[], apps: ChangeCount[]}} Top
  */
 
 const REQUEST_TIMEOUT_MS = 10_000;

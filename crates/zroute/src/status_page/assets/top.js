@@ -11,17 +11,19 @@ const MAX_ROWS = 5;
 export async function refreshTop() {
   /** @type {Top} */
   const top = await fetchJson(`v1/top?seconds=${SAMPLE_SECONDS}&limit=${MAX_ROWS}`);
+  const totalCount = top.change_count + top.late_change_count;
   /** @type {(id: string, title: string, counts: ChangeCount[]) => void} */
   const renderCounts = (id, title, counts) => {
-    const columns = [{ title }, { title: "Changes", className: "number" }, { title: "Share", className: "number" }];
-    const rows = counts.map(({ name, change_count }) => [
+    const columns = [{ title }, ...["Changes", "Late", "Share"].map((title) => ({ title, className: "number" }))];
+    const rows = counts.map(({ name, change_count, late_change_count }) => [
       createButton(name, "name", name),
       formatNumber(change_count),
-      `${formatNumber((100 * change_count) / top.change_count)}%`,
+      formatNumber(late_change_count),
+      `${formatNumber((100 * (change_count + late_change_count)) / totalCount)}%`,
     ]);
     renderTable(id, columns, rows);
   };
   renderCounts("top-owners", "Owner", top.owners);
   renderCounts("top-apps", "App", top.apps);
-  getElement("top-note").textContent = `${top.change_count === 0 ? "none " : ""}in the last ${SAMPLE_SECONDS} s`;
+  getElement("top-note").textContent = `${totalCount === 0 ? "none " : ""}in the last ${SAMPLE_SECONDS} s`;
 }
