@@ -19,3 +19,7 @@ in order to start those instances elsewhere, or if replicas wrote every version 
 
 **Review by another model.** The argument holds, and also covers a server with a new name: an earlier process of that name may have joined through the dead owner alone, and then lost its disk.
 It does not cover a clean shutdown, at which a node could write to disk what it has shown. That was not built.
+
+**The omission is reported.** Such a listing looked complete, so an operator could conclude that the dead server had no instance to start elsewhere. Every listing now names
+the owners that it leaves out, for any reason, in a header, and `zroute instances` warns and exits with 1. `incomplete_listing_looks_complete.py` failed before.
+The header precedes the rows, so it lacks an owner that is masked only while the listing streams. Breaking the stream then would make large listings fail whenever any server restarts.

@@ -9,6 +9,8 @@ use crate::{ApiAddress, Error};
 
 /// Far above any line that an agent sends.
 const MAX_LINE_BYTES: usize = 1 << 20;
+/// The header in which an incomplete listing names the owners that it leaves out, separated by commas.
+pub const MISSING_OWNERS_HEADER: &str = "zroute-missing-owners";
 
 /// A response that is read one line at a time. Dropping it closes the connection.
 #[derive(Debug)]
@@ -17,6 +19,14 @@ pub struct JsonLines<T> {
     response: reqwest::Response,
     buffer: BytesMut,
     item: PhantomData<fn() -> T>,
+}
+
+impl JsonLines<crate::Instance> {
+    /// Returns up to 100 owners whose rows the listing leaves out, as of its start. It is incomplete if there are any.
+    pub fn list_missing_owners(&self) -> Vec<String> {
+        let header = self.response.headers().get(MISSING_OWNERS_HEADER).and_then(|value| value.to_str().ok());
+        header.into_iter().flat_map(|names| names.split(',')).map(str::to_owned).collect()
+    }
 }
 
 impl<T: DeserializeOwned> JsonLines<T> {

@@ -32,7 +32,7 @@ pub use diagnostics::{
 };
 pub use error::{Error, ErrorBody, ErrorDetail};
 pub use fleet::{Member, MemberStatus, Members, Region, RegionLink, Regions, Status, Survey, SurveyNode};
-pub use json_lines::JsonLines;
+pub use json_lines::{JsonLines, MISSING_OWNERS_HEADER};
 pub use rows::{
     Change, Check, DEFAULT_CHECK_INTERVAL_SECONDS, DEFAULT_WEIGHT, IdList, Instance, InstanceFilter, InstanceList,
     Route, Routes, Row, State, Transaction, WriteResult,

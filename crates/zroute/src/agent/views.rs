@@ -227,6 +227,20 @@ impl Driver {
         owners.into_iter().take(MAX_MISSING_OWNERS).map(|(node, verdict)| (node.to_owned(), verdict)).collect()
     }
 
+    /// Returns the first names of the owners that a listing of `filter` leaves out, and that may have matching rows.
+    pub(crate) fn list_omitted_owners(&self, filter: &RowFilter) -> Vec<String> {
+        let table = self.node.table();
+        let has_rows = |member: &MemberView<'_>| match &filter.id {
+            Some(id) => table.get_row(member.index, id).is_some(),
+            None => table.get_row_count(member.index) > 0,
+        };
+        let members = self.node.iter_members().filter(|member| !member.is_readable && filter.matches_location(member));
+        let mut names =
+            Vec::from_iter(members.filter(|member| member.may_lack_rows || has_rows(member)).map(|member| member.node));
+        names.sort_unstable();
+        names.into_iter().take(MAX_MISSING_OWNERS).map(str::to_owned).collect()
+    }
+
     /// Sets the lag of each instance's owner.
     pub(crate) fn add_owner_lags(&self, mut instances: Vec<ExplainedInstance>) -> Vec<ExplainedInstance> {
         for instance in &mut instances {

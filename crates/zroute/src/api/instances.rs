@@ -5,10 +5,10 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::State;
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
-use zroute_client::{AppSummary, Apps, Instance, InstanceFilter, Verdict};
+use zroute_client::{AppSummary, Apps, Instance, InstanceFilter, MISSING_OWNERS_HEADER, Verdict};
 use zroute_table::Row;
 
 use super::error::{ApiError, ApiResult, quote_value};
@@ -39,12 +39,13 @@ fn parse_filter(filter: InstanceFilter) -> ApiResult<RowFilter> {
 
 /// Streams the matching rows, routable or not.
 #[utoipa::path(get, path = "/v1/instances", tag = "reads", params(InstanceFilter),
-    responses((status = 200, description = "One row per line", body = Instance, content_type = JSON_LINES)))]
+    responses((status = 200, description = "One row per line", body = Instance, content_type = JSON_LINES,
+        headers(("zroute-missing-owners" = String, description = "Up to 100 owners whose rows are left out, if any")))))]
 pub(super) async fn list_instances(
     State(api): State<Arc<ApiState>>,
     Query(filter): Query<InstanceFilter>,
 ) -> ApiResult<Response> {
-    let filter = parse_filter(filter)?;
+    let filter = Arc::new(parse_filter(filter)?);
     if let Some(owner) = filter.node.clone()
         && api.agent.protocol.run_query(move |driver| driver.is_overflow_blocked(&owner)).await?
     {
@@ -54,7 +55,8 @@ pub(super) async fn list_instances(
         ));
     }
     let (sender, response) = StreamSender::create(&api, JSON_LINES)?;
-    let mut scan = Scan::start(api.agent.clone(), filter)?;
+    let mut scan = Scan::start(api.agent.clone(), filter.clone())?;
+    let missing_owners = api.agent.protocol.run_query(move |driver| driver.list_omitted_owners(&filter)).await?;
     tokio::spawn(async move {
         while let Some(batch) = scan.read_batch().await? {
             sender.send_batch(batch, write_instance_line, 0).await?;
@@ -62,7 +64,8 @@ pub(super) async fn list_instances(
         sender.finish().await;
         Ok::<_, StreamError>(())
     });
-    Ok(response)
+    let header = (!missing_owners.is_empty()).then(|| [(MISSING_OWNERS_HEADER, missing_owners.join(","))]);
+    Ok((header, response).into_response())
 }
 
 /// One instance in Prometheus's HTTP service discovery format.

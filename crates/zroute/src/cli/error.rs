@@ -18,7 +18,7 @@ const EXIT_IO: u8 = 5;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Outcome {
     Success,
-    /// The checked condition does not hold: not ready, not routed or not consistent.
+    /// The checked condition does not hold: not ready, not routed, not complete or not consistent.
     Negative,
 }
 

@@ -105,11 +105,17 @@ pub(super) async fn print_instances(session: &mut Session, arguments: InstancesA
     let filter =
         InstanceFilter { app, node, region, state: state.map(|state| state.to_string()), ..Default::default() };
     let mut stream = session.client.list_instances(&filter).await?;
+    let missing_owners = stream.list_missing_owners();
+    if !missing_owners.is_empty() {
+        let names = missing_owners.join(", ");
+        eprintln!("warning: the listing lacks the rows of {}; list them on another server", escape_text(&names));
+    }
+    let outcome = Outcome::from_condition(missing_owners.is_empty());
     if session.output.json {
         while let Some(instance) = stream.next().await? {
             session.output.print_json(&instance)?;
         }
-        return Ok(Outcome::Success);
+        return Ok(outcome);
     }
     let mut instances = stream.collect().await?;
     instances
@@ -122,7 +128,7 @@ pub(super) async fn print_instances(session: &mut Session, arguments: InstancesA
         table.push_row(&[app, id, node, region, address, state, &routable, weight, &metadata]);
     }
     session.output.print_table(&table)?;
-    Ok(Outcome::Success)
+    Ok(outcome)
 }
 
 pub(super) async fn print_changes(session: &mut Session, arguments: WatchArguments) -> Result<Outcome, Error> {
