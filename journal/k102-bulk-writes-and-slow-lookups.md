@@ -8,4 +8,4 @@ HTTP and DNS lookups exceed 5 ms when their threads wait for a core during such 
 No timeout, lost message or wrong priority is known to contribute, so only more throughput or spare cores would help.
 
 **Tests.** `change_of_100000_rows_crosses_shared_links_in_two_seconds` simulates the testbed's share of a link. It is expected to fail, and takes 3.5 s.
-A test of the lookups would measure its machine's scheduler, so there is none. `zroute-lab` measures both with its `bulk-owner` and `bulk-spread` phases.
+`bulk_write_delays_lookups_on_one_core.py` confines an agent to one core. Its result depends on the scheduler, so it is "open": either verdict passes CI. `zroute-lab` measures both with its `bulk-owner` and `bulk-spread` phases.
