@@ -7,11 +7,16 @@ use std::ops::Range;
 
 use super::version_set::VersionSet;
 
+/// The epochs of 0.1.0 and 0.2.0 start at any version, so a kind counts only after this many consecutive ranges whose
+/// starts encode one. Those releases leave such a sequence with a probability of (3/64)^8, or 2e-11, per range.
+const ALIGNED_RANGE_COUNT: usize = 8;
 /// Above the first number of ranges, gaps are closed to leave the second. The heads of 3,000 owners with that many
 /// ranges fit in one control message.
-const RANGE_COUNT_BOUNDS: (usize, usize) = (128, 96);
-/// The same for the gaps from before the retention period, and for those of [`GapKind::SameTable`].
-const SOFT_RANGE_COUNT_BOUNDS: (usize, usize) = (48, 24);
+const RANGE_COUNT_BOUNDS: (usize, usize) = (128, 96 + ALIGNED_RANGE_COUNT);
+/// The same for the gaps from before the retention period.
+const EXPIRED_RANGE_COUNT_BOUNDS: (usize, usize) = (48, 24 + ALIGNED_RANGE_COUNT);
+/// The same for the gaps of [`GapKind::SameTable`].
+const SAME_TABLE_RANGE_COUNT_BOUNDS: (usize, usize) = (48, 24);
 /// The remainder of a version by this encodes a [`GapKind`]. A range that begins for any other reason than an epoch
 /// rarely has the remainder of a kind other than [`GapKind::Unknown`].
 pub(crate) const GAP_KIND_MODULUS: u64 = 64;
@@ -55,14 +60,34 @@ pub(crate) fn has_recent_unknown_gap(versions: &VersionSet, epoch_start: u64, ex
     gap_ends.any(|end| end >= expired_end && GapKind::from_gap_end(end) == GapKind::Unknown)
 }
 
+/// Makes every gap of `versions`, and the one below `epoch_start`, encode [`GapKind::Unknown`].
+///
+/// That adds at most two versions directly below each range. Only a history that ran into that range has assigned them.
+pub(crate) fn clear_gap_kinds(versions: &mut VersionSet, epoch_start: u64) {
+    let epoch_start = Some(epoch_start).filter(|start| (1..=*start).contains(&versions.get_end()));
+    for end in Vec::from_iter(versions.get_ranges().iter().map(|range| range.start).chain(epoch_start)) {
+        versions.insert((end - GapKind::from_gap_end(end).get_remainder()).max(1)..end);
+    }
+}
+
+/// Returns the version above which the ends of gaps encode their kinds. See [`ALIGNED_RANGE_COUNT`].
+fn find_unclassified_end(versions: &VersionSet) -> u64 {
+    let is_aligned = |range: &Range<u64>| GapKind::from_gap_end(range.start).align_gap_end(range.start) == range.start;
+    let aligned_ranges =
+        versions.get_ranges().windows(ALIGNED_RANGE_COUNT).find(|ranges| ranges.iter().all(is_aligned));
+    aligned_ranges.map_or(u64::MAX, |ranges| ranges[ALIGNED_RANGE_COUNT - 1].start)
+}
+
 /// Closes the gaps of `versions` that exceed the bounds, by kind and then oldest first.
 ///
 /// The versions below `expired_end` are older than the retention period. The table is the same from `first_local_version`
 /// on, also across the gaps of stalled writes, which end at any version.
 pub(crate) fn close_excess_gaps(versions: &mut VersionSet, expired_end: u64, first_local_version: u64) {
+    let unclassified_end = find_unclassified_end(versions);
     let get_kind = |gap: &Range<u64>| match gap.start > first_local_version {
         true => GapKind::SameTable,
-        false => GapKind::from_gap_end(gap.end),
+        false if gap.end > unclassified_end => GapKind::from_gap_end(gap.end),
+        false => GapKind::Unknown,
     };
     let mut close_gaps = |(max_count, remaining_count): (usize, usize), is_selected: &dyn Fn(&Range<u64>) -> bool| {
         let gaps = versions.get_ranges().windows(2).map(|pair| pair[0].end..pair[1].start);
@@ -73,8 +98,8 @@ pub(crate) fn close_excess_gaps(versions: &mut VersionSet, expired_end: u64, fir
             gaps.into_iter().for_each(|gap| versions.insert(gap));
         }
     };
-    close_gaps(SOFT_RANGE_COUNT_BOUNDS, &|gap| gap.end < expired_end);
-    close_gaps(SOFT_RANGE_COUNT_BOUNDS, &|gap| get_kind(gap) == GapKind::SameTable);
+    close_gaps(EXPIRED_RANGE_COUNT_BOUNDS, &|gap| gap.end < expired_end);
+    close_gaps(SAME_TABLE_RANGE_COUNT_BOUNDS, &|gap| get_kind(gap) == GapKind::SameTable);
     close_gaps(RANGE_COUNT_BOUNDS, &|_| true);
 }
 
@@ -136,19 +161,80 @@ mod tests {
         assert!(!run_epochs(1000, 1000, GapKind::Unknown, GapKind::Unknown).contains(905_500));
     }
 
-    /// K324: the epochs of earlier releases start at any version, so 1 in 32 encodes a kind that is closed early.
+    /// Adds `epoch_count` epochs of `kind` with one write each. Only the last `retained_count` are within the retention period.
+    fn add_epochs(versions: &mut VersionSet, epoch_count: u64, retained_count: u64, kind: GapKind) {
+        for _ in 0..epoch_count {
+            let start = kind.align_gap_end(versions.get_end() + EPOCH_DISTANCE);
+            close_excess_gaps(versions, start.saturating_sub(EPOCH_DISTANCE * retained_count), u64::MAX);
+            versions.insert(start..start + 1);
+        }
+    }
+
+    /// Adds an epoch of an earlier release whose start has `remainder`. Returns a version in the gap below it.
+    fn add_unaligned_epoch(versions: &mut VersionSet, remainder: u64) -> u64 {
+        let start = GapKind::Unknown.align_gap_end(versions.get_end() + EPOCH_DISTANCE) + remainder;
+        versions.insert(start..start + 1);
+        start - EPOCH_DISTANCE / 2
+    }
+
+    #[test]
+    fn gap_of_an_earlier_release_outlasts_restarts_and_reboots() {
+        for remainder in 0..GAP_KIND_MODULUS {
+            for (earlier_count, later_count, retained_count) in [(1, 0, 1000), (1, 0, 1), (30, 0, 1000), (10, 13, 1)] {
+                for restart_kind in [GapKind::SameTable, GapKind::SameDisk] {
+                    let versions = &mut VersionSet::default();
+                    (0..earlier_count).for_each(|index| _ = add_unaligned_epoch(versions, index));
+                    let lost_version = add_unaligned_epoch(versions, remainder);
+                    (0..later_count).for_each(|index| _ = add_unaligned_epoch(versions, index));
+                    add_epochs(versions, 200, retained_count, restart_kind);
+                    assert!(!versions.contains(lost_version), "the gap with remainder {remainder} is closed");
+                }
+            }
+        }
+    }
+
+    /// K324: only the log tells that an earlier release has run after this one.
     #[test]
     #[should_panic(expected = "the gap of a disk loss is closed")]
-    fn gap_of_an_earlier_release_outlasts_restarts_with_the_table() {
-        for remainder in 0..GAP_KIND_MODULUS {
-            let versions = run_epochs(100, 1000, GapKind::from_gap_end(remainder), GapKind::SameTable);
-            assert!(!versions.contains(LOST_VERSION), "the gap of a disk loss is closed");
+    fn gap_from_a_rollback_outlasts_restarts_without_the_log_of_that_release() {
+        let versions = &mut VersionSet::default();
+        add_epochs(versions, 20, 1000, GapKind::SameTable);
+        let lost_version = add_unaligned_epoch(versions, GapKind::SameTable.get_remainder());
+        add_epochs(versions, 100, 1000, GapKind::SameTable);
+        assert!(!versions.contains(lost_version), "the gap of a disk loss is closed");
+    }
+
+    #[test]
+    fn unclassified_gaps_do_not_displace_the_gap_of_a_later_loss() {
+        for kind in [GapKind::SameDisk, GapKind::Unknown] {
+            for (earlier_count, later_count, retained_count) in [(20, 94, 1000), (100, 94, 1000), (40, 22, 1)] {
+                let versions = &mut VersionSet::default();
+                add_epochs(versions, earlier_count, retained_count, kind);
+                let lost_version = versions.get_end();
+                add_epochs(versions, 1 + later_count, retained_count, kind);
+                assert!(!versions.contains(lost_version), "{kind:?} after {earlier_count} epochs");
+            }
+        }
+    }
+
+    #[test]
+    fn classified_gap_outlasts_any_number_of_gaps_of_a_lower_kind() {
+        use GapKind::{SameDisk, SameTable, Unknown};
+        for (loss_kind, restart_kind) in [(Unknown, SameDisk), (Unknown, SameTable), (SameDisk, SameTable)] {
+            for retained_count in [1, 1000] {
+                let versions = &mut VersionSet::default();
+                add_epochs(versions, 20, retained_count, restart_kind);
+                let lost_version = versions.get_end();
+                add_epochs(versions, 1, retained_count, loss_kind);
+                add_epochs(versions, 1000, retained_count, restart_kind);
+                assert!(!versions.contains(lost_version), "{loss_kind:?} before {restart_kind:?}");
+            }
         }
     }
 
     #[test]
     fn expired_gaps_are_closed_first() {
         let versions = run_epochs(1000, 1, GapKind::SameDisk, GapKind::SameDisk);
-        assert!(versions.get_ranges().len() <= SOFT_RANGE_COUNT_BOUNDS.0 + 2);
+        assert!(versions.get_ranges().len() <= EXPIRED_RANGE_COUNT_BOUNDS.0 + 2);
     }
 }

@@ -158,6 +158,27 @@ mod tests {
     }
 
     #[test]
+    fn gaps_in_a_log_of_an_earlier_format_have_no_kind() {
+        let Checkpoint { node, snapshot, delete_bounds, drain } =
+            read_log(&mut Cursor::new(create_log()), &mut |_, _| {}).unwrap().checkpoint.unwrap();
+        let (held, sent, entries, checksum) = Default::default();
+        let versions = VersionSet::from_iter([6400, 7041, 7682, 8323]);
+        let epoch = Epoch { start: 8962, ..EPOCH };
+        let snapshot = Snapshot { epoch, versions, held, sent, entries, checksum, ..snapshot };
+        let checkpoint = Some(CheckpointPart::First(Box::new(Checkpoint { node, snapshot, delete_bounds, drain })));
+        let log = LogContent { checkpoint, is_complete: true, transactions: Vec::new() }.encode();
+        let read_ranges = |log| {
+            let checkpoint = read_log(&mut Cursor::new(log), &mut |_, _| {}).unwrap().checkpoint.unwrap();
+            checkpoint.snapshot.versions.get_ranges().to_vec()
+        };
+        assert_eq!(read_ranges(log.clone()), [6400..6401, 7041..7042, 7682..7683, 8323..8324]);
+        for format in [EarlierFormat::Version1, EarlierFormat::Version2] {
+            let downgraded = downgrade_log(Cursor::new(log.clone()), format, EPOCH.boot_id).unwrap();
+            assert_eq!(read_ranges(downgraded.content), [6400..6401, 7040..7042, 7680..7683, 8323..8324, 8960..8962]);
+        }
+    }
+
+    #[test]
     fn damaged_log_is_not_downgraded() {
         let log = [create_log(), vec![1; 100]].concat();
         assert!(downgrade_log(Cursor::new(log), EarlierFormat::Version2, EPOCH.boot_id).is_err());

@@ -11,6 +11,7 @@ use super::{
 use crate::data::change::{Change, ChangeIter};
 use crate::data::compression::read_block;
 use crate::data::delete_bounds::DeleteBounds;
+use crate::data::gaps::clear_gap_kinds;
 use crate::data::snapshot::Snapshot;
 use crate::data::transaction::SealedTransaction;
 use crate::data::version_set::VersionSet;
@@ -168,6 +169,11 @@ pub(super) fn read_log(
             Err(_) => corruption,
         };
     }
-    let checkpoint = decoder.checkpoint.filter(|_| decoder.awaited_versions.is_empty());
+    let mut checkpoint = decoder.checkpoint.filter(|_| decoder.awaited_versions.is_empty());
+    if let Some(Checkpoint { snapshot, .. }) = checkpoint.as_mut().filter(|_| format_version < MIN_TIMED_FORMAT_VERSION)
+    {
+        // The releases with these formats start an epoch at any version.
+        clear_gap_kinds(&mut snapshot.versions, snapshot.epoch.start);
+    }
     Ok(LogSummary { checkpoint, damage })
 }

@@ -105,6 +105,8 @@ fn lost_stop_is_recovered_after_sixty_restarts_and_a_lost_table() -> TestResult 
 /// `start_count` times with a write on each.
 fn recover_after_restarts(backup: Action, table_count: usize, start_count: usize) -> TestResult {
     run_scenario(REGIONS, |simulation| {
+        // The first gaps of an owner count as disk losses whatever their kind, so the lost row must lie in a later one.
+        add_version_ranges(simulation, 10, 3)?;
         lose_write_after_backup(simulation, backup.clone(), ClientWrite::set_state([2], State::Running), 0)?;
         for _ in 0..table_count {
             simulation.start_instance(OWNER, 3)?;
