@@ -92,9 +92,9 @@ pub(crate) struct OwnerState {
     pub(super) record_boot_id: Option<u64>,
     /// The replica had that boot when the record arrived. An epoch of another boot is then later than the record.
     pub(super) has_held_record_boot: bool,
-    /// The epoch whose rows were still routed or last known when the link record named another boot. That record may be
-    /// of an earlier process whose clock was ahead. It is kept, also across a restart, until the rows are routed again.
-    pub(super) unverified_reboot_epoch: Option<u64>,
+    /// The owner was dead when a record of another boot than the replica's replaced one that this process held. Without
+    /// that evidence, the record may be of an earlier process whose clock was ahead.
+    pub(super) has_seen_boot_end: bool,
     /// The owner has confirmed the replica, and this node has not restarted, paused for long or been isolated since.
     pub is_witnessed: bool,
     /// The node's start waits for this owner.
@@ -139,7 +139,7 @@ impl OwnerState {
             readiness: Readiness::Ready,
             record_boot_id: None,
             has_held_record_boot: false,
-            unverified_reboot_epoch: None,
+            has_seen_boot_end: false,
             is_witnessed: false,
             is_awaited: false,
             liveness,

@@ -117,17 +117,18 @@ impl OwnerState {
 
     pub(super) fn set_record_boot_id(&mut self, boot_id: Option<u64>) {
         self.has_held_record_boot = self.replica.epoch.start != 0 && boot_id == Some(self.replica.epoch.boot_id);
-        self.record_boot_id = boot_id;
-        if self.predates_reboot() && self.visibility.routes != OwnerVisibility::Hidden {
-            self.unverified_reboot_epoch = Some(self.replica.epoch.start);
+        let previous = std::mem::replace(&mut self.record_boot_id, boot_id);
+        if previous != boot_id {
+            self.has_seen_boot_end = previous.is_some() && !self.may_be_alive() && self.predates_reboot();
         }
     }
 
     /// Returns whether the host has certainly rebooted. A running process supersedes an earlier one's record long before
     /// that start is overdue.
     fn has_verified_reboot(&self) -> bool {
-        let is_unverified = self.unverified_reboot_epoch == Some(self.replica.epoch.start);
-        self.predates_reboot() && !self.has_held_record_boot && (!is_unverified || self.readiness == Readiness::Overdue)
+        self.predates_reboot()
+            && !self.has_held_record_boot
+            && (self.has_seen_boot_end || self.readiness == Readiness::Overdue)
     }
 
     /// Returns whether none of the rows may be routed, not even as last known.
@@ -220,7 +221,6 @@ impl ReplicaStore {
     }
 
     fn publish_visibility(&mut self, env: &mut Environment, index: OwnerIndex, visibility: Visibility) {
-        self.members[index].unverified_reboot_epoch.take_if(|_| visibility.is_routable());
         let previous = std::mem::replace(&mut self.members[index].visibility, visibility);
         if previous == visibility {
             return;

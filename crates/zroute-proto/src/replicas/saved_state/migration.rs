@@ -82,7 +82,7 @@ pub(super) fn migrate_owner(table: &mut Writer, index: OwnerIndex) -> Result<(),
         death,
         is_monotonic,
         ahead_of_epoch,
-        unverified_reboot_epoch: 0,
+        reserved: 0,
         is_unmute_pending: false,
         is_start_overdue: false,
     };

@@ -69,8 +69,8 @@ struct SavedOwner {
     death: Option<Death>,
     is_monotonic: bool,
     ahead_of_epoch: Option<u64>,
-    /// [`OwnerState::unverified_reboot_epoch`], or 0. It has an effect only if it is the start of the replica's epoch.
-    unverified_reboot_epoch: u64,
+    /// Written as 0, and ignored.
+    reserved: u64,
     is_unmute_pending: bool,
     is_start_overdue: bool,
 }
@@ -101,7 +101,7 @@ fn save_owner(table: &mut Writer, member: &OwnerState, address: SocketAddr, deat
         death,
         is_monotonic,
         ahead_of_epoch,
-        unverified_reboot_epoch: member.unverified_reboot_epoch.unwrap_or(0),
+        reserved: 0,
         is_unmute_pending,
         is_start_overdue,
     };

@@ -256,7 +256,6 @@ impl ReplicaStore {
         (member.ahead_of_epoch, member.lost_state) = (state.ahead_of_epoch, saved.lost_state);
         (member.is_established, member.drain) = (record.is_established, record.drain);
         (member.undrain_end, member.is_unmute_pending) = (state.undrain_end, state.is_unmute_pending);
-        member.unverified_reboot_epoch = Some(state.unverified_reboot_epoch).filter(|&epoch| epoch != 0);
         member.readiness = if state.is_start_overdue { Readiness::Overdue } else { Readiness::Ready };
         member.unfinished_merge = saved.unfinished_merge.filter(|_| !saved.is_loading);
         member.visibility = Visibility {
