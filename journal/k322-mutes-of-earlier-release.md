@@ -9,7 +9,7 @@
 **Fix.** Once the agent is ready, it gives them the lowest sequence. During the start they have none, so a backup from before the upgrade loses to any peer's copy.
 The file's modification time was rejected as a sequence, since a restore can renew it.
 
-**What remains.** An empty list gets no sequence, so a backup revives a mute if the last one was lifted before the upgrade. `status` names it, as for K3.
+An empty list got no sequence until the fix of [K412](k412-mute-during-rollback.md).
 
 **Cost.** One save at the first start.
 

@@ -9,8 +9,9 @@
 **Fix.** The start compares a peer's copy with the sequence that it has loaded, and applies its own requests on top. Refusing requests until the agent is ready
 was rejected, since the start may be waiting for the owner that the operator wants to mute.
 
-**What remains.** Those requests are kept in memory, so a restart before any holder is heard still loses the other mutes. A holder that returns after
-the start replaces its copy with the new process's record. A fix needs holders to send the superseded mutes back, and was not attempted for lack of time.
+**What remains.** Those requests are kept in memory, so a restart before any holder is heard still loses the other mutes. A holder
+[sends its copy back](k410-start-overwrites-mutes.md) only if that is later than the record's, and a request makes the record's later. A low sequence for such
+requests was rejected: after a restart the holder's copy would undo them. A fix needs a sequence for each name, with tombstones, and was not attempted for lack of time.
 
 **Cost.** None.
 

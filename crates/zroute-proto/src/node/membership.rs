@@ -192,6 +192,7 @@ impl Node {
                 Ok(false)
             }
             EntryKind::Removal(index) => {
+                self.topology.merge_mutes(index, &entry);
                 self.topology.merge_removal(&mut self.env, index, entry.removal);
                 self.extend_retention(&entry);
                 self.apply_removal(index);
@@ -236,7 +237,11 @@ impl Node {
         }
     }
 
-    fn update_member(&mut self, index: OwnerIndex, entry: MapEntry) {
+    fn update_member(&mut self, index: OwnerIndex, mut entry: MapEntry) {
+        let held = &self.topology[index];
+        // One flood for each process suffices. A process with too many mutes omits them from all of its records.
+        let must_return_mutes =
+            held.copy_later_mutes(&mut entry) && held.record.incarnation != entry.record.incarnation;
         let has_new_removal = self.topology.merge_removal(&mut self.env, index, entry.removal);
         self.revise_death(index, &entry);
         if self.topology.replace_entry(&mut self.env, index, entry) {
@@ -246,6 +251,9 @@ impl Node {
             self.apply_removal(index);
         }
         self.replicas.observe_record(&mut self.env, index, &self.topology[index].record);
+        if must_return_mutes {
+            self.flood_entry(index);
+        }
     }
 
     fn add_region(&mut self, record: &LinkRecord) -> Result<RegionIndex, CapacityError> {

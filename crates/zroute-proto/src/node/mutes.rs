@@ -4,19 +4,19 @@ use std::collections::BTreeMap;
 
 use super::Node;
 use crate::data::label::NodeId;
-use crate::wire::{MapEntry, MuteState, Phase, Removal};
+use crate::wire::{MapEntry, MuteState, Phase};
 
-/// What a start needs to combine a predecessor's mutes with the requests that it has accepted before it learns of them.
+/// What a process needs to combine a predecessor's mutes with the requests that it has accepted before it learns of them.
 #[derive(Debug, Default)]
 pub(super) struct MuteRecovery {
     /// The sequence of the latest mutes of an earlier process.
     base_sequence: u64,
-    /// Whether each name that a client has muted or unmuted during the start is muted.
+    /// Whether each name that a client has muted or unmuted on this process is muted.
     changes: BTreeMap<String, bool>,
 }
 
 impl Node {
-    /// Returns the value of [`Self::set_mutes`], or a later one that the start has recovered from a peer.
+    /// Returns the value of [`Self::set_mutes`], or a later one that this process has recovered from a peer.
     pub fn get_mutes(&self) -> &MuteState {
         &self.mutes
     }
@@ -28,16 +28,14 @@ impl Node {
         self.dispatch_events();
     }
 
-    /// Mutes or unmutes `node` after the driver has stored the result as `saved`. If the start has recovered other mutes
+    /// Mutes or unmutes `node` after the driver has stored the result as `saved`. If this process has recovered other mutes
     /// meanwhile, they stay, and the sequence exceeds that of `saved`.
     pub fn apply_mute_change(&mut self, node: String, is_muted: bool, saved: &MuteState) {
         let mut mutes = self.mutes.clone();
         mutes.set_muted(&node, is_muted);
         let min_sequence = saved.sequence.saturating_add(u64::from(mutes.nodes != saved.nodes));
         mutes.sequence = mutes.sequence.saturating_add(1).max(min_sequence);
-        if self.get_state().get_phase() == Phase::Joining {
-            self.mute_recovery.changes.insert(node, is_muted);
-        }
+        self.mute_recovery.changes.insert(node, is_muted);
         self.replace_mutes(mutes);
         self.dispatch_events();
     }
@@ -51,14 +49,16 @@ impl Node {
         self.mutes = mutes;
     }
 
-    /// During a start, adopts the mutes of a peer's `entry` under this node's name if they are later than the disk's.
-    /// The changes that this start has accepted apply on top of them.
+    /// Adopts the mutes of a peer's `entry` under this node's name if they are later than the disk's. The changes that
+    /// this process has accepted apply on top of them.
     pub(super) fn recover_mutes(&mut self, entry: &MapEntry) {
-        if self.get_state().get_phase() == Phase::Joining
-            && !entry.removal.is_some_and(Removal::is_active)
-            && entry.record.incarnation != self.env.incarnation
-            && let Some(mutes) = entry.record.mutes.as_deref()
-            && mutes.sequence > self.mute_recovery.base_sequence
+        // Any other entry may repeat mutes that this process has published.
+        let is_predecessor =
+            self.get_state().get_phase() == Phase::Joining && entry.record.incarnation != self.env.incarnation;
+        let known_sequence = if is_predecessor { self.mute_recovery.base_sequence } else { self.mutes.sequence };
+        if let Some(mutes) = entry.record.mutes.as_deref()
+            && mutes.sequence > known_sequence
+            && !self.topology[self.env.own_index].has_removed_mutes_of(entry)
         {
             tracing::warn!(nodes = ?mutes.nodes, "recovered mutes that the disk lacked");
             self.mute_recovery.base_sequence = mutes.sequence;

@@ -60,7 +60,7 @@ impl Node {
         }
     }
 
-    fn flood_entry(&mut self, index: OwnerIndex) {
+    pub(super) fn flood_entry(&mut self, index: OwnerIndex) {
         let entry = self.topology[index].to_map_entry(self.detector.report_death(self.env.now, index));
         self.flood_notice(&Notice::Record { origin: self.env.id, entry }, self.env.id, None);
     }

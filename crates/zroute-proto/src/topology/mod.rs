@@ -3,6 +3,7 @@
 mod dialing;
 mod graph;
 mod link_map;
+mod mutes;
 mod peering;
 mod record_pacing;
 mod records;

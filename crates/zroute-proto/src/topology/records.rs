@@ -71,7 +71,7 @@ pub(crate) enum EntryKind {
     Outdated,
     /// It has this node's name: it is its own, an earlier process's, or that of a live process with the same name.
     Own,
-    /// Only its removal is later than the one held.
+    /// Only its removal or its mutes are later than those held.
     Removal(OwnerIndex),
     Update(OwnerIndex),
     /// The member is in another region now.
@@ -218,7 +218,9 @@ impl Topology {
             return Ok(if entry.record.sequence >= SEQUENCE_LIMIT / 2 { EntryKind::Outdated } else { EntryKind::Own });
         }
         let held = self.members.get(id);
-        if held.is_some_and(|held| entry.record.sequence <= held.sequence && entry.removal <= held.removal) {
+        if held.is_some_and(|held| {
+            entry.record.sequence <= held.sequence && entry.removal <= held.removal && !held.lacks_mutes_of(entry)
+        }) {
             return Ok(EntryKind::Outdated);
         }
         self.admit_record(env.now, id, &entry.record)?;

@@ -20,9 +20,6 @@ pub struct MuteState {
 }
 
 impl MuteState {
-    /// The sequence that mutes of an earlier release get once a start has found no later ones.
-    pub const FIRST_SEQUENCE: u64 = 1;
-
     /// Adds `node` to the names or removes it, and keeps the sequence.
     pub fn set_muted(&mut self, node: &str, is_muted: bool) {
         if is_muted {
@@ -34,7 +31,7 @@ impl MuteState {
 
     /// Returns whether a link record may have this state.
     pub(crate) fn is_recordable(&self) -> bool {
-        (Self::FIRST_SEQUENCE..SEQUENCE_LIMIT).contains(&self.sequence)
+        (1..SEQUENCE_LIMIT).contains(&self.sequence)
             && self.nodes.len() <= MAX_RECORDED_MUTES
             && self.nodes.iter().all(|node| is_label(node))
     }

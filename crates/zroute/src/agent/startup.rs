@@ -55,6 +55,8 @@ pub(crate) struct PreparedAgent {
     pub(crate) agent: Arc<Agent>,
     /// The sequence of the mutes on the disk.
     pub(crate) mute_sequence: u64,
+    /// That sequence, if the names have changed since it was saved, as an earlier release changes them.
+    pub(crate) outdated_mute_sequence: Option<u64>,
     node: Node,
     transport: Transport,
     keys: ClusterKeys,
@@ -86,12 +88,13 @@ impl PreparedAgent {
         let trace = settings.trace_file.as_deref().map(open_trace).transpose()?;
         let (muted_nodes, mute_warning) = match directory.load_state::<BTreeSet<String>>(MUTED_FILE) {
             Err(error) if is_file_damaged(&error) => {
-                (BTreeSet::new(), Some(format!("{error:#}; the mutes from before this start are lost")))
+                (None, Some(format!("{error:#}; the mutes from before this start are lost")))
             }
-            result => (result?.unwrap_or_default(), None),
+            result => (result?, None),
         };
         let contacts = directory.load_contacts()?;
-        let mute_sequence = directory.load_mute_sequence()?;
+        let (mute_sequence, sequenced_nodes) = directory.load_mute_sequence()?;
+        let outdated_mute_sequence = (muted_nodes != sequenced_nodes).then_some(mute_sequence);
         let (replay, corrupt_log) = replay_log(&directory.get_file_path(LOG_FILE))?;
         let (corrupt_copy_path, corruption_warning) = corrupt_log.map(|log| (log.copy_path, log.warning)).unzip();
         let log_file = LogFile::new(directory.get_file_path(LOG_FILE), corrupt_copy_path);
@@ -120,7 +123,7 @@ impl PreparedAgent {
         let health_ages: HealthAges = directory.load_replaceable_state(HEALTH_FILE).unwrap_or_default();
         let has_health_ages = health_ages != HealthAges::default();
         node.restore_health_ages(health_ages);
-        node.set_mutes(MuteState { sequence: mute_sequence, nodes: muted_nodes });
+        node.set_mutes(MuteState { sequence: mute_sequence, nodes: muted_nodes.unwrap_or_default() });
         if has_resumed_table {
             frontends.mark_published();
         }
@@ -161,6 +164,7 @@ impl PreparedAgent {
         Ok(Self {
             agent,
             mute_sequence,
+            outdated_mute_sequence,
             node,
             transport,
             keys,

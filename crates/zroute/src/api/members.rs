@@ -24,7 +24,7 @@ use super::error::{ApiError, ApiResult};
 use super::parameters::{Query, Segment, parse_name, parse_seconds};
 use crate::agent::{Agent, MUTED_FILE, get_unix_time};
 
-/// Time between two attempts to save recovered mutes.
+/// Time between two checks for recovered mutes that the disk lacks.
 const MUTE_SAVE_INTERVAL: Duration = Duration::from_millis(250);
 
 /// A node answers 1.5 s after the query. One that has not after this time is asked again.
@@ -131,23 +131,25 @@ async fn save_mutes(agent: Arc<Agent>, mutes: MuteState) -> ApiResult<()> {
     })
 }
 
-/// Once the agent is ready, saves the mutes that its start has recovered from a peer, and gives a sequence to those
-/// without one, so that the peers keep a copy. It retries while the disk fails.
-pub(crate) async fn save_recovered_mutes(api: Arc<ApiState>) {
+/// Once the agent is ready, saves the mutes whenever it has recovered them from a peer, and retries while the disk fails.
+///
+/// Mutes that still have `outdated_sequence` then get the next one, so that they win over any backup with other names.
+pub(crate) async fn save_recovered_mutes(api: Arc<ApiState>, outdated_sequence: Option<u64>) {
     loop {
         if api.agent.is_ready() {
-            let saved_sequence = api.mute_sequence.lock().await;
-            let get_mutes = api.agent.protocol.run_query(|driver| {
+            let mut saved_sequence = api.mute_sequence.lock().await;
+            let get_mutes = api.agent.protocol.run_query(move |driver| {
                 let mut mutes = driver.get_mutes();
-                if mutes.sequence == 0 && !mutes.nodes.is_empty() {
-                    mutes.sequence = MuteState::FIRST_SEQUENCE;
+                if outdated_sequence == Some(mutes.sequence) {
+                    mutes.sequence = mutes.sequence.saturating_add(1);
                     driver.set_mutes(mutes.clone());
                 }
                 mutes
             });
             let Ok(mutes) = get_mutes.await else { return };
-            if mutes.sequence == *saved_sequence || save_mutes(api.agent.clone(), mutes).await.is_ok() {
-                return;
+            let sequence = mutes.sequence;
+            if sequence != *saved_sequence && save_mutes(api.agent.clone(), mutes).await.is_ok() {
+                *saved_sequence = sequence;
             }
         }
         tokio::time::sleep(MUTE_SAVE_INTERVAL).await;
