@@ -206,6 +206,10 @@ fn parse_api_address(text: &str) -> Result<ApiListenAddress, String> {
 
 fn parse_duration(text: &str) -> Result<Duration, &'static str> {
     let range = Duration::from_secs(1)..=Duration::from_hours(10 * 365 * 24);
+    // `M` is a month to the parser, and a minute in lowercase.
+    if text.split(|character: char| !character.is_ascii_alphabetic()).any(|unit| unit == "M") {
+        return Err("the unit M is ambiguous: use m for minutes, or d for days");
+    }
     let duration = humantime::parse_duration(&text.to_ascii_lowercase()).ok();
     duration
         .filter(|duration| range.contains(duration))

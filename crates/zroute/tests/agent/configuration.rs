@@ -50,7 +50,8 @@ async fn flags_override_variables_which_override_the_file() {
 
 #[tokio::test]
 async fn bad_config_gets_one_line_with_the_line_number_and_the_cause() {
-    let cases: [(&str, &[&str]); 9] = [
+    let cases: [(&str, &[&str]); 10] = [
+        ("retention = \"1M\"", &["line 8", "retention", "M is ambiguous"]),
         ("retention = 72", &["line 8", "retention", "\"72\"", "unit"]),
         ("api-adr = \"x\"", &["line 8", "\"api-adr\"", "did you mean api-addr"]),
         ("dns-addr = \"localhost\"", &["line 8", "dns-addr", "IP:PORT"]),
