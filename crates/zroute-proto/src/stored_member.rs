@@ -66,6 +66,9 @@ struct RemovalFields {
     sequence: u32,
     #[serde(default)]
     state: RemovalState,
+    /// [`Removal::drain`]. A removal without it covers the drain state of the record.
+    #[serde(default)]
+    covered_drain: Option<DrainState>,
     incarnation: u64,
     boot_id: u64,
     is_established: bool,
@@ -73,15 +76,24 @@ struct RemovalFields {
     is_drained: bool,
 }
 
+impl RemovalFields {
+    fn to_removal(&self) -> Removal {
+        let Self { coverage_end, version_end, sequence, state, drain_sequence, is_drained, .. } = *self;
+        let drain = self.covered_drain.unwrap_or(DrainState { sequence: drain_sequence, is_drained });
+        Removal { coverage_end: coverage_end.max(version_end), version_end, sequence, state, drain }
+    }
+}
+
 impl From<StoredMember> for MemberFields {
     fn from(StoredMember { record, removal }: StoredMember) -> Self {
         let LinkRecord { address, sequence, incarnation, boot_id, is_established, drain, .. } = *record;
         let DrainState { sequence: drain_sequence, is_drained } = drain;
-        let removal = removal.map(|Removal { coverage_end, version_end, sequence, state }| RemovalFields {
+        let removal = removal.map(|Removal { coverage_end, version_end, sequence, state, drain }| RemovalFields {
             version_end,
             coverage_end,
             sequence,
             state,
+            covered_drain: Some(drain),
             incarnation,
             boot_id,
             is_established,
@@ -94,9 +106,7 @@ impl From<StoredMember> for MemberFields {
 
 impl From<MemberFields> for StoredMember {
     fn from(MemberFields { node, region, address, sequence, removal: fields }: MemberFields) -> Self {
-        let removal = fields.as_ref().map(|&RemovalFields { coverage_end, version_end, sequence, state, .. }| {
-            Removal { coverage_end: coverage_end.max(version_end), version_end, sequence, state }
-        });
+        let removal = fields.as_ref().map(RemovalFields::to_removal);
         let RemovalFields { incarnation, boot_id, is_established, drain_sequence, is_drained, .. } =
             fields.unwrap_or_default();
         let drain = DrainState { sequence: drain_sequence, is_drained };

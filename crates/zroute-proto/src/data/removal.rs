@@ -4,8 +4,11 @@
 //! every node and disk converges on the same one in any order.
 
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::version_set::{Coverage, deserialize_version_end};
+use crate::encoding::encode_into;
+use crate::wire::DrainState;
 
 /// What has become of a removed member.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -32,6 +35,8 @@ pub struct Removal {
     pub sequence: u32,
     /// What has become of the member.
     pub state: RemovalState,
+    /// It covers the drain states up to this one.
+    pub drain: DrainState,
 }
 
 impl Removal {
@@ -55,8 +60,18 @@ impl Removal {
         Self { coverage_end, state: RemovalState::Revoked, ..Self::create_next(Some(self)) }
     }
 
+    /// Returns a hash of all fields.
+    pub(crate) fn compute_hash(&self) -> u64 {
+        xxh3_64(&encode_into(Vec::new(), self))
+    }
+
     pub(crate) fn is_active(self) -> bool {
         self.state == RemovalState::Active
+    }
+
+    /// Returns this removal, extended so that it covers `drain`.
+    pub(crate) fn extend_to_drain(self, drain: DrainState) -> Self {
+        Self { drain: self.drain.max(drain), ..self }
     }
 
     /// Returns this removal, extended so that it covers `copy`.
@@ -72,7 +87,7 @@ impl Removal {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::encoding::{decode, encode_into};
+    use crate::encoding::decode;
     use crate::limits::VERSION_LIMIT;
 
     #[test]

@@ -310,9 +310,6 @@ impl Node {
         self.with_lifecycle(|lifecycle, cx| lifecycle.observe_own_entry(cx, entry));
         if let Some(removal) = entry.removal {
             self.handle_own_removal(removal);
-            if removal.is_active() {
-                self.with_writer(|writer, cx| writer.supersede_removed_drain(cx, entry.record.drain));
-            }
         }
         self.with_writer(|writer, cx| writer.recover_drain(cx, entry.record.drain));
         self.recover_mutes(entry);

@@ -13,6 +13,7 @@ impl Node {
     pub(super) fn issue_removal(&mut self, index: OwnerIndex) {
         let held = self.replicas[index].get_recoverable_coverage();
         let removal = Removal::create_next(self.topology[index].removal).extend_to(&held);
+        let removal = removal.extend_to_drain(self.replicas[index].drain);
         self.topology.merge_removal(&mut self.env, index, Some(removal));
         self.flood_entry(index);
     }
@@ -28,10 +29,13 @@ impl Node {
         let held = self.replicas[index].get_recoverable_coverage();
         let member = &self.topology[index];
         let Some(removal) = member.removal.filter(|removal| removal.state != RemovalState::Revoked) else { return };
-        let is_covered = held.get_end() <= removal.coverage_end;
+        // The drain state of a replaced name is that of the new process, whichever copy this node holds.
+        let drain = if removal.is_active() { self.replicas[index].drain } else { removal.drain };
+        let is_covered = held.get_end() <= removal.coverage_end && drain <= removal.drain;
         let revised = match is_covered {
             true => removal.extend_to(&held),
-            false => Removal { state: removal.state.max(RemovalState::Revoked), ..removal },
+            // No fetch delivers `drain`, so a repeated removal inherits it from the revoked one.
+            false => Removal { state: removal.state.max(RemovalState::Revoked), ..removal }.extend_to_drain(drain),
         };
         if self.topology.merge_removal(&mut self.env, index, Some(revised)) && self.get_state().is_joined() {
             self.flood_entry(index);

@@ -75,9 +75,7 @@ impl Synchronizer {
     fn hash_map_buckets(&self, cx: &Context<'_>, bucket_count: usize) -> Vec<u32> {
         let hash_entry = |member: &Member| {
             let hash = hash_pair(member.id.0, member.sequence);
-            member.removal.map_or(hash, |Removal { coverage_end, version_end, sequence, state }| {
-                [coverage_end, version_end, sequence.into(), state as u64].into_iter().fold(hash, hash_pair)
-            })
+            member.removal.map_or(hash, |removal| hash_pair(hash, removal.compute_hash()))
         };
         sum_buckets(bucket_count, self.iter_shared_members(cx).map(|member| (member.id, hash_entry(member))))
     }

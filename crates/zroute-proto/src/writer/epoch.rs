@@ -359,14 +359,15 @@ impl LocalWriter {
         }
         if removal.is_active() {
             unroute_outdated_rows(cx, removal.version_end);
+            self.supersede_removed_drain(cx, removal.drain);
         }
     }
 
     /// Moves a start's drain state above `removed_drain`, that of a removed process, since peers keep the highest one.
-    pub(crate) fn supersede_removed_drain(&mut self, cx: &mut Context<'_>, removed_drain: DrainState) {
+    fn supersede_removed_drain(&mut self, cx: &mut Context<'_>, removed_drain: DrainState) {
         let drain = cx.replicas[cx.env.own_index].drain;
-        if cx.state.get_phase() == Phase::Joining && removed_drain > drain {
-            self.recover_drain(cx, DrainState { sequence: removed_drain.sequence + 1, ..drain });
+        if removed_drain > drain {
+            self.recover_drain(cx, DrainState { sequence: removed_drain.sequence.saturating_add(1), ..drain });
         }
     }
 

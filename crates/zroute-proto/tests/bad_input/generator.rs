@@ -204,6 +204,7 @@ impl<'a> Generator<'a> {
             version_end: self.draw_number().min(VERSION_LIMIT),
             sequence: self.choose(&[0, 1, 2, u32::MAX]),
             state: self.choose(&states),
+            drain: DrainState { sequence: self.draw_number(), is_drained: self.draw() },
         })
     }
 

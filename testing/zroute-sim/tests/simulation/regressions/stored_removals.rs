@@ -1,6 +1,6 @@
 //! Removals that only some disks have.
 
-use zroute_sim::{Action, DiskState, FleetOptions, HostIndex, Key, Simulation, Topology};
+use zroute_sim::{Action, ClientWrite, DiskState, FleetOptions, HostIndex, Key, Simulation, Topology};
 
 use crate::support::{INITIAL_KEYS, Scenario, THREE_REGIONS, TestResult, run_scenario, seconds};
 
@@ -82,6 +82,50 @@ fn removal_on_the_other_side_of_a_cut_purges_no_later_write() -> TestResult {
         })?;
     }
     Ok(())
+}
+
+/// The owner is drained after its removal across a cut. The removal is then issued `repeat_count` more times, and the
+/// name starts with an empty disk. Expects routes to `expected_keys` after a write of key 2.
+fn check_drain_after_removal(is_holder_restarted: bool, repeat_count: usize, expected_keys: &[Key]) -> TestResult {
+    run_scenario(&[("nrt", 4)], |simulation| {
+        simulation.isolate_hosts(0, &[OWNER, HOLDER])?;
+        simulation.run_for(seconds(20.0))?;
+        simulation.apply_action(Action::RemoveMember(REMOVER, OWNER))?;
+        simulation.commit_write(OWNER, ClientWrite::Drain(true))?;
+        simulation.run_for(seconds(1.0))?;
+        simulation.apply_action(Action::Kill(OWNER))?;
+        simulation.run_for(seconds(10.0))?;
+        if is_holder_restarted {
+            simulation.apply_action(Action::Kill(HOLDER))?;
+            start_with_tables(simulation, &[HOLDER])?;
+        }
+        simulation.heal_paths(0)?;
+        simulation.run_for(seconds(20.0))?;
+        for _ in 0..repeat_count {
+            simulation.apply_action(Action::RemoveMember(REMOVER, OWNER))?;
+            simulation.run_for(seconds(5.0))?;
+            assert_keys_everywhere(simulation, &[]);
+        }
+        simulation.apply_action(Action::DeleteTable(OWNER))?;
+        simulation.apply_action(Action::Start(OWNER, DiskState::Empty))?;
+        simulation.run_for(seconds(20.0))?;
+        simulation.start_instance(OWNER, 2)?;
+        simulation.run_for(seconds(2.0))?;
+        assert!(simulation.is_routed_everywhere(OWNER, expected_keys));
+        Ok(())
+    })
+}
+
+#[test]
+fn removal_on_the_other_side_of_a_cut_purges_no_later_drain() -> TestResult {
+    [false, true].into_iter().try_for_each(|is_holder_restarted| check_drain_after_removal(is_holder_restarted, 0, &[]))
+}
+
+#[test]
+fn repeated_removal_covers_a_drain_that_a_cut_had_hidden() -> TestResult {
+    [false, true]
+        .into_iter()
+        .try_for_each(|is_holder_restarted| check_drain_after_removal(is_holder_restarted, 1, &[2]))
 }
 
 /// Removes the dead owner across a cut. If `has_hidden_write`, the remover lacks its last write.
