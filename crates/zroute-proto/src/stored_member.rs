@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::wire::{DrainState, LinkRecord, MapEntry, RESTORED_SEQUENCE, Removal, RemovalState, ReportedDeath};
+use crate::wire::{
+    DrainState, LinkRecord, MapEntry, PurgedChanges, RESTORED_SEQUENCE, Removal, RemovalState, ReportedDeath,
+};
 
 /// One entry of [`Contacts::members`](crate::Contacts::members).
 #[derive(Clone, Debug, Eq, Serialize, Deserialize)]
@@ -18,7 +20,7 @@ pub struct StoredMember {
 
 impl StoredMember {
     pub(crate) fn is_removed(&self) -> bool {
-        self.removal.is_some_and(Removal::is_active)
+        self.removal.as_ref().is_some_and(Removal::is_active)
     }
 
     /// Returns the entry of a dead member, which any later record of the member replaces.
@@ -26,7 +28,7 @@ impl StoredMember {
         let sequence = if self.is_removed() { self.record.sequence } else { RESTORED_SEQUENCE };
         MapEntry {
             record: LinkRecord { sequence, ..LinkRecord::clone(&self.record) },
-            removal: self.removal,
+            removal: self.removal.clone(),
             death: Some(ReportedDeath { dead_for_ms: 0, is_unverified: false }),
         }
     }
@@ -69,6 +71,8 @@ struct RemovalFields {
     /// [`Removal::drain`]. A removal without it covers the drain state of the record.
     #[serde(default)]
     covered_drain: Option<DrainState>,
+    #[serde(default)]
+    purged: Box<PurgedChanges>,
     incarnation: u64,
     boot_id: u64,
     is_established: bool,
@@ -80,7 +84,14 @@ impl RemovalFields {
     fn to_removal(&self) -> Removal {
         let Self { coverage_end, version_end, sequence, state, drain_sequence, is_drained, .. } = *self;
         let drain = self.covered_drain.unwrap_or(DrainState { sequence: drain_sequence, is_drained });
-        Removal { coverage_end: coverage_end.max(version_end), version_end, sequence, state, drain }
+        Removal {
+            coverage_end: coverage_end.max(version_end),
+            version_end,
+            sequence,
+            state,
+            drain,
+            purged: self.purged.clone(),
+        }
     }
 }
 
@@ -88,18 +99,20 @@ impl From<StoredMember> for MemberFields {
     fn from(StoredMember { record, removal }: StoredMember) -> Self {
         let LinkRecord { address, sequence, incarnation, boot_id, is_established, drain, .. } = *record;
         let DrainState { sequence: drain_sequence, is_drained } = drain;
-        let removal = removal.map(|Removal { coverage_end, version_end, sequence, state, drain }| RemovalFields {
-            version_end,
-            coverage_end,
-            sequence,
-            state,
-            covered_drain: Some(drain),
-            incarnation,
-            boot_id,
-            is_established,
-            drain_sequence,
-            is_drained,
-        });
+        let removal =
+            removal.map(|Removal { coverage_end, version_end, sequence, state, drain, purged }| RemovalFields {
+                version_end,
+                coverage_end,
+                sequence,
+                state,
+                covered_drain: Some(drain),
+                purged,
+                incarnation,
+                boot_id,
+                is_established,
+                drain_sequence,
+                is_drained,
+            });
         Self { node: record.node.clone(), region: record.region.clone(), address, sequence, removal }
     }
 }

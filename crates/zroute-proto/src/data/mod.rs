@@ -20,6 +20,7 @@ pub(crate) mod order;
 pub(crate) mod page;
 pub(crate) mod pinned_rows;
 pub(crate) mod planned_changes;
+pub(crate) mod purged_changes;
 pub(crate) mod recent_deletes;
 pub(crate) mod recovery;
 pub(crate) mod removal;

@@ -6,7 +6,8 @@
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::version_set::{Coverage, deserialize_version_end};
+use super::purged_changes::{BootChanges, PurgedChanges, lacks_last_version};
+use super::version_set::{Coverage, VersionSet, deserialize_version_end};
 use crate::encoding::encode_into;
 use crate::wire::DrainState;
 
@@ -23,7 +24,7 @@ pub enum RemovalState {
 }
 
 /// The last removal of a name. The order of the fields is that of the merge.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Removal {
     /// It covers the copies with neither an epoch nor an end of versions above this one.
     #[serde(deserialize_with = "deserialize_version_end")]
@@ -37,6 +38,8 @@ pub struct Removal {
     pub state: RemovalState,
     /// It covers the drain states up to this one.
     pub drain: DrainState,
+    /// What it has purged up to `version_end`.
+    pub purged: Box<PurgedChanges>,
 }
 
 impl Removal {
@@ -65,7 +68,7 @@ impl Removal {
         xxh3_64(&encode_into(Vec::new(), self))
     }
 
-    pub(crate) fn is_active(self) -> bool {
+    pub(crate) fn is_active(&self) -> bool {
         self.state == RemovalState::Active
     }
 
@@ -74,13 +77,34 @@ impl Removal {
         Self { drain: self.drain.max(drain), ..self }
     }
 
-    /// Returns this removal, extended so that it covers `copy`.
-    pub(crate) fn extend_to(self, copy: &Coverage) -> Self {
-        Self {
-            coverage_end: self.coverage_end.max(copy.get_end()),
-            version_end: self.version_end.max(copy.versions.get_end()),
-            ..self
+    /// Returns this removal, extended so that it covers `copy`. `summarize_copy` describes the changes of `copy`.
+    pub(crate) fn extend_to(mut self, copy: &Coverage, summarize_copy: impl FnOnce() -> PurgedChanges) -> Self {
+        self.coverage_end = self.coverage_end.max(copy.get_end());
+        let copy_end = copy.versions.get_end();
+        if copy_end < self.version_end {
+            self.purged.add_earlier_end(copy_end);
+        } else if copy_end > self.version_end {
+            let previous = std::mem::replace(&mut *self.purged, summarize_copy());
+            let previous_ends = previous.earlier_ends.into_iter().chain([self.version_end]);
+            previous_ends
+                .filter(|end| lacks_last_version(&copy.versions, *end))
+                .for_each(|end| self.purged.add_earlier_end(end));
+            self.version_end = copy_end;
         }
+        self
+    }
+
+    /// Returns the purged changes of a boot other than `boot_id`, if `versions` lacks them and their ids are known.
+    pub(crate) fn find_foreign_changes(&self, versions: &VersionSet, boot_id: u64) -> Option<&BootChanges> {
+        let changes = self.purged.last_boot.as_ref();
+        changes.filter(|changes| changes.boot_id != boot_id && lacks_last_version(versions, self.version_end))
+    }
+
+    /// Returns the end of the other purged changes that `versions` lacks, or 0. They may have stopped any earlier row.
+    pub(crate) fn find_outdated_end(&self, versions: &VersionSet, boot_id: u64) -> u64 {
+        let last_end = self.find_foreign_changes(versions, boot_id).is_none().then_some(self.version_end);
+        let ends = self.purged.earlier_ends.iter().map(|end| self.version_end.min(*end)).chain(last_end);
+        ends.filter(|end| lacks_last_version(versions, *end)).max().unwrap_or(0)
     }
 }
 

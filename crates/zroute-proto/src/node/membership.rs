@@ -193,7 +193,7 @@ impl Node {
             }
             EntryKind::Removal(index) => {
                 self.topology.merge_mutes(index, &entry);
-                self.topology.merge_removal(&mut self.env, index, entry.removal);
+                self.topology.merge_removal(&mut self.env, index, entry.removal.clone());
                 self.extend_retention(&entry);
                 self.apply_removal(index);
                 Ok(true)
@@ -242,7 +242,7 @@ impl Node {
         // One flood for each process suffices. A process with too many mutes omits them from all of its records.
         let must_return_mutes =
             held.copy_later_mutes(&mut entry) && held.record.incarnation != entry.record.incarnation;
-        let has_new_removal = self.topology.merge_removal(&mut self.env, index, entry.removal);
+        let has_new_removal = self.topology.merge_removal(&mut self.env, index, entry.removal.clone());
         self.revise_death(index, &entry);
         if self.topology.replace_entry(&mut self.env, index, entry) {
             self.with_sync(|sync, cx| sync.retry_confirmation(cx, index));
@@ -308,7 +308,7 @@ impl Node {
 
     fn handle_own_entry(&mut self, entry: &MapEntry) {
         self.with_lifecycle(|lifecycle, cx| lifecycle.observe_own_entry(cx, entry));
-        if let Some(removal) = entry.removal {
+        if let Some(removal) = entry.removal.clone() {
             self.handle_own_removal(removal);
         }
         self.with_writer(|writer, cx| writer.recover_drain(cx, entry.record.drain));

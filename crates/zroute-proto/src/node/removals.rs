@@ -12,8 +12,9 @@ impl Node {
     /// Removes a dead member on this node's own authority.
     pub(super) fn issue_removal(&mut self, index: OwnerIndex) {
         let held = self.replicas[index].get_recoverable_coverage();
-        let removal = Removal::create_next(self.topology[index].removal).extend_to(&held);
-        let removal = removal.extend_to_drain(self.replicas[index].drain);
+        let removal = Removal::create_next(self.topology[index].removal.clone())
+            .extend_to(&held, || self.replicas.summarize_changes(index))
+            .extend_to_drain(self.replicas[index].drain);
         self.topology.merge_removal(&mut self.env, index, Some(removal));
         self.flood_entry(index);
     }
@@ -27,20 +28,21 @@ impl Node {
             return;
         }
         let held = self.replicas[index].get_recoverable_coverage();
-        let member = &self.topology[index];
-        let Some(removal) = member.removal.filter(|removal| removal.state != RemovalState::Revoked) else { return };
+        let removal = self.topology[index].removal.as_ref().filter(|removal| removal.state != RemovalState::Revoked);
+        let Some(removal) = removal.cloned() else { return };
+        let is_replaced = removal.state == RemovalState::Replaced;
         // The drain state of a replaced name is that of the new process, whichever copy this node holds.
-        let drain = if removal.is_active() { self.replicas[index].drain } else { removal.drain };
+        let drain = if is_replaced { removal.drain } else { self.replicas[index].drain };
         let is_covered = held.get_end() <= removal.coverage_end && drain <= removal.drain;
         let revised = match is_covered {
-            true => removal.extend_to(&held),
+            true => removal.extend_to(&held, || self.replicas.summarize_changes(index)),
             // No fetch delivers `drain`, so a repeated removal inherits it from the revoked one.
             false => Removal { state: removal.state.max(RemovalState::Revoked), ..removal }.extend_to_drain(drain),
         };
         if self.topology.merge_removal(&mut self.env, index, Some(revised)) && self.get_state().is_joined() {
             self.flood_entry(index);
         }
-        if is_covered && removal.state == RemovalState::Replaced && held.epoch != 0 {
+        if is_covered && is_replaced && held.epoch != 0 {
             // It cannot wait for an update of liveness, since the new process would recover the copy meanwhile.
             self.replicas.purge_rows(&mut self.env, index);
             if is_alive {
@@ -54,8 +56,8 @@ impl Node {
     /// Merges a `removal` of this node's name, and ends it if it is active.
     pub(super) fn handle_own_removal(&mut self, removal: Removal) {
         let index = self.env.own_index;
-        let is_new = self.topology.merge_removal(&mut self.env, index, Some(removal));
-        self.with_writer(|writer, cx| writer.observe_removal(cx, removal, is_new));
+        let is_new = self.topology.merge_removal(&mut self.env, index, Some(removal.clone()));
+        self.with_writer(|writer, cx| writer.observe_removal(cx, &removal, is_new));
         if is_new && removal.state != RemovalState::Revoked {
             let ended = removal.end_by_owner(&self.replicas[index].replica.get_coverage());
             if self.topology.merge_removal(&mut self.env, index, Some(ended)) {

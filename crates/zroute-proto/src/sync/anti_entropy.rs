@@ -75,7 +75,7 @@ impl Synchronizer {
     fn hash_map_buckets(&self, cx: &Context<'_>, bucket_count: usize) -> Vec<u32> {
         let hash_entry = |member: &Member| {
             let hash = hash_pair(member.id.0, member.sequence);
-            member.removal.map_or(hash, |removal| hash_pair(hash, removal.compute_hash()))
+            member.removal.as_ref().map_or(hash, |removal| hash_pair(hash, removal.compute_hash()))
         };
         sum_buckets(bucket_count, self.iter_shared_members(cx).map(|member| (member.id, hash_entry(member))))
     }
@@ -248,7 +248,7 @@ impl Synchronizer {
                 }
                 entries.push(entry);
             } else if map_buckets[bucket] != own_buckets[bucket] {
-                entry_stamps.push((member.id, member.sequence, member.removal));
+                entry_stamps.push((member.id, member.sequence, member.removal.clone()));
             }
         }
         // A process under a removed name needs the removal also after the retention period, when it is not shared.
@@ -279,14 +279,14 @@ impl Synchronizer {
         connection: ConnectionId,
         entry_stamps: Vec<(NodeId, u64, Option<Removal>)>,
     ) -> MissingEntries {
-        let is_newer = |&(id, sequence, removal): &(NodeId, u64, Option<Removal>)| {
+        let is_newer = |&(id, sequence, ref removal): &(NodeId, u64, Option<Removal>)| {
             let is_unchecked_name = id == cx.env.id && !cx.state.is_joined();
             let Some(member) = cx.topology.get_member(id) else { return true };
             // The neighbor lists only members within their retention period, so it knows a later time of death.
             let has_expired = cx.detector.get_dead_time(cx.env.now, member.index) >= Some(cx.env.config.retention);
             is_unchecked_name
                 || member.sequence < sequence
-                || member.removal < removal
+                || member.removal < *removal
                 || (has_expired && !member.is_removed())
         };
         let missing: Vec<NodeId> = entry_stamps.into_iter().filter(is_newer).map(|(id, ..)| id).collect();

@@ -169,7 +169,7 @@ impl Synchronizer {
             drain,
             is_witness,
             stored_fleet,
-            removal: cx.topology.get_member(owner).and_then(|member| member.removal).map(Box::new),
+            removal: cx.topology.get_member(owner).and_then(|member| member.removal.clone()).map(Box::new),
         };
         self.send_routed(cx, &[owner], answer);
     }

@@ -345,7 +345,8 @@ impl Topology {
         let others = others.chain(self.peering.unmet_addresses.iter().copied()).take(MAX_STORED_ADDRESSES).collect();
         let purged = self.peering.purged_addresses.clone();
         let alive_count = self.graph.count_reachable();
-        let to_stored = |member: &Member| StoredMember { record: member.record.clone(), removal: member.removal };
+        let to_stored =
+            |member: &Member| StoredMember { record: member.record.clone(), removal: member.removal.clone() };
         let listed = self.members.iter().filter(|member| member.is_removed() || !is_purged(member.index));
         let unlisted = self.peering.unlisted_members.values().filter(|stored| stored.is_removed());
         let members = listed.map(to_stored).chain(unlisted.cloned()).collect();

@@ -27,7 +27,7 @@ pub(crate) struct Member {
 
 impl Member {
     pub(crate) fn to_map_entry(&self, death: Option<ReportedDeath>) -> MapEntry {
-        MapEntry { record: LinkRecord::clone(&self.record), removal: self.removal, death }
+        MapEntry { record: LinkRecord::clone(&self.record), removal: self.removal.clone(), death }
     }
 }
 

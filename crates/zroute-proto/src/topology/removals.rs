@@ -16,7 +16,7 @@ const MAX_UNLISTED_REMOVALS: usize = 1024;
 impl Member {
     /// Returns whether an operator has removed the member. That takes effect only while it is dead.
     pub(crate) fn is_removed(&self) -> bool {
-        self.removal.is_some_and(Removal::is_active)
+        self.removal.as_ref().is_some_and(Removal::is_active)
     }
 }
 
@@ -38,10 +38,10 @@ impl Topology {
         if !member.is_removed() {
             return;
         }
-        let stored = StoredMember { record: member.record.clone(), removal: member.removal };
+        let stored = StoredMember { record: member.record.clone(), removal: member.removal.clone() };
         unlisted.insert(member.id, stored.to_stored_fields());
         while unlisted.len() > MAX_UNLISTED_REMOVALS
-            && let Some((&oldest, _)) = unlisted.iter().min_by_key(|(_, stored)| stored.removal)
+            && let Some((&oldest, _)) = unlisted.iter().min_by_key(|(_, stored)| &stored.removal)
         {
             unlisted.remove(&oldest);
         }

@@ -38,7 +38,7 @@ impl Topology {
             if let Some(member) = member.filter(|member| member.removal > stored.removal) {
                 let member_count = contacts.member_count + usize::from(stored.is_removed());
                 contacts.member_count = member_count.saturating_sub(usize::from(member.is_removed()));
-                (stored.removal, has_changed) = (member.removal, true);
+                (stored.removal, has_changed) = (member.removal.clone(), true);
                 if member.is_removed() {
                     stored.record = member.record.clone();
                 }

@@ -73,8 +73,8 @@ pub(super) struct EpochState {
     withdrawn_rows: WithdrawnRows,
     /// A removal of this node's name that the start has found active.
     pub active_removal: Option<Removal>,
-    /// The end of the versions that any removal has purged. The next epoch resets it to 0.
-    purged_version_end: u64,
+    /// The removal that has purged the highest versions, until the next epoch has unrouted the rows that it outdates.
+    pending_removal: Option<Removal>,
     /// A snapshot to recover before the next epoch.
     recovery_snapshot: Option<Snapshot>,
     recovery_request: Option<RecoveryRequest>,
@@ -103,19 +103,17 @@ impl EpochState {
     }
 }
 
-/// Returns whether this node may route rows below `purged_version_end`, and lacks the last change that a removal has
-/// purged. The purged changes may have stopped any of them.
-fn has_outdated_rows(cx: &Context<'_>, purged_version_end: u64) -> bool {
+/// Returns the end of the purged changes of unknown ids that this node lacks, if it may route rows below that end.
+fn find_outdated_end(cx: &Context<'_>, removal: &Removal, boot_id: u64) -> Option<u64> {
     let replica = &cx.replicas[cx.env.own_index].replica;
-    replica.epoch.min_routable_version < purged_version_end
-        && !replica.versions.is_empty()
-        && !replica.versions.contains(purged_version_end - 1)
+    let end = removal.find_outdated_end(&replica.versions, boot_id);
+    (replica.epoch.min_routable_version < end && !replica.versions.is_empty()).then_some(end)
 }
 
-fn unroute_outdated_rows(cx: &mut Context<'_>, purged_version_end: u64) {
-    if has_outdated_rows(cx, purged_version_end) {
+fn unroute_outdated_rows(cx: &mut Context<'_>, removal: &Removal, boot_id: u64) {
+    if let Some(min_routable_version) = find_outdated_end(cx, removal, boot_id) {
         let replica = &cx.replicas[cx.env.own_index].replica;
-        cx.replicas.set_own_epoch(cx.env, Epoch { min_routable_version: purged_version_end, ..replica.epoch });
+        cx.replicas.set_own_epoch(cx.env, Epoch { min_routable_version, ..replica.epoch });
         cx.replicas.commit_rows(cx.env, cx.env.own_index);
         tracing::warn!(
             "the log lacks changes that a removal has purged, so its rows are unroutable until written again"
@@ -207,7 +205,9 @@ impl LocalWriter {
             return;
         }
         // A copy that it does not cover shows that the name outlived its removal, so that its rows are still valid.
-        if let Some(removal) = self.epochs.active_removal.filter(|removal| held.get_end() <= removal.coverage_end) {
+        if let Some(removal) = self.epochs.active_removal.as_ref()
+            && held.get_end() <= removal.coverage_end
+        {
             cx.replicas.record_own_removal(cx.env, removal.version_end);
         }
         if let Some(version) = self.find_outranked_version(cx, held) {
@@ -340,26 +340,47 @@ impl LocalWriter {
     /// Keeps a start from recovering the rows that a `removal` of its name has purged. It `is_new` if it is the latest so far.
     ///
     /// After the start, it only unroutes rows which the purged changes may have stopped.
-    pub(crate) fn observe_removal(&mut self, cx: &mut Context<'_>, removal: Removal, is_new: bool) {
+    pub(crate) fn observe_removal(&mut self, cx: &mut Context<'_>, removal: &Removal, is_new: bool) {
         if removal.coverage_end.max(removal.version_end) >= MAX_PEER_VERSION {
             return;
         }
         let is_joining = cx.state.get_phase() == Phase::Joining;
-        if !(is_joining || (is_new && has_outdated_rows(cx, removal.version_end))) {
+        let (own, boot_id) = (self.get_committed_coverage(cx), self.epochs.boot_id);
+        // Below `coverage_end`, a repetition of the removal would cover the writes that follow it.
+        let needs_epoch = own.get_end() < removal.coverage_end
+            || find_outdated_end(cx, removal, boot_id).is_some()
+            || removal.find_foreign_changes(&own.versions, boot_id).is_some();
+        if !(is_joining || (is_new && needs_epoch)) {
             return;
         }
         let epochs = &mut self.epochs;
-        epochs.purged_version_end = epochs.purged_version_end.max(removal.version_end);
+        let pending = epochs.pending_removal.take().into_iter().chain([removal.clone()]);
+        epochs.pending_removal =
+            pending.max_by(|left, right| (left.version_end, left).cmp(&(right.version_end, right)));
         epochs.min_start = epochs.min_start.max(removal.coverage_end + 1);
         if !is_joining {
             return self.request_epoch(cx);
         }
         if is_new && removal.state != RemovalState::Replaced {
-            epochs.active_removal = removal.is_active().then_some(removal);
+            epochs.active_removal = removal.is_active().then(|| removal.clone());
         }
         if removal.is_active() {
-            unroute_outdated_rows(cx, removal.version_end);
+            unroute_outdated_rows(cx, removal, boot_id);
             self.supersede_removed_drain(cx, removal.drain);
+        }
+    }
+
+    /// Unroutes the rows that the purged changes of the pending removal may have stopped. An epoch must open next.
+    fn apply_pending_removal(&mut self, cx: &mut Context<'_>) {
+        let Some(removal) = self.epochs.pending_removal.take() else { return };
+        let boot_id = self.epochs.boot_id;
+        self.discard_recovery_pages(cx);
+        unroute_outdated_rows(cx, &removal, boot_id);
+        let replica = &cx.replicas[cx.env.own_index].replica;
+        if let Some(purged) = removal.find_foreign_changes(&replica.versions, boot_id) {
+            let boot = CurrentBoot::new(boot_id, [(replica.epoch, &replica.versions)]);
+            let winners = replica.collect_rows_in_doubt(cx.replicas.get_store(), purged, removal.version_end);
+            self.rewrite_winners(cx, winners, &boot);
         }
     }
 
@@ -511,9 +532,10 @@ impl LocalWriter {
     /// The announcement does not wait for the disk, so that a node with a failed disk still serves. No write of the
     /// epoch is acknowledged before its checkpoint.
     pub(crate) fn open_epoch(&mut self, cx: &mut Context<'_>) {
-        cx.replicas.record_own_removal(cx.env, self.epochs.active_removal.map_or(0, |removal| removal.version_end));
-        unroute_outdated_rows(cx, std::mem::take(&mut self.epochs.purged_version_end));
+        let removal_end = self.epochs.active_removal.as_ref().map_or(0, |removal| removal.version_end);
+        cx.replicas.record_own_removal(cx.env, removal_end);
         self.announce_bulk(cx);
+        self.apply_pending_removal(cx);
         let epoch = self.prepare_epoch(cx);
         let (start, epochs) = (epoch.start, &mut self.epochs);
         cx.replicas.open_own_epoch(cx.env, epoch);

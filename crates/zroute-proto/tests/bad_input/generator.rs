@@ -204,6 +204,13 @@ impl<'a> Generator<'a> {
             version_end: self.draw_number().min(VERSION_LIMIT),
             sequence: self.choose(&[0, 1, 2, u32::MAX]),
             state: self.choose(&states),
+            purged: Box::new(zroute_proto::wire::PurgedChanges {
+                earlier_ends: vec![self.draw_number().clamp(1, VERSION_LIMIT)],
+                last_boot: self.draw::<bool>().then(|| zroute_proto::wire::BootChanges {
+                    boot_id: self.draw_number(),
+                    id_hashes: vec![self.draw_number() as u32],
+                }),
+            }),
             drain: DrainState { sequence: self.draw_number(), is_drained: self.draw() },
         })
     }

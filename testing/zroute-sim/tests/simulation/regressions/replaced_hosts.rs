@@ -1,6 +1,6 @@
 //! A host returns after another one has had its node name.
 
-use zroute_sim::{Action, ClientWrite, DiskState, FleetOptions, HostIndex, Simulation, Topology};
+use zroute_sim::{Action, ClientWrite, DiskState, FleetOptions, HostIndex, Simulation, Topology, Violation};
 use zroute_table::State;
 
 use crate::support::{Scenario, TestResult, seconds};
@@ -125,6 +125,87 @@ fn returning_host_keeps_the_routes_that_its_replacement_did_not_change() -> Test
 #[test]
 fn returning_host_adopts_the_drain_of_its_replacement() -> TestResult {
     check_return(&[ClientWrite::Drain(true)], &[])
+}
+
+/// Cuts off the original with the running rows 0 to 2, removes it if `is_removed`, and commits `writes` on a replacement.
+fn replace_original(seed: u64, is_removed: bool, writes: &[ClientWrite]) -> Result<Simulation, Violation> {
+    println!("seed {seed}, is_removed {is_removed}");
+    let mut simulation =
+        Simulation::new(&FleetOptions::new(seed, Topology::new(&[("nrt", 2), ("syd", 2), ("nrt", 1)])));
+    simulation.form_fleet(&[0, 1, 2, 3])?;
+    simulation.start_instance(ORIGINAL, 2)?;
+    simulation.run_until_converged()?;
+    simulation.isolate_hosts(0, &[ORIGINAL])?;
+    simulation.run_for(seconds(20.0))?;
+    if is_removed {
+        simulation.apply_action(Action::RemoveMember(0, ORIGINAL))?;
+    }
+    simulation.clone_host(ORIGINAL, REPLACEMENT);
+    simulation.apply_action(Action::Start(REPLACEMENT, DiskState::Empty))?;
+    simulation.wait_until(seconds(30.0), |simulation| simulation.is_fresh(REPLACEMENT))?;
+    writes.iter().try_for_each(|write| simulation.commit_write(REPLACEMENT, write.clone()).map(drop))?;
+    simulation.run_for(seconds(2.0))?;
+    Ok(simulation)
+}
+
+#[track_caller]
+fn assert_original_routes(simulation: &Simulation, expected_keys: &[usize]) {
+    for observer in simulation.list_running_hosts() {
+        assert_eq!(simulation.get_routed_keys(observer, ORIGINAL), expected_keys, "the routes differ on n{observer}");
+    }
+}
+
+/// Removes a dead replacement that has committed `writes`. The original then starts row 3, returns and restarts.
+fn check_removed_replacement(writes: &[ClientWrite], expected_keys: &[usize]) -> TestResult {
+    for seed in 0..6 {
+        let simulation = &mut replace_original(seed, seed % 2 == 0, writes)?;
+        simulation.apply_action(Action::Kill(REPLACEMENT))?;
+        simulation.run_for(seconds(20.0))?;
+        simulation.apply_action(Action::RemoveMember(0, ORIGINAL))?;
+        simulation.run_for(seconds(2.0))?;
+        simulation.start_instance(ORIGINAL, 3)?;
+        simulation.apply_action(Action::RemoveLinkFault(0))?;
+        simulation.run_for(seconds(30.0))?;
+        assert_original_routes(simulation, expected_keys);
+        simulation.start_instance(ORIGINAL, 0)?;
+        simulation.restart_agent(ORIGINAL, DiskState::Current)?;
+        simulation.run_for(seconds(20.0))?;
+        let rewritten_keys = Vec::from_iter((0..4).filter(|key| *key == 0 || expected_keys.contains(key)));
+        assert_original_routes(simulation, &rewritten_keys);
+    }
+    Ok(())
+}
+
+#[test]
+fn removal_of_a_replacement_keeps_the_routes_that_it_did_not_change() -> TestResult {
+    let writes = [
+        ClientWrite::set_state(4..7, State::Running),
+        ClientWrite::Changes(vec![(4, Some(State::Stopped)), (5, None)]),
+    ];
+    check_removed_replacement(&writes, &[0, 1, 2, 3])
+}
+
+#[test]
+fn removal_of_a_replacement_undoes_none_of_its_stops_or_deletes() -> TestResult {
+    let writes =
+        [ClientWrite::set_state([1], State::Running), ClientWrite::Changes(vec![(0, Some(State::Stopped)), (1, None)])];
+    check_removed_replacement(&writes, &[2, 3])
+}
+
+#[test]
+fn removal_of_a_replacement_undoes_no_stop_whose_id_it_does_not_list() -> TestResult {
+    let stop = ClientWrite::set_state([0], State::Stopped);
+    let deletes = ClientWrite::Changes(Vec::from_iter([0].into_iter().chain(4..100).map(|key| (key, None))));
+    check_removed_replacement(&[stop.clone(), ClientWrite::set_state(4..100, State::Running)], &[])?;
+    check_removed_replacement(&[stop, ClientWrite::set_state(4..100, State::Running), deletes], &[])?;
+    check_removed_replacement(&[ClientWrite::Replace(vec![(4, State::Running)])], &[])
+}
+
+/// K350: the removal lists at most 64 ids.
+#[test]
+#[should_panic(expected = "the routes differ")]
+fn removal_of_a_replacement_with_many_rows_keeps_the_routes_that_it_did_not_change() {
+    check_removed_replacement(&[ClientWrite::set_state(4..100, State::Running)], &[0, 1, 2, 3]).unwrap();
 }
 
 #[test]

@@ -240,6 +240,30 @@ fn running_backup_unroutes_its_rows_when_it_learns_of_a_removal() -> TestResult 
 }
 
 #[test]
+fn backup_from_before_the_first_of_two_removals_undoes_no_stop() -> TestResult {
+    run_scenario(&[("nrt", 4)], |simulation| {
+        let start_owner = |simulation: &mut Simulation, disk| {
+            simulation.apply_action(Action::DeleteTable(OWNER))?;
+            simulation.apply_action(Action::Start(OWNER, disk))?;
+            simulation.run_for(seconds(20.0))
+        };
+        simulation.apply_action(Action::BackUpDisk(OWNER))?;
+        simulation.stop_instance(OWNER, 0)?;
+        simulation.run_until_converged()?;
+        kill_and_remove(simulation, &[OWNER])?;
+        start_owner(simulation, DiskState::Empty)?;
+        simulation.start_instance(OWNER, 2)?;
+        simulation.run_until_converged()?;
+        kill_and_remove(simulation, &[OWNER])?;
+        start_owner(simulation, DiskState::Current)?;
+        simulation.apply_action(Action::Kill(OWNER))?;
+        start_owner(simulation, DiskState::Old)?;
+        assert!(simulation.is_routed_everywhere(OWNER, &[2]));
+        Ok(())
+    })
+}
+
+#[test]
 fn paused_peer_returns_no_row_to_a_replacement_that_has_lost_its_disk_too() -> TestResult {
     run_scenario(&[("nrt", 5)], |simulation| {
         simulation.apply_action(Action::Pause(HOLDER))?;
