@@ -129,8 +129,20 @@ impl<'a> EntryKey<'a> {
 impl Replica {
     /// Builds the reply for a peer. Tombstones below the watermark are implied by the version set.
     pub(crate) fn build_page(&self, store: &Store, skipped: &VersionSet, max_bytes: usize) -> PageReply {
-        let Some((keys, end)) = self.select_page_keys(store, skipped, max_bytes.min(MAX_PAGE_BYTES)) else {
-            return PageReply::Last(Box::new(self.build_snapshot(store, skipped, self.get_watermark())));
+        self.build_page_with_tombstones(store, skipped, max_bytes, self.get_watermark())
+    }
+
+    /// Builds a reply with the tombstones from `min_tombstone_version` on.
+    pub(crate) fn build_page_with_tombstones(
+        &self,
+        store: &Store,
+        skipped: &VersionSet,
+        max_bytes: usize,
+        min_tombstone_version: u64,
+    ) -> PageReply {
+        let max_bytes = max_bytes.min(MAX_PAGE_BYTES);
+        let Some((keys, end)) = self.select_page_keys(store, skipped, max_bytes, min_tombstone_version) else {
+            return PageReply::Last(Box::new(self.build_snapshot(store, skipped, min_tombstone_version)));
         };
         PageReply::Page(Box::new(Page {
             snapshot: self.copy_page(store, &keys),
@@ -228,12 +240,13 @@ impl Replica {
         store: &'a Store,
         skipped: &VersionSet,
         max_bytes: usize,
+        min_tombstone_version: u64,
     ) -> Option<(Vec<EntryKey<'a>>, u64)> {
         let row_count = store.get_table(self.index).get_row_count(self.index);
         if self.tombstones.is_empty() && self.row_bytes + row_count * ENTRY_OVERHEAD_BYTES <= max_bytes {
             return None;
         }
-        let mut keys = self.list_entry_keys(store, self.get_watermark(), |version| !skipped.contains(version));
+        let mut keys = self.list_entry_keys(store, min_tombstone_version, |version| !skipped.contains(version));
         let max_count = max_bytes / ENTRY_OVERHEAD_BYTES + 2;
         if keys.len() > max_count {
             keys.select_nth_unstable_by_key(max_count, |key| key.version);

@@ -2,7 +2,7 @@
 //!
 //! It may be the only holder of acknowledged writes, and peers cannot take them, since only an owner unites two histories.
 //! So it leaves the fleet, connects to one member under an id of its own, and serves the other process's recovery like
-//! any peer that is ahead.
+//! any peer that is ahead. Unlike a peer it has the ids of its deletes, so its replies put no row in doubt.
 //!
 //! A process that has never accepted writes exits at once. Its data directory may be from anywhere, even another cluster.
 
@@ -12,8 +12,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+use crate::data::delete_bounds::parse_marker_id;
 use crate::data::label::NodeId;
 use crate::data::page::{PageReply, PageRequest};
+use crate::data::stamp::Stamp;
 use crate::durations::SILENCE_TIMEOUT;
 use crate::encoding::hash_pair;
 use crate::environment::Environment;
@@ -133,11 +135,14 @@ impl Handover {
     }
 
     /// Sends what is due, or emits [`Event::Fenced`]. Returns the time of the next call.
+    ///
+    /// The own replica has a tombstone for every delete from `tombstone_floor` on.
     pub(crate) fn advance(
         &mut self,
         env: &mut Environment,
         run_time: Duration,
         replicas: &ReplicaStore,
+        tombstone_floor: Stamp,
         network: &mut dyn Network,
     ) -> Time {
         let (now, member) = (env.now, &replicas[env.own_index]);
@@ -178,7 +183,7 @@ impl Handover {
                 send_payload(Channel::Control, Payload::Handover(head));
             }
             if let Some(request) = self.request.take() {
-                send_payload(Channel::Sync, build_reply(env, replicas, &request));
+                send_payload(Channel::Sync, build_reply(env, replicas, tombstone_floor, &request));
                 self.progressed_at = run_time;
             }
         }
@@ -223,16 +228,23 @@ fn encode_hello(env: &Environment, id: NodeId, relay: &Relay, (sent_at_us, recei
     .encode()
 }
 
-fn build_reply(env: &Environment, replicas: &ReplicaStore, request: &PageRequest) -> Payload {
+fn build_reply(env: &Environment, replicas: &ReplicaStore, tombstone_floor: Stamp, request: &PageRequest) -> Payload {
     let (replica, store) = (&replicas[env.own_index].replica, replicas.get_store());
     let max_bytes = env.config.page_limits.max_page_bytes.min(request.max_bytes as usize);
-    match replica.build_page(store, &request.skipped, max_bytes) {
+    // The last replacement of all rows is sent as a bound. A receiver that applied its marker would take it for its own.
+    let min_tombstone_version = replica.delete_bounds.replacement_end.version;
+    match replica.build_page_with_tombstones(store, &request.skipped, max_bytes, min_tombstone_version) {
         PageReply::Page(mut page) => {
             page.retry_offset_ms = request.retry_offset_ms;
             Payload::SnapshotPage(page)
         }
         PageReply::Last(mut snapshot) => {
-            replica.add_recent_deletes(store, &mut snapshot);
+            let delete_end = &mut snapshot.delete_bounds.delete_end;
+            *delete_end = tombstone_floor;
+            let is_omitted =
+                |id: &str, stamp: &Stamp| stamp.version < min_tombstone_version && parse_marker_id(id).is_none();
+            let omitted = replica.tombstones.iter().filter(|(id, stamp)| is_omitted(id, stamp));
+            omitted.for_each(|(_, stamp)| delete_end.raise_bound(stamp.to_bound()));
             Payload::SnapshotAnswer(snapshot, replicas[env.own_index].get_replica_age(env).as_millis() as u64)
         }
     }

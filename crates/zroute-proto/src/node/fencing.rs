@@ -35,7 +35,9 @@ impl Node {
         self.run_if_due(Timer::Staged, Self::apply_staged_slice);
         self.save_state();
         let run_time = self.detector.get_clock().get_run_time(self.env.now);
-        let deadline = self.handover.as_mut()?.advance(&mut self.env, run_time, &self.replicas, network);
+        let tombstone_floor = self.writer.get_tombstone_floor();
+        let deadline =
+            self.handover.as_mut()?.advance(&mut self.env, run_time, &self.replicas, tombstone_floor, network);
         Some(deadline.min(self.env.timers.get_deadline(Timer::Staged)))
     }
 

@@ -396,7 +396,9 @@ impl Node {
                 self.with_sync(|sync, cx| sync.queue_snapshot_query(cx, SnapshotQuery { source, owner, request }))
             }
             Payload::SnapshotAnswer(snapshot, age_ms) if snapshot.owner == self.env.id => {
-                self.with_writer(|writer, cx| writer.handle_recovery_snapshot(cx, *snapshot, millis(age_ms)))
+                if self.with_writer(|writer, cx| writer.is_recovery_source(cx, source)) {
+                    self.with_writer(|writer, cx| writer.handle_recovery_snapshot(cx, *snapshot, millis(age_ms)))
+                }
             }
             Payload::SnapshotAnswer(snapshot, _) => {
                 self.with_sync(|sync, cx| sync.handle_repair_reply(cx, source, &PageReply::Last(snapshot)))

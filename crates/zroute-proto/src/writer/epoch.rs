@@ -80,6 +80,8 @@ pub(super) struct EpochState {
     recovery_request: Option<RecoveryRequest>,
     /// The run time of the last page, or last reply with new versions.
     recovered_at: Duration,
+    /// The fenced process that last offered versions which this node lacked, and the run time of its first offer.
+    handover_source: Option<(NodeId, Duration)>,
     pub is_epoch_requested: bool,
     /// No write is planned until all planned ones are applied.
     pub must_drain_writes: bool,
@@ -144,10 +146,27 @@ impl LocalWriter {
         }
         self.recover_drain(cx, head.drain);
         let has_versions = self.get_committed_coverage(cx).versions.is_superset(&head.coverage.versions);
+        if has_versions {
+            self.epochs.handover_source.take_if(|(id, _)| *id == source);
+        } else if self.epochs.handover_source.is_none_or(|(id, _)| id != source) && self.is_recovery_source(cx, source)
+        {
+            let epochs = &mut self.epochs;
+            epochs.handover_source = Some((source, cx.run_time));
+            (epochs.recovery_request, epochs.recovery_snapshot) = (None, None);
+            self.discard_recovery_pages(cx);
+        }
         if !has_versions || self.epochs.is_outranked {
             self.handle_ahead_peer(cx, source, &head.coverage);
         }
         has_versions && cx.state.get_phase() != Phase::Joining && !self.is_checkpoint_pending()
+    }
+
+    /// Returns whether this node may recover from `peer`. While a handover makes progress, only its source qualifies,
+    /// since a peer lacks the ids of old deletes and its reply would put rows in doubt.
+    pub(crate) fn is_recovery_source(&self, cx: &Context<'_>, peer: NodeId) -> bool {
+        self.epochs.handover_source.is_none_or(|(source, offered_at)| {
+            peer == source || cx.run_time >= offered_at.max(self.epochs.recovered_at) + RECOVERY_TIMEOUT
+        })
     }
 
     /// Records the link on which the last [`WriterEvent::RecoveryNeeded`] was sent.
@@ -219,6 +238,9 @@ impl LocalWriter {
             // A later process has had this node's name, so the rows here keep their versions and write times.
             self.epochs.is_outranked = true;
             return self.request_epoch(cx);
+        }
+        if !self.is_recovery_source(cx, peer) {
+            return;
         }
         let (own, epochs) = (self.get_committed_coverage(cx), &mut self.epochs);
         if epochs.recovery_snapshot.is_none()
@@ -461,7 +483,12 @@ impl LocalWriter {
             cx.env.timers.schedule(Timer::Owner, cx.env.now + RECOVERY_TIMEOUT);
         }
         let epochs = &mut self.epochs;
-        let allowed_at = epochs.duplicate_wait_end.max(epochs.opened_at + MIN_EPOCH_INTERVAL);
+        // A live duplicate has the ids of its deletes. It can take two digest exchanges to fence itself and offer them.
+        let own_versions = &cx.replicas[cx.env.own_index].replica.versions;
+        let has_doubt = |snapshot: &Snapshot| snapshot.find_doubt_end(own_versions).version != 0;
+        let handover_wait =
+            if epochs.recovery_snapshot.as_ref().is_some_and(has_doubt) { DUPLICATE_WAIT } else { Duration::ZERO };
+        let allowed_at = (epochs.duplicate_wait_end + handover_wait).max(epochs.opened_at + MIN_EPOCH_INTERVAL);
         if epochs.is_epoch_requested && cx.env.now < allowed_at {
             cx.env.timers.schedule(Timer::Owner, allowed_at);
         }

@@ -226,6 +226,11 @@ impl LocalWriter {
         coverage
     }
 
+    /// Returns the bound from which on every delete has a tombstone.
+    pub(crate) fn get_tombstone_floor(&self) -> Stamp {
+        self.tombstone_floor
+    }
+
     /// Returns what this node has committed, once it has opened an epoch.
     pub(crate) fn get_own_head(&self, cx: &Context<'_>) -> Option<OwnerHead> {
         (cx.state.get_phase() != Phase::Joining).then(|| OwnerHead {

@@ -38,7 +38,10 @@ impl LocalWriter {
 
     /// Handles a validated page of this node's own rows, and asks for the next.
     pub(crate) fn handle_recovery_page(&mut self, cx: &mut Context<'_>, peer: NodeId, page: Page) {
-        if !self.accepts_recovery_page(cx, &page.snapshot) || self.log.is_copying_rows() {
+        if !self.is_recovery_source(cx, peer)
+            || !self.accepts_recovery_page(cx, &page.snapshot)
+            || self.log.is_copying_rows()
+        {
             return;
         }
         if !self.recovery.transfer.is_continued_by(&page.snapshot) {

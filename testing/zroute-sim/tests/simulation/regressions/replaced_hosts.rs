@@ -141,6 +141,9 @@ fn replace_original(seed: u64, is_removed: bool, writes: &[ClientWrite]) -> Resu
         simulation.apply_action(Action::RemoveMember(0, ORIGINAL))?;
     }
     simulation.clone_host(ORIGINAL, REPLACEMENT);
+    if seed.is_multiple_of(3) {
+        simulation.get_config_mut(REPLACEMENT).page_limits.max_page_bytes = 4096;
+    }
     simulation.apply_action(Action::Start(REPLACEMENT, DiskState::Empty))?;
     simulation.wait_until(seconds(30.0), |simulation| simulation.is_fresh(REPLACEMENT))?;
     writes.iter().try_for_each(|write| simulation.commit_write(REPLACEMENT, write.clone()).map(drop))?;
@@ -206,6 +209,22 @@ fn removal_of_a_replacement_undoes_no_stop_whose_id_it_does_not_list() -> TestRe
 #[should_panic(expected = "the routes differ")]
 fn removal_of_a_replacement_with_many_rows_keeps_the_routes_that_it_did_not_change() {
     check_removed_replacement(&[ClientWrite::set_state(4..100, State::Running)], &[0, 1, 2, 3]).unwrap();
+}
+
+#[test]
+fn handover_of_many_deletes_puts_no_row_in_doubt() -> TestResult {
+    let deletes = ClientWrite::Changes(Vec::from_iter([1].into_iter().chain(4..900).map(|key| (key, None))));
+    let writes = [ClientWrite::set_state((1..2).chain(4..900), State::Running), deletes];
+    for seed in 0..24 {
+        let simulation = &mut replace_original(seed, seed % 2 == 0, &writes)?;
+        simulation.start_instance(ORIGINAL, 3)?;
+        simulation.apply_action(Action::RemoveLinkFault(0))?;
+        simulation.run_for(seconds(30.0))?;
+        assert_eq!(simulation.list_running_hosts(), [0, 1, 2, 3]);
+        assert_original_routes(simulation, &[0, 2, 3]);
+        assert_eq!(simulation.get_held_keys(0, ORIGINAL), [0, 2, 3]);
+    }
+    Ok(())
 }
 
 #[test]
