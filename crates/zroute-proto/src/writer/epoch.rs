@@ -77,6 +77,8 @@ pub(super) struct EpochState {
     pending_removal: Option<Removal>,
     /// The epoch before the first recovery, if the start had no version until then.
     epoch_without_versions: Option<Epoch>,
+    /// The drain state before this process first adopted one from a peer.
+    disk_drain: Option<DrainState>,
     /// A snapshot to recover before the next epoch.
     recovery_snapshot: Option<Snapshot>,
     recovery_request: Option<RecoveryRequest>,
@@ -411,7 +413,7 @@ impl LocalWriter {
         }
         if removal.is_active() {
             unroute_outdated_rows(cx, removal, boot_id);
-            self.supersede_removed_drain(cx, removal.drain);
+            self.supersede_removed_drain(cx, removal.drain, is_new);
         }
     }
 
@@ -430,8 +432,10 @@ impl LocalWriter {
     }
 
     /// Moves a start's drain state above `removed_drain`, that of a removed process, since peers keep the highest one.
-    fn supersede_removed_drain(&mut self, cx: &mut Context<'_>, removed_drain: DrainState) {
-        let drain = cx.replicas[cx.env.own_index].drain;
+    fn supersede_removed_drain(&mut self, cx: &mut Context<'_>, removed_drain: DrainState, is_new: bool) {
+        let current = cx.replicas[cx.env.own_index].drain;
+        // Before a new removal, the start may have adopted `removed_drain` from a peer that had missed it.
+        let drain = self.epochs.disk_drain.filter(|_| is_new && current <= removed_drain).unwrap_or(current);
         if removed_drain > drain {
             self.recover_drain(cx, DrainState { sequence: removed_drain.sequence.saturating_add(1), ..drain });
         }
@@ -445,6 +449,7 @@ impl LocalWriter {
         if drain <= member.drain || drain.sequence >= SEQUENCE_LIMIT / 2 {
             return;
         }
+        self.epochs.disk_drain.get_or_insert(member.drain);
         let current = self.log.planned_drain.max(member.drain);
         if drain > current
             && cx.replicas.get_local_drain() == Some(current)
