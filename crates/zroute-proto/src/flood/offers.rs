@@ -27,7 +27,7 @@ const STALL_TIMEOUT: Duration = millis(350);
 const PARENT_STALL_TIMEOUT: Duration = millis(1200);
 /// Requests outstanding at one neighbor in the region. The own path delivers the items again if it was only slow.
 const MAX_LOCAL_REQUESTS: usize = 32;
-/// After this time a requested item may be requested from another neighbor.
+/// After this time a requested item may be requested from another neighbor, also if the first is still responsive.
 const REQUEST_TIMEOUT: Duration = millis(1000);
 /// Least time between two passes over the offers.
 const PASS_INTERVAL: Duration = millis(10);
@@ -60,6 +60,7 @@ struct ReceivedOffer {
 #[derive(Debug)]
 struct Request {
     sent_at: Time,
+    connection: ConnectionId,
     neighbor: NodeId,
 }
 
@@ -89,6 +90,14 @@ fn count_by_neighbor(neighbors: impl Iterator<Item = NodeId>) -> HashMap<NodeId,
 fn find_parent_failure_time(now: Time, links: &LinkSet) -> Option<Time> {
     let heard_at = links.iter_links().find(|link| link.is_bulk_parent)?.last_heard_at;
     (now >= heard_at + PROBE_TIMEOUT).then_some(heard_at)
+}
+
+/// Returns whether `connection` is open and has missed no hello. Idle standby links have no hellos to go by.
+fn is_responsive(now: Time, links: &LinkSet, connection: ConnectionId) -> bool {
+    match links.get(connection) {
+        Some(link) => now < link.last_heard_at + PROBE_TIMEOUT,
+        None => links.get_standby().contains(connection),
+    }
 }
 
 impl Offers {
@@ -199,11 +208,13 @@ impl Flooder {
                 if is_backup_uplink { stalled_at + (PARENT_STALL_TIMEOUT - STALL_TIMEOUT) } else { stalled_at };
             let request_count = request_counts.entry(neighbor).or_default();
             let is_at_limit = link.is_some_and(Link::is_in_region) && *request_count >= MAX_LOCAL_REQUESTS;
-            if now < due_at || is_at_limit || offers.requested.contains_key(&checksum) {
+            let is_requested =
+                offers.requested.get(&checksum).is_some_and(|request| is_responsive(now, links, request.connection));
+            if now < due_at || is_at_limit || is_requested || !is_responsive(now, links, connection) {
                 return true;
             }
             *request_count += 1;
-            offers.requested.insert(checksum, Request { sent_at: now, neighbor });
+            offers.requested.insert(checksum, Request { sent_at: now, connection, neighbor });
             requests.entry(connection).or_default().push(ItemId(checksum));
             false
         });

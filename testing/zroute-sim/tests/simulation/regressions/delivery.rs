@@ -119,6 +119,22 @@ fn change_during_a_hubs_downtime_arrives_promptly_although_its_restart_fails() -
     Ok(())
 }
 
+/// The parts go to the dead hub. The nearest node that offers them to the other hub dies before it gets the request.
+#[test]
+fn offered_parts_are_requested_elsewhere_once_the_asked_neighbor_has_missed_a_hello() -> TestResult {
+    run_scenario(&[("sea", 5), ("lax", 4), ("syd", 1), ("sin", 2)], |simulation| {
+        simulation.run_for(seconds(6.0))?;
+        let [hubs, nearest_hosts, owners] = [0, 1, 3].map(|region| list_ranked_hosts(simulation, region));
+        simulation.apply_action(Action::Kill(hubs[1]))?;
+        let write = ClientWrite::Padded { keys: 2..62, state: State::Running, padding_bytes: 1000 };
+        simulation.commit_write(owners[0], write)?;
+        simulation.run_for(seconds(0.25))?;
+        simulation.apply_action(Action::Kill(nearest_hosts[0]))?;
+        // The hello is missed after at most 0.7 s, and the round trip to the owner takes 0.2 s.
+        simulation.wait_until(seconds(1.0), |simulation| simulation.find_row(hubs[0], owners[0], 2).is_some()).map(drop)
+    })
+}
+
 #[test]
 #[should_panic(expected = "the stop takes over 2 s")]
 fn change_arrives_in_two_seconds_although_most_servers_of_the_other_regions_die_at_once() {
