@@ -33,6 +33,7 @@ went through them after the fixes. An exemption is "argued" if no design avoids 
 | W20 | Missing faults; `--force-loads` omits two checkers | The faults are added, see below. Both checkers now run with it, and exempt only an owner whose pages some node has been loading, which is the masking of [K98](k98-large-merges-mask-owners.md) |
 | New | A start without a table in a minority need not become fresh | Argued in K13. Narrowed: it must if most of its region has followed it to its end, has heard some other node since, and has not purged it |
 | New | A row may vanish or be unrouted after both a removal and a disk loss | Argued in K27: the removal has purged the last copies |
+| New | A fenced process need not show a write | It has closed its links, like one that has exited. It must not renew its table ([K356](k356-untraced-seeds.md)) |
 | New | An owner whose table is full need not show a write when it acknowledges it | Its answers must be stale meanwhile, and it must show the write once it has space |
 | New | An owner need not be routed for 20 s after its unmute | Narrowed to 2 s on an undisturbed fleet. The node must first hear whether a correction is on its way, and its answers must be stale meanwhile |
 | New | An owner may be last known on a node that has lacked its latest epoch; a withdrawn row need not be routed; a restart at a new address without a table is a long outage | Removed with the fixes of their causes. A withdrawn row is exempt only as in W18 |

@@ -1,6 +1,6 @@
 //! P4, as far as virtual time can show it: once a node's table is fresh, it stays fresh whatever arrives, until the
-//! process is stopped, paused for long or fenced. A fenced process must exit. The latency of a lookup needs real
-//! processes and is not simulated.
+//! process is stopped, paused for long or fenced. A fenced process must stop renewing its table, and exit. The latency
+//! of a lookup needs real processes and is not simulated.
 
 use super::{CheckResult, Checker, Evidence, Promise};
 use crate::health::{ProcessState, STABILITY_WINDOW};
@@ -16,6 +16,9 @@ impl Checker for AvailabilityChecker {
         let components = &evidence.stable_components;
         for (host, view) in evidence.views.iter().enumerate() {
             let health = &evidence.health.hosts[host];
+            if view.fenced_at.is_some_and(|fenced_at| view.last_renewal_time > fenced_at) {
+                return Err(format!("n{host} has renewed its table after it lost its name"));
+            }
             if health.state != ProcessState::Running || evidence.is_fresh(host) {
                 continue;
             }

@@ -30,10 +30,13 @@ fn pop_due(queue: &mut VecDeque<Acknowledgment>, now: Time, limit: Duration) -> 
 }
 
 /// Returns the nodes that do not show the write, among those that have been running since the settling time began.
+///
+/// A fenced process has left the fleet, like one that has exited.
 fn find_late_nodes(evidence: &Evidence, (owner, write, time): Acknowledgment) -> Vec<HostIndex> {
     let is_eligible = |host: HostIndex| {
         evidence.health.hosts[host].outage_end <= time - SETTLING_TIME
             && evidence.views[host].is_ready
+            && evidence.views[host].fenced_at.is_none()
             && evidence.health.is_path_healthy_since(owner, host, time - SETTLING_TIME)
     };
     let changes = &evidence.owners[owner].writes[write].changes;

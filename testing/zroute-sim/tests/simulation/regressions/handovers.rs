@@ -1,6 +1,7 @@
 //! A process that loses its node name hands its rows to the process that keeps the name.
 
-use zroute_sim::{Action, DiskState, FleetOptions, HostIndex, Simulation, Topology, Violation};
+use zroute_proto::Node;
+use zroute_sim::{Action, DiskMode, DiskState, FleetOptions, HostIndex, Simulation, Topology, Violation};
 use zroute_table::State;
 
 use crate::support::{Scenario, TestResult, seconds};
@@ -40,6 +41,31 @@ fn run_replacement_with_clock_behind(seed: u64, connected_hosts: &[HostIndex]) -
     simulation.run_for(seconds(30.0))?;
     assert!(matches!(simulation.get_fence_messages(), [(ORIGINAL, _)]), "seed {seed}");
     Ok(simulation.find_row(0, ORIGINAL, 2).expect("both processes have written the row").state)
+}
+
+/// The survivor cannot store the rows, so the handover lasts until its timeout. The fenced process has closed its links.
+#[test]
+fn fenced_process_turns_stale_while_its_handover_waits_for_a_full_disk() -> TestResult {
+    for seed in 0..4 {
+        let simulation = &mut create_fleet(seed);
+        simulation.apply_action(Action::Pause(ORIGINAL))?;
+        simulation.run_for(seconds(15.0))?;
+        simulation.clone_host(ORIGINAL, CLONE);
+        simulation.apply_action(Action::Start(CLONE, DiskState::Current))?;
+        simulation.wait_until(seconds(20.0), |simulation| simulation.is_fresh(CLONE))?;
+        simulation.start_instance(CLONE, 2)?;
+        simulation.apply_action(Action::SetDiskMode(ORIGINAL, DiskMode::Full))?;
+        simulation.run_for(seconds(10.0))?;
+        simulation.apply_action(Action::Resume(ORIGINAL))?;
+        simulation.wait_until(seconds(20.0), |simulation| simulation.get_node(CLONE).is_some_and(Node::is_fenced))?;
+        for key in 2..32 {
+            simulation.run_for(seconds(0.5))?;
+            simulation.start_instance(0, key)?;
+            assert!(key < 12 || !simulation.is_fresh(CLONE), "seed {seed}: the fenced process is fresh after 5 s");
+        }
+        assert!(matches!(simulation.get_fence_messages(), [(CLONE, _)]), "seed {seed}");
+    }
+    Ok(())
 }
 
 #[test]
