@@ -47,3 +47,16 @@ The second sent its tombstone, which the owner ignored because it had that versi
 (`tombstone_from_a_second_peer_deletes_a_row_in_doubt`).
 
 The owner still asks no further peer for the sake of a row in doubt, so the checkers still accept such rows after two disk losses and a delete.
+
+## A failed write in a backup
+
+A model found seed 249230703, in which one disk loss suffices. The backup holds a failed write of a row, which the peers' history lacks. A client has since written and deleted
+that row, and the peer that answers has forgotten the key. The row is then in doubt. The checkers accept that only after two disk losses, so they report P2. They also report a
+row in doubt whose content is older than the deleted row's, as in seed 280000959. Both checks were left as they are.
+
+| Rejected, by reasoning | Why |
+| --- | --- |
+| Ask every peer before a row is put in doubt | It helps only while some peer has neither restarted nor caught up by a snapshot |
+| Count a failed write's versions as seen in the next epoch | The owner can replay that write with no peer in reach, and then has other rows than its peers under equal versions. That makes the rare repair of [K22](k22-failed-write-in-closed-gap.md) the usual one, to remove a row that has no route |
+
+`failed_write_in_a_backup_does_not_list_a_row_that_was_deleted_since` is expected to fail.

@@ -1,15 +1,21 @@
-# K356: untraced simulator seeds
+# K356: simulator seeds that had not been traced
 
-**Found by** models, in sweeps of new seeds. None was traced or run on real agents, and no fix was tried.
+**Found by** models, in sweeps of new seeds. Another model traced each at 66efb43. None was run on real agents.
 
-| Seed | Violation | At fd8db26 |
-| --- | --- | --- |
-| 249230703 | P2: after a start from an old disk, a deleted row is listed again, unrouted. Perhaps K23 | Fails |
-| 249300828 | A healthy server's route is only last known. Perhaps K139 | Passes, with another history |
-| 250000776 | A node has no fresh table after 20 s with a path to a fresh one | Fails |
-| 260009727 | P3: a write behind a large one takes over 2 s on uplinks of 10 Mbit/s | Passes, with another history and a weaker checker |
-| 249235847, with `duplicate-name,clock-step-with-disk-loss` | A healthy server counts as dead | Not run |
-| 249217718, with the same faults | P3 | Not run |
-| 240030109, 251001403 | A healthy server is masked 20 s into a large fleet's start. Probably K99 | Fail |
+| Seed | Violation | Cause | Result |
+| --- | --- | --- | --- |
+| 249230703 | P2: a deleted row is listed again, unrouted | A backup held a failed write of the row. The first peer to answer had caught up by a snapshot, and so lacked the key of the later delete | [K23](k23-overwrites-taken-for-deletes.md#a-failed-write-in-a-backup), open |
+| 280000959 | The same, with older content than the deleted row's | Two starts with an empty disk. The second forgot the key, and a peer behind a cut then returned the row of the first history | K23, open |
+| 249300828 | A healthy server's route is only last known | Two of three servers had empty disks and waited for the third, which was cut off. One masked the other 25 s after its first unready record, 3 ms after that start had ended | [K139](k139-unready-owner-stays-routed.md), unavoidable |
+| 250000776 | No fresh table after 20 s | Each step of a start waited for another rebooting server | [K390](k390-waits-of-a-start-add-up.md), open |
+| 260009727 | P3, for a write of 1,978 rows | A hub restarted, and the other requested the parts from a node that had just died | [K392](k392-offer-requested-from-dead-neighbor.md), fixed |
+| 280005612, 280011491 | P3, for a faulty owner's write | The repair is a fetch, which a hub sent to a dead or paused hub | [K393](k393-fetch-waits-for-failed-hub.md), open |
+| 249235847, with `duplicate-name,clock-step-with-disk-loss` | A healthy server counts as dead | It was linked to a clone of its only peer, and did not dial the original | [K391](k391-clone-hides-its-original.md), open |
+| 249217718, with the same faults | P3 | The late node was a fenced process, whose handover waited for a full disk | An error of the checker, see below |
+| 240030109, 251001403 | A healthy server is masked 20 s into a start of about 90 hosts | Uplinks of 10 Mbit/s. Heartbeats are the most frequent packet from the first hosts, and the first start ends after 13 and 14 s | [K99](k99-flaps-in-large-fleets.md#a-cold-start-over-slow-uplinks), open |
 
-**Tests.** `untraced_seeds.rs` expects the first six to fail. A change of the protocol changes a seed's history, so a test that then passes proves no fix.
+**The checker.** A fenced process closes its links and stops renewing its table, so its readers see an agent that has exited. The checker of P3 still expected it to
+receive changes. It now leaves that process out, and the availability checker instead fails if the process renews its table.
+`fenced_process_turns_stale_while_its_handover_waits_for_a_full_disk` failed with the old checker.
+
+**Tests.** No seed is pinned, since a change of the protocol changes a seed's history. Each cause has a scripted test, which its file names.

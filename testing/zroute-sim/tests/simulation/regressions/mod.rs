@@ -24,6 +24,7 @@ mod recovery;
 mod replaced_hosts;
 mod searches;
 mod slow_recoveries;
+mod slow_starts;
 mod sources;
 mod stalled_disks;
 mod starts;

@@ -59,6 +59,29 @@ fn failed_write_in_a_backup_does_not_take_effect_in_part() -> TestResult {
     Ok(())
 }
 
+/// A restart makes the peers forget the key of the delete, so the row of the failed write is in doubt (K23).
+#[test]
+#[should_panic(expected = "of n1/k2 after")]
+fn failed_write_in_a_backup_does_not_list_a_row_that_was_deleted_since() {
+    let scenario = |simulation: &mut Simulation| {
+        fail_write(simulation, ClientWrite::set_state([2], State::Running))?;
+        simulation.apply_action(Action::BackUpDisk(1))?;
+        simulation.apply_action(Action::SetDiskMode(1, DiskMode::Healthy))?;
+        simulation.start_instance(1, 2)?;
+        simulation.run_until_converged()?;
+        simulation.commit_write(1, ClientWrite::delete(2))?;
+        simulation.run_until_converged()?;
+        for peer in [0, 2] {
+            simulation.restart_agent(peer, DiskState::Current)?;
+            simulation.run_until_converged()?;
+        }
+        simulation.restart_agent(1, DiskState::Old)?;
+        simulation.run_until_converged().map(drop)
+    };
+    // The disk keeps a random part of a failed write, and all of it in some of the seeds.
+    run_configured_scenario(&[("nrt", 3)], 24, |_| {}, scenario).unwrap();
+}
+
 #[test]
 fn repeated_write_is_not_acknowledged_while_the_log_may_hold_a_failed_write() -> TestResult {
     run_scenario(&[("nrt", 2)], |simulation| {

@@ -97,3 +97,22 @@ fn cold_start_over_slow_uplinks_masks_no_owner() {
     let regions = [("nrt", 14), ("jnb", 5), ("scl", 5), ("fra", 4), ("iad", 4), ("hkg", 4)];
     run_configured_scenario(&regions, 4, configure, |_| Ok(())).unwrap();
 }
+
+/// The valid rows travel by a fetch. The hub dies after it has announced them, and before the request arrives (K393).
+#[test]
+#[should_panic(expected = "within 2s")]
+fn repair_of_an_invalid_transaction_takes_two_seconds_although_a_hub_dies() {
+    let scenario = |simulation: &mut Simulation| {
+        simulation.run_for(seconds(6.0))?;
+        let region = list_ranked_hosts(simulation, 0);
+        let (hub, owner) = (region[1], region[5]);
+        simulation.apply_action(Action::InvalidateNextTransaction(owner))?;
+        simulation.stop_instance(owner, 0)?;
+        simulation.run_for(seconds(0.2))?;
+        simulation.apply_action(Action::Kill(hub))?;
+        simulation.run_for(seconds(1.8))?;
+        assert!(simulation.is_routed_everywhere(owner, &[1]), "the stop does not arrive within 2s");
+        Ok(())
+    };
+    run_scenario(&[("sea", 6), ("syd", 4), ("jnb", 4)], scenario).unwrap();
+}
