@@ -47,6 +47,8 @@ static_resources:
                               - name: ":authority"
                                 string_match:
                                   safe_regex: { regex: "[a-z0-9-]+" }
+                          # Envoy retries a request only while it has buffered the whole body, by default up to 1 MiB.
+                          request_body_buffer_limit: 67108864
                           route:
                             cluster_header: ":authority"
                             # Sends the request to another instance after a failed connection, and to the next
