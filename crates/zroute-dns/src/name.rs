@@ -20,8 +20,8 @@ const PROXY_LABEL: &str = "_proxy";
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum View {
     Standard,
-    /// `_proxy.zroute.internal`: a target identifies an instance, weights are in lowest terms, and a name without a route
-    /// has a placeholder.
+    /// `_proxy.zroute.internal`: a target identifies an instance, weights are in lowest terms, a name without a route
+    /// has a placeholder, and `_` stands for a hyphen at either end of a label, which Go's resolver rejects.
     Proxy,
 }
 
@@ -77,12 +77,18 @@ pub(crate) fn parse_name<'a>(name: &Name, buffer: &'a mut String) -> ParsedName<
         return ParsedName::OutsideZone;
     }
 
+    let is_proxy_view = name.iter().nth_back(2).is_some_and(|label| label.eq_ignore_ascii_case(PROXY_LABEL.as_bytes()));
+    // The labels between `_http._tcp` and `_proxy`, as indexes into `labels`.
+    let escaped_range = if is_proxy_view { 1..labels.len().saturating_sub(count_service_labels(name)) } else { 0..0 };
+
     buffer.clear();
-    for label in labels {
+    for (index, label) in labels.enumerate() {
         if !label.iter().all(|byte| byte.is_ascii_alphanumeric() || matches!(byte, b'-' | b'_')) {
             return ParsedName::Nonexistent;
         }
-        buffer.extend(label.iter().map(|byte| char::from(byte.to_ascii_lowercase())));
+        let hyphen = if escaped_range.contains(&index) { b'_' } else { b'-' };
+        let bytes = replace_outer_bytes(label, hyphen, b'-');
+        buffer.extend(bytes.map(|byte| char::from(byte.to_ascii_lowercase())));
         buffer.push('.');
     }
 
@@ -94,6 +100,21 @@ pub(crate) fn parse_name<'a>(name: &Name, buffer: &'a mut String) -> ParsedName<
         label_count += 1;
     }
     classify_labels(&reversed_labels[..label_count])
+}
+
+/// Returns how many leading labels of `name` belong to the prefix `_http._tcp` or `_tcp`.
+fn count_service_labels(name: &Name) -> usize {
+    match name.iter().next() {
+        Some(label) if label.eq_ignore_ascii_case(b"_http") => 2,
+        Some(label) if label.eq_ignore_ascii_case(b"_tcp") => 1,
+        _ => 0,
+    }
+}
+
+/// Returns the bytes of `label`, with `new` for `old` at the first and the last index.
+fn replace_outer_bytes(label: &[u8], old: u8, new: u8) -> impl Iterator<Item = u8> {
+    let is_outer = move |index| index == 0 || index + 1 == label.len();
+    label.iter().enumerate().map(move |(index, &byte)| if byte == old && is_outer(index) { new } else { byte })
 }
 
 fn classify_labels<'a>(reversed_labels: &[&'a str]) -> ParsedName<'a> {
@@ -150,9 +171,10 @@ pub(crate) fn write_target_name(output: &mut Vec<u8>, target: &TargetName<'_>) {
         std::array::from_fn(|index| b"0123456789abcdef"[(target.hash >> (60 - 4 * index)) as usize & 0xf]);
     let labels =
         [target.id, Some(target.region), Some(target.app), (target.view == View::Proxy).then_some(PROXY_LABEL)];
+    let hyphen = if target.view == View::Proxy { b'_' } else { b'-' };
     for label in std::iter::once(&digits[..]).chain(labels.into_iter().flatten().map(str::as_bytes)) {
         output.push(label.len() as u8);
-        output.extend_from_slice(label);
+        output.extend(replace_outer_bytes(label, b'-', hyphen));
     }
     output.extend_from_slice(ZONE_WIRE_NAME);
 }

@@ -67,3 +67,32 @@ fn targets_of_a_large_ipv6_app_resolve_and_have_no_placeholder() {
         assert_negative(&fixture.query(&target, A), NoError);
     }
 }
+
+#[test]
+fn an_underscore_stands_for_a_hyphen_at_either_end_of_a_label() {
+    let fixture = Fixture::start();
+    for (app, label) in [("shop-", "shop_"), ("--a-b--", "_-a-b-_"), ("-", "_"), ("-tcp", "_tcp"), ("-proxy", "_proxy")]
+    {
+        fixture.table.start_instance("nrt-1", "a", app, "10.0.0.1:80");
+        for name in [format!("_http._tcp.{label}._proxy"), format!("_http._tcp.backup.all.{label}._proxy")] {
+            let target = query_only_target(&fixture, &name);
+            assert!(target.ends_with(&format!(".nrt.{label}._proxy.zroute.internal.")), "{target}");
+            assert_eq!(list_answers(&fixture.query(&target, A)), ["10.0.0.1"]);
+        }
+        fixture.table.stop_instance("nrt-1", "a", app);
+    }
+}
+
+#[test]
+fn targets_with_outer_hyphens_in_their_ids_are_escaped_and_resolve() {
+    let fixture = Fixture::start();
+    for index in 1..=256 {
+        fixture.table.start_instance("nrt-1", &format!("-{index}-"), "shop", &format!("[fd00::{index}]:80"));
+    }
+    let response = fixture.exchange_tcp(&build_query("shop._proxy", SRV));
+    assert_eq!(response.additionals.len(), 256);
+    for record in &response.additionals {
+        assert!(record.name.iter().all(|label| !label.starts_with(b"-") && !label.ends_with(b"-")), "{}", record.name);
+        assert_eq!(list_answers(&fixture.query(&record.name.to_ascii(), AAAA)), [record.data.to_string()]);
+    }
+}
