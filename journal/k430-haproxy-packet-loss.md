@@ -27,3 +27,10 @@ HAProxy has only two tiers, so the nearest region would have to be among the bac
 | --- | --- |
 | A second template, as backups, for the nearest region's name | 1,028 failed. HAProxy seems to give each record of a name to one slot |
 | The same with the name under `_proxy` | It held, but was not kept. It resolves three names for each app instead of two, and with many apps HAProxy already drops DNS responses, which delays stops. It also sends requests back to the failed region in every ordinary failover: the longest took 3.3 s instead of 2.3 s |
+
+## Answers from a farther region
+
+`connectors_random_faults.py 90418 120 haproxy caddy envoy` once counted 6 such answers after `scale_to_zero`, and held when repeated.
+Starting an app from no instances in two regions, 150 ms apart, showed them in 4 of 28 rounds, all within 0.45 s of the first start.
+The likely cause is that HAProxy resolves the backups' name before the nearest region's. That is within its delay for a start, and a
+running instance got each request, so nothing was changed.

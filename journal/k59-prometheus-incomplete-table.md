@@ -20,3 +20,5 @@ has caught up with it. An owner above its budget or drained causes none in the s
 
 A model that tested the fix got `200 []` without an `app` filter, while a stop had overtaken a start. Any app's gap now turns such an empty list into a 503.
 `prometheus_targets_empty_during_gap.py` fails without that.
+
+`api_load_and_check.py 90417 110` reports differing targets because it predates this fix. The extra target is a last known route on an agent that is cut off from all peers.
