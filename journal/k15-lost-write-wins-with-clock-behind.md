@@ -37,7 +37,32 @@ the whole history is earlier than every local write. If its versions or times re
 
 **Cost.** A few bytes in that reply, and one more epoch if a clock was wrong.
 
-**What remains.** Without the table, or for runs that overlap, the two histories of the table above apply. A peer that has restarted, or has only since fetched the lost
-writes, reports too low an age; saving and forwarding ages would narrow that and is not built. A drain state has no age, so only the clocks order it.
-
 **Tests.** The simulator's `regressions::wrong_clocks`.
+
+## Ages outlast restarts and fetches
+
+A peer that had restarted, or had only since fetched the lost writes, reported too low an age. A model reproduced both on real agents, with a clock 8 s ahead.
+
+**Fix.** Each replica's age is saved in the table, on the host's clock, and the last reply of a fetch has the sender's. The saved age has a hash of its versions, because
+it is written after the rows. A process that is killed in between leaves a mismatch, and the next one counts from its own start.
+
+**Cost.** One write of 96 bytes to the table for each owner that changes in a step, and up to 5 bytes in a fetch's reply.
+
+**Tests.** `restarted_holder_lets_lost_write_beat_newer_stop.py` fails without the fix, also with `--refetch`. `regressions::wrong_clocks` has both cases, and
+`replica_keeps_its_age_unless_it_has_changed_since_the_last_save` the kill.
+
+## What remains
+
+Without a message between two runs, an order that trusts no wall clock needs a lower bound on the age of one write and an upper bound on that of the other. A receiver
+has only the lower bound, since a change can wait in a paused process for any time. The upper bound is the age of the writer's own table.
+
+| Case | Status |
+| --- | --- |
+| The later run's host has rebooted | No design avoids it. Nothing monotonic has survived, so a write with the clock behind equals an earlier write with a correct clock. Rows of the earlier boot are not routed |
+| The runs overlap, or the lost writes first reach a peer after the later run's start | No design avoids it: the lower bound is below the upper one in either order |
+| The earlier run's table returns ([K21](k21-name-that-moves-back.md)) | The later run's upper bound has ended with its table. Peers could keep one from the owner's heads. Not built |
+| The later run's table is deleted without a reboot | The data directory could keep the table's time of creation. A backup from the same boot would restore that too, so it bounds only the backup's own writes. Not built |
+| A drain state | It has no age. Not built |
+
+One more design was rejected by reasoning: without a table, date the lost writes by the present wall clock less the peer's age. That repairs a lost run whose clock was ahead.
+But a replaced host that returns with its clock behind would then move its older writes above its replacement's stops, which today it does not.

@@ -5,6 +5,7 @@ use std::ops::Range;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use smallvec::SmallVec;
 
+use crate::encoding::hash_pair;
 use crate::limits::{MAX_SNAPSHOT_ENTRIES, MAX_VERSION_RANGES, VERSION_LIMIT};
 
 /// Inserting a range moves all later ones, so a union with more ranges than this sorts instead.
@@ -33,6 +34,11 @@ impl VersionSet {
     /// Returns the highest version plus one, or 0 for an empty set.
     pub fn get_end(&self) -> u64 {
         self.0.last().map_or(0, |range| range.end)
+    }
+
+    /// Returns a hash of the ranges that is the same in every process.
+    pub(crate) fn compute_hash(&self) -> u64 {
+        self.0.iter().fold(0, |hash, range| hash_pair(range.end, hash_pair(range.start, hash)))
     }
 
     /// Returns the lowest version from `start` on that is not in the set.

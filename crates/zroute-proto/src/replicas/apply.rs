@@ -375,7 +375,7 @@ impl ReplicaStore {
         }
         self.update_gap(index);
         self.hide_undone_withdrawals(env, index);
-        self.members[index].record_change(env.now);
+        self.set_replica_age(env, index, Duration::ZERO);
         self.store.set_captured_transaction_age(write_time_ms, env.get_unix_time_ms());
         self.queue_row_events(env, index, [versions.clone()]);
         self.check_deferral(env, index);
@@ -415,7 +415,7 @@ impl ReplicaStore {
         self.saved_state.mark_changed(index);
         let mut ranges = ranges.into_iter().peekable();
         if ranges.peek().is_some() {
-            self.members[index].record_change(env.now);
+            self.set_replica_age(env, index, Duration::ZERO);
         }
         self.queue_row_events(env, index, ranges);
     }

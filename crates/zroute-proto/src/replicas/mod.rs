@@ -28,6 +28,7 @@ mod successors_tests;
 mod tests;
 mod transfers;
 mod visibility;
+mod write_age;
 
 use std::collections::VecDeque;
 use std::ops::Index;

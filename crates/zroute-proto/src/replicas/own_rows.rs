@@ -1,5 +1,7 @@
 //! The changes to this node's own replica that are no transactions: replay of the log, recovery and epochs.
 
+use std::time::Duration;
+
 use super::owner_state::Confirmation;
 use super::{ChangeSource, ReplicaStore};
 use crate::config::StartError;
@@ -89,7 +91,7 @@ impl ReplicaStore {
         winners: &mut Winners,
     ) {
         if !self.members[env.own_index].replica.versions.is_superset(&snapshot.versions) {
-            self.members[env.own_index].record_change(env.now);
+            self.set_replica_age(env, env.own_index, Duration::ZERO);
         }
         self.members[env.own_index].replica.recover(
             &mut self.store,

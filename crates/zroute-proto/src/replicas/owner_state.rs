@@ -1,17 +1,15 @@
 //! What a node holds of each owner, itself included. Other components only read it.
 
-use std::time::Duration;
-
 use zroute_table::{OwnerIndex, RegionIndex};
 
 use super::deferral::Deferral;
 use super::successors::Successors;
 use super::visibility::Visibility;
+use super::write_age::WriteTimeBound;
 use crate::data::archive::Archive;
 use crate::data::label::NodeId;
 use crate::data::replica::Replica;
 use crate::data::version_set::Coverage;
-use crate::environment::Environment;
 use crate::rate_limiter::RateLimiter;
 use crate::state::Liveness;
 use crate::timers::Time;
@@ -57,8 +55,8 @@ pub(crate) struct OwnerState {
     pub confirmation: Confirmation,
     pub live_limiter: RateLimiter,
     pub change_count: u64,
-    /// When the replica, or `lost_state` if there is one, last gained a version. Zero if that was before this process.
-    pub(super) changed_at: Time,
+    /// Bounds the writes of the replica, or of `lost_state` if there is one. If it is `None`, the start of this process does.
+    pub(super) write_time_bound: Option<WriteTimeBound>,
     /// Size of the transactions that are being applied in slices.
     pub staged_bytes: usize,
     /// The end of the versions of the transaction that is partly applied, or 0.
@@ -121,7 +119,7 @@ impl OwnerState {
             confirmation: Confirmation::Needed,
             live_limiter: RateLimiter::default(),
             change_count: 0,
-            changed_at: Time::ZERO,
+            write_time_bound: None,
             staged_bytes: 0,
             sliced_end: 0,
             quarantined: None,
@@ -148,17 +146,6 @@ impl OwnerState {
             undrain_end: 0,
             is_unmute_pending: false,
         }
-    }
-
-    pub(super) fn record_change(&mut self, now: Time) {
-        if self.lost_state.is_none() {
-            self.changed_at = now;
-        }
-    }
-
-    /// Returns a lower bound on the time since the owner has assigned any version of the replica.
-    pub(crate) fn get_replica_age(&self, env: &Environment) -> Duration {
-        if self.lost_state.is_some() { Duration::ZERO } else { env.now - self.changed_at.max(env.started_at) }
     }
 
     pub(crate) fn is_alive(&self) -> bool {

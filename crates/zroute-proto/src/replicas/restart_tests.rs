@@ -123,6 +123,25 @@ impl Receiver {
 }
 
 #[test]
+fn replica_keeps_its_age_unless_it_has_changed_since_the_last_save() {
+    let elapsed = Duration::from_secs(60);
+    for (has_unsaved_change, expected_age) in [(false, 2 * elapsed), (true, Duration::ZERO)] {
+        let mut receiver = Receiver::new([create_upserts(0, 0..1)]);
+        receiver.fixture.env.now += elapsed;
+        receiver.apply_transaction(create_upserts(1, 1..2));
+        let Fixture { env, replicas, .. } = &mut receiver.fixture;
+        replicas.save_state(env, true, |_| (create_address(2), None));
+        env.now += 2 * elapsed;
+        if has_unsaved_change {
+            receiver.apply_transaction(create_upserts(2, 2..3));
+        }
+        receiver.fixture.env.started_at = receiver.fixture.env.now;
+        let Receiver { fixture, index } = receiver.restart();
+        assert_eq!(fixture.replicas[index].get_replica_age(&fixture.env), expected_age);
+    }
+}
+
+#[test]
 fn kill_after_slices_or_a_merge_keeps_every_row_and_version() {
     let mut source = Receiver::new([create_upserts(0, 0..10)]);
     source.apply_transaction(create_upserts(10, 10..3000));

@@ -1,6 +1,7 @@
 //! Requested snapshots and pages, which are validated and merged in slices between live work. Small ones share a slice.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use zroute_table::OwnerIndex;
 
@@ -33,6 +34,8 @@ struct QueuedReply {
     connection: ConnectionId,
     index: OwnerIndex,
     reply: PageReply,
+    /// No write in `reply` was younger than this at its arrival.
+    age: Duration,
     stage: Stage,
 }
 
@@ -65,9 +68,10 @@ impl Synchronizer {
         connection: ConnectionId,
         index: OwnerIndex,
         reply: PageReply,
+        age: Duration,
     ) {
         self.merges.byte_count += reply.get_snapshot().count_bytes();
-        self.merges.replies.push_back(QueuedReply { connection, index, reply, stage: Stage::Waiting });
+        self.merges.replies.push_back(QueuedReply { connection, index, reply, age, stage: Stage::Waiting });
         cx.env.timers.schedule(Timer::Merge, cx.env.now);
         while self.merges.byte_count >= MAX_QUEUED_BYTES {
             let Some(queued) = self.merges.replies.pop_front() else { break };
@@ -125,7 +129,12 @@ impl Synchronizer {
     }
 
     fn merge_reply_slice(&mut self, cx: &mut Context<'_>, mut queued: QueuedReply) {
+        let previous_age = cx.replicas[queued.index].get_replica_age(cx.env);
         let outcome = self.advance_merge(cx, &mut queued);
+        if outcome == Some(MergeOutcome::Merged) {
+            let versions = &queued.reply.get_snapshot().versions;
+            cx.replicas.set_merged_age(cx.env, queued.index, versions, queued.age, previous_age);
+        }
         self.drain_replica_events(cx);
         match outcome {
             Some(outcome) => self.complete_merge(cx, queued.connection, queued.index, queued.reply, outcome),
@@ -135,7 +144,7 @@ impl Synchronizer {
 
     /// Takes one step. Returns the outcome after the last.
     fn advance_merge(&mut self, cx: &mut Context<'_>, queued: &mut QueuedReply) -> Option<MergeOutcome> {
-        let QueuedReply { connection, index, reply, stage } = queued;
+        let QueuedReply { connection, index, reply, stage, .. } = queued;
         let snapshot = reply.get_snapshot();
         let validation = match stage {
             Stage::Waiting => {

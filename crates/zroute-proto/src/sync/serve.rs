@@ -172,7 +172,10 @@ impl Synchronizer {
         } else {
             find_cached_page().unwrap_or_else(|| match self.build_and_cache_page(cx, member, &skipped, max_bytes) {
                 Some(PageReply::Page(page)) => FetchReply::Page(page),
-                Some(PageReply::Last(snapshot)) => FetchReply::Snapshot(snapshot),
+                Some(PageReply::Last(snapshot)) => FetchReply::Snapshot(
+                    snapshot,
+                    member.get_replica_age(cx.env).as_millis().try_into().unwrap_or(u32::MAX),
+                ),
                 None => FetchReply::Unavailable,
             })
         }

@@ -23,8 +23,9 @@ pub struct FetchRequest {
 /// The answer to a [`FetchRequest`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FetchReply {
-    /// The input of a merge, with the entries that no earlier page had.
-    Snapshot(Box<Snapshot>),
+    /// The input of a merge, with the entries that no earlier page had, and a lower bound on the milliseconds since the
+    /// latest write among its versions.
+    Snapshot(Box<Snapshot>, u32),
     /// The sender has nothing that the requester needs.
     Unavailable,
     /// The sender is fetching or applying the owner's rows itself.
@@ -41,7 +42,7 @@ impl FetchReply {
     /// Returns the entries of a snapshot or a page.
     pub fn get_snapshot(&self) -> Option<&Snapshot> {
         match self {
-            Self::Snapshot(snapshot) => Some(snapshot),
+            Self::Snapshot(snapshot, _) => Some(snapshot),
             Self::Page(page) => Some(&page.snapshot),
             _ => None,
         }

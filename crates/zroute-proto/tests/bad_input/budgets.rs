@@ -20,7 +20,7 @@ fn create_partial_snapshot(offset: u64, changes: &[Change<'_>]) -> Box<Snapshot>
 }
 
 fn send_snapshot(fixture: &mut Fixture, snapshot: Box<Snapshot>) {
-    fixture.send_message(FAULTY, &Message::FetchReplies(vec![(get_id(FAULTY), FetchReply::Snapshot(snapshot))]));
+    fixture.send_message(FAULTY, &Message::FetchReplies(vec![(get_id(FAULTY), FetchReply::Snapshot(snapshot, 0))]));
     fixture.run_for(500);
 }
 

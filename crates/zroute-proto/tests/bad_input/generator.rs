@@ -333,7 +333,7 @@ impl<'a> Generator<'a> {
     fn draw_reply(&mut self, kind: u8) -> (NodeId, FetchReply) {
         let owner = self.draw_id();
         let reply = match kind {
-            0 => FetchReply::Snapshot(self.draw_snapshot(owner)),
+            0 => FetchReply::Snapshot(self.draw_snapshot(owner), self.draw_number() as u32),
             1 => FetchReply::Unavailable,
             2 => FetchReply::InProgress,
             3 => FetchReply::RequesterIsAhead(self.draw_number()),

@@ -44,7 +44,7 @@ fn describe_record(type_name: &str, bytes: &Bytes) -> String {
         "pack" => unpack_items(bytes).map(|items| (format!("items with hash {:016x}", xxh3_64(&items)), bytes.clone())),
         "message" => Message::decode(bytes, Channel::Sync).map(|message| {
             if let Message::FetchReplies(replies) = &message
-                && let (_, FetchReply::Snapshot(snapshot)) = &replies[0]
+                && let (_, FetchReply::Snapshot(snapshot, _)) = &replies[0]
             {
                 snapshot.validate().unwrap();
             }

@@ -77,7 +77,7 @@ fn staged_pages_appear_with_the_last_reply_and_a_stop_overtakes_them() {
     fixture.send_item(OWNER, &create_transaction(OWNER, END_OFFSET, &[create_upsert("stopped", State::Stopped, 1)]));
     fixture.run_for(0);
     assert_eq!(list_routed_ids(&fixture), ["deleted", "kept"]);
-    send_reply(&mut fixture, FetchReply::Snapshot(create_last_reply()));
+    send_reply(&mut fixture, FetchReply::Snapshot(create_last_reply(), 0));
     assert_eq!(list_routed_ids(&fixture), ["a", "b", "c", "kept"]);
     assert_eq!(fixture.rejections, []);
 }
@@ -89,7 +89,7 @@ fn staged_entry_that_the_sender_has_since_deleted_is_not_applied() {
     let mut last = create_last_reply();
     last.versions.insert(EPOCH..EPOCH + END_OFFSET + 1);
     last.held = last.held.difference(&(EPOCH + 3..EPOCH + 4).into());
-    send_reply(&mut fixture, FetchReply::Snapshot(last));
+    send_reply(&mut fixture, FetchReply::Snapshot(last, 0));
     assert_eq!(list_routed_ids(&fixture), ["b", "c", "kept", "stopped"]);
 }
 
@@ -98,7 +98,7 @@ fn last_reply_that_is_behind_the_pages_is_refused() {
     let mut fixture = start_fetch(1 << 20);
     send_both_pages(&mut fixture);
     let versions = (EPOCH..EPOCH + END_OFFSET - 1).into();
-    send_reply(&mut fixture, FetchReply::Snapshot(Box::new(Snapshot { versions, ..*create_last_reply() })));
+    send_reply(&mut fixture, FetchReply::Snapshot(Box::new(Snapshot { versions, ..*create_last_reply() }), 0));
     assert_eq!(list_routed_ids(&fixture), ["deleted", "kept", "stopped"]);
 }
 
@@ -108,7 +108,7 @@ fn merge_above_the_staging_limit_masks_the_owner_until_the_last_reply() {
     send_both_pages(&mut fixture);
     assert_eq!((fixture.count_rows(OWNER), list_routed_ids(&fixture).len()), (5, 0));
     assert_eq!(fixture.node.get_member(get_id(OWNER)).unwrap().versions.count_versions(), 3);
-    send_reply(&mut fixture, FetchReply::Snapshot(create_last_reply()));
+    send_reply(&mut fixture, FetchReply::Snapshot(create_last_reply(), 0));
     assert_eq!(list_routed_ids(&fixture), ["a", "b", "c", "kept", "stopped"]);
 }
 

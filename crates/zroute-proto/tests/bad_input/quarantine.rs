@@ -200,7 +200,7 @@ fn only_a_valid_snapshot_delivers_quarantined_versions_and_ends_their_reports() 
         for (weight, expected_rows, expects_report) in [(0, 0, true), (1, 2, false)] {
             let mut snapshot = create_snapshot(get_id(FAULTY), EPOCH, &create_changes(weight));
             snapshot.epoch.start = epoch;
-            let reply = FetchReply::Snapshot(Box::new(snapshot));
+            let reply = FetchReply::Snapshot(Box::new(snapshot), 0);
             fixture.send_message(FAULTY, &Message::FetchReplies(vec![(get_id(FAULTY), reply)]));
             assert_eq!(fixture.count_rows(FAULTY), expected_rows);
             fixture.take_sent_messages();

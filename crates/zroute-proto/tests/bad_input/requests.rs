@@ -56,7 +56,7 @@ fn repeated_unrequested_snapshots_cause_few_merges() {
     let create_reply = |index: u64| {
         let mut snapshot = create_snapshot(get_id(FAULTY), EPOCH, &[]);
         snapshot.versions.insert(EPOCH + 20_000..EPOCH + 20_001 + index);
-        (snapshot.owner, FetchReply::Snapshot(Box::new(snapshot)))
+        (snapshot.owner, FetchReply::Snapshot(Box::new(snapshot), 0))
     };
     fixture.send_message(FAULTY, &Message::FetchReplies((0..2000).map(create_reply).collect()));
     let merge_count = fixture.node.get_member(get_id(FAULTY)).unwrap().versions.count_versions() - 20_000;
@@ -111,7 +111,7 @@ fn requested_snapshots_are_not_limited() {
         let (owner, coverage) = (snapshot.owner, Coverage { epoch: EPOCH, versions: snapshot.versions.clone() });
         fixture.send_message(HEALTHY, &Message::Merged(vec![(owner, coverage)]));
         fixture.run_for(40);
-        fixture.send_message(HEALTHY, &Message::FetchReplies(vec![(owner, FetchReply::Snapshot(snapshot))]));
+        fixture.send_message(HEALTHY, &Message::FetchReplies(vec![(owner, FetchReply::Snapshot(snapshot, 0))]));
         fixture.run_for(10);
     }
     assert_eq!(fixture.rejections, []);
@@ -199,7 +199,7 @@ fn large_reply_to_a_digest_is_deliverable() {
         fixture.send_item(FAULTY, &Notice::EpochOpened { head, epoch }.encode());
         let mut snapshot = Box::new(create_snapshot(owner, EPOCH, &[]));
         snapshot.versions = create_fragmented_coverage(seed as u64).versions;
-        fixture.send_message(FAULTY, &Message::FetchReplies(vec![(owner, FetchReply::Snapshot(snapshot))]));
+        fixture.send_message(FAULTY, &Message::FetchReplies(vec![(owner, FetchReply::Snapshot(snapshot, 0))]));
     }
     fixture.send_message(HEALTHY, &Message::Digest { map_buckets: vec![0], head_buckets: vec![0] });
     let has_all_heads = |message: &Message| matches!(message, Message::Differences(reply) if reply.heads.as_ref().is_some_and(|heads| heads.len() == 54));

@@ -53,7 +53,7 @@ pub(crate) fn check_output(fixture: &mut Fixture) {
     for (_, message) in fixture.take_sent_messages() {
         match message {
             Message::FetchReplies(replies) => replies.iter().for_each(|(_, reply)| {
-                if let FetchReply::Snapshot(snapshot) = reply {
+                if let FetchReply::Snapshot(snapshot, _) = reply {
                     snapshot.validate().unwrap();
                 }
             }),

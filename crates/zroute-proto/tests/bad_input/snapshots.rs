@@ -22,7 +22,7 @@ fn deliver_snapshot(fixture: &mut Fixture, snapshot: Snapshot) {
     fixture.send_message(HEALTHY, &Message::Entries(vec![create_entry(OWNER, 1, [].into_iter())]));
     fixture.send_message(HEALTHY, &Message::Merged(vec![(owner, coverage)]));
     fixture.run_for(40);
-    fixture.send_message(HEALTHY, &Message::FetchReplies(vec![(owner, FetchReply::Snapshot(Box::new(snapshot)))]));
+    fixture.send_message(HEALTHY, &Message::FetchReplies(vec![(owner, FetchReply::Snapshot(Box::new(snapshot), 0))]));
 }
 
 /// Runs one slice, and returns the number of rows in the table.

@@ -85,6 +85,7 @@ pub(super) fn migrate_owner(table: &mut Writer, index: OwnerIndex) -> Result<(),
         reserved: 0,
         is_unmute_pending: false,
         is_start_overdue: false,
+        write_time_bound: None,
     };
     table.set_owner_state(index, &encode_padded_state(&owner, PADDED_STATE_BYTES))
 }

@@ -23,6 +23,7 @@ pub(crate) use self::restore::RestoredMember;
 pub use self::restore::{can_resume_table, hide_table_of_earlier_boot};
 use super::ReplicaStore;
 use super::owner_state::{OwnerState, Readiness};
+use super::write_age::WriteTimeBound;
 use crate::data::archive::delete_archive;
 use crate::encoding::{append_checksum, encode_into, verify_checksum};
 use crate::environment::Environment;
@@ -73,6 +74,8 @@ struct SavedOwner {
     reserved: u64,
     is_unmute_pending: bool,
     is_start_overdue: bool,
+    /// [`OwnerState::write_time_bound`], on the host's clock. The padding of a state without this field decodes as `None`.
+    write_time_bound: Option<WriteTimeBound>,
 }
 
 fn encode_state(state: &impl Serialize) -> Vec<u8> {
@@ -90,7 +93,7 @@ fn decode_state<T: for<'a> Deserialize<'a>>(bytes: &[u8]) -> Option<T> {
 }
 
 /// Saves `member`, with its `death` on the host's clock. The next process discards a member that is purged.
-fn save_owner(table: &mut Writer, member: &OwnerState, address: SocketAddr, death: Option<Death>) {
+fn save_owner(table: &mut Writer, saved: &SavedState, member: &OwnerState, address: SocketAddr, death: Option<Death>) {
     let OwnerState { index, drain, undrain_end, is_monotonic, ahead_of_epoch, is_unmute_pending, .. } = *member;
     let is_start_overdue = member.readiness == Readiness::Overdue;
     let death = death.filter(|_| member.liveness == Liveness::Dead);
@@ -104,6 +107,8 @@ fn save_owner(table: &mut Writer, member: &OwnerState, address: SocketAddr, deat
         reserved: 0,
         is_unmute_pending,
         is_start_overdue,
+        write_time_bound: (member.write_time_bound)
+            .map(|bound| bound.convert_clock(saved.start_time, saved.host_start_time)),
     };
     let encoded = if member.is_purged { Vec::new() } else { encode_padded_state(&state, PADDED_STATE_BYTES) };
     if encoded != table.get_owner_state(index) {
@@ -128,6 +133,8 @@ pub(crate) struct SavedState {
     pub previous_incarnation: Option<u64>,
     /// Owners whose [`SavedOwner`] or archive may have changed since the last save.
     changed_owners: Vec<OwnerIndex>,
+    /// Owners whose [`OwnerState::write_time_bound`] has changed since the last save.
+    age_changed_owners: Vec<OwnerIndex>,
     /// A journal is empty because the table had no space for it.
     has_unsaved_replica: bool,
     /// The versions of each of the table's pending writes.
@@ -150,6 +157,7 @@ impl SavedState {
             boot_id,
             previous_incarnation: None,
             changed_owners: Vec::new(),
+            age_changed_owners: Vec::new(),
             has_unsaved_replica: false,
             pending_write_versions: Vec::new(),
             next_save_time: Time::ZERO,
@@ -162,6 +170,12 @@ impl SavedState {
 
     pub(crate) fn mark_changed(&mut self, index: OwnerIndex) {
         self.changed_owners.push(index);
+    }
+
+    pub(super) fn mark_age_changed(&mut self, index: OwnerIndex) {
+        if self.age_changed_owners.last() != Some(&index) {
+            self.age_changed_owners.push(index);
+        }
     }
 
     fn to_host_time(&self, time: Time) -> Duration {
@@ -196,10 +210,15 @@ impl ReplicaStore {
             let (address, death) = describe_member(index);
             let death = death.map(|death| Death { as_of: self.saved_state.to_host_time(death.as_of), ..death });
             let (member, table) = (&self.members[index], &mut self.store.table);
-            save_owner(table, member, address, death);
+            save_owner(table, &self.saved_state, member, address, death);
             let needs_archive = member.lost_state.is_some() || member.state_before_load.is_some();
             if !needs_archive && !table.get_owner_archive(member.index).is_empty() {
                 delete_archive(table, member.index);
+            }
+        }
+        while let Some(index) = self.saved_state.age_changed_owners.pop() {
+            if self.members.get(index).is_some() {
+                self.save_visibility_inputs(index);
             }
         }
         let (saved, table) = (&mut self.saved_state, &mut self.store.table);
@@ -223,10 +242,10 @@ impl ReplicaStore {
         }
     }
 
-    /// Saves what decides the visibility of a member, which is about to change.
+    /// Updates the saved state of a member, except its address and its death. Call it before the visibility changes.
     pub(super) fn save_visibility_inputs(&mut self, index: OwnerIndex) {
         if let Some(saved) = load_owner(&self.store.table, index).filter(|_| !self.has_overflow(index)) {
-            save_owner(&mut self.store.table, &self.members[index], saved.address, saved.death);
+            save_owner(&mut self.store.table, &self.saved_state, &self.members[index], saved.address, saved.death);
         }
     }
 

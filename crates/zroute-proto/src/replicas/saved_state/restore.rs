@@ -257,6 +257,10 @@ impl ReplicaStore {
         (member.is_established, member.drain) = (record.is_established, record.drain);
         (member.undrain_end, member.is_unmute_pending) = (state.undrain_end, state.is_unmute_pending);
         member.readiness = if state.is_start_overdue { Readiness::Overdue } else { Readiness::Ready };
+        let super::SavedState { host_start_time, start_time, .. } = self.saved_state;
+        member.restore_write_time_bound(
+            state.write_time_bound.map(|bound| bound.convert_clock(host_start_time, start_time)),
+        );
         member.unfinished_merge = saved.unfinished_merge.filter(|_| !saved.is_loading);
         member.visibility = Visibility {
             routes,

@@ -32,13 +32,13 @@ impl Synchronizer {
         for (owner, reply) in replies {
             let index = cx.topology.get_index(owner).filter(|index| *index != cx.env.own_index);
             match (index, reply) {
-                (Some(index), FetchReply::Snapshot(snapshot)) if snapshot.owner == owner => {
-                    self.handle_fetched_entries(cx, connection, index, PageReply::Last(snapshot))
+                (Some(index), FetchReply::Snapshot(snapshot, age_ms)) if snapshot.owner == owner => {
+                    self.handle_fetched_entries(cx, connection, index, PageReply::Last(snapshot), millis(age_ms.into()))
                 }
                 (Some(index), FetchReply::Page(page)) if page.snapshot.owner == owner => {
-                    self.handle_fetched_entries(cx, connection, index, PageReply::Page(page))
+                    self.handle_fetched_entries(cx, connection, index, PageReply::Page(page), Duration::ZERO)
                 }
-                (_, FetchReply::Snapshot(snapshot)) => self.acknowledge_snapshot(cx, connection, &snapshot),
+                (_, FetchReply::Snapshot(snapshot, _)) => self.acknowledge_snapshot(cx, connection, &snapshot),
                 (_, FetchReply::Page(page)) => self.acknowledge_snapshot(cx, connection, &page.snapshot),
                 (Some(index), reply) => self.handle_refusal(cx, connection, index, &reply),
                 (None, _) => {}
@@ -46,16 +46,18 @@ impl Synchronizer {
         }
     }
 
+    /// No write in `reply` is younger than `age`.
     fn handle_fetched_entries(
         &mut self,
         cx: &mut Context<'_>,
         connection: ConnectionId,
         index: OwnerIndex,
         reply: PageReply,
+        age: Duration,
     ) {
         if let Some(fetch) = self.fetches.get_mut(&index).filter(|fetch| fetch.is_in_flight(connection)) {
             (fetch.is_merging, fetch.due_at) = (true, NEVER);
-            return self.queue_reply(cx, connection, index, reply);
+            return self.queue_reply(cx, connection, index, reply, age);
         }
         self.acknowledge_snapshot(cx, connection, reply.get_snapshot());
         // A whole snapshot that arrives after its request was sent elsewhere is as good as any.
@@ -63,8 +65,10 @@ impl Synchronizer {
             && cx.replicas.get_transfer(index).is_none()
             && cx.links.admit_work(cx.env, connection, cx.replicas.estimate_scan_work(index))
         {
-            match snapshot.validate() {
-                Ok(()) => _ = cx.replicas.merge_valid_snapshot(cx.env, index, &snapshot),
+            let previous_age = cx.replicas[index].get_replica_age(cx.env);
+            match snapshot.validate().map(|()| cx.replicas.merge_valid_snapshot(cx.env, index, &snapshot)) {
+                Ok(true) => cx.replicas.set_merged_age(cx.env, index, &snapshot.versions, age, previous_age),
+                Ok(false) => {}
                 Err(error) => cx.links.reject_from_link(cx.env, connection, error, &snapshot.entries),
             }
             self.drain_replica_events(cx);
