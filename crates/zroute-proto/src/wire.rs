@@ -156,6 +156,8 @@ pub enum Notice {
         head: Head,
         /// The new epoch.
         epoch: Epoch,
+        /// Each epoch of the owner from this version on has opened with all versions of `head` below it.
+        chain_start: u64,
     },
     /// An owner has sent transactions that may not arrive: in the bulk class, which has no second copy, or into a quarantine.
     BulkSent {
@@ -289,8 +291,9 @@ pub enum Payload {
     },
     /// Asks for an epoch of this owner that starts after this version. The source may have missed its announcement.
     EpochQuery(NodeId, u64),
-    /// The answer to `EpochQuery`: the owner, its epoch, and versions of it that include all those of earlier epochs.
-    EpochAnswer(NodeId, Epoch, Box<VersionSet>),
+    /// The answer to `EpochQuery`: the owner, its epoch, versions of it that include all those of earlier epochs, and the
+    /// `chain_start` of [`Notice::EpochOpened`]. Any node other than the owner sends the epoch's start for that.
+    EpochAnswer(NodeId, Epoch, Box<VersionSet>, u64),
 }
 
 /// A message that is forwarded along the link map, and split where the paths to its destinations diverge.

@@ -87,7 +87,10 @@ fn announce_owner(owner: usize) -> [Bytes; 2] {
     let (owner, entry) = (NodeId::from_name(&record.node), MapEntry { record, removal: None, death: None });
     let head = Head { owner, coverage: Coverage { epoch: EPOCH, ..Coverage::default() }, digest: 0 };
     let epoch = Epoch { start: EPOCH, ..Epoch::default() };
-    [Notice::Record { origin: owner, entry }.encode(), Notice::EpochOpened { head, epoch }.encode()]
+    [
+        Notice::Record { origin: owner, entry }.encode(),
+        Notice::EpochOpened { head, epoch, chain_start: epoch.start }.encode(),
+    ]
 }
 
 fn split_into_turns(transactions: &[Bytes]) -> Vec<Input> {

@@ -194,12 +194,12 @@ impl Node {
                 self.topology.observe_flooded_record(self.env.now);
                 origin
             }
-            Notice::EpochOpened { head, epoch } => {
+            Notice::EpochOpened { head, epoch, chain_start } => {
                 self.topology.admit_notice(self.env.now, head.owner, item.len())?;
                 if epoch.start != head.coverage.epoch {
                     return Err(RejectionReason::Malformed.with_detail("a notice names two different epochs"));
                 }
-                self.handle_epoch_opened(connection, &head, epoch);
+                self.handle_epoch_opened(connection, &head, epoch, chain_start);
                 head.owner
             }
             Notice::BulkSent { owner, coverage, delay_ms } => {
@@ -218,14 +218,14 @@ impl Node {
         Ok(())
     }
 
-    fn handle_epoch_opened(&mut self, connection: ConnectionId, head: &Head, epoch: Epoch) {
+    fn handle_epoch_opened(&mut self, connection: ConnectionId, head: &Head, epoch: Epoch, chain_start: u64) {
         let Some(index) = self.topology.get_index(head.owner).filter(|index| *index != self.env.own_index) else {
             return;
         };
         // Transactions that arrived ahead of the notice belong to the previous epoch.
         self.apply_live_transactions();
         if !self.replicas.enter_epoch(&mut self.env, index, head, epoch) {
-            self.replicas.add_successor(&mut self.env, index, epoch, &head.coverage.versions);
+            self.replicas.add_successor(&mut self.env, index, epoch, &head.coverage.versions, chain_start);
             self.with_sync(|sync, cx| sync.request_fetch(cx, index, &head.coverage, MERGE_GRACE, Some(connection)));
         }
     }
@@ -385,10 +385,10 @@ impl Node {
             Payload::EpochQuery(owner, known_epoch) => {
                 self.with_sync(|sync, cx| sync.handle_epoch_query(cx, source, owner, known_epoch))
             }
-            Payload::EpochAnswer(owner, epoch, versions) => {
+            Payload::EpochAnswer(owner, epoch, versions, chain_start) => {
                 if let Some(index) = self.topology.get_index(owner).filter(|index| *index != self.env.own_index) {
                     self.apply_live_transactions();
-                    self.replicas.add_successor(&mut self.env, index, epoch, &versions);
+                    self.replicas.add_successor(&mut self.env, index, epoch, &versions, chain_start);
                 }
             }
             Payload::Drain(drain) => self.with_writer(|writer, cx| writer.recover_drain(cx, drain)),

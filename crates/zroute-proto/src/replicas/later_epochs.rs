@@ -150,11 +150,15 @@ impl ReplicaStore {
             self.handle_deadlines(env, index, env.now);
         }
         while let Some((_, index)) = self.held.query_times.pop_front_if(|(due_at, _)| *due_at <= env.now) {
-            if self.held.queues.get(&index).is_some_and(|queue| queue.overdue_count == 0) {
+            if let Some(queue) = self.held.queues.get(&index).filter(|queue| queue.overdue_count == 0) {
+                // If a held epoch is below the last successor, the answer tells whether it is in that one's chain.
+                let held_epochs = queue.transactions.iter().map(|held| held.header.epoch);
+                let max_known_epoch = held_epochs.min().map_or(u64::MAX, |epoch| epoch - 1);
                 self.held.query_times.push_back((env.now + EPOCH_QUERY_INTERVAL, index));
                 let member = &self.members[index];
                 if let Some((epoch, _)) = member.get_last_epoch().filter(|_| !member.predates_reboot()) {
-                    self.replica_events.push_back(ReplicaEvent::EpochNeeded(member.id, epoch.start));
+                    self.replica_events
+                        .push_back(ReplicaEvent::EpochNeeded(member.id, epoch.start.min(max_known_epoch)));
                 }
             }
         }

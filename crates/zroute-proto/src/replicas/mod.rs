@@ -5,6 +5,7 @@
 mod admission;
 mod apply;
 mod deferral;
+mod epoch_chain;
 mod gaps;
 mod later_epochs;
 mod lost_state;

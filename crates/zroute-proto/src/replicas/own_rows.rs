@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use super::epoch_chain::EpochChain;
 use super::owner_state::Confirmation;
 use super::{ChangeSource, ReplicaStore};
 use crate::config::StartError;
@@ -176,11 +177,21 @@ impl ReplicaStore {
         self.set_first_local_version(Some(first_local_version));
         let member = &mut self.members[env.own_index];
         let replica = &mut member.replica;
+        let chain = self.saved_state.epoch_chain.filter(|chain| chain.is_continued_by(replica));
         close_excess_gaps(&mut replica.versions, env.get_expired_version_end(), first_local_version);
         replica.enter_epoch(&mut self.store, epoch);
+        self.saved_state.epoch_chain =
+            Some(EpochChain::new(chain.map_or(epoch.start, |chain| chain.first_epoch), replica));
         (member.confirmation, member.is_monotonic, member.is_established) = (Confirmation::Confirmed, true, true);
         self.commit_replica(env.own_index);
         self.update_visibility(env, env.own_index);
+    }
+
+    /// Returns the first epoch of the [chain](super::epoch_chain) that ends with this node's own.
+    pub(crate) fn get_chain_start(&self, env: &Environment) -> u64 {
+        let replica = &self.members[env.own_index].replica;
+        let chain = self.saved_state.epoch_chain.filter(|chain| chain.is_continued_by(replica));
+        chain.map_or(replica.epoch.start, |chain| chain.first_epoch)
     }
 
     pub(crate) fn drop_own_tombstones(&mut self, env: &mut Environment, version_limit: u64) {

@@ -4,6 +4,7 @@ use super::ReplicaEvent;
 use super::restart_tests::{Receiver, create_deletes, create_upserts};
 use crate::data::snapshot::Epoch;
 use crate::data::transaction::Transaction;
+use crate::data::version_set::VersionSet;
 use crate::fixture::{EPOCH, Fixture};
 
 const NEXT_EPOCH: Epoch = Epoch { start: EPOCH.start + 100, ..EPOCH };
@@ -21,7 +22,7 @@ impl Receiver {
         (head.coverage.epoch, head.coverage.versions) =
             (epoch.start, (EPOCH.start..EPOCH.start + version_count).into());
         if !replicas.enter_epoch(env, self.index, &head, epoch) {
-            replicas.add_successor(env, self.index, epoch, &head.coverage.versions);
+            replicas.add_successor(env, self.index, epoch, &head.coverage.versions, epoch.start);
         }
         self.apply_slices(1);
     }
@@ -66,6 +67,59 @@ fn epoch_is_queried_while_a_transaction_is_held() {
         }
         assert_eq!([(); 3].map(|()| count_queries(&mut receiver)), [usize::from(!is_answered), 0, 0]);
         assert_eq!(receiver.is_routable(), is_answered);
+    }
+}
+
+#[test]
+fn transaction_of_a_missed_epoch_is_applied_only_if_that_is_in_the_chain_of_a_successor() {
+    let last_epoch = Epoch { start: NEXT_EPOCH.start + 100, ..EPOCH };
+    let mut versions = VersionSet::from(EPOCH.start..EPOCH.start + 6);
+    versions.insert(NEXT_EPOCH.start..NEXT_EPOCH.start + 1);
+    for (chain_start, is_applied) in [(1, true), (NEXT_EPOCH.start, true), (last_epoch.start, false)] {
+        for has_earlier_successor in [false, true] {
+            let mut receiver = Receiver::new([create_upserts(0, 0..2)]);
+            if has_earlier_successor {
+                receiver.announce_epoch(Epoch { start: NEXT_EPOCH.start - 50, ..EPOCH }, 6);
+            }
+            receiver.apply_transaction(move_to_next_epoch(create_upserts(0, 2..3)));
+            let Fixture { env, replicas, .. } = &mut receiver.fixture;
+            // A page names no chain, so the node still sends a query that the owner answers.
+            replicas.add_successor(env, receiver.index, last_epoch, &versions, last_epoch.start);
+            env.now += Duration::from_millis(400);
+            replicas.run_hold_timers(env);
+            let mut events = std::iter::from_fn(|| replicas.poll_event());
+            assert!(
+                events.any(|event| matches!(event, ReplicaEvent::EpochNeeded(_, epoch) if epoch < last_epoch.start))
+            );
+            replicas.add_successor(env, receiver.index, last_epoch, &versions, chain_start);
+            receiver.apply_slices(1);
+            receiver.expire_held_transactions();
+            assert_eq!((receiver.is_routable(), receiver.get_row_version("row-2").is_some()), (is_applied, is_applied));
+        }
+    }
+}
+
+/// K354: without proof that the held epoch is a successor, a fresh answer could be wrong.
+#[test]
+#[should_panic(expected = "the owner is masked")]
+fn owner_stays_routable_while_its_epoch_query_has_no_answer() {
+    let mut receiver = Receiver::new([create_upserts(0, 0..2)]);
+    receiver.apply_transaction(move_to_next_epoch(create_upserts(0, 2..3)));
+    receiver.expire_held_transactions();
+    assert!(receiver.is_routable(), "the owner is masked");
+}
+
+#[test]
+fn chain_of_own_epochs_ends_with_any_version_of_another_history() {
+    for (foreign_version, expected_start) in [(None, 1000), (Some(1500), 3000), (Some(2500), 3000)] {
+        let Fixture { env, replicas, .. } = &mut Fixture::new();
+        for start in [1000, 2000, 3000] {
+            let versions = &mut replicas.members[env.own_index].replica.versions;
+            foreign_version.filter(|_| start == 3000).inspect(|&version| versions.insert(version..version + 1));
+            replicas.open_own_epoch(env, Epoch { start, ..EPOCH });
+            replicas.members[env.own_index].replica.versions.insert(start..start + 2);
+        }
+        assert_eq!(replicas.get_chain_start(env), expected_start);
     }
 }
 

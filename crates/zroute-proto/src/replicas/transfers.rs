@@ -110,7 +110,7 @@ impl ReplicaStore {
         if !self.is_mergeable(env, index, snapshot) {
             return PageAction::Refuse;
         }
-        self.add_successor(env, index, snapshot.epoch, &snapshot.versions);
+        self.add_successor(env, index, snapshot.epoch, &snapshot.versions, snapshot.epoch.start);
         let growth = page.owner_usage.saturating_sub(self.get_owner_usage(index));
         if let Some(budget) = self.find_storage_excess(env, index, growth) {
             self.defer_snapshot(env, index, snapshot, budget);

@@ -26,7 +26,8 @@ impl Synchronizer {
         if let Some((epoch, versions)) = cx.get_owner(owner).and_then(|member| member.get_last_epoch())
             && epoch.start > known_epoch
         {
-            let answer = Payload::EpochAnswer(owner, epoch, Box::new(versions.clone()));
+            let chain_start = if owner == cx.env.id { cx.replicas.get_chain_start(cx.env) } else { epoch.start };
+            let answer = Payload::EpochAnswer(owner, epoch, Box::new(versions.clone()), chain_start);
             self.send_routed(cx, &[source], answer);
         }
     }

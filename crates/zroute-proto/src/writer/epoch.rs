@@ -599,8 +599,8 @@ impl LocalWriter {
         }
         (epochs.opened_at, epochs.is_epoch_requested, epochs.has_abandoned_versions) = (cx.env.now, false, false);
         (self.next_version, self.committed_end, self.log.needs_checkpoint) = (start, start, true);
-        let head = cx.replicas[cx.env.own_index].to_head();
-        self.writer_events.push_back(WriterEvent::Announced(Notice::EpochOpened { head, epoch }));
+        let (head, chain_start) = (cx.replicas[cx.env.own_index].to_head(), cx.replicas.get_chain_start(cx.env));
+        self.writer_events.push_back(WriterEvent::Announced(Notice::EpochOpened { head, epoch, chain_start }));
         cx.env.timers.schedule(Timer::Owner, cx.env.now);
     }
 }

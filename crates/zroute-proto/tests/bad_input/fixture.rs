@@ -180,7 +180,7 @@ impl Fixture {
             let entry = create_entry(NAMES[peer], 1, [get_id(NODE)].into_iter());
             let head = Head { owner, coverage: Coverage { epoch: EPOCH, ..Coverage::default() }, digest: 0 };
             fixture.send_item(peer, &Notice::Record { origin: owner, entry }.encode());
-            fixture.send_item(peer, &Notice::EpochOpened { head, epoch }.encode());
+            fixture.send_item(peer, &Notice::EpochOpened { head, epoch, chain_start: epoch.start }.encode());
         }
         fixture.run_for(150);
         fixture.take_sent_messages();

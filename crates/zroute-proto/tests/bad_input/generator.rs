@@ -277,7 +277,7 @@ impl<'a> Generator<'a> {
             1 => {
                 let (head, epoch) = (self.draw_head(), self.draw_epoch());
                 let start = if self.draw_is_invalid() { epoch.start } else { head.coverage.epoch };
-                Notice::EpochOpened { head, epoch: Epoch { start, ..epoch } }
+                Notice::EpochOpened { head, epoch: Epoch { start, ..epoch }, chain_start: self.draw_number() }
             }
             _ => Notice::BulkSent { owner: self.draw_id(), coverage: self.draw_coverage(), delay_ms: self.draw() },
         }
@@ -367,7 +367,12 @@ impl<'a> Generator<'a> {
             13 => Payload::Handover(self.draw_owner_head()),
             14 => Payload::HandoverAnswer { is_complete: self.draw() },
             15 => Payload::EpochQuery(self.draw_id(), self.draw_number()),
-            16 => Payload::EpochAnswer(self.draw_id(), self.draw_epoch(), Box::new(self.draw_coverage().versions)),
+            16 => Payload::EpochAnswer(
+                self.draw_id(),
+                self.draw_epoch(),
+                Box::new(self.draw_coverage().versions),
+                self.draw_number(),
+            ),
             8 => Payload::Drain(self.draw_drain()),
             9 => Payload::HolderQuery(self.draw_number()),
             10 => Payload::HolderAnswer {

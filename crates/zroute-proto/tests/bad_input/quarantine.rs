@@ -145,7 +145,8 @@ fn invalid_snapshot_is_not_relayed() {
 fn epoch_above_the_version_limit_is_neither_entered_nor_forwarded() {
     let mut fixture = Fixture::start();
     let head = Head { owner: get_id(FAULTY), coverage: Coverage { epoch: u64::MAX, ..Coverage::default() }, digest: 0 };
-    let notice = Notice::EpochOpened { head, epoch: Epoch { start: u64::MAX, ..Epoch::default() } }.encode();
+    let notice =
+        Notice::EpochOpened { head, epoch: Epoch { start: u64::MAX, ..Epoch::default() }, chain_start: 0 }.encode();
     fixture.send_item(FAULTY, &notice);
     fixture.run_for(50);
     assert_eq!(list_rejections(&fixture), [(RejectionReason::Malformed, NAMES[FAULTY])]);

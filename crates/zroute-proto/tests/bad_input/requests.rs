@@ -196,7 +196,7 @@ fn large_reply_to_a_digest_is_deliverable() {
         let (owner, epoch) = (NodeId::from_name(node), Epoch { start: EPOCH, ..Epoch::default() });
         fixture.send_message(FAULTY, &Message::Entries(vec![create_entry(node, 1, [].into_iter())]));
         let head = Head { owner, coverage: Coverage { epoch: EPOCH, ..Coverage::default() }, digest: 0 };
-        fixture.send_item(FAULTY, &Notice::EpochOpened { head, epoch }.encode());
+        fixture.send_item(FAULTY, &Notice::EpochOpened { head, epoch, chain_start: epoch.start }.encode());
         let mut snapshot = Box::new(create_snapshot(owner, EPOCH, &[]));
         snapshot.versions = create_fragmented_coverage(seed as u64).versions;
         fixture.send_message(FAULTY, &Message::FetchReplies(vec![(owner, FetchReply::Snapshot(snapshot, 0))]));

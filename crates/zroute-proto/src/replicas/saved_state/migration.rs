@@ -112,6 +112,7 @@ pub fn migrate_saved_state(table: &mut Writer) -> Result<(), CapacityError> {
         has_all_own_rows: state.has_all_own_rows,
         first_local_version: state.first_local_version,
         local_drain: state.local_drain,
+        epoch_chain: None,
     };
     table.set_table_state(&encode_padded_state(&state, PADDED_STATE_BYTES))
 }

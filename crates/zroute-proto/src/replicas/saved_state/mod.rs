@@ -22,6 +22,7 @@ pub use self::migration::migrate_saved_state;
 pub(crate) use self::restore::RestoredMember;
 pub use self::restore::{can_resume_table, hide_table_of_earlier_boot};
 use super::ReplicaStore;
+use super::epoch_chain::EpochChain;
 use super::owner_state::{OwnerState, Readiness};
 use super::write_age::WriteTimeBound;
 use crate::data::archive::delete_archive;
@@ -58,6 +59,8 @@ struct NodeState {
     first_local_version: Option<u64>,
     /// See [`ReplicaStore::get_local_drain`].
     local_drain: Option<DrainState>,
+    /// The padding of a state without this field decodes as `None`.
+    epoch_chain: Option<EpochChain>,
 }
 
 /// One member, without its replica.
@@ -146,6 +149,7 @@ pub(crate) struct SavedState {
     has_all_own_rows: bool,
     first_local_version: Option<u64>,
     local_drain: Option<DrainState>,
+    pub(super) epoch_chain: Option<EpochChain>,
 }
 
 impl SavedState {
@@ -165,6 +169,7 @@ impl SavedState {
             has_all_own_rows: false,
             first_local_version: None,
             local_drain: None,
+            epoch_chain: None,
         }
     }
 
@@ -236,6 +241,7 @@ impl ReplicaStore {
                 has_all_own_rows,
                 first_local_version: saved.first_local_version,
                 local_drain: saved.local_drain,
+                epoch_chain: saved.epoch_chain,
             };
             // Only a table's first state can fail to fit.
             let _ = table.set_table_state(&encode_padded_state(&state, PADDED_STATE_BYTES));

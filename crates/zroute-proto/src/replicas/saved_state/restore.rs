@@ -169,6 +169,7 @@ impl ReplicaStore {
         self.saved_state.first_local_version = state.first_local_version;
         self.saved_state.creation_time = state.creation_time;
         self.saved_state.local_drain = state.local_drain;
+        self.saved_state.epoch_chain = state.epoch_chain;
         self.is_frozen = true;
         let copy_owner =
             |owner: OwnerInfo<'_>| (owner.index, owner.node.into(), owner.region, owner.region_name.into());
