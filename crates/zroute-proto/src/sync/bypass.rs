@@ -39,8 +39,12 @@ impl Synchronizer {
     ) -> Time {
         let is_needed =
             cx.links.contains(connection) && is_awaiting_network(cx, &self.head_requests, &cx.replicas[index]);
-        let Some(session) = self.sessions.get_mut(&connection).filter(|_| is_needed) else { return NEVER };
+        let Some(session) = self.sessions.get_mut(&connection) else { return NEVER };
         let stalled_at = sent_at.max(session.fetch_answered_at) + PAGE_TIMEOUT;
+        if !is_needed {
+            // The owner can return or become masked while the request is outstanding, which starts no pass over the fetches.
+            return if stalled_at > cx.env.now { stalled_at } else { cx.env.now + PAGE_TIMEOUT };
+        }
         session.is_stalled |= stalled_at <= cx.env.now;
         stalled_at
     }
