@@ -74,6 +74,7 @@ pub(crate) fn create_entry(node: &str, region: &str, sequence: u64) -> MapEntry 
         sequence,
         boot_id: EPOCH.boot_id,
         lock_id: None,
+        superseded_incarnation: None,
         is_established: true,
         is_ready: true,
         drain: DrainState::default(),

@@ -133,6 +133,7 @@ impl From<MemberFields> for StoredMember {
             is_established,
             drain,
             lock_id: None,
+            superseded_incarnation: None,
             is_ready: true,
             committed_end: 0,
             mutes: None,

@@ -88,6 +88,8 @@ pub struct LinkRecord {
     pub lock_id: Option<u64>,
     /// The highest sequence wins.
     pub sequence: u64,
+    /// The last other process with this name whose record this one has superseded after its name check.
+    pub superseded_incarnation: Option<u64>,
     /// The node has opened an epoch, so it answers head queries.
     pub is_established: bool,
     /// The node has ended its start and its first checks, so it accepts stops and acts on leases and checks.

@@ -77,6 +77,7 @@ fn announce_owner(owner: usize) -> [Bytes; 2] {
         sequence: 1,
         boot_id: 0,
         lock_id: None,
+        superseded_incarnation: None,
         is_established: true,
         is_ready: true,
         drain: Default::default(),

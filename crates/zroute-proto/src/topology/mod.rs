@@ -104,6 +104,7 @@ impl Topology {
             boot_id,
             lock_id: env.config.lock_id,
             sequence: first_sequence,
+            superseded_incarnation: None,
             is_established: false,
             is_ready: false,
             drain: DrainState::default(),

@@ -44,8 +44,6 @@ pub(crate) struct OwnRecordState {
     /// A field other than the links has changed.
     is_outdated: bool,
     pub pacing: RecordPacing,
-    /// The incarnation of the last other process whose record this node jumped above.
-    duplicate_incarnation: Option<u64>,
 }
 
 fn validate_entry(entry: &MapEntry) -> Result<(), InputError> {
@@ -284,12 +282,16 @@ impl Topology {
         if other.sequence < own.record.sequence || !is_other_process {
             return None;
         }
-        let record = LinkRecord { sequence: other.sequence + SEQUENCE_JUMP, ..LinkRecord::clone(&own.record) };
+        // A higher sequence alone is no proof: records of an ended process can arrive one after another.
+        let is_alive = own.record.superseded_incarnation == Some(other.incarnation)
+            && other.superseded_incarnation == Some(cx.env.incarnation);
+        let record = LinkRecord {
+            sequence: other.sequence + SEQUENCE_JUMP,
+            superseded_incarnation: cx.state.is_joined().then_some(other.incarnation),
+            ..LinkRecord::clone(&own.record)
+        };
         self.members.replace_record(cx.env.own_index, record.into());
         self.invalidate_own_record(cx);
-        cx.state.is_joined().then(|| {
-            let is_alive = self.own_record.duplicate_incarnation.replace(other.incarnation) == Some(other.incarnation);
-            DuplicateName { must_fence: is_alive && other.incarnation < cx.env.incarnation }
-        })
+        cx.state.is_joined().then_some(DuplicateName { must_fence: is_alive && other.incarnation < cx.env.incarnation })
     }
 }

@@ -1,7 +1,7 @@
 use zroute_table::OwnerIndex;
 
 use super::Context;
-use super::records::EntryKind;
+use super::records::{DuplicateName, EntryKind};
 use crate::data::label::NodeId;
 use crate::fixture::{Fixture, RecordingNetwork, create_address, create_entry};
 use crate::network::ConnectionId;
@@ -103,8 +103,11 @@ fn remote_rtt_updates_the_edge_without_a_rebuild_unless_segments_depend_on_it() 
 fn second_record_of_an_earlier_process_with_the_same_name_fences_the_node() {
     let Fixture { env, links, topology, .. } = &mut Fixture::new();
     let cx = &mut Context { env, state: LifecycleState::Fresh, links };
-    let results =
-        [5, 6, 1 << 30].map(|sequence| topology.supersede_entry(cx, &create_entry("local", "home", sequence)));
+    let results = [5, 6, 1 << 30].map(|sequence| {
+        let mut entry = create_entry("local", "home", sequence);
+        entry.record.superseded_incarnation = Some(cx.env.incarnation);
+        topology.supersede_entry(cx, &entry)
+    });
     assert_eq!(
         results.map(|duplicate| duplicate.map(|duplicate| duplicate.must_fence)),
         [Some(false), None, Some(true)]
@@ -134,5 +137,21 @@ fn live_contact_behind_a_silent_link_is_not_met() {
         fixture.publish_links();
         assert!(fixture.topology.get_graph().is_reachable(index));
         assert_eq!(fixture.topology.has_met_most_contacts(&fixture.env.config, |_| true), expected);
+    }
+}
+
+#[test]
+fn only_a_process_that_has_superseded_this_one_fences_it() {
+    let Fixture { env, links, topology, .. } = &mut Fixture::new();
+    let (own_index, own_incarnation) = (env.own_index, env.incarnation);
+    let cx = &mut Context { env, state: LifecycleState::Fresh, links };
+    // An ended process has raised its sequence for its epoch, and then above the record of a third process.
+    for (superseded_incarnation, must_fence) in
+        [(None, false), (None, false), (Some(own_incarnation - 1), false), (Some(own_incarnation), true)]
+    {
+        let mut entry = create_entry("local", "home", topology[own_index].record.sequence + 1);
+        entry.record.superseded_incarnation = superseded_incarnation;
+        assert_eq!(topology.supersede_entry(cx, &entry), Some(DuplicateName { must_fence }));
+        assert_eq!(topology[own_index].record.superseded_incarnation, Some(entry.record.incarnation));
     }
 }

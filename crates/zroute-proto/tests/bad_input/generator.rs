@@ -184,6 +184,7 @@ impl<'a> Generator<'a> {
             sequence: self.draw_number(),
             boot_id: self.draw_below(2).into(),
             lock_id: self.draw(),
+            superseded_incarnation: self.draw(),
             is_established: self.draw(),
             is_ready: self.draw(),
             drain: self.draw_drain(),

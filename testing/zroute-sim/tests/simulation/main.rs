@@ -18,5 +18,4 @@ mod resource_limits;
 mod retention;
 mod seeds;
 mod support;
-mod untraced_seeds;
 mod verdicts;

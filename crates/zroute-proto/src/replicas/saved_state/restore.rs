@@ -236,6 +236,7 @@ impl ReplicaStore {
         ids.insert(id);
         let record = LinkRecord {
             lock_id: None,
+            superseded_incarnation: None,
             node,
             region: region_name,
             address: state.address,
