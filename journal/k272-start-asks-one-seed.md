@@ -1,12 +1,20 @@
-# A start with an empty disk asks only one seed
+# K272: a start with an empty disk asked only one seed
 
 **Found by** a model, with simulator seed 247031936, once a link fault elsewhere no longer suspended the check of a first table.
 
 **Symptom.** A server with `bootstrap` lost its disk behind a cut, and founded a second fleet. Just as the cut healed, another server started with an empty disk
 and joined it. That server was fresh without its rows, although another of its seeds was running and held them.
 
-**Cause.** A start dials one random seed at a time, and stops at the first fleet (`dial_contacts`). That fleet knew of no earlier run, so no quorum was needed.
+**Cause.** A start dialed one random seed at a time, and stopped at the first fleet (`dial_contacts`). That fleet knew of no earlier run, so no quorum was needed.
 
-**Fix.** None was tried, for lack of time. A start without stored members could dial all its seeds at once, and wait for those that connect.
+**Fix.** A start with neither a stored neighbor nor a link dials up to eight seeds at once. It asks each connected seed that its link map lacks for that seed's map.
+The name check and the first table wait for those maps, until 3 s after the first one.
 
-**Test.** `empty_disk_recovers_from_its_second_seed_although_the_first_has_founded_another_fleet` is expected to fail.
+**Cost.** Up to eight connections for each new server instead of one. A seed that is silent delays nothing, whereas each draw of a dead seed used to cost 300 ms.
+
+**What remains.** The start can end before any seed of the right fleet has connected: in the simulator, with the founder in ewr, the server in iad and the other seed in ams or syd.
+A host name that resolves late has the same effect. Up to that moment the server has the same inputs as a new one with a dead seed, so only a wait for silent seeds would
+cover it. A wait of 1 s for each seed that the link map lacks would do on healthy paths. It was left out, since it would delay every new server whose `join` has an outdated address.
+
+**Tests.** `empty_disk_recovers_from_its_second_seed_although_the_first_has_founded_another_fleet` and `dead_seed_does_not_delay_a_new_server`.
+`empty_disk_recovers_from_a_seed_that_connects_after_the_join_of_another_fleet` is expected to fail.

@@ -34,6 +34,8 @@ const FLEET_TIMEOUT: Duration = millis(10_000);
 const NAME_CONFLICT_TIMEOUT: Duration = millis(12_000);
 /// A bootstrap node with an empty disk gives its seeds this long to show that the cluster exists.
 const BOOTSTRAP_WAIT: Duration = millis(3000);
+/// Longest time from the first link map for which a start waits for the maps of further seeds that have connected.
+const SEED_MAP_TIMEOUT: Duration = millis(3000);
 /// Time for which a node prefers a ready neighbor, which holds its rows, to one that is itself catching up.
 const READY_NEIGHBOR_WAIT: Duration = millis(1500);
 /// Link maps after which a node takes a name whose last holder no peer has verified as dead. One arrives with each round of
@@ -220,6 +222,11 @@ impl Lifecycle {
             self.first_map_at.get_or_insert(env.now);
             env.timers.schedule(Timer::Startup, env.now);
         }
+    }
+
+    /// Returns whether the start has a link map, and still waits for a connected seed that this map lacks.
+    pub(crate) fn may_await_seeds(&self, now: Time) -> bool {
+        self.state.get_phase() != Phase::Ready && self.first_map_at.is_some_and(|time| now < time + SEED_MAP_TIMEOUT)
     }
 
     /// Records a peer's link map entry under this node's name.

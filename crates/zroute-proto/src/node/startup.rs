@@ -108,7 +108,11 @@ impl Node {
     }
 
     pub(super) fn advance_startup(&mut self) {
+        let awaits_seed = self.lifecycle.may_await_seeds(self.env.now)
+            && !self.topology.has_stored_neighbors()
+            && self.with_sync(Synchronizer::request_seed_maps);
         if self.get_state() == LifecycleState::CheckingName
+            && !awaits_seed
             && let Some(event) = self.with_lifecycle(Lifecycle::check_name)
         {
             self.dispatch_lifecycle_event(event);
@@ -124,7 +128,8 @@ impl Node {
             self.dispatch_lifecycle_event(event);
         }
         if matches!(self.get_state(), LifecycleState::CatchingUp | LifecycleState::Stale) {
-            let own_rows = self.check_own_rows();
+            let mut own_rows = self.check_own_rows();
+            own_rows.is_awaited |= awaits_seed;
             let events = self.with_lifecycle(|lifecycle, cx| lifecycle.advance_catch_up(cx, own_rows));
             if self.get_state().is_fresh() && self.sync.is_holder_check_open() {
                 let has_all_answers = self.sync.finish_holder_check();

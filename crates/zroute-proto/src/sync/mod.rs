@@ -48,6 +48,7 @@ mod page_cache;
 mod quarantine;
 mod repair;
 mod routing;
+mod seeds;
 mod serve;
 mod survey;
 
@@ -89,6 +90,8 @@ impl Context<'_> {
 #[derive(Debug, Default)]
 struct Session {
     digest_answered_at: Option<Time>,
+    /// [`Synchronizer::request_seed_maps`] has asked the neighbor.
+    is_map_requested: bool,
     fetch_queue: VecDeque<FetchRequest>,
     /// Size of the snapshots sent that the neighbor has not reported as consumed.
     outstanding_reply_bytes: usize,

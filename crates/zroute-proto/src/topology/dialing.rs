@@ -28,6 +28,8 @@ const MAX_BACKOFF: Duration = millis(900);
 const MAX_PENDING_DIALS: usize = 160;
 /// Interval at which a node without a fleet dials a seed and some stored addresses.
 const SEARCH_INTERVAL: Duration = millis(300);
+/// Most seeds that a node with neither a stored neighbor nor a link dials in each such interval.
+const MAX_SEED_DIALS: usize = 8;
 /// Of the restarted nodes that have found each other, about this many search in each such interval, since at a heal each
 /// pending dial becomes a link.
 const SEARCHER_COUNT: u32 = 4;
@@ -77,6 +79,10 @@ impl DialPurpose {
 impl Topology {
     pub(crate) fn get_dialed_address(&self, connection: ConnectionId) -> Option<SocketAddr> {
         self.peering.dials.iter().find(|(_, dial)| dial.connection == Some(connection)).map(|(address, _)| *address)
+    }
+
+    pub(crate) fn has_stored_neighbors(&self) -> bool {
+        !self.peering.contacts.neighbors.is_empty()
     }
 
     /// Makes the node dial its stored neighbors, as at a start.
@@ -262,7 +268,10 @@ impl Topology {
         if is_first_search && !contacts.neighbors.is_empty() {
             addresses.clone_from(&contacts.neighbors);
         } else if is_searching {
-            addresses.extend(fallbacks.filter(|address| *address != cx.env.config.advertise_address).choose(rng));
+            // Any one seed may have founded another fleet, and no stored neighbor shows which fleet is this node's.
+            let seed_count = if contacts.neighbors.is_empty() && !has_link { MAX_SEED_DIALS } else { 1 };
+            let seeds = fallbacks.filter(|address| *address != cx.env.config.advertise_address);
+            addresses.extend(seeds.sample(rng, seed_count));
             addresses.extend(contacts.neighbors.sample(rng, 3).chain(contacts.others.sample(rng, 2)));
             if !contacts.neighbors.is_empty() && has_link {
                 // A restarted node keeps every link while it waits for the fleet, and needs no more to reachable members.

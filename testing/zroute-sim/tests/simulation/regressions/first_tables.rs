@@ -1,6 +1,6 @@
 //! Starts that ended without a healthy owner, or never ended. The checker of healthy routes judges each first table.
 
-use zroute_sim::{Action, ClientWrite, DiskState, FleetOptions, LinkEffect, LinkFault, Simulation};
+use zroute_sim::{Action, ClientWrite, DiskState, FleetOptions, LinkEffect, LinkFault, Simulation, Topology};
 use zroute_table::State;
 
 use crate::support::{INITIAL_KEYS, Scenario, TestResult, run_configured_scenario, run_scenario, seconds};
@@ -120,19 +120,44 @@ fn only_two_running_nodes_converge_although_both_have_lost_their_disks() -> Test
     })
 }
 
+/// Host 0 founds another fleet behind a cut. At the heal, host 2 starts with an empty disk and the seeds 0 and 1.
+fn start_beside_second_fleet(simulation: &mut Simulation) -> TestResult {
+    let seeds = [0, 1].map(|host| simulation.get_config_mut(host).advertise_address);
+    simulation.get_config_mut(2).seeds = seeds.to_vec();
+    simulation.isolate_hosts(0, &[0])?;
+    simulation.restart_agent(0, DiskState::Empty)?;
+    simulation.run_for(seconds(40.0))?;
+    simulation.apply_action(Action::Kill(2))?;
+    simulation.apply_action(Action::RemoveLinkFault(0))?;
+    simulation.apply_action(Action::Start(2, DiskState::Empty))?;
+    simulation.run_for(seconds(5.0))
+}
+
+#[test]
+fn empty_disk_recovers_from_its_second_seed_although_the_first_has_founded_another_fleet() -> TestResult {
+    for regions in [&[("ewr", 1), ("dfw", 2)][..], &[("dfw", 3)], &[("ewr", 1), ("dfw", 1), ("iad", 1)]] {
+        run_configured_scenario(regions, 32, |_| {}, start_beside_second_fleet)?;
+    }
+    Ok(())
+}
+
+/// K272: until its handshake ends, the distant seed does not differ from a dead one.
 #[test]
 #[should_panic(expected = "n2 is fresh without")]
-fn empty_disk_recovers_from_its_second_seed_although_the_first_has_founded_another_fleet() {
-    let scenario = |simulation: &mut Simulation| {
+fn empty_disk_recovers_from_a_seed_that_connects_after_the_join_of_another_fleet() {
+    run_configured_scenario(&[("ewr", 1), ("syd", 1), ("iad", 1)], 32, |_| {}, start_beside_second_fleet).unwrap();
+}
+
+#[test]
+fn dead_seed_does_not_delay_a_new_server() -> TestResult {
+    for seed in 0..8 {
+        let simulation = &mut Simulation::new(&FleetOptions::new(seed, Topology::new(&[("ewr", 4)])));
+        simulation.form_fleet(&[0, 2])?;
         let seeds = [0, 1].map(|host| simulation.get_config_mut(host).advertise_address);
-        simulation.get_config_mut(2).seeds = seeds.to_vec();
-        simulation.isolate_hosts(0, &[0])?;
-        simulation.restart_agent(0, DiskState::Empty)?;
-        simulation.run_for(seconds(40.0))?;
-        simulation.apply_action(Action::Kill(2))?;
-        simulation.apply_action(Action::RemoveLinkFault(0))?;
-        simulation.apply_action(Action::Start(2, DiskState::Empty))?;
-        simulation.run_for(seconds(5.0))
-    };
-    run_configured_scenario(&[("ewr", 1), ("dfw", 2)], 32, |_| {}, scenario).unwrap();
+        simulation.get_config_mut(3).seeds = seeds.to_vec();
+        simulation.apply_action(Action::Start(3, DiskState::Empty))?;
+        simulation.run_for(seconds(0.2))?;
+        assert!(simulation.is_fresh(3), "seed {seed}");
+    }
+    Ok(())
 }
