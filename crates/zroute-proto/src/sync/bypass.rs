@@ -58,9 +58,11 @@ impl Synchronizer {
     ) -> Option<ConnectionId> {
         let member = &cx.replicas[index];
         let direct_link = cx.links.find_working_link(member.id).filter(|link| !cx.links[*link].rtt.is_slow());
-        let is_bypassed = direct_link == Some(usual_link) && self.delayed_owners.contains(&index);
-        let is_stalled = self.sessions.get(&usual_link).is_some_and(|session| session.is_stalled);
-        let is_slow = is_stalled || cx.links[usual_link].rtt.is_slow();
+        let is_stalled = |link| self.sessions.get(&link).is_some_and(|session| session.is_stalled);
+        // Another neighbor may be behind the same fault, and would take a further `PAGE_TIMEOUT` to count as slow.
+        let is_bypassed = direct_link.is_some_and(|link| link == usual_link || !is_stalled(link))
+            && self.delayed_owners.contains(&index);
+        let is_slow = is_stalled(usual_link) || cx.links[usual_link].rtt.is_slow();
         if (is_bypassed || is_slow) && is_awaiting_network(cx, &self.head_requests, member) {
             self.delayed_owners.insert(index);
             direct_link.inspect(|link| cx.links.retain_link(*link, cx.env.now + PAGE_TIMEOUT))
