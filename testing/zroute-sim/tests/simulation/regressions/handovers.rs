@@ -101,7 +101,7 @@ fn refused_process_exits_while_the_survivor_waits_for_a_quorum() -> TestResult {
     Ok(())
 }
 
-/// K291: the owner's queries go to a name, and reach only the process that lacks its lost write.
+/// K291: the owner is fresh before it hears of the process that holds its lost write.
 #[test]
 #[should_panic(expected = "is fresh without")]
 fn owner_recovers_a_write_that_only_one_of_two_namesakes_holds() {
