@@ -95,7 +95,7 @@ fn merge_above_the_staging_limit_masks_no_owner() {
 fn cold_start_over_slow_uplinks_masks_no_owner() {
     let configure = |options: &mut FleetOptions| options.profile.region_bits_per_second = Some(2_500_000);
     let regions = [("nrt", 14), ("jnb", 5), ("scl", 5), ("fra", 4), ("iad", 4), ("hkg", 4)];
-    run_configured_scenario(&regions, 4, configure, |_| Ok(())).unwrap();
+    run_configured_scenario(&regions, 32, configure, |_| Ok(())).unwrap();
 }
 
 /// The valid rows travel by a fetch. The hub dies after it has announced them, and before the request arrives (K393).
