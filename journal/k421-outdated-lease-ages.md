@@ -6,10 +6,14 @@
 
 **Cause.** The fix of [K52](k52-restart-renews-leases.md) assumed that a renewal changes the key under which the lease's age is saved. One that is refused, with 507 or 429, does not.
 
-**Fix.** A failed write makes the agent save the ages at once. If that fails too, it deletes the file, which needs no space, so the leases start again.
+**First fix.** Every failed write made the agent save the ages. A model that tested it found that this missed a renewal that waits for a stalled disk, and that writes of unrelated rows
+caused 88 saves in 10 s, or the loss of the file on a full disk.
+
+**Fix.** The owner notes which saved ages a renewal has lowered, until the log stores that renewal. While the file has ages, the agent asks for those every 100 ms, and saves at once.
+If that fails, it deletes the file, which needs no space.
 
 **Remainder.** If the table is lost within about 100 ms of such a renewal, or while the disk allows not even a delete, nothing records the renewal.
 
-**Cost.** At most 10 saves a second while writes fail and some lease has had no stored renewal since the start.
+**Cost.** At most 10 saves a second while such renewals arrive. After a delete, a start without a table starts all leases again, also those of crashed instances.
 
-**Test.** `tests/faults/outdated_health_file_expires_renewed_lease.py`.
+**Tests.** The four cases of K421 in `tests/faults/cases.toml`.

@@ -11,3 +11,7 @@
 **Cost.** None. The agent no longer uses hyper's client.
 
 **Tests.** `tests/faults/http_check_fails_on_early_response.py` and `response_that_precedes_the_request_decides_the_result`.
+
+**Finds of a model that tested the fix.** hyper's limit of 64 KiB for a head was approximate, and a head of 70 KiB had passed. The limit is now 128 KiB for each head, and is documented
+(`http_check_fails_on_large_response_head.py`). A TCP check of an instance that accepts and then resets failed if the reset came before the check saw the connection. It now passes
+(`check_fails_when_instance_resets_accepted_connection.py`). An HTTP check of such an instance can still fail, as a proxy's request would: the instance never got the request.

@@ -6,8 +6,10 @@
 
 **Cause.** Each slice of 1,000 verdicts waited 250 ms for the disk, and the next was planned only then.
 
-**Fix.** The 250 ms run from the start of the outstanding log write, and a verdict does not wait for the retry of a failed one. The 60,000 take 1.1 to 1.4 s.
+**First fix.** The 250 ms ran from the start of the outstanding log write. A model that tested it found that a disk with syncs of 200 ms still limited the rate.
 
-**Cost.** On a disk that takes 125 to 250 ms for a write, some more verdicts take effect before they are stored.
+**Fix.** All slices of a backlog share one timeout, whatever the disk does. The 60,000 take under 1 s.
 
-**Test.** `tests/faults/stalled_disk_limits_verdict_rate.py`, also with `--full`.
+**Cost.** In a backlog that lasts over 250 ms, verdicts take effect before they are stored, also on a fast disk.
+
+**Tests.** `tests/faults/stalled_disk_limits_verdict_rate.py`, also with `--full`, and `slow_disk_limits_verdict_rate.py`.

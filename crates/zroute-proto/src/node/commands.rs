@@ -66,8 +66,13 @@ impl Node {
         self.writer.restore_health_ages(ages);
     }
 
+    /// Returns whether a renewal that the log has not stored has lowered an age of the last [`Self::export_health_ages`].
+    pub fn are_health_ages_outdated(&self) -> bool {
+        self.writer.are_health_ages_outdated()
+    }
+
     /// Returns the ages to save, or `None` until the node has read its rows.
-    pub fn export_health_ages(&self) -> Option<HealthAges> {
+    pub fn export_health_ages(&mut self) -> Option<HealthAges> {
         self.writer.export_health_ages()
     }
 

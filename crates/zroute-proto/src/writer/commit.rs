@@ -97,6 +97,14 @@ impl LogState {
         });
     }
 
+    /// Lets the transaction that was pushed last be published before it is durable, if the disk is late.
+    pub(super) fn set_verdict_deadline(&mut self, due_since: Time) {
+        if let Some(logged) = self.queued.last_mut() {
+            logged.publication = Publication::ByDeadline;
+            self.verdict_deadline = Some(due_since + VERDICT_SYNC_TIMEOUT);
+        }
+    }
+
     /// Returns whether a checkpoint has yet to copy some rows, which only verdicts may then change within their epoch.
     pub(super) fn is_copying_rows(&self) -> bool {
         self.in_flight.as_ref().is_some_and(|write| write.pages.is_some())
@@ -221,22 +229,6 @@ impl LocalWriter {
             self.committed_end = self.committed_end.max(logged.header.get_versions().end);
             self.log.pending_bytes -= logged.changes.count_bytes();
             self.publish_transaction(cx, &mut logged);
-        }
-    }
-
-    /// Lets the transaction that was pushed last be published before it is durable, if the disk is late.
-    ///
-    /// The timeout runs from the start of the outstanding log write, so consecutive slices of verdicts do not each wait for it.
-    pub(super) fn set_verdict_deadline(&mut self, now: Time) {
-        let deadline = if self.log.is_writing() || self.stall.is_abandoned {
-            self.stall.started_at + VERDICT_SYNC_TIMEOUT
-        } else if now < self.log.retry_at {
-            now
-        } else {
-            now + VERDICT_SYNC_TIMEOUT
-        };
-        if let Some(logged) = self.log.queued.last_mut() {
-            (logged.publication, self.log.verdict_deadline) = (Publication::ByDeadline, Some(deadline));
         }
     }
 

@@ -65,6 +65,8 @@ pub(super) struct LeaseTimes {
     next_growth_time: Time,
     /// The saved time of each key that belongs in [`HealthAges`].
     exported_times: HashMap<u32, u32>,
+    /// The leases among those that were renewed since the last export. A stored renewal has another key.
+    outdated_keys: HashSet<u32>,
 }
 
 impl LeaseTimes {
@@ -140,13 +142,24 @@ impl LeaseTimes {
     }
 
     fn end_export(&mut self, key: u32) {
+        self.outdated_keys.remove(&key);
         if self.exported_times.remove(&key).is_some() && self.exported_times.is_empty() {
             self.exported_times.shrink_to_fit();
         }
     }
 
+    /// Notes a client's renewal, which makes the exported age of `slot` too high unless the log stores it.
+    pub(super) fn mark_export_outdated(&mut self, slot: Option<LeaseSlot>) {
+        self.outdated_keys.extend(slot.map(|slot| slot.key).filter(|key| self.exported_times.contains_key(key)));
+    }
+
+    pub(super) fn is_export_outdated(&self) -> bool {
+        !self.outdated_keys.is_empty()
+    }
+
     /// Returns the ages at `reading` of the lease clock.
-    pub(super) fn export_ages(&self, reading: Duration) -> HealthAges {
+    pub(super) fn export_ages(&mut self, reading: Duration) -> HealthAges {
+        self.outdated_keys = HashSet::default();
         let now = self.to_saved_time(reading);
         HealthAges { ages: self.exported_times.iter().map(|(&key, &time)| (key, compute_age(now, time))).collect() }
     }

@@ -154,7 +154,7 @@ impl HealthMonitor {
         self.lease_times.save(now, table, owner, self.expiry_time);
     }
 
-    pub(super) fn export_ages(&self) -> HealthAges {
+    pub(super) fn export_ages(&mut self) -> HealthAges {
         self.lease_times.export_ages(self.expiry_time)
     }
 
@@ -165,6 +165,7 @@ impl HealthMonitor {
         row.get_deadline().inspect(|&deadline| _ = self.deadlines.remove(&(deadline, key.clone())));
         row.renewed_at = self.clock.read(now);
         self.lease_times.record_renewal(row.slot, row.renewed_at);
+        self.lease_times.mark_export_outdated(row.slot);
         self.deadlines.extend(row.get_deadline().map(|deadline| (deadline, key.clone())));
         row.ttl_seconds
     }

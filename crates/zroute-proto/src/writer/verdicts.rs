@@ -52,6 +52,8 @@ pub(super) struct VerdictState {
     pub has_delayed_queue: bool,
     /// Since when a verdict that changes a route has been waiting to be planned.
     pub blocked_since: Option<Time>,
+    /// Since when more verdicts have been due than one slice holds.
+    backlog_since: Option<Time>,
 }
 
 impl VerdictState {
@@ -239,7 +241,11 @@ impl LocalWriter {
     fn queue_due_verdicts(&mut self, cx: &mut Context<'_>) {
         let (mut stops, mut recoveries) = <((ChangeSet, Growth), _)>::default();
         self.verdicts.is_awaiting_commit = false;
-        for id in &self.verdicts.monitor.list_due_ids(MAX_ATOMIC_CHANGES) {
+        let due_ids = self.verdicts.monitor.list_due_ids(MAX_ATOMIC_CHANGES);
+        // The slices of a backlog share one timeout, so that the disk's latency does not limit their rate.
+        let due_since = self.verdicts.backlog_since.unwrap_or(cx.env.now);
+        self.verdicts.backlog_since = (due_ids.len() == MAX_ATOMIC_CHANGES).then_some(due_since);
+        for id in &due_ids {
             let Some(stored) = self.track_row(cx, id) else { continue };
             let is_committed = |version| {
                 version < self.committed_end
@@ -272,7 +278,7 @@ impl LocalWriter {
             if changes.change_count > 0 {
                 cx.env.counters.health_verdicts += changes.change_count as u64;
                 self.queue_changes(cx, changes, growth, is_urgent, 0);
-                self.set_verdict_deadline(cx.env.now);
+                self.log.set_verdict_deadline(due_since);
                 self.verdicts.has_delayed_queue = !self.queue.is_empty();
                 cx.env.timers.schedule(Timer::Owner, cx.env.now);
             }
@@ -287,7 +293,11 @@ impl LocalWriter {
         self.verdicts.restored_ages = ages;
     }
 
-    pub(crate) fn export_health_ages(&self) -> Option<HealthAges> {
+    pub(crate) fn are_health_ages_outdated(&self) -> bool {
+        self.verdicts.monitor.lease_times.is_export_outdated()
+    }
+
+    pub(crate) fn export_health_ages(&mut self) -> Option<HealthAges> {
         (self.verdicts.tracked_epoch != 0).then(|| self.verdicts.monitor.export_ages())
     }
 

@@ -8,7 +8,7 @@ use std::{io, thread};
 
 use tokio::sync::{oneshot, watch};
 use tokio::task::{JoinSet, spawn_blocking};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until};
 use zroute_proto::{Contacts, HealthAges};
 
 use super::data_directory::{CONTACTS_FILE, DataDirectory, HEALTH_FILE, KEY_HISTORY_FILE, QUARANTINE_FILE, USERS_FILE};
@@ -142,9 +142,20 @@ pub(super) async fn persist_health_ages(agent: Arc<Agent>, mut is_file_in_use: b
     let mut interval = FIRST_AGE_INTERVAL;
     let mut due_time = Instant::now() + interval;
     loop {
-        sleep(FIRST_AGE_INTERVAL).await;
-        let is_outdated = timeout_at(due_time, agent.unstored_renewal.notified()).await.is_ok();
-        let Ok(ages) = agent.protocol.run_query(|driver| driver.node.export_health_ages()).await else { return Ok(()) };
+        // Only a file with ages can become outdated.
+        sleep_until(if is_file_in_use { Instant::now() + FIRST_AGE_INTERVAL } else { due_time }).await;
+        let is_due = due_time <= Instant::now();
+        let export = agent.protocol.run_query(move |driver| {
+            let is_outdated = driver.node.are_health_ages_outdated();
+            (is_outdated, (is_due || is_outdated).then(|| driver.node.export_health_ages()).flatten())
+        });
+        let Ok((is_outdated, ages)) = export.await else { return Ok(()) };
+        if is_due {
+            if agent.is_ready() && ages.is_some() {
+                interval += interval / AGE_INTERVAL_DIVISOR;
+            }
+            due_time = Instant::now() + interval;
+        }
         let Some(ages) = ages else { continue };
         let has_ages = ages != HealthAges::default();
         if has_ages || is_file_in_use {
@@ -158,12 +169,6 @@ pub(super) async fn persist_health_ages(agent: Arc<Agent>, mut is_file_in_use: b
             };
             let is_saved = save_state(&agent, HEALTH_FILE, save_file).await;
             is_file_in_use = has_ages || !is_saved;
-        }
-        if due_time <= Instant::now() {
-            if agent.is_ready() {
-                interval += interval / AGE_INTERVAL_DIVISOR;
-            }
-            due_time = Instant::now() + interval;
         }
     }
 }

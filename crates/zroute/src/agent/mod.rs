@@ -31,7 +31,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Mutex, PoisonError};
 use std::time::{Duration, SystemTime};
 
-use tokio::sync::{Notify, watch};
+use tokio::sync::watch;
 use zroute_client::Status;
 use zroute_table::Reader;
 
@@ -60,8 +60,6 @@ pub(crate) struct Agent {
     pub(crate) metrics: Metrics,
     pub(crate) directory: DataDirectory,
     pub(crate) known_users: watch::Sender<KnownUsers>,
-    /// Is notified when a write fails after it has renewed leases, which makes their saved ages too high.
-    pub(crate) unstored_renewal: Notify,
     pub(crate) frontends: Frontends,
     pub(crate) page_budget: PageBudget,
     /// The fields of the status that never change.

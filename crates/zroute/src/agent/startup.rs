@@ -155,7 +155,6 @@ impl PreparedAgent {
             quarantine: Quarantine::new(directory.load_replaceable_state(QUARANTINE_FILE).unwrap_or_default()),
             metrics: Metrics::new(dropped_log_lines),
             known_users: watch::Sender::new(KnownUsers::load(&directory, boot_id)),
-            unstored_renewal: Default::default(),
             directory,
             frontends,
             page_budget: Default::default(),

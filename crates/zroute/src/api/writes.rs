@@ -140,9 +140,7 @@ async fn write_body(
     let changes = changes?;
     let token = agent.renew_leases(changes.clone(), expected_write).await?;
     let reply = submit_write(&api, client, create_write(changes), permit);
-    run_with_guard(reply, token, client.wait_for_end_of_input())
-        .await
-        .inspect_err(|_| agent.unstored_renewal.notify_one())
+    run_with_guard(reply, token, client.wait_for_end_of_input()).await
 }
 
 /// Runs `task`, and drops `guard` as soon as `task` or `release` completes.

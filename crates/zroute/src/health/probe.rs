@@ -13,7 +13,7 @@ use zroute_proto::CheckFailure;
 
 /// A timeout runs as this many consecutive sleeps, so that a pause of the agent uses up only one of them.
 const TIMEOUT_STEPS: u32 = 4;
-const MAX_RESPONSE_HEAD_BYTES: u64 = 64 << 10;
+const MAX_RESPONSE_HEAD_BYTES: usize = 128 << 10;
 const MAX_RESPONSE_HEADERS: usize = 1024;
 
 /// Returns `None` if this host lacked the resources to connect, which says nothing about the instance.
@@ -32,6 +32,10 @@ pub(super) async fn run_probe(
             }
             (Ok(stream), Some(path)) => send_request(stream, address, path).await,
             (Ok(_), None) => Ok(()),
+            // Only a connection that was accepted can be reset.
+            (Err(error), _) if matches!(Errno::from_io_error(&error), Some(Errno::CONNRESET | Errno::PIPE)) => {
+                http_path.map_or(Ok(()), |_| Err(CheckFailure::InvalidResponse))
+            }
             (Err(error), _) => Err(classify_connect_error(&error, address)?),
         })
     };
@@ -70,12 +74,13 @@ async fn send_request(mut stream: TcpStream, address: SocketAddr, path: &str) ->
         let request =
             format!("GET {path} HTTP/1.1\r\nhost: {address}\r\nconnection: close\r\nuser-agent: zroute-check\r\n\r\n");
         stream.write_all(request.as_bytes()).await.ok()?;
-        let (mut stream, mut received) = (stream.take(MAX_RESPONSE_HEAD_BYTES), Vec::with_capacity(1024));
+        let mut received = Vec::with_capacity(1024);
         loop {
             match parse_response_head(&received).ok()? {
                 // An informational response precedes the final one, unless it switches protocols.
                 Some((length, 100 | 102..200)) => drop(received.drain(..length)),
                 Some((_, status)) => return Some(status),
+                None if received.len() >= MAX_RESPONSE_HEAD_BYTES => return None,
                 None if stream.read_buf(&mut received).await.ok()? == 0 => return None,
                 None => {}
             }
