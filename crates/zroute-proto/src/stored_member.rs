@@ -72,6 +72,8 @@ struct RemovalFields {
     #[serde(default)]
     covered_drain: Option<DrainState>,
     #[serde(default)]
+    issued_at_us: u64,
+    #[serde(default)]
     purged: Box<PurgedChanges>,
     incarnation: u64,
     boot_id: u64,
@@ -90,6 +92,7 @@ impl RemovalFields {
             sequence,
             state,
             drain,
+            issued_at_us: self.issued_at_us,
             purged: self.purged.clone(),
         }
     }
@@ -100,18 +103,21 @@ impl From<StoredMember> for MemberFields {
         let LinkRecord { address, sequence, incarnation, boot_id, is_established, drain, .. } = *record;
         let DrainState { sequence: drain_sequence, is_drained } = drain;
         let removal =
-            removal.map(|Removal { coverage_end, version_end, sequence, state, drain, purged }| RemovalFields {
-                version_end,
-                coverage_end,
-                sequence,
-                state,
-                covered_drain: Some(drain),
-                purged,
-                incarnation,
-                boot_id,
-                is_established,
-                drain_sequence,
-                is_drained,
+            removal.map(|Removal { coverage_end, version_end, sequence, state, drain, issued_at_us, purged }| {
+                RemovalFields {
+                    version_end,
+                    coverage_end,
+                    sequence,
+                    state,
+                    covered_drain: Some(drain),
+                    issued_at_us,
+                    purged,
+                    incarnation,
+                    boot_id,
+                    is_established,
+                    drain_sequence,
+                    is_drained,
+                }
             });
         Self { node: record.node.clone(), region: record.region.clone(), address, sequence, removal }
     }

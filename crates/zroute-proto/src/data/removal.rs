@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::purged_changes::{BootChanges, PurgedChanges, lacks_last_version};
+use super::stamp::CLOCK_TOLERANCE_MS;
 use super::version_set::{Coverage, VersionSet, deserialize_version_end};
 use crate::encoding::encode_into;
 use crate::wire::DrainState;
@@ -38,6 +39,8 @@ pub struct Removal {
     pub state: RemovalState,
     /// It covers the drain states up to this one.
     pub drain: DrainState,
+    /// The Unix time in microseconds on the agent that has issued it, or 0 if that is unknown. It decides no purge.
+    pub issued_at_us: u64,
     /// What it has purged up to `version_end`.
     pub purged: Box<PurgedChanges>,
 }
@@ -70,6 +73,13 @@ impl Removal {
 
     pub(crate) fn is_active(&self) -> bool {
         self.state == RemovalState::Active
+    }
+
+    /// Returns the highest sequence of a drain state or of mutes that precedes this removal by the wall clocks.
+    ///
+    /// Returns `None` if `issued_at_us` is unknown, or is after `now_us` and so proves that a clock is wrong.
+    pub(crate) fn get_sequence_cutoff(&self, now_us: u64) -> Option<u64> {
+        self.issued_at_us.checked_sub(1000 * CLOCK_TOLERANCE_MS).filter(|cutoff| *cutoff <= now_us)
     }
 
     /// Returns this removal, extended so that it covers `drain`.

@@ -75,6 +75,7 @@ impl Node {
             }
             LifecycleEvent::Established => {
                 self.with_topology(Topology::mark_established);
+                self.supersede_removed_settings();
                 self.with_writer(LocalWriter::open_epoch);
                 self.topology.raise_own_sequence(&self.env, self.replicas[self.env.own_index].replica.epoch.start);
                 self.env.timers.schedule(Timer::Contacts, self.env.now);

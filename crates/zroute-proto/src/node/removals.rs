@@ -6,13 +6,14 @@ use super::Node;
 use crate::data::removal::{Removal, RemovalState};
 use crate::timers::Timer;
 use crate::topology::Topology;
-use crate::wire::Notice;
+use crate::wire::{DrainState, Notice};
 
 impl Node {
     /// Removes a dead member on this node's own authority.
     pub(super) fn issue_removal(&mut self, index: OwnerIndex) {
         let held = self.replicas[index].get_recoverable_coverage();
-        let removal = Removal::create_next(self.topology[index].removal.clone())
+        let issued_at_us = self.env.get_unix_time_us();
+        let removal = Removal { issued_at_us, ..Removal::create_next(self.topology[index].removal.clone()) }
             .extend_to(&held, || self.replicas.summarize_changes(index))
             .extend_to_drain(self.replicas[index].drain);
         self.topology.merge_removal(&mut self.env, index, Some(removal));
@@ -63,6 +64,18 @@ impl Node {
             if self.topology.merge_removal(&mut self.env, index, Some(ended)) {
                 self.with_topology(Topology::invalidate_own_record);
             }
+        }
+    }
+
+    /// Before the first epoch of a process that replaces a removed server, supersedes that server's drain state,
+    /// including one that a cut still hides.
+    pub(super) fn supersede_removed_settings(&mut self) {
+        let removal = self.topology[self.env.own_index].removal.as_ref();
+        if removal.is_some_and(|removal| removal.state == RemovalState::Replaced)
+            && let Some(cutoff) = self.with_writer(|writer, cx| writer.get_removal_cutoff(cx))
+        {
+            let removed_drain = DrainState { sequence: cutoff, is_drained: true };
+            self.with_writer(|writer, cx| writer.supersede_removed_drain(cx, removed_drain, true));
         }
     }
 

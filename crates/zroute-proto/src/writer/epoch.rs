@@ -431,8 +431,15 @@ impl LocalWriter {
         }
     }
 
+    /// Returns [`Removal::get_sequence_cutoff`] of the removal that the start has found active, if it covers all rows here.
+    pub(crate) fn get_removal_cutoff(&self, cx: &Context<'_>) -> Option<u64> {
+        let own_end = self.get_committed_coverage(cx).get_end();
+        let removal = self.epochs.active_removal.as_ref().filter(|removal| own_end <= removal.coverage_end)?;
+        removal.get_sequence_cutoff(cx.env.get_unix_time_us())
+    }
+
     /// Moves a start's drain state above `removed_drain`, that of a removed process, since peers keep the highest one.
-    fn supersede_removed_drain(&mut self, cx: &mut Context<'_>, removed_drain: DrainState, is_new: bool) {
+    pub(crate) fn supersede_removed_drain(&mut self, cx: &mut Context<'_>, removed_drain: DrainState, is_new: bool) {
         let current = cx.replicas[cx.env.own_index].drain;
         // Before a new removal, the start may have adopted `removed_drain` from a peer that had missed it.
         let drain = self.epochs.disk_drain.filter(|_| is_new && current <= removed_drain).unwrap_or(current);

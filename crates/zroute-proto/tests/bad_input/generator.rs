@@ -205,6 +205,7 @@ impl<'a> Generator<'a> {
             version_end: self.draw_number().min(VERSION_LIMIT),
             sequence: self.choose(&[0, 1, 2, u32::MAX]),
             state: self.choose(&states),
+            issued_at_us: self.draw_number(),
             purged: Box::new(zroute_proto::wire::PurgedChanges {
                 earlier_ends: vec![self.draw_number().clamp(1, VERSION_LIMIT)],
                 last_boot: self.draw::<bool>().then(|| zroute_proto::wire::BootChanges {

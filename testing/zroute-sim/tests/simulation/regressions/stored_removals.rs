@@ -128,6 +128,65 @@ fn repeated_removal_covers_a_drain_that_a_cut_had_hidden() -> TestResult {
         .try_for_each(|is_holder_restarted| check_drain_after_removal(is_holder_restarted, 1, &[2]))
 }
 
+/// Drains the owner across a cut, 10 s before or just after its removal. Its name starts with an empty disk on the
+/// remover's side and writes key 2. Expects that a drain applies after the heal only if it followed the removal.
+fn check_hidden_drain(is_drained_after_removal: bool, remover_clock_step_s: i64) -> TestResult {
+    run_scenario(&[("nrt", 6)], |simulation| {
+        // An agent reads the wall clock only at its start.
+        simulation.apply_action(Action::StepClock(REMOVER, remover_clock_step_s))?;
+        simulation.apply_action(Action::Kill(REMOVER))?;
+        start_with_tables(simulation, &[REMOVER])?;
+        simulation.isolate_hosts(0, &[OWNER, HOLDER])?;
+        simulation.run_for(seconds(10.0))?;
+        if !is_drained_after_removal {
+            simulation.commit_write(OWNER, ClientWrite::Drain(true))?;
+        }
+        simulation.run_for(seconds(10.0))?;
+        simulation.apply_action(Action::RemoveMember(REMOVER, OWNER))?;
+        if is_drained_after_removal {
+            simulation.commit_write(OWNER, ClientWrite::Drain(true))?;
+        }
+        simulation.run_for(seconds(10.0))?;
+        simulation.apply_action(Action::Kill(OWNER))?;
+        simulation.isolate_hosts(1, &[HOLDER])?;
+        simulation.apply_action(Action::RemoveLinkFault(0))?;
+        simulation.apply_action(Action::DeleteTable(OWNER))?;
+        simulation.apply_action(Action::Start(OWNER, DiskState::Empty))?;
+        simulation.run_for(seconds(30.0))?;
+        simulation.start_instance(OWNER, 2)?;
+        simulation.run_for(seconds(2.0))?;
+        simulation.apply_action(Action::RemoveLinkFault(1))?;
+        if !is_drained_after_removal {
+            let end = simulation.get_elapsed() + seconds(20.0);
+            simulation.wait_until(seconds(21.0), |simulation| {
+                assert_eq!(simulation.get_routed_keys(REMOVER, OWNER), [2], "the replacement has lost its route");
+                simulation.get_elapsed() >= end
+            })?;
+        }
+        simulation.run_for(seconds(20.0))?;
+        let expected_keys: &[Key] = if is_drained_after_removal { &[] } else { &[2] };
+        assert!(simulation.is_routed_everywhere(OWNER, expected_keys), "the routes differ from {expected_keys:?}");
+        Ok(())
+    })
+}
+
+#[test]
+fn replacement_ignores_a_hidden_drain_from_before_the_removal() -> TestResult {
+    check_hidden_drain(false, 0)
+}
+
+#[test]
+fn replacement_recovers_a_hidden_drain_from_after_the_removal() -> TestResult {
+    [-3600, 0, 3600].into_iter().try_for_each(|clock_step_s| check_hidden_drain(true, clock_step_s))
+}
+
+/// Known issue K362: the remover's clock dates the removal after the drain, and before the replacement's start.
+#[test]
+#[should_panic(expected = "the routes differ from []")]
+fn replacement_recovers_a_later_drain_if_the_clock_of_the_remover_is_ahead() {
+    check_hidden_drain(true, 3).unwrap();
+}
+
 /// Removes the dead owner across a cut. If `has_hidden_write`, the remover lacks its last write.
 fn check_removal_across_cut(has_hidden_write: bool, removal_count: usize) -> TestResult {
     run_scenario(&[("nrt", 4)], |simulation| {
