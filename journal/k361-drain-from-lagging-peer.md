@@ -8,6 +8,12 @@
 
 **Fix of the drain.** A start remembers its disk's drain state, and returns to it when a new removal covers the adopted one. It has no cost.
 
-**Open.** The mutes stay. No fix was tried: the driver may have stored them by then, and a removal names no mute sequence.
+**Fix of the mutes.** A start remembers its disk's mutes too. Before its first epoch, a replacement returns to them if the adopted ones
+[precede the removal](k362-heal-drains-replacement.md). Mutes and unmutes that it has accepted meanwhile stay. It has no further cost.
 
-**Test.** `tests/faults/replacement_inherits_drain_from_lagging_peer.py --no-mute`, which failed without the fix. Without the option it is expected to fail.
+Reverting when the removal arrives was rejected by reasoning: a lagging peer may send a removal that the server has since revoked.
+
+**What remains.** From the code: the mutes stay if the removal arrives after the first epoch, if the clocks do not put them over 1 s before it, or if the start
+stores them with a client's mute and then restarts. After a second removal of the name, a peer that has only the first can still return them after the start.
+
+**Test.** `tests/faults/replacement_inherits_drain_from_lagging_peer.py`, which failed without the fix of the mutes, and with `--no-mute` without that of the drain.

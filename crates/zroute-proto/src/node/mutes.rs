@@ -13,6 +13,8 @@ pub(super) struct MuteRecovery {
     base_sequence: u64,
     /// Whether each name that a client has muted or unmuted on this process is muted.
     changes: BTreeMap<String, bool>,
+    /// The mutes before this process first adopted those of a peer's entry.
+    disk_mutes: Option<MuteState>,
 }
 
 impl Node {
@@ -49,6 +51,17 @@ impl Node {
         self.mutes = mutes;
     }
 
+    /// Returns to the disk's mutes and this process's changes, if the recovered mutes have no sequence above `cutoff`.
+    pub(super) fn discard_recovered_mutes(&mut self, cutoff: u64) {
+        let MuteRecovery { base_sequence, changes, disk_mutes } = &mut self.mute_recovery;
+        let Some(mut mutes) = disk_mutes.take_if(|_| *base_sequence <= cutoff) else { return };
+        tracing::warn!("discarded the recovered mutes, which are those of a removed server");
+        changes.iter().for_each(|(node, &is_muted)| mutes.set_muted(node, is_muted));
+        // Peers and the disk may have the recovered mutes by now.
+        mutes.sequence = self.mutes.sequence.saturating_add(1);
+        self.replace_mutes(mutes);
+    }
+
     /// Adopts the mutes of a peer's `entry` under this node's name if they are later than the disk's. The changes that
     /// this process has accepted apply on top of them.
     pub(super) fn recover_mutes(&mut self, entry: &MapEntry) {
@@ -62,6 +75,7 @@ impl Node {
         {
             tracing::warn!(nodes = ?mutes.nodes, "recovered mutes that the disk lacked");
             self.mute_recovery.base_sequence = mutes.sequence;
+            self.mute_recovery.disk_mutes.get_or_insert_with(|| self.mutes.clone());
             let mut mutes = mutes.clone();
             for (node, &is_muted) in &self.mute_recovery.changes {
                 mutes.set_muted(node, is_muted);

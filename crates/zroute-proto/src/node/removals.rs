@@ -68,7 +68,7 @@ impl Node {
     }
 
     /// Before the first epoch of a process that replaces a removed server, supersedes that server's drain state,
-    /// including one that a cut still hides.
+    /// including one that a cut still hides, and any of its mutes that the start has recovered.
     pub(super) fn supersede_removed_settings(&mut self) {
         let removal = self.topology[self.env.own_index].removal.as_ref();
         if removal.is_some_and(|removal| removal.state == RemovalState::Replaced)
@@ -76,6 +76,7 @@ impl Node {
         {
             let removed_drain = DrainState { sequence: cutoff, is_drained: true };
             self.with_writer(|writer, cx| writer.supersede_removed_drain(cx, removed_drain, true));
+            self.discard_recovered_mutes(cutoff);
         }
     }
 
