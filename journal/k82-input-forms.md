@@ -13,10 +13,11 @@
 
 **Tests.** `tests/faults/documented_input_forms_are_refused.py`, which fails without the fix, and `nested_fields_ignore_case_and_null`.
 
-**A listing above 64 MiB could not be applied again.** That is the protocol's bound on what a receiver holds of one transaction, and a bound of 300 MiB would multiply every
-receiver's memory bound by five. So `apply` validates the whole file and then splits it. Plain deletes cannot end a replacement: they race with other writers, and lack the marker
-that supersedes rows which a recovery finds later. `POST /v1/retain` is a replacement that names the remaining rows by id.
-**Cost.** Such a file, which was refused before, is not atomic: a refusal halfway leaves the earlier transactions, and the error says so.
-`large_listing_cannot_be_applied.py` and `large_listing_is_applied_whole.py` failed before.
+**Open.** A listing above 64 MiB cannot be applied again (`large_listing_cannot_be_applied.py`). `apply` promises one transaction,
+and 64 MiB is the protocol's bound on what a receiver holds of one. Splitting in the command would leave a part applied after an
+error, and a bound of 300 MiB would multiply every receiver's memory bound by five. The refusal is quick and changes nothing.
+
+**Undone attempt.** `apply` split such a file, and ended a replacement with a new request that named the remaining rows by id. A model that tested it found that this request's marker counted as a
+write of every named row: after a disk loss it deleted a row that it named, and across a cut it undid a stop. The refusal is the lesser bug.
 
 **Changed test.** The script ran `config check` while the two tokens were still equal, which must fail. It now restores the read token first.

@@ -88,11 +88,6 @@ impl Client {
         self.write(self.build_request(Method::POST, &["v1", "stop"]).json(&crate::IdList { ids: ids.to_vec() })).await
     }
 
-    /// Deletes every row of the node that `ids` do not name, in one transaction.
-    pub async fn retain_instances(&self, ids: &[String]) -> Result<u64, Error> {
-        self.write(self.build_request(Method::POST, &["v1", "retain"]).json(&crate::IdList { ids: ids.to_vec() })).await
-    }
-
     /// Makes the node's rows equal to `instances`, in one transaction.
     pub async fn replace_instances(&self, instances: &[Row]) -> Result<u64, Error> {
         #[derive(Serialize)]

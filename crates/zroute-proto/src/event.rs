@@ -22,8 +22,6 @@ pub enum Write {
     Changes(ChangeSet),
     /// Applies the upserts and deletes every other row, as one transaction.
     Replace(ChangeSet),
-    /// Deletes every row that these deletes do not name, as one transaction. It is a replacement that changes no other row.
-    Retain(ChangeSet),
     /// Sets the state of the rows that these deletes name to stopped, as one transaction. Each row must exist.
     Stop(ChangeSet),
     /// Makes this node's instances unroutable, or routable again.

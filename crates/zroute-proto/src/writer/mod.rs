@@ -145,9 +145,7 @@ pub(crate) struct LocalWriter {
 impl Write {
     fn count_bytes(&self) -> usize {
         match self {
-            Self::Changes(changes) | Self::Replace(changes) | Self::Retain(changes) | Self::Stop(changes) => {
-                changes.encoded.len()
-            }
+            Self::Changes(changes) | Self::Replace(changes) | Self::Stop(changes) => changes.encoded.len(),
             Self::Drain(_) => 0,
         }
     }

@@ -57,8 +57,6 @@ pub(super) struct Plan {
     has_health: bool,
     /// The write is a [`Write::Stop`].
     is_stop: bool,
-    /// The write is a [`Write::Retain`], so its own changes only supply `listed_ids`.
-    is_retain: bool,
     /// For a replacement: the hashes of its ids, and then the encoded deletes of other rows that remain to be planned.
     listed_ids: Option<HashSet<u128>>,
     deletes: Option<Bytes>,
@@ -120,7 +118,7 @@ impl LocalWriter {
         // A replacement waits for all planned changes, so it takes turns with verdicts.
         let is_replacement_next = self.verdicts.has_delayed_queue
             && !self.stall.is_abandoned
-            && self.queue.front().is_some_and(|queued| matches!(queued.write, Write::Replace(_) | Write::Retain(_)));
+            && self.queue.front().is_some_and(|queued| matches!(queued.write, Write::Replace(_)));
         // A verdict would void a partial plan.
         if self.plan.is_none() && !is_replacement_next {
             self.plan_verdicts(cx);
@@ -141,9 +139,7 @@ impl LocalWriter {
             if change_count >= MAX_ATOMIC_CHANGES {
                 return cx.env.timers.schedule(Timer::Owner, cx.env.now);
             }
-            if let Write::Changes(changes) | Write::Replace(changes) | Write::Retain(changes) | Write::Stop(changes) =
-                &write
-            {
+            if let Write::Changes(changes) | Write::Replace(changes) | Write::Stop(changes) = &write {
                 change_count += if self.plan.is_some() { MAX_ATOMIC_CHANGES } else { changes.change_count };
                 let Some(plan) = self.advance_plan(cx, changes, &write) else {
                     return cx.env.timers.schedule(Timer::Owner, cx.env.now);
@@ -173,7 +169,7 @@ impl LocalWriter {
         let mut change_count = 0;
         while let Some(QueuedWrite { write, .. }) = self.queue.front() {
             // A replacement deletes what the table holds, so it waits for earlier writes and for the end of a load.
-            if matches!(write, Write::Replace(_) | Write::Retain(_))
+            if matches!(write, Write::Replace(_))
                 && (!self.unapplied.is_empty() || cx.replicas[cx.env.own_index].replica.is_loading)
             {
                 return;
@@ -184,9 +180,7 @@ impl LocalWriter {
             let Some(queued) = self.queue.pop_front() else { return };
             self.verdicts.has_delayed_queue = false;
             let changes = match &queued.write {
-                Write::Changes(changes) | Write::Replace(changes) | Write::Retain(changes) | Write::Stop(changes) => {
-                    changes
-                }
+                Write::Changes(changes) | Write::Replace(changes) | Write::Stop(changes) => changes,
                 &Write::Drain(is_drained) => {
                     self.plan_drain(cx, is_drained);
                     self.waiters.push(self.create_waiter(cx, queued));
@@ -317,7 +311,7 @@ impl LocalWriter {
             plan.changes.source_offset = plan.planned_bytes + range.start;
             if plan.is_stop {
                 self.plan_stop(cx, plan, change.id);
-            } else if !plan.is_retain || plan.deletes.is_some() {
+            } else {
                 self.plan_change(cx, plan, change);
             }
             plan.planned_count += 1;
@@ -344,8 +338,7 @@ impl LocalWriter {
             base,
             changes: PlannedChanges::new(changes),
             is_stop: matches!(write, Write::Stop(_)),
-            is_retain: matches!(write, Write::Retain(_)),
-            listed_ids: matches!(write, Write::Replace(_) | Write::Retain(_))
+            listed_ids: matches!(write, Write::Replace(_))
                 .then(|| HashSet::with_capacity_and_hasher(changes.change_count, Default::default())),
             rows: HashMap::with_capacity_and_hasher(changes.change_count, Default::default()),
             ..Plan::default()

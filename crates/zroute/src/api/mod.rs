@@ -39,7 +39,6 @@ use zroute_client::ErrorBody;
 
 pub(crate) use self::access::AccessPolicy;
 use self::body::BodyBudget;
-pub(crate) use self::body::MAX_BODY_BYTES;
 use self::error::{ApiError, ApiResult, quote_value};
 pub(crate) use self::members::save_recovered_mutes;
 pub(crate) use self::parse::{WRITABLE_FIELDS, borrow_check, parse_check};
@@ -134,7 +133,6 @@ fn register_endpoints(router: OpenApiRouter<RouterState>) -> OpenApiRouter<Route
         .routes(routes!(writes::commit_transaction))
         .routes(routes!(writes::put_instance, writes::delete_instance))
         .routes(routes!(writes::replace_instances, instances::list_instances))
-        .routes(routes!(writes::retain_instances))
         .routes(routes!(writes::stop_instances))
         .routes(routes!(writes::drain_node, writes::undrain_node))
         .routes(routes!(routes::get_routes))

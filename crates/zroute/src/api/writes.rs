@@ -74,17 +74,6 @@ pub(super) async fn stop_instances(
     write_body(api, &client, body, Write::Stop, |bytes| parse_body(bytes, Form::IdList)).await
 }
 
-/// Deletes every row of this node whose id is not listed, in one transaction. It ends a replacement that exceeds one body.
-#[utoipa::path(post, path = "/v1/retain", tag = "writes", request_body = IdList,
-    responses((status = 200, description = "The deletes are durable", body = WriteResult)))]
-pub(super) async fn retain_instances(
-    State(api): State<Arc<ApiState>>,
-    client: Extension<ClientConnection>,
-    body: Body,
-) -> WriteResponse {
-    write_body(api, &client, body, Write::Retain, |bytes| parse_body(bytes, Form::IdList)).await
-}
-
 /// Deletes one row if it exists.
 #[utoipa::path(delete, path = "/v1/instances/{id}", tag = "writes", params(("id" = String, Path)),
     responses((status = 200, description = "The delete is durable", body = WriteResult)))]

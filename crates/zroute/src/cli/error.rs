@@ -36,9 +36,6 @@ pub(super) enum Error {
     Invalid(String),
     #[error(transparent)]
     Client(#[from] zroute_client::Error),
-    /// A file that exceeds one request has failed after the first.
-    #[error("{cause}; {committed_count} of the file's {total_count} transactions are committed, so repeat the command")]
-    PartlyApplied { committed_count: usize, total_count: usize, cause: zroute_client::Error },
     #[error(transparent)]
     Io(#[from] io::Error),
 }
@@ -49,9 +46,8 @@ impl Error {
         match self {
             Self::Invalid(_) => (EXIT_INVALID, "invalid"),
             Self::Client(zroute_client::Error::Api { status: 400 | 404 | 413, code, .. }) => (EXIT_INVALID, code),
-            Self::Client(zroute_client::Error::Api { code, .. })
-            | Self::PartlyApplied { cause: zroute_client::Error::Api { code, .. }, .. } => (EXIT_REFUSED, code),
-            Self::Client(_) | Self::PartlyApplied { .. } => (EXIT_UNREACHABLE, "unreachable"),
+            Self::Client(zroute_client::Error::Api { code, .. }) => (EXIT_REFUSED, code),
+            Self::Client(_) => (EXIT_UNREACHABLE, "unreachable"),
             Self::Io(_) => (EXIT_IO, "io"),
         }
     }

@@ -10,14 +10,14 @@ use zroute_client::{
     Change, Check, DEFAULT_CHECK_INTERVAL_SECONDS, DEFAULT_WEIGHT, InstanceFilter, Row, State, WriteResult,
 };
 
-use super::change_file::{FileRequest, FileRequests, Mode, encode_requests};
+use super::change_file::{Mode, parse_changes};
 use super::error::{Error, Outcome};
 use super::output::format_count;
 use super::reads::create_state_parser;
 use super::session::Session;
 
-/// The listing of an owner at its limits is smaller, even if JSON escapes every byte of its metadata.
-const MAX_FILE_BYTES: u64 = 2 << 30;
+/// Four times the API's limit, since a file may be indented and in UTF-16.
+const MAX_FILE_BYTES: u64 = 256 << 20;
 
 /// The arguments of `zroute put`.
 #[derive(Args, Debug)]
@@ -167,28 +167,28 @@ pub(super) async fn apply_file(session: &mut Session, arguments: ApplyArguments)
     let bytes = read_input(&arguments.file).map_err(|error| Error::Invalid(format!("cannot read {name}: {error}")))?;
     let node = session.client.get_status().await?.node;
     let mode = if arguments.replace { Mode::Replace } else { Mode::Merge };
-    let FileRequests { requests, entry_count } =
-        encode_requests(&bytes, &node, mode).map_err(|error| Error::Invalid(format!("{name}: {error}")))?;
-    let (mut version, total_count) = (0, requests.len());
-    for (committed_count, request) in requests.into_iter().enumerate() {
-        let result = match request {
-            FileRequest::Transaction(body) => session.client.commit_json(body).await,
-            FileRequest::Replace(body) => session.client.replace_json(body).await,
-            FileRequest::Retain(ids) => session.client.retain_instances(&ids).await,
+    let mut body = Vec::from(if mode == Mode::Merge { r#"{"changes":["# } else { r#"{"instances":["# });
+    let mut entry_count = 0;
+    let append_change = |change: Change| {
+        if mode == Mode::Replace && matches!(change, Change::Delete { .. }) {
+            return;
+        }
+        body.extend((entry_count > 0).then_some(b','));
+        entry_count += 1;
+        let result = match &change {
+            Change::Upsert(row) if mode == Mode::Replace => serde_json::to_writer(&mut body, row),
+            _ => serde_json::to_writer(&mut body, &change),
         };
-        version = result.map_err(|cause| match committed_count {
-            0 => Error::Client(cause),
-            _ => Error::PartlyApplied { committed_count, total_count, cause },
-        })?;
-    }
-    let mut summary = match mode {
-        Mode::Merge => format!("Applied {}", format_count(entry_count, "change")),
-        Mode::Replace => format!("{node} now has exactly {}", format_count(entry_count, "row")),
+        result.expect("every change has a JSON encoding");
     };
-    if total_count > 1 {
-        summary += &format!(", after {total_count} transactions");
+    parse_changes(&bytes, &node, mode, append_change).map_err(|error| Error::Invalid(format!("{name}: {error}")))?;
+    body.extend(b"]}");
+    if mode == Mode::Merge {
+        let version = session.client.commit_json(body).await?;
+        return print_commit(session, version, &format!("Applied {}", format_count(entry_count, "change")));
     }
-    print_commit(session, version, &summary)
+    let version = session.client.replace_json(body).await?;
+    print_commit(session, version, &format!("{node} now has exactly {}", format_count(entry_count, "row")))
 }
 
 pub(super) async fn set_drained(session: &mut Session, drained: bool) -> Result<Outcome, Error> {

@@ -196,21 +196,3 @@ async fn metadata_keys_with_one_prometheus_name_keep_all_values() {
     let get_label = |name| targets[0]["labels"][format!("__meta_zroute_metadata_{name}")].as_str();
     assert_eq!(["a_b", "a_b_", "a_b__", "a_b___"].map(get_label), ["a_b", "a_b.", "a-b", "a.b"].map(Some));
 }
-
-#[tokio::test]
-async fn retain_deletes_only_the_unlisted_rows_and_takes_one_marker() {
-    let agent = TestAgent::start_single().await;
-    let version = agent.client.commit_transaction(&create_upserts(4000, "web", 1)).await.unwrap();
-    let list_rows = async || {
-        let mut rows = agent.client.list_instances(&Default::default()).await.unwrap().collect().await.unwrap();
-        rows.sort_by_key(|row| row.id[1..].parse::<usize>().unwrap());
-        rows
-    };
-    let expected = list_rows().await[1500..].to_vec();
-    // The last 100 ids have no row.
-    let ids = Vec::from_iter((1500..4100).map(|index| format!("I{index}")));
-    for _ in 0..2 {
-        assert_eq!(agent.client.retain_instances(&ids).await.unwrap(), version + 1500 + 1);
-        assert_eq!(list_rows().await, expected);
-    }
-}

@@ -4,7 +4,6 @@
 //! `changes` or `instances`, is such an array. That covers JSON Lines and the API's request bodies.
 
 mod entry;
-mod requests;
 #[cfg(test)]
 mod tests;
 
@@ -14,16 +13,11 @@ use std::fmt::Display;
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use zroute_client::{Change, Row};
-use zroute_proto::limits::MAX_TRANSACTION_CHANGES;
 use zroute_proto::{ChangeSetBuilder, InvalidChange, Upsert};
 use zroute_table::State;
 
 use crate::api::borrow_check;
 use entry::{Fields, parse_entry};
-pub(super) use requests::{FileRequest, FileRequests, encode_requests};
-
-/// The changes that are validated together. So many of the largest size fit in one transaction.
-const VALIDATION_BATCH_CHANGES: usize = 10_000;
 
 /// What happens to the rows that the file does not list.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -95,7 +89,7 @@ impl<'a> Source<'a> {
 /// Parses and validates a whole file for the agent of `node`.
 ///
 /// It passes each change to `handle_change` at once, which costs far less memory than a list. An error voids them all.
-fn parse_changes(
+pub(super) fn parse_changes(
     bytes: &[u8],
     node: &str,
     mode: Mode,
@@ -125,13 +119,7 @@ fn parse_changes(
             let first_line = source.find_line(source.get_offset(first_entry));
             return Err(source.create_error(entry, format!("id {id:?} already occurs on line {first_line}")));
         }
-        if entries_by_id.len() > MAX_TRANSACTION_CHANGES {
-            return Err(source.create_error(entry, format!("a file has at most {MAX_TRANSACTION_CHANGES} changes")));
-        }
         entries.push(entry);
-        if entries.len() == VALIDATION_BATCH_CHANGES {
-            finish_batch(source, std::mem::take(&mut builder), &std::mem::take(&mut entries))?;
-        }
         handle_change(change);
         Ok(())
     };
@@ -148,13 +136,8 @@ fn parse_changes(
         };
         list.into_iter().try_for_each(|entry| add_entry(entry, source.decode(entry, "the entry", "an object")?))?;
     }
-    finish_batch(source, builder, &entries)
-}
-
-/// Validates the changes of `entries`, which `builder` holds.
-fn finish_batch(source: Source<'_>, builder: ChangeSetBuilder, entries: &[&RawValue]) -> Result<(), ParseError> {
     builder.finish().map(drop).map_err(|error| {
-        let offset = entries.get(error.index).map_or(source.0.len(), |entry| source.get_offset(entry));
+        let offset = entries.get(error.index).map_or(text.len(), |entry| source.get_offset(entry));
         ParseError { line: source.find_line(offset), cause: describe_invalid_change(&error) }
     })
 }
