@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use zroute_client::{ErrorBody, ErrorDetail};
 
-use super::output::{encode_json, escape_text};
+use super::output::{encode_json, escape_text, print_diagnostic};
 
 const EXIT_NEGATIVE: u8 = 1;
 /// The code that clap uses for usage errors.
@@ -77,11 +77,11 @@ pub(super) fn report_result(result: Result<Outcome, Error>, json: bool) -> ExitC
     let (exit_code, code) = error.get_codes();
     if json {
         let error = ErrorDetail { code: code.to_owned(), message: error.to_string() };
-        eprintln!("{}", encode_json(&ErrorBody { error }));
+        print_diagnostic(format_args!("{}", encode_json(&ErrorBody { error })));
     } else {
-        eprintln!("error: {}", escape_text(&error.to_string()));
+        print_diagnostic(format_args!("error: {}", escape_text(&error.to_string())));
         if let Some(hint) = error.get_hint() {
-            eprintln!("hint: {hint}");
+            print_diagnostic(format_args!("hint: {hint}"));
         }
     }
     exit_code.into()

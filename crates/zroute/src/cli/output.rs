@@ -24,6 +24,11 @@ fn replace_unprintable(text: &str, escape: impl Fn(char, &mut String)) -> String
     result
 }
 
+/// Writes a line to standard error. Unlike `eprintln!`, it does not panic if that is a closed pipe.
+pub(super) fn print_diagnostic(line: std::fmt::Arguments<'_>) {
+    let _ = writeln!(io::stderr(), "{line}");
+}
+
 /// Replaces each unprintable character, line breaks included, with its Rust escape sequence.
 pub(super) fn escape_text(text: &str) -> String {
     replace_unprintable(text, |character, result| result.extend(character.escape_default()))

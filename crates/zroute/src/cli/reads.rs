@@ -7,7 +7,7 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use zroute_client::{InstanceFilter, Route, RouteSelection, State, WatchEvent};
 
 use super::error::{Error, Outcome};
-use super::output::{Table, escape_text};
+use super::output::{Table, escape_text, print_diagnostic};
 use super::session::Session;
 use super::writes::parse_metadata_entry;
 
@@ -83,12 +83,14 @@ pub(super) async fn print_routes(session: &mut Session, arguments: RoutesArgumen
     let answer = session.client.select_routes(&app, &selection, limit, stale).await?;
     session.output.print_result(&answer, |output| {
         if answer.stale {
-            eprintln!("warning: the agent is not up to date, so these routes may be outdated");
+            print_diagnostic(format_args!("warning: the agent is not up to date, so these routes may be outdated"));
         }
         if answer.routes.is_empty() {
             let (app, suffix) =
                 (escape_text(&app), if selection == RouteSelection::default() { "" } else { " that matches" });
-            eprintln!("{app} has no routable instance{suffix}. `zroute explain --app {app}` shows why.");
+            print_diagnostic(format_args!(
+                "{app} has no routable instance{suffix}. `zroute explain --app {app}` shows why."
+            ));
             return Ok(());
         }
         let mut table = Table::with_header(&["ID", "REGION", "NODE", "ADDRESS", "WEIGHT", "METADATA"]);
@@ -108,7 +110,10 @@ pub(super) async fn print_instances(session: &mut Session, arguments: InstancesA
     let missing_owners = stream.list_missing_owners();
     if !missing_owners.is_empty() {
         let names = missing_owners.join(", ");
-        eprintln!("warning: the listing lacks the rows of {}; list them on another server", escape_text(&names));
+        print_diagnostic(format_args!(
+            "warning: the listing lacks the rows of {}; list them on another server",
+            escape_text(&names)
+        ));
     }
     let outcome = Outcome::from_condition(missing_owners.is_empty());
     if session.output.json {

@@ -197,6 +197,8 @@ async fn full_disk_fails_writes_with_the_cause_until_there_is_space() {
         agent.wait_until_ready().await;
         let changes = [Change::Upsert(create_row("a", "web")), Change::Upsert(create_row("b", "web"))];
         agent.client.commit_transaction(&changes).await.unwrap();
+        // The limit would also fail the start's save of this file, whose warning ends only with the next attempt.
+        wait_until("members.json is saved", async || agent.get_path("data/members.json").exists()).await;
         let process_id = Pid::from_raw(agent.status.process_id as i32);
         let set_limit = |current| prlimit(process_id, Resource::Fsize, Rlimit { current, maximum: None }).unwrap();
 
