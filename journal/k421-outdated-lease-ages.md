@@ -10,10 +10,10 @@
 caused 88 saves in 10 s, or the loss of the file on a full disk.
 
 **Fix.** The owner notes which saved ages a renewal has lowered, until the log stores that renewal. While the file has ages, the agent asks for those every 100 ms, and saves at once.
-If that fails, it deletes the file, which needs no space.
+If that fails, it deletes the file, which needs no space. A renewal counts only once the log has had 100 ms for it: another model saw 42 saves in 10 s from renewals that were merely in flight.
 
-**Remainder.** If the table is lost within about 100 ms of such a renewal, or while the disk allows not even a delete, nothing records the renewal.
+**Remainder.** If the table is lost within about 300 ms of such a renewal, or while the disk allows not even a delete, nothing records the renewal.
 
 **Cost.** At most 10 saves a second while such renewals arrive. After a delete, a start without a table starts all leases again, also those of crashed instances.
 
-**Tests.** The four cases of K421 in `tests/faults/cases.toml`.
+**Tests.** The cases of K421 in `tests/faults/cases.toml`.

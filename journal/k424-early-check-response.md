@@ -14,4 +14,8 @@
 
 **Finds of a model that tested the fix.** hyper's limit of 64 KiB for a head was approximate, and a head of 70 KiB had passed. The limit is now 128 KiB for each head, and is documented
 (`http_check_fails_on_large_response_head.py`). A TCP check of an instance that accepts and then resets failed if the reset came before the check saw the connection. It now passes
-(`check_fails_when_instance_resets_accepted_connection.py`). An HTTP check of such an instance can still fail, as a proxy's request would: the instance never got the request.
+(`check_fails_when_instance_resets_accepted_connection.py`). Another model then showed that endless informational responses starved a check's timeout, also on 0.2.0. At most 16 are now read
+(`endless_informational_responses_disable_check_timeout.py`).
+
+**Open.** An HTTP check of an instance that resets can still fail, since tokio closes the socket, with the response in it, when the connect reports the reset. No fix was tried: such an instance never
+gets the request, so a proxy's would fail too. That script's `--http` is expected to fail.

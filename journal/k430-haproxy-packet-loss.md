@@ -28,6 +28,9 @@ HAProxy has only two tiers, so the nearest region would have to be among the bac
 | A second template, as backups, for the nearest region's name | 1,028 failed. HAProxy seems to give each record of a name to one slot |
 | The same with the name under `_proxy` | It held, but was not kept. It resolves three names for each app instead of two, and with many apps HAProxy already drops DNS responses, which delays stops. It also sends requests back to the failed region in every ordinary failover: the longest took 3.3 s instead of 2.3 s |
 
+A model that tested the fix found that a slot which DNS fills after the start goes down at its first failed check, probably because only passing checks raise its health and
+those run once an hour (`haproxy_fails_requests_to_new_instance_under_packet_loss.py`). No fix was tried. Frequent checks of all backups would cross regions without any fault.
+
 ## Answers from a farther region
 
 `connectors_random_faults.py 90418 120 haproxy caddy envoy` once counted 6 such answers after `scale_to_zero`, and held when repeated.

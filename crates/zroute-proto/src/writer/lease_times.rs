@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 use zroute_table::{OwnerIndex, Writer};
 
-use super::monitor::CLOCK_START;
+use super::monitor::{CLOCK_START, TICK_INTERVAL};
 use crate::durations::TABLE_SPACE_RETRY_INTERVAL;
 use crate::encoding::{HashMap, HashSet};
 use crate::timers::Time;
@@ -65,8 +65,9 @@ pub(super) struct LeaseTimes {
     next_growth_time: Time,
     /// The saved time of each key that belongs in [`HealthAges`].
     exported_times: HashMap<u32, u32>,
-    /// The leases among those that were renewed since the last export. A stored renewal has another key.
-    outdated_keys: HashSet<u32>,
+    /// The leases among those that were renewed since the last export, each with the lease clock at its first renewal. A
+    /// stored renewal has another key.
+    unstored_renewals: HashMap<u32, Duration>,
 }
 
 impl LeaseTimes {
@@ -142,24 +143,27 @@ impl LeaseTimes {
     }
 
     fn end_export(&mut self, key: u32) {
-        self.outdated_keys.remove(&key);
+        self.unstored_renewals.remove(&key);
         if self.exported_times.remove(&key).is_some() && self.exported_times.is_empty() {
             self.exported_times.shrink_to_fit();
         }
     }
 
     /// Notes a client's renewal, which makes the exported age of `slot` too high unless the log stores it.
-    pub(super) fn mark_export_outdated(&mut self, slot: Option<LeaseSlot>) {
-        self.outdated_keys.extend(slot.map(|slot| slot.key).filter(|key| self.exported_times.contains_key(key)));
+    pub(super) fn mark_export_outdated(&mut self, slot: Option<LeaseSlot>, renewed_at: Duration) {
+        if let Some(slot) = slot.filter(|slot| self.exported_times.contains_key(&slot.key)) {
+            self.unstored_renewals.entry(slot.key).or_insert(renewed_at);
+        }
     }
 
-    pub(super) fn is_export_outdated(&self) -> bool {
-        !self.outdated_keys.is_empty()
+    /// Returns whether the log has had a tick for such a renewal at `reading` of the lease clock, and has not stored it.
+    pub(super) fn is_export_outdated(&self, reading: Duration) -> bool {
+        self.unstored_renewals.values().any(|&renewed_at| renewed_at + TICK_INTERVAL <= reading)
     }
 
     /// Returns the ages at `reading` of the lease clock.
     pub(super) fn export_ages(&mut self, reading: Duration) -> HealthAges {
-        self.outdated_keys = HashSet::default();
+        self.unstored_renewals = HashMap::default();
         let now = self.to_saved_time(reading);
         HealthAges { ages: self.exported_times.iter().map(|(&key, &time)| (key, compute_age(now, time))).collect() }
     }

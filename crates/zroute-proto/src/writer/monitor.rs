@@ -154,6 +154,10 @@ impl HealthMonitor {
         self.lease_times.save(now, table, owner, self.expiry_time);
     }
 
+    pub(super) fn are_ages_outdated(&self) -> bool {
+        self.lease_times.is_export_outdated(self.clock.ticked)
+    }
+
     pub(super) fn export_ages(&mut self) -> HealthAges {
         self.lease_times.export_ages(self.expiry_time)
     }
@@ -165,7 +169,7 @@ impl HealthMonitor {
         row.get_deadline().inspect(|&deadline| _ = self.deadlines.remove(&(deadline, key.clone())));
         row.renewed_at = self.clock.read(now);
         self.lease_times.record_renewal(row.slot, row.renewed_at);
-        self.lease_times.mark_export_outdated(row.slot);
+        self.lease_times.mark_export_outdated(row.slot, row.renewed_at);
         self.deadlines.extend(row.get_deadline().map(|deadline| (deadline, key.clone())));
         row.ttl_seconds
     }

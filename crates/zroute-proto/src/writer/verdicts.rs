@@ -294,7 +294,7 @@ impl LocalWriter {
     }
 
     pub(crate) fn are_health_ages_outdated(&self) -> bool {
-        self.verdicts.monitor.lease_times.is_export_outdated()
+        self.verdicts.monitor.are_ages_outdated()
     }
 
     pub(crate) fn export_health_ages(&mut self) -> Option<HealthAges> {

@@ -15,6 +15,8 @@ use zroute_proto::CheckFailure;
 const TIMEOUT_STEPS: u32 = 4;
 const MAX_RESPONSE_HEAD_BYTES: usize = 128 << 10;
 const MAX_RESPONSE_HEADERS: usize = 1024;
+/// An endless series of them would keep the timeout from being polled.
+const MAX_INFORMATIONAL_RESPONSES: usize = 16;
 
 /// Returns `None` if this host lacked the resources to connect, which says nothing about the instance.
 pub(super) async fn run_probe(
@@ -74,17 +76,21 @@ async fn send_request(mut stream: TcpStream, address: SocketAddr, path: &str) ->
         let request =
             format!("GET {path} HTTP/1.1\r\nhost: {address}\r\nconnection: close\r\nuser-agent: zroute-check\r\n\r\n");
         stream.write_all(request.as_bytes()).await.ok()?;
-        let mut received = Vec::with_capacity(1024);
-        loop {
+        let (mut received, mut informational_count) = (Vec::with_capacity(1024), 0);
+        while informational_count <= MAX_INFORMATIONAL_RESPONSES {
             match parse_response_head(&received).ok()? {
                 // An informational response precedes the final one, unless it switches protocols.
-                Some((length, 100 | 102..200)) => drop(received.drain(..length)),
+                Some((length, 100 | 102..200)) => {
+                    received.drain(..length);
+                    informational_count += 1;
+                }
                 Some((_, status)) => return Some(status),
                 None if received.len() >= MAX_RESPONSE_HEAD_BYTES => return None,
                 None if stream.read_buf(&mut received).await.ok()? == 0 => return None,
                 None => {}
             }
         }
+        None
     };
     match exchange.await {
         Some(200..300) => Ok(()),
