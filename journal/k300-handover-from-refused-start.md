@@ -6,7 +6,7 @@ A model that tested the [handover](k18-replaced-server-undoes-stops.md#a-restart
 | --- | --- |
 | K300 | A retired host's agent started beside its replacement. An instance that a client then wrote as running on the replacement became `stopped` everywhere |
 | K302 | A host started with a data directory of another cluster, where it had been emptied or drained. The live server with its name lost its rows or routes |
-| K304 | The same, if that host starts during a cut and becomes ready alone. This needs no handover, and has [its own fix](k304-foreign-disk-during-cut.md) |
+| K304 | The same, if that host starts during a cut and becomes ready alone. This needs no handover, and is open |
 
 **Cause.** A refused start offered its whole replica, although no client had written on that process. The replica came from any disk, and from recoveries
 during the 12 s of the name check. Those rewrite rows under the client's stamp: a running row of another boot becomes `stopped`.
@@ -21,6 +21,8 @@ stay in its table, and a later start that becomes ready during a cut would deliv
 
 **Cost.** One case of K18 is open again: the writes of a cut-off agent that ends before the heal stay on its disk. A start on a new host begins its recovery only after its predecessor counts as dead.
 
+**What remains.** K304. Nothing in a data directory names its cluster, so peers take such a history for that of a [copy](k11-copied-configuration.md).
+
 **No bug.** The survivor's confirmation is never reset, although a log write can end after the first offer. A fenced writer acknowledges nothing, so the first offer covers every acknowledged write.
 
-**Tests.** `retired_host_stops_instance_of_its_replacement.py` and `disk_of_other_cluster_deletes_rows_of_live_server.py`.
+**Tests.** `retired_host_stops_instance_of_its_replacement.py` and `disk_of_other_cluster_deletes_rows_of_live_server.py`, whose `--cut` is expected to fail.

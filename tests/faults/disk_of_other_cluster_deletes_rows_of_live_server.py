@@ -5,13 +5,10 @@ Trigger: a host has run as `n0` in a cluster with another key, where a client ha
 with this cluster's key and seeds, its old data directory, and the name of a live server. Nobody writes afterwards.
 --drain drains it in the other cluster instead, which unroutes the live server.
 Expected: the agent exits, and the live server keeps `web-1` routed.
---cut starts it during a cut that is long enough to become ready alone, and it exits at the heal.
---cut-owner cuts the live server off instead, so that the peers would admit a replacement.
---without-history deletes key-history.json, which releases up to 0.2.0 do not write.
+--cut starts it during a cut, so that it becomes ready alone and exits at the heal.
 --control deletes that data directory first.
 """
 
-import contextlib
 import shutil
 import subprocess
 import sys
@@ -41,18 +38,13 @@ with Fleet(4) as fleet:
         assert namesake.send_request("PUT", "/v1/instances", {"instances": []})[0] == 200
     namesake.simulate_reboot()
     namesake.key_file = fleet.key_file
-    if "--without-history" in sys.argv:
-        (namesake.data_directory / "key-history.json").unlink()
     if IS_CONTROL:
         shutil.rmtree(namesake.data_directory)
     if "--cut" in sys.argv:
         fleet.cut_network([namesake])
-    if "--cut-owner" in sys.argv:
-        fleet.cut_network([owner])
     namesake.start(peers)
-    if "--cut" in sys.argv or "--cut-owner" in sys.argv:
-        with contextlib.suppress(TimeoutError):
-            wait_until(lambda: namesake.get_route_ids("web") == [], 15, "the namesake serves")
+    if "--cut" in sys.argv:
+        wait_until(lambda: namesake.get_route_ids("web") == [], 30, "the namesake serves alone")
         fleet.heal_network()
     wait_until(lambda: not namesake.is_running(), 35, "the namesake exits")
     time.sleep(5)

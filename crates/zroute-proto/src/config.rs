@@ -55,11 +55,6 @@ pub struct Config {
 }
 
 impl Config {
-    /// Returns whether any seed is another node.
-    pub(crate) fn has_seeds(&self) -> bool {
-        self.has_seed_names || self.seeds.iter().any(|seed| *seed != self.advertise_address)
-    }
-
     /// Returns the default settings for a node.
     pub fn new(node: impl Into<String>, region: impl Into<String>, advertise_address: SocketAddr) -> Self {
         Self {

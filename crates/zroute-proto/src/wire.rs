@@ -219,15 +219,6 @@ pub struct Differences {
     pub is_name_running: bool,
 }
 
-/// The cluster keys that a node knows of.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct KeyHistory {
-    /// The fingerprints of the keys, latest first.
-    pub fingerprints: Vec<u32>,
-    /// They are those of the node's data directory, which may be of another cluster.
-    pub is_unconfirmed: bool,
-}
-
 /// How one node's table compares with the table of the node that started a survey.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SurveyReport {
@@ -369,8 +360,6 @@ pub enum Message {
     BulkRequest(Vec<ItemId>),
     /// The sender has taken this many bytes of the receiver's snapshots from its queue, and has capacity for as many more.
     RepliesConsumed(u64),
-    /// Precedes the reply to the `Digest` of a node that has not joined.
-    KeyHistory(KeyHistory),
 }
 
 impl Notice {

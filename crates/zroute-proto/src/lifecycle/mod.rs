@@ -4,7 +4,6 @@
 //! epoch, catch up with every live owner, publish the table.
 
 mod catch_up;
-mod cluster_identity;
 mod quorum;
 #[cfg(test)]
 mod tests;
@@ -16,7 +15,6 @@ use zroute_table::OwnerIndex;
 
 use self::catch_up::CatchUp;
 pub(crate) use self::catch_up::OwnRows;
-pub(crate) use self::cluster_identity::ClusterIdentity;
 use crate::config::{Config, Contacts};
 use crate::detector::FailureDetector;
 use crate::durations::{WITHDRAWAL_TIMEOUT, assert_ascending};
@@ -89,7 +87,6 @@ pub(crate) enum LifecycleEvent {
 #[derive(Debug)]
 pub(crate) struct Lifecycle {
     state: LifecycleState,
-    pub cluster_identity: ClusterIdentity,
     name_conflict: Option<NameConflict>,
     /// The name last ran on this host, by the disk's own record of it or by a peer's.
     is_previous_host: bool,
@@ -148,7 +145,6 @@ impl Lifecycle {
         let is_written_here = |contacts: &Contacts| !contacts.is_copy && !contacts.members.iter().any(is_moved);
         Self {
             state: LifecycleState::CheckingName,
-            cluster_identity: ClusterIdentity::default(),
             name_conflict: None,
             is_previous_host: config.has_bound_address && contacts.is_some_and(is_written_here),
             is_predecessor_unverified: false,
@@ -208,11 +204,6 @@ impl Lifecycle {
     /// Returns the address at which peers report this node's name as alive, while the start waits for that to end.
     pub(crate) fn get_conflicting_address(&self) -> Option<SocketAddr> {
         self.name_conflict.map(|conflict| conflict.address)
-    }
-
-    /// Returns whether the start may be refused, because of its name or of its data directory.
-    pub(crate) fn may_be_refused(&self) -> bool {
-        self.name_conflict.is_some() || self.cluster_identity.is_unconfirmed()
     }
 
     /// Records that the table is fresh for the first time. `has_all_answers` tells whether every holder query was answered.
@@ -291,7 +282,7 @@ impl Lifecycle {
 
     fn can_start_alone(&self, cx: &Context<'_>) -> bool {
         let (config, run_time) = (&cx.env.config, cx.get_run_time());
-        let has_seeds = config.has_seeds();
+        let has_seeds = config.has_seed_names || config.seeds.iter().any(|seed| *seed != config.advertise_address);
         // A long pause ends all connections, and a seed that answers may itself have to find the fleet first.
         let wait_start = cx.detector.get_clock().get_resume_time().max(self.first_map_at.unwrap_or_default());
         let has_waited_for_seeds = !has_seeds || run_time.min(cx.env.now - wait_start) >= BOOTSTRAP_WAIT;
@@ -328,12 +319,7 @@ impl Lifecycle {
         if let Some(conflict) = self.name_conflict {
             return conflict.is_proven.then(|| self.fence(conflict.address));
         }
-        // A sole server has no peer that could confirm a change of its key.
-        if self.cluster_identity.is_unconfirmed() && (self.stored_alive_count > Some(1) || cx.env.config.has_seeds()) {
-            return None;
-        }
         (self.can_start_alone(cx) || self.is_name_free()).then(|| {
-            self.cluster_identity.confirm_directory();
             self.state = LifecycleState::Recovering;
             LifecycleEvent::Joined
         })

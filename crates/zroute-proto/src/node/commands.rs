@@ -7,7 +7,6 @@ use crate::data::change_set::ChangeSet;
 use crate::data::health::CheckFailure;
 use crate::data::label::NodeId;
 use crate::event::{DiskError, Write, WriteId};
-use crate::lifecycle::ClusterIdentity;
 use crate::timers::Time;
 use crate::topology::RecordInterner;
 use crate::writer::{CheckUpdate, HealthAges};
@@ -97,24 +96,6 @@ impl Node {
     /// Replaces the seed addresses, for example after their names were resolved again.
     pub fn set_seeds(&mut self, seeds: Vec<SocketAddr>) {
         self.env.config.seeds = seeds;
-    }
-
-    /// Restores the last result of [`Self::export_key_history`]. Call it before [`Self::set_key_fingerprints`].
-    ///
-    /// Unless a loaded key or a peer's history has one of `fingerprints`, the node does not join.
-    pub fn restore_key_history(&mut self, fingerprints: Vec<u32>) {
-        self.lifecycle.cluster_identity = ClusterIdentity::new(fingerprints);
-    }
-
-    /// Sets the fingerprints of the loaded cluster keys.
-    pub fn set_key_fingerprints(&mut self, fingerprints: Vec<u32>) {
-        self.lifecycle.cluster_identity.set_loaded_keys(fingerprints);
-    }
-
-    /// Returns the fingerprints of all known keys of the cluster. Without a fresh table it returns `None`, since the
-    /// loaded keys may be wrong.
-    pub fn export_key_history(&self) -> Option<Vec<u32>> {
-        self.get_state().is_fresh().then(|| self.lifecycle.cluster_identity.get_history().fingerprints.clone())
     }
 
     /// Lets the nodes of one process, as in a large simulation, share the memory of their link maps.

@@ -248,10 +248,11 @@ impl Node {
 
     fn dispatch_message(&mut self, connection: ConnectionId, channel: Channel, message: Message) {
         match message {
+            // A node that waits for its name has no path to any member, so it would report all of them as dead.
+            Message::Digest { .. } if self.lifecycle.get_conflicting_address().is_some() => {}
             Message::Digest { map_buckets, head_buckets } => {
-                self.handle_digest(connection, &map_buckets, &head_buckets)
+                self.with_sync(|sync, cx| sync.handle_digest(cx, connection, &map_buckets, &head_buckets))
             }
-            Message::KeyHistory(history) => self.lifecycle.cluster_identity.observe_peer_history(&history),
             Message::Differences(differences) => self.handle_differences(connection, differences),
             Message::EntryRequest(ids) => self.with_sync(|sync, cx| sync.handle_entry_request(cx, connection, &ids)),
             Message::Entries(entries) => {
@@ -306,18 +307,6 @@ impl Node {
     fn repeat_requests(&mut self, connection: ConnectionId) {
         self.writer.release_recovery_request(self.env.now, connection);
         self.with_sync(|sync, cx| sync.repeat_requests(cx, connection));
-    }
-
-    fn handle_digest(&mut self, connection: ConnectionId, map_buckets: &[u32], head_buckets: &[u32]) {
-        let history = self.lifecycle.cluster_identity.get_history();
-        let is_joined = self.links.get(connection).and_then(|link| link.peer).is_some_and(|peer| peer.is_joined);
-        if !is_joined && !history.fingerprints.is_empty() {
-            self.links.send_message(connection, Channel::Control, &Message::KeyHistory(history.clone()));
-        }
-        // Such a start has no path to any member, so it would report all of them as dead. They may be another cluster's.
-        if !self.lifecycle.may_be_refused() {
-            self.with_sync(|sync, cx| sync.handle_digest(cx, connection, map_buckets, head_buckets));
-        }
     }
 
     fn handle_differences(&mut self, connection: ConnectionId, differences: Differences) {
@@ -444,11 +433,11 @@ impl Node {
         }
     }
 
-    /// Recovers the own rows that `peer` has `held`, unless the start may be refused.
+    /// Recovers the own rows that `peer` has `held`, unless another process may still own them.
     ///
     /// A recovery rewrites rows, which a refused start would leave in its table as if a client had written them.
     fn handle_ahead_peer(&mut self, peer: NodeId, held: &Coverage) {
-        if self.lifecycle.may_be_refused() {
+        if self.lifecycle.get_conflicting_address().is_some() {
             // The holder check then asks every member, once the name is free.
             self.with_writer(|writer, cx| writer.observe_coverage(cx, held));
         } else {

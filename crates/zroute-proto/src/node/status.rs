@@ -32,8 +32,6 @@ pub struct Status {
     pub unnamed_member_count: usize,
     /// The start waits because peers report this node's name as alive at this address.
     pub conflicting_address: Option<SocketAddr>,
-    /// The start waits for a peer that knows one of the cluster keys of its data directory.
-    pub awaits_key_history: bool,
     /// Whether lookups may be served as current.
     pub is_fresh: bool,
     /// Owners that may run instances which this node does not route. An app without a route is stale meanwhile.
@@ -186,7 +184,6 @@ impl Node {
                 && !self.lifecycle.is_restart(&self.replicas),
             unnamed_member_count: self.topology.count_unnamed_members(),
             conflicting_address: self.lifecycle.get_conflicting_address(),
-            awaits_key_history: self.lifecycle.cluster_identity.is_unconfirmed(),
             is_fresh: self.get_state().is_fresh(),
             incomplete_owner_count: self.replicas.count_incomplete_owners(),
             is_isolated: self.detector.is_isolated(),

@@ -18,7 +18,7 @@ use crate::inputs::{create_snapshot, create_upsert, encode_changes};
 
 pub(crate) const DATAGRAM_KINDS: u8 = 7;
 pub(crate) const NOTICE_KINDS: u8 = 3;
-pub(crate) const MESSAGE_KINDS: u8 = 16;
+pub(crate) const MESSAGE_KINDS: u8 = 15;
 pub(crate) const PAYLOAD_KINDS: u8 = 17;
 pub(crate) const REPLY_KINDS: u8 = 6;
 const ROW_IDS: [&str; 6] = ["a", "b", "c", "d", "e", "f"];
@@ -448,11 +448,7 @@ impl<'a> Generator<'a> {
             11 => Message::MessageRejected,
             12 => Message::BulkOffer(self.draw_list(|generator| ItemId(generator.draw_number()))),
             13 => Message::BulkRequest(self.draw_list(|generator| ItemId(generator.draw_number()))),
-            14 => Message::RepliesConsumed(self.draw_number()),
-            _ => Message::KeyHistory(KeyHistory {
-                fingerprints: self.draw_list(Self::draw),
-                is_unconfirmed: self.draw(),
-            }),
+            _ => Message::RepliesConsumed(self.draw_number()),
         }
     }
 }

@@ -26,7 +26,6 @@ pub(super) const LOCK_FILE: &str = "lock";
 const LOCK_FILE_MODE: u32 = 0o600;
 pub(super) const LOG_FILE: &str = "rows.log";
 pub(super) const CONTACTS_FILE: &str = "members.json";
-pub(super) const KEY_HISTORY_FILE: &str = "key-history.json";
 pub(super) const QUARANTINE_FILE: &str = "quarantine.json";
 pub(super) const HEALTH_FILE: &str = "health.json";
 pub(super) const USERS_FILE: &str = "users.json";
@@ -168,11 +167,6 @@ impl DataDirectory {
             let _ = fs::remove_file(&path).and_then(|()| sync_parent_directory(&path));
         }
         self.save_state(CONTACTS_FILE, contacts)
-    }
-
-    /// Reads [`KEY_HISTORY_FILE`]. The result is empty if that file is missing or invalid.
-    pub(super) fn load_key_history(&self) -> anyhow::Result<Vec<u32>> {
-        Ok(ignore_invalid_content(self.load_state(KEY_HISTORY_FILE))?.unwrap_or_default())
     }
 
     /// Reads the sequence of the mutes, which is 0 if its file is missing or invalid, and the names that it was saved with.

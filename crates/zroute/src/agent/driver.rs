@@ -318,11 +318,9 @@ impl Driver {
         tracing::info!(fingerprints = self.key_fingerprints.join(","), "loaded new cluster keys");
     }
 
-    /// Updates what the node, the status and surveys have of the loaded keys.
+    /// Updates what the status and surveys report about the loaded keys.
     fn describe_keys(&mut self, keys: &ClusterKeys) {
-        let fingerprints = compute_fingerprints(keys);
-        self.key_fingerprints = fingerprints.iter().map(|fingerprint| format!("{fingerprint:08x}")).collect();
-        self.node.set_key_fingerprints(fingerprints);
+        self.key_fingerprints = compute_fingerprints(keys);
         let version = &self.agent.constant_status.agent_version;
         self.node.set_description(format!("{version}, keys {}", self.key_fingerprints.join(" ")));
     }
@@ -337,8 +335,8 @@ impl Driver {
 }
 
 /// A fingerprint is the first 8 hexadecimal digits of the SHA-256 digest of a key's 64 digits.
-pub(super) fn compute_fingerprints(keys: &ClusterKeys) -> Vec<u32> {
+fn compute_fingerprints(keys: &ClusterKeys) -> Vec<String> {
     let digests =
         keys.as_slice().iter().map(|key| ring::digest::digest(&ring::digest::SHA256, key.encode_secret().as_bytes()));
-    digests.map(|digest| u32::from_be_bytes(std::array::from_fn(|index| digest.as_ref()[index]))).collect()
+    digests.map(|digest| hex::encode(&digest.as_ref()[..4])).collect()
 }

@@ -1,14 +1,14 @@
 //! Replaces a stopped agent's log with one that an earlier release can read.
 
-use std::fs::{self, File};
-use std::io::{ErrorKind, Write};
+use std::fs::File;
+use std::io::Write;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use anyhow::{Context, ensure};
 use zroute_proto::log::{DowngradedLog, EarlierFormat, downgrade_log};
 
-use super::data_directory::{KEY_HISTORY_FILE, LOCK_FILE, LOG_FILE, StagedFile, lock_file};
+use super::data_directory::{LOCK_FILE, LOG_FILE, StagedFile, lock_file};
 use super::log_file::{add_content_extension, retain_file};
 use super::startup::read_boot_id;
 
@@ -26,11 +26,6 @@ pub(crate) fn downgrade_log_file(data_directory: &Path, format: EarlierFormat) -
     let downgraded = downgrade_log(File::open(&path).context(LOG_FILE)?, format, read_boot_id(None)?)?;
     if downgraded.invalid_tail_offset.is_some() {
         retain_file(&path, &add_content_extension(&path, "corrupt")).context("cannot keep the damaged log")?;
-    }
-    // The earlier release would not record its key rotations in that file.
-    match fs::remove_file(data_directory.join(KEY_HISTORY_FILE)) {
-        Err(error) if error.kind() != ErrorKind::NotFound => return Err(error).context(KEY_HISTORY_FILE),
-        _ => {}
     }
     let mut staged = StagedFile::create(&path)?;
     staged.file.set_permissions(metadata.permissions())?;

@@ -11,7 +11,7 @@ use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{Instant, sleep, sleep_until};
 use zroute_proto::{Contacts, HealthAges};
 
-use super::data_directory::{CONTACTS_FILE, DataDirectory, HEALTH_FILE, KEY_HISTORY_FILE, QUARANTINE_FILE, USERS_FILE};
+use super::data_directory::{CONTACTS_FILE, DataDirectory, HEALTH_FILE, QUARANTINE_FILE, USERS_FILE};
 use super::{Agent, KnownUsers};
 
 const SEED_INTERVAL: Duration = Duration::from_secs(30);
@@ -103,22 +103,6 @@ pub(super) async fn persist_contacts(
         }
     }
     Ok(())
-}
-
-/// `saved_history` is the content of the file at the start.
-pub(super) async fn persist_key_history(agent: Arc<Agent>, mut saved_history: Vec<u32>) -> anyhow::Result<()> {
-    loop {
-        sleep(MIN_SAVE_INTERVAL).await;
-        let Ok(history) = agent.protocol.run_query(|driver| driver.node.export_key_history()).await else {
-            return Ok(());
-        };
-        let Some(history) = history.filter(|history| *history != saved_history) else { continue };
-        let content = history.clone();
-        if save_state(&agent, KEY_HISTORY_FILE, move |directory| directory.save_state(KEY_HISTORY_FILE, &content)).await
-        {
-            saved_history = history;
-        }
-    }
 }
 
 pub(super) async fn persist_known_users(

@@ -23,10 +23,8 @@ use zroute_proto::{
 use zroute_table::{Writer, read_boot_clock};
 use zroute_transport::{ClusterKeys, Transport, TransportConfig};
 
-use super::data_directory::{
-    HEALTH_FILE, KEY_HISTORY_FILE, LOG_FILE, QUARANTINE_FILE, STATUS_FILE, is_file_damaged, lock_file,
-};
-use super::driver::{Driver, DriverOutputs, compute_fingerprints};
+use super::data_directory::{HEALTH_FILE, LOG_FILE, QUARANTINE_FILE, STATUS_FILE, is_file_damaged, lock_file};
+use super::driver::{Driver, DriverOutputs};
 use super::feed::{Feed, FeedReceiver};
 use super::frontends::FrontendSockets;
 use super::handle::CommandQueues;
@@ -67,8 +65,6 @@ pub(crate) struct PreparedAgent {
     trace: Option<Arc<Trace>>,
     table_lock: Option<File>,
     has_health_ages: bool,
-    /// The content of [`KEY_HISTORY_FILE`].
-    key_history: Vec<u32>,
 }
 
 /// What the protocol thread sends to the watch thread and to the health thread.
@@ -101,7 +97,6 @@ impl PreparedAgent {
         let outdated_mute_sequence = (muted_nodes != sequenced_nodes).then_some(mute_sequence);
         let (replay, corrupt_log) = replay_log(&directory.get_file_path(LOG_FILE))?;
         let (corrupt_copy_path, corruption_warning) = corrupt_log.map(|log| (log.copy_path, log.warning)).unzip();
-        let key_history = prepare_key_history(&directory, &keys)?;
         let log_file = LogFile::new(directory.get_file_path(LOG_FILE), corrupt_copy_path);
         wait_for_moved_table(&directory, &table_path, boot_id);
         // This comes last, since it may overwrite the table that proxies read.
@@ -128,7 +123,6 @@ impl PreparedAgent {
         let health_ages: HealthAges = directory.load_replaceable_state(HEALTH_FILE).unwrap_or_default();
         let has_health_ages = health_ages != HealthAges::default();
         node.restore_health_ages(health_ages);
-        node.restore_key_history(key_history.clone());
         node.set_mutes(MuteState { sequence: mute_sequence, nodes: muted_nodes.unwrap_or_default() });
         if has_resumed_table {
             frontends.mark_published();
@@ -178,7 +172,6 @@ impl PreparedAgent {
             trace,
             table_lock,
             has_health_ages,
-            key_history,
         })
     }
 
@@ -210,7 +203,6 @@ impl PreparedAgent {
         tasks.spawn(maintenance::resolve_seeds(agent.clone(), settings.join.clone()));
         tasks.spawn(maintenance::persist_quarantine(agent.clone()));
         tasks.spawn(maintenance::persist_health_ages(agent.clone(), self.has_health_ages));
-        tasks.spawn(maintenance::persist_key_history(agent.clone(), self.key_history));
         tasks.spawn(maintenance::persist_known_users(agent.clone(), agent.known_users.subscribe()));
         tasks.spawn(maintenance::persist_contacts(agent.clone(), contacts_receiver));
         Ok((
@@ -247,16 +239,6 @@ impl RunningAgent {
         }
         let _ = clean_up.await;
     }
-}
-
-/// Returns the content of [`KEY_HISTORY_FILE`]. A directory without a log is of no cluster yet, and gets that of `keys`.
-fn prepare_key_history(directory: &DataDirectory, keys: &ClusterKeys) -> anyhow::Result<Vec<u32>> {
-    if directory.get_file_path(LOG_FILE).try_exists().context(LOG_FILE)? {
-        return directory.load_key_history();
-    }
-    let fingerprints = compute_fingerprints(keys);
-    // After a failure, `persist_key_history` repeats the save and reports its error.
-    Ok(directory.save_state(KEY_HISTORY_FILE, &fingerprints).map_or(Vec::new(), |()| fingerprints))
 }
 
 /// Continues from the previous process's table if it is valid, and otherwise creates one.

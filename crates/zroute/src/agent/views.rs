@@ -9,7 +9,6 @@ use zroute_client::{ExplainedInstance, Member, MemberStatus, Region, RegionLink,
 use zroute_proto::wire::MuteState;
 use zroute_proto::{MemberView, NodeId, OVERDUE_LAG, RemoveError, SurveyReport, UnroutableReason};
 
-use super::data_directory::KEY_HISTORY_FILE;
 use super::member_log::format_names;
 use super::{Agent, Driver, OwnerView, RowFilter, Sample};
 
@@ -57,12 +56,6 @@ fn get_member_status(member: &MemberView<'_>) -> MemberStatus {
 fn describe_blocked_start(status: &zroute_proto::Status) -> Option<String> {
     if let Some(address) = status.conflicting_address {
         return Some(format!("peers still count an agent with this node name as alive, at {address}"));
-    }
-    if status.awaits_key_history {
-        return Some(format!(
-            "the data directory has none of the loaded cluster keys, and no peer has confirmed one of its own; check \
-             `key-file`, or delete the directory and the table if they are of another cluster, or else {KEY_HISTORY_FILE}"
-        ));
     }
     if let Some(holder) = &status.awaited_holder {
         return Some(format!("this node is recovering rows that its disk lacks from {holder}"));
