@@ -12,6 +12,11 @@
 | `.ci/run` | 8decdc9 | One test failed, whose premise the fix of K160 had removed. It now deletes the lock file too |
 | The lab, 70 agents, seed 403, three times in turn with 26a8a18 | 2056ba0 | No wrong answer, flap or stale table. P4 was inconclusive. CPU 10.5, 11.8 and 11.1% at 12, 32 and 14% steal, against 7.9 and 9.8% at 0 and 7%. The third run of 26a8a18, at 49% steal, failed P3 and P4. Late lookups rose with the steal on both |
 | Simulator seeds 260,000,000 to 260,011,999 | 2056ba0 | 260009727 failed P3 ([K356](k356-untraced-seeds.md)) |
+| The audit, 24 agents, seed 542 | 66efb43 | No violation. It counted 4 flaps as limits |
+| Simulator seeds from 280,000,000, ended after about 17,000 | 66efb43 | 280000959 failed P2, 280017458 P1, and 280005612, 280011491 and 280017345 P3 |
+| Simulator seeds 281,000,000 to 281,019,999 | 4a2b9fb | 281011942 failed P1, 281015253 P3, and 281013650 masked a healthy server |
+| `.ci/run` | 4a2b9fb | `full_disk_fails_writes_with_the_cause_until_there_is_space` failed: its file size limit raced with the start's save of `members.json`. It now waits for that file |
+| The lab, 70 agents, seed 404, three times in turn with 26a8a18 | d195b3d | No wrong answer, flap or stale table. P4 was inconclusive on both: 5,274 to 43,575 of 5.6 million lookups were late, against 14,334 to 86,376. CPU 9.1 to 9.3%, against 7.7 to 8.0%, at under 1% steal |
 
 Models that wrote none of the fixes then tried to break them, and about two thirds of their finds were regressions. The scripts are in
 `tests/faults`, listed under the bug whose fix they concern.

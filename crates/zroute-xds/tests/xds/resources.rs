@@ -311,6 +311,22 @@ async fn a_wildcard_on_an_incomplete_table_gives_a_reconnecting_client_the_apps_
 }
 
 #[tokio::test]
+async fn an_app_that_turns_stale_keeps_its_endpoints_until_they_stop() {
+    let table = TestTable::create();
+    table.start_instance("syd-1", "a", "shop", "10.0.1.1:80");
+    table.start_instance("syd-1", "b", "shop", "10.0.1.2:80");
+    let server = start_server(&table);
+    let mut client = AdsClient::connect(&server).await;
+    client.subscribe(ENDPOINTS, &["shop"]);
+    assert_eq!(client.accept_endpoints().await, ["shop; 0 syd 10.0.1.1:80*100 10.0.1.2:80*100"]);
+    table.set_node_unconfirmed("syd-1");
+    table.set_rows_missing(true);
+    client.assert_no_response().await;
+    table.stop_instance("syd-1", "a", "shop");
+    assert_eq!(client.accept_endpoints().await, ["shop; 0 syd 10.0.1.2:80*100"]);
+}
+
+#[tokio::test]
 async fn unhealthy_or_expired_row_leaves_the_endpoints_until_it_is_healthy() {
     let table = TestTable::create();
     table.start_instance("nrt-1", "a", "shop", "10.0.0.1:80");
