@@ -6,7 +6,7 @@
 | --- | --- | --- | --- |
 | 249230703 | P2: a deleted row is listed again, unrouted | A backup held a failed write of the row. The first peer to answer had caught up by a snapshot, and so lacked the key of the later delete | [K23](k23-overwrites-taken-for-deletes.md#a-failed-write-in-a-backup), open |
 | 280000959 | The same, with older content than the deleted row's | Two starts with an empty disk. The second forgot the key, and a peer behind a cut then returned the row of the first history | K23, open |
-| 280017458 | P1: a start from a backup is fresh without a row that a reachable server holds | The server had been cut off from 5 of 11 for 44 s, and started as that cut ended. Those five gave it a quorum, and counted the holders as dead. It was ready after 0.16 s, less than a round trip to a holder | [K13](k13-start-without-quorum.md), open. No wait for its pending dials was tried |
+| 280017458 | P1: a start from a backup is fresh without a row that a reachable server holds | The server had been cut off from 5 of 11 for 44 s, and started as that cut ended. Those five gave it a quorum, and counted the holders as dead. It was ready after 0.16 s, less than a round trip to a holder | [K450](k450-backup-starts-at-a-heal.md), fixed |
 | 249300828 | A healthy server's route is only last known | Two of three servers had empty disks and waited for the third, which was cut off. One masked the other 25 s after its first unready record, 3 ms after that start had ended | [K139](k139-unready-owner-stays-routed.md), unavoidable |
 | 250000776 | No fresh table after 20 s | Each step of a start waited for another rebooting server | [K390](k390-waits-of-a-start-add-up.md), open |
 | 260009727 | P3, for a write of 1,978 rows | A hub restarted, and the other requested the parts from a node that had just died | [K392](k392-offer-requested-from-dead-neighbor.md), fixed |
@@ -21,5 +21,4 @@ Seed 280017345 breaks P3 for one node while three of nine servers pause. It was 
 receive changes. It now leaves that process out, and the availability checker instead fails if the process renews its table.
 `fenced_process_turns_stale_while_its_handover_waits_for_a_full_disk` failed with the old checker.
 
-**Tests.** No seed is pinned, since a change of the protocol changes a seed's history. Each cause has a scripted test, which its file names. That of K13 keeps
-the holder out of reach, so the variant of seed 280017458 has none.
+**Tests.** No seed is pinned, since a change of the protocol changes a seed's history. Each cause has a scripted test, which its file names.

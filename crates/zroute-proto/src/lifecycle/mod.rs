@@ -201,6 +201,11 @@ impl Lifecycle {
         self.has_lost_table
     }
 
+    /// Returns whether the disk has an earlier run, but not the contacts file that this run wrote.
+    pub(crate) fn has_restored_disk(&self) -> bool {
+        self.stored_alive_count.is_some() && !self.has_original_disk
+    }
+
     /// Returns the address at which peers report this node's name as alive, while the start waits for that to end.
     pub(crate) fn get_conflicting_address(&self) -> Option<SocketAddr> {
         self.name_conflict.map(|conflict| conflict.address)

@@ -160,6 +160,7 @@ impl Node {
         let check = HolderCheck {
             may_lack_own_rows: !self.lifecycle.has_all_own_rows(),
             has_lost_table: self.lifecycle.has_lost_table(),
+            has_restored_disk: self.lifecycle.has_restored_disk(),
             needs_witnesses: self.with_lifecycle(|lifecycle, cx| {
                 lifecycle.needs_quorum(cx.replicas) && !lifecycle.has_fleet_majority(cx)
             }),

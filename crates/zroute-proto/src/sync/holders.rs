@@ -2,8 +2,8 @@
 //!
 //! One neighbor's word is not enough, since it may just have returned from a cut or a pause. So the node asks its
 //! neighbors and the hubs of every region, through which all changes pass. If any of them knows of versions that the
-//! disk lacks, it asks every member. A node that continues from the table of a process which had all its rows asks
-//! nobody.
+//! disk lacks, or the disk is restored, it asks every member. A node that continues from the table of a process which had
+//! all its rows asks nobody.
 //!
 //! The check stays open until the table is fresh, so it includes the neighbors and hubs that appear during the catch-up.
 //! A node that knows of an earlier process also passes it before it opens an epoch. Without a table, no timeout ends
@@ -54,6 +54,8 @@ pub(crate) struct HolderCheck {
     pub may_lack_own_rows: bool,
     /// The start has found no table with this node's rows.
     pub has_lost_table: bool,
+    /// The data directory is a copy, or has a log without contacts.
+    pub has_restored_disk: bool,
     /// Only its region can give the start a quorum, so all established members of it are asked.
     pub needs_witnesses: bool,
     /// A peer has held versions that the disk lacks.
@@ -66,9 +68,10 @@ pub(crate) struct HolderCheck {
 }
 
 impl Synchronizer {
-    /// Returns whether the disk is behind, or nothing on the host vouches for it and an answer is provisional.
+    /// Returns whether the disk is behind, or no table vouches for it and it is restored or an answer is provisional.
     fn suspects_lost_rows(&self, check: HolderCheck) -> bool {
-        check.is_disk_behind || (check.has_lost_table && !self.holders.provisional_members.is_empty())
+        check.is_disk_behind
+            || (check.has_lost_table && (check.has_restored_disk || !self.holders.provisional_members.is_empty()))
     }
 
     /// Returns the members whose answers the start waits for.

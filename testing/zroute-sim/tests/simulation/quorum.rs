@@ -243,3 +243,60 @@ fn disk_snapshot_from_before_the_other_members_founds_no_cluster() {
     scenario(&mut simulation).unwrap();
     assert!(!simulation.is_fresh(0), "n0 is fresh without its peers");
 }
+
+/// Applies `start` to [`OWNER`] as a cut ends. Its region, a majority, has missed its stop and counts all holders as dead.
+fn start_as_cut_from_own_region_ends(backup: &Action, start: &[Action]) -> TestResult {
+    run_scenario(&[("akl", 6), ("iad", 3), ("ewr", 2)], |simulation| {
+        simulation.apply_action(backup.clone())?;
+        simulation.isolate_hosts(0, &[0, 2, 3, 4, 5])?;
+        simulation.run_for(seconds(20.0))?;
+        simulation.stop_instance(OWNER, 0)?;
+        simulation.run_for(seconds(2.0))?;
+        simulation.apply_action(Action::Kill(OWNER))?;
+        simulation.apply_action(Action::DeleteTable(OWNER))?;
+        simulation.apply_action(Action::RemoveLinkFault(0))?;
+        start.iter().try_for_each(|action| simulation.apply_action(action.clone()))?;
+        simulation.wait_until(seconds(10.0), |simulation| simulation.is_fresh(OWNER))?;
+        assert!(!simulation.get_routed_keys(OWNER, OWNER).contains(&0), "n{OWNER} routes the stopped key 0");
+        simulation.run_until_converged().map(drop)
+    })
+}
+
+#[test]
+fn backup_that_starts_at_a_heal_waits_for_holders_that_still_count_as_dead() -> TestResult {
+    start_as_cut_from_own_region_ends(&Action::BackUpDisk(OWNER), &[Action::Start(OWNER, DiskState::Old)])
+}
+
+#[test]
+fn snapshot_without_stored_members_that_starts_at_a_heal_waits_for_holders_that_still_count_as_dead() -> TestResult {
+    let start = [Action::ForceNextStart(OWNER), Action::Start(OWNER, DiskState::Old)];
+    start_as_cut_from_own_region_ends(&Action::SnapshotDisk(OWNER), &start)
+}
+
+#[test]
+fn empty_disk_that_starts_at_a_heal_waits_for_holders_that_still_count_as_dead() -> TestResult {
+    start_as_cut_from_own_region_ends(&Action::BackUpDisk(OWNER), &[Action::Start(OWNER, DiskState::Empty)])
+}
+
+/// Known issue: a snapshot of the whole device looks like the current disk, whose start does not wait for dead members.
+#[test]
+#[should_panic(expected = "n1 is fresh without")]
+fn disk_snapshot_that_starts_at_a_heal_waits_for_holders_that_still_count_as_dead() {
+    start_as_cut_from_own_region_ends(&Action::SnapshotDisk(OWNER), &[Action::Start(OWNER, DiskState::Old)]).unwrap();
+}
+
+#[test]
+fn dead_member_delays_only_a_start_from_a_backup_and_by_five_seconds() -> TestResult {
+    for (disk, timeout) in [(DiskState::Current, seconds(1.0)), (DiskState::Old, seconds(6.0))] {
+        run_scenario(&[("nrt", 5)], |simulation| {
+            simulation.apply_action(Action::Kill(4))?;
+            simulation.run_for(seconds(30.0))?;
+            simulation.apply_action(Action::BackUpDisk(OWNER))?;
+            simulation.apply_action(Action::Reboot(OWNER))?;
+            simulation.run_for(seconds(15.0))?;
+            simulation.apply_action(Action::Start(OWNER, disk))?;
+            simulation.wait_until(timeout, |simulation| simulation.is_fresh(OWNER)).map(drop)
+        })?;
+    }
+    Ok(())
+}
