@@ -14,8 +14,7 @@
 | 249235847, with `duplicate-name,clock-step-with-disk-loss` | A healthy server counts as dead | It was linked to a clone of its only peer, and did not dial the original | [K391](k391-clone-hides-its-original.md), open |
 | 249217718, with the same faults | P3 | The late node was a fenced process, whose handover waited for a full disk | An error of the checker, see below |
 | 240030109, 251001403 | A healthy server is masked 20 s into a start of about 90 hosts | Uplinks of 10 Mbit/s. Heartbeats are the most frequent packet from the first hosts, and the first start ends after 13 and 14 s | [K99](k99-flaps-in-large-fleets.md#a-cold-start-over-slow-uplinks), open |
-
-Seed 280017345 breaks P3 for one node while three of nine servers pause. It was not traced further.
+| 280017345 | P3, for one node | Both hubs of its region paused, 0.4 s apart. Its replay began at the last hello of the second | [K451](k451-replay-starts-after-the-gap.md), fixed |
 
 **The checker.** A fenced process closes its links and stops renewing its table, so its readers see an agent that has exited. The checker of P3 still expected it to
 receive changes. It now leaves that process out, and the availability checker instead fails if the process renews its table.

@@ -84,8 +84,10 @@ impl LinkSet {
         let now = env.now;
         let mut uplinks = SmallVec::<[_; 8]>::new();
         for (&connection, link) in &mut self.links {
+            // An uplink supplies nothing until it has confirmed the subscription.
+            let is_supplying = link.subscription.is_some() && link.peer.is_some_and(|peer| peer.is_forwarding);
             // The uplink of a new link may have just started, and still lack the items that it was asked to replay.
-            if link.subscription.is_some() && link.last_heard_at >= link.opened_at + MIN_SUBSCRIPTION_TIME {
+            if is_supplying && link.last_heard_at >= link.opened_at + MIN_SUBSCRIPTION_TIME {
                 self.parent_heard_at = self.parent_heard_at.max(link.last_heard_at);
             }
             match link.peer {

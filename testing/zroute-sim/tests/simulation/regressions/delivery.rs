@@ -99,6 +99,28 @@ fn small_bulk_transaction_leaves_its_region_before_the_paused_hubs_are_replaced(
 }
 
 #[test]
+fn change_arrives_promptly_although_the_second_hub_pauses_before_it_confirms_a_subscription() -> TestResult {
+    for (first_rank, gap_ms) in [0, 1].into_iter().flat_map(|rank| [100, 200, 300, 400].map(|gap_ms| (rank, gap_ms))) {
+        println!("first_rank {first_rank}, gap_ms {gap_ms}");
+        run_scenario(&[("eze", 6), ("fra", 3)], |simulation| {
+            simulation.run_for(seconds(6.0))?;
+            let region = list_ranked_hosts(simulation, 0);
+            let (hubs, owners) = region.split_at(2);
+            simulation.apply_action(Action::Pause(hubs[first_rank]))?;
+            owners.iter().try_for_each(|&owner| simulation.stop_instance(owner, 0).map(drop))?;
+            simulation.run_for(Duration::from_millis(gap_ms))?;
+            simulation.apply_action(Action::Pause(hubs[1 - first_rank]))?;
+            let hosts = simulation.get_topology().get_other_hosts(hubs);
+            let has_arrived = |simulation: &Simulation| {
+                hosts.iter().all(|&host| owners.iter().all(|&owner| simulation.get_routed_keys(host, owner) == [1]))
+            };
+            simulation.wait_until(seconds(1.0), has_arrived).map(drop)
+        })?;
+    }
+    Ok(())
+}
+
+#[test]
 fn change_during_a_hubs_downtime_arrives_promptly_although_its_restart_fails() -> TestResult {
     for (hub_rank, uptime_ms) in [0, 1].into_iter().flat_map(|rank| [1, 2, 5, 20, 100].map(|uptime| (rank, uptime))) {
         run_scenario(&[("qro", 7), ("sin", 4)], |simulation| {
