@@ -301,8 +301,29 @@ impl Replica {
         self.keep_purged_rows(store, snapshot, lacks_key, winners);
         let is_unseen = |row: &Row<'_>| !snapshot.versions.contains(row.version) && lacks_key(row);
         self.apply_delete_bounds(store, context, is_unseen, winners);
-        self.finish_merge(store, snapshot);
+        self.finish_merge_keeping_winners(store, snapshot, &held_ids, winners);
         tombstone_floor.raise_bound(doubt_end);
+    }
+
+    /// Runs [`Self::finish_merge`], and keeps current the `winners` whose keys have a row in the other history.
+    ///
+    /// The merge deletes a row that the other history has overwritten, even if that overwrite has lost. This is no
+    /// change of the key by a client. `held_ids` has the hashes of the ids of the other history's rows.
+    fn finish_merge_keeping_winners(
+        &mut self,
+        store: &mut Store,
+        snapshot: &Snapshot,
+        held_ids: &HashSet<u64>,
+        winners: &mut Winners,
+    ) {
+        let all_winners = winners.origins.iter_mut().zip(ChangeIter(&winners.encoded));
+        let kept_winners = Vec::from_iter(all_winners.filter(|((_, replaced), change)| {
+            held_ids.contains(&xxh3_64(change.id.as_bytes())) && self.find_write(store, change.id) == *replaced
+        }));
+        self.finish_merge(store, snapshot);
+        for ((_, replaced), change) in kept_winners {
+            *replaced = self.find_write(store, change.id);
+        }
     }
 
     /// Puts in doubt the running rows written below `version_end` whose ids another host has changed in `purged`.

@@ -207,3 +207,22 @@ fn row_that_only_a_removal_has_purged_from_another_history_stays() {
         assert!(!original.iter_rows().any(is_purged));
     }
 }
+
+#[test]
+fn row_that_a_later_replacement_lists_wins_over_an_overwrite_in_the_other_history() {
+    // The other history's change of the listed key, and the expected weight of that key.
+    for (operation, expected_weight) in [(Operation::Write, Some(1000)), (Operation::Delete, None)] {
+        let (mut owner, mut peer) = (Owner::new(), Owner::new());
+        for history in [&mut owner, &mut peer] {
+            history.run_epoch(1000, &[(0, Operation::Write)], &mut Weights::new());
+        }
+        peer.run_epoch(2000, &[(0, operation)], &mut Weights::new());
+        // The replacement lists the row unchanged, so only its marker takes a version.
+        owner.run_epoch(3000, &[], &mut Weights::new());
+        owner.replica.versions.insert(3000..3001);
+        owner.replica.delete_bounds.replacement_epoch = 3000;
+        owner.replica.delete_bounds.replacement_end = Stamp { version: 3001, write_time_ms: 0 };
+
+        assert_eq!(owner.recover_from(&peer).get(KEYS[0]).copied(), expected_weight, "{operation:?}");
+    }
+}
