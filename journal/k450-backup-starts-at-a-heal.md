@@ -19,5 +19,5 @@ A reboot on the original disk is unchanged.
 
 **What remains.** A snapshot of a whole disk looks like the original, unless `members.json` is deleted as the runbook says. A holder that returns after the 5 s is K13.
 
-**Tests.** In the simulator's `quorum.rs`, `backup_that_starts_at_a_heal_waits_for_holders_that_still_count_as_dead` and its variant without stored members fail without the fix.
+**Tests.** In the simulator's `quorum.rs`, `backup_that_starts_at_a_heal_waits_for_holders_that_still_count_as_dead` fails without the fix. Its variant without stored members was not run without it.
 `dead_member_delays_only_a_start_from_a_backup_and_by_five_seconds` bounds the cost. `disk_snapshot_that_starts_at_a_heal_waits_for_holders_that_still_count_as_dead` is expected to fail.
