@@ -131,6 +131,7 @@ def compare_interfaces(node):
     yield from writers[node].compare_own_rows(listing)
     node_mirrors = [mirror for mirror in mirrors if mirror.node is node and not mirror.has_ended]
     summaries = {summary["app"]: summary for summary in node.get_json("/v1/apps")["apps"]}
+    is_isolated = sum(member["status"] != "dead" for member in node.get_json("/v1/members")["members"]) == 1
     for app in APPS:
         answer = node.get_json(f"/v1/routes/{app}?limit=1000&stale=true")
         is_stale = answer.get("stale", False)
@@ -146,7 +147,10 @@ def compare_interfaces(node):
             yield f"{app}: explain differs"
         if summaries.get(app, {}).get("routable_count", 0) != len(routes):
             yield f"{app}: /v1/apps differs"
-        if len(node.get_json(f"/v1/prometheus/targets?app={app}")) != len(routes):
+        # Discovery also counts last known routes, and may give 503 instead of a stale answer.
+        status, targets = node.send_request("GET", f"/v1/prometheus/targets?app={app}")
+        extra_count = len(json.loads(targets)) - len(answer["routes"]) if status == 200 else None
+        if not (is_stale if extra_count is None else extra_count == 0 or (extra_count > 0 and is_isolated)):
             yield f"{app}: the Prometheus targets differ"
         for mirror in (mirror for mirror in node_mirrors if mirror.app in (None, app)):
             with mirror.lock:
