@@ -60,6 +60,7 @@ has only the lower bound, since a change can wait in a paused process for any ti
 | --- | --- |
 | The later run's host has rebooted | No design avoids it. Nothing monotonic has survived, so a write with the clock behind equals an earlier write with a correct clock. Rows of the earlier boot are not routed |
 | The runs overlap, or the lost writes first reach a peer after the later run's start | No design avoids it: the lower bound is below the upper one in either order |
+| One peer had the lost writes before that start, but another applies them later, as after a pause, and answers first | A flooded transaction has age zero at its arrival, equal replicas exchange no ages, and the owner decides on the first reply. It could take the highest age of all holders. Not built. A model found it: `paused_holder_lets_lost_write_beat_newer_stop.py` |
 | The earlier run's table returns ([K21](k21-name-that-moves-back.md)) | The later run's upper bound has ended with its table. Peers could keep one from the owner's heads. Not built |
 | The later run's table is deleted without a reboot | The data directory could keep the table's time of creation. A backup from the same boot would restore that too, so it bounds only the backup's own writes. Not built |
 | A drain state | It has no age. Not built |
