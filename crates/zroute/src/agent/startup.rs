@@ -118,8 +118,7 @@ impl PreparedAgent {
             );
         }
         let frontends = Frontends::start(frontend_sockets, &table)?;
-        let mut node = create_node(config, boot_id, contacts, writer, replay)?;
-        let start_time = read_boot_clock();
+        let (mut node, start_time) = create_node(config, boot_id, contacts, writer, replay)?;
         let health_ages: HealthAges = directory.load_replaceable_state(HEALTH_FILE).unwrap_or_default();
         let has_health_ages = health_ages != HealthAges::default();
         node.restore_health_ages(health_ages);
@@ -305,24 +304,20 @@ pub(super) fn read_boot_id(configured_boot_id: Option<&str>) -> anyhow::Result<u
     Ok(xxhash_rust::xxh3::xxh3_64(boot_id.trim().as_bytes()))
 }
 
-/// Returns the state machine, whose clock starts at zero.
+/// Returns the state machine, and the reading of the boot clock at its time zero.
+///
+/// The node derives the Unix time and the times that it saves from that origin, so its driver must use the same one. The
+/// first call into the node sees the restore of `table` as a stall, which run time and the lease clock exclude.
 fn create_node(
     config: Config,
     boot_id: u64,
     contacts: Option<Contacts>,
     table: Writer,
     replay: Option<Replay>,
-) -> anyhow::Result<Node> {
-    let startup = Startup {
-        table,
-        replay,
-        contacts,
-        unix_time_us: get_unix_time().as_micros() as u64,
-        host_time: read_boot_clock(),
-        boot_id,
-        seed: rand::random(),
-    };
-    Ok(Node::new(config, startup, Duration::ZERO)?)
+) -> anyhow::Result<(Node, Duration)> {
+    let (host_time, unix_time_us) = (read_boot_clock(), get_unix_time().as_micros() as u64);
+    let startup = Startup { table, replay, contacts, unix_time_us, host_time, boot_id, seed: rand::random() };
+    Ok((Node::new(config, startup, Duration::ZERO)?, host_time))
 }
 
 fn announce_start(agent: &Agent) {
