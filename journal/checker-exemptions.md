@@ -31,7 +31,7 @@ went through them after the fixes. An exemption is "argued" if no design avoids 
 | W18 | A row may be `stopped` after a lost stop | Narrowed: it needs a client's later stop or delete of that very row, and some node must have shown the row as withdrawn for a stop. P6 then demands it |
 | W19, W23 | Large tables are scanned every 250 ms; CI has 4,800 seeds | Gaps, for run time |
 | W20 | Missing faults; `--force-loads` omits two checkers | The faults are added, see below. Both checkers now run with it, and exempt only an owner whose pages some node has been loading, which is the masking of [K98](k98-large-merges-mask-owners.md) |
-| New | A start without a table in a minority need not become fresh | Argued in K13. Narrowed: it must if most of its region has followed it to its end, has heard some other node since, and has not purged it |
+| New | A start without a table in a minority need not become fresh | Argued in K13. Narrowed: it must if most of its region has followed it to its end, has heard some other node since, and has not purged it. Gap: it need not if those peers have restarted ([K511](k511-restarted-peer-is-no-regional-quorum.md)), and P8 compares only digests for such an owner |
 | New | A row may vanish or be unrouted after both a removal and a disk loss | Argued in K27: the removal has purged the last copies |
 | New | A fenced process need not show a write | It has closed its links, like one that has exited. It must not renew its table ([K356](k356-untraced-seeds.md)) |
 | New | An owner whose table is full need not show a write when it acknowledges it | Its answers must be stale meanwhile, and it must show the write once it has space |

@@ -21,3 +21,5 @@ receive changes. It now leaves that process out, and the availability checker in
 `fenced_process_turns_stale_while_its_handover_waits_for_a_full_disk` failed with the old checker.
 
 **Tests.** No seed is pinned, since a change of the protocol changes a seed's history. Each cause has a scripted test, which its file names.
+Seed 249300828 still fails in `zroute-sim replay`, at 57.685 s. Its test is `running_instances_stay_routed_however_long_a_start_takes`, which shows the same
+mask, but not the milliseconds by which the mask outlasts the start.

@@ -74,6 +74,25 @@ fn region_that_is_cut_off_admits_its_own_server() -> TestResult {
     })
 }
 
+/// K511: a peer that has restarted cannot tell whether it has missed the owner's last writes.
+#[test]
+#[should_panic(expected = "reaches its whole region, and is not fresh")]
+fn region_that_is_cut_off_admits_its_own_server_after_a_peer_restart() {
+    const PEER: HostIndex = 0;
+    let scenario = |simulation: &mut Simulation| {
+        simulation.apply_action(Action::KeepTable(PEER))?;
+        simulation.isolate_hosts(0, &simulation.get_topology().get_region_hosts(0))?;
+        simulation.run_for(seconds(30.0))?;
+        simulation.apply_action(Action::Reboot(OWNER))?;
+        simulation.restart_agent(PEER, DiskState::Current)?;
+        simulation.apply_action(Action::Start(OWNER, DiskState::Current))?;
+        simulation.run_for(seconds(35.0))?;
+        assert!(simulation.is_fresh(OWNER), "n{OWNER} reaches its whole region, and is not fresh");
+        Ok(())
+    };
+    run_scenario(&[("nrt", 3), ("syd", 4)], scenario).unwrap();
+}
+
 #[test]
 fn regional_peer_that_has_missed_the_last_writes_is_no_quorum() -> TestResult {
     const PEER: HostIndex = 0;
