@@ -33,6 +33,8 @@ pub(crate) struct UnionContext<'a> {
     pub tombstone_floor: Stamp,
     /// The owner's Unix time.
     pub now_ms: u64,
+    /// The last epoch of `other` has another boot ID than the owner's.
+    pub is_other_boot: bool,
 }
 
 /// Which versions of the histories that are being united were written since the host's last boot.
@@ -169,15 +171,19 @@ impl Replica {
         context: UnionContext<'_>,
         winners: &mut Winners,
     ) {
-        let UnionContext { other, tombstone_floor, now_ms } = context;
+        let UnionContext { other, tombstone_floor, now_ms, is_other_boot } = context;
         let delete_bounds = DeleteBounds { delete_end: tombstone_floor, ..self.delete_bounds };
         let history = History { versions: &self.versions, delete_bounds };
         let (write, own) = (Stamp::from_change(version, &change), self.find_write(store, change.id));
         let row = store.get_table(self.index).get_row(self.index, change.id);
         let is_own_higher = row.map(|row| row.version).or(own.map(|own| own.version)) > Some(version);
         let is_same_write = own.is_some_and(|own| own.version == write.version);
+        // Another boot has stopped its copy of the write in `rewrite_winners`, which tells nothing about this host.
+        let is_stopped_copy = is_other_boot
+            && change.content.is_some_and(|content| content.state == State::Stopped as u8)
+            && row.is_some_and(|row| row.state == State::Running && !is_in_doubt(&row.into()));
         let is_later = |own: Stamp| match is_same_write {
-            true => is_own_higher,
+            true => is_own_higher || is_stopped_copy,
             false => is_later_write((own, &self.versions), (write, other.versions), now_ms),
         };
         // An earlier source may have had the version of this delete without its key.
@@ -286,7 +292,8 @@ impl Replica {
         // A removal purges the copies of peers, and no row that the owner still has.
         let delete_bounds = DeleteBounds { delete_end: doubt_end, removal_end: 0, ..snapshot.delete_bounds };
         let other = History { versions: &snapshot.versions, delete_bounds };
-        let context = UnionContext { other, tombstone_floor: *tombstone_floor, now_ms };
+        let is_other_boot = snapshot.epoch.boot_id != self.epoch.boot_id;
+        let context = UnionContext { other, tombstone_floor: *tombstone_floor, now_ms, is_other_boot };
         for entry in snapshot.iter_entries() {
             self.revert_failed_write(store, entry, &snapshot.versions);
             self.recover_entry(store, entry, context, winners);

@@ -177,6 +177,7 @@ impl Replay {
             other,
             tombstone_floor: replica.find_doubt_end(store, &versions),
             now_ms,
+            is_other_boot: false,
         });
         replica.restore_recent_tombstones(store);
         let (row_count, mut winners) = (store.table.get_row_count(replica.index), Winners::default());

@@ -75,7 +75,8 @@ impl ReplicaStore {
     ) {
         let replica = &mut self.members[env.own_index].replica;
         let other = History { versions: &page.versions, delete_bounds: page.delete_bounds };
-        let context = UnionContext { other, tombstone_floor, now_ms: env.get_unix_time_ms() };
+        let is_other_boot = page.epoch.boot_id != replica.epoch.boot_id;
+        let context = UnionContext { other, tombstone_floor, now_ms: env.get_unix_time_ms(), is_other_boot };
         for entry in entries {
             replica.revert_failed_write(&mut self.store, entry, &page.versions);
             replica.recover_entry(&mut self.store, entry, context, winners);

@@ -1,7 +1,7 @@
 //! A process that loses its node name hands its rows to the process that keeps the name.
 
 use zroute_proto::Node;
-use zroute_sim::{Action, DiskMode, DiskState, FleetOptions, HostIndex, Simulation, Topology, Violation};
+use zroute_sim::{Action, ClientWrite, DiskMode, DiskState, FleetOptions, HostIndex, Simulation, Topology, Violation};
 use zroute_table::State;
 
 use crate::support::{Scenario, TestResult, seconds};
@@ -125,4 +125,43 @@ fn owner_recovers_a_write_that_only_one_of_two_namesakes_holds() {
         }
         simulation.run_for(seconds(15.0)).unwrap();
     }
+}
+
+/// Both hosts write rows 0 to 199, the original last, and the replacement recovers those writes from the original's peer.
+///
+/// A client then stops row 0 and deletes row 1 on the replacement, and the original rejoins.
+#[test]
+fn handover_keeps_the_running_rows_that_the_replacement_has_recovered() -> TestResult {
+    const ORIGINAL_PEER: HostIndex = 2;
+    for seed in 0..8 {
+        let simulation = &mut Simulation::new(&FleetOptions::new(seed, Topology::new(&[("nrt", 6)])));
+        if seed % 2 == 0 {
+            (0..6).for_each(|host| simulation.get_config_mut(host).page_limits.max_page_bytes = 4096);
+        }
+        simulation.form_fleet(&[0, 1, 2, 3, 5])?;
+        simulation.isolate_hosts(0, &[ORIGINAL, ORIGINAL_PEER])?;
+        simulation.run_for(seconds(15.0))?;
+        simulation.clone_host(ORIGINAL, CLONE);
+        simulation.apply_action(Action::Start(CLONE, DiskState::Empty))?;
+        simulation.wait_until(seconds(30.0), |simulation| simulation.is_fresh(CLONE))?;
+        simulation.commit_write(CLONE, ClientWrite::set_state(0..200, State::Draining))?;
+        simulation.run_for(seconds(2.0))?;
+        simulation.commit_write(ORIGINAL, ClientWrite::set_state(0..200, State::Running))?;
+        simulation.run_for(seconds(2.0))?;
+
+        simulation.isolate_hosts(1, &[ORIGINAL])?;
+        simulation.apply_action(Action::RemoveLinkFault(0))?;
+        simulation.run_for(seconds(20.0))?;
+        assert_eq!(simulation.find_row(0, ORIGINAL, 2).map(|row| row.state), Some(State::Stopped), "seed {seed}");
+        simulation.commit_write(CLONE, ClientWrite::Changes(vec![(0, Some(State::Stopped)), (1, None)]))?;
+        simulation.apply_action(Action::RemoveLinkFault(1))?;
+        simulation.run_for(seconds(30.0))?;
+
+        assert!(matches!(simulation.get_fence_messages(), [(CLONE, _)]), "seed {seed}");
+        for observer in simulation.list_running_hosts() {
+            let routed_keys = simulation.get_routed_keys(observer, ORIGINAL);
+            assert_eq!(routed_keys, Vec::from_iter(2..200), "seed {seed}, n{observer}");
+        }
+    }
+    Ok(())
 }
