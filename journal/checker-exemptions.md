@@ -27,7 +27,7 @@ went through them after the fixes. An exemption is "argued" if no design avoids 
 | W14 | The 2 s of P3 are not checked near any fault | Narrowed: both bounds apply on each side of a complete cut, and while other processes stop, pause or start. That found [K270](k270-new-parent-shortens-replay.md). Near such a fault the check falls between 2 and 2.25 s. Connection resets count as a network fault. Gaps: an outage of most of the owner's or the receiver's region, which is [K271](k271-failover-after-most-of-a-region-dies.md), and a faulty owner with pages of a few rows |
 | W15 | Healthy routes are not checked where faults meet; a restart is brief up to 3 s | Narrowed: a restart is brief up to 4 s, and loss with a change of topology exempts only the degraded paths. A host's brief outage beside another fault stays exempt, as in W6. Gap: that other fault may be anywhere |
 | W16 | A group could stay stale; nodes that nobody can dial are left out; a disk fault or purge restarts P8's clock | The first is narrowed to a lone node, and to nodes that all have empty disks and so need `bootstrap`. The last two restart the clock only for that owner's rows and start, and for digests, which cover them. Without an address there is no connection, a failed disk opens no epoch, and nodes purge by their own clocks |
-| W17 | Injected delay extends P7; duplicate names are skipped | The first is kept: a packet that arrives after a cut looks like one of a live owner. The second is narrowed: in random scenarios all checks apply until the clone has joined, it must not join beside a healthy fleet, and connected namesakes must not both go on |
+| W17 | Injected delay extends P7; duplicate names are skipped | The first is kept: a packet that arrives after a cut looks like one of a live owner. The second is narrowed: in random scenarios all checks apply until the clone has joined, it must not join beside a healthy fleet, and connected namesakes must not both go on. From 20 s after the clone's exit, P7, the original's liveness and P8's rows are checked again, and an exit for a duplicate name is a violation. Gap: the checks that need an order of the name's writes, P3 among them, stay off |
 | W18 | A row may be `stopped` after a lost stop | Narrowed: it needs a client's later stop or delete of that very row, and some node must have shown the row as withdrawn for a stop. P6 then demands it |
 | W19, W23 | Large tables are scanned every 250 ms; CI has 4,800 seeds | Gaps, for run time |
 | W20 | Missing faults; `--force-loads` omits two checkers | The faults are added, see below. Both checkers now run with it, and exempt only an owner whose pages some node has been loading, which is the masking of [K98](k98-large-merges-mask-owners.md) |

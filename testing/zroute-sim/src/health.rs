@@ -69,6 +69,8 @@ pub(crate) struct HostHealth {
     /// When the current or last outage (a pause or a stop) began and ended.
     pub(crate) outage_start: Time,
     pub(crate) outage_end: Time,
+    /// When the last process ended.
+    pub(crate) stop_time: Time,
     /// When the last outage ended that was not brief.
     pub(crate) long_outage_end: Time,
     /// When the disk's current or last fault began and ended.
@@ -170,6 +172,9 @@ impl Health {
         }
         let health = &mut self.hosts[host];
         health.is_restart |= state == ProcessState::Stopped;
+        if state == ProcessState::Stopped && previous_state != state {
+            health.stop_time = now;
+        }
         if state == ProcessState::Running {
             health.outage_end = now;
             if health.long_outage_end == ONGOING {

@@ -122,7 +122,7 @@ pub(crate) struct OwnerHistory {
     /// When `is_drained` or `boot` last changed.
     pub(crate) attribute_change_time: Time,
     pub(crate) pending_write_count: usize,
-    /// Whether a second host has used this name. Two writers have no single history, so checkers skip the owner.
+    /// Whether a second host has used this name. Two writers have no single history, so checkers skip the order of its writes.
     pub(crate) is_duplicated: bool,
     /// When a node was last loading this owner's pages, if [`crate::FleetOptions::allows_loads`] is set.
     pub(crate) load_end: Time,

@@ -74,8 +74,7 @@ fn find_divergence_without(evidence: &Evidence, exempt_hosts: &[HostIndex]) -> O
             }
             return Some(format!("n{host} has no fresh table"));
         }
-        for &owner in
-            hosts.iter().filter(|&owner| !evidence.owners[*owner].is_duplicated && !exempt_hosts.contains(owner))
+        for &owner in hosts.iter().filter(|&owner| !evidence.is_name_ambiguous(*owner) && !exempt_hosts.contains(owner))
         {
             let owner_view = &view.owners[owner];
             let is_connected = components[owner] == components[host];

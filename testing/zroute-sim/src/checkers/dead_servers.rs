@@ -24,7 +24,7 @@ fn check_pair(evidence: &Evidence, observer: HostIndex, owner: HostIndex) -> Che
     if dead_duration + CHECK_INTERVAL > LIMIT
         && observer != owner
         && evidence.is_fresh(observer)
-        && !evidence.owners[owner].is_duplicated
+        && !evidence.is_name_ambiguous(owner)
         && evidence.get_view(observer, owner).has_routes()
         && dead_duration + CHECK_INTERVAL > LIMIT + get_in_flight_time(evidence, owner, death_time)
     {

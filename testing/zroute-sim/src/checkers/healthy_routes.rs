@@ -48,7 +48,7 @@ fn check_pair(evidence: &Evidence, observer: HostIndex, owner: HostIndex) -> Che
     if component.is_none()
         || component != evidence.stable_components[owner]
         || !evidence.is_fresh(observer)
-        || history.is_duplicated
+        || evidence.is_name_ambiguous(owner)
         || view.is_alive && may_be_masked(evidence, observer, owner)
         || evidence.is_masked_for_space(observer, owner, evidence.now - STABILITY_WINDOW)
     {

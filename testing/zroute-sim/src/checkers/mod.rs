@@ -17,7 +17,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 pub(crate) use self::convergence::{find_divergence, get_convergence_hold_time};
-use crate::health::{Health, ProcessState};
+use crate::health::{Health, ProcessState, STABILITY_WINDOW};
 use crate::history::{Key, OwnerHistory};
 use crate::view::{NodeView, OwnerView};
 use crate::{HostIndex, Time};
@@ -194,6 +194,22 @@ impl Evidence {
         self.health.hosts[observer].table_fault_end > start
             && self.views[observer].is_incomplete
             && !self.get_view(observer, owner).has_routes()
+    }
+
+    /// Whether another host has had a process under the node name of `host` within the last [`STABILITY_WINDOW`].
+    pub(crate) fn has_recent_namesake(&self, host: HostIndex) -> bool {
+        let get_owner = |host: HostIndex| self.health.hosts[host].original_host.unwrap_or(host);
+        self.owners[host].is_duplicated
+            && self.health.hosts.iter().enumerate().any(|(other, health)| {
+                other != host
+                    && get_owner(other) == get_owner(host)
+                    && (health.state != ProcessState::Stopped || self.now < health.stop_time + STABILITY_WINDOW)
+            })
+    }
+
+    /// Whether the views of `owner` may show another host than `owner`. A clone has no view of its own.
+    fn is_name_ambiguous(&self, owner: HostIndex) -> bool {
+        self.health.hosts[owner].original_host.is_some() || self.has_recent_namesake(owner)
     }
 
     /// Whether the agent of `host` has run without an outage since `start`.

@@ -186,7 +186,7 @@ impl Simulation {
                 }
                 Event::RowsChanged { .. } => self.evidence.views[host].mutation_count = None,
                 Event::Rejected(rejection) => self.rejections.push((host, rejection)),
-                Event::Fenced(message) if self.evidence.owners[host].is_duplicated => {
+                Event::Fenced(message) if self.evidence.has_recent_namesake(host) => {
                     self.fence_messages.push((host, message));
                     return self.apply_action(Action::Stop(host));
                 }

@@ -2,7 +2,8 @@
 
 use zroute_proto::Health;
 use zroute_sim::{
-    Action, ClientWrite, DiskMode, DiskState, HostIndex, Key, LinkEffect, LinkFault, Promise, Simulation,
+    Action, ClientWrite, DiskMode, DiskState, FleetOptions, HostIndex, Key, LinkEffect, LinkFault, Promise, Simulation,
+    Topology,
 };
 use zroute_table::{OwnerVisibility, Row, State, Writer};
 
@@ -312,6 +313,25 @@ fn dead_server_checker_detects_a_route_to_a_dead_or_unreachable_server() {
             },
         );
     }
+}
+
+#[test]
+fn dead_server_checker_resumes_after_a_namesake_has_exited() {
+    const CLONE: HostIndex = 3;
+    let scenario = |simulation: &mut Simulation| -> TestResult {
+        simulation.clone_host(OWNER, CLONE);
+        simulation.apply_action(Action::Start(CLONE, DiskState::Current))?;
+        simulation.run_for(seconds(45.0))?;
+        assert_eq!(simulation.get_fence_messages().len(), 1);
+        simulation.apply_action(Action::Kill(OWNER))?;
+        simulation.run_for(seconds(10.0))?;
+        change_table(simulation, |table, owner| table.set_owner_visibility(owner, OwnerVisibility::Routable));
+        simulation.run_for(seconds(5.0))
+    };
+    let mut simulation = Simulation::new(&FleetOptions::new(1, Topology::new(THREE_REGIONS)));
+    simulation.form_fleet(&simulation.get_topology().get_other_hosts(&[CLONE])).unwrap();
+    let violation = scenario(&mut simulation).expect_err("no checker has failed");
+    assert!(violation.promise == Promise::DeadServers && violation.detail.contains("n8 routes to n1"), "{violation}");
 }
 
 #[test]
