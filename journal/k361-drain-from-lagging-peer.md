@@ -14,6 +14,6 @@
 Reverting when the removal arrives was rejected by reasoning: a lagging peer may send a removal that the server has since revoked.
 
 **What remains.** From the code: the mutes stay if the removal arrives after the first epoch, if the clocks do not put them over 1 s before it, or if the start
-stores them with a client's mute and then restarts. After a second removal of the name, a peer that has only the first can still return them after the start.
+stores them with a client's mute and then restarts.
 
 **Test.** `tests/faults/replacement_inherits_drain_from_lagging_peer.py`, which failed without the fix of the mutes, and with `--no-mute` without that of the drain.

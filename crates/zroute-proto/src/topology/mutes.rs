@@ -13,7 +13,7 @@ fn get_mute_sequence(record: &LinkRecord) -> u64 {
 
 /// Returns whether the mutes of an entry with `removal` are those of a removed server, given the `other` entry's removal.
 fn are_mutes_removed(removal: Option<&Removal>, other: Option<&Removal>) -> bool {
-    removal.map_or(other.is_some(), |removal| removal.is_active())
+    removal.is_some_and(Removal::is_active) || removal.map(|own| own.sequence) < other.map(|other| other.sequence)
 }
 
 impl Member {
