@@ -88,12 +88,14 @@ impl PreparedAgent {
         let trace = settings.trace_file.as_deref().map(open_trace).transpose()?;
         let (muted_nodes, mute_warning) = match directory.load_state::<BTreeSet<String>>(MUTED_FILE) {
             Err(error) if is_file_damaged(&error) => {
-                (None, Some(format!("{error:#}; the mutes from before this start are lost")))
+                (None, Some(format!("{error:#}; only the mutes that a peer holds are recovered")))
             }
             result => (result?, None),
         };
         let contacts = directory.load_contacts()?;
-        let (mute_sequence, sequenced_nodes) = directory.load_mute_sequence()?;
+        // Without `muted_nodes` the sequence is 0, so that any peer's copy is later.
+        let (mute_sequence, sequenced_nodes) =
+            if muted_nodes.is_some() { directory.load_mute_sequence()? } else { (0, None) };
         let outdated_mute_sequence = (muted_nodes != sequenced_nodes).then_some(mute_sequence);
         let (replay, corrupt_log) = replay_log(&directory.get_file_path(LOG_FILE))?;
         let (corrupt_copy_path, corruption_warning) = corrupt_log.map(|log| (log.copy_path, log.warning)).unzip();

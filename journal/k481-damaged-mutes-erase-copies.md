@@ -1,0 +1,13 @@
+# K481: a damaged muted.json erased the peers' copy and overrode a backup
+
+**Found by** a model that tested the fix of [K412](k412-mute-during-rollback.md), which caused it.
+
+**Symptom.** After one start with a truncated `muted.json`, the mute stayed lifted even when a current backup was restored.
+
+**Cause.** The unreadable names counted as changed by an earlier release, so the empty list got the next sequence.
+
+**Fix.** A start without the names ignores their sequence. It recovers the peers' copy, as after a disk loss.
+
+**Cost.** Deleting `muted.json` lifts no mute that a peer holds.
+
+**Test.** `damaged_mutes_erase_copies_and_backup.py` fails without the fix.
