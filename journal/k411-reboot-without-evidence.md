@@ -10,6 +10,7 @@ paused owner resumed. So did a server that lifted its mute of that owner.
 **Fix.** A reboot needs evidence: the owner was dead when a record of another boot replaced one that this process held. The evidence is not saved, since its
 absence is safe. That replaces K320's saved mark, whose field is unused again.
 
-**Cost.** An agent that starts while a rebooted host waits for its epoch has stale empty answers until that epoch, for at most 25 s.
+**Cost.** An agent that starts while a rebooted host waits for its epoch has stale empty answers until that epoch, for at most 25 s. That and a race
+in the evidence were [K482](k482-reboot-makes-peers-stale.md), whose fix records the death itself and saves it.
 
 **Tests.** `outdated_record_gives_new_server_fresh_empty_answer.py` fails without the fix, also with `--unmute`. K320's script still holds.

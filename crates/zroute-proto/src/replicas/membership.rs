@@ -187,6 +187,7 @@ impl ReplicaStore {
         {
             (member.confirmation, member.is_monotonic) = (Confirmation::Confirmed, true);
             (member.is_witnessed, member.is_unmute_pending) = (true, false);
+            member.death_epoch = None;
             self.update_visibility(env, index);
         }
     }
@@ -212,6 +213,9 @@ impl ReplicaStore {
             member.confirmation = Confirmation::Needed;
         }
         member.liveness = liveness;
+        if liveness == Liveness::Dead && !member.predates_reboot() {
+            member.death_epoch = Some(member.replica.epoch.start);
+        }
         self.update_visibility(env, index);
         if liveness == Liveness::Dead {
             self.discard_unfinished_merge(env, index);

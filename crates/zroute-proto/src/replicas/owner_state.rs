@@ -90,9 +90,9 @@ pub(crate) struct OwnerState {
     pub(super) record_boot_id: Option<u64>,
     /// The replica had that boot when the record arrived. An epoch of another boot is then later than the record.
     pub(super) has_held_record_boot: bool,
-    /// The owner was dead when a record of another boot than the replica's replaced one that this process held. Without
-    /// that evidence, the record may be of an earlier process whose clock was ahead.
-    pub(super) has_seen_boot_end: bool,
+    /// The replica's epoch when the owner was dead and no record named another boot. A confirmation clears it. Without
+    /// that evidence, a record of another boot may be of an earlier process whose clock was ahead.
+    pub(super) death_epoch: Option<u64>,
     /// The owner has confirmed the replica, and this node has not restarted, paused for long or been isolated since.
     pub is_witnessed: bool,
     /// The node's start waits for this owner.
@@ -137,7 +137,7 @@ impl OwnerState {
             readiness: Readiness::Ready,
             record_boot_id: None,
             has_held_record_boot: false,
-            has_seen_boot_end: false,
+            death_epoch: None,
             is_witnessed: false,
             is_awaited: false,
             liveness,

@@ -12,9 +12,9 @@ use crate::data::change_set::ChangeSet;
 use crate::data::transaction::{Transaction, TransactionHeader};
 use crate::durations::SILENCE_TIMEOUT;
 use crate::event::Event;
-use crate::fixture::{EPOCH, Fixture, START, create_address, create_changes, create_transaction};
+use crate::fixture::{EPOCH, Fixture, START, create_address, create_changes, create_entry, create_transaction};
 use crate::state::{Class, Liveness};
-use crate::wire::{DrainState, OwnerHead};
+use crate::wire::{DrainState, LinkRecord, OwnerHead};
 
 /// A node with a replica of the member `peer`.
 pub(super) struct Receiver {
@@ -138,6 +138,26 @@ fn replica_keeps_its_age_unless_it_has_changed_since_the_last_save() {
         receiver.fixture.env.started_at = receiver.fixture.env.now;
         let Receiver { fixture, index } = receiver.restart();
         assert_eq!(fixture.replicas[index].get_replica_age(&fixture.env), expected_age);
+    }
+}
+
+#[test]
+fn death_verifies_a_reboot_until_the_owner_confirms_the_replica() {
+    let record = LinkRecord { boot_id: 2, is_established: false, ..create_entry("peer", "far", 2).record };
+    for (is_confirmed, is_restarted) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut receiver = Receiver::new([create_upserts(0, 0..1)]);
+        let Fixture { env, replicas, .. } = &mut receiver.fixture;
+        replicas.mark_dead(env, receiver.index, Liveness::Dead);
+        replicas.mark_alive(env, receiver.index, START);
+        if is_confirmed {
+            receiver.accept_answer(1);
+        }
+        let Fixture { env, replicas, .. } = &mut receiver.fixture;
+        replicas.save_state(env, true, |_| (create_address(2), None));
+        let Receiver { mut fixture, index } = if is_restarted { receiver.restart() } else { receiver };
+        fixture.replicas.mark_alive(&mut fixture.env, index, START);
+        fixture.replicas.observe_record(&mut fixture.env, index, &record);
+        assert_eq!(fixture.replicas[index].visibility.may_lack_rows, is_confirmed, "is_restarted: {is_restarted}");
     }
 }
 

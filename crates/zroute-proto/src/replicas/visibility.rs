@@ -117,10 +117,12 @@ impl OwnerState {
 
     pub(super) fn set_record_boot_id(&mut self, boot_id: Option<u64>) {
         self.has_held_record_boot = self.replica.epoch.start != 0 && boot_id == Some(self.replica.epoch.boot_id);
-        let previous = std::mem::replace(&mut self.record_boot_id, boot_id);
-        if previous != boot_id {
-            self.has_seen_boot_end = previous.is_some() && !self.may_be_alive() && self.predates_reboot();
-        }
+        self.record_boot_id = boot_id;
+    }
+
+    /// Returns whether [`Self::death_epoch`] is the replica's epoch.
+    pub(super) fn has_seen_boot_end(&self) -> bool {
+        self.death_epoch == Some(self.replica.epoch.start)
     }
 
     /// Returns whether the host has certainly rebooted. A running process supersedes an earlier one's record long before
@@ -128,7 +130,7 @@ impl OwnerState {
     fn has_verified_reboot(&self) -> bool {
         self.predates_reboot()
             && !self.has_held_record_boot
-            && (self.has_seen_boot_end || self.readiness == Readiness::Overdue)
+            && (self.has_seen_boot_end() || self.readiness == Readiness::Overdue)
     }
 
     /// Returns whether none of the rows may be routed, not even as last known.

@@ -86,6 +86,7 @@ pub(super) fn migrate_owner(table: &mut Writer, index: OwnerIndex) -> Result<(),
         is_unmute_pending: false,
         is_start_overdue: false,
         write_time_bound: None,
+        has_seen_boot_end: false,
     };
     table.set_owner_state(index, &encode_padded_state(&owner, PADDED_STATE_BYTES))
 }

@@ -79,6 +79,8 @@ struct SavedOwner {
     is_start_overdue: bool,
     /// [`OwnerState::write_time_bound`], on the host's clock. The padding of a state without this field decodes as `None`.
     write_time_bound: Option<WriteTimeBound>,
+    /// See [`OwnerState::has_seen_boot_end`]. The padding of a state without this field decodes as `false`.
+    has_seen_boot_end: bool,
 }
 
 fn encode_state(state: &impl Serialize) -> Vec<u8> {
@@ -112,6 +114,7 @@ fn save_owner(table: &mut Writer, saved: &SavedState, member: &OwnerState, addre
         is_start_overdue,
         write_time_bound: (member.write_time_bound)
             .map(|bound| bound.convert_clock(saved.start_time, saved.host_start_time)),
+        has_seen_boot_end: member.has_seen_boot_end(),
     };
     let encoded = if member.is_purged { Vec::new() } else { encode_padded_state(&state, PADDED_STATE_BYTES) };
     if encoded != table.get_owner_state(index) {

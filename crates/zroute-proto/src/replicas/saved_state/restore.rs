@@ -258,6 +258,7 @@ impl ReplicaStore {
         (member.ahead_of_epoch, member.lost_state) = (state.ahead_of_epoch, saved.lost_state);
         (member.is_established, member.drain) = (record.is_established, record.drain);
         (member.undrain_end, member.is_unmute_pending) = (state.undrain_end, state.is_unmute_pending);
+        member.death_epoch = state.has_seen_boot_end.then_some(member.replica.epoch.start);
         member.readiness = if state.is_start_overdue { Readiness::Overdue } else { Readiness::Ready };
         let super::SavedState { host_start_time, start_time, .. } = self.saved_state;
         member.restore_write_time_bound(
