@@ -15,7 +15,7 @@ other, which a process that ended before its start cannot cause. The field repla
 **Cost.** One byte in each link record, or up to 11 after a conflict.
 
 A model that tested the fix found that several namesakes take longer to exit, probably because a third process overwrites the field on either side. Eight copies took 7.8 to 16.5 s,
-and 1.9 to 11.2 s with the fix reverted, in six runs each on a loaded machine. The revert was left out, since a simulator test [failed](k471-seed-maps-end-name-check.md).
+and 1.9 to 11.2 s with the fix reverted, in six runs each on a loaded machine. The fix stays, since K293 needs no second host.
 `several_namesakes_keep_original_unrouted.py` is an open case of K11.
 
 **Tests.** `only_a_process_that_has_superseded_this_one_fences_it`. The seed passes with this fix alone.
