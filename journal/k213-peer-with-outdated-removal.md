@@ -14,4 +14,4 @@ quorum delivers it before the first epoch. The owner also tests a holder's copy 
 
 **Cost.** A field in the holder's answer.
 
-**What remains.** From the code: a name that has recovered a lagging peer's copy before any answer has the removal returns with those rows, as from its own disk. That was [K360](k360-removed-rows-from-nearer-peer.md).
+**What remains.** From the code: a name that has recovered a lagging peer's copy before any answer has the removal returns with those rows, as from its own disk. That is [K360](k360-removed-rows-from-nearer-peer.md).

@@ -6,15 +6,12 @@
 
 **Cause.** The start recovered the first holder's copy before a farther holder's answer brought the removal. It then took those versions for its disk's, and revoked the removal.
 
-**Fix.** A start that began without versions drops what it has recovered, if a removal that covers all of it arrives before the first epoch. A reply that arrives after the
-removal adds no purged row either, although its request was earlier.
+**Failed attempt, reverted.** A start that began without versions dropped what it had recovered, if a removal that covered all of it arrived before the first epoch.
+A model then showed a lost write: the removal can be outdated, since the server may have returned. The recovered rows had revoked such a removal. Without them the start recorded
+its `removal_end`, and a later recovery deleted the rows on their holders, as in [K490](k490-outdated-removal-deletes-rows.md).
 
 Delaying the recovery until a quorum has answered was rejected by reasoning: it would slow every start after a disk loss, and the only holder may fail meanwhile.
 
-**Cost.** None in a start without a removal.
+**Open.** A start cannot tell a current removal from an outdated one, and a lost write is worse than a returned row. The rows are unroutable if the removal has purged a later change.
 
-**What remains.** From the code: the recovered rows count as the disk's if the start began with a backup, or if the agent restarts with its table before the removal arrives.
-They are unroutable if the removal has purged a later change.
-
-**Tests.** `tests/faults/removed_rows_return_from_nearer_lagging_peer.py`, which failed without the fix, also with `--stop`, and
-`name_that_joins_through_a_peer_without_the_removal_keeps_no_removed_row` in the simulator.
+**Tests.** `tests/faults/removed_rows_return_from_nearer_lagging_peer.py` is expected to fail, also with `--stop`. `outdated_removal_deletes_recovered_rows.py` failed with the attempt.

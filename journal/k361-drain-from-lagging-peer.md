@@ -13,7 +13,8 @@
 
 Reverting when the removal arrives was rejected by reasoning: a lagging peer may send a removal that the server has since revoked.
 
-**What remains.** From the code: the mutes stay if the removal arrives after the first epoch, if the clocks do not put them over 1 s before it, or if the start
+**What remains.** Since the fix of [K360](k360-removed-rows-from-nearer-peer.md) is reverted, a start that has recovered a lagging peer's copy revokes the removal, and keeps the mutes.
+From the code: they also stay if the removal arrives after the first epoch, if the clocks do not put them over 1 s before it, or if the start
 stores them with a client's mute and then restarts.
 
-**Test.** `tests/faults/replacement_inherits_drain_from_lagging_peer.py`, which failed without the fix of the mutes, and with `--no-mute` without that of the drain.
+**Test.** `tests/faults/replacement_inherits_drain_from_lagging_peer.py` is expected to fail. With `--no-mute` it holds, and failed without the fix of the drain.

@@ -141,13 +141,6 @@ impl ReplicaStore {
         bounds.removal_end = bounds.removal_end.max(version_end);
     }
 
-    /// Drops all rows and versions of a start, which then has `epoch`.
-    pub(crate) fn clear_own_rows(&mut self, env: &mut Environment, epoch: Epoch) {
-        self.members[env.own_index].replica.clear(&mut self.store);
-        self.commit_rows(env, env.own_index);
-        self.set_own_epoch(env, epoch);
-    }
-
     /// Sets [`Replica::first_unlogged_version`].
     pub(crate) fn set_first_unlogged_version(&mut self, env: &Environment, version: Option<u64>) {
         self.members[env.own_index].replica.first_unlogged_version = version.unwrap_or(VERSION_LIMIT);

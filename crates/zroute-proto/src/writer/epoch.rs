@@ -75,8 +75,6 @@ pub(super) struct EpochState {
     pub active_removal: Option<Removal>,
     /// The removal that has purged the highest versions, until the next epoch has unrouted the rows that it outdates.
     pending_removal: Option<Removal>,
-    /// The epoch before the first recovery, if the start had no version until then.
-    epoch_without_versions: Option<Epoch>,
     /// The drain state before this process first adopted one from a peer.
     disk_drain: Option<DrainState>,
     /// A snapshot to recover before the next epoch.
@@ -227,7 +225,12 @@ impl LocalWriter {
         if !self.observe_coverage(cx, held) {
             return;
         }
-        self.exclude_removed_rows(cx, held);
+        // A copy that it does not cover shows that the name outlived its removal, so that its rows are still valid.
+        if let Some(removal) = self.epochs.active_removal.as_ref()
+            && held.get_end() <= removal.coverage_end
+        {
+            cx.replicas.record_own_removal(cx.env, removal.version_end);
+        }
         if let Some(version) = self.find_outranked_version(cx, held) {
             self.request_restatement(cx, version);
             if cx.state.get_phase() != Phase::Joining {
@@ -259,16 +262,6 @@ impl LocalWriter {
             let transfer = &mut self.recovery.transfer;
             let request = if is_repetition { transfer.repeat_request() } else { transfer.request_page(cx.env.now) };
             self.send_recovery_query(peer, PageRequest { retry_offset_ms, ..request }, seen);
-        }
-    }
-
-    /// Keeps every recovery from adding the rows that the active removal has purged, if that covers the copy `held`.
-    fn exclude_removed_rows(&self, cx: &mut Context<'_>, held: &Coverage) {
-        // A copy that it does not cover shows that the name outlived its removal, so that its rows are still valid.
-        if let Some(removal) = &self.epochs.active_removal
-            && held.get_end() <= removal.coverage_end
-        {
-            cx.replicas.record_own_removal(cx.env, removal.version_end);
         }
     }
 
@@ -331,12 +324,6 @@ impl LocalWriter {
             }
         }
         if cx.state.get_phase() == Phase::Joining {
-            let replica = &cx.replicas[cx.env.own_index].replica;
-            if replica.versions.is_empty() {
-                self.epochs.epoch_without_versions.get_or_insert(replica.epoch);
-            }
-            // The removal may have arrived after the request.
-            self.exclude_removed_rows(cx, &snapshot.get_coverage());
             self.recover_rows(cx, &snapshot);
             self.writer_events.push_back(WriterEvent::RecoveryAnswered);
             cx.env.timers.schedule(Timer::Startup, cx.env.now);
@@ -400,16 +387,6 @@ impl LocalWriter {
         }
         if is_new && removal.state != RemovalState::Replaced {
             epochs.active_removal = removal.is_active().then(|| removal.clone());
-        }
-        if is_new
-            && removal.state != RemovalState::Revoked
-            && own.get_end() <= removal.coverage_end
-            && let Some(epoch) = epochs.epoch_without_versions.take()
-        {
-            // All versions here are from peers that had missed the removal, so they must not revoke it.
-            self.discard_recovery_pages(cx);
-            cx.replicas.clear_own_rows(cx.env, epoch);
-            self.tombstone_floor = Default::default();
         }
         if removal.is_active() {
             unroute_outdated_rows(cx, removal, boot_id);

@@ -374,24 +374,6 @@ fn name_that_joins_through_a_peer_without_the_removal_undoes_no_stop() -> TestRe
 }
 
 #[test]
-fn name_that_joins_through_a_peer_without_the_removal_keeps_no_removed_row() -> TestResult {
-    for heal_delay_s in [0.0, 0.2, 1.5, 12.0] {
-        run_scenario(THREE_REGIONS, |simulation| {
-            simulation.isolate_hosts(0, &[HOLDER])?;
-            kill_and_remove(simulation, &[OWNER])?;
-            join_through_lagging_peer(simulation, HOLDER, heal_delay_s)?;
-            simulation.run_for(seconds(30.0))?;
-            assert_keys_everywhere(simulation, &[]);
-            simulation.start_instance(OWNER, 2)?;
-            simulation.run_for(seconds(2.0))?;
-            assert!(simulation.is_routed_everywhere(OWNER, &[2]));
-            Ok(())
-        })?;
-    }
-    Ok(())
-}
-
-#[test]
 fn name_that_joins_through_a_peer_with_an_outdated_removal_recovers_its_rows() -> TestResult {
     for heal_delay_s in [0.0, 1.5, 12.0] {
         run_scenario(THREE_REGIONS, |simulation| {
