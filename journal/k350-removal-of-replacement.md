@@ -6,9 +6,16 @@
 
 **Cause.** A removal kept only the end of the purged versions. The original lacked the last, and could not tell the replacement's unrelated write from a stop of one of its own rows.
 
-**Fix.** A removal describes what it has purged, in `PurgedChanges`: the hashes of the ids that the copy's last boot has changed, and the end of the versions before those.
-A process of another boot that lacks only those changes puts the rows with these ids in doubt, and keeps its other routes. A backup of the same boot is outdated as a whole, as before.
-The original also opens an epoch above the removal, or a repetition of it would cover its later writes.
+**Failed attempt, reverted.** A removal listed the hashes of up to 64 ids that the copy's last boot had changed, and the end of the versions before those.
+A process of another boot that lacked only those changes put the rows with these ids in doubt, and kept its other routes. A model then showed that the list can miss a stop:
+
+| Script in `tests/faults` | Why it failed with the attempt |
+| --- | --- |
+| `removal_after_handover_routes_deleted_instance.py` | After a handover the earlier versions are a union of two histories. The replacement had the last of them, and lacked a lower delete |
+| `removals_on_both_sides_of_cut_undo_stop.py` | The merge keeps the greater removal, whose list then vouched for the ids that the other had purged |
+| `second_removal_unroutes_server_with_current_disk.py` | A later removal kept the replacement's end without its ids, and unrouted the rows after all. The script now writes the row again after the heal |
+
+An undone stop is worse than a lost route, so the list is gone. The original still opens an epoch above the removal, or a repetition of it would cover its later writes.
 
 | Rejected, by reasoning | Why |
 | --- | --- |
@@ -16,10 +23,6 @@ The original also opens an epoch above the removal, or a repetition of it would 
 | List only stops and deletes | A copy has no trace of a stop that was followed by a start at another address |
 | A Bloom filter of all ids | Unrelated rows would lose their routes by chance |
 
-**Cost.** Up to 330 bytes in a removal, on the wire, and about twice that in `members.json`. One more pass over the owner's rows on the removing agent.
+**Open.** A fix needs the purged ids of every history, merged as a union, in a value that is in every link map and on every disk.
 
-**What remains.** A removal is in every link map and on every disk, so its list is bounded. All rows of the original are still unrouted if the replacement has changed over 64 ids or
-replaced all rows, if the removing agent has forgotten the id of a delete, or if a peer purges an incomplete copy of the replacement's changes. They are also unrouted by a later removal of the original itself.
-
-**Tests.** `tests/faults/removal_of_replacement_unroutes_live_original.py`, which failed without the fix, and the simulator's `removal_of_a_replacement_*`.
-Of those, `removal_of_a_replacement_with_many_rows_keeps_the_routes_that_it_did_not_change` is expected to fail.
+**Tests.** `tests/faults/removal_of_replacement_unroutes_live_original.py` and the simulator's `removal_of_a_replacement_keeps_the_routes_that_it_did_not_change` are expected to fail.

@@ -6,7 +6,7 @@
 
 **Cause.** The owner checked only the last purged version, which the second removal raised and the backup then recovered.
 
-**Fix.** A removal [describes what it has purged](k350-removal-of-replacement.md). It keeps the end of each purged copy that a later one does not include.
+**Fix.** A removal keeps the end of each purged copy that a later one does not include.
 The owner unroutes its rows below the highest end that it lacks, so the rows of the second history stay routed.
 
 **Cost.** Up to 8 ends of 8 bytes in a removal. A peer that purges a copy with another end floods the removal once more.

@@ -28,7 +28,7 @@ pub use self::part::Part;
 use crate::data::compression::{append_block, read_block};
 use crate::data::label::NodeId;
 use crate::data::page::{Page, PageRequest};
-pub use crate::data::purged_changes::{BootChanges, PurgedChanges};
+pub use crate::data::purged_changes::PurgedChanges;
 pub use crate::data::removal::{Removal, RemovalState};
 use crate::data::snapshot::{Epoch, Snapshot};
 use crate::data::version_set::{Coverage, VersionSet};

@@ -10,7 +10,6 @@ use super::change::{Change, ChangeIter, Content};
 use super::delete_bounds::DeleteBounds;
 use super::health::{CheckFailure, Health};
 use super::history::History;
-use super::purged_changes::BootChanges;
 use super::replica::Replica;
 use super::snapshot::{Epoch, Snapshot};
 use super::stamp::{Stamp, is_later_write};
@@ -331,20 +330,6 @@ impl Replica {
         for ((_, replaced), change) in kept_winners {
             *replaced = self.find_write(store, change.id);
         }
-    }
-
-    /// Puts in doubt the running rows written below `version_end` whose ids another host has changed in `purged`.
-    pub(crate) fn collect_rows_in_doubt(&self, store: &Store, purged: &BootChanges, version_end: u64) -> Winners {
-        let mut winners = Winners::default();
-        let is_routable = |version| version >= self.epoch.min_routable_version;
-        for row in store.get_table(self.index).iter_rows_by_version(self.index, is_routable) {
-            let (write, change) = (Stamp::from_row(&row), Change::from(row));
-            let is_running = row.state == State::Running && !is_in_doubt(&change);
-            if is_running && write.version < version_end && purged.contains_id(row.id) {
-                winners.push_in_doubt(&change, row.version, Some(write));
-            }
-        }
-        winners
     }
 
     /// Returns the running rows of `boot` that its minimum routable version would unroute.

@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::purged_changes::{BootChanges, PurgedChanges, lacks_last_version};
+use super::purged_changes::{PurgedChanges, lacks_last_version};
 use super::stamp::CLOCK_TOLERANCE_MS;
 use super::version_set::{Coverage, VersionSet, deserialize_version_end};
 use crate::encoding::encode_into;
@@ -87,14 +87,14 @@ impl Removal {
         Self { drain: self.drain.max(drain), ..self }
     }
 
-    /// Returns this removal, extended so that it covers `copy`. `summarize_copy` describes the changes of `copy`.
-    pub(crate) fn extend_to(mut self, copy: &Coverage, summarize_copy: impl FnOnce() -> PurgedChanges) -> Self {
+    /// Returns this removal, extended so that it covers `copy`.
+    pub(crate) fn extend_to(mut self, copy: &Coverage) -> Self {
         self.coverage_end = self.coverage_end.max(copy.get_end());
         let copy_end = copy.versions.get_end();
         if copy_end < self.version_end {
             self.purged.add_earlier_end(copy_end);
         } else if copy_end > self.version_end {
-            let previous = std::mem::replace(&mut *self.purged, summarize_copy());
+            let previous = std::mem::take(&mut *self.purged);
             let previous_ends = previous.earlier_ends.into_iter().chain([self.version_end]);
             previous_ends
                 .filter(|end| lacks_last_version(&copy.versions, *end))
@@ -104,16 +104,9 @@ impl Removal {
         self
     }
 
-    /// Returns the purged changes of a boot other than `boot_id`, if `versions` lacks them and their ids are known.
-    pub(crate) fn find_foreign_changes(&self, versions: &VersionSet, boot_id: u64) -> Option<&BootChanges> {
-        let changes = self.purged.last_boot.as_ref();
-        changes.filter(|changes| changes.boot_id != boot_id && lacks_last_version(versions, self.version_end))
-    }
-
-    /// Returns the end of the other purged changes that `versions` lacks, or 0. They may have stopped any earlier row.
-    pub(crate) fn find_outdated_end(&self, versions: &VersionSet, boot_id: u64) -> u64 {
-        let last_end = self.find_foreign_changes(versions, boot_id).is_none().then_some(self.version_end);
-        let ends = self.purged.earlier_ends.iter().map(|end| self.version_end.min(*end)).chain(last_end);
+    /// Returns the end of the purged changes that `versions` lacks, or 0. They may have stopped any earlier row.
+    pub(crate) fn find_outdated_end(&self, versions: &VersionSet) -> u64 {
+        let ends = self.purged.earlier_ends.iter().map(|end| self.version_end.min(*end)).chain([self.version_end]);
         ends.filter(|end| lacks_last_version(versions, *end)).max().unwrap_or(0)
     }
 }

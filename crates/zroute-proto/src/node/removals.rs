@@ -14,7 +14,7 @@ impl Node {
         let held = self.replicas[index].get_recoverable_coverage();
         let issued_at_us = self.env.get_unix_time_us();
         let removal = Removal { issued_at_us, ..Removal::create_next(self.topology[index].removal.clone()) }
-            .extend_to(&held, || self.replicas.summarize_changes(index))
+            .extend_to(&held)
             .extend_to_drain(self.replicas[index].drain);
         self.topology.merge_removal(&mut self.env, index, Some(removal));
         self.flood_entry(index);
@@ -36,7 +36,7 @@ impl Node {
         let drain = if is_replaced { removal.drain } else { self.replicas[index].drain };
         let is_covered = held.get_end() <= removal.coverage_end && drain <= removal.drain;
         let revised = match is_covered {
-            true => removal.extend_to(&held, || self.replicas.summarize_changes(index)),
+            true => removal.extend_to(&held),
             // No fetch delivers `drain`, so a repeated removal inherits it from the revoked one.
             false => Removal { state: removal.state.max(RemovalState::Revoked), ..removal }.extend_to_drain(drain),
         };

@@ -10,7 +10,7 @@ use crate::environment::Environment;
 use crate::event::Event;
 use crate::state::Liveness;
 use crate::timers::{NEVER, Time, Timer};
-use crate::wire::{DrainState, LinkRecord, OwnerHead, PurgedChanges};
+use crate::wire::{DrainState, LinkRecord, OwnerHead};
 
 /// Returns the boot ID of `record`, unless a peer has derived the record from its table.
 fn get_issued_boot_id(record: &LinkRecord) -> Option<u64> {
@@ -221,15 +221,6 @@ impl ReplicaStore {
             self.discard_unfinished_merge(env, index);
         }
         self.save_lost_state(env, index);
-    }
-
-    /// Describes the changes that a purge of the owner drops. It lists no ids if this node has changes outside the replica.
-    pub(crate) fn summarize_changes(&self, index: OwnerIndex) -> PurgedChanges {
-        let member = &self.members[index];
-        if member.is_partly_applied() || member.is_deferred() || member.is_recovery_pending() {
-            return PurgedChanges::default();
-        }
-        member.replica.summarize_last_boot(&self.store)
     }
 
     pub(crate) fn purge_rows(&mut self, env: &mut Environment, index: OwnerIndex) {

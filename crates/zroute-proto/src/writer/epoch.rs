@@ -107,15 +107,15 @@ impl EpochState {
     }
 }
 
-/// Returns the end of the purged changes of unknown ids that this node lacks, if it may route rows below that end.
-fn find_outdated_end(cx: &Context<'_>, removal: &Removal, boot_id: u64) -> Option<u64> {
+/// Returns the end of the purged changes that this node lacks, if it may route rows below that end.
+fn find_outdated_end(cx: &Context<'_>, removal: &Removal) -> Option<u64> {
     let replica = &cx.replicas[cx.env.own_index].replica;
-    let end = removal.find_outdated_end(&replica.versions, boot_id);
+    let end = removal.find_outdated_end(&replica.versions);
     (replica.epoch.min_routable_version < end && !replica.versions.is_empty()).then_some(end)
 }
 
-fn unroute_outdated_rows(cx: &mut Context<'_>, removal: &Removal, boot_id: u64) {
-    if let Some(min_routable_version) = find_outdated_end(cx, removal, boot_id) {
+fn unroute_outdated_rows(cx: &mut Context<'_>, removal: &Removal) {
+    if let Some(min_routable_version) = find_outdated_end(cx, removal) {
         let replica = &cx.replicas[cx.env.own_index].replica;
         cx.replicas.set_own_epoch(cx.env, Epoch { min_routable_version, ..replica.epoch });
         cx.replicas.commit_rows(cx.env, cx.env.own_index);
@@ -369,11 +369,9 @@ impl LocalWriter {
             return;
         }
         let is_joining = cx.state.get_phase() == Phase::Joining;
-        let (own, boot_id) = (self.get_committed_coverage(cx), self.epochs.boot_id);
+        let own = self.get_committed_coverage(cx);
         // Below `coverage_end`, a repetition of the removal would cover the writes that follow it.
-        let needs_epoch = own.get_end() < removal.coverage_end
-            || find_outdated_end(cx, removal, boot_id).is_some()
-            || removal.find_foreign_changes(&own.versions, boot_id).is_some();
+        let needs_epoch = own.get_end() < removal.coverage_end || find_outdated_end(cx, removal).is_some();
         if !(is_joining || (is_new && needs_epoch)) {
             return;
         }
@@ -389,22 +387,8 @@ impl LocalWriter {
             epochs.active_removal = removal.is_active().then(|| removal.clone());
         }
         if removal.is_active() {
-            unroute_outdated_rows(cx, removal, boot_id);
+            unroute_outdated_rows(cx, removal);
             self.supersede_removed_drain(cx, removal.drain, is_new);
-        }
-    }
-
-    /// Unroutes the rows that the purged changes of the pending removal may have stopped. An epoch must open next.
-    fn apply_pending_removal(&mut self, cx: &mut Context<'_>) {
-        let Some(removal) = self.epochs.pending_removal.take() else { return };
-        let boot_id = self.epochs.boot_id;
-        self.discard_recovery_pages(cx);
-        unroute_outdated_rows(cx, &removal, boot_id);
-        let replica = &cx.replicas[cx.env.own_index].replica;
-        if let Some(purged) = removal.find_foreign_changes(&replica.versions, boot_id) {
-            let boot = CurrentBoot::new(boot_id, [(replica.epoch, &replica.versions)]);
-            let winners = replica.collect_rows_in_doubt(cx.replicas.get_store(), purged, removal.version_end);
-            self.rewrite_winners(cx, winners, &boot);
         }
     }
 
@@ -573,8 +557,10 @@ impl LocalWriter {
     pub(crate) fn open_epoch(&mut self, cx: &mut Context<'_>) {
         let removal_end = self.epochs.active_removal.as_ref().map_or(0, |removal| removal.version_end);
         cx.replicas.record_own_removal(cx.env, removal_end);
+        if let Some(removal) = self.epochs.pending_removal.take() {
+            unroute_outdated_rows(cx, &removal);
+        }
         self.announce_bulk(cx);
-        self.apply_pending_removal(cx);
         let epoch = self.prepare_epoch(cx);
         let (start, epochs) = (epoch.start, &mut self.epochs);
         cx.replicas.open_own_epoch(cx.env, epoch);

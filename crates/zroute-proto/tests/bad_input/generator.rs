@@ -208,10 +208,6 @@ impl<'a> Generator<'a> {
             issued_at_us: self.draw_number(),
             purged: Box::new(zroute_proto::wire::PurgedChanges {
                 earlier_ends: vec![self.draw_number().clamp(1, VERSION_LIMIT)],
-                last_boot: self.draw::<bool>().then(|| zroute_proto::wire::BootChanges {
-                    boot_id: self.draw_number(),
-                    id_hashes: vec![self.draw_number() as u32],
-                }),
             }),
             drain: DrainState { sequence: self.draw_number(), is_drained: self.draw() },
         })
