@@ -77,6 +77,8 @@ pub(super) struct EpochState {
     pending_removal: Option<Removal>,
     /// The drain state before this process first adopted one from a peer.
     disk_drain: Option<DrainState>,
+    /// The drain state that the start has issued only to supersede that of a removal.
+    superseding_drain: Option<DrainState>,
     /// A snapshot to recover before the next epoch.
     recovery_snapshot: Option<Snapshot>,
     recovery_request: Option<RecoveryRequest>,
@@ -389,6 +391,16 @@ impl LocalWriter {
         if removal.is_active() {
             unroute_outdated_rows(cx, removal);
             self.supersede_removed_drain(cx, removal.drain, is_new);
+        } else if is_new && removal.state == RemovalState::Revoked {
+            self.restore_removed_drain(cx, removal.drain);
+        }
+    }
+
+    /// Issues `removed_drain` again if the start has superseded it for a removal that the server had since revoked.
+    fn restore_removed_drain(&mut self, cx: &mut Context<'_>, removed_drain: DrainState) {
+        let current = self.log.planned_drain.max(cx.replicas[cx.env.own_index].drain);
+        if self.epochs.superseding_drain.take() == Some(current) && removed_drain < current {
+            self.recover_drain(cx, DrainState { sequence: current.sequence.saturating_add(1), ..removed_drain });
         }
     }
 
@@ -405,7 +417,9 @@ impl LocalWriter {
         // Before a new removal, the start may have adopted `removed_drain` from a peer that had missed it.
         let drain = self.epochs.disk_drain.filter(|_| is_new && current <= removed_drain).unwrap_or(current);
         if removed_drain > drain {
-            self.recover_drain(cx, DrainState { sequence: removed_drain.sequence.saturating_add(1), ..drain });
+            let superseding_drain = DrainState { sequence: removed_drain.sequence.saturating_add(1), ..drain };
+            self.epochs.superseding_drain = Some(superseding_drain);
+            self.recover_drain(cx, superseding_drain);
         }
     }
 
