@@ -11,6 +11,7 @@ use crate::data::label::NodeId;
 use crate::data::page::PageRequest;
 use crate::data::recovery::CurrentBoot;
 use crate::data::snapshot::{Epoch, Snapshot};
+use crate::data::stamp::CLOCK_TOLERANCE_MS;
 use crate::data::version_set::{Coverage, VersionSet};
 use crate::data::withdrawals::WithdrawnRows;
 use crate::limits::{SEQUENCE_LIMIT, VERSION_LIMIT};
@@ -499,6 +500,14 @@ impl LocalWriter {
         let handover_wait =
             if epochs.recovery_snapshot.as_ref().is_some_and(has_doubt) { DUPLICATE_WAIT } else { Duration::ZERO };
         let allowed_at = (epochs.duplicate_wait_end + handover_wait).max(epochs.opened_at + MIN_EPOCH_INTERVAL);
+        // The other host's clock may be slightly ahead. An epoch that jumped above its versions would lie in its future,
+        // and that host would take this history for one from before its table.
+        let clock_lag_us = epochs.min_start.checked_sub(cx.env.get_unix_time_us());
+        let allowed_at = match clock_lag_us.filter(|lag_us| epochs.is_outranked && *lag_us <= 1000 * CLOCK_TOLERANCE_MS)
+        {
+            Some(lag_us) => allowed_at.max(cx.env.now + Duration::from_micros(lag_us + 1)),
+            None => allowed_at,
+        };
         if epochs.is_epoch_requested && cx.env.now < allowed_at {
             cx.env.timers.schedule(Timer::Owner, allowed_at);
         }
