@@ -124,4 +124,10 @@ impl Simulation {
     pub fn plant_stale_table(&mut self, host: HostIndex) {
         self.evidence.views[host].is_renewal_ignored = true;
     }
+
+    /// Makes the driver of the running `host` renew its table's freshness once, regardless of `Node::is_fresh`.
+    pub fn plant_table_renewal(&mut self, host: HostIndex) {
+        let process = self.fleet.hosts[host].process.as_mut().expect("`host` must have a running process");
+        process.renewal_time = Some(self.evidence.now);
+    }
 }
