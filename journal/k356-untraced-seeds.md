@@ -1,6 +1,6 @@
 # K356: simulator seeds that had not been traced
 
-**Found by** models, in sweeps of new seeds. Another model traced each at 66efb43. None was run on real agents.
+**Found by** models, in sweeps of new seeds. Another model traced each at 66efb43, or at the commit that its row names. None was run on real agents.
 
 | Seed | Violation | Cause | Result |
 | --- | --- | --- | --- |
@@ -15,10 +15,15 @@
 | 249217718, with the same faults | P3 | The late node was a fenced process, whose handover waited for a full disk | An error of the checker, see below |
 | 240030109, 251001403 | A healthy server is masked 20 s into a start of about 90 hosts | Uplinks of 10 Mbit/s. Heartbeats are the most frequent packet from the first hosts, and the first start ends after 13 and 14 s | [K99](k99-flaps-in-large-fleets.md#a-cold-start-over-slow-uplinks), open |
 | 280017345 | P3, for one node | Both hubs of its region paused, 0.4 s apart. Its replay began at the last hello of the second | [K451](k451-replay-starts-after-the-gap.md), fixed |
+| 277000823, at 4a2b9fb | P2: a deleted row is listed again, in doubt, with older content | Behind a cut, the owner started with an empty disk, wrote the row, and deleted it first among 181. It then started from a backup of its first history. Its only peer remembered the last 64 deleted ids | K23, open, as 280000959 |
+| 272000049 | A healthy server is masked 20 s into a start of 87 hosts | Uplinks of 10 Mbit/s, before any fault. Heartbeats are the most frequent packet. The observer was ready after 11 s and the owner after 15 s, and the observer had masked it since its first table | K99, open, as 240030109 |
+| 281013650, at 4a2b9fb | A healthy server counts as dead for 0.2 s | Two hops of 2.8 s, and a purge that changed the roster of the heartbeats in flight | [K521](k521-roster-change-discards-heartbeats.md), open |
+| 281015253, at 4a2b9fb | P3, for a clone | Its paused original resumed and took over its links. The clone was not yet fenced | [K520](k520-displaced-clone-misses-stops.md), open |
 
 **The checker.** A fenced process closes its links and stops renewing its table, so its readers see an agent that has exited. The checker of P3 still expected it to
 receive changes. It now leaves that process out, and the availability checker instead fails if the process renews its table.
 `fenced_process_turns_stale_while_its_handover_waits_for_a_full_disk` failed with the old checker.
+`availability_checker_detects_a_renewal_by_a_fenced_process` plants such a renewal.
 
 **Tests.** No seed is pinned, since a change of the protocol changes a seed's history. Each cause has a scripted test, which its file names.
 Seed 249300828 still fails in `zroute-sim replay`, at 57.685 s. Its test is `running_instances_stay_routed_however_long_a_start_takes`, which shows the same

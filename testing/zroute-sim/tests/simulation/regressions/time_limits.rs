@@ -1,6 +1,6 @@
 //! Combined faults that still delay a change or unroute a healthy server. Each test is expected to fail.
 
-use zroute_sim::{Action, ClientWrite, FleetOptions, Simulation};
+use zroute_sim::{Action, ClientWrite, DiskState, FleetOptions, LinkEffect, LinkFault, Simulation, Topology};
 use zroute_table::State;
 
 use crate::support::{Scenario, assert_no_flaps, list_ranked_hosts, run_configured_scenario, run_scenario, seconds};
@@ -115,4 +115,51 @@ fn repair_of_an_invalid_transaction_takes_two_seconds_although_a_hub_dies() {
         Ok(())
     };
     run_scenario(&[("sea", 6), ("syd", 4), ("jnb", 4)], scenario).unwrap();
+}
+
+/// The original resumes and takes over all links. Peers close the clone's new ones for `SIMULTANEOUS_DIAL_WINDOW` (K520).
+#[test]
+#[should_panic(expected = "the clone has a fresh route 2 s after the stop")]
+fn clone_shows_a_stop_or_is_fenced_within_two_seconds_after_the_original_resumes() {
+    let (original, clone) = (4, 5);
+    let scenario = |simulation: &mut Simulation| {
+        simulation.form_fleet(&[0, 1, 2, 3, original])?;
+        // Without this delay, the clone's reconnection after the window of 2 s races with the limit of 2 s.
+        let delay = LinkFault::new(&[clone], &simulation.list_hosts(), LinkEffect::Delay(seconds(0.1)));
+        simulation.apply_action(Action::AddLinkFault(0, delay))?;
+        simulation.run_for(seconds(2.0))?;
+        simulation.clone_host(original, clone);
+        simulation.apply_action(Action::Start(clone, DiskState::Current))?;
+        simulation.run_for(seconds(1.4))?;
+        simulation.apply_action(Action::Pause(original))?;
+        simulation.run_for(seconds(40.0))?;
+        assert!(simulation.is_fresh(clone), "the clone has not joined during the pause");
+        simulation.apply_action(Action::Resume(original))?;
+        simulation.run_for(seconds(0.005))?;
+        simulation.stop_instance(0, 0)?;
+        simulation.run_for(seconds(2.0))
+    };
+    let simulation = &mut Simulation::new(&FleetOptions::new(0, Topology::new(&[("nrt", 6)])));
+    scenario(simulation).unwrap();
+    let is_serving = simulation.get_node(clone).is_some_and(|node| !node.is_fenced()) && simulation.is_fresh(clone);
+    let is_routed = simulation.get_routed_keys(clone, 0).contains(&0);
+    assert!(!(is_serving && is_routed), "the clone has a fresh route 2 s after the stop");
+}
+
+/// The purge changes the region's roster, so each relay discards the heartbeats that are in flight to it (K521).
+#[test]
+#[should_panic(expected = "considers n3 dead or unknown")]
+fn purge_of_a_member_changes_no_route_over_two_delayed_hops() {
+    let scenario = |simulation: &mut Simulation| {
+        let region = list_ranked_hosts(simulation, 0);
+        let (delayed_hosts, dead_host) = (&region[..3], region[3]);
+        simulation.apply_action(Action::Kill(dead_host))?;
+        simulation.run_for(seconds(25.0))?;
+        let delay = LinkFault::new(delayed_hosts, &simulation.list_hosts(), LinkEffect::Delay(seconds(2.8)));
+        simulation.apply_action(Action::AddLinkFault(0, delay))?;
+        assert!(simulation.run_for(seconds(40.0)).is_ok(), "the delay alone caused a violation");
+        simulation.apply_action(Action::RemoveMember(region[0], dead_host))?;
+        simulation.run_for(seconds(30.0))
+    };
+    run_scenario(&[("cdg", 5), ("akl", 3), ("bom", 2)], scenario).unwrap();
 }
