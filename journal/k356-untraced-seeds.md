@@ -19,6 +19,7 @@
 | 272000049 | A healthy server is masked 20 s into a start of 87 hosts | Uplinks of 10 Mbit/s, before any fault. Heartbeats are the most frequent packet. The observer was ready after 11 s and the owner after 15 s, and the observer had masked it since its first table | K99, open, as 240030109 |
 | 281013650, at 4a2b9fb | A healthy server counts as dead for 0.2 s | Two hops of 2.8 s, and a purge that changed the roster of the heartbeats in flight | [K521](k521-roster-change-discards-heartbeats.md), open |
 | 281015253, at 4a2b9fb | P3, for a clone | Its paused original resumed and took over its links. The clone was not yet fenced | [K520](k520-displaced-clone-misses-stops.md), open |
+| 282001474 | P1: a start from a backup is fresh without rows that a clone of its only peer holds | That peer started from a backup too. Unlike in K291's test, the owner had a link to the clone first. The peer's link replaced it, and the peer answered for the name | [K291](k291-namesake-holds-the-only-copy.md), open |
 
 **The checker.** A fenced process closes its links and stops renewing its table, so its readers see an agent that has exited. The checker of P3 still expected it to
 receive changes. It now leaves that process out, and the availability checker instead fails if the process renews its table.
