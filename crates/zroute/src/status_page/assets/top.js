@@ -14,7 +14,7 @@ export async function refreshTop() {
   const totalCount = top.change_count + top.late_change_count;
   /** @type {(id: string, title: string, counts: ChangeCount[]) => void} */
   const renderCounts = (id, title, counts) => {
-    const columns = [{ title }, ...["Changes", "Late", "Share"].map((title) => ({ title, className: "number" }))];
+    const columns = [{ title }, ...["Changes", "Late", "Share"].map((label) => ({ title: label, className: "number" }))];
     const rows = counts.map(({ name, change_count, late_change_count }) => [
       createButton(name, "name", name),
       formatNumber(change_count),
