@@ -17,6 +17,9 @@
 | Simulator seeds 281,000,000 to 281,019,999 | 4a2b9fb | 281011942 failed P1, 281015253 P3, and 281013650 masked a healthy server |
 | `.ci/run` | 4a2b9fb | `full_disk_fails_writes_with_the_cause_until_there_is_space` failed: its file size limit raced with the start's save of `members.json`. It now waits for that file |
 | The lab, 70 agents, seed 404, three times in turn with 26a8a18 | d195b3d | No wrong answer, flap or stale table. P4 was inconclusive on both: 5,274 to 43,575 of 5.6 million lookups were late, against 14,334 to 86,376. CPU 9.1 to 9.3%, against 7.7 to 8.0%, at under 1% steal |
+| The other parts of `.ci/run`, at a load of up to 200 | 4a2b9fb | One audit left P3 inconclusive. One case each of K112, K196 and K250 failed. The status page had a lint error, since corrected |
+| The audit, 60 agents, seed 543, all scenarios, beside other tests | a78de5d | **Failed.** P3 was violated for 189 of 187,203 cases, with up to 8 s for writes of 100,000 and 250,000 rows (K102), and heartbeats 4 times ([K530](k530-silent-watch-in-audit.md)). P4 was inconclusive once. The other checks held, with 20,635 cases of P1, 39,630 of P2, 7,436 of P6, 1,502 of own writes, 113 flaps and 8 empty answers counted as limits |
+| The audit's `largest-owner`, 60 agents, seed 543, three times in turn with 26a8a18 on an idle machine | e659991 | The write took 2.09, 2.35 and 2.55 s to 99% of watches, against 2.00, 2.15 and 1.90 s. P3 failed twice and was inconclusive once, and failed once on 26a8a18. Heartbeats held |
 
 Models that wrote none of the fixes then tried to break them, and about two thirds of their finds were regressions. The scripts are in
 `tests/faults`, listed under the bug whose fix they concern.

@@ -15,3 +15,6 @@ and that a peer's history has deleted since.
 **Cost.** One hash for each winner of a recovery, and up to two row lookups.
 
 **Tests.** `row_that_a_later_replacement_lists_wins_over_an_overwrite_in_the_other_history` and `tests/faults/replacement_across_cut_deletes_listed_row.py`.
+
+**Open.** A model that tested the fix showed that delete on real agents. 0.2.0 kept the row, and `docs/guarantees.md` promises that the later write wins. No fix beyond the above was tried.
+`earlier_delete_beats_later_replacement_across_cut.py` is expected to fail.

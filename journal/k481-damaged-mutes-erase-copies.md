@@ -11,3 +11,6 @@
 **Cost.** Deleting `muted.json` lifts no mute that a peer holds.
 
 **Test.** `damaged_mutes_erase_copies_and_backup.py` fails without the fix.
+
+**Open.** A model that tested the fix found that the damaged file is no longer replaced if no peer holds mutes, so its warning returns at every start. No fix was tried.
+`damaged_mutes_warning_survives_restarts.py` is expected to fail.

@@ -12,3 +12,6 @@ fresh empty answers then last about 0.1 s. From the code, they still last until 
 Dropping the evidence at each isolation was not tried, since it would make a small side of a cut stale again.
 
 **Test.** `outdated_record_gives_its_holder_fresh_empty_answer.py`, which is expected to fail.
+
+**Another way.** A model that tested the fix of K482 found that a saved death outlasts the owner's return if the observer has restarted, and then passes as evidence of a reboot. 66efb43 gave the same
+fresh empty answer, and the first fix of K411 did not. No fix was tried. `restart_with_saved_death_gives_fresh_empty_answer.py` is expected to fail.

@@ -39,4 +39,7 @@ with fleet:
     is_true_within(lambda: all(peer.get_route_ids("web") for peer in peers), 8)
     routes = {node.name: node.get_route_ids("web") for node in fleet.nodes}
     row_count = len(owner.get_rows("app=web") or {})
-report_result(any(routes.values()), f"fresh routes to the drained server: {routes}; its row count: {row_count}")
+report_result(
+    row_count == 0 or any(ids != [] for ids in routes.values()),
+    f"fresh routes to the drained server: {routes}; its row count: {row_count}",
+)

@@ -35,7 +35,7 @@ with Fleet(4) as fleet:
     time.sleep(8)
     listings = [{key[1]: row["routable"] for key, row in node.get_rows().items()} for node in [original, *peers]]
     report_result(
-        any("web-1" not in listing for listing in listings),
+        any(not listing.get("web-1") for listing in listings),
         f"each node's rows and whether they are routable: {listings}; verify exits with "
         f"{original.run_cli('verify').returncode}",
     )
