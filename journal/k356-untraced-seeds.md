@@ -29,3 +29,5 @@ receive changes. It now leaves that process out, and the availability checker in
 **Tests.** No seed is pinned, since a change of the protocol changes a seed's history. Each cause has a scripted test, which its file names.
 Seed 249300828 still fails in `zroute-sim replay`, at 57.685 s. Its test is `running_instances_stay_routed_however_long_a_start_takes`, which shows the same
 mask, but not the milliseconds by which the mask outlasts the start.
+
+**Not traced,** at a78de5d: 290003475 (P3), 290020327 (P2, an unrouted row) and 290024536 (a masked healthy server, 20 s into a start).
