@@ -21,8 +21,9 @@
 | The audit, 60 agents, seed 543, all scenarios, beside other tests | a78de5d | **Failed.** P3 was violated for 189 of 187,203 cases, with up to 8 s for writes of 100,000 and 250,000 rows (K102), and heartbeats 4 times ([K530](k530-silent-watch-in-audit.md)). P4 was inconclusive once. The other checks held, with 20,635 cases of P1, 39,630 of P2, 7,436 of P6, 1,502 of own writes, 113 flaps and 8 empty answers counted as limits |
 | The audit's `largest-owner`, 60 agents, seed 543, three times in turn with 26a8a18 on an idle machine | e659991 | The write took 2.09, 2.35 and 2.55 s to 99% of watches, against 2.00, 2.15 and 1.90 s. P3 failed twice and was inconclusive once, and failed once on 26a8a18. Heartbeats held |
 | 21 recorded histories of 3 to 7 agents, with 1,072 faults and 26,503 acknowledged writes, checked by a model that wrote no fix | a78de5d | 16 were clean. One showed K102, one K13, two K87, and one a lookup of 5.4 ms on a busy machine. No write stayed lost. They had no faulty peer, power loss, proxy or upgrade |
-| Simulator seeds 290,000,000 to 290,019,999 | a78de5d | 290003475 failed P3 ([K356](k356-untraced-seeds.md), which also has failures among later seeds) |
+| Simulator seeds 290,000,000 to 290,199,999, which guided no fix | a78de5d | [24 failed](k356-untraced-seeds.md#not-traced) |
 | `.ci/run`, ended after the first failure | e659991 | `largest_owner_is_watched_within_the_memory_bound` failed, and its message was lost. It then passed 11 times, with 88 to 127 MiB in its merge against a bound of 128, which is the likely cause. 66efb43 used 120 to 124 MiB. The test is unchanged, and can fail again |
+| `.ci/run`, and `cargo run --release -- dev --once`, on clean clones | e57c43a | Both passed. The first took 44 minutes beside the sweep of seeds. One open case each of K38 and K471 held |
 
 Models that wrote none of the fixes then tried to break them, and about two thirds of their finds were regressions. The scripts are in
 `tests/faults`, listed under the bug whose fix they concern.

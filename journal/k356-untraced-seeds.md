@@ -30,4 +30,17 @@ receive changes. It now leaves that process out, and the availability checker in
 Seed 249300828 still fails in `zroute-sim replay`, at 57.685 s. Its test is `running_instances_stay_routed_however_long_a_start_takes`, which shows the same
 mask, but not the milliseconds by which the mask outlasts the start.
 
-**Not traced,** at a78de5d: 290003475 (P3), 290020327 (P2, an unrouted row) and 290024536 (a masked healthy server, 20 s into a start).
+## Not traced
+
+These fail at a78de5d. A seed that passes at 66efb43 has another history there, so that shows no regression by itself.
+
+| Violation | Also fail at 66efb43 | Pass at 66efb43 |
+| --- | --- | --- |
+| P1: an owner is fresh without a row that a peer holds | 290034975, 290064630, 290114896, 290163609 |  |
+| P2: a deleted row is listed again, unrouted |  | 290020327 |
+| P3: a change takes over 2 s | 290003475, 290055130, 290058162 | 290046092, 290102615, 290138235 |
+| P5: a write is shown in part | 290184637 |  |
+| P7: a dead server is routed for about 15 s |  | 290145982 |
+| P8: a table stays stale, or digests differ | 290064478, 290084337, 290173173 | 290167671 |
+| A healthy server is masked | 290024536, 290051438, 290087779 | 290117578, 290197531 |
+| No fresh table after 20 s |  | 290130631, 290156924 |
