@@ -2,7 +2,7 @@
 //!
 //! hickory encodes the header, the question and the OPT record. The other records are written here
 //! because every owner name is at a known offset, which avoids a search and an allocation per label
-//! (see `journal/frontends.md`).
+//! (see `journal/measurements/frontends.md`).
 
 use std::net::{IpAddr, SocketAddr};
 

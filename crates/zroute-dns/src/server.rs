@@ -18,7 +18,7 @@ use crate::zone::Zone;
 
 /// For port 0: how many ephemeral TCP ports are tried before giving up on one that is also free for UDP.
 const MAX_BIND_ATTEMPTS: usize = 16;
-/// While one thread waits for a core, the other takes the queries. See `journal/lookup-stalls.md`.
+/// While one thread waits for a core, the other takes the queries. See `journal/measurements/lookup-stalls.md`.
 const UDP_THREAD_COUNT: usize = 2;
 
 /// The two sockets of one address.

@@ -94,7 +94,7 @@ impl Default for PageLimits {
     }
 }
 
-/// Trade-offs between propagation time, CPU and bandwidth. `journal/flooding.md` has the measurements.
+/// Trade-offs between propagation time, CPU and bandwidth. `journal/design/flooding.md` has the measurements.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Tuning {
@@ -172,11 +172,11 @@ pub enum FloodingTopology {
     Tree,
     /// Every link in a region carries every change, batched at each hop. A failed neighbor then causes no failover of
     /// 60 ms. It is off because it takes 2.3 times the CPU and is no faster. Turn it on in regions of a few nodes whose
-    /// servers stall often. See `journal/flooding.md`.
+    /// servers stall often. See `journal/design/flooding.md`.
     Regional,
     /// As `Regional`, over links to random members of any region. At 140 nodes it is 4 ms faster than `Tree`. It is off
     /// because it takes 4 times the CPU and 150 times the cross-region bytes. Turn it on only for comparison. See
-    /// `journal/flooding.md`.
+    /// `journal/design/flooding.md`.
     Uniform,
 }
 
@@ -188,7 +188,7 @@ pub enum FlushPolicy {
     #[default]
     Adaptive,
     /// One interval after the batch's first item. It saves 6% of the CPU at 50 changes/s and none at 2,000. It is off
-    /// because it adds 6 to 8 ms. Turn it on where packets cost more than time. See `journal/flooding.md`.
+    /// because it adds 6 to 8 ms. Turn it on where packets cost more than time. See `journal/design/flooding.md`.
     Fixed,
 }
 
@@ -200,11 +200,11 @@ pub enum Redundancy {
     #[default]
     Adaptive,
     /// Never. At 5% loss it saves 43% of the cross-region bytes. It is off because the p99 is then 300 ms instead of
-    /// 155 ms. Turn it on if loss comes from a full link. See `journal/flooding.md`.
+    /// 155 ms. Turn it on if loss comes from a full link. See `journal/design/flooding.md`.
     Never,
     /// Always. At 1% loss it lowers the maximum propagation time from about 560 ms to 220 ms. It is off because it
     /// doubles the cross-region bytes and leaves the p99 unchanged. Turn it on for links with frequent short loss. See
-    /// `journal/flooding.md`.
+    /// `journal/design/flooding.md`.
     Always,
 }
 

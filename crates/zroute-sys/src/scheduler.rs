@@ -10,7 +10,7 @@ const NICE_DECREMENT: i32 = 5;
 
 /// Lets the calling thread preempt others when it wakes up, instead of waiting milliseconds for the end of their time
 /// slice, and lowers its nice value. Linux before 6.12 ignores the first, and refuses the second without `RLIMIT_NICE` or
-/// `CAP_SYS_NICE`. See `journal/lookup-stalls.md`.
+/// `CAP_SYS_NICE`. See `journal/measurements/lookup-stalls.md`.
 pub fn prioritize_thread() {
     let Ok(attributes) = get_attributes() else { return };
     for sched_nice in [attributes.sched_nice, attributes.sched_nice - NICE_DECREMENT] {

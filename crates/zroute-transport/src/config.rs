@@ -35,11 +35,11 @@ pub enum LiveTransport {
     #[default]
     Noise,
     /// QUIC DATAGRAM frames. The port then carries only standard QUIC, and propagation is as fast. It is off because it
-    /// takes 2.5 times the CPU. Turn it on if a middlebox drops other packets. See `journal/transport.md`.
+    /// takes 2.5 times the CPU. Turn it on if a middlebox drops other packets. See `journal/design/transport.md`.
     QuicDatagram,
     /// A QUIC stream. It saves 30% of the cross-region bytes at 5% loss. It is off because a lost packet delays all
     /// later ones, which doubles the p99 at 1% loss, and it takes 2.6 times the CPU. Turn it on only for comparison.
-    /// See `journal/transport.md`.
+    /// See `journal/design/transport.md`.
     QuicStream,
 }
 

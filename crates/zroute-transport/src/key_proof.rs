@@ -1,7 +1,7 @@
 //! Proofs that a peer holds further cluster keys, so that a connection outlives the key of its handshake.
 //!
 //! A proof is the HMAC, under a cluster key, of a value exported from the connection's TLS session for the prover's side.
-//! It is therefore valid on no other connection, and cannot be reflected. See `journal/key-rotation.md`.
+//! It is therefore valid on no other connection, and cannot be reflected. See `journal/design/key-rotation.md`.
 
 use bytes::Bytes;
 use quinn_proto::{Connection, Side};

@@ -1,6 +1,6 @@
 //! A packet-level simulation of flooding through random relays with redundancy.
 //!
-//! The agent uses hubs with standby links instead. `journal/random-relays.md` compares the two, and lists what this
+//! The agent uses hubs with standby links instead. `journal/design/random-relays.md` compares the two, and lists what this
 //! model assumes.
 
 #![forbid(unsafe_code)]

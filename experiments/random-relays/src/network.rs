@@ -13,7 +13,7 @@ use crate::{MEASURED_PERIOD, MEASURED_SECONDS, Micros, Random};
 
 /// The 60 bytes of IP, UDP and transport headers that `zroute-sim` counts, and a slot and shard number.
 const PACKET_OVERHEAD_BYTES: usize = 60 + 6;
-/// CPU time to send one packet, from `journal/roofline.md`. It is the cost of a large fanout.
+/// CPU time to send one packet, from `journal/measurements/roofline.md`. It is the cost of a large fanout.
 pub(crate) const SEND_TIME: Micros = 10;
 /// A node's events within this time after a wake-up cause no other. The agent reads its socket at this interval.
 const WAKE_UP_WINDOW: Micros = 2000;

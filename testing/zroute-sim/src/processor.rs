@@ -1,6 +1,6 @@
 //! The CPU time of a host's protocol thread, and the socket buffer that fills while the thread is busy.
 //!
-//! The costs are those of real agents; `journal/overload.md` has the calibration.
+//! The costs are those of real agents; `journal/design/overload.md` has the calibration.
 
 use std::time::Duration;
 

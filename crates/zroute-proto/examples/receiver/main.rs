@@ -1,7 +1,7 @@
 //! Measures the CPU time of a receiver for each row, from the flooded bytes to the table's commit.
 //!
 //! Several receivers take turns on one thread, so each turn starts with cold caches, as on a host with many agents.
-//! The argument is their number, 8 by default. `journal/roofline.md` has the results.
+//! The argument is their number, 8 by default. `journal/measurements/roofline.md` has the results.
 
 mod workload;
 

@@ -1,7 +1,7 @@
 //! Records that are split into columns, and compressed as one zstd frame with a block for each column.
 //!
 //! In row order, zstd spends a match on each run of constant bytes between two random fields, and codes all fields with
-//! one Huffman table. A column has neither cost. See `journal/columns.md`.
+//! one Huffman table. A column has neither cost. See `journal/design/columns.md`.
 //!
 //! The frame holds the length of each [`Column`] but [`Column::WriteTimes`], and then their bytes.
 

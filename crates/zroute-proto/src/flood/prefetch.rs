@@ -1,7 +1,7 @@
 //! Overlapping the cache misses of a datagram's items.
 //!
 //! A node that has slept for one batch has little in its caches, and each item would wait for about six misses in
-//! turn. Each step here is a short loop over all items, in which they overlap. See `journal/roofline.md`.
+//! turn. Each step here is a short loop over all items, in which they overlap. See `journal/measurements/roofline.md`.
 
 use std::hint::black_box;
 

@@ -19,7 +19,7 @@ use crate::state::Priority;
 use crate::timers::{NEVER, Time, millis};
 use crate::wire::{Congestion, Datagram, LENGTH_PREFIX_BYTES, fits_pack, pack_items};
 
-/// Fewer queued bytes are sent as they are. Packing them costs more CPU time than their packets: see `journal/columns.md`.
+/// Fewer queued bytes are sent as they are. Packing them costs more CPU time than their packets: see `journal/design/columns.md`.
 const MIN_PACKED_BYTES: usize = 6 << 10;
 /// Delay of a redundant copy, so that one burst of loss is less likely to take both.
 const REDUNDANCY_DELAY: Duration = millis(6);

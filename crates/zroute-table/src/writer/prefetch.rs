@@ -1,7 +1,7 @@
 //! Overlapping the cache and TLB misses of a commit.
 //!
 //! The processor retires nothing past a TLB miss, not even past that of a prefetch. So misses overlap only if they are
-//! issued from a short loop, and each step below is such a loop over all paths. See `journal/route-table.md`.
+//! issued from a short loop, and each step below is such a loop over all paths. See `journal/design/route-table.md`.
 
 use std::ops::Range;
 

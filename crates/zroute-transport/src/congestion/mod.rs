@@ -1,7 +1,7 @@
 //! Delay-based congestion control and pacing of the reliable channels. Datagrams are exempt.
 //!
 //! A connection has two pacers, one for Bulk and one for Control and Sync, so that a small Bulk message does not lend its
-//! high initial rate to a large Sync transfer. `journal/transport.md` has the reasons and measurements.
+//! high initial rate to a large Sync transfer. `journal/design/transport.md` has the reasons and measurements.
 
 mod feedback;
 mod path;

@@ -1,7 +1,7 @@
 //! Answers a connection's requests without hyper for as long as they are plain, successful lookups.
 //!
 //! Anything else, such as another endpoint, a body, an error or a very long request, passes the connection to
-//! hyper for good, together with the unanswered bytes. `journal/frontends.md` has the gain.
+//! hyper for good, together with the unanswered bytes. `journal/measurements/frontends.md` has the gain.
 
 use std::cell::RefCell;
 use std::io;

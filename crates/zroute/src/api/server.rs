@@ -1,7 +1,7 @@
 //! Accepts API connections and serves HTTP/1.1 on them.
 //!
 //! A connection starts on the lookup runtime, and moves to the request runtime with its first request that is not a plain
-//! lookup. So no write, listing or watch runs on the threads that answer a proxy. `journal/lookup-stalls.md` has the gain.
+//! lookup. So no write, listing or watch runs on the threads that answer a proxy. `journal/measurements/lookup-stalls.md` has the gain.
 
 use std::convert::Infallible;
 use std::fs::{self, Permissions};

@@ -2,7 +2,7 @@
 //!
 //! By default glibc raises its `mmap` and trim thresholds to the largest block ever freed, up to 32 MiB, and then keeps
 //! that much in every thread's arena. Fixed thresholds prevent this. Without unsafe code they can be set only through the
-//! environment, before the process starts. See `journal/agent.md`.
+//! environment, before the process starts. See `journal/design/agent.md`.
 
 use std::env;
 use std::os::unix::process::CommandExt;

@@ -65,7 +65,7 @@ pub struct RunOptions {
     #[arg(long, value_name = "VALUE", allow_hyphen_values = true, value_parser = clap::value_parser!(i32).range(-20..20))]
     pub lookup_nice: Option<i32>,
     // Off by default because it nearly doubles the lookup threads' CPU time. It gives the control as many stalls as the
-    // lookups, so turn it on where the host has spare cores. See `journal/lookup-stalls.md`.
+    // lookups, so turn it on where the host has spare cores. See `journal/measurements/lookup-stalls.md`.
     /// Make each control section as long as its lookup
     #[arg(long)]
     pub pad_control: bool,

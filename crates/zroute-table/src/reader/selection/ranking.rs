@@ -7,7 +7,7 @@
 //! weight as its rate. The exponential distribution is memoryless, so the scores keep their joint distribution. That
 //! variate needs no row, and bounds the owner's scores from below, so most owners' rows are never read.
 //!
-//! Keys move if this order changes, so it must stay the same between releases. `journal/selection.md` has the options.
+//! Keys move if this order changes, so it must stay the same between releases. `journal/design/selection.md` has the options.
 
 use std::{cmp::Reverse, collections::BinaryHeap, ops::Range};
 

@@ -21,7 +21,7 @@ impl Heap {
     }
 
     /// Puts the words below `end` that have never been in a block on huge pages, if the file can grow to a page boundary.
-    /// That shortens the page walk of every cache miss, for readers too. See `journal/route-table.md`.
+    /// That shortens the page walk of every cache miss, for readers too. See `journal/design/route-table.md`.
     #[inline]
     pub(super) fn prepare_huge_pages(&mut self, end: usize) {
         if end > self.used_pages_end && self.memory.get_memory().get_file().is_some() {

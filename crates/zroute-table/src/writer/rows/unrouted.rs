@@ -1,7 +1,7 @@
 //! The ordered set of the rows that are stored but in no trie.
 //!
 //! Only listings read it, and every stop and start of an instance writes it. A single update of a B-tree misses the cache
-//! at each level, so updates are appended to a buffer and applied together, in order. See `journal/steady-cost.md`.
+//! at each level, so updates are appended to a buffer and applied together, in order. See `journal/measurements/steady-cost.md`.
 
 use std::{collections::BTreeSet, iter, ops::RangeInclusive};
 

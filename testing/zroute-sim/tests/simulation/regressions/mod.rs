@@ -1,4 +1,4 @@
-//! Counterexamples that random seeds found, as scripts. `journal/simulation.md` has their causes.
+//! Counterexamples that random seeds found, as scripts. `journal/design/simulation.md` has their causes.
 //!
 //! A seed's history changes with every change to the protocol, so a seed is no lasting regression test.
 

@@ -1,0 +1,24 @@
+# K304: another cluster's data directory becomes ready during a cut
+
+**Found by** the model that fixed [K300](k300-handover-from-refused-start.md). fd8db26 shows it too.
+
+**Symptom.** At the heal, that directory's deletes remove the rows of the live server with the same name. The same happens if the live server is the one that is cut off.
+
+**Cause.** Nothing in a data directory names its cluster, so peers take its history for that of a copy.
+
+**Failed attempt (fa4aff6, reverted).** A cluster was identified by the fingerprints of all keys that it had had. Each agent stored them in `key-history.json`, and sent them to
+starting peers. If the file had none of the loaded keys, the start joined only after a peer had sent one of the file's. That [kept healthy servers out](../membership/k470-key-history-keeps-servers-out.md),
+and the rows were still lost in these cases:
+
+- The running agent got the new cluster's key file before it stopped, or two hosts of the other cluster moved together and confirmed each other. Both have the same inputs as a change of the key.
+- Only 0.1.0 or 0.2.0 had used the directory. It must open, and does not differ from one of this cluster.
+- The data directory was deleted without the table.
+
+| Other option | Why not |
+| --- | --- |
+| Refuse a directory that has none of the loaded keys | A server that is down during a rotation gets only the final key |
+| A random id from the founder | A second fleet that `bootstrap` has founded by mistake must merge, and an upgraded fleet has no founder |
+| Only forbid a start alone | Peers that do not hear the live server would admit the host as its replacement |
+| Exit if a peer knows none of the keys | That peer may have lost its file, and another may not |
+
+**Tests.** `disk_of_other_cluster_deletes_rows_of_live_server.py --cut` and `moved_host_passes_cluster_check_and_deletes_rows.py`, both expected to fail.

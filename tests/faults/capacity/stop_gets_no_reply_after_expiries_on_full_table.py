@@ -1,0 +1,33 @@
+"""On a full tmpfs, expiring leases mask the owner's own rows, and a later stop gets no reply (K48).
+
+Promise: stops need no space (crates/zroute-table/README.md) and pass every limit (docs/quarantine.md).
+Trigger: another program fills the table's file system. Then 900 leases expire, and a client stops an unrelated row. No
+client adds anything. Expected: 200, and a fresh route for the remaining instance. Got: no reply, and stale answers.
+--control writes the 900 rows without leases.
+--lookup also expects that the acknowledged stop fits in the table, so that the owner's own lookup is fresh.
+"""
+
+# case: fixed K48
+# case: open K230 -- --lookup
+
+import os
+import sys
+import time
+
+from harness import Fleet, make_upsert, report_result
+from known_support import IS_CONTROL, fill_file_system
+from stress_support import mount_table_file_system, send_changes
+
+fleet = Fleet(2)
+owner = fleet.nodes[0]
+mount_table_file_system(owner, "16m")
+with fleet:
+    lease = {} if IS_CONTROL else {"ttl_seconds": 2}
+    rows = [make_upsert(f"j{index}", "job", metadata={"k": os.urandom(100).hex()}, **lease) for index in range(900)]
+    owner.commit_changes([*rows, make_upsert("web-1", "web"), make_upsert("web-2", "web")])
+    fill_file_system(owner.table_path.parent)
+    time.sleep(5)
+    status, _ = send_changes(owner, [make_upsert("web-1", "web", "stopped")], timeout_s=20)
+    route_ids = owner.get_route_ids("web")
+    is_stale = "--lookup" in sys.argv and route_ids is None
+    report_result(status != 200 or is_stale, f"the stop got {status or 'no reply in 20 s'}; fresh routes: {route_ids}")

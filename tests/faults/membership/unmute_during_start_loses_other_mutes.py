@@ -1,0 +1,53 @@
+"""An unmute during the start after a disk loss lifts all other mutes.
+
+Promise: docs/runbook.md (Lost disk): "The agent recovers up to 64 mutes from its peers".
+Trigger: a server mutes two owners and loses its disk. While its peers pause, it starts and accepts an unmute of one.
+Expected: it routes to that owner and not to the other, also after a restart of all servers.
+--late-holder instead pauses only the last peer that has the mutes, until the start has ended without it.
+"""
+
+# case: fixed K323
+# case: open K323 -- --late-holder
+
+import sys
+import time
+
+from harness import Fleet, Node, make_upsert, report_result, wait_until
+from operator_helpers import becomes_true, replace_disk, run_checked
+
+with Fleet(3) as fleet:
+    unmuted_owner, observer, muted_owner = fleet.nodes
+    for owner in (unmuted_owner, muted_owner):
+        owner.commit_changes([make_upsert(f"web-{owner.name}", "web")])
+        run_checked(observer, "mute", owner.name)
+    time.sleep(1)
+    replace_disk(observer, None)
+    muted_owner.pause()
+    if "--late-holder" in sys.argv:
+        unmuted_owner.kill()
+        unmuted_owner.start([observer])
+        observer.start([unmuted_owner])
+        wait_until(observer.is_ready, 40)
+        run_checked(observer, "unmute", unmuted_owner.name)
+    else:
+        unmuted_owner.pause()
+        observer.start()
+        wait_until(lambda: observer.run_cli("unmute", unmuted_owner.name).returncode == 0, 3)
+        assert not observer.is_ready()
+        unmuted_owner.resume()
+    muted_owner.resume()
+    fleet.wait_for_all(Node.is_ready, 40)
+    expected = [f"web-{unmuted_owner.name}"]
+    for is_restart_due in (False, True):
+        if is_restart_due:
+            for node in fleet.nodes:
+                node.kill()
+            for node in fleet.nodes:
+                node.start()
+        fleet.wait_for_all(Node.is_ready, 40)
+        becomes_true(lambda: f"web-{muted_owner.name}" in (observer.get_route_ids("web") or []), 3)
+        wait_until(lambda: observer.get_route_ids("web"), 15)
+        routes = observer.get_route_ids("web")
+        if routes != expected:
+            break
+report_result(routes != expected, f"routes {routes}, expected {expected}")
