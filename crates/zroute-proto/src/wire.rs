@@ -38,7 +38,7 @@ use crate::network::Channel;
 use crate::rejection::{InputError, contain_panic};
 
 /// Version of the wire format and of the validation rules. The transport negotiates it.
-pub const PROTOCOL_VERSION: u16 = 3;
+pub const PROTOCOL_VERSION: u16 = 4;
 /// First byte of a flooded item that is a [`Notice`].
 pub const NOTICE_KIND: u8 = 1;
 /// The byte before a live item that the receiver's region should flood as its own.

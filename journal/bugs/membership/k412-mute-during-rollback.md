@@ -1,5 +1,7 @@
 # K412: a restore lost a mute that was set during a rollback
 
+Obsolete: release 0.4.0 has no rollback.
+
 **Found by** a model that tested the fix of K322.
 
 **Symptom.** A server was backed up, rolled back, muted an owner and was upgraded. After a restore it routed to that owner, although every peer had the mute.

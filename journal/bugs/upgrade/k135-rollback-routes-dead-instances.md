@@ -1,5 +1,7 @@
 # K135: the documented rollback routed drained servers and dead instances
 
+Obsolete: release 0.4.0 has no rollback.
+
 **Found by** a model that tested the operator's procedures.
 
 **Symptom.** After the runbook's rollback, the rows of a drained server, of a rebooted host and of an expired lease were fresh routes.

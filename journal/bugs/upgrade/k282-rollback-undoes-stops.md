@@ -1,5 +1,7 @@
 # K282: the documented rollback undid acknowledged stops
 
+Obsolete: release 0.4.0 has no rollback.
+
 **Found by** a model that tested the operator's procedures.
 
 **Symptom.** An instance that was stopped during the rollback was a fresh route afterwards. A server that was down lost its drain and its rows.

@@ -1,5 +1,7 @@
 # K283: proxies failed after the documented rollback
 
+Obsolete: release 0.4.0 has no rollback.
+
 **Found by** a model that tested the operator's procedures.
 
 **Symptom.** nginx and Caddy failed every request. After a rollback to 0.1.0, a linked proxy kept routing to an instance that its agent showed as stopped.

@@ -1,5 +1,7 @@
 # K321: a server that had lost power could not follow a rollback
 
+Obsolete: release 0.4.0 has no rollback.
+
 **Found by** a model that tested the fix of [K282](k282-rollback-undoes-stops.md).
 
 **Symptom.** `downgrade-log` refused a log that ended in zeros. The agent could not rewrite it either, since no peer spoke its protocol any more.

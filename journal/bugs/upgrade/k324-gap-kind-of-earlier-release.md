@@ -1,5 +1,7 @@
 # K324: a gap from an earlier release could get a harmless kind by chance
 
+Obsolete: release 0.4.0 has no rollback.
+
 **Found by** a model, from reading the code. It was not run on real agents.
 
 **Cause.** The remainder of an epoch's start by 64 encodes the kind of the gap below it. Epochs of 0.1.0 and 0.2.0 start at any version. So 1 in 32 disk

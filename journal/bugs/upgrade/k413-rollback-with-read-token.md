@@ -1,5 +1,7 @@
 # K413: the rollback to 0.1.0 started no agent in a fleet with a read token
 
+Obsolete: release 0.4.0 has no rollback.
+
 **Found by** a model that followed the runbook.
 
 **Symptom.** After its log was converted, every agent exited with `unknown key`.

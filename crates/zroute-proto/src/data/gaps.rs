@@ -193,17 +193,6 @@ mod tests {
         }
     }
 
-    /// K324: only the log tells that an earlier release has run after this one.
-    #[test]
-    #[should_panic(expected = "the gap of a disk loss is closed")]
-    fn gap_from_a_rollback_outlasts_restarts_without_the_log_of_that_release() {
-        let versions = &mut VersionSet::default();
-        add_epochs(versions, 20, 1000, GapKind::SameTable);
-        let lost_version = add_unaligned_epoch(versions, GapKind::SameTable.get_remainder());
-        add_epochs(versions, 100, 1000, GapKind::SameTable);
-        assert!(!versions.contains(lost_version), "the gap of a disk loss is closed");
-    }
-
     #[test]
     fn unclassified_gaps_do_not_displace_the_gap_of_a_later_loss() {
         for kind in [GapKind::SameDisk, GapKind::Unknown] {

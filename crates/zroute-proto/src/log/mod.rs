@@ -5,7 +5,6 @@
 //! A frame is its payload length (8 bytes), a checksum of that length, the payload and a checksum of the payload.
 
 mod checkpoint;
-mod downgrade;
 mod reader;
 mod replay;
 
@@ -17,7 +16,6 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3Default;
 
 pub(crate) use self::checkpoint::CheckpointWriter;
-pub use self::downgrade::{DowngradedLog, EarlierFormat, downgrade_log};
 pub use self::replay::{Replay, replay, replay_source};
 use crate::data::compression::append_block;
 use crate::data::delete_bounds::DeleteBounds;

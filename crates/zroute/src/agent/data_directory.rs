@@ -21,7 +21,7 @@ use super::log_file::{archive_foreign_log, read_log_node};
 
 const STATE_FORMAT_VERSION: u32 = 1;
 const IDENTITY_FILE: &str = "identity.json";
-pub(super) const LOCK_FILE: &str = "lock";
+const LOCK_FILE: &str = "lock";
 /// Whoever can read a file can lock it, and so keep the agent from starting.
 const LOCK_FILE_MODE: u32 = 0o600;
 pub(super) const LOG_FILE: &str = "rows.log";

@@ -26,7 +26,7 @@ fn open_if_present(path: &Path) -> io::Result<Option<File>> {
 
 /// Returns `path` with an extension that consists of `label` and a hash of the file's content. For a file that is not
 /// fully readable, the hash also covers the modification time.
-pub(super) fn add_content_extension(path: &Path, label: &str) -> PathBuf {
+fn add_content_extension(path: &Path, label: &str) -> PathBuf {
     let mut hasher = Xxh3Default::new();
     if File::open(path).and_then(|mut file| io::copy(&mut file, &mut hasher)).is_err() {
         path.metadata().and_then(|metadata| metadata.modified()).ok().hash(&mut hasher);
@@ -130,7 +130,7 @@ fn copy_readable_blocks(path: &Path, copy_path: &Path) -> io::Result<()> {
 
 /// Keeps the content of `path` at `copy_path`, if possible by a hard link, which needs no free space. [`LogFile`] never
 /// modifies a file that it did not create.
-pub(super) fn retain_file(path: &Path, copy_path: &Path) -> io::Result<()> {
+fn retain_file(path: &Path, copy_path: &Path) -> io::Result<()> {
     match fs::hard_link(path, copy_path) {
         // Some file systems have no hard links, and Linux refuses one to a read-only file of another user.
         Err(error) if !matches!(error.kind(), ErrorKind::AlreadyExists | ErrorKind::NotFound) => {

@@ -7,7 +7,6 @@ mod feed;
 mod frontends;
 mod handle;
 mod known_users;
-mod log_downgrade;
 mod log_file;
 mod log_thread;
 mod maintenance;
@@ -42,7 +41,6 @@ pub(crate) use self::feed::{FeedItem, FeedReceiver, Freshness, MAX_QUEUED_CHANGE
 use self::frontends::Frontends;
 pub(crate) use self::handle::{ProtocolHandle, ProtocolStopped};
 pub(crate) use self::known_users::KnownUsers;
-pub(crate) use self::log_downgrade::downgrade_log_file;
 pub(crate) use self::metrics::{Metrics, Sample};
 pub(crate) use self::page::{OwnerView, RowFilter, RowPage, to_canonical_address};
 pub(crate) use self::page_cache::{CONTENDED_HOLD_TIMEOUT, PageBudget};

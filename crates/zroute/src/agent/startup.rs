@@ -298,7 +298,7 @@ fn create_config(settings: &Settings, transport: &Transport, directory: &DataDir
 }
 
 /// Returns the hash of the kernel's boot ID, or of `configured_boot_id`.
-pub(super) fn read_boot_id(configured_boot_id: Option<&str>) -> anyhow::Result<u64> {
+fn read_boot_id(configured_boot_id: Option<&str>) -> anyhow::Result<u64> {
     let boot_id = match configured_boot_id {
         Some(boot_id) => boot_id.to_owned(),
         None => fs::read_to_string(BOOT_ID_PATH).with_context(|| format!("cannot read {BOOT_ID_PATH}"))?,

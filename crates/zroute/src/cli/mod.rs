@@ -3,7 +3,6 @@
 mod change_file;
 mod config;
 mod diagnostics;
-mod downgrade;
 mod error;
 mod fleet;
 mod output;
@@ -91,8 +90,6 @@ pub enum Command {
     /// Work with an agent's configuration
     #[command(subcommand)]
     Config(ConfigCommand),
-    /// Convert a stopped agent's log for a rollback to an earlier release
-    DowngradeLog(downgrade::DowngradeArguments),
     /// Print a shell's completion script
     Completions {
         /// The shell
@@ -140,7 +137,6 @@ pub fn run_command<Root: CommandFactory>(command: Command) -> ExitCode {
             let json = arguments.json;
             error::report_result(config::print_settings(arguments), json)
         }
-        Command::DowngradeLog(arguments) => error::report_result(downgrade::downgrade_log(arguments), false),
         Command::Completions { shell } => error::report_result(print_completions(shell, Root::command()), false),
     }
 }

@@ -1,0 +1,5 @@
+# Test changes for the deletions and the transport fixes of 0.4.0
+
+| Test | Old | New | Reason |
+| --- | --- | --- | --- |
+| The unit tests of `log/downgrade.rs`; `gap_from_a_rollback_outlasts_restarts_without_the_log_of_that_release` (K324, an expected failure) | Conversion of a log for 0.1.0 and 0.2.0 | Deleted | The rollback is deleted |
