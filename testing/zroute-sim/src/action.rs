@@ -26,7 +26,9 @@ pub enum Action {
     SetTableFull(HostIndex, bool),
     /// Freezes the agent. Its packets wait in the socket buffer.
     Pause(HostIndex),
-    /// Ends a pause.
+    /// Like [`Self::Pause`], of the whole virtual machine: its monotonic clocks stop too.
+    Suspend(HostIndex),
+    /// Ends a pause or a suspension.
     Resume(HostIndex),
     /// Begins or ends CPU starvation, which delays each wake-up of the agent by up to 500 ms.
     SetStarved(HostIndex, bool),

@@ -115,6 +115,7 @@ impl Fleet {
     }
 
     pub(crate) fn end_process(&mut self, host: HostIndex, is_graceful: bool) {
+        self.hosts[host].resume_clocks(self.now);
         self.hosts[host].end_process();
         self.network.unbind(self.now, host, is_graceful);
     }
@@ -125,6 +126,7 @@ impl Fleet {
         if is_paused {
             self.network.pause(host)
         } else {
+            self.hosts[host].resume_clocks(self.now);
             self.network.resume(self.now, host)
         }
         self.schedule_host(host);

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::time::Duration;
 
 use crate::network::{LinkFaults, PathFaults};
@@ -105,9 +106,19 @@ pub(crate) struct HostHealth {
     pub(crate) changed_address: Option<SocketAddr>,
     /// The host is a clone that has not passed its name check, and so is no member.
     pub(crate) is_waiting_clone: bool,
+    /// The periods in which the current process has been suspended.
+    pub(crate) suspensions: Vec<Range<Time>>,
     is_restart: bool,
     /// When the process was last starved of CPU time.
     starvation_end: Time,
+}
+
+impl HostHealth {
+    /// Returns the time from `start` to `now` on the monotonic clock of the host's process.
+    pub(crate) fn measure_own_time(&self, start: Time, now: Time) -> Duration {
+        let get_overlap = |period: &Range<Time>| period.end.min(now).saturating_sub(period.start.max(start));
+        now.saturating_sub(start) - self.suspensions.iter().map(get_overlap).sum()
+    }
 }
 
 /// Each `*_end` field is the last time at which its condition held, and zero if it has not held since the fleet last
@@ -174,9 +185,11 @@ impl Health {
         health.is_restart |= state == ProcessState::Stopped;
         if state == ProcessState::Stopped && previous_state != state {
             health.stop_time = now;
+            health.suspensions.clear();
         }
         if state == ProcessState::Running {
             health.outage_end = now;
+            health.suspensions.iter_mut().for_each(|period| period.end = period.end.min(now));
             if health.long_outage_end == ONGOING {
                 (health.long_outage_end, self.topology_change_time) = (now, now);
             }

@@ -38,6 +38,8 @@ pub(crate) struct Process {
     pub(crate) is_interrupted: bool,
     /// The indexes in its owner's history of the writes that the process has received.
     pub(crate) submitted_writes: Vec<usize>,
+    /// Since when the host's monotonic clocks have been stopped.
+    suspension_start: Option<Time>,
     /// The virtual time at which the process's monotonic clock reads zero.
     clock_origin: Time,
     inputs: VecDeque<Input>,
@@ -81,6 +83,8 @@ pub(crate) struct Host {
     pub(crate) start_count: u32,
     pub(crate) boot_id: u64,
     pub(crate) clock_offset_us: i64,
+    /// The total time for which the monotonic clocks have been stopped.
+    suspended_duration: Duration,
     pub(crate) is_starved: bool,
     pub(crate) faulty_owner: Option<FaultyOwner>,
     /// The time of the earliest entry for this host in the fleet's timer queue.
@@ -108,6 +112,7 @@ impl Host {
             start_count: 0,
             boot_id: random.random(),
             clock_offset_us: random.random_range(-100_000..100_000),
+            suspended_duration: Duration::ZERO,
             is_starved: false,
             faulty_owner: None,
             timer_time: Time::MAX,
@@ -131,7 +136,7 @@ impl Host {
             replay: self.disk.files.log.as_deref().map(zroute_proto::log::replay).transpose()?,
             contacts: self.disk.files.contacts.clone(),
             unix_time_us: (UNIX_ORIGIN_US + now.as_micros() as i64 + self.clock_offset_us) as u64,
-            host_time: now,
+            host_time: now - self.suspended_duration,
             boot_id: self.boot_id,
             seed: self.random.random(),
         };
@@ -147,6 +152,7 @@ impl Host {
             remaining_store_count: None,
             is_interrupted: false,
             submitted_writes: Vec::new(),
+            suspension_start: None,
             clock_origin,
             inputs: VecDeque::new(),
             writes: Vec::new(),
@@ -156,6 +162,19 @@ impl Host {
         });
         self.set_table_full(self.is_table_full);
         Ok(())
+    }
+
+    /// Stops the monotonic clocks of a host with a process, until [`Self::resume_clocks`].
+    pub(crate) fn stop_clocks(&mut self, now: Time) {
+        self.process.iter_mut().for_each(|process| process.suspension_start = Some(now));
+    }
+
+    pub(crate) fn resume_clocks(&mut self, now: Time) {
+        let Some(process) = &mut self.process else { return };
+        let duration = process.suspension_start.take().map_or(Duration::ZERO, |start| now - start);
+        self.suspended_duration += duration;
+        process.clock_origin += duration;
+        process.deadline += duration;
     }
 
     pub(crate) fn end_process(&mut self) {

@@ -1,5 +1,6 @@
 //! P7: no fresh table routes to an owner that has been stopped, paused or without any path for 15 s. The time counts
-//! from the death itself, which is stricter than from its confirmation.
+//! from the death itself, which is stricter than from its confirmation. The observer's own suspensions do not count,
+//! since it cannot measure them.
 
 use std::time::Duration;
 
@@ -20,7 +21,7 @@ fn get_in_flight_time(evidence: &Evidence, owner: HostIndex, death_time: Time) -
 
 fn check_pair(evidence: &Evidence, observer: HostIndex, owner: HostIndex) -> CheckResult {
     let death_time = evidence.health.get_death_time(observer, owner);
-    let dead_duration = evidence.now.saturating_sub(death_time);
+    let dead_duration = evidence.health.hosts[observer].measure_own_time(death_time, evidence.now);
     if dead_duration + CHECK_INTERVAL > LIMIT
         && observer != owner
         && evidence.is_fresh(observer)

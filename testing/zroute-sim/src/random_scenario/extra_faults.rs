@@ -36,6 +36,8 @@ pub enum ExtraFaultKind {
     DuplicateName,
     /// A host whose clock has been stepped loses its disk.
     ClockStepWithDiskLoss,
+    /// A host is suspended, often while another one dies.
+    Suspension,
 }
 
 impl ExtraFaultKind {
@@ -93,6 +95,7 @@ impl RandomScenario {
                 ExtraFaultKind::DuplicateName => self.add_clone(host, peer, start),
                 ExtraFaultKind::KillInsideStep => self.add_kill_inside_step(host, peer, start),
                 ExtraFaultKind::ClockStepWithDiskLoss => self.add_clock_step_with_disk_loss(host, start),
+                ExtraFaultKind::Suspension => self.add_suspension(host, peer, start),
             }
         }
         self.add_spare_host();
@@ -136,6 +139,16 @@ impl RandomScenario {
         self.schedule.extend(writes.map(|(time, write)| (time, Action::Write(owner, write))));
         if self.random.random() {
             self.add_any_fault(&ABSENCES, observer, correction_time);
+        }
+    }
+
+    /// Suspends `host`, which may then hold outdated heartbeats and rows of `peer`.
+    fn add_suspension(&mut self, host: HostIndex, peer: HostIndex, start: Duration) {
+        let duration = self.draw_fault_duration();
+        self.add_pair(start, duration, Action::Suspend(host), Action::Resume(host));
+        if self.random.random() {
+            let fault_start = start + self.random.random_range(Duration::ZERO..duration);
+            self.add_any_fault(&[FaultKind::Death, FaultKind::Reboot, FaultKind::Partition], peer, fault_start);
         }
     }
 

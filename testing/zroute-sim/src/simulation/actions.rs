@@ -39,6 +39,12 @@ impl Simulation {
                 health.record_table_fault(now, host, is_full);
             }
             Action::Pause(host) => self.change_process_state(host, ProcessState::Running, ProcessState::Paused),
+            Action::Suspend(host) if health.hosts[host].state == ProcessState::Running => {
+                hosts[host].stop_clocks(now);
+                health.hosts[host].suspensions.push(now..Time::MAX);
+                self.change_process_state(host, ProcessState::Running, ProcessState::Paused);
+            }
+            Action::Suspend(_) => {}
             Action::Resume(host) => self.change_process_state(host, ProcessState::Paused, ProcessState::Running),
             Action::SetStarved(host, is_starved) => {
                 hosts[host].is_starved = is_starved;

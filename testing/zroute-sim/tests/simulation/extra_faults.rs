@@ -37,6 +37,18 @@ fn fixed_seeds_with_extra_faults_violate_no_promise() {
 }
 
 #[test]
+fn suspended_host_measures_no_time_unlike_a_paused_one() {
+    for (action, expected_keys) in [(Action::Pause(0), &[][..]), (Action::Suspend(0), &INITIAL_KEYS[..])] {
+        let simulation = &mut create_fleet(&[("nrt", 3)], &[]);
+        simulation.isolate_hosts(0, &[0]).unwrap();
+        apply_and_run(simulation, [action], 30.0);
+        apply_and_run(simulation, [Action::Resume(0)], 0.5);
+        let routed_keys = if simulation.is_fresh(0) { simulation.get_routed_keys(0, 1) } else { Vec::new() };
+        assert_eq!(routed_keys, expected_keys);
+    }
+}
+
+#[test]
 fn route_to_a_muted_owner_is_detected() {
     let mut simulation = create_fleet(THREE_REGIONS, &[]);
     apply_and_run(&mut simulation, [Action::SetMuted(0, 1, true)], 1.0);
