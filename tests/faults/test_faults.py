@@ -1,5 +1,7 @@
 """Runs the cases that the fault scripts declare."""
 
+import ast
+import importlib.util
 import os
 import re
 import subprocess
@@ -63,3 +65,19 @@ def test_every_open_bug_is_a_known_issue() -> None:
     pages = [REPOSITORY / "README.md", *REPOSITORY.glob("docs/known-issues*.md")]
     known_ids = {bug_id for page in pages for bug_id in re.findall(r"K\d+", page.read_text())}
     assert [case.format_id() for case in CASES if case.state != "fixed" and case.bug_id not in known_ids] == []
+
+
+def test_every_import_of_a_script_resolves() -> None:
+    """CI runs no script of tests/soak, so a change of support/ would break them unnoticed."""
+    support_sources = {path.stem: path.read_text() for path in DIRECTORY.glob("support/*.py")}
+    unresolved = []
+    for script in [*DIRECTORY.glob("*/*.py"), *REPOSITORY.glob("tests/soak/*.py")]:
+        for statement in ast.walk(ast.parse(script.read_text())):
+            if not isinstance(statement, ast.ImportFrom):
+                continue
+            if source := support_sources.get(statement.module):
+                missing = [alias.name for alias in statement.names if not re.search(rf"\b{alias.name}\b", source)]
+                unresolved += [f"{script.name}: {statement.module}.{name}" for name in missing]
+            elif not importlib.util.find_spec(statement.module.split(".")[0]):
+                unresolved.append(f"{script.name}: {statement.module}")
+    assert unresolved == []

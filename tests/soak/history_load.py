@@ -19,8 +19,11 @@ import time
 from pathlib import Path
 
 from harness import REQUEST_ERRORS, Fleet, run_nft
-from history_clients import TableReader, decode_serial, encode_serial, iterate_watch, query_dns
-from history_support import get_clock_prefix, is_true_within
+from library_client import Table
+from lifecycle import make_clock_prefix
+from network_clients import decode_serial, encode_serial, iterate_watch, query_dns
+from polling import is_true_within
+from workloads import start_thread
 
 PROCESS_FAULTS = ["kill", "term", "pause", "reboot", "kill_many", "crash_loop"]
 NETWORK_FAULTS = ["cut", "one_way", "partial", "loss", "slow"]
@@ -290,15 +293,19 @@ def run_table_readers(nodes, rng):
             if node.name in readers and readers[node.name][0] != boot_count:
                 readers.pop(node.name)[1].close()
             try:
-                readers[node.name] = readers.get(node.name) or (boot_count, TableReader(node))
+                readers[node.name] = readers.get(node.name) or (boot_count, Table(node.table_path))
             except OSError:
                 continue
             app, start = choose_app(rng), get_time()
-            status, routes = readers[node.name][1].look_up_routes(app)
+            status, routes = readers[node.name][1].list_routes(app)
             if status < 0:
                 record["notes"].append((start, "L8_lookup_error", node.name, status))
             else:
-                add_read(node, "table", app, start, status < 2, [(*route, True) for route in routes])
+                rows = [
+                    (route.node.decode(), route.id.decode(), route.version, int.from_bytes(route.address[5:8]), True)
+                    for route in routes
+                ]
+                add_read(node, "table", app, start, status < 2, rows)
 
 
 def run_watcher(node, app):
@@ -390,10 +397,10 @@ def inject_process_fault(kind, node, duration_s, rng):
             if "old" in kind:
                 shutil.copytree(rng.choice(sorted(fleet.directory.glob(f"backup-{node.name}-*"))), node.data_directory)
         if profile.startswith("clock"):
-            fault["clock"] = rng.choice(["-2d", "-60", "+0", "+60", "+2d"])
+            fault["clock"] = rng.choice([-2 * 86400, -60, 0, 60, 2 * 86400])
             node.command_prefix = [
                 *itertools.takewhile("env".__ne__, node.command_prefix),
-                *get_clock_prefix(fault["clock"]),
+                *make_clock_prefix(fault["clock"], shifts_file_times=True),
             ]
         for _ in range(rng.randint(2, 5) * (kind == "crash_loop")):
             node.start(get_seeds(node))
@@ -564,12 +571,6 @@ def inject_fault(kind, rng):
             thread.join()
     else:
         inject_process_fault(kind, node, duration_s * (0.7 if kind == "short_restart" else 1), rng)
-
-
-def start_thread(target, *arguments):
-    thread = threading.Thread(target=target, args=arguments, daemon=True)
-    thread.start()
-    return thread
 
 
 def record_checkpoint(dead_node=None):

@@ -12,9 +12,9 @@ import sys
 import threading
 import time
 
+from delayed_network import DelayedNetwork
 from harness import REQUEST_ERRORS, Fleet, Node, make_upsert, report_result
-from membership_delay import DelayedNetwork
-from membership_support import measure_wait
+from polling import measure_wait
 
 seed, round_count, node_count, region_count = map(int, sys.argv[1:5])
 generator = random.Random(seed)

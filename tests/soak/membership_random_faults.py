@@ -16,9 +16,10 @@ import threading
 import time
 from collections import defaultdict
 
+from delayed_network import DelayedNetwork
 from harness import GOSSIP_PORT, REQUEST_ERRORS, Fleet, Node, make_upsert, report_result, run_nft
-from membership_delay import DelayedNetwork
-from membership_support import is_hub, measure_wait
+from inspection import is_hub
+from polling import measure_wait
 
 seed, duration_s, node_count, region_count = map(int, sys.argv[1:5])
 generator = random.Random(seed)

@@ -9,12 +9,12 @@ import json
 import os
 import random
 import sys
-import threading
 import time
 
+from delayed_network import DelayedNetwork
 from harness import API_PORT, Fleet, make_upsert, report_result
-from membership_delay import DelayedNetwork
-from membership_support import is_hub
+from inspection import is_hub
+from workloads import start_thread
 
 OPTIONS = dict(
     nodes=12,
@@ -39,12 +39,6 @@ OPTIONS.update((key, int(value)) for key, value in (argument.split("=") for argu
 o = type("Options", (), OPTIONS)
 network = DelayedNetwork() if o.delay else None
 sent, seen, flaps, excluded = {}, {}, [], collections.defaultdict(list)
-
-
-def start_thread(function, *arguments):
-    thread = threading.Thread(target=function, args=arguments, daemon=True)
-    thread.start()
-    return thread
 
 
 def watch_app(node, app):

@@ -13,15 +13,11 @@ import threading
 import time
 from collections import Counter
 
+from disks import fill_file_system, mount_tmpfs, release_file_system
 from harness import REQUEST_ERRORS, Fleet, make_upsert, report_result, wait_until
-from storage_support import (
-    TableReader,
-    fill_file_system,
-    mount_tmpfs,
-    read_log_tail,
-    release_file_system,
-    wait_for_writes,
-)
+from inspection import read_log_tail
+from library_client import Table
+from lifecycle import wait_for_writes
 
 change_count, counts = int(sys.argv[2]), Counter()
 
@@ -79,7 +75,7 @@ with fleet:
         fleet.wait_for_equal_digests(30)
         for node in fleet.nodes:
             fill_file_system(node.table_path.parent)
-    readers = {node: TableReader(node.table_path) for node in fleet.nodes}
+    readers = {node: Table(node.table_path) for node in fleet.nodes}
     for name in "abcd":
         threading.Thread(target=write_rows, args=(owner, name), daemon=True).start()
     deadline = time.monotonic() + float(sys.argv[1])

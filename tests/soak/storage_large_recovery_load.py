@@ -6,8 +6,9 @@ import shutil
 import sys
 import time
 
+from disks import replace_directory
 from harness import REQUEST_ERRORS, Fleet, Node, make_upsert, report_result, wait_until
-from storage_support import replace_directory, wait_for_writes
+from lifecycle import wait_for_writes
 
 rng, deadline, ROW_COUNT = random.Random(int(sys.argv[1])), time.monotonic() + float(sys.argv[2]), 70_000
 episode_count = 0

@@ -16,16 +16,10 @@ import time
 from collections import Counter
 from pathlib import Path
 
+from disks import fill_file_system, mount_tmpfs, release_file_system, replace_directory
 from harness import REQUEST_ERRORS, Fleet, Node, make_upsert, report_result, wait_until
-from storage_support import (
-    NO_ROUTE,
-    TableReader,
-    fill_file_system,
-    mount_tmpfs,
-    read_log_tail,
-    release_file_system,
-    replace_directory,
-)
+from inspection import read_log_tail
+from library_client import NO_ROUTE, Table
 
 seed, duration_s = int(sys.argv[1]), float(sys.argv[2])
 ALL_FAULTS = "kill,kill,term,pause,cut,full_disk,full_table,delete_table,delete_log,empty_disk,freeze"
@@ -143,7 +137,7 @@ class Client:
 
 
 def observe_table(node):
-    reader, versions, ended = TableReader(node.table_path), {}, set()
+    reader, versions, ended = Table(node.table_path), {}, set()
     while True:
         time.sleep(0.004)
         status, routes = reader.look_up_routes("probe", 10000)

@@ -13,15 +13,9 @@ import sys
 import threading
 import time
 
+from disks import fill_file_system, mount_tmpfs, release_file_system, replace_directory
 from harness import REQUEST_ERRORS, Fleet, make_upsert, report_result, wait_until
-from storage_support import (
-    fill_file_system,
-    make_clock_prefix,
-    mount_tmpfs,
-    release_file_system,
-    replace_directory,
-    wait_for_writes,
-)
+from lifecycle import make_clock_prefix, wait_for_writes
 
 
 def toggle_listener():

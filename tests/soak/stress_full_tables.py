@@ -11,8 +11,9 @@ import sys
 import threading
 import time
 
+from disks import mount_table_file_system
 from harness import Fleet, make_upsert, report_result
-from stress_support import mount_table_file_system, send_changes
+from workloads import send_changes
 
 seed, duration_s = int(sys.argv[1]), float(sys.argv[2])
 fleet, statuses, exits = (

@@ -14,7 +14,8 @@ import time
 from pathlib import Path
 
 from harness import REQUEST_ERRORS, Fleet, make_upsert, report_result, wait_until
-from stress_support import get_private_memory_mib, list_peer_rejections, send_changes
+from inspection import get_private_memory_mib, list_peer_rejections
+from workloads import send_changes
 
 fleet = Fleet(int(sys.argv[1]), ["syd", "iad", "fra"] + ["nrt"] * 7)
 large_region = [node for node in fleet.nodes if node.region == "nrt"]

@@ -8,7 +8,7 @@ import json
 import sys
 
 from harness import Fleet, make_upsert
-from stress_large_region import ROW_COUNT, load_rows, report_stalls
+from large_region import ROW_COUNT, load_rows, report_stalls
 
 fleet = Fleet(3)
 observers = list(fleet.nodes)

@@ -12,7 +12,8 @@ import sys
 import time
 
 from harness import Fleet, make_upsert, report_result, run_nft
-from stress_support import RouteSampler, get_private_memory_mib, list_peer_rejections, send_changes, write_canaries
+from inspection import get_private_memory_mib, list_peer_rejections
+from workloads import RouteSampler, send_changes, write_canaries
 
 
 def run_in_parallel(function, arguments):

@@ -14,15 +14,10 @@ import string
 import sys
 import time
 
+from disks import mount_table_file_system
 from harness import REQUEST_ERRORS, Fleet, make_upsert, report_result
-from stress_support import (
-    RouteSampler,
-    get_private_memory_mib,
-    list_peer_rejections,
-    mount_table_file_system,
-    send_changes,
-    write_canaries,
-)
+from inspection import get_private_memory_mib, list_peer_rejections
+from workloads import RouteSampler, send_changes, write_canaries
 
 seed, duration_s = int(sys.argv[1]), float(sys.argv[2])
 max_changes = int(sys.argv[3]) if len(sys.argv) > 3 else 20000

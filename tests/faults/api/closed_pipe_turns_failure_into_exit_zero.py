@@ -11,8 +11,7 @@ Expected: a nonzero exit status. Got: 0, so a deploy script that waits for `veri
 import os
 import subprocess
 
-from harness import API_PORT, ZROUTE, Fleet, make_upsert, report_result, wait_until
-from operator_helpers import IS_CONTROL
+from harness import API_PORT, IS_CONTROL, ZROUTE, Fleet, make_upsert, report_result, wait_until
 
 
 def get_exit_status(node, *arguments):

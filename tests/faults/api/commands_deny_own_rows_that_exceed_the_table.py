@@ -15,8 +15,10 @@ import os
 import subprocess
 import sys
 
-from harness import Fleet, make_upsert, report_result
-from known_support import IS_CONTROL, is_true_within, lose_disk_and_table, mount_tmpfs, restart_node
+from disks import lose_disk_and_table, mount_tmpfs
+from harness import IS_CONTROL, Fleet, make_upsert, report_result
+from lifecycle import try_restart_node
+from polling import is_true_within
 
 fleet = Fleet(2)
 owner, peer = fleet.nodes
@@ -30,7 +32,7 @@ with fleet:
     lose_disk_and_table(owner)
     if not IS_CONTROL:
         subprocess.run(["mount", "-o", "remount,size=2m", table_directory], check=True)
-    assert restart_node(owner), "the owner is not ready"
+    assert try_restart_node(owner), "the owner is not ready"
 
     if "--verify" in sys.argv:
         exit_statuses = [node.run_cli("verify").returncode for node in fleet.nodes]

@@ -12,8 +12,7 @@ Expected: `explain` does not deny the write, and `verify` or `status` shows that
 
 import time
 
-from harness import Fleet, make_upsert, report_result, wait_until
-from operator_helpers import IS_CONTROL
+from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until
 
 with Fleet(6) as fleet:
     isolated_nodes = fleet.nodes[2::3]

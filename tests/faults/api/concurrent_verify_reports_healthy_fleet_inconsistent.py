@@ -13,8 +13,7 @@ continue.
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import Fleet, report_result
-from operator_helpers import IS_CONTROL
+from harness import IS_CONTROL, Fleet, report_result
 
 
 def repeat_verify(node):

@@ -13,8 +13,9 @@ Got: one lists web-1, and the other nothing.
 
 import sys
 
-from harness import Fleet, make_upsert, report_result
-from history_support import IS_CONTROL, is_true_within, restart_node
+from harness import IS_CONTROL, Fleet, make_upsert, report_result
+from lifecycle import restart_node
+from polling import is_true_within
 
 with Fleet(3) as fleet:
     owner, other, observer = fleet.nodes

@@ -15,8 +15,7 @@ import os
 import subprocess
 import time
 
-from harness import API_PORT, ZROUTE, Fleet, make_upsert, report_result, wait_until
-from operator_helpers import IS_CONTROL
+from harness import API_PORT, IS_CONTROL, ZROUTE, Fleet, make_upsert, report_result, wait_until
 
 failures = []
 with Fleet(1) as fleet:

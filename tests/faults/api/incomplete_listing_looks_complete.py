@@ -8,8 +8,8 @@ Expected: exit status 1 and that owner's name, unless the filter excludes its ro
 
 # case: fixed K87
 
-from harness import Fleet, make_upsert, report_result, wait_until
-from history_support import IS_CONTROL, restart_node
+from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until
+from lifecycle import restart_node
 
 with Fleet(5) as fleet:
     owner, empty_owner, other, observer, _ = fleet.nodes

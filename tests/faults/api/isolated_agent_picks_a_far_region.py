@@ -14,9 +14,9 @@ Got: another order, which stays until the agent reaches its peers again.
 import sys
 import time
 
+from delay_relay import DelayRelay
 from harness import Fleet, make_upsert, report_result, wait_until
 from library_client import Table
-from library_delay import DelayRelay
 
 REGIONS = ["sin", "syd", "iad", "fra"]
 fleet = Fleet(5, regions=["nrt", *REGIONS])

@@ -12,9 +12,9 @@ Got: NXDOMAIN, which is indistinguishable from a fresh one.
 
 import time
 
-from harness import Fleet, make_upsert, report_result, wait_until
-from history_clients import query_dns
-from history_support import IS_CONTROL, restart_node
+from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until
+from lifecycle import restart_node
+from network_clients import query_dns
 
 NXDOMAIN = 3
 

@@ -8,8 +8,8 @@ Expected: exit status 0. Got: exit status 2, and a replacement cannot be split.
 
 # case: open-strict K82
 
-from harness import Fleet, make_upsert, report_result
-from operator_helpers import IS_CONTROL, run_checked
+from harness import IS_CONTROL, Fleet, make_upsert, report_result
+from inspection import run_checked
 
 with Fleet(1) as fleet:
     node = fleet.nodes[0]

@@ -11,8 +11,8 @@ Expected: the exit status of a run with a reader. Got: 101.
 import os
 import subprocess
 
-from harness import API_PORT, ZROUTE, Fleet, make_upsert, report_result
-from operator_helpers import IS_CONTROL, run_checked
+from harness import API_PORT, IS_CONTROL, ZROUTE, Fleet, make_upsert, report_result
+from inspection import run_checked
 
 with Fleet(2) as fleet:
     observer, owner = fleet.nodes

@@ -13,9 +13,10 @@ Got: `members` lists 1, and the metric is 0.
 import os
 import time
 
-from harness import Fleet, make_upsert, report_result
-from known_support import IS_CONTROL, back_up_disk, lose_disk_and_table, restart_node
-from operator_helpers import get_metric
+from disks import back_up_disk, lose_disk_and_table
+from harness import IS_CONTROL, Fleet, make_upsert, report_result
+from inspection import get_metric
+from lifecycle import try_restart_node
 
 with Fleet(2) as fleet:
     owner, peer = fleet.nodes
@@ -32,7 +33,7 @@ with Fleet(2) as fleet:
         (owner.data_directory / "members.json").unlink(missing_ok=True)
         owner.extra_arguments.append("--bootstrap")
     fleet.cut_network([owner])
-    assert restart_node(owner), "the owner is not ready"
+    assert try_restart_node(owner), "the owner is not ready"
     fleet.heal_network()
     fleet.drop_packets([peer], [owner], "udp length > 600 limit rate over 60 kbytes/second")
     samples = []

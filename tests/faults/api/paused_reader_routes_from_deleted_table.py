@@ -15,8 +15,9 @@ import os
 import signal
 import time
 
-from harness import Fleet, make_upsert, report_result, wait_until
-from known_support import IS_CONTROL, TableReader, restart_node
+from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until
+from library_client import Table
+from lifecycle import try_restart_node
 
 ATTEMPT_COUNT = 8
 context = multiprocessing.get_context("fork")
@@ -24,7 +25,7 @@ is_stopped, route_count, late_route_count = (context.RawValue("q", 0) for _ in r
 
 
 def run_reader() -> None:
-    reader, deadline = TableReader(node.table_path), time.monotonic() + 30
+    reader, deadline = Table(node.table_path), time.monotonic() + 30
     while time.monotonic() < deadline:
         counter = late_route_count if is_stopped.value else route_count
         counter.value += reader.count_routes("web")[0] == "OK"
@@ -42,7 +43,7 @@ with Fleet(2) as fleet:
         node.kill(signal.SIGTERM)
         if not IS_CONTROL:
             node.table_path.unlink()
-        assert restart_node(node)
+        assert try_restart_node(node)
         node.commit_changes([make_upsert("web-1", "web", "stopped")])
         is_stopped.value = 1
         os.kill(process.pid, signal.SIGCONT)

@@ -12,7 +12,7 @@ import sys
 import time
 
 from harness import Fleet, make_upsert, report_result
-from history_support import make_bulk_upserts
+from workloads import make_bulk_upserts
 
 QUERIES = ["", "node=n0", "region=nrt", "state=running", "app=web"]
 

@@ -10,7 +10,7 @@ Expected: the targets of the app are the new instance and n1's remaining one. An
 import json
 
 from harness import Fleet, make_upsert, report_result, wait_until
-from known_support import is_true_within
+from polling import is_true_within
 
 
 def get_target_ids(query):

@@ -12,8 +12,11 @@ Got: the listing has web-1 as running with status 200, the client renews it, and
 
 # case: fixed K13
 
-from harness import Fleet, make_upsert, report_result
-from known_support import IS_CONTROL, back_up_disk, get_states, lose_disk_and_table, restart_node, sample_values
+from disks import back_up_disk, lose_disk_and_table
+from harness import IS_CONTROL, Fleet, make_upsert, report_result
+from inspection import get_states
+from lifecycle import try_restart_node
+from polling import sample_values
 
 
 def renew_listed_rows() -> None:
@@ -34,7 +37,7 @@ with Fleet(3) as fleet:
     if not IS_CONTROL:
         fleet.cut_network([owner])
     lose_disk_and_table(owner, restores_backup=True)
-    restart_node(owner)
+    try_restart_node(owner)
     listed_states = get_states(owner, "web")
     renew_listed_rows()
     fleet.heal_network()

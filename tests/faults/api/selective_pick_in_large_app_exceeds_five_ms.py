@@ -16,15 +16,15 @@ import statistics
 import sys
 import time
 
-from harness import Fleet, make_upsert, report_result
-from known_support import IS_CONTROL, TableReader
+from harness import IS_CONTROL, Fleet, make_upsert, report_result
+from library_client import Table
 
 ROW_COUNT = 1000 if IS_CONTROL else 250_000 if "--largest" in sys.argv else 100_000
 
 
 def measure_pick_ms(**selection) -> float:
     start = time.thread_time()
-    assert reader.pick_route("web", **selection) == "OK"
+    assert reader.get_pick_status("web", **selection) == "OK"
     return (time.thread_time() - start) * 1000
 
 
@@ -35,7 +35,7 @@ with Fleet(1) as fleet:
         for index in range(ROW_COUNT)
     ]
     node.commit_changes(changes)
-    reader = TableReader(node.table_path)
+    reader = Table(node.table_path)
     if "--rewrite" in sys.argv:
         if (writer_pid := os.fork()) == 0:
             os._exit(

@@ -14,8 +14,7 @@ Got: no warning; `explain web` prints "It was never written, or was deleted."
 import subprocess
 import time
 
-from harness import ZROUTE, Fleet, make_upsert, report_result
-from operator_helpers import IS_CONTROL
+from harness import IS_CONTROL, ZROUTE, Fleet, make_upsert, report_result
 
 with Fleet(3) as fleet:
     owner, _, isolated = fleet.nodes

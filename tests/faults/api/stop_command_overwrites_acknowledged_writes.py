@@ -11,8 +11,8 @@ Got: the old address and metadata return on every server, and so does the delete
 
 import subprocess
 
-from harness import API_PORT, ZROUTE, Fleet, make_upsert, report_result
-from operator_helpers import IS_CONTROL, get_metric
+from harness import API_PORT, IS_CONTROL, ZROUTE, Fleet, make_upsert, report_result
+from inspection import get_metric
 
 RESPONSE_SERIES = 'zroute_http_responses_total{status="200"}'
 ROUND_COUNT = 5

@@ -9,8 +9,7 @@ Got: "Stopped 1 instance", and one of them is unrouted on every server.
 
 # case: fixed K110
 
-from harness import Fleet, make_upsert, report_result
-from operator_helpers import IS_CONTROL
+from harness import IS_CONTROL, Fleet, make_upsert, report_result
 
 with Fleet(2) as fleet:
     owner, peer = fleet.nodes

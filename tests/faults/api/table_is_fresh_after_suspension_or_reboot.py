@@ -15,11 +15,11 @@ import subprocess
 import sys
 
 from harness import Fleet, make_upsert, report_result
-from known_support import TableReader
+from library_client import Table
 
 if "--read" in sys.argv:
     try:
-        print(TableReader(sys.argv[-1]).count_routes("web")[0])
+        print(Table(sys.argv[-1]).count_routes("web")[0])
     except OSError:
         print("no table")
     sys.exit()

@@ -16,12 +16,13 @@ import subprocess
 import sys
 import time
 
-from harness import Fleet, make_upsert, report_result, wait_until
-from known_support import IS_CONTROL, TableReader, sample_values
+from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until
+from library_client import Table
+from polling import sample_values
 
 if "--read" in sys.argv:
     try:
-        reader = TableReader(sys.argv[-1])
+        reader = Table(sys.argv[-1])
         print(sample_values(lambda: reader.count_routes("web")[0], 12))
     except OSError:
         print([(0, "no table")])

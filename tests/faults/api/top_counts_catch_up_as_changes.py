@@ -10,8 +10,7 @@ Expected: no change, since all are late. --control leaves the cut out.
 import threading
 import time
 
-from harness import Fleet, make_upsert, report_result
-from known_support import IS_CONTROL
+from harness import IS_CONTROL, Fleet, make_upsert, report_result
 
 with Fleet(2) as fleet:
     owner, peer = fleet.nodes

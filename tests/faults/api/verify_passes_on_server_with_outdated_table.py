@@ -12,8 +12,8 @@ Got: exit status 0, and "agrees" for every server.
 
 import time
 
-from harness import Fleet, make_upsert, report_result
-from operator_helpers import IS_CONTROL, run_checked
+from harness import IS_CONTROL, Fleet, make_upsert, report_result
+from inspection import run_checked
 
 with Fleet(3) as fleet:
     owner, missed, other = fleet.nodes

@@ -13,9 +13,8 @@ import contextlib
 import threading
 import time
 
-from harness import REQUEST_ERRORS, Fleet, make_upsert, report_result
-from history_clients import iterate_watch
-from known_support import IS_CONTROL
+from harness import IS_CONTROL, REQUEST_ERRORS, Fleet, make_upsert, report_result
+from network_clients import iterate_watch
 
 stop_times, violations = {}, []
 

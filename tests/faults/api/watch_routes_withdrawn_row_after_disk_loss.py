@@ -16,8 +16,8 @@ import sys
 import time
 
 from api_helpers import Mirror
+from disks import fill_file_system, mount_tmpfs
 from harness import Fleet, make_upsert, report_result, wait_until
-from storage_support import fill_file_system, mount_tmpfs
 
 fleet = Fleet(2)
 owner, receiver = fleet.nodes

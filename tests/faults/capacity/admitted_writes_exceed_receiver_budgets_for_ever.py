@@ -19,7 +19,7 @@ import os
 import sys
 
 from harness import Fleet, make_upsert, report_result
-from stress_support import write_canaries
+from workloads import write_canaries
 
 TIMEOUT_S = int(os.environ.get("TIMEOUT_S", 45))
 BODY = json.dumps({"changes": [make_upsert(f"vm-{index}", "web") for index in range(7000)]}).encode()

@@ -13,9 +13,9 @@ import re
 import statistics
 import time
 
-from harness import Fleet, Node, make_upsert, report_result, wait_until
-from known_support import IS_CONTROL, is_true_within
-from membership_delay import DelayedNetwork
+from delayed_network import DelayedNetwork
+from harness import IS_CONTROL, Fleet, Node, make_upsert, report_result, wait_until
+from polling import is_true_within
 
 REGIONS = ["nrt", "syd", "gru"] * 2 + ["nrt"] * 4
 

@@ -15,9 +15,8 @@ import os
 import subprocess
 import time
 
-from harness import API_PORT, ZROUTE, Fleet, make_upsert, report_result
-from history_clients import query_dns
-from known_support import IS_CONTROL
+from harness import API_PORT, IS_CONTROL, ZROUTE, Fleet, make_upsert, report_result
+from network_clients import query_dns
 
 MAX_LATENCY_S = 0.005
 

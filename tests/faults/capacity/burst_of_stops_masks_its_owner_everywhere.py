@@ -19,7 +19,8 @@ import sys
 import time
 
 from harness import Fleet, make_upsert, report_result
-from stress_support import RouteSampler, list_peer_rejections, write_canaries
+from inspection import list_peer_rejections
+from workloads import RouteSampler, write_canaries
 
 
 def send_body(index: int) -> int:

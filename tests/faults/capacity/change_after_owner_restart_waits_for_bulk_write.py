@@ -14,8 +14,10 @@ import json
 import sys
 import time
 
-from harness import Fleet, make_upsert, report_result, wait_until
-from history_support import IS_CONTROL, make_bulk_upserts, restart_node, sample_values
+from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until
+from lifecycle import restart_node
+from polling import sample_values
+from workloads import make_bulk_upserts
 
 ROW = make_upsert("slot-1", "web")
 IS_ROW_UNKNOWN = "--unknown-row" in sys.argv

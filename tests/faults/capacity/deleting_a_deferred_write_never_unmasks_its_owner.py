@@ -16,8 +16,9 @@ import os
 import sys
 import time
 
+from disks import mount_table_file_system
 from harness import Fleet, make_upsert, report_result, wait_until
-from stress_support import mount_table_file_system, write_canaries
+from workloads import write_canaries
 
 TIMEOUT_S = int(os.environ.get("TIMEOUT_S", 45))
 ids = [f"vm-{index}" for index in range(20_000)]

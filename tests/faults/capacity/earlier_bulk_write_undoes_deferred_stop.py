@@ -19,8 +19,8 @@ import subprocess
 import sys
 import time
 
+from disks import mount_table_file_system
 from harness import DNS_PORT, Fleet, make_upsert, report_result, wait_until
-from stress_support import mount_table_file_system
 
 
 def make_web_rows(state: str, weight: int) -> list:

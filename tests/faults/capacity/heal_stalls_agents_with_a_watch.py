@@ -18,7 +18,7 @@ import threading
 import time
 
 from harness import API_PORT, Fleet
-from stress_large_region import load_rows, report_stalls
+from large_region import load_rows, report_stalls
 
 
 def follow_watch(node) -> None:

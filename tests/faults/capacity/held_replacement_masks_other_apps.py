@@ -12,8 +12,10 @@ Expected: the peer keeps its fresh route to the unchanged instance of `web`.
 
 import sys
 
-from harness import Fleet, make_upsert, report_result
-from history_support import IS_CONTROL, make_bulk_upserts, restart_node, sample_values
+from harness import IS_CONTROL, Fleet, make_upsert, report_result
+from lifecycle import restart_node
+from polling import sample_values
+from workloads import make_bulk_upserts
 
 with Fleet(2) as fleet:
     owner, peer = fleet.nodes

@@ -12,8 +12,10 @@ Expected: from 2 s after that write on, the peer has no fresh route of `web`.
 
 import time
 
-from harness import Fleet, make_upsert, report_result, wait_until
-from history_support import IS_CONTROL, make_bulk_upserts, restart_node, sample_values
+from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until
+from lifecycle import restart_node
+from polling import sample_values
+from workloads import make_bulk_upserts
 
 DURATION_S = 25
 

@@ -13,8 +13,10 @@ Expected: each fresh answer of the peer is the state before the transaction or t
 
 import sys
 
-from harness import Fleet, make_upsert, report_result
-from history_support import IS_CONTROL, make_bulk_upserts, restart_node, sample_values
+from harness import IS_CONTROL, Fleet, make_upsert, report_result
+from lifecycle import restart_node
+from polling import sample_values
+from workloads import make_bulk_upserts
 
 PRIMARY, REPLICA = {"metadata": {"role": "primary"}}, {"metadata": {"role": "replica"}}
 

@@ -8,8 +8,7 @@ Expected: HTTP 200.
 
 # case: fixed K141
 
-from harness import Fleet, make_upsert, report_result
-from history_support import IS_CONTROL
+from harness import IS_CONTROL, Fleet, make_upsert, report_result
 
 IDS = [f"web-{index}" for index in range(70_000)]
 

@@ -17,8 +17,8 @@ instead.
 import sys
 import time
 
+from disks import mount_tmpfs
 from harness import Fleet, make_upsert, report_result, wait_until
-from storage_support import mount_tmpfs
 
 ROW_COUNT = 200_000
 

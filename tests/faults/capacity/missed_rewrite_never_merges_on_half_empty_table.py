@@ -16,8 +16,9 @@ import os
 import signal
 import sys
 
+from disks import mount_table_file_system
 from harness import Fleet, make_upsert, report_result, wait_until
-from stress_support import list_peer_rejections, mount_table_file_system
+from inspection import list_peer_rejections
 
 TIMEOUT_S = int(os.environ.get("TIMEOUT_S", 45))
 ROW_COUNT, METADATA_BYTES = int(os.environ.get("ROW_COUNT", 100_000)), int(os.environ.get("METADATA_BYTES", 200))

@@ -15,11 +15,10 @@ Expected: within 40 s the owner is ready with the rewritten rows, and all tables
 import sys
 import time
 
-from harness import Fleet, make_upsert, report_result
-from history_support import IS_CONTROL
-from known_support import is_true_within, mount_tmpfs
-from operator_helpers import create_backup, get_metric, replace_disk
-from storage_support import fill_file_system, release_file_system
+from disks import create_backup, fill_file_system, mount_tmpfs, release_file_system, replace_disk
+from harness import IS_CONTROL, Fleet, make_upsert, report_result
+from inspection import get_metric
+from polling import is_true_within
 
 ROW_COUNT, BATCH_SIZE = (30_000, 2000) if "--large" in sys.argv else (1000, 10)
 

@@ -16,7 +16,7 @@ import sys
 import time
 
 from harness import Fleet
-from stress_large_region import load_rows, report_stalls
+from large_region import load_rows, report_stalls
 
 fleet = Fleet(3, extra_arguments=[] if "--control" in sys.argv else ["--retention", "20s"])
 survivors = list(fleet.nodes)

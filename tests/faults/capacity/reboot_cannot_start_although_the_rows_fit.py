@@ -16,8 +16,9 @@ import base64
 import random
 import sys
 
+from disks import mount_tmpfs
 from harness import Fleet, make_upsert, report_result, wait_until
-from storage_support import mount_tmpfs, read_log_tail
+from inspection import read_log_tail
 
 ROW_COUNT, BATCH_SIZE = 22_000, 1000
 

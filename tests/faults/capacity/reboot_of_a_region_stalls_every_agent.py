@@ -14,7 +14,7 @@ import os
 import sys
 
 from harness import Fleet
-from stress_large_region import load_rows, report_stalls
+from large_region import load_rows, report_stalls
 
 fleet = Fleet(3)
 observers = list(fleet.nodes)

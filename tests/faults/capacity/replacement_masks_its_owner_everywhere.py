@@ -13,7 +13,8 @@ Got: every receiver lists `over_budget` and masks n0 until sync has repeated the
 import sys
 
 from harness import Fleet, make_upsert, report_result
-from stress_support import RouteSampler, list_peer_rejections, write_canaries
+from inspection import list_peer_rejections
+from workloads import RouteSampler, write_canaries
 
 replaced_count = 90_000 if "--control" in sys.argv else 100_000
 with Fleet(3) as fleet:

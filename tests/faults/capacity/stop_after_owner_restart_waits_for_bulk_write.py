@@ -16,8 +16,10 @@ import signal
 import sys
 import time
 
-from harness import Fleet, make_upsert, report_result, wait_until
-from history_support import IS_CONTROL, is_true_within, make_bulk_upserts, restart_node
+from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until
+from lifecycle import restart_node
+from polling import is_true_within
+from workloads import make_bulk_upserts
 
 with Fleet(3) as fleet:
     owner, *peers = fleet.nodes

@@ -14,9 +14,9 @@ import os
 import sys
 import time
 
-from harness import Fleet, make_upsert, report_result
-from known_support import IS_CONTROL, fill_file_system
-from stress_support import mount_table_file_system, send_changes
+from disks import fill_file_system, mount_table_file_system
+from harness import IS_CONTROL, Fleet, make_upsert, report_result
+from workloads import send_changes
 
 fleet = Fleet(2)
 owner = fleet.nodes[0]

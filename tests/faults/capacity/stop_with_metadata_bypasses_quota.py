@@ -18,8 +18,9 @@ unknown app, until the rows are deleted. With --restart, n0 then exits at each s
 import sys
 import time
 
+from disks import mount_table_file_system
 from harness import Fleet, make_upsert, report_result, wait_until
-from stress_support import mount_table_file_system, send_changes, write_canaries
+from workloads import send_changes, write_canaries
 
 ROW_COUNT, BATCH_SIZE = 70_000, 35_000
 state = "running" if "--control" in sys.argv else "stopped"

@@ -8,9 +8,10 @@ Expected: 200 and no route, as before the restart. Got: 507 at each retry, and t
 
 # case: fixed K185
 
-from harness import Fleet, make_upsert, report_result
-from known_support import IS_CONTROL, restart_node
-from stress_support import mount_table_file_system, send_changes
+from disks import mount_table_file_system
+from harness import IS_CONTROL, Fleet, make_upsert, report_result
+from lifecycle import try_restart_node
+from workloads import send_changes
 
 fleet = Fleet(2)
 for node in fleet.nodes:
@@ -25,7 +26,7 @@ with fleet:
     for start in range(0, 6000, 500):
         peer.commit_changes([make_upsert(f"i{index}", "jobs") for index in range(start, start + 500)])
     fleet.wait_for_equal_digests(30)
-    assert IS_CONTROL or restart_node(owner)
+    assert IS_CONTROL or try_restart_node(owner)
     changes = [renewal, make_upsert("web-1", "web", "stopped", metadata={"reason": "oom"})]
     statuses = [send_changes(owner, changes)[0] for _ in range(3)]
     report_result(200 not in statuses, f"the stop got {statuses}; routes: {owner.get_route_ids('web')}")

@@ -12,8 +12,9 @@ Expected: 200 and no route. --control stops it without the metadata. --large als
 
 import sys
 
+from disks import mount_table_file_system
 from harness import Fleet, make_upsert, report_result
-from stress_support import mount_table_file_system, send_changes
+from workloads import send_changes
 
 fleet = Fleet(2)
 for node in fleet.nodes:

@@ -11,8 +11,8 @@ Got: no reply to either, and the server's lookups of an unchanged local app are 
 
 # case: fixed K48
 
-from harness import Fleet, make_upsert, report_result
-from known_support import IS_CONTROL, fill_file_system, mount_tmpfs
+from disks import fill_file_system, mount_tmpfs
+from harness import IS_CONTROL, Fleet, make_upsert, report_result
 
 
 def write_rows(indexes: range, state: str, timeout_s: float = 20) -> int | None:

@@ -14,9 +14,11 @@ import os
 import sys
 import time
 
-from harness import Fleet, Node, make_upsert, report_result
-from known_support import IS_CONTROL, is_true_within, restart_node
-from stress_support import mount_table_file_system, send_changes
+from disks import mount_table_file_system
+from harness import IS_CONTROL, Fleet, Node, make_upsert, report_result
+from lifecycle import try_restart_node
+from polling import is_true_within
+from workloads import send_changes
 
 BATCH_SIZE = 50
 
@@ -49,7 +51,7 @@ with fleet:
         time.sleep(3)
     else:
         peer.simulate_reboot()
-        assert restart_node(peer)
+        assert try_restart_node(peer)
     is_routed = is_true_within(lambda: peer.get_route_ids("web") == ["web-1"], 15)
     warnings = peer.get_json("/v1/status").get("warnings")
     report_result(not is_routed, f"after {row_count} rows, {stop_count} stops and {peer_count} rows of n1: {warnings}")

@@ -12,8 +12,9 @@ Got: 507 "the route table cannot grow", although the rows fill only 60% of the f
 
 import sys
 
+from disks import mount_table_file_system
 from harness import Fleet, make_upsert, report_result
-from stress_support import mount_table_file_system, send_changes
+from workloads import send_changes
 
 fleet = Fleet(2)
 for node in fleet.nodes:

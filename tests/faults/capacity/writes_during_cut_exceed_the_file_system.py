@@ -9,9 +9,8 @@ Got: each server masks the other until rows are deleted.
 
 # case: open K42
 
-from harness import Fleet, make_upsert, report_result
-from known_support import IS_CONTROL
-from stress_support import mount_table_file_system
+from disks import mount_table_file_system
+from harness import IS_CONTROL, Fleet, make_upsert, report_result
 
 row_count = 10_000 if IS_CONTROL else 30_000
 rows = [make_upsert(f"vm-{index}", "web", metadata={"key": f"{index:01000}"}) for index in range(row_count)]

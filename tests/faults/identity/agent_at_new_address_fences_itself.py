@@ -17,8 +17,7 @@ give web-1 as a fresh route.
 import sys
 import time
 
-from harness import REQUEST_ERRORS, Fleet, make_upsert, report_result
-from history_support import IS_CONTROL
+from harness import IS_CONTROL, REQUEST_ERRORS, Fleet, make_upsert, report_result
 
 DOWNTIME_S = next((int(argument) for argument in sys.argv[1:] if argument.isdigit()), 3)
 

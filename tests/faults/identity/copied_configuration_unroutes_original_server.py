@@ -17,9 +17,10 @@ exits after 3 s, but is back before the original may open an epoch. All other se
 import sys
 import time
 
+from delayed_network import DelayedNetwork
 from harness import GOSSIP_PORT, Fleet, make_upsert, report_result
-from membership_delay import DelayedNetwork
-from membership_support import get_answers, move_to_new_host
+from inspection import get_answers
+from lifecycle import move_to_new_host
 
 OBSERVATION_S, RESTART_DELAY_S = 30, 0.5
 

@@ -12,10 +12,10 @@ Expected: after the heal every peer lists `web-1` as stopped. --control deletes 
 import sys
 import time
 
-from harness import Fleet, make_upsert, report_result
-from history_support import IS_CONTROL, is_true_within, restart_node
-from known_support import get_states
-from storage_support import wait_for_writes
+from harness import IS_CONTROL, Fleet, make_upsert, report_result
+from inspection import get_states
+from lifecycle import restart_node, wait_for_writes
+from polling import is_true_within
 
 with Fleet(4) as fleet:
     original, *peers = fleet.nodes

@@ -17,11 +17,9 @@ import subprocess
 import sys
 import time
 
-from harness import ZROUTE, Fleet, make_upsert, report_result, wait_until
-from known_support import IS_CONTROL, get_states
-from membership_support import move_to_new_host
-from operator_helpers import run_checked
-from storage_support import wait_for_writes
+from harness import IS_CONTROL, ZROUTE, Fleet, make_upsert, report_result, wait_until
+from inspection import get_states, run_checked
+from lifecycle import move_to_new_host, wait_for_writes
 
 with Fleet(4) as fleet:
     owner, *peers = fleet.nodes

@@ -13,10 +13,9 @@ Expected: web-1 has a row. Got: it has none on any node.
 import json
 import time
 
-from harness import Fleet, make_upsert, report_result, wait_until
-from membership_support import move_to_new_host
-from operator_helpers import IS_CONTROL, run_checked
-from recovery_support import is_dead
+from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until
+from inspection import is_dead, run_checked
+from lifecycle import move_to_new_host
 
 with Fleet(4) as fleet:
     original, *peers = fleet.nodes

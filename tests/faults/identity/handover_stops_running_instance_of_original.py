@@ -11,11 +11,11 @@ Expected: every server routes to `web-1`.
 
 import time
 
-from harness import Fleet, make_upsert, report_result, wait_until
-from known_support import IS_CONTROL, get_states, is_true_within
-from membership_support import move_to_new_host
-from recovery_support import is_dead, isolate_holder
-from storage_support import wait_for_writes
+from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until
+from inspection import get_states, is_dead
+from lifecycle import move_to_new_host, wait_for_writes
+from partitions import isolate_holder
+from polling import is_true_within
 
 with Fleet(5, regions=["nrt"]) as fleet:
     original, neighbor, *peers = fleet.nodes

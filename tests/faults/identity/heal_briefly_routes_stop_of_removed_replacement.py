@@ -10,12 +10,10 @@ Expected: no server that has shown the stop ever routes to `web-1`.
 
 import time
 
-from harness import Fleet, make_upsert, report_result, wait_until
-from known_support import IS_CONTROL, get_states, sample_values
-from membership_support import move_to_new_host
-from operator_helpers import run_checked
-from recovery_support import is_dead
-from storage_support import wait_for_writes
+from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until
+from inspection import get_states, is_dead, run_checked
+from lifecycle import move_to_new_host, wait_for_writes
+from polling import sample_values
 
 with Fleet(4, regions=["nrt"]) as fleet:
     original, *peers = fleet.nodes

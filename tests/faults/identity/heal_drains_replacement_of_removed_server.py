@@ -11,8 +11,9 @@ Expected: the new host's instance stays routed.
 
 import time
 
-from harness import Fleet, make_upsert, report_result, wait_until
-from known_support import IS_CONTROL, lose_disk_and_table, sample_values
+from disks import lose_disk_and_table
+from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until
+from polling import sample_values
 
 with Fleet(5) as fleet:
     *peers, lagging, owner = fleet.nodes

@@ -13,8 +13,10 @@ Expected: the peer always returns both instances, fresh or stale.
 
 import sys
 
-from harness import Fleet, make_upsert, report_result
-from history_support import IS_CONTROL, make_bulk_upserts, restart_node, sample_values
+from harness import IS_CONTROL, Fleet, make_upsert, report_result
+from lifecycle import restart_node
+from polling import sample_values
+from workloads import make_bulk_upserts
 
 
 def make_web_upserts(revision):

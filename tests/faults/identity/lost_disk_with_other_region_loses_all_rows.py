@@ -16,8 +16,9 @@ import os
 import sys
 import time
 
-from harness import Fleet, make_upsert, report_result, wait_until
-from operator_helpers import IS_CONTROL, becomes_true, replace_disk
+from disks import replace_disk
+from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until
+from polling import is_true_within
 
 HAS_SLOW_LINK = "--slow-link" in sys.argv
 ROW_COUNT = 3000 if HAS_SLOW_LINK else 60_000
@@ -44,7 +45,7 @@ with Fleet(4) as fleet:
     owner.region = previous_region
     owner.start()
     wait_until(owner.is_ready, 60)
-    has_all_rows = becomes_true(
+    has_all_rows = is_true_within(
         lambda: all(node.get_json("/v1/status")["row_count"] == ROW_COUNT for node in fleet.nodes), 20
     )
     row_counts = [node.get_json("/v1/status")["row_count"] for node in fleet.nodes]

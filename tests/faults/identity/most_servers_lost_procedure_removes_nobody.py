@@ -14,7 +14,8 @@ import sys
 import time
 
 from harness import Fleet, Node, report_result, wait_until
-from operator_helpers import becomes_true, run_checked
+from inspection import run_checked
+from polling import is_true_within
 
 
 def list_dead_names() -> list[str]:
@@ -51,5 +52,5 @@ with Fleet(7) as fleet:
     time.sleep(3)
     dead_names = list_dead_names()
     restart_after_power_cut()
-    is_ready = becomes_true(lambda: all(node.is_ready() for node in survivors), 20)
+    is_ready = is_true_within(lambda: all(node.is_ready() for node in survivors), 20)
 report_result(not is_ready, f"dead members: {dead_names}; ready after a second power cut: {is_ready}")

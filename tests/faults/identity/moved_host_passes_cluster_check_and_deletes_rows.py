@@ -17,11 +17,11 @@ import shutil
 import sys
 import time
 
-from harness import Fleet, make_upsert, report_result, wait_until
-from key_support import create_key_file
-from known_support import IS_CONTROL, get_states, is_true_within
-from membership_support import move_to_new_host
-from storage_support import wait_for_writes
+from cluster_keys import create_key_file
+from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until
+from inspection import get_states
+from lifecycle import move_to_new_host, wait_for_writes
+from polling import is_true_within
 
 with Fleet(4) as fleet:
     owner, *peers = fleet.nodes

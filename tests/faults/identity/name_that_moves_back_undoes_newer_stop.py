@@ -10,13 +10,15 @@ Got: every node routes to it.
 
 # case: open K21
 
-from harness import Fleet, make_upsert, report_result, wait_until
-from history_support import IS_CONTROL, get_clock_prefix, lose_disk_and_table, restart_node, sample_values
+from disks import lose_disk_and_table
+from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until
+from lifecycle import make_clock_prefix, restart_node
+from polling import sample_values
 
 with Fleet(3) as fleet:
     first_host, *peers = fleet.nodes
     fleet.cut_network([first_host])
-    first_host.command_prefix = get_clock_prefix("+1h")
+    first_host.command_prefix = make_clock_prefix(3600, shifts_file_times=True)
     restart_node(first_host)
     first_host.commit_changes([make_upsert("web-1", "web")])
     first_host.kill()

@@ -14,8 +14,10 @@ Got: the first host moves its older write above the stop, and every node routes 
 
 import sys
 
-from harness import Fleet, make_upsert, report_result, wait_until
-from known_support import IS_CONTROL, get_states, restart_node, sample_values
+from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until
+from inspection import get_states
+from lifecycle import try_restart_node
+from polling import sample_values
 
 with Fleet(3) as fleet:
     first_host, *peers = fleet.nodes
@@ -24,20 +26,20 @@ with Fleet(3) as fleet:
     has_late_cut = "--late-cut" in sys.argv
     first_host.simulate_reboot()
     if has_late_cut:
-        assert restart_node(first_host)
+        assert try_restart_node(first_host)
     fleet.cut_network([first_host])
-    if has_late_cut or restart_node(first_host):
+    if has_late_cut or try_restart_node(first_host):
         first_host.commit_changes([make_upsert("web-1", "web")])
     first_host.kill()
     fleet.heal_network()
     second_host = fleet.add_node("second-host", first_host.region)
     second_host.name, second_host.ip = first_host.name, first_host.ip
-    assert restart_node(second_host)
+    assert try_restart_node(second_host)
     second_host.commit_changes([make_upsert("web-1", "web", "stopped")])
     wait_until(lambda: all(get_states(peer, "web") == {"web-1": "stopped"} for peer in peers), 10, "the stop arrives")
     second_host.kill()
     if IS_CONTROL:
         first_host.table_path.unlink(missing_ok=True)
-    restart_node(first_host)
+    try_restart_node(first_host)
     samples = sample_values(lambda: peers[0].get_route_ids("web"), 8)
     report_result(any(ids for _, ids in samples), f"a peer's fresh routes after the return: {samples}")

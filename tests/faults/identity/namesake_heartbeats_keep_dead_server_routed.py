@@ -18,7 +18,8 @@ import sys
 import time
 
 from harness import Fleet, make_upsert, report_result
-from membership_support import get_answers, get_member, move_to_new_host
+from inspection import get_answers, get_member
+from lifecycle import move_to_new_host
 
 DEATH_BOUND_S, OBSERVATION_S, RESTART_DELAY_S = 15, 45, 1
 

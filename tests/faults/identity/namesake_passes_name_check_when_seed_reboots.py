@@ -14,8 +14,8 @@ Expected: the original's instance stays routed on an uninvolved server until the
 import sys
 import time
 
-from harness import Fleet, make_upsert, report_result
-from history_support import IS_CONTROL, sample_values
+from harness import IS_CONTROL, Fleet, make_upsert, report_result
+from polling import sample_values
 
 with Fleet(4) as fleet:
     seed, original, observer, _ = fleet.nodes

@@ -13,9 +13,9 @@ Expected: it does not join, and the original's instance stays routed on the tent
 import sys
 import time
 
-from harness import Fleet, make_upsert, report_result
-from history_support import IS_CONTROL, sample_values
-from membership_support import move_to_new_host
+from harness import IS_CONTROL, Fleet, make_upsert, report_result
+from lifecycle import move_to_new_host
+from polling import sample_values
 
 for attempt_number in range(1, 4):
     with Fleet(10) as fleet:

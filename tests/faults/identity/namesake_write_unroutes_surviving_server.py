@@ -17,7 +17,8 @@ import sys
 import time
 
 from harness import Fleet, make_upsert, report_result, wait_until
-from membership_support import get_answers, move_to_new_host
+from inspection import get_answers
+from lifecycle import move_to_new_host
 
 with Fleet(6) as fleet:
     owner, nodes = fleet.nodes[5], fleet.nodes[:]

@@ -15,9 +15,10 @@ import signal
 import sys
 import time
 
-from harness import Fleet, make_upsert, report_result, wait_until
-from history_support import restart_node
-from operator_helpers import IS_CONTROL, becomes_true, replace_disk
+from disks import replace_disk
+from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until
+from lifecycle import restart_node
+from polling import is_true_within
 
 with Fleet(4, regions=["nrt"]) as fleet:
     paused, restarted, other, owner = fleet.nodes
@@ -53,6 +54,6 @@ with Fleet(4, regions=["nrt"]) as fleet:
         restart_node(other)
     time.sleep(3)
     restart_node(owner)
-    becomes_true(lambda: all(node.get_route_ids("web") for node in fleet.nodes), 8)
+    is_true_within(lambda: all(node.get_route_ids("web") for node in fleet.nodes), 8)
     row_ids = {node.name: [key[1] for key in node.get_rows() or {}] for node in fleet.nodes}
 report_result(not all("web-1" in ids for ids in row_ids.values()), f"rows: {row_ids}")

@@ -15,9 +15,10 @@ Expected: every server routes to `web-1`.
 import sys
 import time
 
-from harness import Fleet, make_upsert, report_result, wait_until
-from known_support import IS_CONTROL, is_true_within, lose_disk_and_table
-from storage_support import wait_for_writes
+from disks import lose_disk_and_table
+from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until
+from lifecycle import wait_for_writes
+from polling import is_true_within
 
 with Fleet(7, ["nrt"]) as fleet:
     owner, holders, peers_with_copy, peers_with_removal = fleet.nodes[6], *(fleet.nodes[i : i + 2] for i in (0, 2, 4))

@@ -16,8 +16,9 @@ Expected: every server routes to the instance.
 import sys
 import time
 
-from harness import Fleet, make_upsert, report_result, wait_until
-from operator_helpers import IS_CONTROL, becomes_true, create_backup, replace_disk
+from disks import create_backup, replace_disk
+from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until
+from polling import is_true_within
 
 with Fleet(5) as fleet:
     *peers, lagging, owner = fleet.nodes
@@ -46,7 +47,7 @@ with Fleet(5) as fleet:
     fleet.heal_network()
     wait_until(owner.is_ready, 30, "the owner is ready")
     time.sleep(3)
-    becomes_true(lambda: all(node.get_route_ids("web") for node in fleet.nodes), 10)
+    is_true_within(lambda: all(node.get_route_ids("web") for node in fleet.nodes), 10)
     row_ids = {node.name: [key[1] for key in node.get_rows() or {}] for node in fleet.nodes}
     routes = {node.name: node.get_route_ids("web") for node in fleet.nodes}
 report_result(not all(routes.values()), f"fresh routes: {routes}; rows: {row_ids}")

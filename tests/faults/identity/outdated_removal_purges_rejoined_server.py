@@ -17,8 +17,9 @@ import signal
 import sys
 import time
 
-from harness import Fleet, make_upsert, report_result, wait_until
-from operator_helpers import IS_CONTROL, becomes_true, replace_disk
+from disks import replace_disk
+from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until
+from polling import is_true_within
 
 USES_CUT = "--cut" in sys.argv
 
@@ -61,6 +62,6 @@ with Fleet(4) as fleet:
     time.sleep(5)
     owner.start()
     wait_until(owner.is_ready, 40)
-    is_recovered = becomes_true(lambda: all(map(has_expected_routes, fleet.nodes)), 15)
+    is_recovered = is_true_within(lambda: all(map(has_expected_routes, fleet.nodes)), 15)
     rows = {node.name: list(node.get_rows() or []) for node in fleet.nodes}
 report_result(not is_recovered, f"rows after the recovery: {rows}")

@@ -15,10 +15,11 @@ import shutil
 import sys
 import time
 
-from harness import Fleet, Node, make_upsert, report_result, wait_until
-from known_support import IS_CONTROL, is_true_within, lose_disk_and_table
-from membership_delay import DelayedNetwork
-from storage_support import wait_for_writes
+from delayed_network import DelayedNetwork
+from disks import lose_disk_and_table
+from harness import IS_CONTROL, Fleet, Node, make_upsert, report_result, wait_until
+from lifecycle import wait_for_writes
+from polling import is_true_within
 
 IS_BACKUP_DRAINED = "--undrained" not in sys.argv
 

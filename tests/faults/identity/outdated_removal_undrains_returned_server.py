@@ -11,10 +11,11 @@ Expected: the server is still drained.
 
 import time
 
-from harness import Fleet, make_upsert, report_result, wait_until
-from known_support import IS_CONTROL, is_true_within, lose_disk_and_table
-from membership_delay import DelayedNetwork
-from storage_support import wait_for_writes
+from delayed_network import DelayedNetwork
+from disks import lose_disk_and_table
+from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until
+from lifecycle import wait_for_writes
+from polling import is_true_within
 
 network, fleet = DelayedNetwork(), Fleet(7, ["nrt", "nrt", "syd", "syd", "fra", "fra", "fra"])
 peers, lagging, owner = fleet.nodes[:4], fleet.nodes[4:6], fleet.nodes[6]

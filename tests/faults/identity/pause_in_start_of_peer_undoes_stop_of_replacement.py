@@ -15,9 +15,9 @@ import sys
 import time
 
 from harness import Fleet, make_upsert, report_result, wait_until
-from history_support import make_bulk_upserts, restart_node
-from recovery_support import is_dead
-from restore_support import restart_with_pause
+from inspection import is_dead
+from lifecycle import restart_node, restart_with_pause
+from workloads import make_bulk_upserts
 
 PAUSE_S, PAUSES_OWNER = 20, "--owner" in sys.argv
 

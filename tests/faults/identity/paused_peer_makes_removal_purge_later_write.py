@@ -14,10 +14,11 @@ import signal
 import sys
 import time
 
-from harness import Fleet, make_upsert, report_result, wait_until
-from history_support import restart_node
-from operator_helpers import IS_CONTROL, becomes_true, replace_disk, run_checked
-from recovery_support import is_dead
+from disks import replace_disk
+from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until
+from inspection import is_dead, run_checked
+from lifecycle import restart_node
+from polling import is_true_within
 
 with Fleet(5, regions=["nrt"]) as fleet:
     relay, remover, *holders, owner = fleet.nodes
@@ -45,6 +46,6 @@ with Fleet(5, regions=["nrt"]) as fleet:
     wait_until(lambda: all(node.get_json("/v1/status")["alive_count"] == 4 for node in holders), 30, "the heal")
     time.sleep(4)
     restart_node(owner)
-    becomes_true(lambda: all("web-2" in (node.get_route_ids("web") or []) for node in fleet.nodes), 8)
+    is_true_within(lambda: all("web-2" in (node.get_route_ids("web") or []) for node in fleet.nodes), 8)
     row_ids = {node.name: [key[1] for key in node.get_rows() or {}] for node in fleet.nodes}
 report_result(not all("web-2" in ids for ids in row_ids.values()), f"rows: {row_ids}")

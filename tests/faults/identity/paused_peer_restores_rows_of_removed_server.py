@@ -18,9 +18,11 @@ import signal
 import sys
 import time
 
-from harness import Fleet, make_upsert, report_result, wait_until
-from history_support import restart_node
-from operator_helpers import IS_CONTROL, becomes_true, replace_disk, run_checked
+from disks import replace_disk
+from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until
+from inspection import run_checked
+from lifecycle import restart_node
+from polling import is_true_within
 
 HAS_IDLE_EPOCH = "--idle-epoch" in sys.argv
 
@@ -56,6 +58,6 @@ with Fleet(5) as fleet:
     time.sleep(2)
     fleet.heal_network()
     absent.start() if HAS_IDLE_EPOCH else absent.resume()
-    becomes_true(lambda: all(peer.get_route_ids("web") for peer in peers), 12)
+    is_true_within(lambda: all(peer.get_route_ids("web") for peer in peers), 12)
     routes = {peer.name: peer.get_route_ids("web") for peer in peers}
 report_result(any(routes.values()), f"fresh routes on the servers that saw the removal: {routes}")

@@ -12,9 +12,11 @@ Expected: no server routes to the removed server's instance.
 
 import time
 
-from harness import Fleet, make_upsert, report_result, wait_until
-from history_support import restart_node
-from operator_helpers import IS_CONTROL, becomes_true, replace_disk, run_checked
+from disks import replace_disk
+from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until
+from inspection import run_checked
+from lifecycle import restart_node
+from polling import is_true_within
 
 with Fleet(6) as fleet:
     *peers, absent, owner = fleet.nodes
@@ -44,7 +46,7 @@ with Fleet(6) as fleet:
     time.sleep(2)
     fleet.heal_network()
     absent.resume()
-    becomes_true(lambda: all(peer.get_route_ids("web") for peer in peers), 12)
+    is_true_within(lambda: all(peer.get_route_ids("web") for peer in peers), 12)
     routes = {peer.name: peer.get_route_ids("web") for peer in peers}
     states = {key[1]: row["state"] for key, row in (owner.get_rows() or {}).items()}
 report_result(any(routes.values()) or bool(states), f"fresh routes: {routes}; the owner's rows: {states}")

@@ -17,9 +17,10 @@ import shutil
 import sys
 import time
 
+from delayed_network import DelayedNetwork
+from disks import delete_state
 from harness import Fleet, make_upsert, report_result, wait_until
-from membership_delay import DelayedNetwork
-from membership_support import delete_state, get_answers
+from inspection import get_answers
 
 ROW_COUNT = 500
 RTTS_MS = {

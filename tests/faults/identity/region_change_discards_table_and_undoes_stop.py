@@ -13,9 +13,8 @@ Got: every node routes the stopped web-1 as fresh, and web-2 is lost.
 
 import shutil
 
-from harness import Fleet, make_upsert, report_result
-from known_support import IS_CONTROL
-from storage_support import replace_directory
+from disks import replace_directory
+from harness import IS_CONTROL, Fleet, make_upsert, report_result
 
 with Fleet(3) as fleet:
     owner = fleet.nodes[1]

@@ -13,9 +13,9 @@ Got: every peer gives fresh empty answers for 0.1 to 0.3 s.
 import sys
 import time
 
+from delayed_network import DelayedNetwork
 from harness import Fleet, make_upsert, report_result
-from membership_delay import DelayedNetwork
-from membership_support import get_answers
+from inspection import get_answers
 
 network, fleet = DelayedNetwork(), Fleet(6)
 network.set_region_rtts(fleet.nodes, {("nrt", "syd"): 100, ("nrt", "iad"): 150, ("syd", "iad"): 200})

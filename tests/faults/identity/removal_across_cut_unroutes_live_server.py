@@ -13,9 +13,8 @@ Expected: the servers that heard the owner throughout keep its route.
 import sys
 import time
 
-from harness import Fleet, make_upsert, report_result, wait_until
-from history_support import restart_node
-from operator_helpers import IS_CONTROL
+from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until
+from lifecycle import restart_node
 
 with Fleet(6, regions=["nrt"]) as fleet:
     first_peer, second_peer, observer, owner, remover, other = fleet.nodes

@@ -12,9 +12,10 @@ Expected: no server routes to the dead server's instance.
 
 import time
 
-from harness import Fleet, Node, make_upsert, report_result, wait_until
-from membership_support import get_answers
-from operator_helpers import IS_CONTROL, becomes_true, replace_disk
+from disks import replace_disk
+from harness import IS_CONTROL, Fleet, Node, make_upsert, report_result, wait_until
+from inspection import get_answers
+from polling import is_true_within
 
 with Fleet(5) as fleet:
     owner, *peers, absent = fleet.nodes
@@ -43,6 +44,6 @@ with Fleet(5) as fleet:
         remove_owner()
     start_nodes(owner)
     start_nodes(absent)
-    becomes_true(lambda: peers[0].get_route_ids("web"), 8)
+    is_true_within(lambda: peers[0].get_route_ids("web"), 8)
     answers = get_answers(fleet.nodes, "web")
 report_result(any(answers.values()), f"fresh routes: {answers}")

@@ -15,12 +15,9 @@ Expected: the original, which has never stopped, still has and routes `web-1`, w
 import sys
 import time
 
-from harness import Fleet, make_upsert, report_result, wait_until
-from known_support import IS_CONTROL, get_states
-from membership_support import move_to_new_host
-from operator_helpers import run_checked
-from recovery_support import is_dead
-from storage_support import wait_for_writes
+from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until
+from inspection import get_states, is_dead, run_checked
+from lifecycle import move_to_new_host, wait_for_writes
 
 with Fleet(4) as fleet:
     original, *peers = fleet.nodes

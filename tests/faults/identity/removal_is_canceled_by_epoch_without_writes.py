@@ -13,9 +13,10 @@ import signal
 import sys
 import time
 
-from harness import Fleet, Node, make_upsert, report_result, wait_until
-from history_support import IS_CONTROL, restart_node
-from operator_helpers import becomes_true, replace_disk
+from disks import replace_disk
+from harness import IS_CONTROL, Fleet, Node, make_upsert, report_result, wait_until
+from lifecycle import restart_node
+from polling import is_true_within
 
 with Fleet(3) as fleet:
     *survivors, owner = fleet.nodes
@@ -37,7 +38,7 @@ with Fleet(3) as fleet:
     member_counts = [len(node.get_json("/v1/members")["members"]) for node in survivors]
     owner.start()
     fleet.wait_for_all(Node.is_ready, 40)
-    is_routed = becomes_true(lambda: remover.get_route_ids("web"), 3)
+    is_routed = is_true_within(lambda: remover.get_route_ids("web"), 3)
 report_result(
     is_routed or member_counts != [2, 2],
     f"member counts after the removal: {member_counts}; the removed instance is a fresh route: {is_routed}",

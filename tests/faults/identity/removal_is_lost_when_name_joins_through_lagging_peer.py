@@ -13,8 +13,10 @@ Expected: no server routes to the stopped instance.
 import sys
 import time
 
-from harness import Fleet, make_upsert, report_result, wait_until
-from operator_helpers import IS_CONTROL, becomes_true, replace_disk, run_checked
+from disks import replace_disk
+from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until
+from inspection import run_checked
+from polling import is_true_within
 
 with Fleet(5) as fleet:
     *peers, lagging, owner = fleet.nodes
@@ -39,6 +41,6 @@ with Fleet(5) as fleet:
     else:
         fleet.heal_network()
     wait_until(owner.is_ready, 30, "the owner is ready")
-    becomes_true(lambda: all(peer.get_route_ids("web") for peer in peers), 8)
+    is_true_within(lambda: all(peer.get_route_ids("web") for peer in peers), 8)
     routes = {peer.name: peer.get_route_ids("web") for peer in peers}
 report_result(any(routes.values()), f"fresh routes on the servers that saw the stop and the removal: {routes}")

@@ -16,17 +16,12 @@ import signal
 import sys
 import time
 
-from harness import Fleet, make_upsert, report_result, wait_until
-from operator_helpers import IS_CONTROL, create_backup, replace_disk, run_checked
+from disks import create_backup, replace_disk
+from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until
+from inspection import run_checked
+from lifecycle import start_nodes
 
 HAS_EMPTY_DISK = "--empty" in sys.argv
-
-
-def start_nodes(*nodes):
-    for node in nodes:
-        node.start()
-    wait_until(lambda: all(node.is_ready() for node in nodes), 40, "the started agents are ready")
-    time.sleep(2)
 
 
 with Fleet(5) as fleet:

@@ -12,11 +12,10 @@ Expected: every server routes to `web-1` and `web-2`.
 
 import time
 
-from harness import Fleet, make_upsert, report_result, wait_until
-from membership_support import move_to_new_host
-from operator_helpers import IS_CONTROL, becomes_true, run_checked
-from recovery_support import is_dead
-from storage_support import wait_for_writes
+from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until
+from inspection import is_dead, run_checked
+from lifecycle import move_to_new_host, wait_for_writes
+from polling import is_true_within
 
 with Fleet(4, regions=["nrt"]) as fleet:
     original, *peers = fleet.nodes
@@ -41,6 +40,6 @@ with Fleet(4, regions=["nrt"]) as fleet:
     fleet.wait_for_all(lambda node: (original.name, "web-2") in (node.get_rows() or {}), 30, "the heal")
     time.sleep(8)
     nodes = (original, *peers)
-    is_routed = becomes_true(lambda: all(len(node.get_route_ids("web") or []) == 2 for node in nodes), 6)
+    is_routed = is_true_within(lambda: all(len(node.get_route_ids("web") or []) == 2 for node in nodes), 6)
     routes = {node.name: node.get_route_ids("web") for node in nodes}
 report_result(not is_routed, f"fresh routes: {routes}")

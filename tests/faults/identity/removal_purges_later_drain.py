@@ -11,10 +11,11 @@ Expected: the owner is still drained.
 
 import time
 
-from harness import Fleet, make_upsert, report_result, wait_until
-from history_support import restart_node
-from operator_helpers import IS_CONTROL, becomes_true, replace_disk, run_checked
-from recovery_support import is_dead
+from disks import replace_disk
+from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until
+from inspection import is_dead, run_checked
+from lifecycle import restart_node
+from polling import is_true_within
 
 with Fleet(4, regions=["nrt"]) as fleet:
     owner, holder, remover, other = fleet.nodes
@@ -34,6 +35,6 @@ with Fleet(4, regions=["nrt"]) as fleet:
     time.sleep(4)
     restart_node(owner)
     owner.commit_changes([make_upsert("web-1", "web")])
-    becomes_true(lambda: all(node.get_route_ids("web") for node in fleet.nodes), 4)
+    is_true_within(lambda: all(node.get_route_ids("web") for node in fleet.nodes), 4)
     routes = {node.name: node.get_route_ids("web") for node in fleet.nodes}
 report_result(any(routes.values()), f"fresh routes: {routes}")

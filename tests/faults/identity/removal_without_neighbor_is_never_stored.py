@@ -16,8 +16,10 @@ import signal
 import sys
 import time
 
-from harness import Fleet, Node, make_upsert, report_result, wait_until
-from operator_helpers import IS_CONTROL, becomes_true, replace_disk, run_checked
+from disks import replace_disk
+from harness import IS_CONTROL, Fleet, Node, make_upsert, report_result, wait_until
+from inspection import run_checked
+from polling import is_true_within
 
 with Fleet(5) as fleet:
     survivor, absent, *dead_nodes = fleet.nodes
@@ -41,10 +43,10 @@ with Fleet(5) as fleet:
             node.simulate_reboot()
     survivor.start()
     absent.start()
-    if not becomes_true(lambda: survivor.is_ready() and absent.is_ready(), 40):
+    if not is_true_within(lambda: survivor.is_ready() and absent.is_ready(), 40):
         report_result(True, f"not ready: {survivor.get_json('/v1/status')['warnings']}")
     time.sleep(2)
     owner.start()
     fleet.wait_for_all(Node.is_ready, 40)
-    is_routed = becomes_true(lambda: survivor.get_route_ids("web"), 8)
+    is_routed = is_true_within(lambda: survivor.get_route_ids("web"), 8)
 report_result(is_routed, f"the survivor has a fresh route to the stopped instance: {is_routed}")

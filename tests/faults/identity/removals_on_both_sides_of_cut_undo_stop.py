@@ -12,12 +12,11 @@ Expected: no server routes to `web-1`.
 
 import time
 
-from harness import Fleet, make_upsert, report_result, wait_until
-from known_support import IS_CONTROL, back_up_disk, is_true_within, lose_disk_and_table
-from membership_support import move_to_new_host
-from operator_helpers import run_checked
-from recovery_support import is_dead
-from storage_support import wait_for_writes
+from disks import back_up_disk, lose_disk_and_table
+from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until
+from inspection import is_dead, run_checked
+from lifecycle import move_to_new_host, wait_for_writes
+from polling import is_true_within
 
 with Fleet(5, regions=["nrt"]) as fleet:
     original, holder, *peers = fleet.nodes

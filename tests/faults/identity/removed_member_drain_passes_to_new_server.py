@@ -16,7 +16,9 @@ import sys
 import time
 
 from harness import Fleet, make_upsert, report_result, wait_until
-from membership_support import get_answers, get_member, measure_wait, move_to_new_host
+from inspection import get_answers, get_member
+from lifecycle import move_to_new_host
+from polling import measure_wait
 
 with Fleet(4) as fleet:
     observer, retired = fleet.nodes[0], fleet.nodes[3]

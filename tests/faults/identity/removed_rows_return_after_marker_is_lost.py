@@ -16,18 +16,13 @@ import signal
 import sys
 import time
 
-from harness import Fleet, make_upsert, report_result, wait_until
-from membership_support import get_answers
-from operator_helpers import IS_CONTROL, becomes_true, replace_disk, run_checked
+from disks import replace_disk
+from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until
+from inspection import get_answers, run_checked
+from lifecycle import start_nodes
+from polling import is_true_within
 
 WIPES_AGAIN = "--wipe-again" in sys.argv
-
-
-def start_nodes(*nodes):
-    for node in nodes:
-        node.start()
-    wait_until(lambda: all(node.is_ready() for node in nodes), 40)
-    time.sleep(2)
 
 
 with Fleet(5) as fleet:
@@ -51,6 +46,6 @@ with Fleet(5) as fleet:
         replace_disk(owner, None)
         start_nodes(owner)
     start_nodes(absent)
-    becomes_true(lambda: peers[0].get_route_ids("web"), 8)
+    is_true_within(lambda: peers[0].get_route_ids("web"), 8)
     answers = get_answers(peers, "web")
 report_result(any(answers.values()), f"fresh routes on the servers that saw the stop and the removal: {answers}")

@@ -16,8 +16,9 @@ import signal
 import sys
 import time
 
-from harness import Fleet, make_upsert, report_result, wait_until
-from operator_helpers import IS_CONTROL, create_backup, replace_disk, run_checked
+from disks import create_backup, replace_disk
+from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until
+from inspection import run_checked
 
 with Fleet(4) as fleet:
     peer, *_, owner = fleet.nodes

@@ -13,8 +13,10 @@ that saw its stop.
 
 import time
 
-from harness import Fleet, make_upsert, report_result, wait_until
-from operator_helpers import IS_CONTROL, becomes_true, replace_disk, run_checked
+from disks import replace_disk
+from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until
+from inspection import run_checked
+from polling import is_true_within
 
 with Fleet(4) as fleet:
     owner, observer, _, absent = fleet.nodes
@@ -32,6 +34,6 @@ with Fleet(4) as fleet:
         node.start()
         wait_until(node.is_ready, 30)
         time.sleep(3)
-    becomes_true(lambda: observer.get_route_ids("web"), 10)
+    is_true_within(lambda: observer.get_route_ids("web"), 10)
     routes = observer.get_route_ids("web")
 report_result(bool(routes), f"fresh routes on a server that saw the stop and the removal: {routes}")

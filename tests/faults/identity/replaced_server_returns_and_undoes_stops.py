@@ -15,8 +15,9 @@ import json
 import sys
 import time
 
-from harness import Fleet, make_upsert, report_result
-from operator_helpers import IS_CONTROL, becomes_true, run_checked
+from harness import IS_CONTROL, Fleet, make_upsert, report_result
+from inspection import run_checked
+from polling import is_true_within
 
 with Fleet(4) as fleet:
     original, *peers = fleet.nodes
@@ -43,7 +44,7 @@ with Fleet(4) as fleet:
     fleet.heal_network()
     if IS_CONTROL:
         original.start(peers)
-    is_routed_again = becomes_true(lambda: any("old" in (peer.get_route_ids("web") or []) for peer in peers), 25)
+    is_routed_again = is_true_within(lambda: any("old" in (peer.get_route_ids("web") or []) for peer in peers), 25)
     time.sleep(3)
     rows = {key[1]: (row["state"], row["routable"]) for key, row in peers[0].get_rows().items()}
     verify_status = peers[0].run_cli("verify").returncode

@@ -11,8 +11,9 @@ Expected: after the heal, the new host routes to the instance of the owner that 
 
 import time
 
-from harness import Fleet, make_upsert, report_result, wait_until
-from known_support import IS_CONTROL, is_true_within, lose_disk_and_table
+from disks import lose_disk_and_table
+from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until
+from polling import is_true_within
 
 with Fleet(7) as fleet:
     peers, lagging, owner = fleet.nodes[:3], fleet.nodes[3:6], fleet.nodes[6]

@@ -10,8 +10,8 @@ Expected: every peer keeps its fresh route to web-1.
 
 import time
 
-from harness import Fleet, make_upsert, report_result
-from history_support import IS_CONTROL, sample_values
+from harness import IS_CONTROL, Fleet, make_upsert, report_result
+from polling import sample_values
 
 with Fleet(3) as fleet:
     *peers, owner = fleet.nodes

@@ -13,9 +13,9 @@ Expected: the replacement keeps running, and every peer routes to its instance `
 
 import time
 
-from harness import Fleet, make_upsert, report_result
-from history_support import IS_CONTROL, is_true_within, restart_node
-from storage_support import wait_for_writes
+from harness import IS_CONTROL, Fleet, make_upsert, report_result
+from lifecycle import restart_node, wait_for_writes
+from polling import is_true_within
 
 with Fleet(4) as fleet:
     original, *peers = fleet.nodes

@@ -15,11 +15,10 @@ Expected: `web-1` stays running and routed.
 import sys
 import time
 
-from harness import Fleet, make_upsert, report_result, wait_until
-from known_support import IS_CONTROL, get_states, is_true_within
-from membership_support import move_to_new_host
-from recovery_support import is_dead
-from storage_support import wait_for_writes
+from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until
+from inspection import get_states, is_dead
+from lifecycle import move_to_new_host, wait_for_writes
+from polling import is_true_within
 
 with Fleet(4) as fleet:
     original, *peers = fleet.nodes

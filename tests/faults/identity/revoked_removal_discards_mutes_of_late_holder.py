@@ -13,9 +13,9 @@ Expected: the server has no route to the muted owner.
 import sys
 import time
 
-from harness import Fleet, make_upsert, report_result, wait_until
-from operator_helpers import IS_CONTROL, replace_disk, run_checked
-from recovery_support import is_dead
+from disks import replace_disk
+from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until
+from inspection import is_dead, run_checked
 
 
 def cut_off_observer(is_removed: bool) -> None:

@@ -12,9 +12,11 @@ Expected: no server routes to `web-1`.
 import shutil
 import time
 
-from harness import Fleet, make_upsert, report_result, wait_until
-from history_support import restart_node
-from operator_helpers import IS_CONTROL, becomes_true, replace_disk, run_checked
+from disks import replace_disk
+from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until
+from inspection import run_checked
+from lifecycle import restart_node
+from polling import is_true_within
 
 with Fleet(4, regions=["nrt"]) as fleet:
     owner, *peers = fleet.nodes
@@ -41,6 +43,6 @@ with Fleet(4, regions=["nrt"]) as fleet:
     fleet.wait_for_all(lambda node: node.get_route_ids("api"), 20, "the owner returns")
     replace_disk(owner, backup)
     restart_node(owner)
-    becomes_true(lambda: all(node.get_route_ids("web") for node in fleet.nodes), 4)
+    is_true_within(lambda: all(node.get_route_ids("web") for node in fleet.nodes), 4)
     routes = {node.name: node.get_route_ids("web") for node in fleet.nodes}
 report_result(any(routes.values()), f"fresh routes: {routes}")

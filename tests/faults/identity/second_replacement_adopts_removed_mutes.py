@@ -11,8 +11,10 @@ Expected: the third server, which has muted nobody, keeps its route to the owner
 
 import time
 
-from harness import Fleet, Node, make_upsert, report_result, wait_until
-from operator_helpers import IS_CONTROL, becomes_true, replace_disk, run_checked
+from disks import replace_disk
+from harness import IS_CONTROL, Fleet, Node, make_upsert, report_result, wait_until
+from inspection import run_checked
+from polling import is_true_within
 
 
 def replace_server(node: Node, seed: Node) -> None:
@@ -33,7 +35,7 @@ with Fleet(4) as fleet:
     replace_server(observer, seed)
     time.sleep(2)
     holder.resume()
-    is_muted = becomes_true(lambda: observer.get_route_ids("web") == [], 8)
+    is_muted = is_true_within(lambda: observer.get_route_ids("web") == [], 8)
     time.sleep(2)
     routes, warnings = observer.get_route_ids("web"), observer.get_json("/v1/status")["warnings"]
 report_result(is_muted, f"fresh routes after the peer's return: {routes}; warnings: {warnings}")

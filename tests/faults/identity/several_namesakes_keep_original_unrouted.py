@@ -11,10 +11,8 @@ Expected: all copies exit within 8 s.
 import time
 from collections import Counter
 
-from harness import Fleet, make_upsert, report_result
-from known_support import IS_CONTROL
-from membership_support import move_to_new_host
-from storage_support import wait_for_writes
+from harness import IS_CONTROL, Fleet, make_upsert, report_result
+from lifecycle import move_to_new_host, wait_for_writes
 
 with Fleet(4) as fleet:
     original, *peers = fleet.nodes

@@ -16,9 +16,8 @@ Expected: web-1 stays stopped.
 import sys
 import time
 
-from harness import Fleet, make_upsert, report_result, wait_until
-from history_support import IS_CONTROL
-from recovery_support import is_dead
+from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until
+from inspection import is_dead
 
 with Fleet(3) as fleet:
     *peers, original = fleet.nodes

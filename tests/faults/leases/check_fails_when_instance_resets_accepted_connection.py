@@ -18,8 +18,7 @@ import sys
 import threading
 import time
 
-from harness import Fleet, make_upsert, report_result
-from known_support import IS_CONTROL
+from harness import IS_CONTROL, Fleet, make_upsert, report_result
 
 ROW_COUNT = 200
 

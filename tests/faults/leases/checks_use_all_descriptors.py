@@ -17,7 +17,7 @@ import sys
 import time
 
 from harness import Fleet, make_upsert, report_result, run_nft
-from stress_support import send_changes
+from workloads import send_changes
 
 limit = min(65536, resource.getrlimit(resource.RLIMIT_NOFILE)[1]) if "--control" in sys.argv else 1024
 fleet = Fleet(1)

@@ -13,8 +13,7 @@ Expected: within 30 s no peer has a fresh route to it.
 import socket
 import time
 
-from harness import Fleet, make_upsert, report_result
-from history_support import IS_CONTROL
+from harness import IS_CONTROL, Fleet, make_upsert, report_result
 
 with Fleet(4) as fleet:
     owner, observer, _, neighbor = fleet.nodes

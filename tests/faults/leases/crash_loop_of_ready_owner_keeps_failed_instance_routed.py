@@ -14,8 +14,7 @@ import socket
 import sys
 import time
 
-from harness import Fleet, make_upsert, report_result, run_nft, wait_until
-from operator_helpers import IS_CONTROL
+from harness import IS_CONTROL, Fleet, make_upsert, report_result, run_nft, wait_until
 
 IS_REFUSED = "--refused" in sys.argv
 

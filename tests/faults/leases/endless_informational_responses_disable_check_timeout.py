@@ -16,8 +16,8 @@ import threading
 import time
 
 from api_helpers import Instance
-from harness import Fleet, make_upsert, report_result, wait_until
-from known_support import IS_CONTROL, sample_values
+from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until
+from polling import sample_values
 
 INTERIM_RESPONSE = b"HTTP/1.1 100 Continue\r\n\r\n"
 CHECK = {"type": "http", "path": "/"}

@@ -14,8 +14,7 @@ import socket
 import time
 
 from api_helpers import Instance
-from harness import Fleet, make_upsert, report_result, wait_until
-from known_support import IS_CONTROL
+from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until
 
 resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
 assert resource.getrlimit(resource.RLIMIT_NOFILE)[0] > 8192, "RLIMIT_NOFILE must exceed 8192"

@@ -11,8 +11,9 @@ Expected: only the periodic saves, of which there are at most 3.
 import threading
 import time
 
-from harness import Fleet, make_upsert, report_result
-from known_support import IS_CONTROL, restart_node, sample_values
+from harness import IS_CONTROL, Fleet, make_upsert, report_result
+from lifecycle import try_restart_node
+from polling import sample_values
 
 ROW_COUNT, CLIENT_COUNT = 60_000, 4
 stop_event, renewed_ids = threading.Event(), []
@@ -34,7 +35,7 @@ def make_lease(index):
 with Fleet(2) as fleet:
     owner = fleet.nodes[0]
     owner.commit_changes([make_lease(index) for index in range(ROW_COUNT)])
-    assert restart_node(owner)
+    assert try_restart_node(owner)
     time.sleep(20)
     clients = [threading.Thread(target=renew_leases, args=[index]) for index in range(CLIENT_COUNT)]
     for client in clients:

@@ -16,8 +16,7 @@ import socket
 import threading
 import time
 
-from harness import Fleet, make_upsert, report_result, run_nft, wait_until
-from known_support import IS_CONTROL
+from harness import IS_CONTROL, Fleet, make_upsert, report_result, run_nft, wait_until
 
 
 async def serve_check(reader, writer):

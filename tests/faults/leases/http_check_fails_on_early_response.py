@@ -13,8 +13,8 @@ import re
 import socket
 import threading
 
-from harness import Fleet, make_upsert, report_result, wait_until
-from known_support import IS_CONTROL, sample_values
+from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until
+from polling import sample_values
 
 ROW_COUNT = 200
 

@@ -11,8 +11,7 @@ Expected: both are routed.
 import time
 
 from api_helpers import Instance
-from harness import Fleet, make_upsert, report_result
-from known_support import IS_CONTROL
+from harness import IS_CONTROL, Fleet, make_upsert, report_result
 
 HEADER = b"link: " + b"x" * (504 if IS_CONTROL else 1016) + b"\r\n"
 RESPONSES = {

@@ -12,8 +12,9 @@ Got: a fresh route.
 
 import os
 
-from harness import Fleet, make_upsert, report_result, wait_until
-from known_support import IS_CONTROL, fill_file_system, is_true_within, mount_tmpfs
+from disks import fill_file_system, mount_tmpfs
+from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until
+from polling import is_true_within
 
 fleet = Fleet(2)
 owner, peer = fleet.nodes

@@ -11,8 +11,8 @@ Got: a fresh route.
 
 import contextlib
 
-from harness import Fleet, make_upsert, report_result, wait_until
-from known_support import IS_CONTROL, is_true_within
+from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until
+from polling import is_true_within
 
 fleet = Fleet(2)
 owner, peer = fleet.nodes

@@ -15,8 +15,8 @@ Got: a fresh route.
 import sys
 import time
 
-from harness import Fleet, make_upsert, report_result, wait_until
-from known_support import IS_CONTROL, restart_node
+from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until
+from lifecycle import try_restart_node
 
 with Fleet(2) as fleet:
     owner, peer = fleet.nodes
@@ -26,7 +26,7 @@ with Fleet(2) as fleet:
         if "--delete-table" in sys.argv:
             owner.kill()
             owner.table_path.unlink()
-        assert IS_CONTROL or restart_node(owner)
+        assert IS_CONTROL or try_restart_node(owner)
         time.sleep(7)
     route_ids = peer.get_route_ids("web")
     report_result(bool(route_ids), f"the peer's fresh routes for an unrenewed lease of 10 s, after 35 s: {route_ids}")

@@ -13,8 +13,9 @@ import json
 import threading
 import time
 
-from harness import Fleet, make_upsert, report_result
-from history_support import IS_CONTROL, is_true_within, make_bulk_upserts
+from harness import IS_CONTROL, Fleet, make_upsert, report_result
+from polling import is_true_within
+from workloads import make_bulk_upserts
 
 with Fleet(2) as fleet:
     owner, observer = fleet.nodes

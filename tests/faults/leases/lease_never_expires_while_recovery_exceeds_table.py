@@ -12,9 +12,11 @@ Expected: the peer stops routing the instance within 25 s.
 
 import subprocess
 
-from harness import Fleet, make_upsert, report_result
-from history_support import IS_CONTROL, is_true_within, lose_disk_and_table, make_bulk_upserts, restart_node
-from storage_support import mount_tmpfs
+from disks import lose_disk_and_table, mount_tmpfs
+from harness import IS_CONTROL, Fleet, make_upsert, report_result
+from lifecycle import restart_node
+from polling import is_true_within
+from workloads import make_bulk_upserts
 
 fleet = Fleet(2)
 owner, peer = fleet.nodes

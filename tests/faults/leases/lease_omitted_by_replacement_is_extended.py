@@ -12,8 +12,8 @@ import contextlib
 import threading
 import time
 
-from harness import REQUEST_ERRORS, Fleet, make_upsert, report_result, wait_until
-from known_support import IS_CONTROL, is_true_within
+from harness import IS_CONTROL, REQUEST_ERRORS, Fleet, make_upsert, report_result, wait_until
+from polling import is_true_within
 
 
 def start_request(method: str, path: str, body: object = None) -> None:

@@ -12,19 +12,19 @@ Expected: no route after 18 s of accepted renewals. Got: a fresh route.
 
 import time
 
-from harness import Fleet, make_upsert, report_result, wait_until
-from known_support import IS_CONTROL, restart_node
+from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until
+from lifecycle import try_restart_node
 
 with Fleet(2) as fleet:
     owner, peer = fleet.nodes
     for index in range(8):
         owner.commit_changes([make_upsert(f"job-{index}", "job", **({} if IS_CONTROL else {"ttl_seconds": 3600}))])
-        assert restart_node(owner)
+        assert try_restart_node(owner)
         time.sleep(1.5)
     owner.commit_changes([make_upsert("web-1", "web", ttl_seconds=5)])
     wait_until(lambda: peer.get_route_ids("web"), 5, "the route arrives")
     for _ in range(6):
-        assert restart_node(owner)
+        assert try_restart_node(owner)
         time.sleep(3)
     route_ids = peer.get_route_ids("web")
     report_result(bool(route_ids), f"the peer's fresh routes for an unrenewed lease of 5 s, after 18 s: {route_ids}")

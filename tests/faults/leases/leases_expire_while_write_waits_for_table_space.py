@@ -13,9 +13,8 @@ Expected: the peer routes web-1 for as long as that reply is outstanding.
 import os
 import time
 
-from harness import Fleet, make_upsert, report_result
-from history_support import IS_CONTROL
-from storage_support import fill_file_system, mount_tmpfs
+from disks import fill_file_system, mount_tmpfs
+from harness import IS_CONTROL, Fleet, make_upsert, report_result
 
 fleet = Fleet(2)
 owner, peer = fleet.nodes

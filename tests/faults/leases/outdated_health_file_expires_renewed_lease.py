@@ -12,8 +12,9 @@ Expected: the route lasts for about 12 s after the start.
 import os
 import time
 
-from harness import Fleet, make_upsert, report_result, wait_until
-from known_support import IS_CONTROL, fill_file_system, mount_tmpfs, restart_node
+from disks import fill_file_system, mount_tmpfs
+from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until
+from lifecycle import try_restart_node
 
 TTL_S = 12
 
@@ -24,7 +25,7 @@ owner.data_directory = disk / "data"
 with fleet:
     changes = [make_upsert("web-1", "web", ttl_seconds=TTL_S)]
     owner.commit_changes(changes)
-    assert restart_node(owner)
+    assert try_restart_node(owner)
     time.sleep(8.7)
     fill_file_system(disk)
     # These rows exceed the free part of the log's last page.
@@ -41,7 +42,7 @@ with fleet:
     (disk / "filler").unlink()
     if not IS_CONTROL:
         owner.table_path.unlink()
-    assert restart_node(owner)
+    assert try_restart_node(owner)
     lifetime_s = wait_until(lambda: observer.get_route_ids("web") == [], TTL_S + 5, "the expiry")
 report_result(
     lifetime_s < TTL_S - 3,

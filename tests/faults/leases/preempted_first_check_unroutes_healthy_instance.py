@@ -16,8 +16,9 @@ import sys
 import threading
 import time
 
-from harness import Fleet, make_upsert, report_result, wait_until
-from known_support import IS_CONTROL, restart_node, sample_values
+from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until
+from lifecycle import try_restart_node
+from polling import sample_values
 
 ROW_COUNT = 64
 
@@ -45,14 +46,14 @@ owner.command_prefix = ["prlimit", "--nofile=128:128"]
 with fleet, socket.create_server(("127.0.0.2", 8081), backlog=4096):
     owner.commit_changes([make_checked_row(f"web-{index}", "web", 8080, 4) for index in range(ROW_COUNT)])
     wait_until(lambda: len(observer.get_route_ids("web") or []) == ROW_COUNT, 20, "all checks pass")
-    assert restart_node(owner)
+    assert try_restart_node(owner)
     time.sleep(0.3)
     if not IS_CONTROL:
         owner.commit_changes([make_checked_row(f"job-{index}", "job", 8081, 14 + index % 7) for index in range(140)])
     time.sleep(5)
     assert len(observer.get_route_ids("web") or []) == ROW_COUNT
     if "--no-restart" not in sys.argv:
-        assert restart_node(owner)
+        assert try_restart_node(owner)
     samples = sample_values(lambda: len(observer.get_route_ids("web") or []), 15)
 lowest_count = min(count for _, count in samples)
 report_result(

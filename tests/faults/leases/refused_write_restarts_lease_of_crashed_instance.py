@@ -14,8 +14,9 @@ Expected: the route ends at most 9 s after the start.
 import os
 import time
 
-from harness import Fleet, make_upsert, report_result, wait_until
-from known_support import IS_CONTROL, fill_file_system, mount_tmpfs, restart_node
+from disks import fill_file_system, mount_tmpfs
+from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until
+from lifecycle import try_restart_node
 
 TTL_S = 20
 
@@ -25,7 +26,7 @@ disk = mount_tmpfs(owner.table_path.with_suffix(".disk"), "4m")
 owner.data_directory = disk / "data"
 with fleet:
     owner.commit_changes([make_upsert("web-1", "web", ttl_seconds=TTL_S)])
-    assert restart_node(owner)
+    assert try_restart_node(owner)
     time.sleep(14)
     fill_file_system(disk)
     if not IS_CONTROL:
@@ -38,7 +39,7 @@ with fleet:
     has_file = (owner.data_directory / "health.json").exists()
     (disk / "filler").unlink()
     owner.table_path.unlink()
-    assert restart_node(owner)
+    assert try_restart_node(owner)
     lifetime_s = wait_until(lambda: observer.get_route_ids("web") == [], TTL_S + 15, "the expiry")
 report_result(
     lifetime_s > 14,

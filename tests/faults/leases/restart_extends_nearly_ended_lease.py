@@ -10,8 +10,9 @@ Expected: within 6 s only the renewed one is routed. Got: both are.
 
 import time
 
-from harness import Fleet, make_upsert, report_result
-from known_support import IS_CONTROL, is_true_within, restart_node
+from harness import IS_CONTROL, Fleet, make_upsert, report_result
+from lifecycle import try_restart_node
+from polling import is_true_within
 
 with Fleet(2) as fleet:
     owner, peer = fleet.nodes
@@ -19,6 +20,6 @@ with Fleet(2) as fleet:
     owner.commit_changes(rows)
     time.sleep(8)
     owner.commit_changes(rows[:1])
-    assert IS_CONTROL or restart_node(owner)
+    assert IS_CONTROL or try_restart_node(owner)
     has_expired = is_true_within(lambda: peer.get_route_ids("web") == ["renewed"], 6)
     report_result(not has_expired, f"the peer's fresh routes: {peer.get_route_ids('web')}")

@@ -16,8 +16,8 @@ import sys
 import threading
 import time
 
-from harness import Fleet, make_upsert, report_result, wait_until
-from known_support import IS_CONTROL, sample_values
+from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until
+from polling import sample_values
 
 LEASED_ROW = make_upsert("web-1", "web", ttl_seconds=3)
 HAS_RETRIES = "--retry" in sys.argv

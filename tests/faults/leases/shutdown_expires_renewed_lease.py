@@ -16,8 +16,8 @@ import sys
 import threading
 import time
 
-from harness import REQUEST_ERRORS, Fleet, make_upsert, report_result, wait_until
-from known_support import IS_CONTROL, sample_values
+from harness import IS_CONTROL, REQUEST_ERRORS, Fleet, make_upsert, report_result, wait_until
+from polling import sample_values
 
 TTL_S = int(sys.argv[sys.argv.index("--ttl") + 1]) if "--ttl" in sys.argv else 3
 renewal_times = []

@@ -13,8 +13,7 @@ import sys
 import time
 from pathlib import Path
 
-from harness import Fleet, make_upsert, report_result, wait_until
-from known_support import IS_CONTROL
+from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until
 
 ROW_COUNT = 60_000
 DELAY_MS = int(sys.argv[sys.argv.index("--delay-ms") + 1]) if "--delay-ms" in sys.argv else 1 if IS_CONTROL else 200

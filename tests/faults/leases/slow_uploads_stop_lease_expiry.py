@@ -13,8 +13,8 @@ import threading
 import time
 from collections.abc import Iterator
 
-from harness import API_PORT, Fleet, make_upsert, report_result, wait_until
-from known_support import IS_CONTROL, is_true_within
+from harness import API_PORT, IS_CONTROL, Fleet, make_upsert, report_result, wait_until
+from polling import is_true_within
 
 HEAD = b'{"changes": [{"op": "delete", "id": "job-1"}]}'.ljust(35 << 20)
 CHUNK, CHUNK_COUNT = b" " * (20 << 10), 256

@@ -17,8 +17,9 @@ import signal
 import subprocess
 import time
 
-from harness import API_PORT, REQUEST_ERRORS, Fleet, make_upsert, report_result, wait_until
-from known_support import IS_CONTROL, is_true_within, restart_node
+from harness import API_PORT, IS_CONTROL, REQUEST_ERRORS, Fleet, make_upsert, report_result, wait_until
+from lifecycle import try_restart_node
+from polling import is_true_within
 
 NOBODY_USER_ID = 65534
 
@@ -48,6 +49,6 @@ with fleet:
     subprocess.run(["mount", "--bind", fleet.directory / "group", "/etc/group"], check=True)
     if not IS_CONTROL:
         owner.kill(signal.SIGTERM)
-        assert restart_node(owner)
+        assert try_restart_node(owner)
     has_expired = is_true_within(lambda: peer.get_route_ids("web") == [], 8)
     report_result(has_expired, f"web-1 is {peer.get_json('/v1/explain/web-1')['instances'][0]['verdict']} on the peer")

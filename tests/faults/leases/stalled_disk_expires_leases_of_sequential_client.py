@@ -16,8 +16,8 @@ import sys
 import threading
 import time
 
-from harness import REQUEST_ERRORS, Fleet, make_upsert, report_result, wait_until
-from known_support import IS_CONTROL, is_true_within
+from harness import IS_CONTROL, REQUEST_ERRORS, Fleet, make_upsert, report_result, wait_until
+from polling import is_true_within
 
 
 def run_renewals() -> None:

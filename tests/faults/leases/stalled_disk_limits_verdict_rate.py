@@ -12,8 +12,8 @@ Expected: the peer has no route 4 s after the first lease has ended.
 import sys
 import time
 
-from harness import Fleet, make_upsert, report_result, wait_until
-from known_support import IS_CONTROL, fill_file_system, mount_tmpfs
+from disks import fill_file_system, mount_tmpfs
+from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until
 
 ROW_COUNT = 60_000
 

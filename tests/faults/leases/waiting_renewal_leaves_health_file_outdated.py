@@ -14,8 +14,8 @@ import contextlib
 import threading
 import time
 
-from harness import REQUEST_ERRORS, Fleet, make_upsert, report_result, wait_until
-from known_support import IS_CONTROL, restart_node
+from harness import IS_CONTROL, REQUEST_ERRORS, Fleet, make_upsert, report_result, wait_until
+from lifecycle import try_restart_node
 
 TTL_S = 20
 CHANGES = [make_upsert("web-1", "web", ttl_seconds=TTL_S)]
@@ -32,7 +32,7 @@ stall_path = fleet.directory / "stall"
 owner.extra_arguments = ["--disk-stall-file", stall_path]
 with fleet:
     owner.commit_changes(CHANGES)
-    assert restart_node(owner)
+    assert try_restart_node(owner)
     time.sleep(12)
     # The next periodic save is then over 3 s away.
     health_path = owner.data_directory / "health.json"
@@ -47,7 +47,7 @@ with fleet:
     stall_path.unlink(missing_ok=True)
     if not IS_CONTROL:
         owner.table_path.unlink()
-    assert restart_node(owner)
+    assert try_restart_node(owner)
     lifetime_s = wait_until(lambda: observer.get_route_ids("web") == [], TTL_S + 15, "the expiry")
 report_result(
     lifetime_s < TTL_S - 6,

@@ -12,8 +12,9 @@ Expected: neither routes to the stopped instance. The peer's current disk says t
 
 import json
 
-from harness import Fleet, Node, make_upsert, report_result, wait_until
-from history_support import IS_CONTROL, back_up_disk, is_true_within, lose_disk_and_table
+from disks import back_up_disk, lose_disk_and_table
+from harness import IS_CONTROL, Fleet, Node, make_upsert, report_result, wait_until
+from polling import is_true_within
 
 
 def wait_for_stored_count(node: Node, member_count: int) -> None:

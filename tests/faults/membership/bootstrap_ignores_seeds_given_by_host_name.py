@@ -13,8 +13,9 @@ Got: it founds a cluster at once, and says for about 0.5 s that the running app 
 
 import subprocess
 
-from harness import GOSSIP_PORT, Fleet, make_upsert, report_result
-from known_support import IS_CONTROL, lose_disk_and_table, sample_values
+from disks import lose_disk_and_table
+from harness import GOSSIP_PORT, IS_CONTROL, Fleet, make_upsert, report_result
+from polling import sample_values
 
 with Fleet(2) as fleet:
     first, peer = fleet.nodes

@@ -14,8 +14,8 @@ Got: they do until the relay continues.
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import Fleet, make_upsert, report_result
-from known_support import IS_CONTROL, sample_values
+from harness import IS_CONTROL, Fleet, make_upsert, report_result
+from polling import sample_values
 
 PAUSE_S = 3.9
 

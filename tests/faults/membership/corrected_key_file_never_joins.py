@@ -14,9 +14,9 @@ import signal
 import sys
 import time
 
-from harness import Fleet, make_upsert, report_result
-from key_support import create_key_file
-from known_support import IS_CONTROL, is_true_within
+from cluster_keys import create_key_file
+from harness import IS_CONTROL, Fleet, make_upsert, report_result
+from polling import is_true_within
 
 with Fleet(3) as fleet:
     observer, _, owner = fleet.nodes

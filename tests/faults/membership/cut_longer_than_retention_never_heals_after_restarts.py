@@ -14,7 +14,8 @@ import sys
 import time
 
 from harness import Fleet, make_upsert, report_result, wait_until
-from membership_support import get_answers, measure_wait
+from inspection import get_answers
+from polling import measure_wait
 
 TIMEOUT_S = 125 if "--full" in sys.argv else 30
 

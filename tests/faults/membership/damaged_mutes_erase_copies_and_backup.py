@@ -11,8 +11,9 @@ Expected: the server has no route to the muted owner.
 
 import time
 
-from harness import Fleet, make_upsert, report_result, wait_until
-from operator_helpers import IS_CONTROL, create_backup, replace_disk, run_checked
+from disks import create_backup, replace_disk
+from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until
+from inspection import run_checked
 
 with Fleet(3) as fleet:
     owner, observer, _ = fleet.nodes

@@ -10,9 +10,9 @@ Expected: no warning about muted.json after one more restart.
 
 import time
 
-from harness import Fleet, report_result
-from known_support import IS_CONTROL, restart_node
-from operator_helpers import run_checked
+from harness import IS_CONTROL, Fleet, report_result
+from inspection import run_checked
+from lifecycle import try_restart_node
 
 with Fleet(3) as fleet:
     owner, observer, _ = fleet.nodes
@@ -27,7 +27,7 @@ with Fleet(3) as fleet:
         node.start()
     fleet.wait_for_all(lambda node: node.is_ready(), 30)
     time.sleep(4)
-    assert restart_node(observer)
+    assert try_restart_node(observer)
     time.sleep(2)
     warnings = observer.get_json("/v1/status")["warnings"]
 report_result(any("muted.json" in warning for warning in warnings), f"warnings after the next restart: {warnings}")

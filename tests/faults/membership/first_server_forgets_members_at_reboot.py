@@ -17,8 +17,9 @@ import signal
 import sys
 import time
 
-from harness import Fleet, make_upsert, report_result, wait_until
-from known_support import IS_CONTROL, fill_file_system, mount_tmpfs, sample_values
+from disks import fill_file_system, mount_tmpfs
+from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until
+from polling import sample_values
 
 has_full_disk = "--full-disk" in sys.argv and not IS_CONTROL
 fleet = Fleet(1)

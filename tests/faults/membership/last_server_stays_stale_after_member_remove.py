@@ -16,7 +16,8 @@ import sys
 import time
 
 from harness import Fleet, make_upsert, report_result, wait_until
-from membership_support import get_member, measure_wait
+from inspection import get_member
+from polling import measure_wait
 
 TIMEOUT_S = 20
 uses_retention, is_control = "--retention" in sys.argv, "--control" in sys.argv

@@ -17,8 +17,9 @@ import shutil
 import sys
 import time
 
-from harness import Fleet, make_upsert, report_result, wait_until
-from operator_helpers import IS_CONTROL, becomes_true, create_backup
+from disks import create_backup
+from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until
+from polling import is_true_within
 
 KILLS_AT_ONCE = "--kill" in sys.argv
 
@@ -37,6 +38,6 @@ with Fleet(3) as fleet:
         shutil.rmtree(survivor.data_directory)
         shutil.copytree(backup, survivor.data_directory)
     survivor.start()
-    is_fresh = becomes_true(lambda: survivor.is_ready() and survivor.get_route_ids("web") == ["web-1"], 30)
+    is_fresh = is_true_within(lambda: survivor.is_ready() and survivor.get_route_ids("web") == ["web-1"], 30)
     status = survivor.get_json("/v1/status")
 report_result(not is_fresh, str({key: status[key] for key in ("fresh", "alive_count", "dead_count", "warnings")}))

@@ -12,8 +12,10 @@ Expected: within 10 s of that peer's return the mute is in effect, and it is als
 import sys
 import time
 
+from disks import replace_disk
 from harness import Fleet, Node, make_upsert, report_result, wait_until
-from operator_helpers import becomes_true, replace_disk, run_checked
+from inspection import run_checked
+from polling import is_true_within
 
 IS_REMOVED = "--removed" in sys.argv
 
@@ -34,14 +36,14 @@ with Fleet(4) as fleet:
     observer.start([owner, seed])
     wait_until(lambda: observer.get_route_ids("web") == ["web-1"], 40, "the start ends without the mute")
     holder.resume()
-    is_recovered = becomes_true(lambda: observer.get_route_ids("web") == [], 10)
+    is_recovered = is_true_within(lambda: observer.get_route_ids("web") == [], 10)
     time.sleep(1)
     for node in fleet.nodes:
         node.kill()
     for node in fleet.nodes:
         node.start()
     fleet.wait_for_all(Node.is_ready, 40)
-    is_saved = not becomes_true(lambda: observer.get_route_ids("web"), 3)
+    is_saved = not is_true_within(lambda: observer.get_route_ids("web"), 3)
 report_result(
     IS_REMOVED in (is_recovered, is_saved),
     f"muted after the holder's return: {is_recovered}; after a restart: {is_saved}",

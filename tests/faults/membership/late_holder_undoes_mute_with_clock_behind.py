@@ -11,9 +11,11 @@ Expected: the server has no route to the muted owner.
 
 import time
 
-from harness import Fleet, make_upsert, report_result, wait_until
-from operator_helpers import IS_CONTROL, becomes_true, replace_disk, run_checked
-from storage_support import make_clock_prefix
+from disks import replace_disk
+from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until
+from inspection import run_checked
+from lifecycle import make_clock_prefix
+from polling import is_true_within
 
 with Fleet(4) as fleet:
     owner, observer, holder, seed = fleet.nodes
@@ -35,6 +37,6 @@ with Fleet(4) as fleet:
     observer.start([owner, seed])
     wait_until(lambda: observer.is_ready() and observer.get_route_ids("web") == [], 40, "the restart keeps the mute")
     holder.resume()
-    is_routed = becomes_true(lambda: observer.get_route_ids("web"), 8)
+    is_routed = is_true_within(lambda: observer.get_route_ids("web"), 8)
     warnings = observer.get_json("/v1/status")["warnings"]
 report_result(is_routed, f"the muted owner is routed after the peer's return: {is_routed}; warnings: {warnings}")

@@ -16,8 +16,9 @@ Got: they give the stopped instance as a fresh route for as long as the mutes la
 import sys
 import time
 
-from harness import Fleet, make_upsert, report_result, wait_until
-from operator_helpers import IS_CONTROL, becomes_true, get_metric, run_checked
+from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until
+from inspection import get_metric, run_checked
+from polling import is_true_within
 
 IS_CUT_ONLY = "--cut-only" in sys.argv
 CUT_S = 4 if IS_CUT_ONLY else 0.5
@@ -45,7 +46,7 @@ with Fleet(7, regions=["syd"] + ["nrt"] * 6) as fleet:
     if not IS_CUT_ONLY:
         owner.start(hubs)
 
-    has_converged = becomes_true(lambda: all(node.get_route_ids("web") == ["new"] for node in observers), TIMEOUT_S)
+    has_converged = is_true_within(lambda: all(node.get_route_ids("web") == ["new"] for node in observers), TIMEOUT_S)
     answers = {node.name: node.get_route_ids("web") for node in observers}
 report_result(
     not has_converged,

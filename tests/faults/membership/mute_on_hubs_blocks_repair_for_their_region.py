@@ -16,15 +16,12 @@ owner.
 import sys
 import time
 
-from harness import Fleet, make_upsert, report_result, wait_until
-from history_support import IS_CONTROL, is_true_within
+from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until
+from inspection import is_hub
+from polling import is_true_within
 
 CUT_S = next((int(argument) for argument in sys.argv[1:] if argument.isdigit()), 2)
 TIMEOUT_S = 125 if "--long" in sys.argv else 45
-
-
-def is_hub(node) -> bool:
-    return b"\nzroute_hub 1" in node.send_request("GET", "/metrics")[1]
 
 
 with Fleet(7, ["nrt"] * 2 + ["syd"] * 5) as fleet:

@@ -16,7 +16,8 @@ import sys
 import time
 
 from harness import Fleet, make_upsert, report_result, wait_until
-from membership_support import get_answers, is_hub, measure_wait
+from inspection import get_answers, is_hub
+from polling import measure_wait
 
 TIMEOUT_S = 125 if "--full" in sys.argv else 45
 

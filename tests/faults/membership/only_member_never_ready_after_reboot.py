@@ -15,9 +15,9 @@ Expected: the agent is ready within 20 s, since it is the whole fleet.
 import json
 import sys
 
-from harness import Fleet, make_upsert, report_result, wait_until
-from history_support import IS_CONTROL, is_true_within
-from recovery_support import is_dead
+from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until
+from inspection import is_dead
+from polling import is_true_within
 
 with Fleet(1 if "--first-server" in sys.argv else 3) as fleet:
     survivor, *peers = fleet.nodes

@@ -12,17 +12,14 @@ Expected: all three remaining servers become ready.
 # case: fixed K129
 # case: fixed K129 -- --backup
 
-import json
 import sys
 
-from harness import Fleet, Node, report_result, wait_until
-from operator_helpers import IS_CONTROL, becomes_true, create_backup, replace_disk
+from disks import create_backup, replace_disk
+from harness import IS_CONTROL, Fleet, report_result, wait_until
+from inspection import get_stored_member_count
+from polling import is_true_within
 
 RESTORES_BACKUP = "--backup" in sys.argv
-
-
-def get_stored_member_count(node: Node) -> int:
-    return json.loads((node.data_directory / "members.json").read_text())["content"]["member_count"]
 
 
 with Fleet(6) as fleet:
@@ -44,7 +41,7 @@ with Fleet(6) as fleet:
         replace_disk(outdated_node, backup)
     for node in remaining_nodes:
         node.start()
-    is_ready = becomes_true(lambda: all(node.is_ready() for node in remaining_nodes), 30)
+    is_ready = is_true_within(lambda: all(node.is_ready() for node in remaining_nodes), 30)
     statuses = [node.get_json("/v1/status") for node in remaining_nodes]
 report_result(
     not is_ready,

@@ -15,7 +15,8 @@ import sys
 import time
 
 from harness import Fleet, make_upsert, report_result
-from membership_support import is_hub, measure_wait
+from inspection import is_hub
+from polling import measure_wait
 
 RETENTION_S, TIMEOUT_S = (150, 125) if "--full" in sys.argv else (35, 20)
 

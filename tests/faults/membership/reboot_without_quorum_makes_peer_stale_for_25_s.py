@@ -13,9 +13,8 @@ Expected: both peers give fresh answers 2 s after each start.
 import sys
 import time
 
-from harness import Fleet, Node, make_upsert, report_result, wait_until
-from operator_helpers import IS_CONTROL
-from recovery_support import is_dead
+from harness import IS_CONTROL, Fleet, Node, make_upsert, report_result, wait_until
+from inspection import is_dead
 
 FLEET_COUNT = 3 if "--short" in sys.argv else 12
 

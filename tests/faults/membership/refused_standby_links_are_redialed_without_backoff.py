@@ -12,21 +12,16 @@ Got: that server accepts 64 standby links and closes the rest after their handsh
 
 import sys
 import time
-from pathlib import Path
 
 from harness import Fleet, Node, make_upsert, report_result, wait_until
+from inspection import get_cpu_seconds
 
-MEASUREMENT_S, MAX_CLOSES_PER_SECOND, CLOCK_TICKS_PER_SECOND = 10, 30, 100
+MEASUREMENT_S, MAX_CLOSES_PER_SECOND = 10, 30
 
 
 def count_closed_connections(node: Node) -> float:
     lines = node.send_request("GET", "/metrics")[1].decode().splitlines()
     return sum(float(line.split()[-1]) for line in lines if line.startswith("zroute_connections_closed_total"))
-
-
-def get_cpu_seconds(node: Node) -> float:
-    assert node.process
-    return sum(map(int, Path(f"/proc/{node.process.pid}/stat").read_text().split()[13:15])) / CLOCK_TICKS_PER_SECOND
 
 
 with Fleet(60 if "--control" in sys.argv else 90, ("nrt",)) as fleet:

@@ -14,7 +14,8 @@ import sys
 import time
 
 from harness import GOSSIP_PORT, Fleet, make_upsert, report_result, run_nft, wait_until
-from membership_support import get_answers, is_hub, measure_wait
+from inspection import get_answers, is_hub
+from polling import measure_wait
 
 TIMEOUT_S = 125 if "--full" in sys.argv else 20
 

@@ -17,8 +17,10 @@ Got: it gives a fresh empty answer for a running app for good; `status` has no w
 
 import sys
 
-from harness import Fleet, Node, make_upsert, report_result
-from operator_helpers import IS_CONTROL, becomes_true, create_backup, replace_disk, run_checked
+from disks import create_backup, replace_disk
+from harness import IS_CONTROL, Fleet, Node, make_upsert, report_result
+from inspection import run_checked
+from polling import is_true_within
 
 with Fleet(3) as fleet:
     owner, restored, third = fleet.nodes
@@ -42,7 +44,7 @@ with Fleet(3) as fleet:
         restored, "apply", "--replace", "-", input=run_checked(restored, "instances", "--node", restored.name, "--json")
     )
     verify = restored.run_cli("verify")
-    is_routed = becomes_true(lambda: restored.get_route_ids("web") == ["web-1"], 15)
+    is_routed = is_true_within(lambda: restored.get_route_ids("web") == ["web-1"], 15)
     if is_routed and "--require-route" in sys.argv:
         for node in fleet.nodes:
             node.kill()
@@ -50,7 +52,7 @@ with Fleet(3) as fleet:
         for node in fleet.nodes:
             node.start()
         fleet.wait_for_all(Node.is_ready, 40, "all nodes are ready")
-        is_routed = becomes_true(lambda: restored.get_route_ids("web") == ["web-1"], 15)
+        is_routed = is_true_within(lambda: restored.get_route_ids("web") == ["web-1"], 15)
     routes = restored.get_route_ids("web")
     warnings = [warning for warning in restored.get_json("/v1/status")["warnings"] if "mute" in warning.lower()]
 report_result(

@@ -17,7 +17,7 @@ import sys
 import time
 
 from harness import ZROUTE, Fleet, make_upsert, report_result, wait_until
-from known_support import get_states
+from inspection import get_states
 
 with Fleet(1 if "--sole" in sys.argv else 2) as fleet:
     owner = fleet.nodes[-1]

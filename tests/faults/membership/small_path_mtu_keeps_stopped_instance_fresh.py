@@ -22,9 +22,10 @@ import os
 import sys
 import time
 
+from delayed_network import DelayedNetwork
 from harness import Fleet, make_upsert, report_result
-from membership_delay import DelayedNetwork
-from membership_support import get_answers, measure_wait
+from inspection import get_answers
+from polling import measure_wait
 
 MTU = 1280 if "--control" in sys.argv else 1259 if "--one-byte-short" in sys.argv else 1200
 TIMEOUT_S = 10 if "--like-full-cut" in sys.argv else 30

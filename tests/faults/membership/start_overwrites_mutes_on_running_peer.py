@@ -12,8 +12,9 @@ Expected: the server has no route to the muted owner.
 import sys
 import time
 
-from harness import Fleet, Node, make_upsert, report_result
-from operator_helpers import IS_CONTROL, replace_disk, run_checked
+from disks import replace_disk
+from harness import IS_CONTROL, Fleet, Node, make_upsert, report_result
+from inspection import run_checked
 
 HAS_PAUSE = "--no-pause" not in sys.argv
 

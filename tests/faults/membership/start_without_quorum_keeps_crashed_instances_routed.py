@@ -13,8 +13,8 @@ Expected: within 30 s the other server gives no fresh route to them.
 import socket
 import time
 
-from harness import Fleet, make_upsert, report_result
-from history_support import IS_CONTROL, is_true_within
+from harness import IS_CONTROL, Fleet, make_upsert, report_result
+from polling import is_true_within
 
 with Fleet(5) as fleet:
     owner, observer = minority = fleet.nodes[:2]

@@ -12,9 +12,9 @@ Got: they count it as a masked owner until the cut ends, so an app without a rou
 
 import time
 
-from harness import Fleet, make_upsert, report_result, wait_until
-from history_support import IS_CONTROL, is_true_within
-from recovery_support import is_dead
+from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until
+from inspection import is_dead
+from polling import is_true_within
 
 with Fleet(7) as fleet:
     rebooted, *observers = minority = fleet.nodes[:3]

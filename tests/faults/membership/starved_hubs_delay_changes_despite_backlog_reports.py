@@ -23,7 +23,7 @@ import threading
 import time
 
 from harness import API_PORT, REQUEST_ERRORS, Fleet, Node, make_upsert, report_result
-from membership_support import is_hub
+from inspection import is_hub
 
 DURATION_S, PAUSE_S, CHANGES_PER_SECOND = 21, 0.2, 2000
 IS_BULK = "--bulk" in sys.argv

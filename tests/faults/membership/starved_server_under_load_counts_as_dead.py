@@ -16,7 +16,7 @@ import sys
 import time
 
 from harness import API_PORT, Fleet, make_upsert, report_result
-from stress_support import RouteSampler
+from workloads import RouteSampler
 
 RUN_MS = next((int(argument[9:]) for argument in sys.argv if argument.startswith("--run-ms=")), 8)
 

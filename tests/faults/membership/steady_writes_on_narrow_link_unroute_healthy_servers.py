@@ -15,9 +15,9 @@ import os
 import select
 import time
 
-from harness import Fleet, make_upsert, report_result
-from history_support import IS_CONTROL, make_bulk_upserts
-from membership_delay import DESTINATION_OCTET_OFFSET, SOURCE_OCTET_OFFSET, DelayedNetwork
+from delayed_network import DESTINATION_OCTET_OFFSET, SOURCE_OCTET_OFFSET, DelayedNetwork
+from harness import IS_CONTROL, Fleet, make_upsert, report_result
+from workloads import make_bulk_upserts
 
 BYTES_PER_S, MAX_QUEUE_DELAY_S, ONE_WAY_DELAY_S = 16_000, 1, 0.075
 DURATION_S, WRITE_INTERVAL_S, MIN_PADDED_BYTES = 50, 0.1, 1200

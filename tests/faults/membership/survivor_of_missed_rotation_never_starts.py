@@ -14,9 +14,10 @@ import signal
 import sys
 import time
 
-from harness import Fleet, make_upsert, report_result
-from key_support import rotate_key
-from known_support import IS_CONTROL, is_true_within, lose_disk_and_table
+from cluster_keys import rotate_key
+from disks import lose_disk_and_table
+from harness import IS_CONTROL, Fleet, make_upsert, report_result
+from polling import is_true_within
 
 with Fleet(2) as fleet:
     peer, survivor = fleet.nodes

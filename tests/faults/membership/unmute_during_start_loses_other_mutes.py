@@ -12,8 +12,10 @@ Expected: it routes to that owner and not to the other, also after a restart of 
 import sys
 import time
 
+from disks import replace_disk
 from harness import Fleet, Node, make_upsert, report_result, wait_until
-from operator_helpers import becomes_true, replace_disk, run_checked
+from inspection import run_checked
+from polling import is_true_within
 
 with Fleet(3) as fleet:
     unmuted_owner, observer, muted_owner = fleet.nodes
@@ -45,7 +47,7 @@ with Fleet(3) as fleet:
             for node in fleet.nodes:
                 node.start()
         fleet.wait_for_all(Node.is_ready, 40)
-        becomes_true(lambda: f"web-{muted_owner.name}" in (observer.get_route_ids("web") or []), 3)
+        is_true_within(lambda: f"web-{muted_owner.name}" in (observer.get_route_ids("web") or []), 3)
         wait_until(lambda: observer.get_route_ids("web"), 15)
         routes = observer.get_route_ids("web")
         if routes != expected:

@@ -10,8 +10,9 @@ Expected: all survivors list the same rows.
 
 import time
 
-from harness import Fleet, make_upsert, report_result
-from operator_helpers import IS_CONTROL, becomes_true, run_checked
+from harness import IS_CONTROL, Fleet, make_upsert, report_result
+from inspection import run_checked
+from polling import is_true_within
 
 with Fleet(3) as fleet:
     owner, observer, peer = fleet.nodes
@@ -26,6 +27,6 @@ with Fleet(3) as fleet:
     if IS_CONTROL:
         time.sleep(2)
         run_checked(observer, "unmute", owner.name)
-    is_equal = becomes_true(lambda: observer.get_rows().keys() == peer.get_rows().keys(), 15)
+    is_equal = is_true_within(lambda: observer.get_rows().keys() == peer.get_rows().keys(), 15)
     rows = {node.name: list(node.get_rows()) for node in (observer, peer)}
 report_result(not is_equal, f"listed rows: {rows}")

@@ -12,8 +12,7 @@ Got: it is accepted until the lookups time out, about 20 s with the resolver's d
 import socket
 import subprocess
 
-from harness import GOSSIP_PORT, Fleet, report_result, wait_until
-from operator_helpers import IS_CONTROL
+from harness import GOSSIP_PORT, IS_CONTROL, Fleet, report_result, wait_until
 
 with Fleet(2) as fleet, socket.socket(type=socket.SOCK_DGRAM) as name_server:
     name_server.bind(("127.0.0.53", 53))

@@ -14,8 +14,8 @@ Expected: status 200.
 import sys
 
 from connectors_support import create_fleet, get_address, probe_proxy, start_backend, start_proxy
-from harness import make_upsert, report_result, wait_until
-from known_support import IS_CONTROL, is_true_within
+from harness import IS_CONTROL, make_upsert, report_result, wait_until
+from polling import is_true_within
 
 hyphen = "" if IS_CONTROL else "-"
 app, id_suffix, row_count = ("shop", hyphen, 256) if "--ids" in sys.argv else (f"shop{hyphen}", "", 1)

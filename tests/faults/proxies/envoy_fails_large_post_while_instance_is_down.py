@@ -20,8 +20,7 @@ import threading
 import time
 
 from connectors_support import APP, PROXY_PORTS, create_fleet, start_proxy, write_instances
-from harness import REQUEST_ERRORS, report_result, run_nft
-from known_support import IS_CONTROL
+from harness import IS_CONTROL, REQUEST_ERRORS, report_result, run_nft
 
 PROXY_NAME = sys.argv[sys.argv.index("--proxy") + 1] if "--proxy" in sys.argv else "envoy"
 BODY_MIB = int(sys.argv[sys.argv.index("--mib") + 1]) if "--mib" in sys.argv else 4

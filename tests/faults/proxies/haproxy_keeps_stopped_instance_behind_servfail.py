@@ -23,8 +23,10 @@ import sys
 import threading
 import time
 
-from harness import SOURCE_DIRECTORY, Fleet, make_upsert, report_result, wait_until
-from known_support import IS_CONTROL, get_states, mount_tmpfs, restart_node
+from disks import mount_tmpfs
+from harness import IS_CONTROL, SOURCE_DIRECTORY, Fleet, make_upsert, report_result, wait_until
+from inspection import get_states
+from lifecycle import try_restart_node
 
 
 class Backend(http.server.BaseHTTPRequestHandler):
@@ -64,7 +66,7 @@ with fleet:
     if keeps_table:
         wait_until(lambda: not observer.get_route_ids("checkout"), 10, "the stop arrives")
     if not IS_CONTROL:
-        assert restart_node(observer)
+        assert try_restart_node(observer)
     expected_states = {} if deletes_row else {"web-1": "stopped"}
     wait_until(lambda: get_states(observer, "checkout") == expected_states, 20, "the observer lists the stop")
     time.sleep(3)

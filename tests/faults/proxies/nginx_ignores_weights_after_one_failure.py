@@ -19,17 +19,12 @@ import sys
 import threading
 import time
 
-from connectors_backend import BackendProtocol
+from connectors_backend import AbortingProtocol
 from connectors_support import PROXY_PORTS, create_fleet, get_address, send_request, start_proxy, write_instances
 from harness import report_result, run_nft
 
 REQUEST_COUNT = 1000
 is_control, is_refused = "--control" in sys.argv, "--refused" in sys.argv
-
-
-class AbortingProtocol(BackendProtocol):
-    def data_received(self, data):
-        self.transport.close() if data.startswith(b"GET /abort ") else super().data_received(data)
 
 
 loop = asyncio.new_event_loop()

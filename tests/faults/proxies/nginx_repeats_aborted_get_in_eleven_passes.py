@@ -16,21 +16,12 @@ import sys
 import threading
 import time
 
-from connectors_backend import BackendProtocol
+from connectors_backend import AbortingProtocol
 from connectors_support import PROXY_PORTS, create_fleet, record_load, start_proxy, write_instances
 from harness import report_result
 
 INSTANCE_COUNT = 5
-deliveries = []
-
-
-class AbortingProtocol(BackendProtocol):
-    def data_received(self, data):
-        if b" /abort " in data:
-            deliveries.append(self.transport.get_extra_info("sockname"))
-            self.transport.close()
-        else:
-            super().data_received(data)
+deliveries = AbortingProtocol.deliveries
 
 
 loop = asyncio.new_event_loop()

@@ -12,8 +12,7 @@ Expected: 200 after at most one timeout of 1 s per instance. Got: no response wi
 import time
 
 from connectors_support import count_failures, create_fleet, record_load, start_backend, start_proxy, write_instances
-from harness import report_result, run_nft
-from known_support import IS_CONTROL
+from harness import IS_CONTROL, report_result, run_nft
 
 with create_fleet(["nrt", "syd"]) as fleet:
     nearest_owner, distant_owner = fleet.nodes

@@ -13,8 +13,7 @@ Expected: every request gets 200 within 10 s. Got: `retry.checkout` tries all 40
 import time
 
 from connectors_support import count_failures, create_fleet, record_load, start_backend, start_proxy, write_instances
-from harness import report_result, run_nft
-from known_support import IS_CONTROL
+from harness import IS_CONTROL, report_result, run_nft
 
 with create_fleet(["nrt", "syd"]) as fleet:
     nearest_owner, distant_owner = fleet.nodes

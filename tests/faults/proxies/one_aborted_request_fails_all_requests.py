@@ -19,7 +19,7 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from connectors_backend import BackendProtocol
+from connectors_backend import AbortingProtocol
 from connectors_support import (
     PROXY_PORTS,
     count_failures,
@@ -34,11 +34,6 @@ from harness import report_result, run_nft
 EVENT_COUNT = 3
 trigger_count, client_count = (32, 16) if "--refusing" in sys.argv else (1, 4)
 proxy_name = next((argument for argument in sys.argv if argument in PROXY_PORTS), "nginx")
-
-
-class AbortingProtocol(BackendProtocol):
-    def data_received(self, data):
-        self.transport.close() if data.startswith(b"GET /abort ") else super().data_received(data)
 
 
 def send_trigger_request(_index):

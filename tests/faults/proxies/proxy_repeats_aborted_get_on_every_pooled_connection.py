@@ -20,7 +20,7 @@ import sys
 import threading
 import time
 
-from connectors_backend import BackendProtocol
+from connectors_backend import AbortingProtocol
 from connectors_support import APP, PROXY_PORTS, create_fleet, record_load, start_proxy, write_instances
 from harness import BIN_DIRECTORY, SOURCE_DIRECTORY, report_result
 from library_client import build_go_program
@@ -28,16 +28,7 @@ from library_client import build_go_program
 # The bound of nginx_repeats_aborted_get_in_eleven_passes.py: four deliveries to each instance.
 INSTANCE_COUNT, MAX_DELIVERY_COUNT = 3, 12
 proxy_name = next((argument for argument in sys.argv if argument in ("caddy", "rust")), "go")
-deliveries = []
-
-
-class AbortingProtocol(BackendProtocol):
-    def data_received(self, data):
-        if b" /abort " in data:
-            deliveries.append(self.transport.get_extra_info("sockname"))
-            self.transport.close()
-        else:
-            super().data_received(data)
+deliveries = AbortingProtocol.deliveries
 
 
 loop = asyncio.new_event_loop()

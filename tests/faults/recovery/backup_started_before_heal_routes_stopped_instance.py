@@ -12,10 +12,10 @@ Expected: the owner gives no fresh route to the stopped instance.
 import threading
 import time
 
-from harness import Fleet, make_upsert, report_result, run_nft, wait_until
-from known_support import IS_CONTROL, sample_values
-from operator_helpers import create_backup, replace_disk, run_checked
-from recovery_support import is_dead
+from disks import create_backup, replace_disk
+from harness import IS_CONTROL, Fleet, make_upsert, report_result, run_nft, wait_until
+from inspection import is_dead, run_checked
+from polling import sample_values
 
 with Fleet(11, ["akl"] * 6 + ["iad"] * 3 + ["ewr"] * 2) as fleet:
     owner, lagging_peers, holders = fleet.nodes[1], [fleet.nodes[0], *fleet.nodes[2:6]], fleet.nodes[6:]

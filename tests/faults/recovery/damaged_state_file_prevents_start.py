@@ -12,8 +12,7 @@ Got: every start exits, so the running instance is unrouted everywhere until an 
 
 import sys
 
-from harness import Fleet, make_upsert, report_result, wait_until
-from known_support import IS_CONTROL
+from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until
 
 with Fleet(2) as fleet:
     owner = fleet.nodes[0]

@@ -17,7 +17,8 @@ import sys
 import time
 
 from harness import Fleet, make_upsert, report_result, wait_until
-from storage_support import TableReader, wait_for_writes
+from library_client import Table
+from lifecycle import wait_for_writes
 
 with Fleet(3) as fleet:
     owner, observer, _ = fleet.nodes
@@ -37,7 +38,7 @@ with Fleet(3) as fleet:
     observer.start()
     # An outdated table counts as lost, so the start waits for its peers. The answers are sampled before and after that.
     wait_until(lambda: observer.get_json("/v1/status"), 30, "n1 listens")
-    reader, routes, table_routes = TableReader(observer.table_path), [], {}
+    reader, routes, table_routes = Table(observer.table_path), [], {}
     for sample_index in range(130):
         if sample_index == 120:
             fleet.heal_network()

@@ -19,9 +19,11 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import Fleet, make_upsert, report_result, wait_until
-from known_support import IS_CONTROL, back_up_disk, get_states, lose_disk_and_table, restart_node
-from recovery_support import isolate_holder, isolate_lagging_peer
+from disks import back_up_disk, lose_disk_and_table
+from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until
+from inspection import get_states
+from lifecycle import try_restart_node
+from partitions import isolate_holder, isolate_lagging_peer
 
 HAS_LAGGING_PEER = "--lagging" in sys.argv
 HAS_RESTARTS = "--restarts" in sys.argv
@@ -66,7 +68,7 @@ with Fleet(3) as fleet, ThreadPoolExecutor() as pool:
 
     if HAS_RESTARTS:
         for index in range(50):
-            assert restart_node(owner)
+            assert try_restart_node(owner)
             owner.commit_changes([make_upsert(f"job-{index + 2}", "job")])
     else:
         owner.commit_changes([{"op": "delete", "id": "job-1"}])
@@ -82,7 +84,7 @@ with Fleet(3) as fleet, ThreadPoolExecutor() as pool:
     elif not HAS_RESTARTS:
         fleet.cut_network([owner])
     lose_disk_and_table(owner, restores_backup=True)
-    restart_node(owner)
+    try_restart_node(owner)
     fleet.heal_network()
     fleet.wait_for_all(lambda node: node.get_route_ids("last"), 40, "the owner recovers")
     fleet.wait_for_equal_digests(20)

@@ -19,8 +19,9 @@ import subprocess
 import sys
 import time
 
-from harness import Fleet, make_upsert, report_result, wait_until
-from known_support import IS_CONTROL, get_states, restart_node
+from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until
+from inspection import get_states
+from lifecycle import try_restart_node
 
 listeners = [socket.create_server(("127.0.0.3", 9000 + index), backlog=512) for index in range(8 if IS_CONTROL else 80)]
 with Fleet(3) as fleet:
@@ -65,7 +66,7 @@ with Fleet(3) as fleet:
         owner.table_path.unlink()
     elif "--restart" not in sys.argv:
         owner.simulate_reboot()
-    assert restart_node(owner)
+    assert try_restart_node(owner)
     owner.commit_changes([make_upsert("last-1", "last")])
     fleet.wait_for_all(lambda node: node.get_route_ids("last"), 20)
     fleet.wait_for_equal_digests(20)

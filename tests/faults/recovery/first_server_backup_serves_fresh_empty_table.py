@@ -12,8 +12,8 @@ Got: after 3 s it is ready and fresh with an empty table; `status` and `verify` 
 
 import time
 
-from harness import Fleet, make_upsert, report_result, wait_until
-from operator_helpers import IS_CONTROL, create_backup, replace_disk
+from disks import create_backup, replace_disk
+from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until
 
 with Fleet(1) as fleet:
     first = fleet.nodes[0]

@@ -16,8 +16,8 @@ import shutil
 import sys
 import time
 
+from disks import replace_directory
 from harness import REQUEST_ERRORS, Fleet, make_upsert, report_result
-from storage_support import replace_directory
 
 
 def take_backup() -> None:

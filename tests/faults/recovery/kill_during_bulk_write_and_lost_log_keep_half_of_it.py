@@ -16,8 +16,9 @@ import sys
 import threading
 import time
 
+from disks import replace_directory
 from harness import REQUEST_ERRORS, Fleet, make_upsert, report_result
-from storage_support import TableReader, replace_directory
+from library_client import Table
 
 ROW_COUNT = 100_000
 
@@ -31,7 +32,7 @@ def submit_bulk_write() -> None:
 
 with Fleet(3) as fleet:
     owner = fleet.nodes[0]
-    reader, deadline = TableReader(owner.table_path), time.monotonic() + 30
+    reader, deadline = Table(owner.table_path), time.monotonic() + 30
     fleet.cut_network([owner])
     threading.Thread(target=submit_bulk_write, daemon=True).start()
     while not reader.look_up_routes("app-5", 1)[1]:

@@ -17,7 +17,7 @@ import sys
 import time
 
 from harness import Fleet, make_upsert, report_result, wait_until
-from storage_support import STATUS_NAMES, TableReader
+from library_client import STATUS_NAMES, Table
 
 ROW_COUNT = 100_000
 
@@ -25,7 +25,7 @@ with Fleet(3) as fleet:
     owner, observer, _ = fleet.nodes
     owner.commit_changes([make_upsert("web-1", "web")])
     fleet.wait_for_all(lambda node: node.get_route_ids("web") == ["web-1"], 20, "the route spreads")
-    reader = TableReader(observer.table_path)
+    reader = Table(observer.table_path)
     for attempt in range(2):
         fleet.cut_network([observer])
         owner.commit_changes(

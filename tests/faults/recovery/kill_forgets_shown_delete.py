@@ -22,12 +22,12 @@ import subprocess
 import sys
 import time
 
-from harness import Fleet, make_upsert, report_result, wait_until
-from history_clients import TableReader
-from history_support import IS_CONTROL, is_true_within, make_bulk_upserts, sample_values
+from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until
+from library_client import STATUS_NAMES, Table
+from polling import is_true_within, sample_values
+from workloads import make_bulk_upserts
 
 HAS_UPDATE, ATTEMPT_COUNT = "--no-update" not in sys.argv, 5 if IS_CONTROL else 12
-STATUS_NAMES = ["OK", "NO_ROUTE", "STALE", "STALE_NO_ROUTE"]
 CLIENT_SOURCE = """
 import sys, urllib.request
 body = open(sys.argv[2], "rb").read()
@@ -41,7 +41,7 @@ def run_attempt() -> str | None:
         owner, lagging, observer = fleet.nodes
         owner.commit_changes([make_upsert("web-1", "web")])
         fleet.wait_for_all(lambda node: node.get_route_ids("web") == ["web-1"], 10)
-        reader, body_path = TableReader(observer), fleet.directory / "body.json"
+        reader, body_path = Table(observer.table_path), fleet.directory / "body.json"
         body_path.write_text(
             json.dumps({"changes": [{**upsert, "ttl_seconds": 600} for upsert in make_bulk_upserts(20_000)]})
         )
@@ -64,7 +64,7 @@ def run_attempt() -> str | None:
             owner.send_request("DELETE", "/v1/instances/web-1")
             os._exit(0)
         deadline = time.monotonic() + 4
-        while reader.look_up_routes("web", 1)[0] == 0:
+        while reader.list_routes("web", 1)[0] == 0:
             assert time.monotonic() < deadline, "the delete did not arrive"
         if IS_CONTROL:
             time.sleep(0.2)
@@ -74,7 +74,7 @@ def run_attempt() -> str | None:
         for client in clients:
             client.kill()
         # The delete has overtaken the lost update, so the answer for its app is stale.
-        assert reader.look_up_routes("web") == (3 if HAS_UPDATE else 1, [])
+        assert reader.list_routes("web") == (3 if HAS_UPDATE else 1, [])
         fleet.heal_network()
         observer.start()
         if not HAS_UPDATE:
@@ -83,7 +83,7 @@ def run_attempt() -> str | None:
             ):
                 return f"after 125 s the survivors list {list(observer.get_rows('app=web'))} and {list(lagging.get_rows('app=web'))}"
             return None
-        samples = sample_values(lambda: STATUS_NAMES[reader.look_up_routes("web")[0]], 2.5)
+        samples = sample_values(lambda: STATUS_NAMES[reader.list_routes("web")[0]], 2.5)
         if any(status in ("OK", "STALE") for _, status in samples):
             return f"lookups of web after the delete, by seconds since the restart: {samples}"
     return None

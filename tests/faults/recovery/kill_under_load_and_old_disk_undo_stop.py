@@ -16,10 +16,10 @@ import threading
 import time
 from pathlib import Path
 
-from harness import REQUEST_ERRORS, Fleet, make_upsert, report_result
-from history_support import IS_CONTROL, back_up_disk, restart_node
-from membership_support import get_answers
-from storage_support import replace_directory
+from disks import back_up_disk, replace_directory
+from harness import IS_CONTROL, REQUEST_ERRORS, Fleet, make_upsert, report_result
+from inspection import get_answers
+from lifecycle import restart_node
 
 ATTEMPT_COUNT, CLIENT_COUNT = 8, 16
 

@@ -10,8 +10,10 @@ Got: every node routes to it.
 
 # case: fixed K26
 
-from harness import Fleet, make_upsert, report_result
-from history_support import IS_CONTROL, back_up_disk, lose_disk_and_table, restart_node, sample_values
+from disks import back_up_disk, lose_disk_and_table
+from harness import IS_CONTROL, Fleet, make_upsert, report_result
+from lifecycle import restart_node
+from polling import sample_values
 
 with Fleet(2) as fleet:
     owner, peer = fleet.nodes

@@ -21,8 +21,8 @@ import sys
 import threading
 import time
 
+from disks import fill_file_system, release_file_system
 from harness import Fleet, make_upsert, report_result, wait_until
-from storage_support import fill_file_system, release_file_system
 
 CHECK_COUNT = 70
 

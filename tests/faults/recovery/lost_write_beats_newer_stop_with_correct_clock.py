@@ -11,9 +11,10 @@ Expected: the instance stays stopped after the heal. Every clock is correct thro
 
 import time
 
-from harness import Fleet, Node, make_upsert, report_result, wait_until
-from history_support import IS_CONTROL, back_up_disk, lose_disk_and_table, restart_node
-from membership_support import get_answers
+from disks import back_up_disk, lose_disk_and_table
+from harness import IS_CONTROL, Fleet, Node, make_upsert, report_result, wait_until
+from inspection import get_answers
+from lifecycle import restart_node
 
 
 def restore_backup_during_cut(fleet, node):

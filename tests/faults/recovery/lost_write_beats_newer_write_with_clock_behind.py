@@ -14,15 +14,10 @@ forces its start during the cut.
 
 import sys
 
-from harness import Fleet, make_upsert, report_result, wait_until
-from history_support import (
-    IS_CONTROL,
-    back_up_disk,
-    get_clock_prefix,
-    is_true_within,
-    lose_disk_and_table,
-    restart_node,
-)
+from disks import back_up_disk, lose_disk_and_table
+from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until
+from lifecycle import make_clock_prefix, restart_node
+from polling import is_true_within
 
 IS_LAST_SURVIVOR = "--last-survivor" in sys.argv
 
@@ -35,7 +30,7 @@ with Fleet(3) as fleet:
     owner = fleet.nodes[0]
     owner.commit_changes([make_upsert("other-1", "other")])
     back_up_disk(owner)
-    owner.command_prefix = get_clock_prefix("+2d")
+    owner.command_prefix = make_clock_prefix(2 * 86400, shifts_file_times=True)
     restart_node(owner)
     owner.commit_changes([make_upsert("web-1", "web")])
     fleet.wait_for_all(lambda node: node.get_route_ids("web") == ["web-1"], 10)

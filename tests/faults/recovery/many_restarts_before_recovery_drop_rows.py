@@ -14,15 +14,18 @@ Got: no node has it. With --stop the lost write is a stop of web-1, which must t
 
 import sys
 
-from harness import Fleet, make_upsert, report_result, wait_until
-from known_support import IS_CONTROL, back_up_disk, get_states, is_true_within, lose_disk_and_table, restart_node
+from disks import back_up_disk, lose_disk_and_table
+from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until
+from inspection import get_states
+from lifecycle import try_restart_node
+from polling import is_true_within
 
 LOST_STATE = "stopped" if "--stop" in sys.argv else "running"
 
 with Fleet(3) as fleet:
     owner, lagging, holder = fleet.nodes
     for index in range(25):
-        assert restart_node(owner)
+        assert try_restart_node(owner)
         owner.commit_changes([make_upsert(f"other-{index}", "other")])
     if LOST_STATE == "stopped":
         owner.commit_changes([make_upsert("web-1", "web")])
@@ -39,7 +42,7 @@ with Fleet(3) as fleet:
         if index == restart_count:
             owner.kill()
             owner.table_path.unlink()
-        if not restart_node(owner):
+        if not try_restart_node(owner):
             break
         owner.commit_changes([make_upsert(f"job-{index}", "job")])
     holder.start()

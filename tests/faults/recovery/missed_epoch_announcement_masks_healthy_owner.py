@@ -15,9 +15,11 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import Fleet, make_upsert, report_result
-from history_support import IS_CONTROL, make_bulk_upserts, restart_node, sample_values
-from membership_delay import DelayedNetwork
+from delayed_network import DelayedNetwork
+from harness import IS_CONTROL, Fleet, make_upsert, report_result
+from lifecycle import restart_node
+from polling import sample_values
+from workloads import make_bulk_upserts
 
 PAUSE_S, START_COUNT, START_INTERVAL_S = 3, 30, 0.3
 

@@ -15,8 +15,10 @@ Got: it is ready and fresh with the backup's rows and no warning, and routes to 
 import sys
 import time
 
-from harness import Fleet, make_upsert, report_result
-from operator_helpers import IS_CONTROL, becomes_true, create_backup, replace_disk, run_checked
+from disks import create_backup, replace_disk
+from harness import IS_CONTROL, Fleet, make_upsert, report_result
+from inspection import run_checked
+from polling import is_true_within
 
 with Fleet(4) as fleet:
     owner, *peers = fleet.nodes
@@ -38,7 +40,7 @@ with Fleet(4) as fleet:
     for peer in peers:
         run_checked(peer, "unmute", owner.name)
 
-    has_recovered = becomes_true(lambda: all(node.get_route_ids("web") == ["new"] for node in fleet.nodes), 20)
+    has_recovered = is_true_within(lambda: all(node.get_route_ids("web") == ["new"] for node in fleet.nodes), 20)
     final_routes = {node.name: node.get_route_ids("web") for node in fleet.nodes}
     verify_status = owner.run_cli("verify").returncode
 report_result(

@@ -13,8 +13,9 @@ it.
 
 # case: fixed K2
 
-from harness import Fleet, make_upsert, report_result
-from history_support import IS_CONTROL, is_true_within, lose_disk_and_table, sample_values
+from disks import lose_disk_and_table
+from harness import IS_CONTROL, Fleet, make_upsert, report_result
+from polling import is_true_within, sample_values
 
 with Fleet(3) as fleet:
     owner, *peers = fleet.nodes

@@ -13,9 +13,8 @@ import signal
 import socket
 import time
 
-from harness import Fleet, make_upsert, report_result
-from membership_support import get_answers
-from operator_helpers import IS_CONTROL
+from harness import IS_CONTROL, Fleet, make_upsert, report_result
+from inspection import get_answers
 
 with Fleet(5) as fleet:
     owner, observer, _, neighbor, _ = fleet.nodes

@@ -10,8 +10,9 @@ Got: a fresh route to web-1 until the cut heals.
 
 # case: fixed K13
 
-from harness import Fleet, make_upsert, report_result, wait_until
-from history_support import IS_CONTROL, back_up_disk, lose_disk_and_table, sample_values
+from disks import back_up_disk, lose_disk_and_table
+from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until
+from polling import sample_values
 
 with Fleet(4, ["nrt"]) as fleet:
     owner, lagging, *holders = fleet.nodes

@@ -11,16 +11,11 @@ Expected: all become ready.
 
 # case: fixed K148
 
-import json
 import time
 
-from harness import Fleet, Node, report_result, wait_until
-from operator_helpers import IS_CONTROL, becomes_true
-
-
-def get_stored_member_count(node: Node) -> int:
-    return json.loads((node.data_directory / "members.json").read_text())["content"]["member_count"]
-
+from harness import IS_CONTROL, Fleet, Node, report_result, wait_until
+from inspection import get_stored_member_count
+from polling import is_true_within
 
 with Fleet(6) as fleet:
     absent, *retired_nodes = fleet.nodes
@@ -43,7 +38,7 @@ with Fleet(6) as fleet:
     for node in remaining_nodes:
         node.start(remaining_nodes)
         time.sleep(2)
-    is_ready = becomes_true(lambda: all(node.is_ready() for node in remaining_nodes), 40)
+    is_ready = is_true_within(lambda: all(node.is_ready() for node in remaining_nodes), 40)
     statuses = [node.get_json("/v1/status") for node in remaining_nodes]
 report_result(
     not is_ready, str([(status["ready"], status["alive_count"], status["warnings"][:1]) for status in statuses])

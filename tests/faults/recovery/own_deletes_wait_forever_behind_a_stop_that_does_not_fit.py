@@ -13,8 +13,8 @@ Got: neither is ever acknowledged, and the server's lookups of its own rows stay
 
 import sys
 
+from disks import fill_file_system, mount_tmpfs
 from harness import Fleet, make_upsert, report_result
-from storage_support import fill_file_system, mount_tmpfs
 
 
 def make_row(index: int, state: str) -> dict:

@@ -13,8 +13,8 @@ import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import Fleet, make_upsert, report_result
-from known_support import IS_CONTROL, TableReader
+from harness import IS_CONTROL, Fleet, make_upsert, report_result
+from library_client import Table
 
 ROUTE_COUNT = 500
 
@@ -45,7 +45,7 @@ def pause_when_stored(marker: str) -> None:
 
 with Fleet(3) as fleet, ThreadPoolExecutor() as pool:
     owner, observer, third = fleet.nodes
-    reader = TableReader(observer.table_path)
+    reader = Table(observer.table_path)
     owner.commit_changes(make_deploy(0, "first"))
     for generation in range(1, 200):
         fleet.wait_for_equal_digests(20)
@@ -54,7 +54,7 @@ with Fleet(3) as fleet, ThreadPoolExecutor() as pool:
         write = pool.submit(owner.commit_changes, make_deploy(generation, marker))
         pause_when_stored(marker)
         write.result()
-        if reader.pick_route("web", metadata_entry=("deploy", marker)) != "OK":
+        if reader.get_pick_status("web", metadata_entry=("deploy", marker)) != "OK":
             break
         observer.resume()
         fleet.heal_network()

@@ -12,9 +12,10 @@ Expected: web-1 stays stopped.
 
 import time
 
-from harness import Fleet, make_upsert, report_result, wait_until
-from history_support import IS_CONTROL, back_up_disk, get_clock_prefix, lose_disk_and_table, restart_node
-from recovery_support import isolate_holder
+from disks import back_up_disk, lose_disk_and_table
+from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until
+from lifecycle import make_clock_prefix, restart_node
+from partitions import isolate_holder
 
 CLOCK_OFFSET_S = 8
 
@@ -22,7 +23,7 @@ with Fleet(3) as fleet:
     owner, prompt_peer, late_peer = fleet.nodes
     owner.commit_changes([make_upsert("other-1", "other")])
     back_up_disk(owner)
-    owner.command_prefix = get_clock_prefix(f"+{CLOCK_OFFSET_S}")
+    owner.command_prefix = make_clock_prefix(CLOCK_OFFSET_S, shifts_file_times=True)
     restart_node(owner)
     fleet.wait_for_equal_digests(20)
     time.sleep(1)

@@ -14,9 +14,11 @@ import signal
 import sys
 import time
 
-from harness import Fleet, make_upsert, report_result
-from history_support import IS_CONTROL, make_bulk_upserts, restart_node, sample_values
-from membership_delay import DelayedNetwork
+from delayed_network import DelayedNetwork
+from harness import IS_CONTROL, Fleet, make_upsert, report_result
+from lifecycle import restart_node
+from polling import sample_values
+from workloads import make_bulk_upserts
 
 ATTEMPT_COUNT = 4
 

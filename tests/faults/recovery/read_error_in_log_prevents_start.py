@@ -11,9 +11,8 @@ Expected: the agent becomes ready, and its running instance stays routed.
 
 import time
 
-from harness import Fleet, make_upsert, report_result
-from history_support import IS_CONTROL
-from storage_support import read_log_tail
+from harness import IS_CONTROL, Fleet, make_upsert, report_result
+from inspection import read_log_tail
 
 with Fleet(3) as fleet:
     owner, peer, _ = fleet.nodes

@@ -11,15 +11,15 @@ Expected: after another restart `web-1` is stopped. --control injects nothing.
 
 import time
 
-from harness import Fleet, make_upsert, report_result
-from known_support import IS_CONTROL, get_states, restart_node
-from operator_helpers import run_checked
+from harness import IS_CONTROL, Fleet, make_upsert, report_result
+from inspection import get_states, run_checked
+from lifecycle import try_restart_node
 
 with Fleet(1) as fleet:
     (owner,) = fleet.nodes
     owner.commit_changes([make_upsert("web-1", "web")])
     earlier_path, owner.table_path = owner.table_path, owner.table_path.with_suffix(".second")
-    restart_node(owner)
+    try_restart_node(owner)
     owner.commit_changes([make_upsert("web-1", "web", "stopped")])
     run_checked(owner, "drain")
     owner.kill()
@@ -30,6 +30,6 @@ with Fleet(1) as fleet:
     owner.start()
     time.sleep(5)
     owner.command_prefix = []
-    restart_node(owner)
+    try_restart_node(owner)
     states, routes = get_states(owner, "web"), owner.get_route_ids("web")
 report_result(states != {"web-1": "stopped"}, f"states: {states}; fresh routes: {routes}")

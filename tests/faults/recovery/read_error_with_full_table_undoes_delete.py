@@ -12,8 +12,10 @@ Expected: after another restart `web-1` is stopped and `web-2` is absent. --cont
 import os
 import time
 
-from harness import Fleet, make_upsert, report_result
-from known_support import IS_CONTROL, fill_file_system, get_states, mount_tmpfs, restart_node
+from disks import fill_file_system, mount_tmpfs
+from harness import IS_CONTROL, Fleet, make_upsert, report_result
+from inspection import get_states
+from lifecycle import try_restart_node
 
 fleet = Fleet(1)
 (owner,) = fleet.nodes
@@ -35,7 +37,7 @@ with fleet:
     owner.start()
     time.sleep(5)
     owner.command_prefix = []
-    restart_node(owner)
+    try_restart_node(owner)
     time.sleep(1)
     states, routes = get_states(owner, "web"), owner.get_route_ids("web")
 report_result(states != {"web-1": "stopped", "web-3": "running"}, f"states: {states}; fresh routes: {routes}")

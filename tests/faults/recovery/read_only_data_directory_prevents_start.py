@@ -11,9 +11,10 @@ Expected: it is ready, stays routed and follows its peers. A write gets 507, and
 import subprocess
 import sys
 
+from disks import mount_tmpfs
 from harness import Fleet, make_upsert, report_result
-from known_support import is_true_within, mount_tmpfs
-from storage_support import read_log_tail
+from inspection import read_log_tail
+from polling import is_true_within
 
 IS_CORRUPT = "--corrupt" in sys.argv
 fleet = Fleet(3)

@@ -13,8 +13,9 @@ Got: the starting agent's heartbeats keep it alive, and it tells of the reboot o
 import shutil
 import time
 
-from harness import Fleet, make_upsert, report_result
-from history_support import IS_CONTROL, is_true_within, make_bulk_upserts
+from harness import IS_CONTROL, Fleet, make_upsert, report_result
+from polling import is_true_within
+from workloads import make_bulk_upserts
 
 with Fleet(3) as fleet:
     owner, *peers = fleet.nodes

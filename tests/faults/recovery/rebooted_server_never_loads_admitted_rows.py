@@ -15,7 +15,7 @@ import os
 import sys
 
 from harness import Fleet, make_upsert, report_result, wait_until
-from stress_support import list_peer_rejections
+from inspection import list_peer_rejections
 
 TIMEOUT_S = int(os.environ.get("TIMEOUT_S", 45))
 small_row_count = 500 if "--control" in sys.argv else 1900

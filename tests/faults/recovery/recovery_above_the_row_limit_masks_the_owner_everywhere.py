@@ -14,8 +14,9 @@ Got: n0 has 320,000 rows, above its own limit of 250,000 and the peers' 312,500.
 import shutil
 import sys
 
+from disks import replace_directory
 from harness import Fleet, make_upsert, report_result
-from storage_support import replace_directory, wait_for_writes
+from lifecycle import wait_for_writes
 
 row_count = 150_000 if "--control" in sys.argv else 160_000
 

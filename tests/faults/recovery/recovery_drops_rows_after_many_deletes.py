@@ -17,9 +17,11 @@ web-1, and must accept them.
 
 import sys
 
-from harness import Fleet, make_upsert, report_result, wait_until
-from known_support import IS_CONTROL, back_up_disk, is_true_within, lose_disk_and_table, restart_node
-from recovery_support import isolate_holder, isolate_lagging_peer
+from disks import back_up_disk, lose_disk_and_table
+from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until
+from lifecycle import try_restart_node
+from partitions import isolate_holder, isolate_lagging_peer
+from polling import is_true_within
 
 HAS_LAGGING_PEER = "--lagging" in sys.argv
 
@@ -38,7 +40,7 @@ with Fleet(3) as fleet:
         fleet.wait_for_equal_digests(10)
         fleet.cut_network([owner])
         lose_disk_and_table(owner, restores_backup=True)
-    if restart_node(owner) or HAS_LAGGING_PEER:
+    if try_restart_node(owner) or HAS_LAGGING_PEER:
         for batch in range(10 if "--excess" in sys.argv else 1):
             owner.commit_changes(
                 [{"op": "delete", "id": f"job-{batch}-{index}"} for index in range(1000 if IS_CONTROL else 33_000)]

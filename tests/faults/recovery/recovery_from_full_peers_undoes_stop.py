@@ -16,11 +16,10 @@ Got: the owner routes to both until the peers have space. From then on every ser
 import json
 import time
 
-from harness import Fleet, make_upsert, report_result, wait_until
-from history_support import IS_CONTROL, restart_node
-from known_support import mount_tmpfs, sample_values
-from operator_helpers import replace_disk
-from storage_support import fill_file_system, release_file_system
+from disks import fill_file_system, mount_tmpfs, release_file_system, replace_disk
+from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until
+from lifecycle import restart_node
+from polling import sample_values
 
 STOPPED_IDS = ["web-0", "web-2999"]
 

@@ -11,13 +11,13 @@ Expected: only the periodic saves, of which there are at most 3.
 
 import time
 
-from harness import Fleet, make_upsert, report_result
-from known_support import IS_CONTROL, restart_node
+from harness import IS_CONTROL, Fleet, make_upsert, report_result
+from lifecycle import try_restart_node
 
 with Fleet(2) as fleet:
     owner = fleet.nodes[0]
     owner.commit_changes([make_upsert(f"web-{index}", "web", ttl_seconds=3600) for index in range(60_000)])
-    assert restart_node(owner)
+    assert try_restart_node(owner)
     time.sleep(20)
     health_path, saved_times_ns, end_time = owner.data_directory / "health.json", set(), time.monotonic() + 10
     while time.monotonic() < end_time:

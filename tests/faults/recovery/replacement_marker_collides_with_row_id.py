@@ -12,8 +12,7 @@ Expected: after the reboot web-1 is stopped and web-2 exists.
 
 import sys
 
-from harness import Fleet, make_upsert, report_result
-from history_support import IS_CONTROL
+from harness import IS_CONTROL, Fleet, make_upsert, report_result
 
 with Fleet(3 if "--fleet" in sys.argv else 1) as fleet:
     owner = fleet.nodes[0]

@@ -20,9 +20,10 @@ import socket
 import sys
 import time
 
+from disks import fill_file_system, mount_tmpfs, release_file_system, replace_directory
 from harness import Fleet, make_upsert, report_result, wait_until
-from recovery_support import isolate_holder, isolate_lagging_peer
-from storage_support import fill_file_system, mount_tmpfs, release_file_system, replace_directory, wait_for_writes
+from lifecycle import wait_for_writes
+from partitions import isolate_holder, isolate_lagging_peer
 
 
 def wait_for_verdict(is_routable: bool) -> None:

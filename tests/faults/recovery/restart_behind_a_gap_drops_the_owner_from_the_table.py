@@ -19,7 +19,7 @@ import sys
 import time
 
 from harness import Fleet, make_upsert, report_result, wait_until
-from storage_support import TableReader
+from library_client import Table
 
 delete_count = 900 if "--control" in sys.argv else 1200
 
@@ -29,7 +29,7 @@ with Fleet(2) as fleet:
         [make_upsert("web-1", "web")] + [make_upsert(f"old-{index}", "old") for index in range(delete_count)]
     )
     fleet.wait_for_equal_digests(20)
-    reader = TableReader(observer.table_path)
+    reader = Table(observer.table_path)
     fleet.drop_packets([owner], [observer], "limit rate over 500 kbytes/second")
     owner.commit_changes(
         [make_upsert(f"new-{index}", "new", metadata={"token": random.randbytes(250).hex()}) for index in range(20_000)]

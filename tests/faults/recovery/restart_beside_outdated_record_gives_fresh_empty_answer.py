@@ -14,10 +14,9 @@ import contextlib
 import sys
 import time
 
-from harness import REQUEST_ERRORS, Fleet, make_upsert, report_result, wait_until
-from operator_helpers import IS_CONTROL
-from recovery_support import isolate_holder
-from storage_support import make_clock_prefix
+from harness import IS_CONTROL, REQUEST_ERRORS, Fleet, make_upsert, report_result, wait_until
+from lifecycle import make_clock_prefix
+from partitions import isolate_holder
 
 with Fleet(4) as fleet:
     observer, other_peer, witness, owner = fleet.nodes

@@ -11,9 +11,8 @@ Expected: that agent is fresh within 15 s, as it is after about 3 s without the 
 
 import time
 
-from harness import Fleet, make_upsert, report_result, wait_until
-from operator_helpers import IS_CONTROL
-from recovery_support import is_dead
+from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until
+from inspection import is_dead
 
 with Fleet(7) as fleet:
     rebooted, observer, _ = minority = fleet.nodes[:3]

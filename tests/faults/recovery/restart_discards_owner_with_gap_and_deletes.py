@@ -15,17 +15,16 @@ Got: the observer has no route for it, not even a stale one, until it has fetche
 
 import signal
 
-from harness import Fleet, make_upsert, report_result, wait_until
-from history_clients import TableReader
-from history_support import IS_CONTROL, make_bulk_upserts, sample_values
-
-STATUS_NAMES = ["OK", "NO_ROUTE", "STALE", "STALE_NO_ROUTE"]
+from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until
+from library_client import STATUS_NAMES, Table
+from polling import sample_values
+from workloads import make_bulk_upserts
 
 with Fleet(3) as fleet:
     owner, other, observer = fleet.nodes
     owner.commit_changes([make_upsert("web-1", "web"), *make_bulk_upserts(1200, app="old")])
     fleet.wait_for_all(lambda node: len(node.get_rows()) == 1201, 10)
-    reader = TableReader(observer)
+    reader = Table(observer.table_path)
     fleet.drop_packets([owner, other], [observer], "limit rate over 1000 kbytes/second")
     owner.commit_changes(make_bulk_upserts(100_000, 200))
     delete_count = 900 if IS_CONTROL else 1200
@@ -38,7 +37,7 @@ with Fleet(3) as fleet:
     )
     observer.kill(signal.SIGTERM)
     observer.start()
-    samples = sample_values(lambda: STATUS_NAMES[reader.look_up_routes("web")[0]], 45)
+    samples = sample_values(lambda: STATUS_NAMES[reader.list_routes("web")[0]], 45)
     report_result(
         any("NO_ROUTE" in status for _, status in samples),
         f"lookups of web on the observer, by seconds since its restart: {samples}",

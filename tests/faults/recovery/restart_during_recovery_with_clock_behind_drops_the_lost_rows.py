@@ -19,9 +19,11 @@ import shutil
 import sys
 import time
 
+from disks import replace_directory
 from harness import Fleet, make_upsert, report_result, wait_until
-from recovery_support import is_dead, isolate_holder, isolate_lagging_peer
-from storage_support import make_clock_prefix, replace_directory, wait_for_writes
+from inspection import is_dead
+from lifecycle import make_clock_prefix, wait_for_writes
+from partitions import isolate_holder, isolate_lagging_peer
 
 ROW_COUNT = 5000
 

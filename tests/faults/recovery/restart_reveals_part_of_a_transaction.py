@@ -17,8 +17,9 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import Fleet, make_upsert, report_result, wait_until
-from known_support import IS_CONTROL, TableReader, sample_values
+from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until
+from library_client import Table
+from polling import sample_values
 
 ROUTE_COUNT = 500
 
@@ -49,7 +50,7 @@ def pause_when_stored(marker: str) -> None:
 
 with Fleet(2) as fleet, ThreadPoolExecutor() as pool:
     owner, observer = fleet.nodes
-    reader, kill_count, deadline = TableReader(observer.table_path), 0, time.monotonic() + 60
+    reader, kill_count, deadline = Table(observer.table_path), 0, time.monotonic() + 60
     owner.commit_changes(make_deploy(0, "first"))
     for generation in range(1, 200):
         if kill_count == 5 or time.monotonic() > deadline:
@@ -67,7 +68,7 @@ with Fleet(2) as fleet, ThreadPoolExecutor() as pool:
         if IS_CONTROL:
             observer.resume()
             fleet.wait_for_equal_digests(20)
-        elif reader.pick_route("web", metadata_entry=("deploy", marker)) == "OK":
+        elif reader.get_pick_status("web", metadata_entry=("deploy", marker)) == "OK":
             observer.resume()
             continue
         observer.kill()

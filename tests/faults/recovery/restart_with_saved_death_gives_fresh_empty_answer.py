@@ -12,10 +12,11 @@ Expected: the observer, which holds the owner's current epoch, routes to web-1 o
 
 import time
 
-from harness import Fleet, make_upsert, report_result, wait_until
-from known_support import IS_CONTROL, sample_values
-from recovery_support import is_dead, isolate_holder
-from storage_support import make_clock_prefix
+from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until
+from inspection import is_dead
+from lifecycle import make_clock_prefix
+from partitions import isolate_holder
+from polling import sample_values
 
 with Fleet(5) as fleet:
     observer, seed, _, witness, owner = fleet.nodes

@@ -12,8 +12,9 @@ Expected: web-1 stays stopped.
 import sys
 import time
 
-from harness import Fleet, make_upsert, report_result, wait_until
-from history_support import IS_CONTROL, back_up_disk, get_clock_prefix, lose_disk_and_table, restart_node
+from disks import back_up_disk, lose_disk_and_table
+from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until
+from lifecycle import make_clock_prefix, restart_node
 
 CLOCK_OFFSET_S = 8
 
@@ -21,7 +22,7 @@ with Fleet(3) as fleet:
     owner, *peers = fleet.nodes
     owner.commit_changes([make_upsert("other-1", "other")])
     back_up_disk(owner)
-    owner.command_prefix = get_clock_prefix(f"+{CLOCK_OFFSET_S}")
+    owner.command_prefix = make_clock_prefix(CLOCK_OFFSET_S, shifts_file_times=True)
     restart_node(owner)
     owner.commit_changes([make_upsert("web-1", "web")])
     fleet.wait_for_all(lambda node: node.get_route_ids("web") == ["web-1"], 10)

@@ -11,8 +11,10 @@ Expected: each fresh answer is the state before the transaction or the state aft
 
 import time
 
-from harness import Fleet, make_upsert, report_result, wait_until
-from history_support import IS_CONTROL, make_bulk_upserts, restart_node, sample_values
+from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until
+from lifecycle import restart_node
+from polling import sample_values
+from workloads import make_bulk_upserts
 
 BEFORE, AFTER = ["canary", "web-1"], ["canary", "web-2"]
 

@@ -12,8 +12,9 @@ Got: the restored server routes to it until a peer's next anti-entropy round rep
 
 import time
 
-from harness import REQUEST_ERRORS, Fleet, make_upsert, report_result
-from operator_helpers import IS_CONTROL, create_backup, replace_disk, run_checked
+from disks import create_backup, replace_disk
+from harness import IS_CONTROL, REQUEST_ERRORS, Fleet, make_upsert, report_result
+from inspection import run_checked
 
 ROUND_COUNT = 8
 durations_s = []

@@ -10,8 +10,10 @@ Got: the overwritten version counts as a possible delete, so no node has it.
 
 # case: fixed K23
 
-from harness import Fleet, make_upsert, report_result
-from known_support import IS_CONTROL, back_up_disk, get_states, lose_disk_and_table, restart_node
+from disks import back_up_disk, lose_disk_and_table
+from harness import IS_CONTROL, Fleet, make_upsert, report_result
+from inspection import get_states
+from lifecycle import try_restart_node
 
 with Fleet(3) as fleet:
     owner = fleet.nodes[0]
@@ -20,12 +22,12 @@ with Fleet(3) as fleet:
     back_up_disk(owner)
     lose_disk_and_table(owner)
     fleet.heal_network()
-    assert restart_node(owner)
+    assert try_restart_node(owner)
     for state in ["running"] if IS_CONTROL else ["starting", "running"]:
         owner.commit_changes([make_upsert("job-1", "job", state)])
     fleet.wait_for_all(lambda node: node.get_route_ids("job"), 20)
     lose_disk_and_table(owner, restores_backup=True)
-    assert restart_node(owner)
+    assert try_restart_node(owner)
     fleet.wait_for_all(lambda node: node.get_route_ids("job"), 20, "the owner recovers")
     fleet.wait_for_equal_digests(20)
     states = [get_states(node, "web") for node in fleet.nodes]

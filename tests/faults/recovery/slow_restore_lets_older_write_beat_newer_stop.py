@@ -12,9 +12,9 @@ Expected: web-1 stays stopped.
 import time
 
 from harness import Fleet, make_upsert, report_result, wait_until
-from history_support import make_bulk_upserts
-from recovery_support import is_dead
-from restore_support import restart_with_pause
+from inspection import is_dead
+from lifecycle import restart_with_pause
+from workloads import make_bulk_upserts
 
 PAUSE_S, WRITE_INTERVAL_S = 4, 2
 

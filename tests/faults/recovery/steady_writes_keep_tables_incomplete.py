@@ -17,8 +17,8 @@ import sys
 import threading
 import time
 
+from delayed_network import DelayedNetwork
 from harness import Fleet, make_upsert, report_result
-from membership_delay import DelayedNetwork
 
 REGIONS = ("nrt", "syd", "iad", "fra")
 LARGE_SHARE = 0 if {"--control", "--single"} & set(sys.argv) else 0.05

@@ -13,8 +13,9 @@ Got: every node gives web-1 as a fresh route, and none has web-2.
 
 import sys
 
-from harness import Fleet, make_upsert, report_result, wait_until
-from history_support import IS_CONTROL, back_up_disk, lose_disk_and_table, sample_values
+from disks import back_up_disk, lose_disk_and_table
+from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until
+from polling import sample_values
 
 with Fleet(3) as fleet:
     owner, *peers = fleet.nodes

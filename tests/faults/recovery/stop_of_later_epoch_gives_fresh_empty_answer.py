@@ -11,8 +11,10 @@ Expected: the peer answers with web-1 or web-2, or as stale.
 
 # case: fixed K35
 
-from harness import Fleet, make_upsert, report_result
-from history_support import IS_CONTROL, make_bulk_upserts, restart_node, sample_values
+from harness import IS_CONTROL, Fleet, make_upsert, report_result
+from lifecycle import restart_node
+from polling import sample_values
+from workloads import make_bulk_upserts
 
 with Fleet(2) as fleet:
     owner, peer = fleet.nodes

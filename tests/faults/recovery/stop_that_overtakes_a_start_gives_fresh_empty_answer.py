@@ -18,9 +18,10 @@ import sys
 import threading
 import time
 
-from harness import Fleet, make_upsert, report_result
-from history_clients import TableReader, query_dns
-from history_support import IS_CONTROL, make_bulk_upserts
+from harness import IS_CONTROL, Fleet, make_upsert, report_result
+from library_client import Table
+from network_clients import query_dns
+from workloads import make_bulk_upserts
 
 HAS_LOSS = "--loss" in sys.argv
 NO_ROUTE, NXDOMAIN = 1, 3
@@ -29,9 +30,9 @@ with Fleet(3) as fleet:
     owner, observer, _ = fleet.nodes
     owner.commit_changes([make_upsert("web-0", "web")])
     fleet.wait_for_all(lambda node: node.get_route_ids("web") == ["web-0"], 10)
-    reader, is_finished = TableReader(observer), threading.Event()
+    reader, is_finished = Table(observer.table_path), threading.Event()
     probes = {
-        "shared memory": lambda: reader.look_up_routes("web")[0] == NO_ROUTE,
+        "shared memory": lambda: reader.list_routes("web")[0] == NO_ROUTE,
         "HTTP": lambda: observer.get_route_ids("web") == [],
         "DNS": lambda: query_dns(observer, "web")[:2] == (NXDOMAIN, False),
     }

@@ -12,7 +12,7 @@ Got: exit status 1, "cannot publish table-path ...: No such file or directory".
 import sys
 
 from harness import Fleet, report_result, wait_until
-from storage_support import read_log_tail
+from inspection import read_log_tail
 
 with Fleet(2) as fleet:
     node = fleet.nodes[1]

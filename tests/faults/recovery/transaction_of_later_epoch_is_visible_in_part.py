@@ -10,8 +10,10 @@ Expected: every fresh answer of the peer has six routes.
 
 # case: fixed K35
 
-from harness import Fleet, make_upsert, report_result
-from history_support import IS_CONTROL, make_bulk_upserts, restart_node, sample_values
+from harness import IS_CONTROL, Fleet, make_upsert, report_result
+from lifecycle import restart_node
+from polling import sample_values
+from workloads import make_bulk_upserts
 
 
 def make_release(name: str, state: str) -> list[dict]:

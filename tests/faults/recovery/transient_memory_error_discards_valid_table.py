@@ -13,9 +13,9 @@ import signal
 import sys
 import time
 
-from harness import Fleet, make_upsert, report_result
-from known_support import get_states
-from operator_helpers import IS_CONTROL, create_backup, replace_disk
+from disks import create_backup, replace_disk
+from harness import IS_CONTROL, Fleet, make_upsert, report_result
+from inspection import get_states
 
 SYSTEM_CALL = "fallocate" if "--fallocate" in sys.argv else "mmap"
 

@@ -9,9 +9,9 @@ Expected: the agent reads the file again, as it does rows.log, or exits. It neve
 
 import signal
 
-from harness import Fleet, make_upsert, report_result, wait_until
-from history_support import restart_node
-from operator_helpers import IS_CONTROL, run_checked
+from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until
+from inspection import run_checked
+from lifecycle import restart_node
 
 with Fleet(3) as fleet:
     observer, faulty_owner, other_owner = fleet.nodes

@@ -15,9 +15,9 @@ import os
 import sys
 import time
 
-from harness import Fleet, make_upsert, report_result
-from history_support import IS_CONTROL, restart_node
-from known_support import get_states
+from harness import IS_CONTROL, Fleet, make_upsert, report_result
+from inspection import get_states
+from lifecycle import restart_node
 
 ERROR_NAME = "ENOMEM" if "--nomem" in sys.argv else "EIO"
 

@@ -17,7 +17,8 @@ import sys
 import time
 
 from harness import Fleet, make_upsert, report_result
-from storage_support import STATUS_NAMES, TableReader, wait_for_writes
+from library_client import STATUS_NAMES, Table
+from lifecycle import wait_for_writes
 
 SAVED_STATE_OFFSET = 18 * 8
 
@@ -26,7 +27,7 @@ with Fleet(3) as fleet:
     owner.commit_changes([make_upsert("web-1", "web")])
     owner.commit_changes([make_upsert(f"other-{index}", f"app-{index % 1000}") for index in range(200_000)])
     fleet.wait_for_equal_digests(40)
-    reader = TableReader(observer.table_path)
+    reader = Table(observer.table_path)
     observer.kill()
     fleet.cut_network([observer])
     with open(observer.table_path, "rb") as table:

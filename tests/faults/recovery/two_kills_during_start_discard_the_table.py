@@ -16,16 +16,17 @@ import socket
 import time
 from pathlib import Path
 
-from harness import DNS_PORT, Fleet, make_upsert, report_result, wait_until
-from history_clients import TableReader
-from history_support import IS_CONTROL, make_bulk_upserts, restart_node
+from harness import DNS_PORT, IS_CONTROL, Fleet, make_upsert, report_result, wait_until
+from library_client import Table
+from lifecycle import restart_node
+from workloads import make_bulk_upserts
 
 with Fleet(3) as fleet:
     *owners, observer = fleet.nodes
     for owner in owners:
         owner.commit_changes([make_upsert("web-1", "web"), *make_bulk_upserts(200_000, 50)])
     fleet.wait_for_equal_digests(40)
-    reader = TableReader(observer)
+    reader = Table(observer.table_path)
     fleet.cut_network([observer])
     observer.kill()
     dns_socket_text = f"{socket.inet_aton(observer.ip)[::-1].hex().upper()}:{DNS_PORT:04X}"
@@ -37,7 +38,7 @@ with Fleet(3) as fleet:
         observer.kill()
     restart_node(observer)
     time.sleep(1)
-    row_count, routes = observer.get_json("/v1/status")["row_count"], reader.look_up_routes("web")[1]
+    row_count, routes = observer.get_json("/v1/status")["row_count"], reader.list_routes("web")[1]
     report_result(
         not routes, f"after the last start the table has {row_count} rows, and {len(routes)} last known routes of web"
     )

@@ -15,8 +15,8 @@ import json
 import os
 import time
 
-from harness import Fleet, make_upsert, report_result, wait_until
-from operator_helpers import IS_CONTROL, run_checked
+from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until
+from inspection import run_checked
 
 ids = [f"web-{index}" for index in range(20_000)]
 with Fleet(4) as fleet:

@@ -15,15 +15,16 @@ Got: the undrain overtakes the replacement, and the peer gives bad-1 as a fresh 
 
 import sys
 
-from harness import Fleet, make_upsert, report_result
-from history_clients import TableReader
-from history_support import IS_CONTROL, make_bulk_upserts, sample_values
+from harness import IS_CONTROL, Fleet, make_upsert, report_result
+from library_client import Table
+from polling import sample_values
+from workloads import make_bulk_upserts
 
 IS_SLOW = "--unlimited" not in sys.argv
 
 with Fleet(3) as fleet:
     owner, observer, other = fleet.nodes
-    reader, durations_s = TableReader(observer), []
+    reader, durations_s = Table(observer.table_path), []
     for peer in [observer, other] * IS_SLOW:
         fleet.drop_packets([owner], [peer], "limit rate over 1000 kbytes/second")
     round_count = 1 if IS_SLOW else 4
@@ -40,7 +41,7 @@ with Fleet(3) as fleet:
         if IS_CONTROL:
             fleet.wait_for_equal_digests(50)
         assert owner.send_request("DELETE", "/v1/drain")[0] == 200
-        samples = sample_values(lambda: reader.look_up_routes("web")[0] == 0, 25 if IS_SLOW else 4, 0.001)
+        samples = sample_values(lambda: reader.list_routes("web")[0] == 0, 25 if IS_SLOW else 4, 0.001)
         ends = [time_s for time_s, _ in samples[1:]] + [float("inf")]
         durations_s += [round(end - start, 3) for (start, is_routed), end in zip(samples, ends) if is_routed]
     report_result(

@@ -11,8 +11,9 @@ Got: no node has it.
 
 # case: fixed K23
 
-from harness import Fleet, make_upsert, report_result
-from known_support import IS_CONTROL, get_states, restart_node
+from harness import IS_CONTROL, Fleet, make_upsert, report_result
+from inspection import get_states
+from lifecycle import try_restart_node
 
 with Fleet(3) as fleet:
     owner = fleet.nodes[1]
@@ -21,12 +22,12 @@ with Fleet(3) as fleet:
     owner.simulate_reboot()
     volume, owner.data_directory = owner.data_directory, fleet.directory / "unmounted"
     fleet.heal_network()
-    assert restart_node(owner)
+    assert try_restart_node(owner)
     owner.commit_changes([make_upsert("job-1", "job"), make_upsert("job-2", "job")])
     owner.commit_changes([make_upsert("job-2", "job", "stopped") if IS_CONTROL else {"op": "delete", "id": "job-2"}])
     fleet.wait_for_all(lambda node: node.get_route_ids("job") == ["job-1"], 20)
     owner.data_directory = volume
-    assert restart_node(owner)
+    assert try_restart_node(owner)
     fleet.wait_for_all(lambda node: node.get_route_ids("job"), 20, "the owner recovers")
     fleet.wait_for_equal_digests(20)
     states = [get_states(node, "web") for node in fleet.nodes]

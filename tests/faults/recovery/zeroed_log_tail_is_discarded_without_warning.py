@@ -10,8 +10,7 @@ Expected: `status` warns, so that the operator knows that writes are missing.
 
 # case: fixed K143
 
-from harness import Fleet, make_upsert, report_result, wait_until
-from history_support import IS_CONTROL
+from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until
 
 with Fleet(1) as fleet:
     (owner,) = fleet.nodes

@@ -64,6 +64,19 @@ class BackendProtocol(asyncio.Protocol):
             self.transport.close()
 
 
+class AbortingProtocol(BackendProtocol):
+    """Closes the connection on a request for /abort, and appends its local address to `deliveries`."""
+
+    deliveries = []
+
+    def data_received(self, data):
+        if b" /abort " in data:
+            self.deliveries.append(self.transport.get_extra_info("sockname"))
+            self.transport.close()
+        else:
+            super().data_received(data)
+
+
 async def serve_ports():
     for port in PORTS:
         listener = socket.create_server(("::", port), family=socket.AF_INET6, dualstack_ipv6=True, backlog=4096)

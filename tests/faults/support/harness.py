@@ -25,6 +25,7 @@ BIN_DIRECTORY = Path(os.environ.get("ZROUTE_BIN_DIR", "target/release")).resolve
 SOURCE_DIRECTORY = Path(os.environ.get("ZROUTE_SOURCE_DIR", ".")).resolve()
 ZROUTE = BIN_DIRECTORY / "zroute"
 API_PORT, GOSSIP_PORT, DNS_PORT, XDS_PORT = 7400, 7401, 7453, 7402
+IS_CONTROL = "--control" in sys.argv
 REQUEST_ERRORS = (OSError, http.client.HTTPException)
 
 

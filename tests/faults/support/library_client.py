@@ -10,6 +10,7 @@ from pathlib import Path
 from harness import BIN_DIRECTORY, SOURCE_DIRECTORY
 
 OK, NO_ROUTE, STALE, STALE_NO_ROUTE = range(4)
+STATUS_NAMES = {OK: "OK", NO_ROUTE: "NO_ROUTE", STALE: "STALE", STALE_NO_ROUTE: "STALE_NO_ROUTE"}
 LIBRARY_PATH = BIN_DIRECTORY / "libzroute_c.so"
 
 
@@ -77,10 +78,10 @@ def create_query(
 class Table:
     """One zroute_open of the table at path."""
 
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path | str) -> None:
         self.library, self.handle = ctypes.CDLL(str(LIBRARY_PATH)), ctypes.c_void_p()
         message = ctypes.create_string_buffer(512)
-        if self.library.zroute_open(bytes(path), ctypes.byref(self.handle), message, ctypes.c_size_t(512)) != OK:
+        if self.library.zroute_open(os.fsencode(path), ctypes.byref(self.handle), message, ctypes.c_size_t(512)) != OK:
             raise OSError(message.value.decode())
 
     def pick_route(
@@ -114,6 +115,30 @@ class Table:
         ]
         self.library.zroute_free_list(result)
         return status, routes
+
+    def look_up_routes(self, app: str, limit: int = 64) -> tuple[int, dict[tuple[str, str], int]]:
+        """Return the status, and the version of each route by (node, id)."""
+        status, routes = self.list_routes(app, limit)
+        return status, {(route.node.decode(), route.id.decode()): route.version for route in routes}
+
+    def count_routes(self, app: str) -> tuple[str, int]:
+        """Return the status name and the number of routes. It copies no route, so it suits tight loops."""
+        result, route_count = ctypes.POINTER(InstanceList)(), 0
+        status = self.library.zroute_lookup(
+            self.handle, wrap_string(app), None, ctypes.c_size_t(1 << 20), ctypes.byref(result)
+        )
+        if result:
+            route_count = result.contents.count
+            self.library.zroute_free_list(result)
+        return STATUS_NAMES.get(status, str(status)), route_count
+
+    def get_pick_status(self, app: str, key: str = "", metadata_entry: tuple[str, ...] = ()) -> str:
+        """Return the status name of one pick. metadata_entry is empty, or a key and its value."""
+        status, _ = self.pick_route(app, key=key, metadata=dict([metadata_entry] if metadata_entry else []))
+        return STATUS_NAMES.get(status, str(status))
+
+    def close(self) -> None:
+        self.library.zroute_close(self.handle)
 
     def count_fresh_routes(self, app: str) -> int | None:
         status, routes = self.list_routes(app)

@@ -13,8 +13,10 @@ import time
 from pathlib import Path
 
 import harness
+from disks import create_backup, replace_disk
 from harness import BIN_DIRECTORY, Fleet, Node, make_upsert, report_result, wait_until
-from operator_helpers import becomes_true, create_backup, replace_disk, run_checked
+from inspection import run_checked
+from polling import is_true_within
 
 harness.ZROUTE = Path(os.environ["ZROUTE_PREVIOUS_BIN_DIR"]) / "zroute"
 with Fleet(3) as fleet:
@@ -34,5 +36,5 @@ with Fleet(3) as fleet:
     (observer.data_directory / "members.json").unlink()
     observer.start()
     wait_until(observer.is_ready, 40)
-    is_routed = becomes_true(lambda: observer.get_route_ids("web") == ["web-1"], 5)
+    is_routed = is_true_within(lambda: observer.get_route_ids("web") == ["web-1"], 5)
 report_result(not is_routed, f"the owner is routed after the restore: {is_routed}")

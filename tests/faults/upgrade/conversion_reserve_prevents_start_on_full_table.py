@@ -14,8 +14,9 @@ import signal
 from pathlib import Path
 
 import harness
-from harness import Fleet, make_upsert, report_result
-from known_support import IS_CONTROL, fill_file_system, is_true_within, mount_tmpfs
+from disks import fill_file_system, mount_tmpfs
+from harness import IS_CONTROL, Fleet, make_upsert, report_result
+from polling import is_true_within
 
 new_program = harness.ZROUTE
 harness.ZROUTE = Path(os.environ["ZROUTE_PREVIOUS_BIN_DIR"]) / "zroute"

@@ -15,8 +15,7 @@ import re
 from pathlib import Path
 
 import harness
-from harness import Fleet, report_result
-from known_support import IS_CONTROL
+from harness import IS_CONTROL, Fleet, report_result
 
 versions, protocols = [], []
 for program in [harness.ZROUTE, harness.ZROUTE if IS_CONTROL else Path(os.environ["ZROUTE_OLD_BIN_DIR"]) / "zroute"]:

@@ -15,8 +15,10 @@ import time
 from pathlib import Path
 
 import harness
-from harness import BIN_DIRECTORY, Fleet, Node, make_upsert, report_result, wait_until
-from operator_helpers import IS_CONTROL, becomes_true, create_backup, replace_disk, run_checked
+from disks import create_backup, replace_disk
+from harness import BIN_DIRECTORY, IS_CONTROL, Fleet, Node, make_upsert, report_result, wait_until
+from inspection import run_checked
+from polling import is_true_within
 
 harness.ZROUTE = Path(os.environ["ZROUTE_PREVIOUS_BIN_DIR"]) / "zroute"
 with Fleet(4) as fleet:
@@ -45,6 +47,6 @@ with Fleet(4) as fleet:
     wait_until(lambda: observer.get_route_ids("web") == [], 40, "the start ends with the backup's mute")
     time.sleep(1)
     holder.resume()
-    is_routed = becomes_true(lambda: observer.get_route_ids("web") == ["web-1"], 10)
+    is_routed = is_true_within(lambda: observer.get_route_ids("web") == ["web-1"], 10)
     routes, warnings = observer.get_route_ids("web"), observer.get_json("/v1/status")["warnings"]
 report_result(not is_routed, f"fresh routes after the holder's return: {routes}; warnings: {warnings}")

@@ -14,8 +14,9 @@ import time
 from pathlib import Path
 
 import harness
-from harness import BIN_DIRECTORY, Fleet, Node, make_upsert, report_result, wait_until
-from operator_helpers import IS_CONTROL, replace_disk, run_checked
+from disks import replace_disk
+from harness import BIN_DIRECTORY, IS_CONTROL, Fleet, Node, make_upsert, report_result, wait_until
+from inspection import run_checked
 
 harness.ZROUTE = Path(os.environ["ZROUTE_PREVIOUS_BIN_DIR"]) / "zroute"
 with Fleet(3) as fleet:

@@ -16,8 +16,7 @@ import time
 from pathlib import Path
 
 import harness
-from harness import Fleet, Node, report_result
-from operator_helpers import IS_CONTROL
+from harness import IS_CONTROL, Fleet, Node, report_result
 
 new_program, harness.ZROUTE = harness.ZROUTE, Path(os.environ["ZROUTE_PREVIOUS_BIN_DIR"]) / "zroute"
 with Fleet(4) as fleet:

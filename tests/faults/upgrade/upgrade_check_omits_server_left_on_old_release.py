@@ -18,8 +18,8 @@ import time
 from pathlib import Path
 
 import harness
-from harness import Fleet, report_result
-from operator_helpers import IS_CONTROL, run_checked
+from harness import IS_CONTROL, Fleet, report_result
+from inspection import run_checked
 
 new_program, harness.ZROUTE = harness.ZROUTE, Path(os.environ["ZROUTE_OLD_BIN_DIR"]) / "zroute"
 with Fleet(4) as fleet:

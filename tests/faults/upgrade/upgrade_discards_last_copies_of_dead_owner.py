@@ -19,10 +19,8 @@ import time
 from pathlib import Path
 
 import harness
-from harness import Fleet, make_upsert, report_result
-from known_support import mount_tmpfs
-from operator_helpers import IS_CONTROL, create_backup, replace_disk
-from storage_support import fill_file_system
+from disks import create_backup, fill_file_system, mount_tmpfs, replace_disk
+from harness import IS_CONTROL, Fleet, make_upsert, report_result
 
 new_program = harness.ZROUTE
 if not IS_CONTROL:

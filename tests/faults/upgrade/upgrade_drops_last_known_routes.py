@@ -19,9 +19,8 @@ import time
 from pathlib import Path
 
 import harness
-from harness import Fleet, make_upsert, report_result, wait_until
+from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until
 from library_client import Table
-from operator_helpers import IS_CONTROL
 
 PAUSES_OWNER = "--pause" in sys.argv
 new_program = harness.ZROUTE

@@ -14,8 +14,9 @@ import time
 from pathlib import Path
 
 import harness
-from harness import Fleet, make_upsert, report_result, wait_until
-from operator_helpers import IS_CONTROL, create_backup, replace_disk, run_checked
+from disks import create_backup, replace_disk
+from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until
+from inspection import run_checked
 
 NEW_PROGRAM = harness.ZROUTE
 

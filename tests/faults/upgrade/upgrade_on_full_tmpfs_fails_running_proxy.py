@@ -22,9 +22,9 @@ from pathlib import Path
 
 import harness
 from connectors_support import send_request, start_backend, write_instances
+from disks import fill_file_system, mount_tmpfs
 from harness import DNS_PORT, Fleet, report_result, wait_until
-from operator_helpers import becomes_true
-from storage_support import fill_file_system, mount_tmpfs
+from polling import is_true_within
 
 new_program, old_directory = harness.ZROUTE, Path(os.environ["ZROUTE_OLD_BIN_DIR"])
 harness.ZROUTE = old_directory / "zroute"
@@ -50,7 +50,7 @@ with fleet:
     response = send_request(connection)
     if response.status == 200 and not listener:
         proxy.kill()
-        if not (node.is_running() and node.get_rows() and becomes_true(node.table_path.exists, 20)):
+        if not (node.is_running() and node.get_rows() and is_true_within(node.table_path.exists, 20)):
             report_result(True, "the agent has no rows, or no table file after the end of the old proxy")
     report_result(
         response.status != 200,

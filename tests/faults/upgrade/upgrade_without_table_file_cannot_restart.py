@@ -15,9 +15,10 @@ import subprocess
 from pathlib import Path
 
 import harness
-from harness import Fleet, make_upsert, report_result, wait_until
-from operator_helpers import IS_CONTROL, becomes_true
-from storage_support import fill_file_system, mount_tmpfs, read_log_tail
+from disks import fill_file_system, mount_tmpfs
+from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until
+from inspection import read_log_tail
+from polling import is_true_within
 
 new_program, old_directory = harness.ZROUTE, Path(os.environ["ZROUTE_OLD_BIN_DIR"])
 harness.ZROUTE = old_directory / "zroute"
@@ -35,9 +36,9 @@ with fleet:
     harness.ZROUTE = new_program
     node.start(bootstrap=True)
     wait_until(node.is_ready, 20, "the upgraded agent is ready")
-    has_warning = becomes_true(lambda: node.get_json("/v1/status")["warnings"], 8)
+    has_warning = is_true_within(lambda: node.get_json("/v1/status")["warnings"], 8)
     has_file = node.table_path.exists()
     node.kill(signal.SIGTERM)
     node.start(bootstrap=True)
-    is_ready, last_line = becomes_true(node.is_ready, 10), read_log_tail(node, 1)
+    is_ready, last_line = is_true_within(node.is_ready, 10), read_log_tail(node, 1)
 report_result(not is_ready, f"table file: {has_file}; warning: {has_warning}; after the restart: {last_line}")

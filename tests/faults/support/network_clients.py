@@ -1,6 +1,5 @@
-"""Clients for shared memory (libzroute), DNS and watches, shared by the history_* modules and the scripts."""
+"""Clients for DNS and watches."""
 
-import ctypes
 import http.client
 import json
 import select
@@ -9,32 +8,7 @@ import struct
 from collections.abc import Iterator
 from typing import Any
 
-from harness import API_PORT, BIN_DIRECTORY, DNS_PORT, Node
-
-
-class String(ctypes.Structure):
-    _fields_ = [("data", ctypes.c_char_p), ("length", ctypes.c_size_t)]
-
-
-class Route(ctypes.Structure):
-    _fields_ = [
-        ("address", ctypes.c_ubyte * 28),
-        ("address_length", ctypes.c_uint32),
-        ("version", ctypes.c_uint64),
-        ("id", ctypes.c_char * 64),
-        ("node", ctypes.c_char * 64),
-        ("region", ctypes.c_char * 64),
-        ("weight", ctypes.c_uint16),
-        ("reserved", ctypes.c_uint16 * 11),
-    ]
-
-
-class Instance(ctypes.Structure):
-    _fields_ = [("route", Route), ("metadata", ctypes.c_void_p), ("metadata_count", ctypes.c_size_t)]
-
-
-class InstanceList(ctypes.Structure):
-    _fields_ = [("instances", ctypes.POINTER(Instance)), ("count", ctypes.c_size_t)]
+from harness import API_PORT, DNS_PORT, Node
 
 
 def encode_serial(serial: int) -> str:
@@ -44,48 +18,6 @@ def encode_serial(serial: int) -> str:
 
 def decode_serial(address: str) -> int:
     return int.from_bytes(socket.inet_aton(address.split(":")[0])[1:], "big")
-
-
-class TableReader:
-    def __init__(self, node: Node) -> None:
-        self.library = ctypes.CDLL(str(BIN_DIRECTORY / "libzroute_c.so"))
-        self.library.zroute_lookup.argtypes = [
-            ctypes.c_void_p,
-            String,
-            ctypes.c_void_p,
-            ctypes.c_size_t,
-            ctypes.c_void_p,
-        ]
-        self.table = ctypes.c_void_p()
-        status = self.library.zroute_open(
-            str(node.table_path).encode(), ctypes.byref(self.table), None, ctypes.c_size_t(0)
-        )
-        if status:
-            raise OSError(f"zroute_open({node.table_path}) returned {status}")
-
-    def close(self) -> None:
-        self.library.zroute_close(self.table)
-
-    def look_up_routes(self, app: str, limit: int = 4096) -> tuple[int, list[tuple[str, str, int, int]]]:
-        """Return the zroute_status and each route's (node, id, version, serial)."""
-        result = ctypes.POINTER(InstanceList)()
-        status = self.library.zroute_lookup(
-            self.table, String(app.encode(), len(app)), None, limit, ctypes.byref(result)
-        )
-        routes = []
-        if result:
-            for index in range(result.contents.count):
-                route = result.contents.instances[index].route
-                routes.append(
-                    (
-                        route.node.decode(),
-                        route.id.decode(),
-                        route.version,
-                        int.from_bytes(bytes(route.address[5:8]), "big"),
-                    )
-                )
-            self.library.zroute_free_list(result)
-        return status, routes
 
 
 def query_dns(node: Node, name: str, use_edns: bool = True) -> tuple[int, bool, list[int]]:

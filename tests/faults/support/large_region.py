@@ -3,16 +3,12 @@
 import json
 import subprocess
 import time
-from pathlib import Path
 
 from harness import Node, make_upsert, report_result, wait_until
-from stress_support import RouteSampler, get_private_memory_mib, send_changes
+from inspection import get_cpu_seconds, get_private_memory_mib
+from workloads import RouteSampler, send_changes
 
 ROW_COUNT = 250_000
-
-
-def get_cpu_seconds(node: Node) -> float:
-    return sum(map(int, Path(f"/proc/{node.process.pid}/stat").read_text().rsplit(")", 1)[1].split()[11:13])) / 100
 
 
 def load_rows(observers: list[Node], owners: list[Node]) -> None:

@@ -1,6 +1,7 @@
 """Network cuts that let an owner of a three-node fleet start beside a majority which lacks its latest writes."""
 
 from harness import Fleet, Node, wait_until
+from inspection import is_dead
 
 
 def isolate_lagging_peer(fleet: Fleet, lagging_peer: Node) -> None:
@@ -10,11 +11,6 @@ def isolate_lagging_peer(fleet: Fleet, lagging_peer: Node) -> None:
     for node in fleet.get_running_nodes():
         if node is not lagging_peer:
             wait_until(lambda node=node: is_dead(node, lagging_peer), 30, f"{lagging_peer.name} counts as dead")
-
-
-def is_dead(observer: Node, member: Node) -> bool:
-    members = observer.get_json("/v1/members")["members"]
-    return any(entry["node"] == member.name and entry["status"] == "dead" for entry in members)
 
 
 def isolate_holder(fleet: Fleet, holder: Node) -> None:
