@@ -69,6 +69,9 @@ pub struct ExplainedInstance {
     /// The age in milliseconds of the owner's last heartbeat here. Absent for this node, and before the first one.
     #[serde(default)]
     pub lag_ms: Option<u64>,
+    /// Whether the row's check passes. Present if the row has a check and is `starting` or `running`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub check_passes: Option<bool>,
     /// Present if the instance is running, and another running row of its owner has the same address.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub warning: Option<String>,

@@ -1,4 +1,4 @@
-//! The leases and checks of the owner's running rows, and which of those rows need a new verdict.
+//! The leases and checks of the owner's [active](is_active) rows, and which of those rows need a new verdict.
 //!
 //! It follows the stored rows, so a write that is pending or has failed changes nothing here but the time of a renewal.
 
@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use xxhash_rust::xxh3::xxh3_64;
-use zroute_table::{OwnerIndex, Writer};
+use zroute_table::{OwnerIndex, State, Writer};
 
 use super::first_checks::{FirstChecks, compute_check_key};
 use super::lease_times::{HealthAges, LeaseSlot, LeaseTimes};
@@ -104,9 +104,29 @@ impl MonitoredRow {
     }
 }
 
-/// A row with another app or address is another instance, to which no earlier result or renewal applies.
+/// Returns whether `content` is running, or is starting and has a check. A lease runs only in the first case.
+pub(super) fn is_active(content: &Content<'_>) -> bool {
+    content.state == State::Running as u8
+        || (content.state == State::Starting as u8 && Health::decode(content.health).check.is_some())
+}
+
+/// Returns whether the check result of the active row `old` applies to the active row `new` that replaces it.
+///
+/// A promotion from `starting` keeps only a pass of the same check. A failure would stay until the next interval.
+pub(super) fn keeps_check_result(old: &Content<'_>, new: &Content<'_>) -> bool {
+    let [old_path, new_path] = [old, new].map(|row| Health::decode(row.health).check.map(|check| check.http_path));
+    let is_same_instance = (old.app, old.address) == (new.app, new.address);
+    match [old, new].map(|row| row.state == State::Running as u8) {
+        [true, true] => is_same_instance,
+        [true, false] => false,
+        [false, false] => is_same_instance && old_path == new_path,
+        [false, true] => is_same_instance && old_path == new_path && Health::decode(old.health).failure.is_none(),
+    }
+}
+
+/// No renewal applies to a row with another app, address or state, and a pending check of that row starts again.
 pub(super) fn hash_instance(content: &Content<'_>) -> u64 {
-    BuildHasherDefault::<DefaultHasher>::new().hash_one((content.app, content.address))
+    BuildHasherDefault::<DefaultHasher>::new().hash_one((content.app, content.address, content.state))
 }
 
 fn update_due_ids(due_ids: &mut BTreeSet<Arc<str>>, id: &Arc<str>, row: &MonitoredRow) {
@@ -182,7 +202,7 @@ impl HealthMonitor {
             .is_some_and(|(row, seconds)| row.renewed_at + Duration::from_secs(seconds.into()) <= self.expiry_time)
     }
 
-    /// Adopts the stored `content` of a running row. The lease of an instance that is new here starts now, unless an
+    /// Adopts the stored `content` of an active row. The lease of an instance that is new here starts now, unless an
     /// earlier process has saved its time. `lease_version` is that of the last write of a row with a running lease.
     pub(super) fn track_row(&mut self, now: Time, id: &str, content: &Content<'_>, lease_version: Option<u64>) {
         let (stored, instance_hash) = (Health::decode(content.health), hash_instance(content));
@@ -195,7 +215,7 @@ impl HealthMonitor {
             row.renewed_at = inherited_age.map_or(self.clock.read(now), |age| CLOCK_START.saturating_sub(age));
         }
         self.lease_times.record_renewal(row.slot, row.renewed_at);
-        row.ttl_seconds = stored.ttl_seconds.filter(|_| !stored.is_expired);
+        row.ttl_seconds = stored.ttl_seconds.filter(|_| !stored.is_expired && content.state == State::Running as u8);
         self.deadlines.extend(row.get_deadline().map(|deadline| (deadline, key.clone())));
 
         let settings = (stored.check)

@@ -292,6 +292,49 @@ fn first_check_does_not_pass_a_row_whose_app_has_changed_since() {
     assert_eq!(owner.get_verdict(), HealthVerdict::Unhealthy);
 }
 
+/// Returns an owner whose row `a` is `starting` with `health`, and whose check has reported `failure`.
+fn create_starting_owner(health: Health<'_>, failure: Option<CheckFailure>) -> TestOwner {
+    let mut owner = TestOwner::new(Health::default());
+    owner.submit_write(Write::Changes(create_upsert(health, |row| row.state = State::Starting as u8)));
+    owner.run_for(millis(200), |_| {});
+    assert_eq!(owner.get_verdict(), HealthVerdict::Unhealthy);
+    owner.report_result(failure);
+    owner.run_for(millis(200), |_| {});
+    owner
+}
+
+#[test]
+fn promotion_of_a_starting_row_keeps_its_passed_check() {
+    let mut owner = create_starting_owner(create_check(), None);
+    owner.submit_write(Write::Changes(create_upsert(create_check(), |_| {})));
+    owner.run_for(millis(500), |owner| assert_eq!(owner.get_verdict(), HealthVerdict::Healthy));
+    assert_eq!(owner.acknowledged_count, 2);
+}
+
+#[test]
+fn promotion_starts_a_first_check_unless_the_same_check_has_passed() {
+    let http_check = Health { check: Some(Check { http_path: Some("/"), interval_seconds: 1 }), ..create_check() };
+    for (failure, promoted_health) in [(Some(CheckFailure::Refused), create_check()), (None, http_check)] {
+        let mut owner = create_starting_owner(create_check(), failure);
+        let starting_generation = owner.check_generation;
+        owner.submit_write(Write::Changes(create_upsert(promoted_health, |_| {})));
+        owner.run_for(millis(200), |_| {});
+        assert_eq!(owner.get_verdict(), HealthVerdict::Unhealthy);
+        assert!(owner.check_generation > starting_generation);
+    }
+}
+
+#[test]
+fn lease_of_a_starting_row_begins_at_its_promotion() {
+    let health = Health { ttl_seconds: Some(1), ..create_check() };
+    let mut owner = create_starting_owner(health, None);
+    owner.run_for(millis(3000), |owner| assert_eq!(owner.get_verdict(), HealthVerdict::Healthy));
+    owner.submit_write(Write::Changes(create_upsert(health, |_| {})));
+    owner.run_for(millis(900), |owner| assert_eq!(owner.get_verdict(), HealthVerdict::Healthy));
+    owner.run_for(millis(600), |_| {});
+    assert_eq!(owner.get_verdict(), HealthVerdict::Expired);
+}
+
 #[test]
 fn stop_that_includes_a_stopped_row_of_an_earlier_process_is_exempt_from_the_write_rate() {
     let mut owner = TestOwner::new(create_lease());

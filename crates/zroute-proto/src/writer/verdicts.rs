@@ -11,7 +11,7 @@ use zroute_table::{Row, State};
 
 use super::first_checks::compute_check_key;
 use super::lease_times::{HealthAges, LeaseTimes, compute_key};
-use super::monitor::{CheckUpdate, HealthMonitor, TICK_INTERVAL, hash_instance};
+use super::monitor::{CheckUpdate, HealthMonitor, TICK_INTERVAL, hash_instance, is_active, keeps_check_result};
 use super::plan::Growth;
 use super::{Context, LocalWriter, MAX_PENDING_BYTES};
 use crate::data::change::{Change, ChangeIter, Content};
@@ -71,10 +71,10 @@ impl VerdictState {
     }
 }
 
-/// Returns whether a row with `version` and `content` is running, was written since the host's boot, and is not in doubt.
-fn is_running(cx: &Context<'_>, version: u64, content: &Content<'_>) -> bool {
+/// Returns whether a row with `version` and `content` is active, was written since the host's boot, and is not in doubt.
+fn is_monitored(cx: &Context<'_>, version: u64, content: &Content<'_>) -> bool {
     version >= cx.replicas[cx.env.own_index].replica.epoch.min_routable_version
-        && content.state == State::Running as u8
+        && is_active(content)
         && !Health::decode(content.health).is_in_doubt()
 }
 
@@ -87,7 +87,7 @@ fn get_lease_version(row: &Row<'_>) -> Option<u64> {
 
 /// Returns the key under which an earlier process may have saved the first check of `row`, if that passes.
 fn find_check_key(cx: &Context<'_>, row: Row<'_>) -> Option<u32> {
-    let content = Change::from(row).content.filter(|content| is_running(cx, row.version, content))?;
+    let content = Change::from(row).content.filter(|content| is_monitored(cx, row.version, content))?;
     let health = Health::decode(row.health);
     (health.check.is_some() && health.failure.is_none()).then(|| compute_check_key(row.id, hash_instance(&content)))
 }
@@ -98,10 +98,10 @@ fn get_verdict_inputs<'a>(content: &Content<'a>) -> impl PartialEq + use<'a> {
 }
 
 impl LocalWriter {
-    /// Returns the latest content of a row that is running and was written since the host's boot.
-    fn find_running_content<'a>(&'a self, cx: &'a Context<'_>, id: &str) -> Option<Content<'a>> {
+    /// Returns the latest content of a row for which [`is_monitored`] holds.
+    fn find_monitored_content<'a>(&'a self, cx: &'a Context<'_>, id: &str) -> Option<Content<'a>> {
         let (version, content) = self.find_latest_content(cx, id)?;
-        is_running(cx, version, &content).then_some(content)
+        is_monitored(cx, version, &content).then_some(content)
     }
 
     /// Returns the health bytes to store for a client's upsert.
@@ -118,7 +118,7 @@ impl LocalWriter {
                 && health == Health { write_version: None, ..stored }
                 && *latest == Content { health: latest.health, ..*content }
         };
-        self.find_running_content(cx, id)
+        self.find_monitored_content(cx, id)
             .filter(is_repeated)
             .map_or_else(|| health.encode(), |latest| latest.health.to_vec())
     }
@@ -132,13 +132,12 @@ impl LocalWriter {
         }
     }
 
-    /// An instance that keeps running keeps its check's result. Any other is unroutable until its first check passes.
+    /// Returns the check result to store for a client's upsert.
     fn inherit_check_result(&self, cx: &Context<'_>, id: &str, content: &Content<'_>) -> Option<CheckFailure> {
-        if Health::decode(content.health).check.is_none() || content.state != State::Running as u8 {
+        if Health::decode(content.health).check.is_none() || !is_active(content) {
             return None;
         }
-        let is_same_instance = |latest: &Content<'_>| (latest.app, latest.address) == (content.app, content.address);
-        let latest = self.find_running_content(cx, id).filter(is_same_instance);
+        let latest = self.find_monitored_content(cx, id).filter(|latest| keeps_check_result(latest, content));
         latest.map_or(Some(CheckFailure::Pending), |latest| Health::decode(latest.health).failure)
     }
 
@@ -146,7 +145,7 @@ impl LocalWriter {
     fn track_row<'a>(&mut self, cx: &'a Context<'_>, id: &str) -> Option<Content<'a>> {
         let row = cx.replicas.get_own_table(cx.env).get_row(cx.env.own_index, id).filter(|row| !row.health.is_empty());
         let content =
-            row.and_then(|row| Change::from(row).content.filter(|content| is_running(cx, row.version, content)));
+            row.and_then(|row| Change::from(row).content.filter(|content| is_monitored(cx, row.version, content)));
         let lease_version = row.as_ref().and_then(get_lease_version);
         match &content {
             Some(content) => self.verdicts.monitor.track_row(cx.env.now, id, content, lease_version),

@@ -73,6 +73,7 @@ impl Collector {
         let similar_count = if routable { self.routable_count } else { self.instance_count - self.routable_count };
         if similar_count <= self.limit as u64 {
             let (node, reason) = (owner.node.clone(), describe_verdict(verdict, &owner.node, row));
+            let check_passes = get_check_result(row).filter(|_| owner.is_readable).map(|result| result.is_ok());
             let row = owner.is_readable.then(|| convert_row(owner, row));
             self.owners.insert(node.clone());
             self.instances.push(ExplainedInstance {
@@ -82,6 +83,7 @@ impl Collector {
                 reason,
                 row,
                 lag_ms: None,
+                check_passes,
                 warning: None,
             });
         }
@@ -114,10 +116,23 @@ fn mentions_name(entry: &QuarantineEntry, name: &str) -> bool {
         .any(|word| word.eq_ignore_ascii_case(name))
 }
 
+/// Returns `None` if the owner runs no check of `row`.
+fn get_check_result(row: &Row<'_>) -> Option<Result<(), CheckFailure>> {
+    let Health { check, failure, .. } = Health::decode(row.health);
+    (check.is_some() && row.state <= zroute_table::State::Running).then(|| failure.map_or(Ok(()), Err))
+}
+
 fn describe_verdict(verdict: Verdict, node: &str, row: &Row<'_>) -> String {
     match verdict {
         Verdict::Routable => format!("the instance is running and its owner {node} is alive"),
-        Verdict::NotRunning => format!("the instance's state is {}; only running is routable", row.state.as_str()),
+        Verdict::NotRunning => {
+            let check_suffix = match get_check_result(row) {
+                Some(Ok(())) => "; its check passes".to_owned(),
+                Some(Err(failure)) => format!("; its check does not pass: {failure}"),
+                None => String::new(),
+            };
+            format!("the instance's state is {}; only running is routable{check_suffix}", row.state.as_str())
+        }
         Verdict::Dead => format!("the owner {node} is dead: its heartbeats have stopped"),
         Verdict::Drained => format!("the owner {node} is drained"),
         Verdict::Masked | Verdict::Unknown => {

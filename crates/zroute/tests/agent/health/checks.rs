@@ -134,6 +134,34 @@ async fn running_instance_keeps_its_route_through_edits_but_not_at_a_new_address
     assert_eq!((backend.list_requests().len(), get_verdict(&agent, "a").await), (request_count, Verdict::Unhealthy));
 }
 
+#[tokio::test]
+async fn transaction_that_promotes_a_checked_row_and_drains_another_leaves_a_route() {
+    let agent = TestAgent::start_single().await;
+    let (old_backend, new_backend) = (Backend::start(OK).await, Backend::start(UNAVAILABLE).await);
+    let (old_row, new_row) = (old_backend.create_http_row("old"), new_backend.create_http_row("new"));
+    agent
+        .client
+        .replace_instances(&[old_row.clone(), Row { state: State::Starting, ..new_row.clone() }])
+        .await
+        .unwrap();
+    let explain_new_row = async || wait_for_verdict(&agent, "new", Verdict::NotRunning).await;
+    wait_until("the check fails", async || explain_new_row().await.reason.ends_with("status 503")).await;
+    assert_eq!(explain_new_row().await.check_passes, Some(false));
+    new_backend.set_responses(&[OK]);
+    wait_until("the check passes", async || explain_new_row().await.check_passes == Some(true)).await;
+    agent.wait_for_routes_while_fresh("web", &["old"]).await;
+
+    let mut watch = agent.client.watch_changes(Some("web"), false).await.unwrap();
+    agent.client.replace_instances(&[Row { state: State::Draining, ..old_row }, new_row]).await.unwrap();
+    let promoted = loop {
+        match watch.next().await.unwrap().unwrap() {
+            WatchEvent::Upsert(instance) if instance.row.id == "new" => break instance,
+            _ => {}
+        }
+    };
+    assert!(promoted.routable);
+}
+
 /// Each new row gets its first verdict about when its next write is planned.
 #[tokio::test]
 async fn verdict_never_undoes_a_concurrent_write_or_delete() {
