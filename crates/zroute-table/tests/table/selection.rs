@@ -104,15 +104,14 @@ fn filters_return_exactly_the_matching_rows_nearest_first() {
 }
 
 #[test]
-fn limits_filters_and_retries_follow_one_order_for_a_key() {
+fn limits_and_retries_follow_one_order_for_a_key() {
     for (owner_count, row_count) in SHAPES {
         let (_writer, reader, _) = create_table(owner_count, 1, row_count);
-        for key in ["a", "b", "c", "d"] {
-            let selection = Selection::default().with_key(key);
+        let selections = [Selection::default(), Selection::default().with_metadata(&[("release", "v2")])];
+        for selection in ["a", "b", "c", "d"].iter().flat_map(|key| selections.map(|selection| selection.with_key(key)))
+        {
             let order = list_indexes(&reader, selection, usize::MAX);
             assert_eq!(list_indexes(&reader, selection, 8), order[..order.len().min(8)]);
-            let filtered: Vec<_> = order.iter().copied().filter(|index| index / 3 % 3 == 2).take(8).collect();
-            assert_eq!(list_indexes(&reader, selection.with_metadata(&[("release", "v2")]), 8), filtered);
 
             let mut failed = Vec::new();
             while failed.len() < 20
@@ -123,6 +122,48 @@ fn limits_filters_and_retries_follow_one_order_for_a_key() {
             assert!(failed.iter().map(|route| get_index(route.id())).eq(order.iter().copied().take(20)));
         }
     }
+}
+
+#[test]
+fn order_of_up_to_256_admitted_rows_does_not_depend_on_rejected_rows() {
+    for (owner_count, row_count) in [(4, 14), (40, 100), (7, 700), (700, 765), (2, 765)] {
+        let (_writer, reader, _) = create_table(owner_count, 1, row_count);
+        let (mut writer, admitted_reader, owners) = create_table(owner_count, 1, 0);
+        write_rows(&mut writer, &owners, (0..row_count).filter(|index| index / 3 % 3 == 2), State::Running);
+        for key in (0..50_u64).map(u64::to_le_bytes) {
+            let selection = Selection::default().with_key(&key);
+            let filtered = list_indexes(&reader, selection.with_metadata(&[("release", "v2")]), 8);
+            assert_eq!(filtered, list_indexes(&admitted_reader, selection, 8));
+        }
+    }
+}
+
+#[test]
+fn over_1024_admitted_rows_keep_the_unfiltered_order() {
+    for owner_count in [2, 700] {
+        let (_writer, reader, _) = create_table(owner_count, 1, 3300);
+        for key in ["a", "b", "c", "d"] {
+            let selection = Selection::default().with_key(key);
+            let order = list_indexes(&reader, selection, usize::MAX).into_iter();
+            let expected: Vec<_> = order.filter(|index| index / 3 % 3 == 2).take(8).collect();
+            assert_eq!(list_indexes(&reader, selection.with_metadata(&[("release", "v2")]), 8), expected);
+        }
+    }
+}
+
+#[test]
+fn rejected_row_moves_no_more_keys_than_an_admitted_one_among_many_admitted_rows() {
+    const KEY_COUNT: u64 = 5000;
+    let (mut writer, reader, owners) = create_table(400, 1, 0);
+    let is_admitted = |index: &usize| index / 3 % 3 == 2;
+    write_rows(&mut writer, &owners, (0..3300).filter(is_admitted), State::Running);
+    let selection = Selection::default().with_metadata(&[("release", "v2")]);
+    let before = pick_indexes_by_key(&reader, selection, KEY_COUNT);
+    // The rejected rows have 2% of the weight of the 1,098 admitted ones.
+    write_rows(&mut writer, &owners, (0..33).filter(|index| !is_admitted(index)), State::Running);
+    let after = pick_indexes_by_key(&reader, selection, KEY_COUNT);
+    let moved_count = before.iter().zip(&after).filter(|(before, after)| before != after).count();
+    assert!(moved_count as f64 <= 2.0 * 0.02 * KEY_COUNT as f64, "{moved_count} keys moved");
 }
 
 #[test]
@@ -273,8 +314,8 @@ fn answers_do_not_change_while_the_writer_reuses_their_memory() {
 }
 
 #[test]
-fn id_filter_follows_the_order_of_the_key() {
-    let (mut writer, reader, owners) = create_table(5, 1, 2000);
+fn order_of_the_rows_with_one_id_does_not_depend_on_other_rows() {
+    let (mut writer, reader, owners) = create_table(5, 1, 0);
     owners[..4].iter().for_each(|&owner| write_rows(&mut writer, &[owner], 9000..9001, State::Running));
     let list_nodes = |selection: Selection<'_>| {
         let mut buffer = InstanceBuffer::default();
@@ -282,10 +323,12 @@ fn id_filter_follows_the_order_of_the_key() {
         result.or_else(LookupError::into_last_known).unwrap();
         Vec::from_iter(buffer.iter().filter(|instance| instance.id == "i9000").map(|instance| instance.node.to_owned()))
     };
-    for key in (0..50_u64).map(u64::to_le_bytes) {
-        let selection = Selection::default().with_key(&key);
-        assert_eq!(list_nodes(selection.with_id("i9000")), list_nodes(selection));
-    }
+    let list_orders = |selection: Selection<'_>| {
+        Vec::from_iter((0..50_u64).map(|key| list_nodes(selection.with_key(&key.to_le_bytes()))))
+    };
+    let expected = list_orders(Selection::default());
+    write_rows(&mut writer, &owners, 0..2000, State::Running);
+    assert_eq!(list_orders(Selection::default().with_id("i9000")), expected);
 }
 
 #[test]

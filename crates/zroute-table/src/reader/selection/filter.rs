@@ -38,7 +38,16 @@ impl<'a> RowFilter<'a> {
         if self.id.as_ref().is_some_and(|expected| expected != id) || self.excluded.iter().any(is_excluded) {
             return Ok(false);
         }
-        if self.metadata.is_empty() {
+        self.matches_metadata(record, buffer)
+    }
+
+    pub(super) fn has_metadata(&self) -> bool {
+        !self.metadata.is_empty()
+    }
+
+    #[inline]
+    pub(super) fn matches_metadata(&self, record: Record<'_>, buffer: &mut Vec<[u8; WORD_BYTES]>) -> ReadResult<bool> {
+        if !self.has_metadata() {
             return Ok(true);
         }
         let SharedText { words, metadata, .. } = record.load_shared_text()?;

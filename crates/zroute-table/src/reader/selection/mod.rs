@@ -45,9 +45,9 @@ pub struct Selection<'a> {
     /// Only instances whose metadata has all of these keys and values. Case matters.
     pub metadata: &'a [(&'a str, &'a str)],
     /// Orders each region's instances by this key. An instance is first for a share of the keys in proportion to its
-    /// weight. The order depends only on the key and on the routes' app, node, ID and weight, so all agents agree on it.
+    /// weight. The order depends only on the selection and on the routes' app, node, ID and weight, so all agents agree on it.
     ///
-    /// With up to 256 routable instances in the region, a change moves only the keys to or from the changed instance.
+    /// With up to 256 admitted instances in the region, a change moves only the keys to or from the changed instance.
     /// With more it moves up to twice as many, and between 256 and 1,024 instances a further 0.13% of the keys.
     pub key: Option<&'a [u8]>,
 }

@@ -7,6 +7,9 @@
 //! weight as its rate. The exponential distribution is memoryless, so the scores keep their joint distribution. That
 //! variate needs no row, and bounds the owner's scores from below, so most owners' rows are never read.
 //!
+//! A shift depends on all rows of its owner. So the rows that a filter admits decide whether a region is large: among few
+//! of them, a row that it rejects would otherwise move many keys.
+//!
 //! Keys move if this order changes, so it must stay the same between releases. `journal/design/selection.md` has the options.
 
 use std::{cmp::Reverse, collections::BinaryHeap, ops::Range};
@@ -45,6 +48,23 @@ type Score = u64;
 struct Group {
     subtree: Subtree,
     level: usize,
+}
+
+/// How one pass over a region computes scores.
+#[derive(PartialEq, Eq)]
+enum Scoring {
+    Unshifted,
+    /// Unshifted, and abandoned once `remaining_count` more rows have matched the filter's metadata.
+    Counted {
+        remaining_count: u64,
+    },
+    Shifted,
+}
+
+impl Scoring {
+    fn is_exhausted(&self) -> bool {
+        *self == Self::Counted { remaining_count: 0 }
+    }
 }
 
 /// The rows with the lowest scores so far.
@@ -150,15 +170,26 @@ impl Ranking<'_> {
             return Ok(false);
         }
         let row_count: usize = self.scratch.groups.iter().map(|group| group.subtree.total.get_row_count()).sum();
-        if self.is_keyed && self.filter.id.is_some() && !self.retain_groups_with_id()? {
-            return Ok(false);
-        }
-        let Scratch { groups, queue, region_rows, .. } = self.scratch;
         let threshold = SHIFT_THRESHOLDS.start
             + reduce_to_range(mix_bits(self.seed), SHIFT_THRESHOLDS.end - SHIFT_THRESHOLDS.start);
-        // The shift depends on an owner's other rows. A search by ID reads them only to order several owners by a key.
-        let is_shifted =
-            row_count as u64 > threshold && (self.filter.id.is_none() || self.is_keyed && groups.len() > 1);
+        // A search by ID reads one row of each owner, so a shift would only add work.
+        if row_count as u64 <= threshold || self.filter.id.is_some() {
+            return self.score_groups(limit, &mut Scoring::Unshifted);
+        }
+        if self.is_keyed && self.filter.has_metadata() {
+            let mut scoring = Scoring::Counted { remaining_count: threshold + 1 };
+            let is_complete = self.score_groups(limit, &mut scoring)?;
+            if !scoring.is_exhausted() {
+                return Ok(is_complete);
+            }
+        }
+        self.score_groups(limit, &mut Scoring::Shifted)
+    }
+
+    /// Returns whether the budget sufficed and `scoring` is not exhausted.
+    fn score_groups(&mut self, limit: usize, scoring: &mut Scoring) -> ReadResult<bool> {
+        let is_shifted = *scoring == Scoring::Shifted;
+        let Scratch { groups, queue, region_rows, .. } = self.scratch;
         queue.clear();
         region_rows.0.clear();
         for (index, Group { subtree, .. }) in groups.iter().enumerate() {
@@ -173,8 +204,8 @@ impl Ranking<'_> {
         {
             let group = self.scratch.groups[index];
             self.scratch.group_rows.0.clear();
-            let id = self.filter.id.filter(|_| !is_shifted);
-            let mut scan = GroupScan { owner: group.subtree.owner, owner_hash, id, limit, lowest_score: f64::INFINITY };
+            let owner = group.subtree.owner;
+            let mut scan = GroupScan { owner, owner_hash, scoring, limit, lowest_score: f64::INFINITY };
             if !self.scan_rows(&mut scan, group.subtree, group.level)? {
                 return Ok(false);
             }
@@ -189,22 +220,6 @@ impl Ranking<'_> {
         entries.clear();
         entries.extend(std::iter::from_fn(|| region_rows.0.pop()).map(|(_, entry)| entry));
         entries.reverse();
-        Ok(true)
-    }
-
-    /// Removes the owners without a matching row of the filter's ID. Returns whether the budget sufficed.
-    fn retain_groups_with_id(&mut self) -> ReadResult<bool> {
-        for index in (0..self.scratch.groups.len()).rev() {
-            let (Group { subtree, level }, id) = (self.scratch.groups[index], self.filter.id);
-            self.scratch.group_rows.0.clear();
-            let mut scan = GroupScan { owner: subtree.owner, owner_hash: 0, id, limit: 1, lowest_score: f64::INFINITY };
-            if !self.scan_rows(&mut scan, subtree, level)? {
-                return Ok(false);
-            }
-            if self.scratch.group_rows.0.is_empty() {
-                self.scratch.groups.swap_remove(index);
-            }
-        }
         Ok(true)
     }
 
@@ -240,8 +255,8 @@ impl Ranking<'_> {
         Ok(())
     }
 
-    /// Scores the owner's rows in `subtree`, or with an ID only those on its path. Returns whether the budget sufficed.
-    fn scan_rows(&mut self, scan: &mut GroupScan, subtree: Subtree, level: usize) -> ReadResult<bool> {
+    /// Scores the owner's rows in `subtree`, or with an ID only those on its path. Returns like [`Self::score_groups`].
+    fn scan_rows(&mut self, scan: &mut GroupScan<'_>, subtree: Subtree, level: usize) -> ReadResult<bool> {
         let words = self.snapshot.words;
         if subtree.link.get_kind() != Kind::Branch && !self.spend_budget(subtree.total.get_row_count()) {
             return Ok(false);
@@ -259,7 +274,7 @@ impl Ranking<'_> {
                 self.snapshot.validate()?;
                 let branch = Branch::load(words, subtree.link, level)?;
                 let mut children = 0..branch.len();
-                if let Some(id) = &scan.id {
+                if let Some(id) = &self.filter.id {
                     let key = Key::new(0, scan.owner, hash_id(id.as_bytes(), self.snapshot.seed));
                     children = branch.find_by_digit(key.get_digit(level)).map_or(0..0, |index| index..index + 1);
                 } else if subtree.total.get_row_count() > self.visit_budget {
@@ -272,18 +287,24 @@ impl Ranking<'_> {
                 }
             }
         }
-        Ok(true)
+        Ok(!scan.scoring.is_exhausted())
     }
 
     #[inline]
-    fn score_row(&mut self, scan: &mut GroupScan, entry: Entry) -> ReadResult<()> {
+    fn score_row(&mut self, scan: &mut GroupScan<'_>, entry: Entry) -> ReadResult<()> {
         let (record, mut id) = (Record::load(self.snapshot.words, entry.get_offset())?, Label::EMPTY);
+        let Scratch { group_rows, metadata, .. } = self.scratch;
+        if let Scoring::Counted { remaining_count } = scan.scoring {
+            if !self.filter.matches_metadata(record, metadata)? {
+                return Ok(());
+            }
+            *remaining_count = remaining_count.saturating_sub(1);
+        }
         record.load_id(&mut id)?;
-        if scan.id.as_ref().is_some_and(|expected| *expected != id) {
+        if self.filter.id.as_ref().is_some_and(|expected| *expected != id) {
             return Ok(());
         }
         let hash = xxh3_64_with_seed(id.as_bytes(), scan.owner_hash);
-        let Scratch { group_rows, metadata, .. } = self.scratch;
         if !group_rows.admits_score(estimate_score(hash, entry.get_weight()), scan.limit) {
             return Ok(());
         }
@@ -297,12 +318,11 @@ impl Ranking<'_> {
 }
 
 /// The state of the pass over one owner's rows.
-struct GroupScan {
+struct GroupScan<'a> {
     owner: u16,
     owner_hash: u64,
-    /// Only the row with this ID is scored.
-    id: Option<Label>,
+    scoring: &'a mut Scoring,
     limit: usize,
-    /// Among all rows, matching or not, so that a filter does not change the order of the rows that it admits.
+    /// Among all rows, matching or not, since the shift's bound is that of their total weight.
     lowest_score: f64,
 }

@@ -12,7 +12,7 @@ Got: about a quarter of the keys move from one unchanged v42 instance to the oth
 --control has 200 instances of v41 instead of 1,100.
 """
 
-# case: open K76
+# case: fixed K76
 
 import sys
 
