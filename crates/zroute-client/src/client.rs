@@ -232,7 +232,12 @@ impl Client {
     }
 
     async fn write(&self, request: RequestBuilder) -> Result<u64, Error> {
-        Ok(self.fetch::<WriteResult>(request).await?.version)
+        match self.fetch(request).await? {
+            WriteResult { version, dropped_metadata_count: 0 } => Ok(version),
+            WriteResult { version, dropped_metadata_count } => {
+                Err(Error::MetadataDropped { version, row_count: dropped_metadata_count })
+            }
+        }
     }
 
     async fn fetch<T: DeserializeOwned>(&self, request: RequestBuilder) -> Result<T, Error> {

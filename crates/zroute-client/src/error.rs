@@ -39,6 +39,16 @@ pub enum Error {
         /// The `Retry-After` header.
         retry_after: Option<Duration>,
     },
+    /// The write is durable, but without the new metadata of some rows that it stops or drains.
+    #[error(
+        "the write is stored as version {version}, but {row_count} of its stopped or drained rows keep their previous metadata, because the new one would exceed a quota"
+    )]
+    MetadataDropped {
+        /// See [`crate::WriteResult::version`].
+        version: u64,
+        /// See [`crate::WriteResult::dropped_metadata_count`].
+        row_count: u64,
+    },
     /// No connection could be made, so the request was not sent.
     #[error("cannot connect to the agent at {address}: {cause}")]
     Connect {

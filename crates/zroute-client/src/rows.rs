@@ -178,6 +178,20 @@ pub struct IdList {
 pub struct WriteResult {
     /// The owner's highest version after the write.
     pub version: u64,
+    /// The stopped or drained rows that keep their previous metadata, because the new one would exceed a quota.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub dropped_metadata_count: u64,
+}
+
+impl WriteResult {
+    /// Returns the result of a write that was stored whole.
+    pub fn new(version: u64) -> Self {
+        Self { version, dropped_metadata_count: 0 }
+    }
+}
+
+fn is_zero(count: &u64) -> bool {
+    *count == 0
 }
 
 /// A row as it is read: the written fields with their owner and version.

@@ -17,7 +17,22 @@ unavoidable: storing the stop without its metadata would lose confirmed data aft
 
 A model looked for a way to end the routes of such a refused stop, and built none. Marking the rows `unhealthy` applies a part of a
 rejected update, and that verdict enlarges each row too, on a table that has no space. Accepting the write makes every peer mask all of
-the owner's healthy routes, which was the first symptom. `stop_with_reason_is_refused_at_quota.py --large` is expected to fail.
+the owner's healthy routes, which was the first symptom.
 
 **Tests.** `stop_may_grow_beyond_every_quota_but_not_beyond_what_receivers_store`. In `tests/faults`: `stop_with_metadata_bypasses_quota.py`, and
 `stop_with_reason_is_refused_at_quota.py`, which failed with the first fix.
+
+## The stop wins over its metadata: 0.4.0
+
+Of the three outcomes (a routed instance that has stopped, a masked owner, a stop without its new metadata), the last does the least harm, provided that the client
+is told. After a refusal for a quota, the API repeats the write with the stored metadata in each stop or drain whose own is longer. That adds no bytes, so it passes every quota.
+The response has `dropped_metadata_count`, the Rust client returns an error, the command exits with 1, and the quarantine keeps the first refusal.
+
+| Rejected | Why |
+| --- | --- |
+| Reserve 1 KiB for each running row | A table would hold about a tenth of its rows |
+| Empty metadata in the repetition | A stop would also lose entries that were confirmed earlier, such as the release |
+| A second plan inside the writer | The same result, with a new state in the queue, the waiters and the handling of stalls |
+
+**Cost.** An HTTP client that reads only the status takes the metadata for stored. Tests: `stops_whose_metadata_exceeds_the_quota_keep_the_stored_metadata_and_say_so`
+and `stop_with_reason_is_refused_at_quota.py --large`.

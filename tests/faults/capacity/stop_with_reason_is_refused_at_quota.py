@@ -8,7 +8,7 @@ Expected: 200 and no route. --control stops it without the metadata. --large als
 """
 
 # case: fixed K43
-# case: open K43 -- --large
+# case: fixed K43 -- --large
 
 import sys
 

@@ -28,6 +28,19 @@ impl ChangeSet {
         ChangeIter(&self.encoded)
     }
 
+    /// Returns a copy in which each upsert has the result of `find_metadata` for its id, if any: that of a stored row.
+    pub fn replace_metadata<'a>(&'a self, find_metadata: impl Fn(&str) -> Option<&'a [u8]>) -> Self {
+        let mut changes = Self::default();
+        for change in self.iter() {
+            let replace = |content: Content<'a>| Content {
+                metadata: find_metadata(change.id).unwrap_or(content.metadata),
+                ..content
+            };
+            changes.push(&Change { content: change.content.map(replace), ..change });
+        }
+        changes
+    }
+
     /// Adds a change that is known to be valid and to have a new id.
     pub(crate) fn push(&mut self, change: &Change<'_>) {
         change.encode(Arc::make_mut(&mut self.encoded));

@@ -106,6 +106,11 @@ fn visit_owners<'a>(
 }
 
 impl Driver {
+    pub(crate) fn find_own_row(&self, id: &str) -> Option<Row<'_>> {
+        let member = self.node.get_member(NodeId::from_name(self.agent.get_node_name()))?;
+        self.node.get_own_table().get_row(member.index, id)
+    }
+
     pub(crate) fn is_overflow_blocked(&self, owner: &str) -> bool {
         self.node.is_overflow_blocked(NodeId::from_name(owner))
     }

@@ -34,7 +34,6 @@ pub(super) async fn explain_instance(
 }
 
 #[derive(Deserialize, IntoParams)]
-#[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub(super) struct ExplainParameters {
     /// The highest number of instances, at most 2,000. The default is 100.

@@ -152,7 +152,6 @@ pub(super) async fn list_prometheus_targets(
 }
 
 #[derive(Deserialize, IntoParams)]
-#[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub(super) struct AppParameters {
     /// Only apps whose name contains this text.

@@ -157,7 +157,6 @@ pub(crate) async fn save_recovered_mutes(api: Arc<ApiState>, outdated_sequence: 
 }
 
 #[derive(Deserialize, IntoParams)]
-#[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub(super) struct SurveyParameters {
     /// How long to wait for answers, at most 60. The default is 10.

@@ -3,6 +3,7 @@
 mod access;
 mod body;
 mod client_connection;
+mod declared_parameters;
 mod direct_lookups;
 mod error;
 mod explain;
@@ -20,6 +21,7 @@ mod scan;
 mod server;
 mod shared_addresses;
 mod status;
+mod stop_metadata;
 mod stream;
 mod watch;
 mod writes;
@@ -28,7 +30,7 @@ use std::sync::Arc;
 
 use axum::extract::FromRef;
 use axum::http::{Method, StatusCode, Uri};
-use axum::{Json, Router};
+use axum::{Json, Router, middleware};
 use tokio::sync::{Mutex, Semaphore};
 use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
@@ -41,7 +43,7 @@ pub(crate) use self::access::AccessPolicy;
 use self::body::BodyBudget;
 use self::error::{ApiError, ApiResult, quote_value};
 pub(crate) use self::members::save_recovered_mutes;
-pub(crate) use self::parse::{WRITABLE_FIELDS, borrow_check, parse_check};
+pub(crate) use self::parse::{READ_ONLY_FIELDS, WRITABLE_FIELDS, borrow_check, parse_check};
 pub(crate) use self::server::Listener;
 use self::watch::{Dispatcher, DispatcherHandle};
 use crate::agent::Agent;
@@ -173,7 +175,9 @@ async fn get_openapi_document() -> Json<utoipa::openapi::OpenApi> {
 }
 
 fn create_router(api: Arc<ApiState>) -> Router {
-    Router::from(register_endpoints(OpenApiRouter::default()))
+    let (router, document) = register_endpoints(OpenApiRouter::default()).split_for_parts();
+    router
+        .route_layer(middleware::from_fn_with_state(Arc::new(document.paths), declared_parameters::check_query))
         .merge(crate::status_page::create_router())
         .fallback(async |uri: Uri| {
             ApiError::new(

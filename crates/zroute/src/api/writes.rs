@@ -19,6 +19,7 @@ use super::client_connection::ClientConnection;
 use super::error::{ApiError, ApiResult};
 use super::parameters::Segment;
 use super::parse::{Form, parse_body};
+use super::stop_metadata::{has_stop_metadata, restore_stored_metadata};
 use crate::agent::{Agent, MAX_SAMPLE_BYTES, ProtocolStopped};
 
 /// Writes that the protocol holds, including those whose client has disconnected.
@@ -37,7 +38,7 @@ pub(super) async fn commit_transaction(
     client: Extension<ClientConnection>,
     body: Body,
 ) -> WriteResponse {
-    write_body(api, &client, body, Write::Changes, |bytes| parse_body(bytes, Form::Transaction)).await
+    write_body(api, &client, body, Write::Changes, |bytes, node| parse_body(bytes, Form::Transaction, node)).await
 }
 
 /// Creates or replaces one row. The body may omit `id`.
@@ -49,7 +50,10 @@ pub(super) async fn put_instance(
     Segment(id): Segment,
     body: Body,
 ) -> WriteResponse {
-    write_body(api, &client, body, Write::Changes, move |bytes| parse_body(bytes, Form::Row { path_id: &id })).await
+    write_body(api, &client, body, Write::Changes, move |bytes, node| {
+        parse_body(bytes, Form::Row { path_id: &id }, node)
+    })
+    .await
 }
 
 /// Makes this node's rows equal to the list, in one transaction.
@@ -60,7 +64,7 @@ pub(super) async fn replace_instances(
     client: Extension<ClientConnection>,
     body: Body,
 ) -> WriteResponse {
-    write_body(api, &client, body, Write::Replace, |bytes| parse_body(bytes, Form::InstanceList)).await
+    write_body(api, &client, body, Write::Replace, |bytes, node| parse_body(bytes, Form::InstanceList, node)).await
 }
 
 /// Sets the state of existing rows to `stopped` and keeps their other fields, in one transaction.
@@ -71,7 +75,7 @@ pub(super) async fn stop_instances(
     client: Extension<ClientConnection>,
     body: Body,
 ) -> WriteResponse {
-    write_body(api, &client, body, Write::Stop, |bytes| parse_body(bytes, Form::IdList)).await
+    write_body(api, &client, body, Write::Stop, |bytes, node| parse_body(bytes, Form::IdList, node)).await
 }
 
 /// Deletes one row if it exists.
@@ -110,7 +114,7 @@ async fn write_body(
     client: &ClientConnection,
     body: Body,
     create_write: fn(ChangeSet) -> Write,
-    parse: impl FnOnce(Vec<u8>) -> ApiResult<ChangeSet> + Send + 'static,
+    parse: impl FnOnce(Vec<u8>, &str) -> ApiResult<ChangeSet> + Send + 'static,
 ) -> WriteResponse {
     let agent = &api.agent;
     agent.check_ready()?;
@@ -121,14 +125,29 @@ async fn write_body(
     // The permit moves with the work, which goes on if the client disconnects.
     let parse = move || {
         let sample = bytes[..bytes.len().min(MAX_SAMPLE_BYTES)].to_vec();
-        let mut changes = parse(bytes).map_err(|error| quarantine_write(&parsing_agent, error, &sample));
+        let mut changes = parse(bytes, parsing_agent.get_node_name())
+            .map_err(|error| quarantine_write(&parsing_agent, error, &sample));
         changes.iter_mut().for_each(ChangeSet::sort_long_runs);
-        (changes, permit)
+        // Without this condition, each large write with checks would be copied when the protocol inserts their results.
+        let retry_changes = changes.as_ref().ok().filter(|changes| has_stop_metadata(changes)).cloned();
+        (changes, retry_changes, permit)
     };
-    let (changes, permit) = if is_small { parse() } else { tokio::task::spawn_blocking(parse).await? };
+    let (changes, retry_changes, permit) = if is_small { parse() } else { tokio::task::spawn_blocking(parse).await? };
     let changes = changes?;
     let token = agent.renew_leases(changes.clone(), expected_write).await?;
-    let reply = submit_write(&api, client, create_write(changes), permit);
+    let reply = async {
+        match (submit_write(&api, client, create_write(changes), permit).await, retry_changes) {
+            (Err(error), Some(changes)) if error.code == "over_quota" => {
+                let (changes, dropped_metadata_count) = restore_stored_metadata(agent, changes).await?;
+                if dropped_metadata_count == 0 {
+                    return Err(error);
+                }
+                let Json(result) = submit_write(&api, client, create_write(changes), None).await?;
+                Ok(Json(WriteResult { dropped_metadata_count, ..result }))
+            }
+            (response, _) => response,
+        }
+    };
     run_with_guard(reply, token, client.wait_for_end_of_input()).await
 }
 
@@ -171,7 +190,7 @@ async fn submit_write(
     };
     timer.observe_duration();
     let version = result.map_err(|error| quarantine_write(agent, convert_write_error(error), b""))?;
-    Ok(Json(WriteResult { version }))
+    Ok(Json(WriteResult::new(version)))
 }
 
 /// Records `error` if the write itself is at fault, rather than the agent's state, and returns it.

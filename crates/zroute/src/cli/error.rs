@@ -47,6 +47,7 @@ impl Error {
             Self::Invalid(_) => (EXIT_INVALID, "invalid"),
             Self::Client(zroute_client::Error::Api { status: 400 | 404 | 413, code, .. }) => (EXIT_INVALID, code),
             Self::Client(zroute_client::Error::Api { code, .. }) => (EXIT_REFUSED, code),
+            Self::Client(zroute_client::Error::MetadataDropped { .. }) => (EXIT_NEGATIVE, "metadata_dropped"),
             Self::Client(_) => (EXIT_UNREACHABLE, "unreachable"),
             Self::Io(_) => (EXIT_IO, "io"),
         }

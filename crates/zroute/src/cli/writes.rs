@@ -77,7 +77,7 @@ pub(super) fn parse_metadata_entry(text: &str) -> Result<(String, String), &'sta
 }
 
 fn print_commit(session: &mut Session, version: u64, summary: &str) -> Result<Outcome, Error> {
-    session.output.print_result(&WriteResult { version }, |output| {
+    session.output.print_result(&WriteResult::new(version), |output| {
         output.print_line(format_args!("{summary} (version {version})."))
     })?;
     Ok(Outcome::Success)

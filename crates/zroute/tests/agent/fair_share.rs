@@ -3,7 +3,8 @@
 use std::fs;
 use std::process::Command;
 
-use zroute_client::{Change, Row};
+use serde_json::json;
+use zroute_client::{Change, Error, Row, State};
 
 use crate::harness::{TestAgent, create_row, create_upserts, get_refusal, wait_until};
 
@@ -81,4 +82,33 @@ async fn write_is_admitted_as_soon_as_the_tmpfs_has_space_again() {
     .await;
     fs::remove_file(&filler_path).unwrap();
     agent.client.commit_transaction(&changes).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn stops_whose_metadata_exceeds_the_quota_keep_the_stored_metadata_and_say_so() {
+    let agent = start_on_small_tmpfs(TestAgent::new("nrt-0").with_flag("bootstrap", true)).await;
+    let create_rows = |state, reason_length| {
+        let create = |index| {
+            let metadata = [("reason".into(), format!("{index:0reason_length$}"))].into();
+            Row { state, metadata, ..create_row(&format!("i{index:05}"), "web") }
+        };
+        Vec::from_iter((0..20_000).map(create))
+    };
+    let list_rows = async || {
+        let listing = agent.client.list_instances(&Default::default()).await.unwrap().collect().await.unwrap();
+        let mut rows = Vec::from_iter(listing.into_iter().map(|instance| Row::from(instance.row)));
+        rows.sort_by(|left, right| left.id.cmp(&right.id));
+        rows
+    };
+    agent.client.replace_instances(&create_rows(State::Running, 5)).await.unwrap();
+    assert_eq!(get_refusal(agent.client.replace_instances(&create_rows(State::Running, 1000)).await).0, 507);
+
+    let drains = Vec::from_iter(create_rows(State::Draining, 1000).into_iter().map(Change::Upsert));
+    let (status, body) = agent.send_request("POST", "/v1/transactions", json!({"changes": drains}).to_string()).await;
+    assert_eq!((status, &body["dropped_metadata_count"]), (200, &json!(20_000)));
+    assert!(list_rows().await == create_rows(State::Draining, 5) && agent.get_route_ids("web").await.is_empty());
+
+    let result = agent.client.replace_instances(&create_rows(State::Stopped, 1000)).await;
+    assert!(matches!(result, Err(Error::MetadataDropped { row_count: 20_000, .. })), "{result:?}");
+    assert!(list_rows().await == create_rows(State::Stopped, 5));
 }

@@ -90,7 +90,7 @@ async fn bad_parameter_path_or_method_gets_an_error_object() {
         ("/v1/routes/web?limit=0", "limit 0"),
         ("/v1/routes/web?limit=x", "limit=x"),
         ("/v1/instances?state=up", "state \"up\""),
-        ("/v1/instances?ap=web", "unknown field"),
+        ("/v1/instances?ap=web", "unknown query parameter \"ap=web\""),
         ("/v1/watch?snapshot=2", "snapshot"),
         ("/v1/top?seconds=NaN", "seconds NaN"),
     ];
@@ -99,6 +99,44 @@ async fn bad_parameter_path_or_method_gets_an_error_object() {
     }
     assert_eq!(agent.send_request("GET", "/v2/status", "").await.1["error"]["code"], "not_found");
     assert_eq!(agent.send_request("POST", "/v1/routes/web", "").await.1["error"]["code"], "method_not_allowed");
+}
+
+#[tokio::test]
+async fn every_operation_refuses_an_undeclared_query_parameter() {
+    let agent = TestAgent::start_single().await;
+    agent.client.put_instance(&create_row("a", "web")).await.unwrap();
+    let (_, document) = agent.send_request("GET", "/v1/openapi.json", "").await;
+    let mut operation_count = 0;
+    for (template, operations) in document["paths"].as_object().unwrap() {
+        let segments = template.split('/').map(|segment| if segment.starts_with('{') { "a" } else { segment });
+        let path = format!("{}?unknown=1", Vec::from_iter(segments).join("/"));
+        for method in operations.as_object().unwrap().keys().map(|method| method.to_uppercase()) {
+            assert_invalid(&agent, &method, &path, "", "unknown query parameter \"unknown=1\"").await;
+            operation_count += 1;
+        }
+    }
+    assert!(operation_count > 20);
+    let expected = "unknown query parameter \"app=mail\": PUT /v1/instances accepts none";
+    assert_invalid(&agent, "PUT", "/v1/instances?app=mail", r#"{"instances": []}"#, expected).await;
+    assert_eq!(agent.get_route_ids("web").await, ["a"]);
+}
+
+#[tokio::test]
+async fn listed_row_is_accepted_only_by_its_owner() {
+    let agent = TestAgent::start_single().await;
+    let version = agent.client.put_instance(&create_row("a", "web")).await.unwrap();
+    let (_, mut row) = agent.send_request("GET", "/v1/instances", "").await;
+    let mut change = row.clone();
+    change["op"] = json!("upsert");
+    for (method, path, body) in
+        [("PUT", "/v1/instances/a", row.clone()), ("POST", "/v1/transactions", json!({"changes": [change]}))]
+    {
+        assert_eq!(agent.send_request(method, path, body.to_string()).await, (200, json!({"version": version})));
+    }
+    assert_eq!(agent.send_request("PUT", "/v1/instances", json!({"instances": [row]}).to_string()).await.0, 200);
+    row["node"] = json!("syd-1");
+    let expected = r#"change 0: node "syd-1" is invalid: expected "nrt-1""#;
+    assert_invalid(&agent, "PUT", "/v1/instances/a", row.to_string(), expected).await;
 }
 
 #[tokio::test]

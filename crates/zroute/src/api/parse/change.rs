@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use serde::de::{Deserialize, DeserializeSeed, Deserializer, MapAccess, Visitor};
+use serde::de::{Deserialize, DeserializeSeed, Deserializer, IgnoredAny, MapAccess, Visitor};
 use zroute_client::DEFAULT_WEIGHT;
 use zroute_proto::{MAX_TTL_SECONDS, Upsert};
 
@@ -17,6 +17,8 @@ use crate::api::parameters::{EXPECTED_STATES, parse_state};
 /// The fields of a change, in requests and in the files of `zroute apply`.
 pub(crate) const WRITABLE_FIELDS: [&str; 9] =
     ["op", "id", "app", "address", "state", "weight", "metadata", "ttl_seconds", "check"];
+/// The additional fields of a listed row. They are ignored, except that `node` must be the writing node.
+pub(crate) const READ_ONLY_FIELDS: [&str; 4] = ["node", "region", "version", "routable"];
 
 /// Deserializes the next change into the parser's change set.
 pub(super) struct ChangeSeed<'p, 'f>(pub(super) &'p mut Parser<'f>);
@@ -25,6 +27,12 @@ impl ChangeSeed<'_, '_> {
     #[cold]
     fn create_error(&self, problem: String) -> ApiError {
         ApiError::invalid(format!("change {}: {problem}", self.0.change_index.unwrap_or(0)))
+    }
+
+    fn check_owner(&self, owner: Value<'_>) -> Result<(), String> {
+        let (field, node) = (Field { name: "node", value: Some(owner) }, self.0.node);
+        let expected = format_args!("{node:?}: an agent writes only its own rows");
+        field.parse_string(expected, |text| text.eq_ignore_ascii_case(node).then_some(()))
     }
 
     /// The outer error is about a field's JSON value, and the inner one about a rule of the protocol.
@@ -89,6 +97,8 @@ impl<'de> Visitor<'de> for ChangeSeed<'_, '_> {
             let result = match index.map(|index| &mut fields[index]) {
                 Some(field) if field.name == "check" => field.set_value(Value::Raw(entries.next_value()?)),
                 Some(field) => field.set_value(entries.next_value()?),
+                None if key == "node" => self.check_owner(entries.next_value()?),
+                None if READ_ONLY_FIELDS.contains(&&*key) => entries.next_value().map(|IgnoredAny| Ok(()))?,
                 None => {
                     let (value, allowed) = (entries.next_value::<Value<'de>>()?, &WRITABLE_FIELDS[first_allowed..]);
                     let key = quote_value(&key);

@@ -13,7 +13,7 @@ use serde::de::{DeserializeSeed, Deserializer, Error, MapAccess, SeqAccess, Visi
 use zroute_proto::{ChangeSet, ChangeSetBuilder};
 
 use self::change::ChangeSeed;
-pub(crate) use self::change::WRITABLE_FIELDS;
+pub(crate) use self::change::{READ_ONLY_FIELDS, WRITABLE_FIELDS};
 pub(crate) use self::check::{borrow_check, parse_check};
 use self::value::Value;
 use super::error::{ApiError, ApiResult};
@@ -40,6 +40,8 @@ pub(super) enum Form<'a> {
 
 struct Parser<'a> {
     form: Form<'a>,
+    /// The name of the agent's node.
+    node: &'a str,
     builder: ChangeSetBuilder,
     /// The index of the list item that is being read.
     change_index: Option<usize>,
@@ -78,21 +80,22 @@ impl Read for ShrinkingReader {
     }
 }
 
-pub(super) fn parse_body(body: Vec<u8>, form: Form<'_>) -> ApiResult<ChangeSet> {
+pub(super) fn parse_body(body: Vec<u8>, form: Form<'_>, node: &str) -> ApiResult<ChangeSet> {
     let text = str::from_utf8(&body).map_err(|error| ApiError::invalid(format!("the body is not UTF-8: {error}")))?;
     let text = text.trim_start_matches('\u{feff}');
     if body.len() <= MAX_BORROWED_BODY_BYTES {
-        return parse_json(serde_json::Deserializer::from_str(text), form);
+        return parse_json(serde_json::Deserializer::from_str(text), form, node);
     }
     let reader = ShrinkingReader { offset: body.len() - text.len(), bytes: body };
-    parse_json(serde_json::Deserializer::from_reader(BufReader::new(reader)), form)
+    parse_json(serde_json::Deserializer::from_reader(BufReader::new(reader)), form, node)
 }
 
 fn parse_json<'de>(
     mut deserializer: serde_json::Deserializer<impl serde_json::de::Read<'de>>,
     form: Form<'_>,
+    node: &str,
 ) -> ApiResult<ChangeSet> {
-    let mut parser = Parser { form, builder: ChangeSetBuilder::default(), change_index: None, error: None };
+    let mut parser = Parser { form, node, builder: ChangeSetBuilder::default(), change_index: None, error: None };
     let result = match form {
         Form::Row { .. } => ChangeSeed(&mut parser).deserialize(&mut deserializer),
         Form::Transaction | Form::InstanceList | Form::IdList => {

@@ -32,7 +32,6 @@ use super::{ApiState, JSON_LINES};
 use crate::agent::{Freshness, RowFilter};
 
 #[derive(Deserialize, IntoParams)]
-#[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub(super) struct WatchParameters {
     /// Only this app's rows.

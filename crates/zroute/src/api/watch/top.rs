@@ -71,7 +71,6 @@ fn select_highest(counts: HashMap<String, Count>, limit: usize) -> Vec<ChangeCou
 }
 
 #[derive(Deserialize, IntoParams)]
-#[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub(crate) struct TopParameters {
     /// The duration of the sample, at most 60. The default is 2.

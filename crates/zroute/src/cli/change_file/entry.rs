@@ -12,10 +12,7 @@ use serde_json::value::RawValue;
 use zroute_client::{Change, Check, DEFAULT_WEIGHT, Row};
 
 use super::{ParseError, Source};
-use crate::api::{WRITABLE_FIELDS, parse_check};
-
-/// The additional fields in the output of `zroute instances --json`, which can be applied again.
-const READ_ONLY_FIELDS: [&str; 4] = ["node", "region", "version", "routable"];
+use crate::api::{READ_ONLY_FIELDS, WRITABLE_FIELDS, parse_check};
 
 /// A string that is copied only if it has an escape sequence.
 #[derive(Deserialize)]
