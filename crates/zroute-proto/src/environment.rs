@@ -76,12 +76,6 @@ impl Environment {
         self.get_unix_time_us().min(VERSION_LIMIT) / 1000
     }
 
-    /// Returns the end of the versions from before the retention period. An epoch starts at the Unix time in microseconds.
-    pub(crate) fn get_expired_version_end(&self) -> u64 {
-        let retention_us = u64::try_from(self.config.retention.as_micros()).unwrap_or(u64::MAX);
-        self.get_unix_time_us().saturating_sub(retention_us)
-    }
-
     /// Quarantines input that is the fault of `source`.
     pub(crate) fn reject(&mut self, source: Option<NodeId>, error: InputError, input: &[u8]) {
         self.counters.rejected_inputs += 1;

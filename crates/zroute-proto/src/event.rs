@@ -26,6 +26,14 @@ pub enum Write {
     Stop(ChangeSet),
     /// Makes this node's instances unroutable, or routable again.
     Drain(bool),
+    /// Makes this node stop routing and listing the rows of another owner, or resume once it has caught up with that.
+    /// The node still replicates those rows.
+    Mute {
+        /// The owner's name, which need not be a member yet. It must be a label in lower case, and not the node's own.
+        node: String,
+        /// The new value.
+        is_muted: bool,
+    },
 }
 
 /// A failed write or sync of the log.
@@ -120,7 +128,7 @@ pub enum Event {
         /// The changes.
         changes: CapturedChanges,
     },
-    /// A member's liveness, readability, routability or minimum routable version has changed, or it was added or
+    /// A member's liveness, readability or routability has changed, or it was added or
     /// purged. Emitted only during change capture.
     MemberChanged {
         /// The member.

@@ -27,7 +27,9 @@ pub const VERSION_LIMIT: u64 = 1 << 53;
 
 /// Largest number of ranges in an owner's version set, on a replica or in a message.
 pub(crate) const MAX_VERSION_RANGES: usize = 16_384;
-/// Largest number of tombstones that a replica keeps for one owner.
+/// Largest number of writers of one name. Each has at least one range in the name's version set.
+pub const MAX_WRITERS: usize = MAX_VERSION_RANGES / 2;
+/// Largest number of tombstones, settings and siblings that a replica keeps for one owner.
 pub(crate) const MAX_REPLICA_TOMBSTONES: usize = 300_000;
 /// Largest number of entries in a snapshot. A replica can exceed the row limit while it lacks earlier deletes.
 pub(crate) const MAX_SNAPSHOT_ENTRIES: usize = 2 * MAX_OWNER_ROWS + MAX_REPLICA_TOMBSTONES;
@@ -40,7 +42,7 @@ pub(crate) const MAX_LIVE_ITEM_BYTES: usize = 8 << 10;
 /// A transaction with fewer bytes of changes is compressed only in packs, where it shares dictionaries with others.
 pub(crate) const MIN_COMPRESSED_CHANGE_BYTES: usize = 4 << 10;
 
-/// Sequences of link records and drain states stay below this value, so that no record can prevent a later one.
+/// Sequences of link records stay below this value, so that no record can prevent a later one.
 pub(crate) const SEQUENCE_LIMIT: u64 = 1 << 62;
 /// How far a node jumps above another process's record under its name. No late record of a process
 /// that has ended reaches that far, so a record above the jump proves that the other process is alive.

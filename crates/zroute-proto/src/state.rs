@@ -17,7 +17,7 @@ pub(crate) enum LifecycleState {
     CheckingName,
     /// It issues link records, and recovers the own rows that its disk lacks.
     Recovering,
-    /// It has opened an epoch, and fetches the other owners' rows.
+    /// It has checked its disk, and fetches the other owners' rows.
     CatchingUp,
     /// Its table is published, but it has paused for long or has reached none of its members.
     Stale,

@@ -1,13 +1,13 @@
 //! What a node stores of each member, so that a restart of all running nodes forgets no dead member and no removal.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::wire::{
-    DrainState, LinkRecord, MapEntry, PurgedChanges, RESTORED_SEQUENCE, Removal, RemovalState, ReportedDeath,
-};
+use crate::identity::dots::WriterId;
+use crate::wire::{LinkRecord, MapEntry, RESTORED_SEQUENCE, Removal, ReportedDeath};
 
 /// One entry of [`Contacts::members`](crate::Contacts::members).
 #[derive(Clone, Debug, Eq, Serialize, Deserialize)]
@@ -59,66 +59,54 @@ struct MemberFields {
     removal: Option<RemovalFields>,
 }
 
+/// A removal, with the fields of the member's record that its entry repeats.
 #[derive(Default, Serialize, Deserialize)]
 struct RemovalFields {
-    version_end: u64,
-    #[serde(default)]
-    coverage_end: u64,
-    #[serde(default)]
-    sequence: u32,
-    #[serde(default)]
-    state: RemovalState,
-    /// [`Removal::drain`]. A removal without it covers the drain state of the record.
-    #[serde(default)]
-    covered_drain: Option<DrainState>,
-    #[serde(default)]
-    issued_at_us: u64,
-    #[serde(default)]
-    purged: Box<PurgedChanges>,
+    /// Release 0.3.0 stored `state` instead.
+    counters: Option<RemovalCounters>,
+    #[serde(default, skip_serializing)]
+    state: LegacyRemovalState,
     incarnation: u64,
     boot_id: u64,
     is_established: bool,
-    drain_sequence: u64,
-    is_drained: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+struct RemovalCounters {
+    member: u32,
+    writers: Vec<(WriterId, u32)>,
+}
+
+#[derive(Default, Deserialize)]
+enum LegacyRemovalState {
+    #[default]
+    Active,
+    /// The member has returned with its rows.
+    Revoked,
+    /// Another server has taken the name, and has deleted the removed rows.
+    Replaced,
 }
 
 impl RemovalFields {
     fn to_removal(&self) -> Removal {
-        let Self { coverage_end, version_end, sequence, state, drain_sequence, is_drained, .. } = *self;
-        let drain = self.covered_drain.unwrap_or(DrainState { sequence: drain_sequence, is_drained });
-        Removal {
-            coverage_end: coverage_end.max(version_end),
-            version_end,
-            sequence,
-            state,
-            drain,
-            issued_at_us: self.issued_at_us,
-            purged: self.purged.clone(),
+        if let Some(RemovalCounters { member, writers }) = &self.counters {
+            return Removal { sequence: *member, writers: writers.iter().copied().collect() };
         }
+        let sequence = if matches!(self.state, LegacyRemovalState::Active) { 1 } else { 2 };
+        Removal { sequence, writers: BTreeMap::from([(WriterId::LEGACY, sequence)]) }
     }
 }
 
 impl From<StoredMember> for MemberFields {
     fn from(StoredMember { record, removal }: StoredMember) -> Self {
-        let LinkRecord { address, sequence, incarnation, boot_id, is_established, drain, .. } = *record;
-        let DrainState { sequence: drain_sequence, is_drained } = drain;
-        let removal =
-            removal.map(|Removal { coverage_end, version_end, sequence, state, drain, issued_at_us, purged }| {
-                RemovalFields {
-                    version_end,
-                    coverage_end,
-                    sequence,
-                    state,
-                    covered_drain: Some(drain),
-                    issued_at_us,
-                    purged,
-                    incarnation,
-                    boot_id,
-                    is_established,
-                    drain_sequence,
-                    is_drained,
-                }
-            });
+        let LinkRecord { address, sequence, incarnation, boot_id, is_established, .. } = *record;
+        let removal = removal.map(|Removal { sequence, writers }| RemovalFields {
+            counters: Some(RemovalCounters { member: sequence, writers: writers.into_iter().collect() }),
+            state: LegacyRemovalState::default(),
+            incarnation,
+            boot_id,
+            is_established,
+        });
         Self { node: record.node.clone(), region: record.region.clone(), address, sequence, removal }
     }
 }
@@ -126,9 +114,7 @@ impl From<StoredMember> for MemberFields {
 impl From<MemberFields> for StoredMember {
     fn from(MemberFields { node, region, address, sequence, removal: fields }: MemberFields) -> Self {
         let removal = fields.as_ref().map(RemovalFields::to_removal);
-        let RemovalFields { incarnation, boot_id, is_established, drain_sequence, is_drained, .. } =
-            fields.unwrap_or_default();
-        let drain = DrainState { sequence: drain_sequence, is_drained };
+        let RemovalFields { incarnation, boot_id, is_established, .. } = fields.unwrap_or_default();
         let record = LinkRecord {
             node,
             region,
@@ -137,12 +123,10 @@ impl From<MemberFields> for StoredMember {
             boot_id,
             sequence,
             is_established,
-            drain,
             lock_id: None,
             superseded_incarnation: None,
             is_ready: true,
-            committed_end: 0,
-            mutes: None,
+            has_history: true,
             links: Vec::new(),
         };
         Self { record: record.into(), removal }

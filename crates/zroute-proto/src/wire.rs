@@ -5,7 +5,6 @@
 mod datagram;
 mod fetch;
 mod heartbeat;
-mod mutes;
 mod pack;
 mod part;
 mod validation;
@@ -20,7 +19,6 @@ use smallvec::SmallVec;
 pub use self::datagram::{Congestion, Datagram, Hello, Load, Padding, StandbyHello, split_items};
 pub use self::fetch::{FetchReply, FetchRequest};
 pub use self::heartbeat::{DelayReport, HeartbeatPacket, HeartbeatSection, RosterId};
-pub use self::mutes::MuteState;
 pub(crate) use self::pack::{LENGTH_PREFIX_BYTES, MAX_PACK_BYTES, fits_pack};
 pub use self::pack::{pack_items, unpack_items};
 pub(crate) use self::part::PART_KIND;
@@ -28,12 +26,12 @@ pub use self::part::Part;
 use crate::data::compression::{append_block, read_block};
 use crate::data::label::NodeId;
 use crate::data::page::{Page, PageRequest};
-pub use crate::data::purged_changes::PurgedChanges;
-pub use crate::data::removal::{Removal, RemovalState};
-use crate::data::snapshot::{Epoch, Snapshot};
-use crate::data::version_set::{Coverage, VersionSet};
+use crate::data::snapshot::Snapshot;
 pub use crate::data::withdrawals::WithdrawnRows;
 use crate::encoding::{append_checksum, decode, encode_into, verify_checksum};
+use crate::identity::dots::{DotSet, WriterId, deserialize_seen_dots};
+use crate::identity::lineage::WriterRecord;
+pub use crate::identity::removal::Removal;
 use crate::network::Channel;
 use crate::rejection::{InputError, contain_panic};
 
@@ -45,15 +43,6 @@ pub const NOTICE_KIND: u8 = 1;
 pub const ADOPTED_KIND: u8 = 4;
 /// First byte of a live or bulk item that is a compressed block of other items, with a checksum.
 pub const PACK_KIND: u8 = 5;
-
-/// Whether an operator has made an owner's instances unroutable. The highest sequence wins.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct DrainState {
-    /// Orders the operator's decisions.
-    pub sequence: u64,
-    /// The decision.
-    pub is_drained: bool,
-}
 
 /// One neighbor in a [`LinkRecord`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -90,16 +79,12 @@ pub struct LinkRecord {
     pub sequence: u64,
     /// The last other process with this name whose record this one has superseded after its name check.
     pub superseded_incarnation: Option<u64>,
-    /// The node has opened an epoch, so it answers head queries.
+    /// The node has checked its disk, so it answers head queries.
     pub is_established: bool,
     /// The node has ended its start and its first checks, so it accepts stops and acts on leases and checks.
     pub is_ready: bool,
-    /// The operator's drain switch.
-    pub drain: DrainState,
-    /// The end of the node's committed versions, which must arrive before an undrain takes effect. 0 if it was never drained.
-    pub committed_end: u64,
-    /// The node's mutes, which it recovers from its peers after the loss of its disk.
-    pub mutes: Option<Box<MuteState>>,
+    /// The node has seen a dot of its name. Otherwise it makes no table incomplete.
+    pub has_history: bool,
     /// Neighbors, in ascending order of id.
     pub links: Vec<RecordLink>,
 }
@@ -109,7 +94,7 @@ pub struct LinkRecord {
 pub struct MapEntry {
     /// The node's own record.
     pub record: LinkRecord,
-    /// The last removal of the node's name. It merges independently of `record`.
+    /// The removals of the node's name. They merge independently of `record`.
     pub removal: Option<Removal>,
     /// `None` if the sender counts the node as alive.
     pub death: Option<ReportedDeath>,
@@ -152,21 +137,21 @@ pub enum Notice {
         /// The new entry.
         entry: MapEntry,
     },
-    /// An owner has opened an epoch. A replica with the same versions and digest enters it without a fetch.
-    EpochOpened {
-        /// The owner's state at the start of the epoch.
-        head: Head,
-        /// The new epoch.
-        epoch: Epoch,
-        /// Each epoch of the owner from this version on has opened with all versions of `head` below it.
-        chain_start: u64,
+    /// An owner is about to send the first transaction of a writer.
+    WriterCreated {
+        /// The owner.
+        owner: NodeId,
+        /// The writer.
+        record: WriterRecord,
     },
-    /// An owner has sent transactions that may not arrive: in the bulk class, which has no second copy, or into a quarantine.
+    /// An owner has dots that may not arrive by flooding: it has sent them in the bulk class, which has no second copy,
+    /// a peer has quarantined them, or it has them from its log or from a peer.
     BulkSent {
         /// The owner.
         owner: NodeId,
-        /// The versions sent.
-        coverage: Coverage,
+        /// The dots.
+        #[serde(deserialize_with = "deserialize_seen_dots")]
+        coverage: DotSet,
         /// Time that a replica waits for them before it fetches them.
         delay_ms: u32,
     },
@@ -177,20 +162,27 @@ pub enum Notice {
 pub struct Head {
     /// The owner.
     pub owner: NodeId,
-    /// Epoch and versions.
-    pub coverage: Coverage,
+    /// The dots seen.
+    #[serde(deserialize_with = "deserialize_seen_dots")]
+    pub coverage: DotSet,
     /// Digest of the rows.
     #[serde(with = "postcard::fixint::le")]
     pub digest: u64,
+    /// Hash of what else decides routes: the settings, and the effect of forgotten deletes.
+    pub register_hash: u32,
 }
 
 /// An owner's own statement of what it has committed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OwnerHead {
-    /// Epoch and committed versions.
-    pub coverage: Coverage,
-    /// The owner's drain switch.
-    pub drain: DrainState,
+    /// The dots that it has committed or recovered.
+    #[serde(deserialize_with = "deserialize_seen_dots")]
+    pub coverage: DotSet,
+    /// The writer of its next change. It has lost the dots of other writers that `coverage` lacks.
+    pub writer: WriterId,
+    /// Hash of its host's boot ID.
+    #[serde(with = "postcard::fixint::le")]
+    pub boot_id: u64,
 }
 
 /// How far a node is through its start.
@@ -198,7 +190,7 @@ pub struct OwnerHead {
 pub enum Phase {
     /// It fetches the link map and recovers its own rows.
     Joining,
-    /// It has opened an epoch and fetches the other owners' rows.
+    /// It has checked its disk, and fetches the other owners' rows.
     CatchingUp,
     /// Its table is published.
     Ready,
@@ -245,20 +237,20 @@ pub enum Payload {
     HeadQuery(u64),
     /// The nonce of the query, and the answer.
     HeadAnswer(u64, OwnerHead),
-    /// Tells an owner that the source holds versions or an epoch that the owner lacks.
-    Ahead(Coverage),
-    /// Tells an owner that the source has quarantined these versions of the owner's epoch.
-    Quarantined(Coverage),
-    /// Asks for the next part of this owner's snapshot, for recovery or for repair of corruption.
-    SnapshotQuery(NodeId, PageRequest),
-    /// The last answer to `SnapshotQuery`, and a lower bound on the milliseconds since the latest write in it.
-    SnapshotAnswer(Box<Snapshot>, u64),
+    /// Tells an owner that the source holds these dots, of which the owner lacks some.
+    Ahead(#[serde(deserialize_with = "deserialize_seen_dots")] DotSet),
+    /// Tells an owner that the source has quarantined these dots.
+    Quarantined(#[serde(deserialize_with = "deserialize_seen_dots")] DotSet),
+    /// Asks for the next part of this owner's snapshot, for a source that has seen these dots.
+    SnapshotQuery(NodeId, #[serde(deserialize_with = "deserialize_seen_dots")] DotSet, PageRequest),
+    /// The last answer to `SnapshotQuery`.
+    SnapshotAnswer(Box<Snapshot>),
     /// A survey's id, and the source's heads.
     SurveyQuery(u64, Vec<Head>),
     /// A survey's id, and the answer.
     SurveyAnswer(u64, Box<SurveyReport>),
-    /// Tells an owner of a drain state that is later than the one in its link record, which its disk has lost.
-    Drain(DrainState),
+    /// Tells an owner that the source and a neighbor have the same dots of it, and different rows.
+    Diverged,
     /// Asks what the receiver holds of the source, which is starting. The value is the source's incarnation.
     HolderQuery(u64),
     /// The answer to `HolderQuery`.
@@ -266,18 +258,17 @@ pub enum Payload {
         /// The incarnation in the query.
         incarnation: u64,
         /// What the source holds of the receiver.
-        held: Coverage,
+        #[serde(deserialize_with = "deserialize_seen_dots")]
+        held: DotSet,
         /// A state of the receiver that the source has only heard of. Another member may hold it.
-        missing: Box<Coverage>,
+        missing: Box<DotSet>,
         /// The source is catching up after a long pause, and may yet hear of a later state.
         is_provisional: bool,
-        /// The latest drain state of the receiver that the source knows.
-        drain: DrainState,
         /// The source has been current with the receiver, and has not restarted, paused for long or been isolated since.
         is_witness: bool,
         /// What the source's disk says of the fleet, during its own start.
         stored_fleet: Option<StoredFleet>,
-        /// The last removal of the receiver's name that the source knows.
+        /// The removals of the receiver's name that the source knows.
         removal: Option<Box<Removal>>,
     },
     /// An answer to `SnapshotQuery` after which more remain.
@@ -291,11 +282,10 @@ pub enum Payload {
         /// The owner has all of it on its disk.
         is_complete: bool,
     },
-    /// Asks for an epoch of this owner that starts after this version. The source may have missed its announcement.
-    EpochQuery(NodeId, u64),
-    /// The answer to `EpochQuery`: the owner, its epoch, versions of it that include all those of earlier epochs, and the
-    /// `chain_start` of [`Notice::EpochOpened`]. Any node other than the owner sends the epoch's start for that.
-    EpochAnswer(NodeId, Epoch, Box<VersionSet>, u64),
+    /// Asks for the record of this writer of this owner. The source has missed its announcement.
+    WriterQuery(NodeId, WriterId),
+    /// The answer to `WriterQuery`: the owner and all of its writers. Each follows those of its base.
+    WriterAnswer(NodeId, Vec<WriterRecord>),
 }
 
 /// A message that is forwarded along the link map, and split where the paths to its destinations diverge.
@@ -338,7 +328,7 @@ pub enum Message {
     /// One reply per requested owner.
     FetchReplies(Vec<(NodeId, FetchReply)>),
     /// The sender holds these versions and may not have flooded them. Between regions it lists only its region's owners.
-    Merged(Vec<(NodeId, Coverage)>),
+    Merged(Vec<(NodeId, DotSet)>),
     /// Asks the sender's parent for owners' heads.
     HeadRequest {
         /// The value that the replies repeat.

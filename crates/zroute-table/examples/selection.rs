@@ -29,8 +29,19 @@ fn create_table((row_count, owner_count, region_count): (usize, usize, usize)) -
         let (id, address, version) = (&format!("{index:014x}"), "[fdaa::1]:8080".parse()?, index as u64);
         let (app, state) = ("checkout", State::Running);
         writer.reserve(1, 64)?;
-        let row =
-            Row { id, app, address, state, weight: 100, metadata, version, write_time_ms: 0, checksum: 0, health: &[] };
+        let row = Row {
+            id,
+            app,
+            address,
+            state,
+            weight: 100,
+            metadata,
+            version,
+            writer_id: 0,
+            standing: zroute_table::Standing::Current,
+            checksum: 0,
+            health: &[],
+        };
         writer.upsert_row(owners[index % owner_count], &row);
         writer.commit();
     }

@@ -64,7 +64,7 @@ pub use reader::{
 };
 pub use row::{
     HealthVerdict, MAX_HEALTH_BYTES, MAX_METADATA_BYTES, MAX_OWNERS, MAX_REGIONS, MAX_ROWS, OwnerIndex, RegionIndex,
-    Row, RowSummary, State, WRITE_TIME_LIMIT_MS, Withdrawal,
+    Row, RowSummary, Standing, State, WRITER_ID_LIMIT, Withdrawal,
 };
 #[doc(hidden)]
 pub use shared_memory::interruption::interrupt_after_stores;

@@ -12,8 +12,8 @@ pub const MAX_ROWS: usize = (1 << 24) - 1;
 pub const MAX_METADATA_BYTES: usize = 4096;
 /// The longest [`Row::health`].
 pub const MAX_HEALTH_BYTES: usize = 240;
-/// [`Row::write_time_ms`] stays below this value.
-pub const WRITE_TIME_LIMIT_MS: u64 = 1 << 48;
+/// [`Row::writer_id`] stays below this value.
+pub const WRITER_ID_LIMIT: u64 = 1 << 48;
 
 /// The life cycle state of an instance. Only [`State::Running`] is routable.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -73,6 +73,26 @@ impl HealthVerdict {
     }
 }
 
+/// Whether the history of a row's owner allows routing to it. Only [`Standing::Current`] is routable.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+#[repr(u8)]
+pub enum Standing {
+    /// Only the row's state and health decide.
+    #[default]
+    Current = 0,
+    /// The row was written in another boot than that of the owner's running host.
+    OtherBoot = 1,
+    /// Two histories of the owner disagree on the row.
+    Conflict = 2,
+    /// An operator has removed the server that wrote the row, so it is not listed either.
+    Removed = 3,
+}
+
+impl Standing {
+    /// Every standing, indexed by its discriminant.
+    pub(crate) const ALL: [Self; 4] = [Self::Current, Self::OtherBoot, Self::Conflict, Self::Removed];
+}
+
 /// One instance, as its owner wrote it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Row<'a> {
@@ -92,17 +112,19 @@ pub struct Row<'a> {
     pub health: &'a [u8],
     /// The value of the owner's counter for this write.
     pub version: u64,
-    /// The owner's Unix time at the client's write, or 0 if that is unknown.
-    pub write_time_ms: u64,
+    /// The writer that has assigned `version`. Rows of releases before 0.4.0 have 0.
+    pub writer_id: u64,
+    /// What the node concludes from the history of the row's owner.
+    pub standing: Standing,
     /// Opaque to the table.
     pub checksum: u32,
 }
 
 impl Row<'_> {
-    /// Returns whether the row is running and healthy. Lookups return it if its owner is routable too.
+    /// Returns whether the row is running, healthy and current. Lookups return it if its owner is routable too.
     #[inline]
     pub fn is_serving(&self) -> bool {
-        HealthVerdict::decode(self.health).is_serving_in(self.state)
+        HealthVerdict::decode(self.health).is_serving_in(self.state) && self.standing == Standing::Current
     }
 }
 
@@ -117,6 +139,8 @@ pub struct RegionIndex(pub u8);
 /// What a replica's accounting needs of a row.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RowSummary {
+    /// See [`Row::writer_id`].
+    pub writer_id: u64,
     /// See [`Row::version`].
     pub version: u64,
     /// See [`Row::checksum`].
@@ -130,7 +154,7 @@ impl Row<'_> {
     #[inline]
     pub fn summarize(&self) -> RowSummary {
         let byte_count = self.id.len() + self.app.len() + self.metadata.len() + self.health.len();
-        RowSummary { version: self.version, checksum: self.checksum, byte_count }
+        RowSummary { writer_id: self.writer_id, version: self.version, checksum: self.checksum, byte_count }
     }
 }
 

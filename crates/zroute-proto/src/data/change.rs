@@ -4,16 +4,17 @@ use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
-use zroute_table::{HealthVerdict, MAX_HEALTH_BYTES, Row, State};
+use zroute_table::{HealthVerdict, MAX_HEALTH_BYTES, Row, Standing, State};
 
 use super::decoder::Decoder;
-use super::delete_bounds::parse_marker_id;
 use super::encoder::append_change;
-use super::health::validate_health;
+use super::health::{Health, validate_health};
 use super::id_set::{ID_BATCH_SIZE, IdBatch, IdSet};
 use super::label::{InvalidLabel, NodeId, is_label};
 use super::tagged_change::TaggedChange;
 use crate::encoding::{hash_pair, serialize_bytes};
+use crate::identity::control::ControlChange;
+use crate::identity::dots::Dot;
 use crate::limits::MAX_METADATA_BYTES;
 use crate::rejection::{InputError, RejectionReason};
 
@@ -31,8 +32,6 @@ pub struct Change<'a> {
     pub id: &'a str,
     /// The new row.
     pub content: Option<Content<'a>>,
-    /// The owner's Unix time at the client's write. It is 0 if that is unknown, or in the transaction's header.
-    pub write_time_ms: u64,
 }
 
 /// The fields of a row other than its key and version.
@@ -104,25 +103,38 @@ impl InvalidChange {
 
 impl<'a> From<Row<'a>> for Change<'a> {
     fn from(row: Row<'a>) -> Self {
-        let Row { id, app, address, state, weight, metadata, health, write_time_ms, .. } = row;
-        Self {
-            id,
-            content: Some(Content { app, address, state: state as u8, weight, metadata, health }),
-            write_time_ms,
-        }
+        let Row { id, app, address, state, weight, metadata, health, .. } = row;
+        Self { id, content: Some(Content { app, address, state: state as u8, weight, metadata, health }) }
     }
 }
 
 impl<'a> Change<'a> {
-    /// Returns a change without a write time.
+    /// Returns an upsert, or a delete if `content` is `None`.
     pub fn new(id: &'a str, content: Option<Content<'a>>) -> Self {
-        Self { id, content, write_time_ms: 0 }
+        Self { id, content }
     }
 
-    /// Returns the change as it is applied from a transaction whose header has `write_time_ms`.
+    /// Returns the dot of the client's write that this change, which has `dot`, is or repeats.
     #[inline]
-    pub(crate) fn with_header_time(self, write_time_ms: u64) -> Self {
-        Self { write_time_ms: self.write_time_ms.max(write_time_ms), ..self }
+    pub(crate) fn get_write_dot(&self, dot: Dot) -> Dot {
+        self.find_health().and_then(|health| health.get_write_dot(dot.writer)).unwrap_or(dot)
+    }
+
+    #[inline]
+    fn find_health(&self) -> Option<Health<'a>> {
+        self.content.filter(|content| !content.health.is_empty()).map(|content| Health::decode(content.health))
+    }
+
+    /// See [`CheckFailure::Conflict`](super::health::CheckFailure::Conflict).
+    #[inline]
+    pub(crate) fn has_conflict_verdict(&self) -> bool {
+        !self.is_routable() && self.find_health().is_some_and(|health| health.is_conflict())
+    }
+
+    /// Returns the standing of the change's row, given the one that its owner's history yields.
+    #[inline]
+    pub(crate) fn get_standing(&self, standing: Standing) -> Standing {
+        if standing != Standing::Removed && self.has_conflict_verdict() { Standing::Conflict } else { standing }
     }
 
     /// Appends the change's encoding to `output`.
@@ -132,21 +144,11 @@ impl<'a> Change<'a> {
 
     /// Returns the row that a validated upsert writes, or `None` for a delete.
     #[inline]
-    pub(crate) fn to_row(self, owner: NodeId, version: u64) -> Option<Row<'a>> {
+    pub(crate) fn to_row(self, owner: NodeId, dot: Dot, standing: Standing) -> Option<Row<'a>> {
         let &Content { app, address, state, weight, metadata, health } = self.content.as_ref()?;
-        let (state, checksum) = (State::ALL[usize::from(state)], self.compute_checksum(owner, version));
-        Some(Row {
-            id: self.id,
-            app,
-            address,
-            state,
-            weight,
-            metadata,
-            health,
-            version,
-            write_time_ms: self.write_time_ms,
-            checksum,
-        })
+        let (state, checksum) = (State::ALL[usize::from(state)], self.compute_checksum(owner, dot));
+        let (id, version, writer_id) = (self.id, dot.version, dot.writer.0);
+        Some(Row { id, app, address, state, weight, metadata, health, version, writer_id, standing, checksum })
     }
 
     /// Returns whether the change writes a row that is running and healthy.
@@ -183,8 +185,8 @@ impl<'a> Change<'a> {
     }
 
     /// Returns the checksum that is stored with the row and verified when sync delivers it.
-    pub fn compute_checksum(&self, owner: NodeId, version: u64) -> u32 {
-        hash_pair(self.hash_content() ^ owner.0 ^ self.write_time_ms, version) as u32
+    pub fn compute_checksum(&self, owner: NodeId, dot: Dot) -> u32 {
+        hash_pair(self.hash_content() ^ owner.0 ^ dot.writer.0, dot.version) as u32
     }
 
     pub(crate) fn validate(&self, index: usize) -> Result<(), InvalidChange> {
@@ -192,7 +194,7 @@ impl<'a> Change<'a> {
             true => Ok(()),
             false => Err(InvalidChange::new(index, field, text, InvalidLabel::Syntax)),
         };
-        if self.content.is_some() || parse_marker_id(self.id).is_none() {
+        if self.content.is_some() || ControlChange::parse(self.id).is_none() {
             check_label("id", self.id)?;
         }
         let Some(content) = self.content else { return Ok(()) };
@@ -263,14 +265,20 @@ impl<'a> Iterator for ChangeIter<'a> {
 pub(crate) struct ChangeValidator {
     change_count: usize,
     next_index: usize,
-    ids: IdSet,
+    /// It is `None` if no two ids are compared.
+    ids: Option<IdSet>,
 }
 
 impl ChangeValidator {
     /// `encoded_length` bounds the memory for a false `change_count`.
     pub(crate) fn new(change_count: usize, encoded_length: usize) -> Self {
-        let id_count = if change_count > 1 { change_count.min(encoded_length / MIN_CHANGE_BYTES) } else { 0 };
-        Self { change_count, next_index: 0, ids: IdSet::with_capacity(id_count) }
+        let ids = (change_count > 1).then(|| IdSet::with_capacity(change_count.min(encoded_length / MIN_CHANGE_BYTES)));
+        Self { change_count, next_index: 0, ids }
+    }
+
+    /// Returns a validator for the entries of a snapshot, of which concurrent ones have the same id.
+    pub(crate) fn with_repeated_ids(change_count: usize) -> Self {
+        Self { change_count, next_index: 0, ids: None }
     }
 
     pub(crate) fn get_next_index(&self) -> usize {
@@ -297,7 +305,7 @@ impl ChangeValidator {
                 result = self.validate_change(&mut changes, &mut batch);
             }
             // The batch ends before an invalid change, so the first error is the one that is reported.
-            self.ids.insert_batch(&batch).map_err(|(index, id)| {
+            self.ids.as_mut().map_or(Ok(()), |ids| ids.insert_batch(&batch)).map_err(|(index, id)| {
                 InvalidChange::new(first_index + index, "id", id, "an earlier change has the same id")
             })?;
             result?;
@@ -312,8 +320,8 @@ impl ChangeValidator {
         let index = self.next_index;
         let change = changes.next().ok_or_else(|| InvalidChange::new(index, "encoding", "", "does not decode"))?;
         change.validate(index)?;
-        if self.change_count > 1 {
-            self.ids.stage_id(change.id, batch);
+        if let Some(ids) = &mut self.ids {
+            ids.stage_id(change.id, batch);
         }
         self.next_index += 1;
         Ok(())

@@ -31,7 +31,10 @@ impl<'a> Decoder<'a> {
             }),
             _ => return None,
         };
-        Some(Change { id, content, write_time_ms: if timed_tag.is_some() { self.take_time()? } else { 0 } })
+        if timed_tag.is_some() {
+            self.take_time()?;
+        }
+        Some(Change { id, content })
     }
 
     #[inline(always)]

@@ -3,18 +3,14 @@
 use std::net::IpAddr;
 
 use super::change::{Change, Content};
-use super::tagged_change::{WRITE_TIME_TAG, encode_time};
 
 #[inline]
 pub(super) fn append_change(output: &mut Vec<u8>, change: &Change<'_>) {
     append_bytes(output, change.id.as_bytes());
     let tag = change.content.as_ref().map_or(0, |content| if content.health.is_empty() { 1 } else { 2 });
-    output.push(if change.write_time_ms == 0 { tag } else { tag + WRITE_TIME_TAG });
+    output.push(tag);
     if let Some(content) = &change.content {
         append_content(output, content);
-    }
-    if change.write_time_ms != 0 {
-        output.extend(encode_time(change.write_time_ms));
     }
 }
 

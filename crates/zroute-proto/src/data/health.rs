@@ -5,6 +5,7 @@ use zroute_table::{HealthVerdict, MAX_HEALTH_BYTES};
 
 use super::change::InvalidChange;
 use crate::encoding::encode_into;
+use crate::identity::dots::{Dot, WriterId};
 
 /// Longest lease.
 pub const MAX_TTL_SECONDS: u32 = 86_400;
@@ -13,7 +14,7 @@ pub const MAX_CHECK_INTERVAL_SECONDS: u32 = 3600;
 /// Longest path of an HTTP check.
 const MAX_CHECK_PATH_BYTES: usize = 200;
 
-const _: () = assert!(MAX_CHECK_PATH_BYTES + 32 <= MAX_HEALTH_BYTES);
+const _: () = assert!(MAX_CHECK_PATH_BYTES + 39 <= MAX_HEALTH_BYTES);
 
 /// A check that the owner runs against the row's address.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -46,9 +47,9 @@ pub enum CheckFailure {
     /// The response had this status, which is not 2xx.
     #[error("the response had status {0}")]
     Status(u16),
-    /// A recovery has kept the row, although a client may have deleted it. It needs no check, and only a write ends it.
-    #[error("its owner has recovered it, and cannot tell whether a client has deleted it")]
-    InDoubt,
+    /// The owner has found that two of its histories disagree on the row. It needs no check, and only a write ends it.
+    #[error("two histories of its server disagree on it")]
+    Conflict,
 }
 
 /// The decoded form of [`zroute_table::Row::health`]. The default is a row with neither a lease nor a check.
@@ -65,22 +66,40 @@ pub struct Health<'a> {
     pub failure: Option<CheckFailure>,
     /// In a row that the owner has rewritten by itself: the version of the client's write. Only the owner sets this.
     pub write_version: Option<u64>,
+    /// The writer of that write, if it may be another than the row's. It is encoded after the other fields, if present.
+    #[serde(skip)]
+    pub write_writer: Option<WriterId>,
 }
 
 impl<'a> Health<'a> {
     /// Decodes the bytes of a validated row.
     pub fn decode(encoded: &'a [u8]) -> Self {
-        encoded.get(1..).and_then(|fields| postcard::from_bytes(fields).ok()).unwrap_or_default()
+        let Some((health, rest)) = encoded.get(1..).and_then(|fields| postcard::take_from_bytes(fields).ok()) else {
+            return Self::default();
+        };
+        Self { write_writer: postcard::from_bytes(rest).ok(), ..health }
+    }
+
+    /// Returns the dot of the client's write, if the owner has rewritten the row under `writer`.
+    pub(crate) fn get_write_dot(&self, writer: WriterId) -> Option<Dot> {
+        Some(self.write_writer.unwrap_or(writer).get_dot(self.write_version?))
+    }
+
+    pub(crate) fn with_write_dot(self, dot: Option<Dot>) -> Self {
+        Self { write_version: dot.map(|dot| dot.version), write_writer: dot.map(|dot| dot.writer), ..self }
     }
 
     /// Returns the verdict's byte, which is all that the table reads, and then the fields. The default has no bytes.
     pub fn encode(&self) -> Vec<u8> {
-        if *self == Self::default() { Vec::new() } else { encode_into(vec![self.get_verdict() as u8], self) }
+        if *self == Self::default() {
+            return Vec::new();
+        }
+        self.write_writer.iter().fold(encode_into(vec![self.get_verdict() as u8], self), encode_into)
     }
 
-    /// See [`CheckFailure::InDoubt`].
-    pub fn is_in_doubt(&self) -> bool {
-        self.failure == Some(CheckFailure::InDoubt)
+    /// See [`CheckFailure::Conflict`].
+    pub fn is_conflict(&self) -> bool {
+        self.failure == Some(CheckFailure::Conflict)
     }
 
     /// An expired lease takes precedence over a failing check.
@@ -103,7 +122,7 @@ fn is_check_path(path: &str) -> bool {
 pub(super) fn validate_health(encoded: &[u8], index: usize) -> Result<(), InvalidChange> {
     let health = Health::decode(encoded);
     let has_stray_result = (health.is_expired && health.ttl_seconds.is_none())
-        || (health.failure.is_some() && health.check.is_none() && !health.is_in_doubt());
+        || (health.failure.is_some() && health.check.is_none() && !health.is_conflict());
     if has_stray_result || health.encode() != encoded {
         let problem = "expected a lease or a check, and a verdict that follows from them";
         return Err(InvalidChange::new(index, "health", encoded.escape_ascii(), problem));

@@ -12,6 +12,7 @@ use super::transaction::{TRANSACTION_KIND, TransactionHeader, decode_header};
 use crate::encoding::{
     CHECKSUM_BYTES, HashMap, append_checksum, compare_checksum, count_encoded_bytes, encode_into, get_checksum,
 };
+use crate::identity::dots::WriterId;
 use crate::rejection::InputError;
 
 /// The length that an uncompressed block declares.
@@ -36,13 +37,15 @@ fn split_item(items: &[u8]) -> Option<(&[u8], &[u8])> {
 /// Appends the frame of `items`, and the sum of the omitted checksums.
 pub(super) fn compress_items(mut output: Vec<u8>, mut items: &[u8]) -> Vec<u8> {
     let (mut writer, mut change_writer, mut checksum_sum) = (ColumnWriter::default(), ChangeWriter::default(), 0u64);
-    // The index of each owner and epoch, from 1, and the offset after its previous transaction.
-    let mut origins = HashMap::<(NodeId, u64), (usize, u64)>::default();
+    // The index of each owner and writer, from 1, and the version after its previous transaction.
+    let mut origins = HashMap::<(NodeId, WriterId), (usize, u64)>::default();
     let mut previous_time_ms = 0;
     while let Some((item, rest)) = split_item(items) {
         items = rest;
-        let Some((TransactionHeader { owner, epoch, offset, change_count, write_time_ms }, changes)) =
-            split_transaction(item)
+        let Some((
+            TransactionHeader { owner, writer: writer_id, first_version, change_count, commit_time_ms },
+            changes,
+        )) = split_transaction(item)
         else {
             writer.get_column(Column::ChangeCounts).push(0);
             append_bytes(writer.get_column(Column::Verbatim), item);
@@ -50,14 +53,18 @@ pub(super) fn compress_items(mut output: Vec<u8>, mut items: &[u8]) -> Vec<u8> {
         };
         append_varint(writer.get_column(Column::ChangeCounts), change_count as usize);
         let new_index = origins.len() + 1;
-        let (index, next_offset) = origins.entry((owner, epoch)).or_insert_with(|| {
-            writer.get_column(Column::Origins).extend([owner.0, epoch].map(u64::to_le_bytes).as_flattened());
+        let (index, next_version) = origins.entry((owner, writer_id)).or_insert_with(|| {
+            writer.get_column(Column::Origins).extend([owner.0, writer_id.0].map(u64::to_le_bytes).as_flattened());
             (new_index, 0)
         });
         append_varint(writer.get_column(Column::OriginIndexes), if *index == new_index { 0 } else { *index });
-        writer.write_delta(Column::Offsets, *next_offset, offset);
-        writer.write_delta(Column::WriteTimes, std::mem::replace(&mut previous_time_ms, write_time_ms), write_time_ms);
-        *next_offset = offset + u64::from(change_count);
+        writer.write_delta(Column::Offsets, *next_version, first_version);
+        writer.write_delta(
+            Column::WriteTimes,
+            std::mem::replace(&mut previous_time_ms, commit_time_ms),
+            commit_time_ms,
+        );
+        *next_version = first_version + u64::from(change_count);
         change_writer.write_changes(&mut writer, changes);
         checksum_sum = checksum_sum.wrapping_add(get_checksum(item));
     }
@@ -70,7 +77,7 @@ pub(super) fn compress_items(mut output: Vec<u8>, mut items: &[u8]) -> Vec<u8> {
 #[derive(Default)]
 struct ItemReader<'a> {
     changes: ChangeReader<'a>,
-    /// The header of the previous transaction of each owner and epoch.
+    /// The header of the previous transaction of each owner and writer.
     origins: Vec<TransactionHeader>,
     previous_time_ms: u64,
     transaction: Vec<u8>,
@@ -81,17 +88,24 @@ impl<'a> ItemReader<'a> {
     fn read_header(&mut self, reader: &mut ColumnReader<'a>, change_count: usize) -> Option<TransactionHeader> {
         let mut index = reader.get_column(Column::OriginIndexes).take_length()?;
         if index == 0 {
-            let (&[owner, epoch], _) = reader.get_column(Column::Origins).0.split_off(..16)?.as_chunks() else {
+            let (&[owner, writer], _) = reader.get_column(Column::Origins).0.split_off(..16)?.as_chunks() else {
                 return None;
             };
-            let (owner, epoch) = (NodeId(u64::from_le_bytes(owner)), u64::from_le_bytes(epoch));
-            self.origins.push(TransactionHeader { owner, epoch, offset: 0, change_count: 0, write_time_ms: 0 });
+            let (owner, writer) = (NodeId(u64::from_le_bytes(owner)), WriterId(u64::from_le_bytes(writer)));
+            self.origins.push(TransactionHeader {
+                owner,
+                writer,
+                first_version: 0,
+                change_count: 0,
+                commit_time_ms: 0,
+            });
             index = self.origins.len();
         }
         let header = self.origins.get_mut(index - 1)?;
-        header.offset = reader.read_delta(Column::Offsets, header.offset.wrapping_add(header.change_count.into()))?;
-        header.write_time_ms = reader.read_delta(Column::WriteTimes, self.previous_time_ms)?;
-        self.previous_time_ms = header.write_time_ms;
+        header.first_version =
+            reader.read_delta(Column::Offsets, header.first_version.wrapping_add(header.change_count.into()))?;
+        header.commit_time_ms = reader.read_delta(Column::WriteTimes, self.previous_time_ms)?;
+        self.previous_time_ms = header.commit_time_ms;
         header.change_count = change_count.try_into().ok()?;
         Some(*header)
     }

@@ -1,6 +1,5 @@
-//! Rows, versions and the merge rule. Nothing here knows about peers or time.
+//! Rows, transactions, snapshots and the merge rule. Nothing here knows about peers or time.
 
-pub(crate) mod archive;
 pub(crate) mod change;
 mod change_columns;
 pub(crate) mod change_set;
@@ -8,30 +7,25 @@ mod check_results;
 mod columns;
 pub(crate) mod compression;
 mod decoder;
-pub(crate) mod delete_bounds;
 mod encoder;
-pub(crate) mod gaps;
+pub(crate) mod forks;
 pub(crate) mod health;
-pub(crate) mod history;
 mod id_set;
 mod item_columns;
 pub(crate) mod label;
+pub(crate) mod load_backup;
 pub(crate) mod order;
 pub(crate) mod page;
 pub(crate) mod pinned_rows;
 pub(crate) mod planned_changes;
-pub(crate) mod purged_changes;
-pub(crate) mod recent_deletes;
-pub(crate) mod recovery;
-pub(crate) mod removal;
 pub(crate) mod replica;
 pub(crate) mod rope;
+pub(crate) mod siblings;
 pub(crate) mod snapshot;
-pub(crate) mod stamp;
+mod standings;
 pub(crate) mod store;
 pub(crate) mod stream;
 mod tagged_change;
 pub(crate) mod transaction;
-pub(crate) mod version_set;
 pub(crate) mod withdrawals;
 mod zstd_frame;

@@ -9,12 +9,12 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::change::{Change, ChangeIter};
-use super::replica::{PREFETCH_BATCH_ENTRIES, Replica};
+use super::replica::{Entry, PREFETCH_BATCH_ENTRIES, Replica};
 use super::snapshot::Snapshot;
 use super::store::Store;
-use super::version_set::{Coverage, VersionSet, deserialize_seen_versions};
 use crate::encoding::HashMap;
-use crate::limits::{MAX_PAGE_BYTES, MAX_VERSION_RANGES, VERSION_LIMIT};
+use crate::identity::dots::{Dot, DotSet, WriterId, deserialize_seen_dots};
+use crate::limits::{MAX_PAGE_BYTES, MAX_VERSION_RANGES};
 use crate::rejection::{InputError, RejectionReason};
 use crate::storage::Usage;
 use crate::timers::{Time, millis};
@@ -31,9 +31,9 @@ const ENTRY_OVERHEAD_BYTES: usize = 38;
 /// What a receiver asks for next.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PageRequest {
-    /// Versions whose entries the reply leaves out.
-    #[serde(deserialize_with = "deserialize_seen_versions")]
-    pub skipped: VersionSet,
+    /// Dots whose entries the receiver has from earlier pages.
+    #[serde(deserialize_with = "deserialize_seen_dots")]
+    pub skipped: DotSet,
     /// Size of the entries in the reply, which has at least one. The sender lowers it to [`MAX_PAGE_BYTES`].
     pub max_bytes: u32,
     /// In a repeated query, the milliseconds since the first one.
@@ -42,7 +42,7 @@ pub struct PageRequest {
 
 impl Default for PageRequest {
     fn default() -> Self {
-        Self { skipped: VersionSet::default(), max_bytes: MIN_PAGE_BYTES as u32, retry_offset_ms: 0 }
+        Self { skipped: DotSet::default(), max_bytes: MIN_PAGE_BYTES as u32, retry_offset_ms: 0 }
     }
 }
 
@@ -52,8 +52,8 @@ pub struct Page {
     /// The entries. Its `held` lists only them.
     pub snapshot: Snapshot,
     /// Versions that the page accounts for. The sender holds no entry of one that is not in the page.
-    #[serde(deserialize_with = "deserialize_seen_versions")]
-    pub covered: VersionSet,
+    #[serde(deserialize_with = "deserialize_seen_dots")]
+    pub covered: DotSet,
     /// All of the owner's rows at the sender, so that a receiver refuses at once what cannot fit.
     pub owner_usage: Usage,
     /// The [`PageRequest::retry_offset_ms`] of the query that it answers, which tells a lost message from a slow one.
@@ -63,37 +63,37 @@ pub struct Page {
 impl Page {
     /// Checks the sets against each other. [`Snapshot::validate`] checks the entries.
     pub(crate) fn validate_sets(&self) -> Result<(), InputError> {
-        let Snapshot { versions, held, sent, .. } = &self.snapshot;
-        if sent.is_empty() || held != sent || !self.covered.is_superset(sent) || !versions.is_superset(&self.covered) {
+        let Snapshot { seen, held, sent, .. } = &self.snapshot;
+        if sent.is_empty() || held != sent || !self.covered.is_superset(sent) || !seen.is_superset(&self.covered) {
             return Err(RejectionReason::Malformed.with_detail("a page's version sets contradict each other"));
         }
         Ok(())
     }
 
     /// Returns the lowest entries that are not `skipped`: at least one, and otherwise at most `max_bytes`.
-    pub(crate) fn select_entries(&self, skipped: &VersionSet, max_bytes: usize) -> Option<Self> {
+    pub(crate) fn select_entries(&self, skipped: &DotSet, max_bytes: usize) -> Option<Self> {
         let Snapshot { owner, sent, .. } = &self.snapshot;
         if skipped.is_superset(sent) {
             return None;
         }
         // Subtraction keeps a mismatch between the stored checksums and the entries.
-        let (mut entries, mut checksum, mut end) = (Vec::new(), self.snapshot.checksum, VERSION_LIMIT);
-        for (version, change) in self.snapshot.iter_entries() {
-            if version < end && !skipped.contains(version) {
+        let (mut entries, mut checksum, mut end) = (Vec::new(), self.snapshot.checksum, Dot::MAX);
+        for (dot, change) in self.snapshot.iter_entries() {
+            if dot < end && !skipped.contains(dot) {
                 let previous_length = entries.len();
                 change.encode(&mut entries);
                 if previous_length == 0 || entries.len() <= max_bytes {
                     continue;
                 }
                 entries.truncate(previous_length);
-                end = version;
+                end = dot;
             }
-            checksum = checksum.wrapping_sub(change.compute_checksum(*owner, version));
+            checksum = checksum.wrapping_sub(change.compute_checksum(*owner, dot));
         }
-        let select_versions = |set: &VersionSet| set.difference(skipped).difference(&(end..VERSION_LIMIT).into());
-        let (sent, entries) = (select_versions(sent), entries.into());
+        let select_dots = |set: &DotSet| set.difference(skipped).select_below(end);
+        let (sent, entries) = (select_dots(sent), entries.into());
         let snapshot = Snapshot { held: sent.clone(), sent, entries, checksum, ..self.snapshot.clone() };
-        Some(Self { snapshot, covered: select_versions(&self.covered), ..*self })
+        Some(Self { snapshot, covered: select_dots(&self.covered), ..*self })
     }
 }
 
@@ -113,164 +113,116 @@ impl PageReply {
     }
 }
 
-/// A row or a tombstone that a page may hold.
+/// An entry that a page may hold.
 pub(crate) struct EntryKey<'a> {
-    pub version: u64,
+    pub dot: Dot,
     pub id: &'a str,
     pub byte_count: usize,
 }
 
-impl<'a> EntryKey<'a> {
-    fn new(version: u64, change: Change<'a>) -> Self {
-        Self { version, id: change.id, byte_count: change.count_bytes() + ENTRY_OVERHEAD_BYTES }
+impl<'a> From<Entry<'a>> for EntryKey<'a> {
+    fn from(Entry { dot, change, .. }: Entry<'a>) -> Self {
+        Self { dot, id: change.id, byte_count: change.count_bytes() + ENTRY_OVERHEAD_BYTES }
     }
 }
 
 impl Replica {
-    /// Builds the reply for a peer. Tombstones below the watermark are implied by the version set.
-    pub(crate) fn build_page(&self, store: &Store, skipped: &VersionSet, max_bytes: usize) -> PageReply {
-        self.build_page_with_tombstones(store, skipped, max_bytes, self.get_watermark())
-    }
-
-    /// Builds a reply with the tombstones from `min_tombstone_version` on.
-    pub(crate) fn build_page_with_tombstones(
-        &self,
-        store: &Store,
-        skipped: &VersionSet,
-        max_bytes: usize,
-        min_tombstone_version: u64,
-    ) -> PageReply {
-        let max_bytes = max_bytes.min(MAX_PAGE_BYTES);
-        let Some((keys, end)) = self.select_page_keys(store, skipped, max_bytes, min_tombstone_version) else {
-            return PageReply::Last(Box::new(self.build_snapshot(store, skipped, min_tombstone_version)));
+    /// Builds the reply for a peer that has the dots `seen`. The entries of `skipped`, which includes those, are left out.
+    pub(crate) fn build_page(&self, store: &Store, seen: &DotSet, skipped: &DotSet, max_bytes: usize) -> PageReply {
+        let mut keys = Vec::from_iter(self.iter_entries(store, |dot| !skipped.contains(dot)).map(EntryKey::from));
+        let Some(end) = truncate_to_page(&mut keys, max_bytes.min(MAX_PAGE_BYTES)) else {
+            let (held, history) = (self.list_held_dots(store), self.history.copy_unseen(seen));
+            return PageReply::Last(Box::new(Snapshot {
+                held,
+                history,
+                ..self.copy_page(store, &keys, &HashMap::default())
+            }));
         };
-        PageReply::Page(Box::new(Page {
-            snapshot: self.copy_page(store, &keys),
-            covered: self.versions.difference(skipped).difference(&(end..VERSION_LIMIT).into()),
-            owner_usage: self.get_usage(store),
-            retry_offset_ms: 0,
-        }))
+        let page = self.convert_to_page(store, self.copy_page(store, &keys, &HashMap::default()), skipped);
+        PageReply::Page(Box::new(Page { covered: page.covered.select_below(end), ..page }))
     }
 
-    /// Converts the last reply for `skipped` into a page, which another last reply must follow.
-    pub(crate) fn convert_to_page(&self, store: &Store, last: Snapshot, skipped: &VersionSet) -> Page {
-        let snapshot = Snapshot { held: last.sent.clone(), ..last };
-        Page {
-            snapshot,
-            covered: self.versions.difference(skipped),
-            owner_usage: self.get_usage(store),
-            retry_offset_ms: 0,
+    /// Returns the dots of all entries, without decoding any row unless there are siblings.
+    fn list_held_dots(&self, store: &Store) -> DotSet {
+        let mut dots = Vec::new();
+        if self.siblings.count_entries() > 0 {
+            dots.extend(self.iter_entries(store, |_| true).map(|entry| entry.dot));
+        } else {
+            let record_dot = |writer_id, version| {
+                dots.push(WriterId(writer_id).get_dot(version));
+                false
+            };
+            store.get_table(self.index).iter_selected_rows(self.index, record_dot).for_each(drop);
         }
+        dots.sort_unstable();
+        dots.into_iter().collect()
     }
 
-    fn get_usage(&self, store: &Store) -> Usage {
-        Usage { row_count: store.get_table(self.index).get_row_count(self.index), byte_count: self.row_bytes }
+    /// Converts the last reply for `skipped` into a page, which another last reply must follow. It has all writers, so
+    /// that any requester can use it.
+    pub(crate) fn convert_to_page(&self, store: &Store, last: Snapshot, skipped: &DotSet) -> Page {
+        let snapshot =
+            Snapshot { held: last.sent.clone(), history: self.history.copy_writers(&DotSet::default()), ..last };
+        let owner_usage =
+            Usage { row_count: store.get_table(self.index).get_row_count(self.index), byte_count: self.row_bytes };
+        Page { snapshot, covered: self.get_seen().difference(skipped), owner_usage, retry_offset_ms: 0 }
     }
 
-    /// Returns a snapshot that holds and sends the entries of `keys`, which must ascend by version.
-    pub(crate) fn copy_page(&self, store: &Store, keys: &[EntryKey<'_>]) -> Snapshot {
-        self.copy_earlier_page(store, keys, &HashMap::default())
-    }
-
-    /// The same for `keys` of an earlier state. `replaced_rows` has, by version, the encoded rows that have changed since.
-    pub(crate) fn copy_earlier_page(
+    /// Returns a snapshot without a history that holds and sends the entries of `keys`, which must ascend by dot.
+    ///
+    /// `replaced_rows` has the encoded entries of `keys` that the replica no longer holds.
+    pub(crate) fn copy_page(
         &self,
         store: &Store,
         keys: &[EntryKey<'_>],
-        replaced_rows: &HashMap<u64, Vec<u8>>,
+        replaced_rows: &HashMap<Dot, Vec<u8>>,
     ) -> Snapshot {
         let (mut entries, mut checksum) = (Vec::new(), 0u32);
         for batch in keys.chunks(PREFETCH_BATCH_ENTRIES) {
             store.get_table(self.index).prefetch_rows(batch.iter().map(|key| (self.index, key.id)));
-            for &EntryKey { version, id, .. } in batch {
-                let row = store.get_table(self.index).get_row(self.index, id).filter(|row| row.version == version);
-                let find_replaced_row = || ChangeIter(replaced_rows.get(&version)?).next();
-                let change =
-                    row.map(Change::from).or_else(find_replaced_row).unwrap_or_else(|| self.tombstones.get_delete(id));
-                change.encode(&mut entries);
-                checksum = checksum
-                    .wrapping_add(row.map_or_else(|| change.compute_checksum(self.owner, version), |row| row.checksum));
+            for &EntryKey { dot, id, .. } in batch {
+                let find_replaced_entry = || {
+                    let change = ChangeIter(replaced_rows.get(&dot)?).next()?;
+                    Some(Entry { dot, change, checksum: change.compute_checksum(self.owner, dot) })
+                };
+                let held = self.list_key_entries(store, id).into_iter().find(|entry| entry.dot == dot);
+                let entry =
+                    held.or_else(find_replaced_entry).expect("each key is held, or was preserved when it was replaced");
+                entry.change.encode(&mut entries);
+                checksum = checksum.wrapping_add(entry.checksum);
             }
         }
-        let sent: VersionSet = keys.iter().map(|key| key.version).collect();
-        let (owner, epoch, versions, held) = (self.owner, self.epoch, self.versions.clone(), sent.clone());
-        Snapshot {
-            owner,
-            epoch,
-            versions,
-            held,
-            sent,
-            entries: entries.into(),
-            checksum,
-            delete_bounds: self.delete_bounds,
-        }
+        let sent: DotSet = keys.iter().map(|key| key.dot).collect();
+        let (owner, seen, held) = (self.owner, self.get_seen().clone(), sent.clone());
+        Snapshot { owner, seen, held, sent, entries: entries.into(), checksum, history: Default::default() }
     }
+}
 
-    /// Iterates over the rows, and the tombstones from `min_tombstone_version` on.
-    pub(crate) fn iter_entry_keys<'a>(
-        &'a self,
-        store: &'a Store,
-        min_tombstone_version: u64,
-    ) -> impl Iterator<Item = EntryKey<'a>> {
-        let rows = store.get_table(self.index).iter_rows(self.index).map(|row| EntryKey::new(row.version, row.into()));
-        rows.chain(self.iter_tombstone_keys(min_tombstone_version))
+/// Sorts `keys`, and keeps those that fit in `max_bytes`. Returns the dot of the next one, or `None` if all fit.
+fn truncate_to_page(keys: &mut Vec<EntryKey<'_>>, max_bytes: usize) -> Option<Dot> {
+    let max_count = max_bytes / ENTRY_OVERHEAD_BYTES + 2;
+    if keys.len() > max_count {
+        keys.select_nth_unstable_by_key(max_count, |key| key.dot);
+        keys.truncate(max_count);
     }
-
-    /// Returns those of [`Self::iter_entry_keys`] whose version satisfies `is_selected`. It decodes no other row.
-    pub(super) fn list_entry_keys<'a>(
-        &'a self,
-        store: &'a Store,
-        min_tombstone_version: u64,
-        mut is_selected: impl FnMut(u64) -> bool,
-    ) -> Vec<EntryKey<'a>> {
-        let rows = store.get_table(self.index).iter_rows_by_version(self.index, &mut is_selected);
-        let mut keys = Vec::from_iter(rows.map(|row| EntryKey::new(row.version, row.into())));
-        keys.extend(self.iter_tombstone_keys(min_tombstone_version).filter(|key| is_selected(key.version)));
-        keys
-    }
-
-    fn iter_tombstone_keys(&self, min_version: u64) -> impl Iterator<Item = EntryKey<'_>> {
-        let tombstones = self.tombstones.iter().filter(move |(_, stamp)| stamp.version >= min_version);
-        tombstones.map(|(id, stamp)| EntryKey::new(stamp.version, stamp.to_delete(id)))
-    }
-
-    /// Returns the entries that fit in `max_bytes` and the version of the next one, or `None` if all fit.
-    fn select_page_keys<'a>(
-        &'a self,
-        store: &'a Store,
-        skipped: &VersionSet,
-        max_bytes: usize,
-        min_tombstone_version: u64,
-    ) -> Option<(Vec<EntryKey<'a>>, u64)> {
-        let row_count = store.get_table(self.index).get_row_count(self.index);
-        if self.tombstones.is_empty() && self.row_bytes + row_count * ENTRY_OVERHEAD_BYTES <= max_bytes {
-            return None;
-        }
-        let mut keys = self.list_entry_keys(store, min_tombstone_version, |version| !skipped.contains(version));
-        let max_count = max_bytes / ENTRY_OVERHEAD_BYTES + 2;
-        if keys.len() > max_count {
-            keys.select_nth_unstable_by_key(max_count, |key| key.version);
-            keys.truncate(max_count);
-        }
-        keys.sort_unstable_by_key(|key| key.version);
-        let mut byte_count = keys.first()?.byte_count;
-        let count = 1 + keys[1..].iter().position(|key| {
-            byte_count += key.byte_count;
-            byte_count > max_bytes
-        })?;
-        let end = keys[count].version;
-        keys.truncate(count);
-        Some((keys, end))
-    }
+    keys.sort_unstable_by_key(|key| key.dot);
+    let mut byte_count = keys.first()?.byte_count;
+    let count = 1 + keys[1..].iter().position(|key| {
+        byte_count += key.byte_count;
+        byte_count > max_bytes
+    })?;
+    let end = keys[count].dot;
+    keys.truncate(count);
+    Some(end)
 }
 
 /// The pages that a receiver has of one snapshot.
 #[derive(Debug, Default)]
 pub(crate) struct Transfer {
     /// The union of the pages' states. A last reply that lacks part of it may hold entries which the pages left out.
-    pub basis: Coverage,
+    pub basis: DotSet,
     /// Versions that the pages account for.
-    pub received: VersionSet,
+    pub received: DotSet,
     /// The pages that are not in the table.
     pages: Vec<Snapshot>,
     staged_bytes: usize,
@@ -284,7 +236,7 @@ pub(crate) struct Transfer {
 impl Transfer {
     /// Returns whether `snapshot` can follow the pages so far.
     pub(crate) fn is_continued_by(&self, snapshot: &Snapshot) -> bool {
-        snapshot.epoch.start >= self.basis.epoch && snapshot.versions.is_superset(&self.basis.versions)
+        snapshot.seen.is_superset(&self.basis)
     }
 
     /// Returns the request for the next page.
@@ -305,10 +257,10 @@ impl Transfer {
     /// Records that the entries of `covered` are staged or loaded, and sizes the next page by the time that they took.
     ///
     /// Returns false, and changes nothing, if that is no progress or leaves too many ranges.
-    pub(crate) fn record_page(&mut self, now: Time, covered: &VersionSet) -> bool {
+    pub(crate) fn record_page(&mut self, now: Time, covered: &DotSet) -> bool {
         let mut received = self.received.clone();
         received.insert_all(covered);
-        if received == self.received || received.get_ranges().len() > MAX_VERSION_RANGES {
+        if received == self.received || received.count_ranges() > MAX_VERSION_RANGES {
             return false;
         }
         let delay = now - self.requested_at;
@@ -338,9 +290,9 @@ impl Transfer {
     }
 
     /// Iterates over the staged entries that the sender of `last` still holds.
-    pub(crate) fn iter_held_entries<'a>(&'a self, last: &'a Snapshot) -> impl Iterator<Item = (u64, Change<'a>)> {
+    pub(crate) fn iter_held_entries<'a>(&'a self, last: &'a Snapshot) -> impl Iterator<Item = (Dot, Change<'a>)> {
         let entries = self.pages.iter().flat_map(Snapshot::iter_entries);
-        entries.filter(|(version, _)| last.held.contains(*version))
+        entries.filter(|(dot, _)| last.held.contains(*dot))
     }
 }
 
@@ -362,7 +314,7 @@ mod tests {
     #[test]
     fn selected_entries_are_valid_pages_that_add_up_to_the_original() {
         let (owner, ids) = (crate::NodeId(1), ["a", "b", "c", "d", "e"]);
-        let (sent, mut entries, mut checksum) = (VersionSet::from_iter([1, 3, 4, 6, 8]), Vec::new(), 0u32);
+        let (sent, mut entries, mut checksum) = (DotSet::from_iter([1, 3, 4, 6, 8]), Vec::new(), 0u32);
         for (version, change) in sent.iter().zip(ids.map(|id| Change::new(id, None))) {
             change.encode(&mut entries);
             checksum = checksum.wrapping_add(change.compute_checksum(owner, version));
@@ -379,7 +331,7 @@ mod tests {
             delete_bounds: crate::DeleteBounds::from_delete_end(9),
         };
         let mut page = Page { snapshot, covered: (1..10).into(), owner_usage: Usage::default(), retry_offset_ms: 0 };
-        let (mut skipped, mut selected_ids) = (VersionSet::from(3..4), Vec::new());
+        let (mut skipped, mut selected_ids) = (DotSet::from(3..4), Vec::new());
         while let Some(selected) = page.select_entries(&skipped, max_bytes) {
             assert!(selected.validate_sets().is_ok() && selected.snapshot.validate().is_ok());
             selected_ids.push(String::from_iter(selected.snapshot.iter_entries().map(|(_, change)| change.id)));
@@ -388,7 +340,7 @@ mod tests {
         assert_eq!((selected_ids, skipped), (vec!["ac".to_owned(), "de".to_owned()], (1..10).into()));
 
         page.snapshot.checksum ^= 1;
-        let selected = page.select_entries(&VersionSet::default(), 0).expect("a page has at least one entry");
+        let selected = page.select_entries(&DotSet::default(), 0).expect("a page has at least one entry");
         assert!(selected.snapshot.validate().is_err());
     }
 

@@ -2,10 +2,12 @@
 
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
-use zroute_table::{OwnerIndex, Row, Writer};
+use zroute_table::{OwnerIndex, Row, Standing, Writer};
 
 use super::change::{Change, ChangeIter};
 use super::label::NodeId;
+use crate::encoding::HashMap;
+use crate::identity::dots::WriterId;
 
 /// The most memory for the replaced rows of all views. Beyond it, the oldest view that holds any expires.
 const MAX_PRESERVED_BYTES: usize = 32 << 20;
@@ -20,6 +22,8 @@ struct PinState {
     entries: Vec<(u64, u32)>,
     /// A change without content for each row, followed by the rows that the table no longer has.
     encoded: Vec<u8>,
+    /// The writer and the standing of each of those rows, by its offset.
+    preserved_origins: HashMap<u32, (WriterId, Standing)>,
     preserved_bytes: usize,
 }
 
@@ -36,6 +40,7 @@ impl PinState {
             let offset = self.encoded.len();
             Change::from(row).encode(&mut self.encoded);
             self.entries[start + index].1 = offset as u32;
+            self.preserved_origins.insert(offset as u32, (WriterId(row.writer_id), row.standing));
             self.preserved_bytes += self.encoded.len() - offset;
         }
     }
@@ -86,8 +91,9 @@ impl PinnedRows {
         let guard = self.lock_state();
         let state = guard.as_ref().ok_or(PinExpired)?;
         for &(version, offset) in &state.entries[start_index..] {
-            let row = state.decode_change(offset).and_then(|change| {
-                change.to_row(self.owner, version).or_else(|| table.get_row(owner_index, change.id))
+            let row = state.decode_change(offset).and_then(|change| match state.preserved_origins.get(&offset) {
+                Some(&(writer, standing)) => change.to_row(self.owner, writer.get_dot(version), standing),
+                None => table.get_row(owner_index, change.id),
             });
             if !visit(row.filter(|row| row.version == version).ok_or(PinExpired)?) {
                 break;

@@ -49,19 +49,19 @@ impl Peer {
         self.store.table.reserve(16, 1024).unwrap();
         let change = Change::new(KEYS[key], (!is_delete).then_some(content));
         self.replica.apply_change(&mut self.store, version, change);
-        self.replica.versions.insert(version..version + 1);
+        self.replica.get_seen().insert(version..version + 1);
         self.store.table.commit();
     }
 
     fn build_snapshot(&self, receiver: &Self) -> Snapshot {
         let snapshot =
-            self.replica.build_snapshot(&self.store, &receiver.replica.versions, self.replica.get_watermark());
+            self.replica.build_snapshot(&self.store, receiver.replica.get_seen(), self.replica.get_watermark());
         snapshot.validate().unwrap();
         snapshot
     }
 
     fn merge(&mut self, snapshot: &Snapshot) {
-        if self.replica.check_compatibility(snapshot, &VersionSet::default()) == Compatibility::Mergeable {
+        if self.replica.check_compatibility(snapshot, &DotSet::default()) == Compatibility::Mergeable {
             self.store.table.reserve(16, 1024).unwrap();
             self.replica.merge(&mut self.store, snapshot, |_| true);
             self.store.table.commit();
@@ -145,7 +145,7 @@ impl Model {
             peer.replica.add_recent_deletes(&peer.store, &mut snapshot);
             snapshot.validate().unwrap();
         }
-        if !self.owner.replica.versions.is_superset(&snapshot.versions) {
+        if !self.owner.replica.get_seen().is_superset(&snapshot.seen) {
             self.owner.store.table.reserve(16, 1024).unwrap();
             let (held_ids, mut winners) = Default::default();
             self.owner.replica.recover(
@@ -157,7 +157,7 @@ impl Model {
                 &mut winners,
             );
             self.open_epoch();
-            let boot = CurrentBoot::new(0, [(self.owner.replica.epoch, &self.owner.replica.versions)]);
+            let boot = CurrentBoot::new(0, [(self.owner.replica.epoch, self.owner.replica.get_seen())]);
             self.owner.replica.rewrite_winners(&mut self.owner.store, winners, self.next_version, &boot);
             self.owner.store.table.commit();
             self.open_epoch();
@@ -188,7 +188,7 @@ impl Model {
             Step::Deliver { .. } => {}
             Step::Recover { sender } => self.recover(sender),
             Step::Backup => {
-                let snapshot = self.owner.replica.build_snapshot(&self.owner.store, &VersionSet::default(), 0);
+                let snapshot = self.owner.replica.build_snapshot(&self.owner.store, &DotSet::default(), 0);
                 self.backup = Some((snapshot, self.tombstone_floor));
             }
             Step::Restart { loses_disk } => {
@@ -222,7 +222,7 @@ impl Model {
         }
         for (id, version) in peer.get_rows() {
             let mut later_changes = self.history.range(version + 1..).filter(|(_, (key, _))| KEYS[*key] == id);
-            assert!(!later_changes.any(|(later, _)| peer.replica.versions.contains(*later)), "{id} is superseded");
+            assert!(!later_changes.any(|(later, _)| peer.replica.get_seen().contains(*later)), "{id} is superseded");
             let previous = self.highest_seen[receiver].insert(id, version);
             assert!(previous <= Some(version), "version {version} follows {previous:?}");
         }
@@ -255,7 +255,7 @@ fn run_history(steps: &[Step], disk_loss_budget: usize) -> (BTreeMap<String, u64
         assert!(peer.replica.tombstones.is_empty());
     }
     let mut expected_rows = BTreeMap::new();
-    for version in model.owner.replica.versions.iter().filter(|version| model.history.contains_key(version)) {
+    for version in model.owner.replica.get_seen().iter().filter(|version| model.history.contains_key(version)) {
         match model.history[&version] {
             (key, true) => expected_rows.remove(KEYS[key]),
             (key, false) => expected_rows.insert(KEYS[key].to_owned(), version),

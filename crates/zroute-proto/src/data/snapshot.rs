@@ -1,66 +1,53 @@
-//! One owner's state at one instant, less the entries that the receiver has seen.
-
-use std::ops::Range;
+//! One owner's state at one instant, less what the receiver has seen.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::change::{Change, ChangeIter, ChangeValidator};
-use super::delete_bounds::DeleteBounds;
 use super::label::NodeId;
-use super::version_set::{Coverage, VersionSet, deserialize_version};
-use crate::limits::{MAX_ATOMIC_CHANGES, MAX_SNAPSHOT_ENTRIES, MAX_VERSION_RANGES, VERSION_LIMIT};
+use crate::identity::dots::{Dot, DotSet};
+use crate::identity::history::HistoryDelta;
+use crate::limits::{MAX_ATOMIC_CHANGES, MAX_SNAPSHOT_ENTRIES, MAX_VERSION_RANGES};
 use crate::rejection::{InputError, RejectionReason, contain_panic};
 
-/// A range of versions that an owner opens at each start, and after it recovers rows. Its fields never change.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Epoch {
-    /// First version, which also names the epoch. 0 means no epoch.
-    #[serde(deserialize_with = "deserialize_version")]
-    pub start: u64,
-    /// Rows with a lower version were written before the host's last reboot, and are not routed.
-    #[serde(deserialize_with = "deserialize_version")]
-    pub min_routable_version: u64,
-    /// Hash of the host's boot ID.
-    pub boot_id: u64,
-}
+/// The memory of one range of a [`DotSet`].
+const RANGE_BYTES: usize = 32;
 
 /// The input of the merge rule, and the first record of the log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Snapshot {
     /// The owner of the rows.
     pub owner: NodeId,
-    /// The sender's epoch for the owner.
-    pub epoch: Epoch,
-    /// Versions that the sender has seen.
-    pub versions: VersionSet,
-    /// Versions of the sender's rows and tombstones.
-    pub held: VersionSet,
-    /// Versions of `entries`.
-    pub sent: VersionSet,
-    /// Encoded changes, in version order.
+    /// Dots that the sender has seen.
+    pub seen: DotSet,
+    /// Dots of the sender's rows.
+    pub held: DotSet,
+    /// Dots of `entries`.
+    pub sent: DotSet,
+    /// Encoded upserts, in the order of their dots. Concurrent ones can have the same id.
     pub entries: Bytes,
     /// Wrapping sum of the entries' checksums as they were stored, which exposes corruption in the sender's memory.
     pub checksum: u32,
-    /// Bounds on the deletes among `versions`.
-    pub delete_bounds: DeleteBounds,
+    /// The sender's writers, deletes and settings. A page has only the writers.
+    pub history: HistoryDelta,
 }
 
 impl Snapshot {
-    pub(crate) fn get_coverage(&self) -> Coverage {
-        Coverage { epoch: self.epoch.start, versions: self.versions.clone() }
-    }
-
-    /// Iterates over the entries of a validated snapshot, with their versions.
-    pub(crate) fn iter_entries(&self) -> impl Iterator<Item = (u64, Change<'_>)> {
+    /// Iterates over the entries of a validated snapshot, with their dots.
+    pub(crate) fn iter_entries(&self) -> impl Iterator<Item = (Dot, Change<'_>)> {
         self.sent.iter().zip(ChangeIter(&self.entries))
     }
 
-    /// Returns the memory that the entries and the version sets take.
+    /// Returns a copy whose entries count as delivered by earlier pages.
+    pub(crate) fn copy_without_entries(&self) -> Self {
+        let (sent, entries, checksum) = Default::default();
+        Self { sent, entries, checksum, ..self.clone() }
+    }
+
+    /// Returns the memory that the entries, the history and the sets take.
     pub(crate) fn count_bytes(&self) -> usize {
-        let range_count: usize =
-            [&self.versions, &self.held, &self.sent].map(|set| set.get_ranges().len()).iter().sum();
-        self.entries.len() + range_count * size_of::<Range<u64>>()
+        let range_count: usize = [&self.seen, &self.held, &self.sent].map(DotSet::count_ranges).iter().sum();
+        self.entries.len() + self.history.count_bytes() + range_count * RANGE_BYTES
     }
 
     /// Checks the sets against each other, then every entry and the checksum.
@@ -74,21 +61,21 @@ impl Snapshot {
 /// A position in a snapshot's entries.
 #[derive(Debug, Default)]
 pub(crate) struct EntryCursor {
-    next_version: u64,
+    next_dot: Dot,
     offset: usize,
 }
 
 impl EntryCursor {
-    /// Returns up to `max_count` further entries with their versions, and their encoded size. They must be valid.
+    /// Returns up to `max_count` further entries with their dots, and their encoded size. They must be valid.
     pub(crate) fn take_entries<'a>(
         &mut self,
         snapshot: &'a Snapshot,
         max_count: usize,
-    ) -> (Vec<(u64, Change<'a>)>, usize) {
+    ) -> (Vec<(Dot, Change<'a>)>, usize) {
         let mut changes = ChangeIter(&snapshot.entries[self.offset..]);
-        let entries: Vec<_> = snapshot.sent.iter_from(self.next_version).take(max_count).zip(&mut changes).collect();
+        let entries: Vec<_> = snapshot.sent.iter_from(self.next_dot).take(max_count).zip(&mut changes).collect();
         let byte_count = snapshot.entries.len() - changes.0.len() - self.offset;
-        self.next_version = entries.last().map_or(self.next_version, |(version, _)| version + 1);
+        self.next_dot = entries.last().map_or(self.next_dot, |(dot, _)| dot.get_next());
         self.offset += byte_count;
         (entries, byte_count)
     }
@@ -106,16 +93,16 @@ pub(crate) struct SnapshotValidator {
 impl SnapshotValidator {
     /// Checks the sets against each other.
     pub(crate) fn new(snapshot: &Snapshot) -> Result<Self, InputError> {
-        let Snapshot { versions, held, sent, epoch, .. } = snapshot;
-        let (held_count, range_count) = (held.count_versions(), versions.get_ranges().len());
+        let Snapshot { seen, held, sent, history, .. } = snapshot;
+        let (held_count, range_count) = (held.count_dots(), seen.count_ranges());
         if held_count > MAX_SNAPSHOT_ENTRIES as u64 || range_count > MAX_VERSION_RANGES {
             let detail = format!("a snapshot has {held_count} entries and {range_count} version ranges");
             return Err(RejectionReason::TooLarge.with_detail(detail));
         }
-        if !versions.is_superset(held) || !held.is_superset(sent) || epoch.start >= VERSION_LIMIT {
+        if !seen.is_superset(held) || !held.is_superset(sent) || !history.is_valid(seen) {
             return Err(RejectionReason::Malformed.with_detail("a snapshot's version sets contradict each other"));
         }
-        let changes = ChangeValidator::new(sent.count_versions() as usize, snapshot.entries.len());
+        let changes = ChangeValidator::with_repeated_ids(sent.count_dots() as usize);
         Ok(Self { changes, validated_length: 0, cursor: EntryCursor::default(), checksum: 0 })
     }
 
@@ -127,8 +114,11 @@ impl SnapshotValidator {
             self.changes.check_end(rest)?;
             self.validated_length = snapshot.entries.len() - rest.len();
             let is_complete = self.changes.is_complete();
-            for (version, change) in self.cursor.take_entries(snapshot, max_count).0 {
-                self.checksum = self.checksum.wrapping_add(change.compute_checksum(snapshot.owner, version));
+            for (dot, change) in self.cursor.take_entries(snapshot, max_count).0 {
+                if change.content.is_none() {
+                    return Err(RejectionReason::Malformed.with_detail("a snapshot has a delete among its rows"));
+                }
+                self.checksum = self.checksum.wrapping_add(change.compute_checksum(snapshot.owner, dot));
             }
             if is_complete && self.checksum != snapshot.checksum {
                 return Err(RejectionReason::BadChecksum.with_detail("a snapshot's rows do not match their checksums"));

@@ -5,11 +5,12 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use xxhash_rust::xxh3::xxh3_64;
-use zroute_table::{CapacityError, OwnerIndex, Row, State, Withdrawal, Writer};
+use zroute_table::{CapacityError, OwnerIndex, Row, Standing, State, Withdrawal, Writer};
 
 use super::change::Change;
 use super::pinned_rows::PinRegistry;
 use crate::encoding::HashSet;
+use crate::identity::dots::{Dot, WriterId};
 use crate::limits::MAX_ATOMIC_CHANGES;
 
 /// The most memory for the rows of one event. A merge or a purge can change all rows of an owner at once.
@@ -30,8 +31,12 @@ pub struct CapturedRow {
     pub metadata: Vec<u8>,
     /// Encoded lease, check and verdict, as in [`Row`].
     pub health: Vec<u8>,
-    /// Version of the change that wrote the row.
+    /// The version that interfaces report.
     pub version: u64,
+    /// As in [`Row`].
+    pub standing: Standing,
+    /// The writer and the version of the table's row.
+    pub dot: Dot,
 }
 
 /// A change to the table.
@@ -41,7 +46,7 @@ pub struct RowChange {
     pub id: String,
     /// App of the row that was replaced or deleted.
     pub previous_app: Option<String>,
-    /// The new row, or `None` for a delete.
+    /// The new row, or `None` for a delete, and for a row that a removal hides.
     pub row: Option<CapturedRow>,
 }
 
@@ -107,7 +112,7 @@ impl CapturedChanges {
                 .chain(row.map(|row| row.app))
                 .for_each(|app| self.omitted_apps.insert(app));
         }
-        let row = row.map(|row| CapturedRow {
+        let row = row.filter(|row| row.standing != Standing::Removed).map(|row| CapturedRow {
             app: row.app.to_owned(),
             address: row.address,
             state: row.state,
@@ -115,6 +120,8 @@ impl CapturedChanges {
             metadata: row.metadata.to_vec(),
             health: row.health.to_vec(),
             version: row.version,
+            standing: row.standing,
+            dot: row.into(),
         });
         let change = RowChange { id: id.to_owned(), previous_app: previous_app.map(str::to_owned), row };
         self.byte_count += change.count_bytes();
@@ -166,6 +173,45 @@ impl Store {
             .map_or(&self.table, |overflow| &overflow.table)
     }
 
+    /// Iterates over the current rows of `owner` whose dots satisfy `is_selected`, and decodes no other.
+    pub(crate) fn iter_rows(
+        &self,
+        owner: OwnerIndex,
+        is_selected: impl Fn(Dot) -> bool,
+    ) -> impl Iterator<Item = Row<'_>> {
+        self.get_table(owner)
+            .iter_selected_rows(owner, move |writer_id, version| is_selected(WriterId(writer_id).get_dot(version)))
+    }
+
+    /// Like [`Writer::reserve`], for changes of `owner`. Rows in private memory need no reservation.
+    pub(crate) fn reserve(
+        &mut self,
+        owner: OwnerIndex,
+        change_count: usize,
+        byte_count: usize,
+    ) -> Result<(), CapacityError> {
+        let is_private = self.overflow.as_ref().is_some_and(|overflow| overflow.owner == owner);
+        if is_private { Ok(()) } else { self.table.reserve(change_count, byte_count) }
+    }
+
+    /// Returns whether [`Self::reserve`] succeeds.
+    pub(crate) fn try_reserve(&mut self, owner: OwnerIndex, change_count: usize, byte_count: usize) -> bool {
+        self.reserve(owner, change_count, byte_count).is_ok()
+    }
+
+    /// Gives the current row of `id` another standing. The table's outdated copy follows unless that would route it.
+    pub(crate) fn set_standing(&mut self, owner: OwnerIndex, id: &str, standing: Standing) {
+        if let Some(overflow) = self.overflow.as_mut().filter(|overflow| overflow.owner == owner) {
+            overflow.changed_ids.insert(id.into());
+            overflow.table.set_row_standing(owner, id, standing);
+            if standing == Standing::Current {
+                return;
+            }
+        }
+        self.table.set_row_standing(owner, id, standing);
+        self.capture_row(owner, id);
+    }
+
     /// Overlaps the cache misses of changes that are about to be applied.
     pub(crate) fn prefetch_changes<'a>(&self, changes: impl Iterator<Item = (OwnerIndex, Change<'a>)> + Clone) {
         self.table.prefetch_rows(changes.clone().map(|(owner, change)| (owner, change.id)));
@@ -202,8 +248,10 @@ impl Store {
         };
         overflow.changed_ids.insert(id.into());
         store_row(&mut overflow.table, owner, id, row);
-        if let Some(reason) = find_withdrawal_reason(row) {
+        if let Some(reason) = find_withdrawal_reason(row.map_or(Change::new(id, None), |row| (*row).into())) {
             self.table.withdraw_row(owner, id, reason);
+        } else if let Some(row) = row.filter(|row| row.standing != Standing::Current) {
+            self.table.set_row_standing(owner, id, row.standing);
         }
     }
 
@@ -215,10 +263,10 @@ impl Store {
         }
     }
 
-    /// Marks the captured changes as those of a transaction whose header has `write_time_ms`.
-    pub(crate) fn set_captured_transaction_age(&mut self, write_time_ms: u64, now_ms: u64) {
+    /// Marks the captured changes as those of a transaction whose header has `commit_time_ms`.
+    pub(crate) fn set_captured_transaction_age(&mut self, commit_time_ms: u64, now_ms: u64) {
         if let Some(captured) = self.captured.as_mut().filter(|captured| !captured.changes.is_empty()) {
-            let age_ms = if write_time_ms == 0 { 0 } else { now_ms.saturating_sub(write_time_ms) };
+            let age_ms = if commit_time_ms == 0 { 0 } else { now_ms.saturating_sub(commit_time_ms) };
             captured.transaction_age = Some(Duration::from_millis(age_ms));
         }
     }
@@ -245,10 +293,12 @@ impl Store {
     }
 }
 
-/// Returns why the row that `replacement` replaces must leave the routes, if it must. `None` is a delete.
-pub(crate) fn find_withdrawal_reason(replacement: Option<&Row<'_>>) -> Option<Withdrawal> {
-    match replacement {
-        Some(row) if row.state == State::Running => (!row.is_serving()).then_some(Withdrawal::Failure),
+/// Returns why the row that `replacement` replaces must leave the routes, if it must.
+pub(crate) fn find_withdrawal_reason(replacement: Change<'_>) -> Option<Withdrawal> {
+    match replacement.content {
+        Some(content) if content.state == State::Running as u8 => {
+            (!replacement.is_routable()).then_some(Withdrawal::Failure)
+        }
         _ => Some(Withdrawal::Stop),
     }
 }

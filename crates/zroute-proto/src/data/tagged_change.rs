@@ -1,15 +1,14 @@
 //! The serialized form of a [`Change`]. A tag tells which optional fields follow, so an absent one takes no byte.
 
 use serde::{Deserialize, Serialize};
-use zroute_table::WRITE_TIME_LIMIT_MS;
 
 use super::change::{Change, Content};
 
-/// A change that ends with a write time has a tag that is higher by this value.
+/// A change in a log of release 0.3.0 can end with a write time, and then has a tag that is higher by this value.
 pub(super) const WRITE_TIME_TAG: u8 = 3;
 
 /// A write time in little-endian order.
-pub(super) type EncodedTime = [u8; WRITE_TIME_LIMIT_MS.ilog2() as usize / 8];
+pub(super) type EncodedTime = [u8; 6];
 
 #[inline]
 pub(super) fn encode_time(write_time_ms: u64) -> EncodedTime {
@@ -38,14 +37,11 @@ enum Fields<'a> {
 }
 
 impl<'a> From<Change<'a>> for TaggedChange<'a> {
-    fn from(Change { id, content, write_time_ms }: Change<'a>) -> Self {
-        let fields = match (content, (write_time_ms != 0).then(|| encode_time(write_time_ms))) {
-            (None, None) => Fields::Delete,
-            (Some(content @ Content { health: [], .. }), None) => Fields::Upsert(content),
-            (Some(content), None) => Fields::UpsertWithHealth(content, content.health),
-            (None, Some(time)) => Fields::TimedDelete(time),
-            (Some(content @ Content { health: [], .. }), Some(time)) => Fields::TimedUpsert(content, time),
-            (Some(content), Some(time)) => Fields::TimedUpsertWithHealth(content, content.health, time),
+    fn from(Change { id, content }: Change<'a>) -> Self {
+        let fields = match content {
+            None => Fields::Delete,
+            Some(content @ Content { health: [], .. }) => Fields::Upsert(content),
+            Some(content) => Fields::UpsertWithHealth(content, content.health),
         };
         Self { id, fields }
     }
@@ -53,14 +49,13 @@ impl<'a> From<Change<'a>> for TaggedChange<'a> {
 
 impl<'a> From<TaggedChange<'a>> for Change<'a> {
     fn from(TaggedChange { id, fields }: TaggedChange<'a>) -> Self {
-        let (content, time) = match fields {
-            Fields::Delete => (None, None),
-            Fields::Upsert(content) => (Some(content), None),
-            Fields::UpsertWithHealth(content, health) => (Some(Content { health, ..content }), None),
-            Fields::TimedDelete(time) => (None, Some(time)),
-            Fields::TimedUpsert(content, time) => (Some(content), Some(time)),
-            Fields::TimedUpsertWithHealth(content, health, time) => (Some(Content { health, ..content }), Some(time)),
+        let content = match fields {
+            Fields::Delete | Fields::TimedDelete(_) => None,
+            Fields::Upsert(content) | Fields::TimedUpsert(content, _) => Some(content),
+            Fields::UpsertWithHealth(content, health) | Fields::TimedUpsertWithHealth(content, health, _) => {
+                Some(Content { health, ..content })
+            }
         };
-        Self { id, content, write_time_ms: time.map_or(0, decode_time) }
+        Self { id, content }
     }
 }

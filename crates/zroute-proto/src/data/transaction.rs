@@ -7,12 +7,12 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use zroute_table::WRITE_TIME_LIMIT_MS;
 
 use super::change::validate_changes;
 use super::compression::{BlockWriter, FRAME_BYTES, RawContent, get_raw_length, read_block};
 use super::label::NodeId;
 use crate::encoding::{CHECKSUM_BYTES, append_checksum, encode_into, verify_checksum};
+use crate::identity::dots::{DotRange, WriterId};
 use crate::limits::{MAX_TRANSACTION_BYTES, MAX_TRANSACTION_CHANGES, VERSION_LIMIT};
 use crate::rejection::{InputError, RejectionReason, contain_panic};
 
@@ -24,34 +24,38 @@ const MAX_SINGLE_STEP_CHANGES: usize = 2000;
 /// A 4-byte offset and a control byte, in a table that may be less than half full.
 const ID_SET_BYTES_PER_CHANGE: usize = 12;
 
-/// The owner, versions and time of a transaction.
+/// The owner, dots and time of a transaction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TransactionHeader {
     /// The node that committed the transaction.
     pub owner: NodeId,
-    /// First version of the owner's epoch.
-    pub epoch: u64,
-    /// The first change's version minus `epoch`.
-    pub offset: u64,
+    /// The writer that has assigned the versions.
+    pub writer: WriterId,
+    /// The version of the first change.
+    pub first_version: u64,
     /// Number of changes. They take consecutive versions.
     pub change_count: u32,
-    /// The owner's Unix time at the client's write. It is 0 for verdicts, which keep the times of their rows.
-    pub write_time_ms: u64,
+    /// The owner's Unix time at the client's write, or 0 for verdicts. Only diagnostics read it.
+    pub commit_time_ms: u64,
 }
 
 impl TransactionHeader {
     /// Returns the versions of the changes.
     pub fn get_versions(&self) -> Range<u64> {
-        let start = self.epoch.saturating_add(self.offset);
-        start..start.saturating_add(self.change_count.into())
+        self.first_version..self.first_version.saturating_add(self.change_count.into())
+    }
+
+    /// Returns the dots of the changes.
+    pub fn get_dots(&self) -> DotRange {
+        self.writer.get_dots(self.get_versions())
     }
 
     pub(crate) fn validate(&self) -> Result<(), InputError> {
         let versions = self.get_versions();
-        if self.epoch == 0
+        if self.writer == WriterId::LEGACY
             || versions.is_empty()
             || versions.end > VERSION_LIMIT
-            || self.write_time_ms >= WRITE_TIME_LIMIT_MS
+            || self.commit_time_ms >= VERSION_LIMIT
         {
             return Err(RejectionReason::Malformed.with_detail(format!("invalid transaction header {self:?}")));
         }
@@ -113,14 +117,10 @@ impl SealedTransaction {
         Ok(Self { header, block: block_end - block.len()..block_end, encoded })
     }
 
-    /// Like [`Self::decode`], for the log formats 1 and 2, whose headers have no write time.
-    pub(crate) fn decode_without_time(encoded: Bytes) -> Result<Self, InputError> {
-        let ((_, owner, epoch, offset, change_count), block): ((u8, _, _, _, _), _) =
-            postcard::take_from_bytes(verify_checksum(&encoded)?)?;
-        let header = TransactionHeader { owner, epoch, offset, change_count, write_time_ms: 0 };
-        header.validate()?;
+    /// Returns a transaction of an earlier format. `encoded` has a good checksum, which `block_length` bytes precede.
+    pub(crate) fn from_converted_header(header: TransactionHeader, encoded: Bytes, block_length: usize) -> Self {
         let block_end = encoded.len() - CHECKSUM_BYTES;
-        Ok(Self { header, block: block_end - block.len()..block_end, encoded })
+        Self { header, block: block_end - block_length..block_end, encoded }
     }
 
     /// See [`estimate_staged_bytes`].

@@ -19,7 +19,7 @@ use crate::rejection::InputError;
 use crate::timers::Timer;
 use crate::wire::Part;
 
-/// Transactions whose versions the replica has, or that are of an earlier epoch.
+/// Transactions whose versions the replica has.
 #[derive(Debug, Default)]
 pub(super) struct DuplicateTransactions {
     pub(super) partial: PartialTransactions,
@@ -103,7 +103,7 @@ impl Flooder {
         {
             return Ok(());
         }
-        // The versions or the next epoch may have arrived between two parts.
+        // The versions may have arrived between two parts.
         duplicates.partial.move_parts_from(&mut self.partial, key);
         cx.env.timers.schedule(Timer::BulkExpiry, cx.env.now + PART_TIMEOUT);
         match duplicates.partial.insert(cx.env.now, key, part, None) {

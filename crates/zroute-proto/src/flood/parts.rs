@@ -18,6 +18,7 @@ use crate::data::stream::{PrefixValidation, Validation};
 use crate::data::transaction::{Transaction, TransactionHeader};
 use crate::durations::{TOLERATED_PAUSE, assert_ascending};
 use crate::encoding::{HashMap, get_checksum};
+use crate::identity::dots::WriterId;
 use crate::limits::{MAX_COMPRESSED_PENDING_BYTES, MAX_OWNER_PENDING_BYTES, PART_BYTES};
 use crate::network::ConnectionId;
 use crate::rejection::{InputError, RejectionReason};
@@ -31,13 +32,13 @@ pub(super) const PART_TIMEOUT: Duration = millis(5000);
 
 const _: () = assert_ascending(&[TOLERATED_PAUSE, PART_TIMEOUT]);
 
-/// What the parts of one transaction have in common: the owner, the epoch, the offset, the number of changes, the
+/// What the parts of one transaction have in common: the owner, the writer, the first version, the number of changes, the
 /// checksum and the number of parts.
-pub(super) type TransactionKey = (OwnerIndex, u64, u64, u32, u64, u32);
+pub(super) type TransactionKey = (OwnerIndex, WriterId, u64, u32, u64, u32);
 
 pub(super) fn create_key(owner: OwnerIndex, part: &Part) -> TransactionKey {
-    let TransactionHeader { epoch, offset, change_count, .. } = part.header;
-    (owner, epoch, offset, change_count, part.transaction_checksum, part.part_count)
+    let TransactionHeader { writer, first_version, change_count, .. } = part.header;
+    (owner, writer, first_version, change_count, part.transaction_checksum, part.part_count)
 }
 
 #[derive(Debug, Default)]
@@ -212,10 +213,6 @@ impl Flooder {
         let header = part.header;
         let Some(index) = find_interested_replica(cx, &header) else { return Ok(()) };
         if self.detect_duplicate(cx, index, &header, item) {
-            return self.handle_duplicate_part(cx, connection, index, part);
-        }
-        if header.epoch < cx.replicas[index].replica.epoch.start {
-            cx.env.counters.duplicate_items += 1;
             return self.handle_duplicate_part(cx, connection, index, part);
         }
         let (key, transaction_bytes) = (create_key(index, &part), part.part_count as usize * PART_BYTES);

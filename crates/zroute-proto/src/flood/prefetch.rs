@@ -35,7 +35,11 @@ impl Flooder {
         let indexes: SmallVec<[_; MAX_PREFETCHED_ITEMS]> =
             keys.iter().filter_map(|(_, owner)| cx.topology.get_index(*owner)).collect();
         for member in indexes.iter().map(|index| &cx.replicas[*index]) {
-            black_box((member.replica.epoch.start, member.replica.digest, member.replica.versions.is_empty()));
+            black_box((
+                member.replica.history.get_lineage().get_last_writer(),
+                member.replica.digest,
+                member.replica.get_seen().is_empty(),
+            ));
             black_box((member.live_limiter, member.change_count, member.quarantined.is_some(), member.is_purged));
         }
     }

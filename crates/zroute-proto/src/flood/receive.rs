@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use zroute_table::OwnerIndex;
 
-use super::validation::{detect_void_versions, is_quarantined};
+use super::validation::is_quarantined;
 use super::{Context, Flooder, ReceivedNotice};
 use crate::data::stream::{PrefixValidation, Validation};
 use crate::data::transaction::{SealedTransaction, TRANSACTION_KIND, TransactionHeader};
@@ -57,7 +57,7 @@ impl Flooder {
     /// Returns whether the replica has the versions of a transaction or part already, and if so counts `item` as seen.
     ///
     /// Queues can hold a transaction for longer than `seen` remembers it, and it would then circulate. One that sync
-    /// delivered first has been announced to the same neighbors. One of an earlier epoch ends after its validation.
+    /// delivered first has been announced to the same neighbors.
     pub(super) fn detect_duplicate(
         &mut self,
         cx: &mut Context<'_>,
@@ -66,8 +66,7 @@ impl Flooder {
         item: &[u8],
     ) -> bool {
         let replica = &cx.replicas[index].replica;
-        let is_duplicate =
-            header.epoch >= replica.epoch.start && replica.versions.contains_range(&header.get_versions());
+        let is_duplicate = replica.get_seen().contains_range(header.get_dots());
         if is_duplicate {
             cx.env.counters.duplicate_items += 1;
             self.seen.insert(cx.env.now, item);
@@ -113,7 +112,7 @@ impl Flooder {
             return Ok(());
         }
         match sealed.validate() {
-            Ok(_) if detect_void_versions(cx, index, &header) => {}
+            Ok(_) if is_quarantined(cx, index, &header) => {}
             Ok(transaction)
                 if class == Class::Live
                     && !cx.replicas.admit_live_transaction(cx.env.now, index, &transaction, item.len()) =>

@@ -9,20 +9,10 @@ use crate::limits::PART_BYTES;
 use crate::replicas::UnvalidatedTransaction;
 use crate::timers::Timer;
 
-/// Returns whether a transaction or part has a version of one that this node has rejected.
+/// Returns whether a transaction or part has a version of one that this node has rejected. It is then
+/// dropped: no version set would recognize it, so forwarding it could make it circulate.
 pub(super) fn is_quarantined(cx: &Context<'_>, index: OwnerIndex, header: &TransactionHeader) -> bool {
-    cx.replicas[index].quarantined.as_ref().is_some_and(|quarantined| {
-        quarantined.epoch == header.epoch && quarantined.versions.intersects(&header.get_versions().into())
-    })
-}
-
-/// Returns whether a valid transaction must be dropped, because it is of an earlier epoch or has a quarantined version.
-///
-/// No version set recognizes such a transaction, so forwarding it could make it circulate. The former counts as a duplicate.
-pub(super) fn detect_void_versions(cx: &mut Context<'_>, index: OwnerIndex, header: &TransactionHeader) -> bool {
-    let is_earlier = header.epoch < cx.replicas[index].replica.epoch.start;
-    cx.env.counters.duplicate_items += u64::from(is_earlier);
-    is_earlier || is_quarantined(cx, index, header)
+    cx.replicas[index].quarantined.as_ref().is_some_and(|quarantined| quarantined.intersects(&header.get_dots().into()))
 }
 
 impl Flooder {
@@ -30,7 +20,7 @@ impl Flooder {
     pub(super) fn advance_validation(&mut self, cx: &mut Context<'_>, mut pending: UnvalidatedTransaction) {
         let (index, header, source) = (pending.index, pending.validation.header, Some(pending.source));
         match pending.validation.advance() {
-            Ok(Some(_)) if detect_void_versions(cx, index, &header) => {}
+            Ok(Some(_)) if is_quarantined(cx, index, &header) => {}
             Ok(Some(changes)) => {
                 let encoded = pending.validation.get_encoded();
                 match pending.withheld_parts {

@@ -1,8 +1,7 @@
 //! [`Handover`]: a fenced process gives its own rows to the process that keeps the node name, and only then exits.
 //!
-//! It may be the only holder of acknowledged writes, and peers cannot take them, since only an owner unites two histories.
-//! So it leaves the fleet, connects to one member under an id of its own, and serves the other process's recovery like
-//! any peer that is ahead. Unlike a peer it has the ids of its deletes, so its replies put no row in doubt.
+//! It may be the only holder of acknowledged writes. So it leaves the fleet, connects to one member under an id of its
+//! own, and serves the other process's recovery like any peer.
 //!
 //! A process that has never accepted writes exits at once. Its data directory may be from anywhere, even another cluster.
 
@@ -12,14 +11,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use crate::data::delete_bounds::parse_marker_id;
 use crate::data::label::NodeId;
 use crate::data::page::{PageReply, PageRequest};
-use crate::data::stamp::Stamp;
 use crate::durations::SILENCE_TIMEOUT;
 use crate::encoding::hash_pair;
 use crate::environment::Environment;
 use crate::event::Event;
+use crate::identity::dots::DotSet;
 use crate::network::{Channel, ConnectionId, Network};
 use crate::replicas::ReplicaStore;
 use crate::timers::{NEVER, Time, millis};
@@ -51,7 +49,7 @@ pub(crate) struct Handover {
     relay: Option<Relay>,
     unused_connections: BTreeSet<ConnectionId>,
     next_offer_at: Time,
-    request: Option<PageRequest>,
+    request: Option<(DotSet, PageRequest)>,
     /// The run time of the fence, or of the last request.
     progressed_at: Duration,
     /// There is nothing to offer, or the other process has confirmed an offer. A fenced writer acknowledges nothing, so
@@ -126,7 +124,7 @@ impl Handover {
             messages.into_iter().filter(|message| message.source == env.id && message.destinations[..] == [id])
         {
             match message.payload {
-                Payload::SnapshotQuery(_, request) => self.request = Some(request),
+                Payload::SnapshotQuery(_, seen, request) => self.request = Some((seen, request)),
                 Payload::HandoverAnswer { is_complete } => self.is_complete |= is_complete,
                 _ => continue,
             }
@@ -135,18 +133,19 @@ impl Handover {
     }
 
     /// Sends what is due, or emits [`Event::Fenced`]. Returns the time of the next call.
-    ///
-    /// The own replica has a tombstone for every delete from `tombstone_floor` on.
     pub(crate) fn advance(
         &mut self,
         env: &mut Environment,
         run_time: Duration,
         replicas: &ReplicaStore,
-        tombstone_floor: Stamp,
         network: &mut dyn Network,
     ) -> Time {
         let (now, member) = (env.now, &replicas[env.own_index]);
-        let head = OwnerHead { coverage: member.replica.get_coverage(), drain: member.drain };
+        let head = OwnerHead {
+            coverage: member.replica.get_seen().clone(),
+            writer: member.replica.history.get_lineage().get_last_writer(),
+            boot_id: replicas.get_process_stamp().boot_id,
+        };
         if self.has_ended || self.is_complete || run_time >= self.progressed_at + PROGRESS_TIMEOUT {
             self.emit_exit(env);
             return NEVER;
@@ -182,8 +181,8 @@ impl Handover {
             if is_offer_due {
                 send_payload(Channel::Control, Payload::Handover(head));
             }
-            if let Some(request) = self.request.take() {
-                send_payload(Channel::Sync, build_reply(env, replicas, tombstone_floor, &request));
+            if let Some((seen, request)) = self.request.take() {
+                send_payload(Channel::Sync, build_reply(env, replicas, &seen, &request));
                 self.progressed_at = run_time;
             }
         }
@@ -228,24 +227,14 @@ fn encode_hello(env: &Environment, id: NodeId, relay: &Relay, (sent_at_us, recei
     .encode()
 }
 
-fn build_reply(env: &Environment, replicas: &ReplicaStore, tombstone_floor: Stamp, request: &PageRequest) -> Payload {
+fn build_reply(env: &Environment, replicas: &ReplicaStore, seen: &DotSet, request: &PageRequest) -> Payload {
     let (replica, store) = (&replicas[env.own_index].replica, replicas.get_store());
     let max_bytes = env.config.page_limits.max_page_bytes.min(request.max_bytes as usize);
-    // The last replacement of all rows is sent as a bound. A receiver that applied its marker would take it for its own.
-    let min_tombstone_version = replica.delete_bounds.replacement_end.version;
-    match replica.build_page_with_tombstones(store, &request.skipped, max_bytes, min_tombstone_version) {
+    match replica.build_page(store, seen, &seen.union(&request.skipped), max_bytes) {
         PageReply::Page(mut page) => {
             page.retry_offset_ms = request.retry_offset_ms;
             Payload::SnapshotPage(page)
         }
-        PageReply::Last(mut snapshot) => {
-            let delete_end = &mut snapshot.delete_bounds.delete_end;
-            *delete_end = tombstone_floor;
-            let is_omitted =
-                |id: &str, stamp: &Stamp| stamp.version < min_tombstone_version && parse_marker_id(id).is_none();
-            let omitted = replica.tombstones.iter().filter(|(id, stamp)| is_omitted(id, stamp));
-            omitted.for_each(|(_, stamp)| delete_end.raise_bound(stamp.to_bound()));
-            Payload::SnapshotAnswer(snapshot, replicas[env.own_index].get_replica_age(env).as_millis() as u64)
-        }
+        PageReply::Last(snapshot) => Payload::SnapshotAnswer(snapshot),
     }
 }

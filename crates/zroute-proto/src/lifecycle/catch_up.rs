@@ -128,7 +128,7 @@ impl Lifecycle {
             return Vec::new();
         }
         let has_purged_all_peers = cx.topology.count_members() > 1
-            && cx.replicas.iter().all(|member| member.is_purged || member.index == cx.env.own_index);
+            && cx.replicas.iter().all(|member| !member.is_listed() || member.index == cx.env.own_index);
         let expects_peers = (self.stored_alive_count > Some(1) && !has_purged_all_peers)
             || cx.replicas.iter().any(|member| member.liveness == Liveness::Unverified);
         if self.catch_up.is_none() && expects_peers && graph.count_reachable() == 1 {

@@ -58,7 +58,7 @@ impl Lifecycle {
     pub(crate) fn count_expected_members(&self, replicas: &ReplicaStore) -> usize {
         let stored_count =
             if self.has_established_map() { 0 } else { self.stored_member_count.max(self.reported_member_count) };
-        replicas.iter().filter(|member| !member.is_purged).count().max(stored_count)
+        replicas.iter().filter(|member| member.is_listed()).count().max(stored_count)
     }
 
     /// Returns whether the link map is that of an established neighbor, and so reflects all removals.
@@ -80,7 +80,7 @@ impl Lifecycle {
     pub(super) fn has_quorum(&self, cx: &Context<'_>) -> bool {
         // An owner's region gets each of its changes first, so a region that is cut off can admit its own servers.
         let region = cx.replicas[cx.env.own_index].region;
-        let peer_count = cx.replicas.iter().filter(|member| !member.is_purged && member.region == region).count() - 1;
+        let peer_count = cx.replicas.iter().filter(|member| member.is_listed() && member.region == region).count() - 1;
         self.has_fleet_majority(cx) || (self.has_established_map() && 2 * self.regional_witness_count > peer_count)
     }
 }

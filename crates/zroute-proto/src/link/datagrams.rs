@@ -16,11 +16,11 @@ use super::sender::LiveSender;
 use super::standby::StandbyLink;
 use crate::config::Redundancy;
 use crate::data::label::NodeId;
-use crate::data::version_set::VersionSet;
 use crate::durations::{PROBE_TIMEOUT, assert_ascending};
 use crate::environment::Environment;
 use crate::limits::VERSION_LIMIT;
 use crate::network::{ConnectionId, Network};
+use crate::range_set::RangeSet;
 use crate::state::Priority;
 use crate::timers::{Time, Timer, millis};
 use crate::wire::Congestion;
@@ -153,7 +153,7 @@ impl LinkSet {
         }
     }
 
-    pub(crate) fn handle_nack(&mut self, env: &mut Environment, connection: ConnectionId, sequences: &VersionSet) {
+    pub(crate) fn handle_nack(&mut self, env: &mut Environment, connection: ConnectionId, sequences: &RangeSet<u64>) {
         if let Some(stream) = self.get_stream(connection) {
             stream.sender.handle_nack(sequences);
             env.timers.schedule(stream.timer, env.now);

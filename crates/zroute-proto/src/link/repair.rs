@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::congestion::CongestionDetector;
-use crate::data::version_set::VersionSet;
+use crate::range_set::RangeSet;
 use crate::timers::{NEVER, Time, millis};
 use crate::wire::{Congestion, Datagram};
 
@@ -93,7 +93,7 @@ impl LiveReceiver {
     }
 
     fn poll_nack(&mut self, now: Time, rtt: Duration) -> Option<Datagram<'static>> {
-        let mut sequences = VersionSet::default();
+        let mut sequences = RangeSet::default();
         self.missing.retain_mut(|missing| {
             if missing.nack_at > now || sequences.get_ranges().len() >= MAX_NACK_RANGES {
                 return true;

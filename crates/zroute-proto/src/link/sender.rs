@@ -11,10 +11,10 @@ use super::fragments::split_item;
 use super::repair::{MAX_NACK_ATTEMPTS, MAX_RETAINED_DATAGRAMS};
 use super::send_queue::SendQueue;
 use crate::data::label::NodeId;
-use crate::data::version_set::VersionSet;
 use crate::durations::FLOOD_GRACE;
 use crate::encoding::{encode_into, to_bytes};
 use crate::limits::MAX_WHOLE_ITEM_BYTES;
+use crate::range_set::RangeSet;
 use crate::state::Priority;
 use crate::timers::{NEVER, Time, millis};
 use crate::wire::{Congestion, Datagram, LENGTH_PREFIX_BYTES, fits_pack, pack_items};
@@ -93,7 +93,7 @@ pub(crate) struct LiveSender {
     shed_at: Time,
     shed_owners: BTreeSet<NodeId>,
     announce_at: Time,
-    requested: VersionSet,
+    requested: RangeSet<u64>,
     /// Datagrams that may still be retransmitted. It grows with new data, so that NACKs cannot amplify traffic much.
     retransmit_credit: usize,
 }
@@ -113,7 +113,7 @@ impl LiveSender {
             shed_at: NEVER,
             shed_owners: BTreeSet::new(),
             announce_at: NEVER,
-            requested: VersionSet::default(),
+            requested: RangeSet::default(),
             retransmit_credit: 0,
         }
     }
@@ -300,7 +300,7 @@ impl LiveSender {
         (self.copied_end, self.copy_at) = (self.next_sequence, NEVER);
     }
 
-    pub(crate) fn handle_nack(&mut self, sequences: &VersionSet) {
+    pub(crate) fn handle_nack(&mut self, sequences: &RangeSet<u64>) {
         for range in sequences.get_ranges() {
             let retained = self.clamp_to_retained(range.clone());
             if !retained.is_empty() {

@@ -1,60 +1,65 @@
 //! The pages of a checkpoint, which are copied from the table one write at a time.
 
 use bytes::Bytes;
-use zroute_table::Row;
 
-use super::{Checkpoint, CheckpointPart, LogContent};
-use crate::data::change::Change;
-use crate::data::delete_bounds::DeleteBounds;
+use super::{Checkpoint, CheckpointPart, LogContent, ProcessStamp};
 use crate::data::page::EntryKey;
-use crate::data::replica::Replica;
+use crate::data::replica::{Entry, Replica};
 use crate::data::snapshot::Snapshot;
-use crate::data::stamp::Stamp;
 use crate::data::store::Store;
 use crate::encoding::{HashMap, encode_into};
-use crate::wire::DrainState;
+use crate::identity::dots::{Dot, DotSet};
+use crate::identity::lineage::WriterRecord;
 
-/// A checkpoint that is being written. Until its last page, a row may change only after [`Self::preserve_row`].
+/// A checkpoint that is being written. Until its last page, an entry may change only after [`Self::preserve_entry`].
 #[derive(Debug)]
 pub(crate) struct CheckpointWriter {
     /// The first frame without its entries, until that is taken.
     first_frame: Option<Box<Checkpoint>>,
     /// The ids of all entries, concatenated.
     ids: String,
-    /// The entries that remain, in the order of their versions.
+    /// The entries that remain, in the order of their dots.
     keys: std::vec::IntoIter<CompactKey>,
-    replaced_rows: HashMap<u64, Vec<u8>>,
+    replaced_rows: HashMap<Dot, Vec<u8>>,
 }
 
 /// An [`EntryKey`] with its id in [`CheckpointWriter::ids`].
 #[derive(Debug)]
 struct CompactKey {
-    version: u64,
+    dot: Dot,
     id_offset: u32,
     id_length: u16,
     byte_count: u16,
 }
 
 impl CheckpointWriter {
-    pub(crate) fn new(replica: &Replica, store: &Store, node: &str, tombstone_floor: Stamp, drain: DrainState) -> Self {
+    pub(crate) fn new(
+        replica: &Replica,
+        store: &Store,
+        node: &str,
+        next_writer: Option<WriterRecord>,
+        process: ProcessStamp,
+    ) -> Self {
         let mut ids = String::new();
-        let mut keys = Vec::from_iter(replica.iter_entry_keys(store, 0).map(|EntryKey { version, id, byte_count }| {
+        let keys = replica.iter_entries(store, |_| true).map(EntryKey::from);
+        let mut keys = Vec::from_iter(keys.map(|EntryKey { dot, id, byte_count }| {
             let id_offset = ids.len() as u32;
             ids.push_str(id);
-            CompactKey { version, id_offset, id_length: id.len() as u16, byte_count: byte_count as u16 }
+            CompactKey { dot, id_offset, id_length: id.len() as u16, byte_count: byte_count as u16 }
         }));
-        keys.sort_unstable_by_key(|key| key.version);
-        let mut snapshot = replica.copy_page(store, &[]);
-        snapshot.held = keys.iter().map(|key| key.version).collect();
-        let delete_bounds = DeleteBounds { delete_end: tombstone_floor, ..replica.delete_bounds };
-        let first_frame = Some(Box::new(Checkpoint { node: node.into(), snapshot, delete_bounds, drain }));
-        Self { first_frame, ids, keys: keys.into_iter(), replaced_rows: HashMap::default() }
+        keys.sort_unstable_by_key(|key| key.dot);
+        let (held, history) =
+            (keys.iter().map(|key| key.dot).collect(), replica.history.copy_unseen(&DotSet::default()));
+        let snapshot = Snapshot { held, history, ..replica.copy_page(store, &[], &HashMap::default()) };
+        let removal = replica.history.get_removal().cloned();
+        let checkpoint = Checkpoint { node: node.into(), snapshot, next_writer, removal, process: Some(process) };
+        Self { first_frame: Some(checkpoint.into()), ids, keys: keys.into_iter(), replaced_rows: HashMap::default() }
     }
 
-    /// Keeps a copy of `row`, if a later page has it.
-    pub(crate) fn preserve_row(&mut self, row: Row<'_>) {
-        if self.keys.as_slice().binary_search_by_key(&row.version, |key| key.version).is_ok() {
-            self.replaced_rows.insert(row.version, encode_into(Vec::new(), &Change::from(row)));
+    /// Keeps a copy of `entry`, if a later page has it.
+    pub(crate) fn preserve_entry(&mut self, entry: Entry<'_>) {
+        if self.keys.as_slice().binary_search_by_key(&entry.dot, |key| key.dot).is_ok() {
+            self.replaced_rows.insert(entry.dot, encode_into(Vec::new(), &entry.change));
         }
     }
 
@@ -69,16 +74,17 @@ impl CheckpointWriter {
         let (mut keys, mut page_bytes) = (Vec::new(), 0);
         for key in self.keys.by_ref() {
             let (id, byte_count) = (&self.ids[key.id_offset as usize..][..key.id_length.into()], key.byte_count.into());
-            keys.push(EntryKey { version: key.version, id, byte_count });
+            keys.push(EntryKey { dot: key.dot, id, byte_count });
             page_bytes += byte_count;
             if page_bytes >= max_bytes {
                 break;
             }
         }
-        let page = replica.copy_earlier_page(store, &keys, &self.replaced_rows);
+        let page = replica.copy_page(store, &keys, &self.replaced_rows);
         let part = match self.first_frame.take() {
             Some(mut checkpoint) => {
-                checkpoint.snapshot = Snapshot { held: checkpoint.snapshot.held, ..page };
+                let Snapshot { sent, entries, checksum, .. } = page;
+                checkpoint.snapshot = Snapshot { sent, entries, checksum, ..checkpoint.snapshot };
                 CheckpointPart::First(checkpoint)
             }
             None => CheckpointPart::Later(Box::new(page)),

@@ -10,6 +10,7 @@ mod replay;
 
 use std::fmt::Debug;
 use std::io::{self, Read, Seek};
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -18,19 +19,15 @@ use xxhash_rust::xxh3::Xxh3Default;
 pub(crate) use self::checkpoint::CheckpointWriter;
 pub use self::replay::{Replay, replay, replay_source};
 use crate::data::compression::append_block;
-use crate::data::delete_bounds::DeleteBounds;
-use crate::data::label::NodeId;
-use crate::data::snapshot::{Epoch, Snapshot};
-use crate::data::version_set::VersionSet;
+use crate::data::snapshot::Snapshot;
 use crate::encoding::{CHECKSUM_BYTES, append_checksum, encode_into};
+use crate::identity::lineage::WriterRecord;
+use crate::identity::removal::Removal;
 use crate::limits::{MAX_OWNER_BYTES, MAX_SNAPSHOT_ENTRIES};
-use crate::wire::DrainState;
 
 const MAGIC: &[u8; 8] = b"ZROUTLOG";
 /// Version of the log format.
-pub const FORMAT_VERSION: u32 = 3;
-/// The first format with write times. Format 1 also lacks leases and checks, and has all of a checkpoint in one frame.
-const MIN_TIMED_FORMAT_VERSION: u32 = 3;
+pub const FORMAT_VERSION: u32 = 4;
 /// The first write replaces a file of an earlier format.
 const MIN_FORMAT_VERSION: u32 = 1;
 const MAX_CHECKPOINT_BYTES: usize = 400 << 20;
@@ -40,35 +37,26 @@ const FRAME_HEADER_BYTES: usize = 8 + CHECKSUM_BYTES;
 /// A larger transaction is written from its own buffer. Smaller ones are concatenated, which saves system calls.
 const MAX_COPIED_TRANSACTION_BYTES: usize = 64 << 10;
 
-/// The fields of a [`Snapshot`] that the log stores.
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "Snapshot")]
-struct StoredSnapshot {
-    owner: NodeId,
-    epoch: Epoch,
-    versions: VersionSet,
-    held: VersionSet,
-    sent: VersionSet,
-    entries: Bytes,
-    checksum: u32,
-    /// Replay derives it from the tombstones and [`Checkpoint::delete_bounds`].
-    #[serde(skip)]
-    delete_bounds: DeleteBounds,
+/// Tells a table whether a later process has run with another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ProcessStamp {
+    pub boot_id: u64,
+    pub table_id: u64,
+    /// On the host's monotonic clock.
+    pub started_at: Duration,
 }
 
-/// A frame of a checkpoint other than the first.
-#[derive(Serialize, Deserialize)]
-struct CheckpointPage(#[serde(with = "StoredSnapshot")] Snapshot);
-
-/// The first frame. Further pages follow until they and this one have sent every version that `snapshot` holds.
+/// The first frame. Further pages follow until they and this one have sent every dot that `snapshot` holds.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Checkpoint<Bounds = DeleteBounds> {
+pub(crate) struct Checkpoint {
     pub node: String,
-    #[serde(with = "StoredSnapshot")]
     pub snapshot: Snapshot,
-    /// Its `delete_end` is the tombstone floor. Formats 1 and 2 have only the version of that.
-    pub delete_bounds: Bounds,
-    pub drain: DrainState,
+    /// The writer of the next transaction, if `snapshot` lacks it. It exists only if a transaction follows.
+    pub next_writer: Option<WriterRecord>,
+    /// The removals of the name that its processes have accepted or revoked.
+    pub removal: Option<Removal>,
+    /// It is `None` in a log of an earlier release.
+    pub process: Option<ProcessStamp>,
 }
 
 /// What replay could not read.
@@ -174,7 +162,7 @@ impl LogContent {
                 output.push(encode_file_header(FORMAT_VERSION));
                 encode_into(Vec::new(), &checkpoint)
             }
-            CheckpointPart::Later(page) => encode_into(Vec::new(), &CheckpointPage(*page)),
+            CheckpointPart::Later(page) => encode_into(Vec::new(), &page),
         });
         if let Some(page) = page {
             append_frame(&mut output, vec![append_block(Vec::new(), &page).into()]);

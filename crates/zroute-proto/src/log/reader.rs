@@ -5,18 +5,17 @@ use std::io::{self, BufReader, Read, Seek, SeekFrom};
 use bytes::Bytes;
 
 use super::{
-    Checkpoint, CheckpointPage, Damage, FILE_HEADER_BYTES, FORMAT_VERSION, FRAME_HEADER_BYTES, LogError, LogSource,
-    MAGIC, MAX_CHECKPOINT_BYTES, MIN_FORMAT_VERSION, MIN_TIMED_FORMAT_VERSION,
+    Checkpoint, Damage, FILE_HEADER_BYTES, FORMAT_VERSION, FRAME_HEADER_BYTES, LogError, LogSource, MAGIC,
+    MAX_CHECKPOINT_BYTES, MIN_FORMAT_VERSION,
 };
 use crate::data::change::{Change, ChangeIter};
 use crate::data::compression::read_block;
-use crate::data::delete_bounds::DeleteBounds;
-use crate::data::gaps::clear_gap_kinds;
 use crate::data::snapshot::Snapshot;
-use crate::data::transaction::SealedTransaction;
-use crate::data::version_set::VersionSet;
+use crate::data::transaction::{SealedTransaction, Transaction};
 use crate::encoding::{CHECKSUM_BYTES, decode, verify_checksum};
-use crate::limits::VERSION_LIMIT;
+use crate::identity::dots::{Dot, DotSet};
+use crate::identity::history::History;
+use crate::migration;
 use crate::rejection::{InputError, RejectionReason, contain_panic};
 
 /// Returns the size of the payload and its checksum, if the frame's `header` is intact.
@@ -68,85 +67,121 @@ impl FrameReader<'_> {
     }
 }
 
+/// Where the log has a change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Origin {
+    Checkpoint,
+    Transaction,
+}
+
+type Visitor<'a> = dyn FnMut(Origin, Dot, Change<'_>) + 'a;
+
 /// The state that the frames so far describe.
 #[derive(Default)]
 struct FrameDecoder {
     format_version: u32,
-    /// Without entries. Its `versions` include those of the transactions.
+    /// Without entries.
     checkpoint: Option<Checkpoint>,
-    /// Versions whose entries the checkpoint's further pages must hold.
-    awaited_versions: VersionSet,
+    history: History,
+    /// Dots whose entries the checkpoint's further pages must hold.
+    awaited_dots: DotSet,
 }
 
 /// The result of a pass over the log.
 #[derive(Default)]
 pub(super) struct LogSummary {
-    /// Without entries. Its `versions` include those of the later frames.
+    /// Without entries. Its dots and its history include those of the later frames.
     pub checkpoint: Option<Checkpoint>,
     pub damage: Damage,
 }
 
 impl FrameDecoder {
     fn has_whole_checkpoint(&self) -> bool {
-        self.checkpoint.is_some() && self.awaited_versions.is_empty()
+        self.checkpoint.is_some() && self.awaited_dots.is_empty()
     }
 
     fn decode_page(&mut self, payload: &Bytes) -> Result<Snapshot, InputError> {
-        let raw = read_block(payload, MAX_CHECKPOINT_BYTES)?;
+        let (raw, is_current) = (read_block(payload, MAX_CHECKPOINT_BYTES)?, self.format_version == FORMAT_VERSION);
         let page = if self.checkpoint.is_none() {
-            let mut checkpoint = if self.format_version < MIN_TIMED_FORMAT_VERSION {
-                let Checkpoint::<u64> { node, snapshot, delete_bounds: floor, drain } = decode(&raw)?;
-                Checkpoint {
-                    node,
-                    snapshot,
-                    delete_bounds: DeleteBounds::from_delete_end(floor.min(VERSION_LIMIT)),
-                    drain,
-                }
-            } else {
-                decode(&raw)?
-            };
-            let entries = std::mem::take(&mut checkpoint.snapshot.entries);
-            self.awaited_versions = checkpoint.snapshot.held.clone();
-            Snapshot { entries, ..self.checkpoint.insert(checkpoint).snapshot.clone() }
+            let checkpoint: Checkpoint =
+                if is_current { decode(&raw)? } else { migration::log::decode_checkpoint(self.format_version, &raw)? };
+            let page = checkpoint.snapshot.clone();
+            self.awaited_dots = page.held.clone();
+            self.checkpoint = Some(Checkpoint { snapshot: page.copy_without_entries(), ..checkpoint });
+            if !self.history.join(&page.seen, &page.history) {
+                return Err(RejectionReason::Malformed.with_detail("a checkpoint lacks the record of a writer"));
+            }
+            page
+        } else if is_current {
+            decode(&raw)?
         } else {
-            decode::<CheckpointPage>(&raw)?.0
+            migration::log::decode_page(&raw)?
         };
-        page.validate()?;
-        if !self.awaited_versions.is_superset(&page.sent) {
+        if is_current {
+            page.validate()?;
+        }
+        if !self.awaited_dots.is_superset(&page.sent) {
             return Err(RejectionReason::Malformed.with_detail("a page has entries that its checkpoint does not list"));
         }
-        self.awaited_versions = self.awaited_versions.difference(&page.sent);
+        self.awaited_dots = self.awaited_dots.difference(&page.sent);
         Ok(page)
     }
 
-    fn decode_frame(&mut self, payload: &Bytes, visit: &mut dyn FnMut(u64, Change<'_>)) -> Result<(), InputError> {
-        let Some(checkpoint) = self.checkpoint.as_mut().filter(|_| self.awaited_versions.is_empty()) else {
+    fn decode_frame(&mut self, payload: &Bytes, visit: &mut Visitor<'_>) -> Result<(), InputError> {
+        if !self.has_whole_checkpoint() {
             let page = contain_panic(|| self.decode_page(payload)).inspect_err(|_| self.checkpoint = None)?;
-            page.iter_entries().for_each(|(version, change)| visit(version, change));
+            for (dot, change) in page.iter_entries() {
+                // Only earlier formats have tombstones here.
+                if change.content.is_some() {
+                    visit(Origin::Checkpoint, dot, change)
+                } else {
+                    self.history.insert_delete(dot, change.id)
+                }
+            }
             return Ok(());
-        };
-        let decode_transaction = match self.format_version {
-            MIN_TIMED_FORMAT_VERSION.. => SealedTransaction::decode,
-            _ => SealedTransaction::decode_without_time,
-        };
+        }
         for encoded in contain_panic(|| decode::<Vec<&[u8]>>(payload))? {
-            let transaction = contain_panic(|| decode_transaction(payload.slice_ref(encoded))?.validate())?;
-            let (versions, seen) = (transaction.header.get_versions(), &mut checkpoint.snapshot.versions);
-            let entries = versions.clone().zip(ChangeIter(&transaction.changes));
-            entries.filter(|(version, _)| !seen.contains(*version)).for_each(|(version, change)| {
-                visit(version, change.with_header_time(transaction.header.write_time_ms))
-            });
-            seen.insert(versions);
+            let sealed = match self.format_version {
+                FORMAT_VERSION => SealedTransaction::decode(payload.slice_ref(encoded)),
+                earlier => migration::log::decode_transaction(earlier, payload.slice_ref(encoded)),
+            };
+            self.apply_transaction(&sealed?.validate()?, visit)?;
         }
         Ok(())
+    }
+
+    fn apply_transaction(&mut self, transaction: &Transaction, visit: &mut Visitor<'_>) -> Result<(), InputError> {
+        let (history, dots) = (&mut self.history, DotSet::from(transaction.header.get_dots()));
+        let next_writer = self.checkpoint.as_ref().and_then(|checkpoint| checkpoint.next_writer.as_ref());
+        history.insert_records(next_writer.filter(|record| record.id == transaction.header.writer));
+        if !history.knows_writers(&dots) {
+            return Err(RejectionReason::Malformed.with_detail("a transaction has an unknown writer"));
+        }
+        history.expect_dots(&dots);
+        for (dot, change) in dots.iter().zip(ChangeIter(&transaction.changes)) {
+            if !history.get_seen().contains(dot) {
+                visit(Origin::Transaction, dot, change);
+                if change.content.is_none() {
+                    history.insert_delete(dot, change.id);
+                }
+            }
+        }
+        history.record_dots(&dots);
+        Ok(())
+    }
+
+    fn into_checkpoint(self) -> Option<Checkpoint> {
+        let checkpoint = self.checkpoint.filter(|_| self.awaited_dots.is_empty())?;
+        let (seen, history) = (self.history.get_seen().clone(), self.history.copy_unseen(&DotSet::default()));
+        Some(Checkpoint {
+            snapshot: Snapshot { seen, history, held: DotSet::default(), ..checkpoint.snapshot },
+            ..checkpoint
+        })
     }
 }
 
 /// Passes each entry of the log's readable prefix to `visit`. The entries are void if no checkpoint is returned.
-pub(super) fn read_log(
-    source: &mut dyn LogSource,
-    visit: &mut dyn FnMut(u64, Change<'_>),
-) -> Result<LogSummary, LogError> {
+pub(super) fn read_log(source: &mut dyn LogSource, visit: &mut Visitor<'_>) -> Result<LogSummary, LogError> {
     let length = source.seek(SeekFrom::End(0))?;
     let mut reader = FrameReader { input: BufReader::new(source), offset: 0, length };
     reader.input.rewind()?;
@@ -169,11 +204,5 @@ pub(super) fn read_log(
             Err(_) => corruption,
         };
     }
-    let mut checkpoint = decoder.checkpoint.filter(|_| decoder.awaited_versions.is_empty());
-    if let Some(Checkpoint { snapshot, .. }) = checkpoint.as_mut().filter(|_| format_version < MIN_TIMED_FORMAT_VERSION)
-    {
-        // The releases with these formats start an epoch at any version.
-        clear_gap_kinds(&mut snapshot.versions, snapshot.epoch.start);
-    }
-    Ok(LogSummary { checkpoint, damage })
+    Ok(LogSummary { checkpoint: decoder.into_checkpoint(), damage })
 }

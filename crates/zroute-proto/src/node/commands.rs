@@ -130,15 +130,6 @@ impl Node {
         self.with_sync(|sync, cx| sync.send_survey(cx, survey, nodes));
     }
 
-    /// Makes this node stop routing and listing another owner's rows, or resume once it has caught up with that owner.
-    ///
-    /// The node still replicates those rows. The name need not be a member yet. A node cannot mute itself.
-    pub fn set_muted(&mut self, node: &str, is_muted: bool) {
-        let id = NodeId::from_name(node);
-        self.replicas.set_muted(&mut self.env, id, self.topology.get_index(id), is_muted);
-        self.dispatch_events();
-    }
-
     /// Ends a dead member's retention period on every node. The member rejoins as usual if its agent runs again.
     pub fn remove_member(&mut self, now: Time, node: &str) -> Result<(), RemoveError> {
         self.observe_time(now);

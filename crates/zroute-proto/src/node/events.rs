@@ -51,13 +51,12 @@ impl Node {
                 flooder.forward_transaction(cx, &transaction, encoded, class, own_index, None)
             }),
             WriterEvent::Announced(notice) => self.flood_notice(&notice, id, None),
-            WriterEvent::RecoveryNeeded { peer, request } => {
+            WriterEvent::RecoveryNeeded { peer, seen, request } => {
                 let connection = self.with_sync(|sync, cx| sync.find_route(cx, peer, true));
                 self.writer.set_recovery_link(self.env.now, connection);
-                self.with_sync(|sync, cx| sync.send_routed(cx, &[peer], Payload::SnapshotQuery(id, request)));
+                self.with_sync(|sync, cx| sync.send_routed(cx, &[peer], Payload::SnapshotQuery(id, seen, request)));
             }
             WriterEvent::RecoveryAnswered => self.sync.repeat_holder_queries(self.env.now),
-            WriterEvent::DrainChanged => self.with_topology(Topology::invalidate_own_record),
         }
     }
 
@@ -75,9 +74,7 @@ impl Node {
             }
             LifecycleEvent::Established => {
                 self.with_topology(Topology::mark_established);
-                self.supersede_removed_settings();
-                self.with_writer(LocalWriter::open_epoch);
-                self.topology.raise_own_sequence(&self.env, self.replicas[self.env.own_index].replica.epoch.start);
+                self.with_writer(LocalWriter::establish);
                 self.env.timers.schedule(Timer::Contacts, self.env.now);
             }
             LifecycleEvent::CaughtUp => {

@@ -35,9 +35,7 @@ impl Node {
         self.run_if_due(Timer::Staged, Self::apply_staged_slice);
         self.save_state();
         let run_time = self.detector.get_clock().get_run_time(self.env.now);
-        let tombstone_floor = self.writer.get_tombstone_floor();
-        let deadline =
-            self.handover.as_mut()?.advance(&mut self.env, run_time, &self.replicas, tombstone_floor, network);
+        let deadline = self.handover.as_mut()?.advance(&mut self.env, run_time, &self.replicas, network);
         Some(deadline.min(self.env.timers.get_deadline(Timer::Staged)))
     }
 

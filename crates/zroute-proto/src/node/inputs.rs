@@ -5,22 +5,22 @@ use bytes::Bytes;
 use super::Node;
 use crate::data::compression::count_decompressed_bytes;
 use crate::data::label::NodeId;
-use crate::data::page::PageReply;
-use crate::data::snapshot::Epoch;
-use crate::data::version_set::Coverage;
 use crate::durations::MERGE_GRACE;
 use crate::event::Event;
 use crate::flood::ReceivedNotice;
+use crate::identity::dots::DotSet;
 use crate::lifecycle::Lifecycle;
 use crate::network::{Channel, ConnectionId};
-use crate::rejection::{InputError, RejectionReason};
+use crate::rejection::InputError;
 use crate::state::{Class, Priority};
 use crate::sync::{OwnHeadDiffers, SnapshotQuery};
 use crate::timers::{Time, millis};
 use crate::wire::{
-    ADOPTED_KIND, Datagram, Differences, Head, Hello, Message, Notice, OwnerHead, PACK_KIND, Payload, Phase, Routed,
+    ADOPTED_KIND, Datagram, Differences, Hello, Message, Notice, OwnerHead, PACK_KIND, Payload, Phase, Routed,
     split_items, unpack_items,
 };
+
+use crate::writer::RecoveryScope;
 
 /// Longest time that an owner's notice can postpone a fetch.
 const MAX_BULK_DELAY_MS: u32 = 10_000;
@@ -194,13 +194,15 @@ impl Node {
                 self.topology.observe_flooded_record(self.env.now);
                 origin
             }
-            Notice::EpochOpened { head, epoch, chain_start } => {
-                self.topology.admit_notice(self.env.now, head.owner, item.len())?;
-                if epoch.start != head.coverage.epoch {
-                    return Err(RejectionReason::Malformed.with_detail("a notice names two different epochs"));
+            Notice::WriterCreated { owner, record } => {
+                self.topology.admit_notice(self.env.now, owner, item.len())?;
+                if let Some(index) = self.topology.get_index(owner).filter(|index| *index != self.env.own_index) {
+                    self.replicas.add_writers(&mut self.env, index, std::slice::from_ref(&record));
+                    // The replica may lack a writer of its base.
+                    let target = record.get_dot().into();
+                    self.with_sync(|sync, cx| sync.request_fetch(cx, index, &target, MERGE_GRACE, Some(connection)));
                 }
-                self.handle_epoch_opened(connection, &head, epoch, chain_start);
-                head.owner
+                owner
             }
             Notice::BulkSent { owner, coverage, delay_ms } => {
                 self.topology.admit_notice(self.env.now, owner, item.len())?;
@@ -216,18 +218,6 @@ impl Node {
             flooder.forward_item(cx, item, class, Priority::Notice, origin, Some(connection))
         });
         Ok(())
-    }
-
-    fn handle_epoch_opened(&mut self, connection: ConnectionId, head: &Head, epoch: Epoch, chain_start: u64) {
-        let Some(index) = self.topology.get_index(head.owner).filter(|index| *index != self.env.own_index) else {
-            return;
-        };
-        // Transactions that arrived ahead of the notice belong to the previous epoch.
-        self.apply_live_transactions();
-        if !self.replicas.enter_epoch(&mut self.env, index, head, epoch) {
-            self.replicas.add_successor(&mut self.env, index, epoch, &head.coverage.versions, chain_start);
-            self.with_sync(|sync, cx| sync.request_fetch(cx, index, &head.coverage, MERGE_GRACE, Some(connection)));
-        }
     }
 
     /// Decodes an admitted message, and charges the neighbor for it.
@@ -262,10 +252,7 @@ impl Node {
             Message::Notice(item) => self.handle_item(connection, &item, Some(channel)),
             Message::FetchRequests(requests) => {
                 if let Some(request) = requests.iter().find(|request| request.owner == self.env.id) {
-                    self.observe_own_coverage(&Coverage {
-                        epoch: request.seen.epoch,
-                        versions: request.missing.clone(),
-                    });
+                    self.observe_own_coverage(&request.missing);
                 }
                 self.with_sync(|sync, cx| sync.handle_fetch_requests(cx, connection, requests))
             }
@@ -320,12 +307,14 @@ impl Node {
             self.lifecycle.set_awaits_entries(true);
         }
         for head in heads.iter().flatten() {
-            if let Some(OwnHeadDiffers { peer, coverage }) =
-                self.with_sync(|sync, cx| sync.compare_head(cx, connection, head))
-            {
-                self.handle_ahead_peer(peer, &coverage);
-                self.dispatch_events();
+            let Some(difference) = self.with_sync(|sync, cx| sync.compare_head(cx, connection, head)) else { continue };
+            let Some(peer) = self.links.get(connection).and_then(|link| link.peer) else { continue };
+            match difference {
+                OwnHeadDiffers::Dots => self.handle_ahead_peer(peer.id, &head.coverage),
+                OwnHeadDiffers::Rows => self.request_recovery(peer.id, RecoveryScope::AllRows),
+                OwnHeadDiffers::Registers => self.request_recovery(peer.id, RecoveryScope::Unseen),
             }
+            self.dispatch_events();
         }
         if heads.is_some() && !missing.includes_own_name {
             self.lifecycle.record_map_sync(&mut self.env, phase);
@@ -359,56 +348,42 @@ impl Node {
                 let stored_fleet = self.lifecycle.get_stored_fleet(&self.topology, self.env.id, source);
                 self.with_sync(|sync, cx| sync.handle_holder_query(cx, source, incarnation, stored_fleet))
             }
-            Payload::HolderAnswer {
-                incarnation,
-                held,
-                missing,
-                is_provisional,
-                drain,
-                is_witness,
-                stored_fleet,
-                removal,
-            } => {
-                removal.into_iter().for_each(|removal| self.handle_own_removal(*removal));
+            Payload::HolderAnswer { incarnation, held, missing, is_provisional, is_witness, stored_fleet, removal } => {
+                removal.into_iter().for_each(|removal| self.handle_own_removal(&removal));
                 if let Some(stored_fleet) = stored_fleet {
                     self.with_lifecycle(|lifecycle, cx| lifecycle.observe_stored_fleet(cx, source, stored_fleet));
                 }
                 if is_witness && incarnation == self.env.incarnation {
                     self.with_sync(|sync, cx| sync.record_witness(cx, source));
                 }
-                self.with_writer(|writer, cx| writer.recover_drain(cx, drain));
                 self.handle_holder_answer(source, incarnation, &held, &missing, is_provisional)
             }
             Payload::Withdrawn(rows) => self.with_writer(|writer, cx| writer.handle_withdrawn_rows(cx, *rows)),
             Payload::Handover(head) => self.handle_handover(source, &head),
             Payload::HandoverAnswer { .. } => {}
-            Payload::EpochQuery(owner, known_epoch) => {
-                self.with_sync(|sync, cx| sync.handle_epoch_query(cx, source, owner, known_epoch))
+            Payload::WriterQuery(owner, writer) => {
+                self.with_sync(|sync, cx| sync.handle_writer_query(cx, source, owner, writer))
             }
-            Payload::EpochAnswer(owner, epoch, versions, chain_start) => {
+            Payload::WriterAnswer(owner, records) => {
                 if let Some(index) = self.topology.get_index(owner).filter(|index| *index != self.env.own_index) {
-                    self.apply_live_transactions();
-                    self.replicas.add_successor(&mut self.env, index, epoch, &versions, chain_start);
+                    self.replicas.add_writers(&mut self.env, index, &records);
                 }
             }
-            Payload::Drain(drain) => self.with_writer(|writer, cx| writer.recover_drain(cx, drain)),
-            Payload::SnapshotQuery(owner, request) => {
-                self.with_sync(|sync, cx| sync.queue_snapshot_query(cx, SnapshotQuery { source, owner, request }))
+            Payload::Diverged => self.request_recovery(source, RecoveryScope::AllRows),
+            Payload::SnapshotQuery(owner, seen, request) => {
+                self.with_sync(|sync, cx| sync.queue_snapshot_query(cx, SnapshotQuery { source, owner, seen, request }))
             }
-            Payload::SnapshotAnswer(snapshot, age_ms) if snapshot.owner == self.env.id => {
-                if self.with_writer(|writer, cx| writer.is_recovery_source(cx, source)) {
-                    self.with_writer(|writer, cx| writer.handle_recovery_snapshot(cx, *snapshot, millis(age_ms)))
-                }
+            Payload::SnapshotAnswer(snapshot) if snapshot.owner == self.env.id => {
+                self.with_writer(|writer, cx| writer.handle_recovery_snapshot(cx, source, snapshot))
             }
-            Payload::SnapshotAnswer(snapshot, _) => {
-                self.with_sync(|sync, cx| sync.handle_repair_reply(cx, source, &PageReply::Last(snapshot)))
+            Payload::SnapshotAnswer(snapshot) => {
+                self.with_sync(|sync, cx| sync.handle_repair_reply(cx, source, &snapshot))
             }
             Payload::SnapshotPage(page) if page.snapshot.owner == self.env.id => {
                 self.with_writer(|writer, cx| writer.handle_recovery_page(cx, source, *page))
             }
-            Payload::SnapshotPage(page) => {
-                self.with_sync(|sync, cx| sync.handle_repair_reply(cx, source, &PageReply::Page(page)))
-            }
+            // A repair concerns only what both nodes have seen. A fetch delivers the rest.
+            Payload::SnapshotPage(_) => {}
             Payload::SurveyQuery(survey, heads) => {
                 self.with_sync(|sync, cx| sync.handle_survey_query(cx, source, survey, heads))
             }
@@ -427,16 +402,21 @@ impl Node {
     }
 
     /// Lets a start learn of an earlier process whose link record it has replaced without seeing it.
-    fn observe_own_coverage(&mut self, coverage: &Coverage) {
+    fn observe_own_coverage(&mut self, coverage: &DotSet) {
         if self.get_state().get_phase() == Phase::Joining {
             self.with_writer(|writer, cx| writer.observe_coverage(cx, coverage));
         }
     }
 
-    /// Recovers the own rows that `peer` has `held`, unless another process may still own them.
-    ///
-    /// A recovery rewrites rows, which a refused start would leave in its table as if a client had written them.
-    fn handle_ahead_peer(&mut self, peer: NodeId, held: &Coverage) {
+    /// Compares this node's own rows with those of `peer`, which has the same dots.
+    fn request_recovery(&mut self, peer: NodeId, scope: RecoveryScope) {
+        if self.get_state().get_phase() != Phase::Joining {
+            self.with_writer(|writer, cx| writer.request_recovery(cx, peer, scope));
+        }
+    }
+
+    /// Recovers the own rows that `peer` has `held`, unless the start is likely to be refused.
+    fn handle_ahead_peer(&mut self, peer: NodeId, held: &DotSet) {
         if self.lifecycle.get_conflicting_address().is_some() {
             // The holder check then asks every member, once the name is free.
             self.with_writer(|writer, cx| writer.observe_coverage(cx, held));
@@ -449,8 +429,8 @@ impl Node {
         &mut self,
         source: NodeId,
         incarnation: u64,
-        held: &Coverage,
-        missing: &Coverage,
+        held: &DotSet,
+        missing: &DotSet,
         is_provisional: bool,
     ) {
         if incarnation != self.env.incarnation {

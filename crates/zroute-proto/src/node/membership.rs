@@ -19,13 +19,9 @@ const MAX_DEATH_TIME_SKEW: Duration = millis(9000);
 
 impl Node {
     pub(super) fn issue_own_record(&mut self) {
-        let committed_end = self.with_writer(|writer, cx| writer.get_committed_coverage(cx)).get_end();
         let Self { env, links, topology, replicas, lifecycle, .. } = self;
-        let drain = replicas[env.own_index].drain;
         let cx = &mut topology::Context { env, state: lifecycle.get_state(), links };
-        if let Some(notice) =
-            topology.issue_own_record(cx, drain, committed_end, |index| replicas[index].visibility.is_routable())
-        {
+        if let Some(notice) = topology.issue_own_record(cx, |index| replicas[index].visibility.is_routable()) {
             self.flood_notice(&notice, self.env.id, None);
         }
     }
@@ -33,7 +29,7 @@ impl Node {
     pub(super) fn save_contacts(&mut self) {
         let Self { env, links, topology, replicas, lifecycle, .. } = self;
         let cx = &mut topology::Context { env, state: lifecycle.get_state(), links };
-        topology.save_contacts(cx, |index| replicas[index].is_purged);
+        topology.save_contacts(cx, |index| !replicas[index].is_listed());
     }
 
     pub(super) fn update_peering(&mut self, network: &mut dyn Network) {
@@ -64,18 +60,14 @@ impl Node {
 
     /// Updates the failure detector, and applies its verdicts and the retention period to every member.
     pub(super) fn update_liveness(&mut self) {
-        let is_purged = |index| self.replicas[index].is_purged;
+        let is_purged = |index| !self.replicas[index].is_listed();
         let events = self.detector.update(&mut self.env, &self.topology, self.links.get_last_contact_time(), is_purged);
         let (mut events, mut deadline) = (events.into_iter().peekable(), NEVER);
         for index in self.replicas.list_indexes() {
             if events.next_if_eq(&(index, DetectorEvent::Returned)).is_some() {
                 self.dispatch_detector_event(index, DetectorEvent::Returned);
             }
-            let retry_at = if self.replicas[index].is_alive() {
-                self.replicas.restore_lost_state(&mut self.env, index)
-            } else {
-                NEVER
-            };
+            deadline = deadline.min(self.replicas.follow_history(&mut self.env, index));
             while let Some((_, event)) = events.next_if(|(subject, _)| *subject == index) {
                 self.dispatch_detector_event(index, event);
             }
@@ -87,7 +79,7 @@ impl Node {
                 index,
                 self.topology[index].record.is_ready,
             ));
-            deadline = deadline.min(self.update_dead_member(index).unwrap_or(retry_at));
+            deadline = deadline.min(self.update_dead_member(index).unwrap_or(NEVER));
             self.dispatch_events();
         }
         schedule_liveness(&mut self.env, deadline);
@@ -97,7 +89,7 @@ impl Node {
         self.remove_unused_regions();
         // Heartbeats over a standby link keep a member alive, but queries and fetches need a path in the link map.
         let graph = self.topology.get_graph();
-        let members = self.replicas.iter().filter(|member| !member.is_purged);
+        let members = self.replicas.iter().filter(|member| member.is_listed());
         let probed = members.filter(|member| !member.is_alive() || !graph.is_reachable(member.index));
         let probed_indexes: Vec<_> = probed.map(|member| member.index).collect();
         self.topology.set_dead_members(probed_indexes.into_iter());
@@ -131,12 +123,13 @@ impl Node {
         if dead_for < retention && !self.topology[index].is_removed() {
             self.replicas.cancel_purge(index);
         }
-        self.apply_removal(index);
         if liveness == Liveness::Unverified {
             return Some(NEVER);
         }
         let is_removed = self.topology[index].is_removed();
-        if !self.replicas[index].is_purged && (dead_for >= retention || is_removed) {
+        if !self.replicas[index].is_purged
+            && (dead_for >= retention || (is_removed && self.replicas.is_short_of_space(self.env.now)))
+        {
             if let Err(retry_at) = self.replicas.admit_pass(&mut self.env, index) {
                 return Some(retry_at);
             }
@@ -192,10 +185,8 @@ impl Node {
                 Ok(false)
             }
             EntryKind::Removal(index) => {
-                self.topology.merge_mutes(index, &entry);
-                self.topology.merge_removal(&mut self.env, index, entry.removal.clone());
+                self.merge_removal(index, entry.removal.as_ref());
                 self.extend_retention(&entry);
-                self.apply_removal(index);
                 Ok(true)
             }
             EntryKind::Update(index) => {
@@ -237,22 +228,14 @@ impl Node {
         }
     }
 
-    fn update_member(&mut self, index: OwnerIndex, mut entry: MapEntry) {
-        let held = &self.topology[index];
-        // One flood for each process suffices. A process with too many mutes omits them from all of its records.
-        let must_return_mutes =
-            held.copy_later_mutes(&mut entry) && held.record.incarnation != entry.record.incarnation;
-        let has_new_removal = self.topology.merge_removal(&mut self.env, index, entry.removal.clone());
+    fn update_member(&mut self, index: OwnerIndex, entry: MapEntry) {
+        self.merge_removal(index, entry.removal.as_ref());
         self.revise_death(index, &entry);
-        if self.topology.replace_entry(&mut self.env, index, entry) {
-            self.with_sync(|sync, cx| sync.retry_confirmation(cx, index));
-        }
-        if has_new_removal {
-            self.apply_removal(index);
-        }
+        let is_newly_established = self.topology.replace_entry(&mut self.env, index, entry);
         self.replicas.observe_record(&mut self.env, index, &self.topology[index].record);
-        if must_return_mutes {
-            self.flood_entry(index);
+        if is_newly_established {
+            self.replicas.repeat_confirmation(&mut self.env, index);
+            self.with_sync(|sync, cx| sync.retry_confirmation(cx, index));
         }
     }
 
@@ -275,8 +258,8 @@ impl Node {
     ) -> Result<T, InputError> {
         let (record, id) = (&entry.record, NodeId::from_name(&entry.record.node));
         let result = allocate(self, record).or_else(|_| {
-            // Purged members give way to one that may have rows.
-            let purged = self.replicas.iter().filter(|member| member.is_purged && member.id != id);
+            // Purged and removed members give way to one that may have rows.
+            let purged = self.replicas.iter().filter(|member| !member.is_listed() && member.id != id);
             Vec::from_iter(purged.map(|member| member.index)).into_iter().for_each(|index| self.forget_member(index));
             self.remove_unused_regions();
             allocate(self, record)
@@ -301,26 +284,21 @@ impl Node {
             self.detector.presume_alive(self.env.now, index);
         }
         self.topology.add_member(index, region, record);
-        self.topology.merge_removal(&mut self.env, index, removal);
+        self.merge_removal(index, removal.as_ref());
         self.topology.schedule_update(&mut self.env);
         Ok(true)
     }
 
     fn handle_own_entry(&mut self, entry: &MapEntry) {
         self.with_lifecycle(|lifecycle, cx| lifecycle.observe_own_entry(cx, entry));
-        if let Some(removal) = entry.removal.clone() {
+        if let Some(removal) = &entry.removal {
             self.handle_own_removal(removal);
         }
-        self.with_writer(|writer, cx| writer.recover_drain(cx, entry.record.drain));
-        self.recover_mutes(entry);
-        if let Some(DuplicateName { must_fence }) =
-            self.with_topology(|topology, cx| topology.supersede_entry(cx, entry))
+        if self.with_topology(|topology, cx| topology.supersede_entry(cx, entry))
+            == Some(DuplicateName { must_fence: true })
         {
-            self.with_writer(|writer, cx| writer.observe_duplicate(cx, entry.record.incarnation));
-            if must_fence {
-                let event = self.lifecycle.fence(entry.record.address);
-                self.dispatch_lifecycle_event(event);
-            }
+            let event = self.lifecycle.fence(entry.record.address);
+            self.dispatch_lifecycle_event(event);
         }
     }
 }

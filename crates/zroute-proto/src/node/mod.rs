@@ -8,7 +8,6 @@ mod events;
 mod fencing;
 mod inputs;
 mod membership;
-mod mutes;
 mod removals;
 mod restored_members;
 mod startup;
@@ -33,7 +32,6 @@ use crate::state::LifecycleState;
 use crate::sync::Synchronizer;
 use crate::timers::{NEVER, Time, Timer};
 use crate::topology::Topology;
-use crate::wire::MuteState;
 use crate::writer::LocalWriter;
 use crate::{flood, lifecycle, sync, topology, writer};
 
@@ -48,8 +46,6 @@ pub struct Node {
     sync: Synchronizer,
     writer: LocalWriter,
     lifecycle: Lifecycle,
-    mutes: MuteState,
-    mute_recovery: mutes::MuteRecovery,
     /// Replaces all other components once the node is fenced.
     handover: Option<Handover>,
     rejection_limiters: BTreeMap<RejectionReason, MemberLimiters>,

@@ -12,17 +12,17 @@ use crate::environment::Environment;
 use crate::flood::Flooder;
 use crate::lifecycle::{Lifecycle, OwnRows};
 use crate::link::LinkSet;
-use crate::log::Damage;
 use crate::replicas::{ReplicaStore, RestoredMember, SavedState};
 use crate::state::{LifecycleState, Liveness};
 use crate::stored_member::StoredMember;
 use crate::sync::{HolderCheck, Synchronizer};
 use crate::timers::{Time, Timer};
 use crate::topology::Topology;
-use crate::writer::{self, LocalWriter};
+use crate::wire::Removal;
+use crate::writer::LocalWriter;
 
 /// Returns contacts for a node that has lost their file, from the `members` of its previous table.
-fn derive_contacts(members: &[RestoredMember]) -> Option<Contacts> {
+fn derive_contacts(members: &[&RestoredMember]) -> Option<Contacts> {
     let others = members.iter().take(MAX_STORED_ADDRESSES).map(|member| member.record.address).collect();
     let member_count = 1 + members.len();
     (member_count > 1).then(|| Contacts { others, alive_count: member_count, member_count, ..Contacts::default() })
@@ -40,21 +40,26 @@ impl Node {
         regions.insert(0, (replicas[own_index].region, config.region.clone()));
         let mut env = Environment::new(config, own_index, now, unix_time_us, seed);
         let has_log = replay.is_some();
-        let mut writer = LocalWriter::new(boot_id);
-        let is_log_whole = replay.as_ref().is_some_and(|replay| replay.damage == Damage::None);
-        writer.set_original_log(is_log_whole && contacts.as_ref().is_some_and(|contacts| !contacts.is_copy));
-        let log_epoch = replay.as_ref().map_or(0, |replay| replay.get_versions().0.start);
-        let restored_members = replicas.restore_state(&mut env, log_epoch, |env, replicas, shown| {
-            let cx = &mut writer::Context {
-                env,
-                state: LifecycleState::CheckingName,
-                run_time: Default::default(),
-                replicas,
-            };
-            writer.restore_rows(cx, replay.unwrap_or_default(), shown)
-        })?;
-        let mut contacts = contacts.or_else(|| derive_contacts(&restored_members));
-        if replicas[own_index].is_monotonic && restored_members.is_empty() {
+        let replay = replay.unwrap_or_default();
+        if let Some(node) = replay.get_node().filter(|node| *node != env.config.node) {
+            return Err(StartError::ForeignLog(node.into()));
+        }
+        let logged_dots = replay.get_snapshot().map(|snapshot| snapshot.seen.clone()).unwrap_or_default();
+        let restored_members = replicas.restore_state(&mut env, replay)?;
+        if replicas.get_table_writers().table_id == 0 {
+            replicas.get_table_writers_mut().table_id = env.rng.random_range(1..=u64::MAX);
+        }
+        let own_dots = replicas[own_index].replica.get_seen();
+        let is_disk_behind = !logged_dots.is_superset(own_dots);
+        if is_disk_behind {
+            env.counters.recovered_snapshots += 1;
+            tracing::warn!("recovered changes that the log lacked from the previous table");
+        }
+        let writer = LocalWriter::new(!has_log && own_dots.is_empty(), is_disk_behind);
+        let is_listed = |member: &&RestoredMember| !member.removal.as_ref().is_some_and(Removal::is_active);
+        let listed_members = Vec::from_iter(restored_members.iter().filter(is_listed));
+        let mut contacts = contacts.or_else(|| derive_contacts(&listed_members));
+        if replicas[own_index].is_monotonic && listed_members.is_empty() {
             // The table shows that the last peer is removed. The disk can lag behind it, or be a backup.
             let Contacts { others, purged, mut members, .. } = contacts.unwrap_or_default();
             members.retain(StoredMember::is_removed);
@@ -74,14 +79,16 @@ impl Node {
             sync: Synchronizer::new(env.rng.random_range(0..1 << 40)),
             writer,
             lifecycle,
-            mutes: Default::default(),
-            mute_recovery: Default::default(),
             handover: None,
             rejection_limiters: BTreeMap::new(),
             env,
         };
-        for RestoredMember { index, record, death } in restored_members {
+        if let Some(removal) = node.replicas[own_index].replica.history.get_removal() {
+            node.topology.merge_removal(&mut node.env, own_index, removal);
+        }
+        for RestoredMember { index, record, removal, death } in restored_members {
             node.topology.add_member(index, node.replicas[index].region, record);
+            node.merge_removal(index, removal.as_ref());
             node.detector.add_member(index, death, node.replicas[index].liveness == Liveness::Unverified);
         }
         node.dispatch_events();
@@ -119,7 +126,7 @@ impl Node {
         }
         self.with_lifecycle(Lifecycle::update_query_times);
         self.lifecycle.observe_holders(self.writer.is_disk_behind(), self.sync.count_regional_witnesses());
-        // Without evidence of an earlier process, the epoch does not wait for the holders. The fresh table still does.
+        // Without evidence of an earlier process, this step does not wait for the holders. The fresh table still does.
         let has_history = self.lifecycle.is_restart(&self.replicas);
         if self.get_state() == LifecycleState::Recovering
             && (!has_history || self.check_disk())
@@ -140,10 +147,15 @@ impl Node {
         self.lifecycle.schedule_check(&mut self.env);
     }
 
-    /// Tells the peers that this process can end its routes, once it accepts writes.
+    /// Tells the peers that this process can end its routes, once it accepts writes, and that it has a history.
     pub(super) fn publish_readiness(&mut self) {
         if !self.topology[self.env.own_index].record.is_ready && self.get_state().accepts_writes() {
             self.with_topology(Topology::mark_ready);
+        }
+        if !self.topology[self.env.own_index].record.has_history
+            && !self.replicas[self.env.own_index].replica.get_seen().is_empty()
+        {
+            self.with_topology(Topology::mark_history);
         }
     }
 

@@ -11,7 +11,9 @@ use super::Node;
 use crate::counters::Counter;
 use crate::data::label::NodeId;
 use crate::data::pinned_rows::{PinExpired, PinnedRows};
-use crate::data::version_set::VersionSet;
+use crate::data::replica::Replica;
+use crate::identity::dots::{Dot, DotSet};
+use crate::identity::settings::SettingKey;
 use crate::replicas::{OwnerState, UnroutableReason};
 use crate::wire::{Phase, RecordLink};
 
@@ -38,7 +40,7 @@ pub struct Status {
     pub incomplete_owner_count: usize,
     /// Whether the node has members and hears none of them.
     pub is_isolated: bool,
-    /// Rows held, whether or not they are readable.
+    /// Rows held that no removal hides, whether or not they are readable.
     pub row_count: usize,
     /// Digest of every held row's owner, version and content.
     pub digest: u64,
@@ -60,6 +62,8 @@ pub struct Status {
     pub applied_change_count: u64,
     /// Reports by peers that they quarantined a transaction of this node.
     pub voided_transaction_count: u64,
+    /// The writers that this node's name has had.
+    pub writer_count: usize,
 }
 
 /// One member as this node sees it.
@@ -95,20 +99,41 @@ pub struct MemberView<'a> {
     pub unroutable_reason: Option<UnroutableReason>,
     /// Whether it is drained, even if another reason applies too.
     pub is_drained: bool,
-    /// Rows with a lower version predate the host's last reboot, and are not routed.
-    pub min_routable_version: u64,
-    /// Rows with these versions are not routed, because of a stop or a verdict that this node has not stored.
-    pub withdrawn_versions: Option<&'a Arc<BTreeSet<u64>>>,
-    /// First version of the epoch that this node holds, or 0.
-    pub epoch: u64,
+    /// Rows with these dots are not routed, because of a stop or a verdict that this node has not stored.
+    pub withdrawn_dots: Option<&'a Arc<BTreeSet<Dot>>>,
     /// Digest of the version and content of each of its rows.
     pub digest: u64,
     /// The versions that this node has seen.
-    pub versions: &'a VersionSet,
+    pub versions: &'a DotSet,
     /// Its changes that this node has applied from transactions.
     pub change_count: u64,
     /// The neighbors in its link record.
     pub links: &'a [RecordLink],
+    replica: &'a Replica,
+}
+
+impl MemberView<'_> {
+    /// Returns the version that interfaces report for `row`, which is one of the member's.
+    ///
+    /// It differs from [`Row::version`] only for a conflict. Rows whose standing is `Removed` are not reported at all.
+    pub fn get_shown_version(&self, row: &Row<'_>) -> u64 {
+        self.replica.get_shown_version(row.id, row.into(), row.standing)
+    }
+
+    /// Returns whether two histories of the member have ever been concurrent. Otherwise only it can declare a conflict.
+    pub fn is_forked(&self) -> bool {
+        self.replica.history.get_lineage().is_forked()
+    }
+
+    /// Returns the names that the member has muted, in ascending order.
+    pub fn list_muted_nodes(&self) -> BTreeSet<String> {
+        self.replica.history.iter_muted_nodes().map(String::from).collect()
+    }
+
+    /// Returns whether the member has ever muted or unmuted `node`.
+    pub fn has_mute_entry(&self, node: &str) -> bool {
+        !self.replica.history.get_setting_writes(&SettingKey::Mute(node.into())).is_empty()
+    }
 }
 
 /// Returns why lookups do not route to `member`.
@@ -167,7 +192,7 @@ impl Node {
     /// Returns a summary, in time proportional to the number of members.
     pub fn get_status(&self) -> Status {
         let (mut alive_count, mut dead_count, mut unconfirmed_count) = (0, 0, 0);
-        for member in self.replicas.iter().filter(|member| !member.is_purged) {
+        for member in self.replicas.iter().filter(|member| member.is_listed()) {
             alive_count += usize::from(member.is_alive());
             dead_count += usize::from(!member.is_alive());
             unconfirmed_count += usize::from(get_shown_reason(member).is_some_and(UnroutableReason::is_masked));
@@ -187,7 +212,7 @@ impl Node {
             is_fresh: self.get_state().is_fresh(),
             incomplete_owner_count: self.replicas.count_incomplete_owners(),
             is_isolated: self.detector.is_isolated(),
-            row_count: self.table().get_total_row_count(),
+            row_count: self.replicas.count_listed_rows(),
             digest: self.replicas.compute_digest(),
             alive_count,
             dead_count,
@@ -198,6 +223,7 @@ impl Node {
             is_hub: self.topology.is_hub(),
             applied_change_count: self.env.counters.applied_changes,
             voided_transaction_count: self.env.counters.voided_transactions,
+            writer_count: self.replicas[self.env.own_index].replica.history.get_lineage().count_records(),
         }
     }
 
@@ -250,7 +276,7 @@ impl Node {
 
     fn create_view<'a>(&'a self, member: &'a OwnerState) -> Option<MemberView<'a>> {
         let record = &self.topology[member.index].record;
-        (!member.is_purged).then(|| MemberView {
+        member.is_listed().then(|| MemberView {
             id: member.id,
             index: member.index,
             node: &record.node,
@@ -265,12 +291,11 @@ impl Node {
             is_last_known: member.visibility.is_last_known(),
             may_lack_rows: member.visibility.may_lack_rows,
             unroutable_reason: get_shown_reason(member),
-            is_drained: member.drain.is_drained,
-            min_routable_version: member.replica.epoch.min_routable_version,
-            withdrawn_versions: member.replica.withdrawals.as_ref().map(|withdrawals| &withdrawals.row_versions),
-            epoch: member.replica.epoch.start,
+            is_drained: member.replica.is_drained(),
+            withdrawn_dots: member.replica.withdrawals.as_ref().map(|withdrawals| &withdrawals.row_dots),
+            replica: &member.replica,
             digest: member.replica.digest,
-            versions: &member.replica.versions,
+            versions: member.replica.get_seen(),
             change_count: member.change_count,
             links: &record.links,
         })

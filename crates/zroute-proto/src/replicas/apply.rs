@@ -1,21 +1,22 @@
 //! Application of validated transactions to the table, within the receiver's budgets.
 
-use std::ops::Range;
 use std::time::Duration;
 
 use smallvec::SmallVec;
 use zroute_table::OwnerIndex;
 
-use super::owner_state::Confirmation;
-use super::saved_state::encode_journal_entry;
+use super::owner_state::{Confirmation, OwnerState};
+use super::saved_state::estimate_entry_bytes;
 use super::{ChangeSource, ReplicaStore};
 use crate::data::change::{Change, ChangeIter, MAX_CHANGE_BYTES};
+use crate::data::store::RowChange;
 use crate::data::stream::ChangeStream;
 use crate::data::transaction::{Transaction, TransactionHeader};
-use crate::data::version_set::{Coverage, VersionSet};
-use crate::durations::FLOOD_GRACE;
 use crate::environment::Environment;
 use crate::event::Event;
+use crate::identity::control::ControlChange;
+use crate::identity::deletes::{KeyHash, WriterDeletes};
+use crate::identity::dots::{DotRange, DotSet};
 use crate::limits::{MAX_ATOMIC_CHANGES, MAX_REPLICA_TOMBSTONES, MAX_VERSION_RANGES};
 use crate::state::Class;
 use crate::storage::Usage;
@@ -45,7 +46,11 @@ pub(super) struct StagedTransaction {
 
 impl StagedTransaction {
     fn is_started(&self) -> bool {
-        self.next_version > self.header.get_versions().start
+        self.next_version > self.header.first_version
+    }
+
+    pub(super) fn get_remaining_dots(&self) -> DotRange {
+        DotRange { start: self.next_version, ..self.header.get_dots() }
     }
 }
 
@@ -67,7 +72,7 @@ impl ReplicaStore {
     ) {
         if class == Class::Live
             && transaction.header.change_count as usize <= MAX_ATOMIC_CHANGES
-            && !self.must_hold_transaction(env, index, &transaction.header)
+            && !self.must_hold_transaction(index, &transaction.header)
         {
             return self.live.push_back((index, transaction));
         }
@@ -81,7 +86,7 @@ impl ReplicaStore {
         header: TransactionHeader,
         changes: ChangeStream,
     ) {
-        if self.must_hold_transaction(env, index, &header) {
+        if self.must_hold_transaction(index, &header) {
             return self.hold_transaction(env, index, header, changes);
         }
         let (next_version, staged_bytes) = (header.get_versions().start, changes.count_bytes() + STAGED_OVERHEAD_BYTES);
@@ -100,11 +105,11 @@ impl ReplicaStore {
 
     /// Returns whether the owner has no staged transaction, or one that waits for space and no started one that
     /// `versions` lack. A merge of those versions then leaves no transaction in part.
-    pub(super) fn can_merge_beside_staged(&self, index: OwnerIndex, versions: &VersionSet) -> bool {
+    pub(super) fn can_merge_beside_staged(&self, index: OwnerIndex, versions: &DotSet) -> bool {
         let mut started = self.staged.iter().filter(|staged| staged.index == index && staged.is_started());
         self.members[index].staged_bytes == 0
             || (self.is_awaiting_table_space(index)
-                && started.all(|staged| versions.contains_range(&staged.header.get_versions())))
+                && started.all(|staged| versions.contains_range(staged.header.get_dots())))
     }
 
     /// Drops the unapplied transactions of an owner whose rows are being purged.
@@ -113,7 +118,7 @@ impl ReplicaStore {
         self.unvalidated.retain(|pending| pending.index != index);
         self.staged.retain(|staged| staged.index != index);
         self.sliced_owners.remove(&index);
-        self.members[index].sliced_end = 0;
+        self.members[index].is_sliced = false;
         self.staged_bytes -= std::mem::take(&mut self.members[index].staged_bytes);
     }
 
@@ -124,8 +129,7 @@ impl ReplicaStore {
         }
         // A batch has its stops first. Applying one before its owner's earlier versions would open a gap, which costs
         // a fetch entry and a write of the saved state. Lookups see all of them with one commit in any order.
-        let get_position =
-            |(index, Transaction { header, .. }): &(OwnerIndex, _)| (index.0, header.epoch, header.offset);
+        let get_position = |(index, Transaction { header, .. }): &(OwnerIndex, _)| (index.0, header.first_version);
         self.live.make_contiguous().sort_by_key(get_position);
         self.store.prefetch_changes(
             self.live.iter().take(MAX_ATOMIC_CHANGES).filter_map(|(index, transaction)| {
@@ -141,11 +145,11 @@ impl ReplicaStore {
             self.store.table.commit();
             return false;
         };
-        let (versions, mut changes) = (header.get_versions(), ChangeStream::Decompressed(changes));
+        let (dots, mut changes) = (header.get_dots(), ChangeStream::Decompressed(changes));
         if self.admit_transaction(env, index, &header, &changes)
-            && self.apply_changes(env, index, versions.clone(), header.write_time_ms, changes.peek_slice()).is_none()
+            && self.apply_changes(env, index, dots, header.commit_time_ms, changes.peek_slice()).is_none()
         {
-            self.defer_valid_transaction(env, index, &header, "table space", (versions.start, &changes));
+            self.defer_valid_transaction(env, index, dots, "table space", &changes);
         }
         true
     }
@@ -168,29 +172,26 @@ impl ReplicaStore {
             return true;
         }
         let end = staged.header.get_versions().end;
-        let versions = staged.next_version..end.min(staged.next_version + MAX_ATOMIC_CHANGES as u64);
-        slice.change_count += versions.end - versions.start;
+        let dots =
+            DotRange { end: end.min(staged.next_version + MAX_ATOMIC_CHANGES as u64), ..staged.get_remaining_dots() };
+        slice.change_count += dots.end - dots.start;
         let member = &self.members[staged.index];
         if staged.is_started()
-            && (member.replica.versions.contains_range(&(versions.start..end)) || member.unfinished_merge.is_some())
+            && (member.replica.get_seen().contains_range(staged.get_remaining_dots())
+                || member.unfinished_merge.is_some())
         {
             // A merge delivers the rest.
             self.sliced_owners.remove(&staged.index);
-            self.members[staged.index].sliced_end = 0;
+            self.members[staged.index].is_sliced = false;
         } else if staged.is_started() || self.admit_transaction(env, staged.index, &staged.header, &staged.changes) {
             let previous_row_count = self.store.table.get_row_count(staged.index);
             if is_large {
-                self.members[staged.index].sliced_end = end;
+                self.members[staged.index].is_sliced = dots.end < end;
             }
-            match self.apply_changes(
-                env,
-                staged.index,
-                versions.clone(),
-                staged.header.write_time_ms,
-                staged.changes.peek_slice(),
-            ) {
+            match self.apply_changes(env, staged.index, dots, staged.header.commit_time_ms, staged.changes.peek_slice())
+            {
                 Some(length) => {
-                    staged.next_version = versions.end;
+                    staged.next_version = dots.end;
                     staged.changes.skip_slice(length);
                 }
                 None => {
@@ -211,7 +212,7 @@ impl ReplicaStore {
             }
             if is_large {
                 self.sliced_owners.remove(&staged.index);
-                self.members[staged.index].sliced_end = 0;
+                self.members[staged.index].is_sliced = false;
             }
         }
         self.members[staged.index].staged_bytes -= staged.staged_bytes;
@@ -222,8 +223,13 @@ impl ReplicaStore {
     /// Masks the owner of a transaction that waits for table space, and applies the stops that remain in it.
     fn defer_staged(&mut self, env: &mut Environment, staged: &mut StagedTransaction) {
         if !std::mem::replace(&mut staged.is_deferred, true) {
-            let changes = (staged.next_version, &staged.changes);
-            self.defer_valid_transaction(env, staged.index, &staged.header, "table space", changes);
+            self.defer_valid_transaction(
+                env,
+                staged.index,
+                staged.get_remaining_dots(),
+                "table space",
+                &staged.changes,
+            );
         }
     }
 
@@ -257,15 +263,14 @@ impl ReplicaStore {
         if index == env.own_index {
             return true;
         }
-        if !member.accepts_rows() || !member.accepts_transaction(header) {
+        if !member.accepts_rows() || !member.replica.history.get_lineage().contains(header.writer) {
             return false;
         }
-        if member.replica.versions.contains_range(&header.get_versions()) {
+        if member.replica.get_seen().contains_range(header.get_dots()) {
             return false;
         }
-        let (excess, remaining) =
-            (self.find_excess(env, index, header, changes), (header.get_versions().start, changes));
-        excess.inspect(|budget| self.defer_valid_transaction(env, index, header, budget, remaining)).is_none()
+        let excess = self.find_excess(env, index, header, changes);
+        excess.inspect(|budget| self.defer_valid_transaction(env, index, header.get_dots(), budget, changes)).is_none()
     }
 
     /// Returns the budget that a transaction exceeds. Stops and deletes of existing rows add nothing, so they pass.
@@ -284,13 +289,13 @@ impl ReplicaStore {
         {
             return Some("table space");
         }
-        if replica.versions.get_ranges().len() >= MAX_VERSION_RANGES - 1 {
+        if replica.get_seen().count_ranges() >= MAX_VERSION_RANGES - 1 {
             return Some("version gaps");
         }
         if self
             .find_storage_excess(env, index, Usage { row_count: change_count, byte_count: changes.count_bytes() })
             .is_none()
-            && replica.tombstones.len() + change_count <= MAX_REPLICA_TOMBSTONES
+            && replica.count_extra_entries() + change_count <= MAX_REPLICA_TOMBSTONES
         {
             return None;
         }
@@ -300,6 +305,11 @@ impl ReplicaStore {
                 match (self.store.table.get_row(index, change.id), change.content) {
                     (None, None) => added_tombstones += 1,
                     (None, Some(_)) => (added_rows, added_bytes) = (added_rows + 1, added_bytes + change.count_bytes()),
+                    // An upsert of a writer that has not seen the row adds a sibling.
+                    (Some(row), Some(_)) if !replica.history.get_lineage().is_after_all_others(header.writer) => {
+                        added_tombstones += usize::from(row.writer_id != header.writer.0);
+                        added_bytes += change.count_bytes();
+                    }
                     (Some(row), _) => {
                         added_bytes += change.count_bytes().saturating_sub(Change::from(row).count_bytes())
                     }
@@ -308,133 +318,124 @@ impl ReplicaStore {
         });
         // The delete of an added row always passes, so the row counts as a tombstone now.
         let added_keys = added_tombstones + added_rows;
-        if added_keys > 0 && replica.tombstones.len() + added_keys > MAX_REPLICA_TOMBSTONES {
+        if added_keys > 0 && replica.count_extra_entries() + added_keys > MAX_REPLICA_TOMBSTONES {
             return Some("tombstones");
         }
         self.find_storage_excess(env, index, Usage { row_count: added_rows, byte_count: added_bytes })
     }
 
-    /// Applies the first changes of `encoded` under `versions`, without a commit. `write_time_ms` is their header's.
+    /// Applies the first changes of `encoded` under `dots`, without a commit. `commit_time_ms` is their header's.
     ///
     /// Returns their encoded length, or `None` if the table has no capacity, in which case nothing has changed.
-    pub(super) fn apply_changes(
+    fn apply_changes(
         &mut self,
         env: &mut Environment,
         index: OwnerIndex,
-        versions: Range<u64>,
-        write_time_ms: u64,
+        dots: DotRange,
+        commit_time_ms: u64,
         encoded: &[u8],
     ) -> Option<usize> {
-        let change_count = (versions.end - versions.start) as usize;
-        let mut changes = ChangeIter(encoded);
-        // A slice of a large transaction reserves little more than it needs.
-        let usage = Usage { row_count: change_count, byte_count: encoded.len().min(change_count * MAX_CHANGE_BYTES) };
-        let replica = &self.members[index].replica;
-        let (watermark, tombstone_count, delete_bounds) =
-            (replica.get_watermark(), replica.tombstones.len(), replica.delete_bounds);
-        let is_in_order = versions.start == watermark && watermark >= replica.versions.get_end();
-        let journal_entry = (!is_in_order).then(|| {
-            encode_journal_entry(
-                versions.clone(),
-                ChangeIter(encoded).map(|change| change.with_header_time(write_time_ms)),
-            )
-        });
-        if index == env.own_index {
-            self.reserve_own_rows(env, usage, ChangeSource::Transaction);
-        } else {
-            if let Some(entry) = &journal_entry {
-                self.store.table.reserve_owner_journal(index, entry.len()).ok()?;
-            }
-            self.store.table.reserve(usage.row_count, usage.byte_count).ok()?;
-        }
+        let (change_count, dot_set) = ((dots.end - dots.start) as usize, DotSet::from(dots));
+        self.reserve_changes(env, index, dots, encoded)?;
         let member = &mut self.members[index];
-        let replica = &mut member.replica;
-        let mut batch = SmallVec::<[Change<'_>; BATCH_CHANGES]>::new();
-        for first_version in versions.clone().step_by(BATCH_CHANGES) {
+        let (was_awaiting_catch_up, replica) = (member.is_awaiting_catch_up(), &mut member.replica);
+        replica.history.expect_dots(&dot_set);
+        let (mut changes, mut batch) = (ChangeIter(encoded), SmallVec::<[Change<'_>; BATCH_CHANGES]>::new());
+        let (mut deletes, mut has_control_change) =
+            (WriterDeletes { writer: dots.writer, ..WriterDeletes::default() }, false);
+        for first_version in dots.get_versions().step_by(BATCH_CHANGES) {
             batch.clear();
-            while batch.len() < BATCH_CHANGES.min((versions.end - first_version) as usize)
-                && let Some(change) = changes.next()
-            {
-                batch.push(change.with_header_time(write_time_ms));
-            }
+            batch.extend(changes.by_ref().take(BATCH_CHANGES.min((dots.end - first_version) as usize)));
             if change_count > 1 {
                 self.store.prefetch_changes(batch.iter().map(|&change| (index, change)));
             }
             for (version, change) in (first_version..).zip(&batch) {
-                replica.apply_change(&mut self.store, version, *change);
+                replica.apply_change(&mut self.store, dots.writer.get_dot(version), *change);
+                if change.content.is_none() {
+                    has_control_change |= ControlChange::parse(change.id).is_some();
+                    deletes.tombstones.insert(version, KeyHash::from_id(change.id));
+                }
             }
         }
-        let is_first_change = replica.versions.is_empty();
-        replica.versions.insert(versions.clone());
+        replica.history.record_dots(&dot_set);
         member.change_count += change_count as u64;
         env.counters.applied_changes += change_count as u64;
-        if is_in_order && replica.delete_bounds != delete_bounds {
-            self.save_replica(index);
+        if has_control_change {
+            self.save_replica(index)
         } else {
-            self.save_changes(index, journal_entry.as_deref());
+            self.save_changes(index, dots, deletes)
         }
         self.update_gap(index);
         self.hide_undone_withdrawals(env, index);
-        self.set_replica_age(env, index, Duration::ZERO);
-        self.store.set_captured_transaction_age(write_time_ms, env.get_unix_time_ms());
-        self.queue_row_events(env, index, [versions.clone()]);
+        self.store.set_captured_transaction_age(commit_time_ms, env.get_unix_time_ms());
+        self.queue_row_events(env, index, &dot_set);
+        self.publish_history(env, index);
         self.check_deferral(env, index);
-        let replica = &mut self.members[index].replica;
+        let member = &self.members[index];
+        if (was_awaiting_catch_up && !member.is_awaiting_catch_up())
+            || matches!(member.confirmation, Confirmation::Answered { .. })
+        {
+            // Lookups must not see a newly routable owner before its rows.
+            self.store.table.commit();
+            self.check_confirmation(env, index);
+            self.update_visibility(env, index);
+        }
         if index == env.own_index {
             env.timers.schedule(Timer::Owner, env.now);
         } else {
-            if versions.start <= watermark && (tombstone_count > 0 || !replica.tombstones.is_empty()) {
-                replica.drop_tombstones_below(replica.get_watermark());
-            }
-            if replica.has_gap() {
-                let (epoch, end) = (replica.epoch.start, replica.versions.get_end());
-                self.request_fetch(index, Coverage { epoch, versions: (epoch..end).into() }, FLOOD_GRACE);
-            }
-            let member = &self.members[index];
-            let completes_undrain = watermark < member.undrain_end && !member.is_undrain_pending();
-            if completes_undrain || matches!(member.confirmation, Confirmation::Answered { .. }) {
-                // Lookups must not see a newly routable owner before its rows.
-                self.store.table.commit();
-                self.check_confirmation(env, index);
-            }
-            // An unconfirmed owner makes the table incomplete once it has versions.
-            if is_first_change || completes_undrain {
-                self.update_visibility(env, index);
-            }
+            self.request_missing_dots(index);
         }
         Some(encoded.len() - changes.0.len())
     }
 
-    /// Reports any change to one owner's replica to the driver and to the saved state.
-    pub(super) fn report_applied(
+    /// Reserves the space for [`Self::apply_changes`]. A slice of a large transaction reserves little more than it needs.
+    #[inline]
+    fn reserve_changes(
         &mut self,
         env: &mut Environment,
         index: OwnerIndex,
-        ranges: impl IntoIterator<Item = Range<u64>>,
-    ) {
-        self.saved_state.mark_changed(index);
-        let mut ranges = ranges.into_iter().peekable();
-        if ranges.peek().is_some() {
-            self.set_replica_age(env, index, Duration::ZERO);
+        dots: DotRange,
+        encoded: &[u8],
+    ) -> Option<()> {
+        let (replica, change_count) = (&self.members[index].replica, (dots.end - dots.start) as usize);
+        let mut usage =
+            Usage { row_count: change_count, byte_count: encoded.len().min(change_count * MAX_CHANGE_BYTES) };
+        // A change of a key with siblings can write any of them to the table.
+        usage.byte_count += replica.siblings.count_bytes().min(change_count * MAX_CHANGE_BYTES);
+        if index == env.own_index {
+            self.reserve_own_rows(env, usage, ChangeSource::Transaction);
+            return Some(());
         }
-        self.queue_row_events(env, index, ranges);
+        let history = &replica.history;
+        if dots.writer != history.get_lineage().get_last_writer()
+            || dots.start != history.get_watermark(dots.writer)
+            || history.has_gap()
+        {
+            let delete_count = ChangeIter(encoded).take(change_count).filter(|change| change.content.is_none()).count();
+            self.store.table.reserve_owner_journal(index, estimate_entry_bytes(delete_count)).ok()?;
+        }
+        self.store.table.reserve(usage.row_count, usage.byte_count).ok()
+    }
+
+    /// Reports any change to one owner's replica, which has added `dots`, to the driver and to the saved state.
+    pub(super) fn report_applied(&mut self, env: &mut Environment, index: OwnerIndex, dots: &DotSet) {
+        self.saved_state.mark_changed(index);
+        self.queue_row_events(env, index, dots);
     }
 
     /// Queues the events for changes to one owner's rows. The driver sees them after the commit.
-    pub(super) fn queue_row_events(
-        &mut self,
-        env: &mut Environment,
-        index: OwnerIndex,
-        ranges: impl IntoIterator<Item = Range<u64>>,
-    ) {
-        let owner = self.members[index].id;
+    pub(super) fn queue_row_events(&mut self, env: &mut Environment, index: OwnerIndex, dots: &DotSet) {
+        let OwnerState { id: owner, ref replica, .. } = self.members[index];
         if let Some(captured) = self.store.captured.as_mut().filter(|captured| !captured.changes.is_empty()) {
+            for RowChange { id, row, .. } in &mut captured.changes {
+                row.iter_mut().for_each(|row| row.version = replica.get_shown_version(id, row.dot, row.standing));
+            }
             env.events.push_back(Event::RowsChanged { owner, changes: std::mem::take(captured) });
         }
         if env.config.trace_transactions {
             let to_event =
-                |range: Range<u64>| Event::Applied { owner, first_version: range.start, last_version: range.end - 1 };
-            env.events.extend(ranges.into_iter().map(to_event));
+                |range: DotRange| Event::Applied { owner, first_version: range.start, last_version: range.end - 1 };
+            env.events.extend(dots.iter_ranges().map(to_event));
         }
     }
 

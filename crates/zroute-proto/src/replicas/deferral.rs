@@ -1,5 +1,7 @@
 //! Committed changes that do not fit here. Their owner is masked until they do, and their stops take effect at once.
 
+use std::time::Duration;
+
 use zroute_table::{OwnerIndex, Withdrawal};
 
 use super::{ReplicaEvent, ReplicaStore};
@@ -8,19 +10,22 @@ use crate::data::label::NodeId;
 use crate::data::store::find_withdrawal_reason;
 use crate::data::stream::ChangeStream;
 use crate::data::transaction::TransactionHeader;
-use crate::data::version_set::Coverage;
 use crate::data::withdrawals::{DeferredChange, WithdrawnRows};
 use crate::durations::FLOOD_GRACE;
 use crate::environment::Environment;
+use crate::identity::dots::{Dot, DotRange, DotSet};
 use crate::rejection::{InputError, RejectionReason};
+use crate::timers::{Time, Timer};
 
 /// Ranges that a deferral remembers. A merge that delivers the highest ones delivers the others too.
 const MAX_TARGET_RANGES: usize = 16;
+/// For this long after the table has been too small, the rows of a removed member are purged at once.
+const SHORTAGE_DURATION: Duration = Duration::from_secs(3600);
 
 #[derive(Debug)]
 pub(crate) struct Deferral {
     /// The replica is current again once it covers this.
-    target: Coverage,
+    pub(super) target: DotSet,
     /// The budget that was exceeded last.
     pub budget: &'static str,
     /// The table's rows are neither read nor last known.
@@ -32,13 +37,13 @@ pub(crate) struct Deferral {
 }
 
 impl Deferral {
-    fn new(target: Coverage, budget: &'static str) -> Self {
+    fn new(target: DotSet, budget: &'static str) -> Self {
         Self { target, budget, hides_rows: false, is_partly_copied: false, has_blocked_merges: false }
     }
 
     /// Returns the deferral of this node's own rows, which no version ends.
     pub(super) fn for_overflow() -> Self {
-        Self::new(Coverage { epoch: u64::MAX, ..Coverage::default() }, "table space")
+        Self::new(Dot::MAX.into(), "table space")
     }
 }
 
@@ -50,20 +55,20 @@ impl ReplicaStore {
         &mut self,
         env: &mut Environment,
         index: OwnerIndex,
-        target: &Coverage,
+        target: &DotSet,
         budget: &'static str,
-        changes: impl IntoIterator<Item = (u64, Change<'a>)>,
+        changes: impl IntoIterator<Item = (Dot, Change<'a>)>,
     ) {
         let member = &mut self.members[index];
         if member.replica.covers(target) || !member.accepts_rows() {
             return;
         }
         let deferral = member.deferral.get_or_insert_with(|| Box::new(Deferral::new(target.clone(), budget)));
-        deferral.target.extend(target);
-        deferral.target.versions.keep_highest_ranges(MAX_TARGET_RANGES);
+        deferral.target = deferral.target.union(target).difference(member.replica.get_seen());
+        deferral.target.keep_highest_ranges(MAX_TARGET_RANGES);
         deferral.budget = budget;
         self.update_visibility(env, index);
-        self.withdraw_stopped_rows(env, index, target.epoch, changes);
+        self.withdraw_stopped_rows(env, index, changes);
         self.store.table.commit();
         self.report_excess(env, index, budget);
     }
@@ -76,39 +81,40 @@ impl ReplicaStore {
         header: &TransactionHeader,
         budget: &'static str,
     ) {
-        let coverage = Coverage { epoch: header.epoch, versions: header.get_versions().into() };
-        self.defer_changes(env, index, &coverage, budget, []);
-        self.request_fetch(index, coverage, FLOOD_GRACE);
+        self.defer_dots(env, index, header.get_dots(), budget);
     }
 
-    /// Like [`Self::defer_transaction`], and applies the stops among the transaction's valid `changes`, which come
-    /// with the version of the first.
+    fn defer_dots(&mut self, env: &mut Environment, index: OwnerIndex, dots: DotRange, budget: &'static str) {
+        self.defer_changes(env, index, &dots.into(), budget, []);
+        self.request_fetch(index, dots.into(), FLOOD_GRACE);
+    }
+
+    /// Like [`Self::defer_transaction`], and applies the stops among the valid `changes` that remain, which have `dots`.
     pub(super) fn defer_valid_transaction(
         &mut self,
         env: &mut Environment,
         index: OwnerIndex,
-        header: &TransactionHeader,
+        dots: DotRange,
         budget: &'static str,
-        changes: (u64, &ChangeStream),
+        changes: &ChangeStream,
     ) {
-        self.defer_transaction(env, index, header, budget);
+        self.defer_dots(env, index, dots, budget);
         if self.members[index].deferral.is_some() {
-            self.withdraw_for_transaction(env, index, header.epoch, changes);
+            self.withdraw_for_transaction(env, index, dots, changes);
         }
     }
 
-    /// Unroutes the rows that the valid `changes` of a transaction of `epoch` stop, although it cannot be applied yet.
+    /// Unroutes the rows that the valid `changes` with `dots` stop, although they cannot be applied yet.
     pub(super) fn withdraw_for_transaction(
         &mut self,
         env: &mut Environment,
         index: OwnerIndex,
-        epoch: u64,
-        (first_version, changes): (u64, &ChangeStream),
+        dots: DotRange,
+        changes: &ChangeStream,
     ) {
-        let mut versions = first_version..;
+        let mut dots = dots.iter();
         changes.visit_slices(|slice| {
-            let changes = ChangeIter(slice).zip(&mut versions).map(|(change, version)| (version, change));
-            self.withdraw_stopped_rows(env, index, epoch, changes);
+            self.withdraw_stopped_rows(env, index, ChangeIter(slice).zip(&mut dots).map(|(change, dot)| (dot, change)));
         });
         self.store.table.commit();
     }
@@ -117,13 +123,12 @@ impl ReplicaStore {
         &mut self,
         env: &mut Environment,
         index: OwnerIndex,
-        epoch: u64,
-        changes: impl IntoIterator<Item = (u64, Change<'a>)>,
+        changes: impl IntoIterator<Item = (Dot, Change<'a>)>,
     ) {
-        let to_deferred_change = |(version, change): (u64, Change<'_>)| {
-            let reason = find_withdrawal_reason(change.to_row(self.members[index].id, version).as_ref())?;
-            self.store.table.get_row_summary(index, change.id).filter(|row| row.version < version)?;
-            Some(DeferredChange { id: change.id.into(), epoch, version, is_stop: reason == Withdrawal::Stop })
+        let to_deferred_change = |(dot, change): (Dot, Change<'_>)| {
+            let reason = find_withdrawal_reason(change)?;
+            let is_effective = self.members[index].replica.is_withdrawn_by(&self.store, change.id, dot, reason);
+            is_effective.then(|| DeferredChange { id: change.id.into(), dot, is_stop: reason == Withdrawal::Stop })
         };
         let changes = Vec::from_iter(changes.into_iter().filter_map(to_deferred_change));
         self.withdraw_rows(env, index, changes);
@@ -146,7 +151,8 @@ impl ReplicaStore {
             self.members[index].replica.withdraw_row(&mut self.store, change);
         }
         self.update_gap(index);
-        self.queue_row_events(env, index, []);
+        self.queue_row_events(env, index, &DotSet::default());
+        self.publish_history(env, index);
     }
 
     /// Hides an owner until it is confirmed, if uncommitted changes may be older than a stop that they undo.
@@ -176,7 +182,7 @@ impl ReplicaStore {
         for member in self.members.iter_mut().filter(|member| member.replica.withdrawals.is_some()) {
             if member.is_current() && member.is_alive() && member.index != env.own_index {
                 let report = member.replica.find_withdrawn_rows(&self.store);
-                if report.is_none() && !member.replica.has_gap() && !member.replica.has_withdrawal_of_later_epoch() {
+                if report.is_none() && member.replica.iter_deferred_changes().next().is_none() {
                     member.replica.withdrawals = None;
                     settled_owners.push(member.index);
                 }
@@ -200,7 +206,22 @@ impl ReplicaStore {
         }
     }
 
-    pub(crate) fn report_excess(&self, env: &mut Environment, index: OwnerIndex, budget: &str) {
+    /// Records that a change has exceeded a limit on the table's size, so that the rows of removed members give way.
+    pub(crate) fn record_shortage(&mut self, env: &mut Environment) {
+        if !self.is_short_of_space(env.now) {
+            env.timers.schedule(Timer::Liveness, env.now);
+        }
+        self.last_shortage_at = Some(env.now);
+    }
+
+    pub(crate) fn is_short_of_space(&self, now: Time) -> bool {
+        self.last_shortage_at.is_some_and(|time| now < time + SHORTAGE_DURATION)
+    }
+
+    pub(crate) fn report_excess(&mut self, env: &mut Environment, index: OwnerIndex, budget: &str) {
+        if budget.starts_with("table") {
+            self.record_shortage(env);
+        }
         let error = RejectionReason::OverBudget.with_detail(format!("deferred: over the budget for {budget}"));
         env.reject(Some(self.members[index].id), error, &[]);
     }
@@ -215,11 +236,7 @@ impl ReplicaStore {
         item: &[u8],
     ) {
         env.reject(Some(header.owner), error, item);
-        let member = &mut self.members[index];
-        let rejected = Coverage { epoch: header.epoch, versions: header.get_versions().into() };
-        if header.epoch >= member.replica.epoch.start {
-            member.quarantine(&rejected);
-            self.replica_events.push_back(ReplicaEvent::Quarantined);
-        }
+        self.members[index].quarantine(header.get_dots());
+        self.replica_events.push_back(ReplicaEvent::Quarantined);
     }
 }

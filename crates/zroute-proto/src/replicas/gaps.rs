@@ -9,9 +9,7 @@ use super::{OwnerState, ReplicaStore};
 
 impl OwnerState {
     fn lacks_earlier_changes(&self) -> bool {
-        let replica = &self.replica;
-        replica.get_watermark() < replica.versions.get_end().max(self.sliced_end)
-            || replica.has_withdrawal_of_later_epoch()
+        self.is_sliced || self.replica.history.has_gap() || self.replica.iter_deferred_changes().next().is_some()
     }
 }
 
@@ -19,8 +17,10 @@ impl ReplicaStore {
     /// Records whether an owner has a gap. Call it before the commit that may open one.
     pub(super) fn update_gap(&mut self, index: OwnerIndex) {
         let member = &self.members[index];
-        let has_gap =
-            member.lacks_earlier_changes() && member.may_be_alive() && member.shows_rows() && !member.drain.is_drained;
+        let has_gap = member.lacks_earlier_changes()
+            && member.may_be_alive()
+            && member.shows_rows()
+            && !member.replica.is_drained();
         self.store.table.set_owner_gap(index, has_gap);
     }
 
@@ -58,7 +58,7 @@ mod tests {
         let index = fixture.add_peer();
         let Fixture { env, replicas, .. } = &mut fixture;
         replicas.mark_alive(env, index, START);
-        let coverage = replicas[index].replica.get_coverage();
+        let coverage = replicas[index].replica.get_seen().clone();
         replicas.accept_head(env, index, OwnerHead { coverage, drain: DrainState::default() });
         (fixture, index)
     }

@@ -8,14 +8,10 @@ use crate::data::label::NodeId;
 use crate::durations::{START_BOUND, TABLE_SPACE_RETRY_INTERVAL};
 use crate::environment::Environment;
 use crate::event::Event;
+use crate::identity::dots::{Dot, DotSet};
 use crate::state::Liveness;
 use crate::timers::{NEVER, Time, Timer};
-use crate::wire::{DrainState, LinkRecord, OwnerHead};
-
-/// Returns the boot ID of `record`, unless a peer has derived the record from its table.
-fn get_issued_boot_id(record: &LinkRecord) -> Option<u64> {
-    (record.sequence != RESTORED_SEQUENCE).then_some(record.boot_id)
-}
+use crate::wire::{LinkRecord, OwnerHead};
 
 impl ReplicaStore {
     /// Returns the index of a region in the table, which ranks last if it is new.
@@ -43,13 +39,10 @@ impl ReplicaStore {
     ) {
         let id = NodeId::from_name(&record.node);
         let (is_established, is_muted) = (record.is_established, self.muted.contains(&id));
-        self.insert_owner(OwnerState {
-            is_established,
-            is_muted,
-            drain: record.drain,
-            record_boot_id: get_issued_boot_id(record),
-            ..OwnerState::new(id, index, region, Liveness::Dead)
-        });
+        let mut member = OwnerState::new(id, index, region, Liveness::Dead);
+        member.replica.history.set_live_boot_id(record.boot_id);
+        member.replica.history.changes = Default::default();
+        self.insert_owner(OwnerState { is_established, is_muted, has_history: record.has_history, ..member });
         self.report_member_change(env, index);
     }
 
@@ -79,10 +72,9 @@ impl ReplicaStore {
 
     /// Admits a pass that changes all of an owner's rows, or returns when to ask again.
     pub(crate) fn admit_pass(&self, env: &mut Environment, index: OwnerIndex) -> Result<(), Time> {
-        let member = &self.members[index];
-        let archive = member.lost_state.as_ref().map(|state| &state.1).or(member.state_before_load.as_deref());
-        let archived_count = archive.map_or(0, |archive| archive.get_usage().row_count);
-        env.pass_budget.admit_pass(env.now, self.store.table.get_row_count(index) + archived_count)
+        let backup_count =
+            self.members[index].state_before_load.as_ref().map_or(0, |backup| backup.get_usage().row_count);
+        env.pass_budget.admit_pass(env.now, self.store.table.get_row_count(index) + backup_count)
     }
 
     /// Records that an owner is in another region. Call [`Self::move_rows`] next.
@@ -112,10 +104,11 @@ impl ReplicaStore {
     /// Adopts what an owner's new link record says.
     pub(crate) fn observe_record(&mut self, env: &mut Environment, index: OwnerIndex, record: &LinkRecord) {
         self.members[index].is_established = record.is_established;
-        self.members[index].set_record_boot_id(get_issued_boot_id(record));
-        // Until it has opened an epoch, the owner may still recover changes that precede an undrain.
-        let committed_end = if record.is_established { record.committed_end } else { u64::MAX };
-        self.members[index].observe_drain(record.drain, committed_end);
+        self.members[index].has_history = record.has_history;
+        // A peer has derived a restored record from its table or its disk.
+        if record.sequence != RESTORED_SEQUENCE {
+            self.set_live_boot(env, index, record.boot_id);
+        }
         let overdue_at = self.update_readiness(env, index, record.is_ready);
         env.timers.schedule(Timer::Liveness, overdue_at);
         self.update_visibility(env, index);
@@ -135,26 +128,13 @@ impl ReplicaStore {
         if let Readiness::StartingSince(since) = readiness { since + START_BOUND } else { NEVER }
     }
 
-    /// Adopts `drain` unless a later drain state is known.
-    pub(crate) fn raise_drain(&mut self, env: &mut Environment, index: OwnerIndex, drain: DrainState) {
-        self.members[index].drain = self.members[index].drain.max(drain);
-        self.update_visibility(env, index);
-    }
-
-    /// Mutes or unmutes an owner, which has `index` if it is a member.
-    pub(crate) fn set_muted(&mut self, env: &mut Environment, id: NodeId, index: Option<OwnerIndex>, is_muted: bool) {
-        let has_changed = id != env.id && if is_muted { self.muted.insert(id) } else { self.muted.remove(&id) };
-        let Some(index) = index.filter(|_| has_changed) else { return };
-        let member = &mut self.members[index];
-        member.is_muted = is_muted;
-        if !is_muted && member.may_be_alive() {
-            // The correction that has preceded the unmute may still be on its way, so the rows stay hidden until confirmed.
-            member.is_unmute_pending = true;
-            if member.is_alive() {
-                self.mark_unconfirmed(index, env.now);
-            }
+    /// Asks an owner again if the replica waits for dots, which the owner may have lost.
+    pub(crate) fn repeat_confirmation(&mut self, env: &mut Environment, index: OwnerIndex) {
+        let member = &self.members[index];
+        let is_waiting = !member.is_current() || member.replica.iter_deferred_changes().next().is_some();
+        if is_waiting && member.is_alive() && member.confirmation != Confirmation::Asking {
+            self.require_confirmation(env, index, env.now);
         }
-        self.update_visibility(env, index);
     }
 
     /// Makes an owner unroutable until the replica covers an answer that it gives after `valid_from`.
@@ -170,24 +150,40 @@ impl ReplicaStore {
 
     /// Records an owner's answer, which confirms it once the replica covers it.
     pub(crate) fn accept_head(&mut self, env: &mut Environment, index: OwnerIndex, head: OwnerHead) {
-        let member = &mut self.members[index];
-        member.observe_drain(head.drain, head.coverage.get_end());
-        member.confirmation = Confirmation::Answered { target: Box::new(head.coverage) };
+        self.forget_lost_dots(env, index, &head);
+        self.members[index].confirmation =
+            Confirmation::Answered { target: Box::new(head.coverage), writer: head.writer };
         self.check_confirmation(env, index);
         self.update_visibility(env, index);
+    }
+
+    /// Stops waiting for the dots that the owner has lost. They are still merged if any node turns out to hold them.
+    fn forget_lost_dots(&mut self, env: &mut Environment, index: OwnerIndex, head: &OwnerHead) {
+        let keep_existing = |dots: &DotSet| {
+            dots.difference(&dots.select_writers(|writer| writer != head.writer).difference(&head.coverage))
+        };
+        self.drop_lost_transactions(index, |writer| writer != head.writer && head.coverage.get_writer_end(writer) == 0);
+        let member = &mut self.members[index];
+        member.replica.forget_deferred_changes(|dot: Dot| dot.writer != head.writer && !head.coverage.contains(dot));
+        member.deferral.iter_mut().for_each(|deferral| deferral.target = keep_existing(&deferral.target));
+        member.quarantined =
+            member.quarantined.as_deref().map(keep_existing).filter(|dots| !dots.is_empty()).map(Box::new);
+        if member.unfinished_merge.as_deref().is_some_and(|merged| keep_existing(merged) != *merged) {
+            self.discard_unfinished_merge(env, index);
+        }
     }
 
     /// Unmasks a live owner whose answer the replica now covers. The table must have no uncommitted rows of it.
     pub(super) fn check_confirmation(&mut self, env: &mut Environment, index: OwnerIndex) {
         self.check_deferral(env, index);
         let member = &mut self.members[index];
-        if let Confirmation::Answered { target } = &member.confirmation
+        if let Confirmation::Answered { target, .. } = &member.confirmation
             && member.replica.covers(target)
             && member.is_alive()
         {
             (member.confirmation, member.is_monotonic) = (Confirmation::Confirmed, true);
             (member.is_witnessed, member.is_unmute_pending) = (true, false);
-            member.death_epoch = None;
+            member.has_died = false;
             self.update_visibility(env, index);
         }
     }
@@ -202,32 +198,34 @@ impl ReplicaStore {
     /// Handles the return of an owner, which an answer after `valid_from` confirms.
     pub(crate) fn mark_alive(&mut self, env: &mut Environment, index: OwnerIndex, valid_from: Time) {
         let member = &mut self.members[index];
-        (member.liveness, member.is_purged) = (Liveness::Alive, false);
+        (member.liveness, member.is_purged, member.is_removed) = (Liveness::Alive, false, false);
         self.require_confirmation(env, index, valid_from);
     }
 
-    /// Applies the verdict on a dead owner, at its death and at each later update of liveness.
+    /// Applies the verdict on a dead owner, at its death and at each later update of liveness. A removal takes effect once
+    /// the death is verified.
     pub(crate) fn mark_dead(&mut self, env: &mut Environment, index: OwnerIndex, liveness: Liveness) {
         let member = &mut self.members[index];
         if member.is_alive() {
             member.confirmation = Confirmation::Needed;
         }
         member.liveness = liveness;
-        if liveness == Liveness::Dead && !member.predates_reboot() {
-            member.death_epoch = Some(member.replica.epoch.start);
+        member.has_died |= liveness == Liveness::Dead;
+        let has_removal = member.replica.history.get_removal().is_some_and(|removal| removal.is_active());
+        let is_removed = has_removal && (liveness == Liveness::Dead || member.is_removed);
+        if std::mem::replace(&mut member.is_removed, is_removed) != is_removed {
+            env.timers.schedule(Timer::Contacts, env.now);
         }
         self.update_visibility(env, index);
         if liveness == Liveness::Dead {
             self.discard_unfinished_merge(env, index);
         }
-        self.save_lost_state(env, index);
     }
 
     pub(crate) fn purge_rows(&mut self, env: &mut Environment, index: OwnerIndex) {
         let member = &mut self.members[index];
         (member.is_purged, member.confirmation) = (true, Confirmation::Needed);
         member.is_monotonic = false;
-        (member.ahead_of_epoch, member.lost_state) = (None, None);
         self.update_visibility(env, index);
         self.held.take_transactions(index);
         self.clear_replica(env, index);
@@ -238,7 +236,18 @@ impl ReplicaStore {
         self.member_revision += u64::from(std::mem::take(&mut self.members[index].is_purged));
     }
 
-    /// Forgets the rows and versions of an owner that is not routed.
+    /// Hides an owner, forgets its rows and dots, and fetches them again.
+    pub(super) fn discard_replica(&mut self, env: &mut Environment, index: OwnerIndex) {
+        self.members[index].is_monotonic = false;
+        if self.members[index].is_alive() {
+            self.mark_unconfirmed(index, env.now);
+        }
+        self.save_visibility_inputs(index);
+        self.update_visibility(env, index);
+        self.clear_replica(env, index);
+    }
+
+    /// Forgets the rows and dots of an owner that is not routed.
     pub(super) fn clear_replica(&mut self, env: &mut Environment, index: OwnerIndex) {
         self.members[index].state_before_load = None;
         self.clear_rows(env, index);
@@ -252,7 +261,6 @@ impl ReplicaStore {
         let member = &mut self.members[index];
         member.replica.clear(&mut self.store);
         (member.quarantined, member.deferral, member.unfinished_merge) = (None, None, None);
-        member.successors = None;
         self.commit_rows(env, index);
     }
 }

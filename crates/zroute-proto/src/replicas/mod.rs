@@ -5,10 +5,7 @@
 mod admission;
 mod apply;
 mod deferral;
-mod epoch_chain;
 mod gaps;
-mod later_epochs;
-mod lost_state;
 mod membership;
 mod merge;
 mod overflow;
@@ -18,18 +15,16 @@ mod recovery_copy;
 mod replies;
 #[cfg(test)]
 mod restart_tests;
-mod saved_state;
+pub(crate) mod saved_state;
+mod settings;
 mod space;
 #[cfg(test)]
 mod space_tests;
-mod successors;
-#[cfg(test)]
-mod successors_tests;
 #[cfg(test)]
 mod tests;
 mod transfers;
+mod unknown_writers;
 mod visibility;
-mod write_age;
 
 use std::collections::VecDeque;
 use std::ops::Index;
@@ -40,23 +35,24 @@ use zroute_table::{CapacityError, OwnerIndex, Writer};
 pub(crate) use self::admission::UnvalidatedTransaction;
 pub(crate) use self::apply::StagedSlice;
 use self::apply::StagedTransaction;
-use self::later_epochs::HeldTransactions;
 pub(crate) use self::overflow::ChangeSource;
 pub(crate) use self::owner_state::{Confirmation, OwnerState};
 pub(crate) use self::replies::{MERGED_SLICE_ENTRIES, MergeOutcome};
 pub(crate) use self::saved_state::RestoredMember;
 pub(crate) use self::saved_state::SavedState;
-pub use self::saved_state::{can_resume_table, hide_table_of_earlier_boot, migrate_saved_state};
+pub use self::saved_state::{can_resume_table, hide_table_of_earlier_boot};
 use self::transfers::Transfers;
+use self::unknown_writers::HeldTransactions;
 pub use self::visibility::UnroutableReason;
 use crate::config::Config;
 use crate::data::label::NodeId;
 use crate::data::pinned_rows::PinnedRows;
 use crate::data::store::Store;
 use crate::data::transaction::Transaction;
-use crate::data::version_set::Coverage;
+use crate::durations::FLOOD_GRACE;
 use crate::encoding::{HashSet, hash_pair};
 use crate::environment::Environment;
+use crate::identity::dots::{DotSet, WriterId};
 use crate::owner_map::OwnerMap;
 use crate::state::Liveness;
 use crate::timers::Time;
@@ -68,17 +64,15 @@ pub(crate) use crate::wire::RESTORED_SEQUENCE;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum ReplicaEvent {
     /// The replica lacks `target`, which flooding may still deliver within `grace`.
-    FetchNeeded { index: OwnerIndex, target: Coverage, grace: Duration },
+    FetchNeeded { index: OwnerIndex, target: DotSet, grace: Duration },
     /// The owner must give an answer after `valid_from`.
     ConfirmationNeeded { index: OwnerIndex, valid_from: Time },
-    /// A transaction of this owner is held, because its epoch is later than this one, which is the last known.
-    EpochNeeded(NodeId, u64),
+    /// A transaction of this owner is held, because this writer is unknown.
+    WriterNeeded(NodeId, WriterId),
     /// The owner's rows and versions have been dropped.
     Cleared(OwnerIndex),
     /// A snapshot has raised the replica to this coverage.
-    Merged(NodeId, Coverage),
-    /// The replica holds this coverage, of which the owner's epoch lacks a part.
-    Ahead(NodeId, Coverage),
+    Merged(NodeId, DotSet),
     /// Further versions of an owner are quarantined.
     Quarantined,
 }
@@ -96,6 +90,10 @@ pub(crate) struct ReplicaStore {
     last_known_owner_count: usize,
     /// Rises whenever a member is added or removed, or its liveness or routability may have changed.
     member_revision: u64,
+    /// See [`Self::get_own_revision`].
+    own_revision: u64,
+    /// When a change has last exceeded a limit on the table's size.
+    last_shortage_at: Option<Time>,
     refused_members: HashSet<NodeId>,
     saved_state: SavedState,
     unvalidated: VecDeque<UnvalidatedTransaction>,
@@ -143,6 +141,8 @@ impl ReplicaStore {
             incomplete_owner_count: 0,
             last_known_owner_count: 0,
             member_revision: 0,
+            own_revision: 0,
+            last_shortage_at: None,
             refused_members: HashSet::default(),
             saved_state,
             unvalidated: VecDeque::new(),
@@ -203,8 +203,17 @@ impl ReplicaStore {
 
     /// Returns a digest of every held row's owner, version and content.
     pub(crate) fn compute_digest(&self) -> u64 {
-        let members = self.iter().filter(|member| member.replica.digest != 0);
+        let members = self.iter().filter(|member| member.replica.digest != 0 && !member.is_removed);
         members.map(|member| hash_pair(member.replica.digest, member.id.0)).fold(0, u64::wrapping_add)
+    }
+
+    /// Returns the number of rows that no removal hides.
+    pub(crate) fn count_listed_rows(&self) -> usize {
+        let count_hidden = |member: &OwnerState| match member.is_removed {
+            true => self.store.table.get_row_count(member.index),
+            false => member.replica.count_hidden_rows(&self.store),
+        };
+        self.store.table.get_total_row_count().saturating_sub(self.iter().map(count_hidden).sum())
     }
 
     /// Measures again how far the table can grow.
@@ -221,17 +230,25 @@ impl ReplicaStore {
     /// Saves an owner's replica, and shows the changes of its rows to lookups and watchers.
     pub(crate) fn commit_rows(&mut self, env: &mut Environment, index: OwnerIndex) {
         self.commit_replica(index);
-        self.report_applied(env, index, []);
+        self.report_applied(env, index, &DotSet::default());
     }
 
-    /// Commits an owner's rows together with its epoch, versions and tombstones.
+    /// Commits an owner's rows together with its history.
     fn commit_replica(&mut self, index: OwnerIndex) {
         self.save_replica(index);
         self.update_gap(index);
         self.store.table.commit();
     }
 
-    fn request_fetch(&mut self, index: OwnerIndex, target: Coverage, grace: Duration) {
+    /// Fetches the dots below those that the replica has, unless flooding delivers them.
+    fn request_missing_dots(&mut self, index: OwnerIndex) {
+        let history = &self.members[index].replica.history;
+        if history.has_gap() {
+            self.request_fetch(index, history.list_missing_dots(), FLOOD_GRACE);
+        }
+    }
+
+    fn request_fetch(&mut self, index: OwnerIndex, target: DotSet, grace: Duration) {
         self.replica_events.push_back(ReplicaEvent::FetchNeeded { index, target, grace });
     }
 }

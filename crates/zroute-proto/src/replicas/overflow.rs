@@ -1,6 +1,6 @@
 //! This node's own rows while the table has no space for their changes.
 //!
-//! Peers depend on an owner's epochs, snapshots and verdicts, so none of those waits for the table. The rows move to
+//! Peers depend on an owner's snapshots and verdicts, so none of those waits for the table. The rows move to
 //! private memory, and the table keeps its outdated copy, masked like a deferred owner, until the changes fit.
 
 use std::cmp::Reverse;
@@ -123,7 +123,7 @@ impl ReplicaStore {
         if let Some(deferral) = &mut member.deferral {
             deferral.is_partly_copied = true;
             // An undrain must not expose the rows that these changes replace.
-            deferral.hides_rows |= member.drain.is_drained;
+            deferral.hides_rows |= member.visibility.is_hidden();
         }
         self.update_visibility(env, env.own_index);
         if self.members[env.own_index].can_serve() {

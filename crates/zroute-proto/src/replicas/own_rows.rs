@@ -1,194 +1,162 @@
-//! The changes to this node's own replica that are no transactions: replay of the log, recovery and epochs.
+//! The merges into this node's own replica: of its log, and of what peers hold. Neither waits for table space.
 
-use std::time::Duration;
+use zroute_table::CapacityError;
 
-use super::epoch_chain::EpochChain;
 use super::owner_state::Confirmation;
 use super::{ChangeSource, ReplicaStore};
 use crate::config::StartError;
-use crate::data::change::Change;
-use crate::data::change_set::ChangeSet;
-use crate::data::gaps::close_excess_gaps;
-use crate::data::history::History;
+use crate::data::change::ChangeIter;
 use crate::data::page::Transfer;
-use crate::data::recovery::{CurrentBoot, UnionContext, Winners};
 use crate::data::replica::Replica;
-use crate::data::snapshot::{Epoch, Snapshot};
-use crate::data::stamp::Stamp;
-use crate::encoding::HashSet;
+use crate::data::snapshot::Snapshot;
 use crate::environment::Environment;
-use crate::limits::VERSION_LIMIT;
+use crate::identity::dots::Dot;
+use crate::limits::MAX_ATOMIC_CHANGES;
 use crate::log::Replay;
+use crate::storage::Usage;
+
+/// Entries of the log that become visible in one commit.
+#[derive(Default)]
+struct Batch {
+    dots: Vec<Dot>,
+    encoded: Vec<u8>,
+}
 
 impl ReplicaStore {
-    /// Stores the log's rows in `epoch`. They replace the table's, or are united with them if those are `shown`.
-    ///
-    /// Returns the tombstone floor, and the rows that need a new version.
+    /// Merges the log into `shown`, which describes the table's rows. Without that, the log replaces the rows.
     pub(crate) fn replay_log(
         &mut self,
         env: &mut Environment,
-        replay: Replay,
+        mut replay: Replay,
         shown: Option<Replica>,
-        epoch: Epoch,
-    ) -> Result<(Stamp, Winners), StartError> {
-        let (index, member) = (env.own_index, &mut self.members[env.own_index]);
+    ) -> Result<(), StartError> {
+        let (index, replica) = (env.own_index, &mut self.members[env.own_index].replica);
         match shown {
-            Some(shown) => {
-                let first_unlogged_version =
-                    shown.tombstones.values().map(|stamp| stamp.version).min().unwrap_or(VERSION_LIMIT);
-                member.replica = Replica { first_unlogged_version, ..shown };
-            }
-            None => self
-                .store
-                .table
-                .iter_rows(index)
-                .for_each(|row| _ = member.replica.account_replacement(None, Some(&row))),
+            Some(shown) => *replica = shown,
+            None => replica.clear(&mut self.store),
         }
-        member.drain = replay.checkpoint.as_ref().map_or(member.drain, |checkpoint| checkpoint.drain);
-        self.store.table.set_min_routable_version(index, epoch.min_routable_version);
-        let result = replay.restore_rows(&mut member.replica, &mut self.store, env.get_unix_time_ms())?;
-        member.replica.epoch = epoch;
-        self.saved_state.mark_changed(index);
+        replica.history.set_live_boot_id(self.saved_state.get_boot_id());
+        replay.get_removal().inspect(|removal| replica.history.join_removal(removal));
+        let Some(snapshot) = replay.get_snapshot().cloned() else {
+            replica.update_standings(&mut self.store);
+            self.commit_replica(index);
+            return Ok(());
+        };
+        replica.prepare_entries(&snapshot);
+        // The log's deletes come first, since its rows may need their space.
+        let entries = replica.iter_entries(&self.store, |dot| snapshot.seen.contains(dot));
+        let deleted = entries.filter(|entry| replay.is_deleted(entry.change.id));
+        let deleted = Vec::from_iter(deleted.map(|entry| (entry.dot, entry.change.id.to_owned())));
+        if deleted.len() > MAX_ATOMIC_CHANGES {
+            self.store.table.expire_freshness();
+        }
+        deleted.iter().for_each(|(dot, id)| replica.drop_entry(&mut self.store, id, *dot));
         self.save_replica(index);
-        Ok(result)
+
+        let (mut held, mut batch, mut result) = (Vec::new(), Batch::default(), Ok(()));
+        replay.visit_entries(|dot, change| {
+            held.push(dot);
+            if result.is_err() || self.members[index].replica.get_seen().contains(dot) {
+                return;
+            }
+            if batch.dots.len() == MAX_ATOMIC_CHANGES {
+                // The slices can split a transaction.
+                self.store.table.expire_freshness();
+                result = self.apply_log_batch(env, std::mem::take(&mut batch));
+                self.store.table.commit();
+            }
+            batch.dots.push(dot);
+            change.encode(&mut batch.encoded);
+        })?;
+        result.and_then(|()| self.apply_log_batch(env, batch))?;
+        held.sort_unstable();
+        let snapshot = Snapshot { held: held.into_iter().collect(), ..snapshot };
+        self.members[index].replica.finish_merge(&mut self.store, &snapshot);
+        self.saved_state.mark_changed(index);
+        self.commit_replica(index);
+        Ok(())
     }
 
-    /// Ensures that the recovery of `snapshot`, which follows the staged pages of `transfer`, succeeds.
-    pub(crate) fn reserve_for_recovery(&mut self, env: &mut Environment, snapshot: &Snapshot, transfer: &Transfer) {
-        self.reserve_own_rows(env, self.measure_merge(env.own_index, snapshot, transfer), ChangeSource::Recovery);
-    }
-
-    /// Replaces the epoch without opening it. Its minimum routable version applies with the next commit.
-    pub(crate) fn set_own_epoch(&mut self, env: &mut Environment, epoch: Epoch) {
-        self.members[env.own_index].replica.enter_epoch(&mut self.store, epoch);
-        self.save_replica(env.own_index);
-    }
-
-    /// Applies `entries` of a recovery's `page`, without a commit.
-    pub(crate) fn apply_own_entries(
-        &mut self,
-        env: &mut Environment,
-        entries: Vec<(u64, Change<'_>)>,
-        page: &Snapshot,
-        tombstone_floor: Stamp,
-        winners: &mut Winners,
-    ) {
+    fn apply_log_batch(&mut self, env: &Environment, Batch { dots, encoded }: Batch) -> Result<(), CapacityError> {
+        let is_reserved = dots.is_empty() || self.store.table.reserve(dots.len(), encoded.len()).is_ok();
         let replica = &mut self.members[env.own_index].replica;
-        let other = History { versions: &page.versions, delete_bounds: page.delete_bounds };
-        let is_other_boot = page.epoch.boot_id != replica.epoch.boot_id;
-        let context = UnionContext { other, tombstone_floor, now_ms: env.get_unix_time_ms(), is_other_boot };
-        for entry in entries {
-            replica.revert_failed_write(&mut self.store, entry, &page.versions);
-            replica.recover_entry(&mut self.store, entry, context, winners);
+        for (dot, change) in dots.into_iter().zip(ChangeIter(&encoded)) {
+            if !is_reserved {
+                // The commits can split a transaction.
+                self.store.table.expire_freshness();
+                self.store.reserve_change(&change)?;
+            }
+            replica.apply_change(&mut self.store, dot, change);
         }
+        if replica.siblings.has_changes() {
+            self.save_replica(env.own_index);
+        }
+        Ok(())
     }
 
-    /// Merges the last reply of a recovery, without a commit. `held_ids` has the hashes of the ids in earlier pages.
-    pub(crate) fn recover_own_rows(
-        &mut self,
-        env: &mut Environment,
-        snapshot: &Snapshot,
-        held_ids: HashSet<u64>,
-        tombstone_floor: &mut Stamp,
-        winners: &mut Winners,
-    ) {
-        if !self.members[env.own_index].replica.versions.is_superset(&snapshot.versions) {
-            self.set_replica_age(env, env.own_index, Duration::ZERO);
+    /// Stores a page of this node's rows in a replica that is loading.
+    pub(crate) fn load_own_page(&mut self, env: &mut Environment, page: &Snapshot) {
+        let usage = Usage { row_count: page.sent.count_dots() as usize, byte_count: page.entries.len() };
+        self.reserve_own_rows(env, usage, ChangeSource::Recovery);
+        let replica = &mut self.members[env.own_index].replica;
+        if replica.prepare_entries(page) {
+            replica.apply_entries(&mut self.store, page.iter_entries());
         }
-        self.members[env.own_index].replica.recover(
-            &mut self.store,
-            snapshot,
-            held_ids,
-            tombstone_floor,
-            env.get_unix_time_ms(),
-            winners,
-        );
-        self.members[env.own_index].complete_load();
-        self.save_replica(env.own_index);
-    }
-
-    /// Commits `winners` under the versions from `first_version` on.
-    pub(crate) fn rewrite_own_winners(
-        &mut self,
-        env: &mut Environment,
-        winners: Winners,
-        first_version: u64,
-        boot: &CurrentBoot,
-    ) {
-        self.reserve_own_rows(env, winners.measure_usage(), ChangeSource::Recovery);
-        self.members[env.own_index].replica.rewrite_winners(&mut self.store, winners, first_version, boot);
         self.commit_rows(env, env.own_index);
     }
 
-    /// Applies `changes` under the versions from `first_version` on, without a commit. Returns the end of those.
-    pub(crate) fn rewrite_own_rows(&mut self, env: &mut Environment, changes: &ChangeSet, first_version: u64) -> u64 {
-        let end = first_version + changes.change_count as u64;
-        self.apply_changes(env, env.own_index, first_version..end, 0, &changes.encoded);
-        end
+    /// Merges a peer's last reply and the staged pages of `transfer`. Returns false if it lacks a writer's record.
+    pub(crate) fn merge_own_rows(&mut self, env: &mut Environment, snapshot: &Snapshot, transfer: &Transfer) -> bool {
+        let index = env.own_index;
+        let new_dots = snapshot.seen.difference(self.members[index].replica.get_seen());
+        if !self.members[index].replica.prepare_entries(snapshot) {
+            self.commit_replica(index);
+            return false;
+        }
+        self.reserve_own_rows(env, self.measure_merge(index, snapshot, transfer), ChangeSource::Recovery);
+        let member = &mut self.members[index];
+        member.replica.apply_entries(&mut self.store, transfer.iter_held_entries(snapshot));
+        member.replica.merge(&mut self.store, snapshot);
+        member.complete_load();
+        self.own_revision += 1;
+        self.commit_replica(index);
+        self.report_applied(env, index, &new_dots);
+        self.publish_history(env, index);
+        self.update_mutes(env);
+        self.update_visibility(env, index);
+        true
     }
 
-    /// Records `version` as a delete without a tombstone, which puts every earlier row of an unknown key in doubt.
-    pub(crate) fn record_own_unnamed_delete(&mut self, env: &Environment, version: u64) {
-        let replica = &mut self.members[env.own_index].replica;
-        replica.versions.insert(version..version + 1);
-        replica.delete_bounds.delete_end.raise_bound(Stamp { version, write_time_ms: 0 }.to_bound());
-        replica.recent_deletes = None;
-    }
-
-    /// Keeps every recovery from adding the rows below `version_end`, which a removal has purged.
-    pub(crate) fn record_own_removal(&mut self, env: &Environment, version_end: u64) {
-        let bounds = &mut self.members[env.own_index].replica.delete_bounds;
-        bounds.removal_end = bounds.removal_end.max(version_end);
-    }
-
-    /// Sets [`Replica::first_unlogged_version`].
-    pub(crate) fn set_first_unlogged_version(&mut self, env: &Environment, version: Option<u64>) {
-        self.members[env.own_index].replica.first_unlogged_version = version.unwrap_or(VERSION_LIMIT);
-    }
-
-    /// Undoes the loaded entries whose last reply has not come. Transactions since the start of the load remain.
+    /// Undoes the loaded pages whose last reply has not come.
     pub(crate) fn roll_back_own_load(&mut self, env: &mut Environment) {
         let (index, member) = (env.own_index, &mut self.members[env.own_index]);
         if !member.replica.is_loading {
             return;
         }
         env.counters.abandoned_loads += 1;
-        member.replica.delete_unrecorded_entries(&mut self.store);
+        member.replica.clear(&mut self.store);
+        member.replica.is_loading = true;
         self.commit_rows(env, index);
-        if let Some(archive) = self.members[index].state_before_load.take() {
-            self.reserve_own_rows(env, archive.get_usage(), ChangeSource::Recovery);
-            archive.restore_entries(&mut self.members[index].replica, &mut self.store);
-            self.commit_rows(env, index);
+        if let Some(backup) = self.members[index].state_before_load.clone() {
+            self.reserve_own_rows(env, backup.get_usage(), ChangeSource::Recovery);
+            backup.restore(&mut self.members[index].replica, &mut self.store).expect("the space is reserved");
         }
         self.members[index].complete_load();
-        self.commit_replica(index);
+        self.commit_rows(env, index);
+        self.publish_history(env, index);
         self.update_visibility(env, index);
     }
 
-    /// Enters a new epoch, from which on the rows are shared and routed.
-    pub(crate) fn open_own_epoch(&mut self, env: &mut Environment, epoch: Epoch) {
-        let first_local_version = self.get_first_local_version().unwrap_or(epoch.start);
-        self.set_first_local_version(Some(first_local_version));
+    /// Shares and routes this node's rows from now on.
+    pub(crate) fn establish_own_rows(&mut self, env: &mut Environment) {
         let member = &mut self.members[env.own_index];
-        let replica = &mut member.replica;
-        let chain = self.saved_state.epoch_chain.filter(|chain| chain.is_continued_by(replica));
-        close_excess_gaps(&mut replica.versions, env.get_expired_version_end(), first_local_version);
-        replica.enter_epoch(&mut self.store, epoch);
-        self.saved_state.epoch_chain =
-            Some(EpochChain::new(chain.map_or(epoch.start, |chain| chain.first_epoch), replica));
         (member.confirmation, member.is_monotonic, member.is_established) = (Confirmation::Confirmed, true, true);
         self.commit_replica(env.own_index);
         self.update_visibility(env, env.own_index);
     }
 
-    /// Returns the first epoch of the [chain](super::epoch_chain) that ends with this node's own.
-    pub(crate) fn get_chain_start(&self, env: &Environment) -> u64 {
-        let replica = &self.members[env.own_index].replica;
-        let chain = self.saved_state.epoch_chain.filter(|chain| chain.is_continued_by(replica));
-        chain.map_or(replica.epoch.start, |chain| chain.first_epoch)
-    }
-
-    pub(crate) fn drop_own_tombstones(&mut self, env: &mut Environment, version_limit: u64) {
-        self.members[env.own_index].replica.drop_tombstones_below(version_limit);
+    /// Returns a counter that rises whenever this node's rows change other than by its transactions.
+    pub(crate) fn get_own_revision(&self) -> u64 {
+        self.own_revision
     }
 }

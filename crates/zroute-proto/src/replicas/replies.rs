@@ -1,14 +1,13 @@
-//! The merge of validated replies to fetches and repairs.
+//! The merge of validated replies to fetches.
 
 use zroute_table::OwnerIndex;
 
 use super::ReplicaStore;
-use super::merge::MergeMode;
 use super::transfers::PageAction;
-use crate::data::page::{PageReply, Transfer};
+use crate::data::page::PageReply;
 use crate::data::snapshot::{EntryCursor, Snapshot};
-use crate::data::version_set::VersionSet;
 use crate::environment::Environment;
+use crate::identity::dots::DotSet;
 use crate::limits::MAX_ATOMIC_CHANGES;
 
 /// Entries that one slice merges.
@@ -45,20 +44,23 @@ impl ReplicaStore {
                 PageAction::Load => {}
             },
             PageReply::Last(snapshot) => {
-                if snapshot.sent.count_versions() <= MERGED_SLICE_ENTRIES as u64 || !self.loads_pages(index) {
+                if self.members[index].replica.covers(&snapshot.seen) {
+                    return Some(MergeOutcome::Refused);
+                }
+                if snapshot.sent.count_dots() <= MERGED_SLICE_ENTRIES as u64 || !self.loads_pages(index) {
                     return Some(self.merge_last_reply(env, index, snapshot));
                 }
                 if self.prepare_merge(env, index, snapshot).is_none() || self.start_loading(env, index).is_err() {
                     return Some(MergeOutcome::Refused);
                 }
-                self.transfers.get_or_insert(index).basis = snapshot.get_coverage();
+                self.transfers.get_or_insert(index).basis = snapshot.seen.clone();
             }
         }
 
         None
     }
 
-    fn record_page(&mut self, env: &mut Environment, index: OwnerIndex, covered: &VersionSet) -> MergeOutcome {
+    fn record_page(&mut self, env: &mut Environment, index: OwnerIndex, covered: &DotSet) -> MergeOutcome {
         if !self.transfers.get_or_insert(index).record_page(env.now, covered) {
             return MergeOutcome::Refused;
         }
@@ -88,9 +90,11 @@ impl ReplicaStore {
             });
         }
         let entry_count = entries.len();
-        self.members[index].replica.limit_withdrawals(snapshot.epoch.start);
+        if !self.members[index].replica.prepare_entries(snapshot) {
+            return Some(MergeOutcome::Refused);
+        }
         if self.store.table.reserve(entry_count, byte_count).is_ok() {
-            self.members[index].replica.apply_entries(&mut self.store, entries.into_iter(), |_| true);
+            self.members[index].replica.apply_entries(&mut self.store, entries.into_iter());
         } else if self.store_entries_separately(env, index, entries).is_err() {
             self.commit_rows(env, index);
             self.defer_snapshot(env, index, snapshot, "table space");
@@ -103,38 +107,7 @@ impl ReplicaStore {
 
     /// Merges what remains of a last reply whose entries are in the table.
     fn finish_loading(&mut self, env: &mut Environment, index: OwnerIndex, snapshot: &Snapshot) -> MergeOutcome {
-        self.transfers.get_or_insert(index).record_page(env.now, &snapshot.versions);
-        let (sent, entries, checksum) = Default::default();
-        self.merge_last_reply(env, index, &Snapshot { sent, entries, checksum, ..snapshot.clone() })
-    }
-
-    /// Makes the rows of the `compared` versions equal to an owner's `page`. Returns whether the table had capacity.
-    pub(crate) fn repair_page(
-        &mut self,
-        env: &mut Environment,
-        index: OwnerIndex,
-        page: &Snapshot,
-        compared: &VersionSet,
-    ) -> bool {
-        if self.store.table.reserve(page.sent.count_versions() as usize, page.entries.len()).is_err() {
-            return false;
-        }
-        self.members[index].replica.overwrite_entries(&mut self.store, page, compared);
-        self.commit_rows(env, index);
-        true
-    }
-
-    /// Ends a repair with the owner's last reply.
-    pub(crate) fn finish_repair(&mut self, env: &mut Environment, index: OwnerIndex, snapshot: &Snapshot) {
-        let replica = &self.members[index].replica;
-        let new_versions = snapshot.versions.difference(&replica.versions);
-        if replica.has_seen_omitted_entries(snapshot, &Default::default())
-            && self.admit_snapshot(env, index, snapshot, &Transfer::default(), MergeMode::Atomic).is_some()
-        {
-            self.members[index].replica.overwrite(&mut self.store, snapshot);
-            self.commit_replica(index);
-            self.report_applied(env, index, new_versions.get_ranges().iter().cloned());
-            self.finish_merge(env, index);
-        }
+        self.transfers.get_or_insert(index).record_page(env.now, &snapshot.seen);
+        self.merge_last_reply(env, index, &snapshot.copy_without_entries())
     }
 }

@@ -56,8 +56,8 @@ impl Receiver {
 
     pub(super) fn accept_answer(&mut self, version_count: u64) {
         let Fixture { env, replicas, .. } = &mut self.fixture;
-        let mut coverage = replicas[self.index].replica.get_coverage();
-        coverage.versions = (EPOCH.start..EPOCH.start + version_count).into();
+        let mut coverage = replicas[self.index].replica.get_seen().clone();
+        coverage = (EPOCH.start..EPOCH.start + version_count).into();
         replicas.mark_alive(env, self.index, START);
         replicas.accept_head(env, self.index, OwnerHead { coverage, drain: DrainState::default() });
     }
@@ -89,7 +89,7 @@ impl Receiver {
     pub(super) fn merge_replica(&mut self, source: &Self) -> bool {
         let Fixture { env, replicas, .. } = &mut self.fixture;
         let (store, replica) = (source.fixture.replicas.get_store(), &source.fixture.replicas[source.index].replica);
-        let snapshot = replica.build_snapshot(store, &replicas[self.index].replica.versions, 0);
+        let snapshot = replica.build_snapshot(store, replicas[self.index].replica.get_seen(), 0);
         replicas.merge_valid_snapshot(env, self.index, &snapshot)
     }
 

@@ -9,9 +9,10 @@ use super::ReplicaStore;
 use crate::data::change::{Change, MAX_CHANGE_BYTES};
 use crate::data::page::Transfer;
 use crate::data::snapshot::Snapshot;
-use crate::data::version_set::Coverage;
 use crate::durations::MERGE_GRACE;
+use crate::encoding::HashSet;
 use crate::environment::Environment;
+use crate::identity::dots::Dot;
 
 /// The most bytes of a record besides its text.
 const RECORD_OVERHEAD_BYTES: usize = 54;
@@ -47,12 +48,15 @@ impl ReplicaStore {
         &mut self,
         env: &mut Environment,
         index: OwnerIndex,
-        mut entries: Vec<(u64, Change<'_>)>,
+        mut entries: Vec<(Dot, Change<'_>)>,
     ) -> Result<(), CapacityError> {
         entries.sort_by_cached_key(|(_, change)| self.classify_change(index, change));
-        for (version, change) in entries {
+        for (dot, change) in entries {
             self.store.reserve_change(&change)?;
-            self.members[index].replica.apply_change(&mut self.store, version, change);
+            self.members[index].replica.apply_change(&mut self.store, dot, change);
+            if self.members[index].replica.siblings.has_changes() {
+                self.save_replica(index);
+            }
             self.hide_undone_withdrawals(env, index);
         }
         Ok(())
@@ -70,23 +74,21 @@ impl ReplicaStore {
     ) -> bool {
         let member = &mut self.members[index];
         if !member.replica.is_loading {
-            let versions = snapshot.versions.difference(&member.replica.versions);
-            member.unfinished_merge = Some(Box::new(Coverage { epoch: snapshot.epoch.start, versions }));
+            member.unfinished_merge = Some(Box::new(snapshot.seen.difference(member.replica.get_seen())));
         }
         let table = &mut self.store.table;
         table.set_rows_missing(true);
         table.set_owner_visibility(index, self.members[index].visibility.routes.min(OwnerVisibility::LastKnown));
         self.commit_replica(index);
-        for (_, id) in self.list_implied_deletes(index, snapshot, transfer) {
-            self.store.reserve_change(&Change::new(&id, None)).expect("a delete needs no space");
-            self.members[index].replica.write_row(&mut self.store, &id, None);
-        }
         let entries = Vec::from_iter(transfer.iter_held_entries(snapshot).chain(snapshot.iter_entries()));
+        let replaced_ids = HashSet::from_iter(entries.iter().map(|(_, change)| change.id));
+        let ended = self.members[index].replica.list_ended_entries(&self.store, snapshot);
+        for (dot, id) in ended.into_iter().filter(|(_, id)| !replaced_ids.contains(id.as_str())) {
+            self.store.reserve_change(&Change::new(&id, None)).expect("a delete needs no space");
+            self.members[index].replica.drop_entry(&mut self.store, &id, dot);
+        }
         if self.store_entries_separately(env, index, entries).is_ok() {
-            let (sent, entries) = Default::default();
-            self.members[index]
-                .replica
-                .merge(&mut self.store, &Snapshot { sent, entries, ..snapshot.clone() }, |_| true);
+            self.members[index].replica.finish_merge(&mut self.store, snapshot);
             self.members[index].complete_load();
             self.members[index].unfinished_merge = None;
             env.counters.sliced_merges += 1;
@@ -106,25 +108,18 @@ impl ReplicaStore {
         self.update_visibility(env, index);
         self.commit_rows(env, index);
         if self.members[index].replica.is_loading {
-            self.transfers.get_or_insert(index).basis = snapshot.get_coverage();
+            self.transfers.get_or_insert(index).basis = snapshot.seen.clone();
         }
         self.defer_snapshot(env, index, snapshot, "table space");
-        self.request_fetch(index, snapshot.get_coverage(), MERGE_GRACE);
+        self.request_fetch(index, snapshot.seen.clone(), MERGE_GRACE);
         false
     }
 
     /// Forgets an owner's rows if they are those of an unfinished merge, which possibly no node can complete.
     pub(crate) fn discard_unfinished_merge(&mut self, env: &mut Environment, index: OwnerIndex) {
-        if self.members[index].unfinished_merge.is_none() {
-            return;
+        if self.members[index].unfinished_merge.is_some() {
+            self.discard_replica(env, index);
         }
-        self.members[index].is_monotonic = false;
-        if self.members[index].is_alive() {
-            self.mark_unconfirmed(index, env.now);
-        }
-        self.save_visibility_inputs(index);
-        self.update_visibility(env, index);
-        self.clear_replica(env, index);
     }
 
     /// Estimates whether `changes`, of which no two have one id, fit if they are applied in order of [`SpaceEffect`].

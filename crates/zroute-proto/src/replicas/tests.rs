@@ -1,9 +1,9 @@
 use zroute_table::{OwnerIndex, OwnerVisibility};
 
 use super::ReplicaEvent;
-use crate::data::version_set::Coverage;
 use crate::durations::FLOOD_GRACE;
 use crate::fixture::{EPOCH, Fixture, START, create_transaction};
+use crate::identity::dots::DotSet;
 use crate::state::{Class, Liveness};
 use crate::wire::{DrainState, OwnerHead};
 
@@ -12,8 +12,8 @@ fn apply_transaction(Fixture { env, replicas, .. }: &mut Fixture, index: OwnerIn
     while replicas.apply_next_live(env) {}
 }
 
-fn create_coverage(version_count: u64) -> Coverage {
-    Coverage { epoch: EPOCH.start, versions: (EPOCH.start..EPOCH.start + version_count).into() }
+fn create_coverage(version_count: u64) -> DotSet {
+    DotSet { epoch: EPOCH.start, versions: (EPOCH.start..EPOCH.start + version_count).into() }
 }
 
 /// Returns a live owner that has answered with one version, which the replica lacks.
@@ -112,6 +112,6 @@ fn reordering_within_a_batch_asks_for_no_fetch() {
         .for_each(|offset| replicas.queue_transaction(env, index, create_transaction(offset), Class::Live));
     assert!(replicas.prepare_live());
     while replicas.apply_next_live(env) {}
-    assert_eq!(replicas[index].replica.get_coverage(), create_coverage(3));
+    assert_eq!(replicas[index].replica.get_seen().clone(), create_coverage(3));
     assert_eq!(replicas.poll_event(), None);
 }

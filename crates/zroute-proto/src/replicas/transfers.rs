@@ -5,17 +5,16 @@
 //!
 //! The pages of an owner's first snapshot, and of one above the staging limit, are loaded into the table instead. The
 //! owner is masked and not served until the last reply records their versions. No part of a load is known to consist of
-//! whole transactions, so the replica is archived first, and a load that does not finish is rolled back.
+//! whole transactions, so the replica is copied first, and a load that does not finish is rolled back.
 
 use std::collections::BTreeMap;
 
 use zroute_table::{CapacityError, OwnerIndex};
 
 use super::ReplicaStore;
-use crate::data::archive::Archive;
+use crate::data::load_backup::LoadBackup;
 use crate::data::page::{Page, PageRequest, Transfer};
 use crate::data::snapshot::Snapshot;
-use crate::data::version_set::Coverage;
 use crate::durations::MERGE_GRACE;
 use crate::environment::Environment;
 use crate::limits::MAX_OWNER_BYTES;
@@ -95,36 +94,33 @@ impl ReplicaStore {
     /// Returns whether the next entries of an owner go straight into the table.
     pub(super) fn loads_pages(&self, index: OwnerIndex) -> bool {
         let member = &self.members[index];
-        member.replica.is_loading || (!member.is_monotonic && member.replica.get_coverage() == Coverage::default())
+        member.replica.is_loading || (!member.is_monotonic && !member.replica.history.has_changes())
     }
 
     /// Decides on a valid page. Unless it is refused, the transfer continues from its sender's state.
     pub(super) fn admit_page(&mut self, env: &mut Environment, index: OwnerIndex, page: &Page) -> PageAction {
-        // A page of an earlier state in the same epoch is as good as one that had arrived earlier.
+        // A page of an earlier state is as good as one that had arrived earlier.
         let snapshot = &mut page.snapshot.clone();
-        if let Some(transfer) =
-            self.transfers.get(index).filter(|transfer| transfer.basis.epoch == snapshot.epoch.start)
-        {
-            snapshot.versions.insert_all(&transfer.basis.versions);
+        if let Some(transfer) = self.transfers.get(index) {
+            snapshot.seen.insert_all(&transfer.basis);
         }
-        if !self.is_mergeable(env, index, snapshot) {
+        if !self.accept_writers(env, index, snapshot) || self.members[index].replica.covers(&snapshot.seen) {
             return PageAction::Refuse;
         }
-        self.add_successor(env, index, snapshot.epoch, &snapshot.versions, snapshot.epoch.start);
         let growth = page.owner_usage.saturating_sub(self.get_owner_usage(index));
         if let Some(budget) = self.find_storage_excess(env, index, growth) {
             self.defer_snapshot(env, index, snapshot, budget);
             return PageAction::Refuse;
         }
         let max_staged_bytes = env.config.page_limits.max_staged_bytes;
-        self.transfers.get_or_insert(index).basis = snapshot.get_coverage();
+        self.transfers.get_or_insert(index).basis = snapshot.seen.clone();
         let staged_bytes = self.transfers.get_staged_bytes(index);
         let should_load = self.loads_pages(index)
             || (staged_bytes >= max_staged_bytes
                 && self.members[index].unfinished_merge.is_none()
-                && self.has_budget_for_archive(env, index, growth));
+                && self.has_budget_for_backup(env, index, growth));
         if !should_load || self.start_loading(env, index).is_err() {
-            // Without space for an archive the pages stay staged, as long as the table could hold them.
+            // Without space for a backup the pages stay staged, as long as the table could hold them.
             if staged_bytes >= max_staged_bytes.max(self.store.capacity_bytes.min(2 * MAX_OWNER_BYTES)) {
                 self.defer_snapshot(env, index, snapshot, "table space");
                 return PageAction::Refuse;
@@ -142,22 +138,21 @@ impl ReplicaStore {
         PageAction::Load
     }
 
-    /// Returns whether an owner may grow by `growth` while the table also holds an archive of its rows.
-    fn has_budget_for_archive(&self, env: &Environment, index: OwnerIndex, growth: Usage) -> bool {
-        let archive = Usage { row_count: 0, byte_count: self.get_owner_usage(index).estimate_table_bytes() };
-        let budget = self.get_storage_budget(env, index).with_table_growth(archive);
+    /// Returns whether an owner may grow by `growth` while the table also holds a backup of its rows.
+    fn has_budget_for_backup(&self, env: &Environment, index: OwnerIndex, growth: Usage) -> bool {
+        let backup = Usage { row_count: 0, byte_count: self.get_owner_usage(index).estimate_table_bytes() };
+        let budget = self.get_storage_budget(env, index).with_table_growth(backup);
         self.find_current_excess(budget, Role::Receiver, growth).is_none()
     }
 
-    /// Archives and masks an owner whose pages are about to be loaded. After an error nothing has changed.
+    /// Copies and masks an owner whose pages are about to be loaded. After an error nothing has changed.
     pub(crate) fn start_loading(&mut self, env: &mut Environment, index: OwnerIndex) -> Result<(), CapacityError> {
         let member = &mut self.members[index];
         if member.replica.is_loading {
             return Ok(());
         }
-        // With a lost state, the archive already holds all that this node has shown.
-        if member.lost_state.is_none() && member.replica.get_coverage() != Coverage::default() {
-            member.state_before_load = Some(Box::new(Archive::create(&member.replica, &mut self.store)?));
+        if member.replica.history.has_changes() {
+            member.state_before_load = Some(Box::new(LoadBackup::create(&member.replica, &mut self.store)?));
         }
         member.replica.is_loading = true;
         self.update_visibility(env, index);
@@ -168,11 +163,9 @@ impl ReplicaStore {
     /// Deletes the rows of a loading owner, and fetches all of them. The last reply must cover what they have covered.
     fn restart_load(&mut self, env: &mut Environment, index: OwnerIndex) {
         let mut basis = self.transfers.remove(index).unwrap_or_default().basis;
-        basis.versions.insert_all(&self.members[index].get_recoverable_coverage().versions);
+        basis.insert_all(self.members[index].get_recoverable_dots());
         self.clear_rows(env, index);
-        let member = &mut self.members[index];
-        member.replica.is_loading = true;
-        member.ahead_of_epoch.take_if(|_| member.state_before_load.is_none());
+        self.members[index].replica.is_loading = true;
         self.transfers.get_or_insert(index).basis = basis.clone();
         // The transactions that have arrived during the load are gone too.
         if self.members[index].is_alive() {
@@ -182,14 +175,14 @@ impl ReplicaStore {
     }
 
     fn load_staged_page(&mut self, env: &mut Environment, index: OwnerIndex, page: &Snapshot) -> bool {
-        let change_count = page.sent.count_versions() as usize;
+        let change_count = page.sent.count_dots() as usize;
         if self.find_page_excess(env, index, page).is_some()
             || self.store.table.reserve(change_count, page.entries.len()).is_err()
+            || !self.members[index].replica.prepare_entries(page)
         {
             return false;
         }
-        self.members[index].replica.limit_withdrawals(page.epoch.start);
-        self.members[index].replica.apply_entries(&mut self.store, page.iter_entries(), |_| true);
+        self.members[index].replica.apply_entries(&mut self.store, page.iter_entries());
         self.commit_rows(env, index);
         true
     }
@@ -198,7 +191,7 @@ impl ReplicaStore {
     fn find_page_excess(&self, env: &Environment, index: OwnerIndex, page: &Snapshot) -> Option<&'static str> {
         let changes = || page.iter_entries().map(|(_, change)| change);
         let added = Usage::sum_upserts(changes());
-        self.find_tombstone_excess(index, page, &Transfer::default()).or_else(|| {
+        self.find_tombstone_excess(index, page).or_else(|| {
             self.find_storage_excess(env, index, added)?;
             let replaced = changes().filter_map(|change| self.store.table.get_row(index, change.id));
             self.find_storage_excess(env, index, added.saturating_sub(Usage::sum_upserts(replaced.map(Into::into))))
@@ -211,12 +204,12 @@ impl ReplicaStore {
     pub(crate) fn abandon_transfer(&mut self, env: &mut Environment, index: OwnerIndex) {
         let Some(transfer) = self.transfers.get(index) else { return };
         let replica = &self.members[index].replica;
-        if replica.is_loading && !replica.get_coverage().includes(&transfer.basis) {
+        if replica.is_loading && !replica.covers(&transfer.basis) {
             env.counters.abandoned_loads += 1;
             self.restart_load(env, index);
             let member = &mut self.members[index];
-            if let Some(archive) = &member.state_before_load
-                && archive.restore(&mut member.replica, &mut self.store).is_err()
+            if let Some(backup) = &member.state_before_load
+                && backup.restore(&mut member.replica, &mut self.store).is_err()
             {
                 return self.report_excess(env, index, "table space");
             }
@@ -226,6 +219,7 @@ impl ReplicaStore {
         if self.members[index].complete_load() {
             self.commit_replica(index);
         }
+        self.publish_history(env, index);
         self.update_visibility(env, index);
     }
 

@@ -19,8 +19,6 @@ pub enum UnroutableReason {
     Dead,
     /// An operator has muted the owner on this node.
     Muted,
-    /// The owner has lost versions that this node holds, and has not yet recovered them.
-    OwnerRecovering,
     /// The owner has not ended its start in time, so it can accept no stop and end no lease.
     OwnerStarting,
     /// A change that the owner has committed exceeds this budget here.
@@ -48,8 +46,7 @@ pub(crate) struct Visibility {
     pub is_readable: bool,
     /// The owner may run instances of which this node holds no row.
     pub may_lack_rows: bool,
-    pub is_purged: bool,
-    pub min_routable_version: u64,
+    pub is_listed: bool,
 }
 
 impl Visibility {
@@ -58,12 +55,15 @@ impl Visibility {
         is_alive: false,
         is_readable: false,
         may_lack_rows: false,
-        is_purged: false,
-        min_routable_version: 0,
+        is_listed: true,
     };
 
     pub(crate) fn is_routable(&self) -> bool {
         self.routes == OwnerVisibility::Routable
+    }
+
+    pub(crate) fn is_hidden(&self) -> bool {
+        self.routes == OwnerVisibility::Hidden
     }
 
     pub(crate) fn is_last_known(&self) -> bool {
@@ -75,13 +75,12 @@ impl OwnerState {
     /// Returns whether the replica follows the owner's commits.
     pub(crate) fn is_current(&self) -> bool {
         self.confirmation == Confirmation::Confirmed
-            && !self.predates_reboot()
-            && !self.is_recovery_pending()
+            && !self.has_outdated_standings()
             && self.deferral.is_none()
             && self.unfinished_merge.is_none()
             && self.region == self.table_region
             && !self.replica.is_loading
-            && !self.is_undrain_pending()
+            && !self.is_awaiting_catch_up()
     }
 
     /// Returns whether the member is alive, or counts as dead only because this node has heard no peer.
@@ -91,14 +90,14 @@ impl OwnerState {
 
     /// Returns whether this node's answers are meant to include the owner's rows.
     pub(super) fn shows_rows(&self) -> bool {
-        self.accepts_rows() && !self.is_muted
+        self.is_listed() && !self.is_muted
     }
 
     pub(crate) fn is_readable(&self) -> bool {
         self.deferral.as_ref().is_none_or(|deferral| !deferral.is_partly_copied)
             && self.unfinished_merge.is_none()
             && !self.is_masked()
-            && !self.is_recovery_pending()
+            && !self.has_outdated_standings()
             && self.shows_rows()
     }
 
@@ -109,38 +108,27 @@ impl OwnerState {
             || self.deferral.as_ref().is_some_and(|deferral| deferral.hides_rows)
     }
 
-    /// Returns whether the owner's host has rebooted since the replica's epoch, so that none of its instances runs.
-    pub(super) fn predates_reboot(&self) -> bool {
-        let epoch = self.replica.epoch;
-        epoch.start != 0 && self.record_boot_id.is_some_and(|boot_id| boot_id != epoch.boot_id)
+    /// Returns whether the rows wait for a pass that may end their routes, as after a reboot of the owner's host.
+    fn has_outdated_standings(&self) -> bool {
+        self.replica.history.changes.has_new_standings
     }
 
-    pub(super) fn set_record_boot_id(&mut self, boot_id: Option<u64>) {
-        self.has_held_record_boot = self.replica.epoch.start != 0 && boot_id == Some(self.replica.epoch.boot_id);
-        self.record_boot_id = boot_id;
-    }
-
-    /// Returns whether [`Self::death_epoch`] is the replica's epoch.
-    pub(super) fn has_seen_boot_end(&self) -> bool {
-        self.death_epoch == Some(self.replica.epoch.start)
-    }
-
-    /// Returns whether the host has certainly rebooted. A running process supersedes an earlier one's record long before
-    /// that start is overdue.
+    /// Returns whether the host has certainly rebooted since its last change. A running process supersedes an earlier one's
+    /// record long before that start is overdue.
     fn has_verified_reboot(&self) -> bool {
-        self.predates_reboot()
-            && !self.has_held_record_boot
-            && (self.has_seen_boot_end() || self.readiness == Readiness::Overdue)
+        let history = &self.replica.history;
+        (self.has_died || self.readiness == Readiness::Overdue)
+            && history.has_changes()
+            && !history.has_changes_of_live_boot()
     }
 
     /// Returns whether none of the rows may be routed, not even as last known.
     fn must_hide_rows(&self) -> bool {
         !self.shows_rows()
             || self.is_masked()
-            || self.predates_reboot()
-            || self.lost_state.is_some()
-            || self.drain.is_drained
-            || self.is_undrain_pending()
+            || self.has_outdated_standings()
+            || self.replica.is_drained()
+            || self.is_awaiting_catch_up()
     }
 
     /// Returns why none of the owner's rows is routed.
@@ -149,13 +137,11 @@ impl OwnerState {
             Some(UnroutableReason::Dead)
         } else if self.is_muted {
             Some(UnroutableReason::Muted)
-        } else if self.is_recovery_pending() {
-            Some(UnroutableReason::OwnerRecovering)
         } else if let Some(deferral) = &self.deferral {
             Some(UnroutableReason::OverBudget(deferral.budget))
         } else if self.is_masked() {
             Some(UnroutableReason::Masked)
-        } else if self.drain.is_drained {
+        } else if self.replica.is_drained() {
             Some(UnroutableReason::Drained)
         } else if self.has_unmonitored_routes() {
             Some(UnroutableReason::OwnerStarting)
@@ -175,14 +161,14 @@ impl OwnerState {
         };
         // A server that has just joined has no rows, so it makes no table incomplete.
         let may_have_rows = match &self.confirmation {
-            // A rebooted host has no routable row before its first epoch, however long its start waits. Pages of that
-            // epoch can overtake its link record.
+            // A rebooted host has no routable row before its first write, however long its start waits. Pages of that
+            // write can overtake its link record.
             _ if self.is_alive() && !self.is_established && self.has_verified_reboot() => self.replica.is_loading,
             _ if self.is_awaited || self.liveness == Liveness::Unverified || self.deferral.is_some() => true,
             _ if self.unfinished_merge.is_some() => true,
-            _ if !self.replica.versions.is_empty() || self.replica.is_loading || self.lost_state.is_some() => true,
-            Confirmation::Answered { target } => !target.versions.is_empty(),
-            _ => self.is_established && self.replica.epoch.start == 0,
+            _ if !self.replica.get_seen().is_empty() || self.replica.is_loading => true,
+            Confirmation::Answered { target, .. } => !target.is_empty(),
+            _ => self.is_established && self.has_history,
         };
         Visibility {
             routes,
@@ -192,8 +178,7 @@ impl OwnerState {
                 && self.shows_rows()
                 && may_have_rows
                 && (!self.is_current() || self.has_unmonitored_routes()),
-            is_purged: self.is_purged,
-            min_routable_version: self.replica.epoch.min_routable_version,
+            is_listed: self.is_listed(),
         }
     }
 }

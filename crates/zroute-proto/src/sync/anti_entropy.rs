@@ -11,7 +11,6 @@ use zroute_table::MAX_OWNERS;
 
 use super::{Context, Synchronizer};
 use crate::data::label::NodeId;
-use crate::data::version_set::Coverage;
 use crate::durations::FLOOD_GRACE;
 use crate::encoding::hash_pair;
 use crate::link::Link;
@@ -20,7 +19,7 @@ use crate::rejection::RejectionReason;
 use crate::replicas::{Confirmation, OwnerState, RESTORED_SEQUENCE};
 use crate::timers::{Timer, millis};
 use crate::topology::Member;
-use crate::wire::{Differences, DrainState, Head, Message, Payload, Phase, Removal};
+use crate::wire::{Differences, Head, Message, Payload, Phase, Removal};
 
 const ROUND_INTERVAL: Duration = millis(2000);
 /// Interval while the node joins or its table is frozen, and the least interval when loss asks for an early round.
@@ -43,15 +42,16 @@ fn get_bucket(id: NodeId, bucket_count: usize) -> usize {
 }
 
 fn hash_head(member: &OwnerState) -> u64 {
-    let seed = hash_pair(member.replica.epoch.start, member.id.0 ^ member.replica.digest);
-    member.replica.versions.get_ranges().iter().fold(seed, |hash, range| hash_pair(range.end ^ hash, range.start))
+    let seed = member.id.0 ^ member.replica.digest ^ u64::from(member.replica.history.hash_registers());
+    hash_pair(member.replica.get_seen().compute_hash(), seed)
 }
 
-/// A neighbor holds `coverage` of this node's own rows, which differs from its replica.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) struct OwnHeadDiffers {
-    pub peer: NodeId,
-    pub coverage: Coverage,
+/// How a neighbor's replica of this node's own rows differs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum OwnHeadDiffers {
+    Dots,
+    Rows,
+    Registers,
 }
 
 /// What [`Synchronizer::request_entries`] has found missing.
@@ -131,7 +131,7 @@ impl Synchronizer {
                 && (is_peer_current || member.confirmation != Confirmation::Confirmed)
         };
         let members = cx.replicas.iter().filter(is_offered);
-        let owners: Vec<_> = members.map(|member| (member.id, member.replica.get_coverage())).collect();
+        let owners: Vec<_> = members.map(|member| (member.id, member.replica.get_seen().clone())).collect();
         if !owners.is_empty() {
             cx.links.send_message(connection, Channel::Control, &Message::Merged(owners));
         }
@@ -142,7 +142,7 @@ impl Synchronizer {
         let ids = cx.links.take_shed_owners(connection);
         cx.env.counters.shed_owners += ids.len() as u64;
         let members = ids.into_iter().filter_map(|id| cx.get_owner(id));
-        let owners = members.map(|member| (member.id, member.replica.get_coverage())).collect();
+        let owners = members.map(|member| (member.id, member.replica.get_seen().clone())).collect();
         cx.links.send_message(connection, Channel::Control, &Message::Merged(owners));
     }
 
@@ -162,7 +162,6 @@ impl Synchronizer {
         self.expire_reverse_paths(cx);
         self.expire_head_requests(cx);
         self.page_cache.remove_expired_pages(cx.env.now);
-        self.report_lost_drains(cx);
         for (owner, rows) in cx.replicas.find_lost_withdrawals(cx.env) {
             self.send_routed(cx, &[owner], Payload::Withdrawn(Box::new(rows)));
         }
@@ -195,7 +194,7 @@ impl Synchronizer {
     /// transaction that was lost on its way up would otherwise stay here for a minute.
     fn offer_own_versions(&mut self, cx: &mut Context<'_>) {
         let member = &cx.replicas[cx.env.own_index];
-        let current = member.can_serve().then(|| member.replica.get_coverage());
+        let current = member.can_serve().then(|| member.replica.get_seen().clone());
         let [offered, previous] = std::mem::take(&mut self.own_coverages);
         if previous != offered
             && let (Some(coverage), Some(&parent)) = (previous.clone(), cx.links.get_uplinks().first())
@@ -203,19 +202,6 @@ impl Synchronizer {
             cx.links.send_message(parent, Channel::Control, &Message::Merged(vec![(cx.env.id, coverage)]));
         }
         self.own_coverages = [previous, current];
-    }
-
-    /// Tells each owner whose link record has an earlier drain state than this node holds.
-    fn report_lost_drains(&mut self, cx: &mut Context<'_>) {
-        let is_behind = |member: &&OwnerState| {
-            // Most members have never been drained, and their records need not be read.
-            member.drain != DrainState::default()
-                && member.drain > cx.topology[member.index].record.drain
-                && member.is_alive()
-                && member.id != cx.env.id
-        };
-        let drains: Vec<_> = cx.replicas.iter().filter(is_behind).map(|member| (member.id, member.drain)).collect();
-        drains.into_iter().for_each(|(owner, drain)| self.send_routed(cx, &[owner], Payload::Drain(drain)));
     }
 
     pub(crate) fn handle_digest(
@@ -286,7 +272,7 @@ impl Synchronizer {
             let has_expired = cx.detector.get_dead_time(cx.env.now, member.index) >= Some(cx.env.config.retention);
             is_unchecked_name
                 || member.sequence < sequence
-                || member.removal < *removal
+                || member.lacks_removal(removal.as_ref())
                 || (has_expired && !member.is_removed())
         };
         let missing: Vec<NodeId> = entry_stamps.into_iter().filter(is_newer).map(|(id, ..)| id).collect();
@@ -306,12 +292,19 @@ impl Synchronizer {
     ) -> Option<OwnHeadDiffers> {
         let member = cx.get_owner(head.owner)?;
         let (index, replica) = (member.index, &member.replica);
-        if replica.epoch.start == head.coverage.epoch && replica.versions == head.coverage.versions {
-            if replica.digest != head.digest && index != cx.env.own_index && member.can_serve() {
-                self.repair_corruption(cx, index);
+        if *replica.get_seen() == head.coverage {
+            let has_other_rows = replica.digest != head.digest;
+            if (has_other_rows || replica.history.hash_registers() != head.register_hash)
+                && member.can_serve()
+                && !member.is_partly_applied()
+            {
+                if index == cx.env.own_index {
+                    return Some(if has_other_rows { OwnHeadDiffers::Rows } else { OwnHeadDiffers::Registers });
+                }
+                self.start_repair(cx, index, cx.links.get(connection)?.peer?.id, has_other_rows);
             }
         } else if index == cx.env.own_index {
-            return Some(OwnHeadDiffers { peer: cx.links.get(connection)?.peer?.id, coverage: head.coverage.clone() });
+            return Some(OwnHeadDiffers::Dots);
         } else {
             let grace = if member.is_current() { FLOOD_GRACE } else { Duration::ZERO };
             self.request_fetch(cx, index, &head.coverage, grace, Some(connection));

@@ -22,7 +22,7 @@ const PAGE_TIMEOUT: Duration = SLOW_RTT.saturating_mul(3);
 /// Returns whether only the network keeps an owner's routes from being fresh, on this node or on a child that asks it.
 fn is_awaiting_network(cx: &Context<'_>, head_requests: &HeadRequests, member: &OwnerState) -> bool {
     let lacks_capacity = member.is_deferred() && cx.replicas.get_transfer(member.index).is_none();
-    let is_catching_up = member.accepts_rows() && !member.is_current() && !member.is_ahead() && !lacks_capacity;
+    let is_catching_up = member.accepts_rows() && !member.is_current() && !lacks_capacity;
     member.is_alive() && (is_catching_up || head_requests.is_awaited_by_child(member.id))
 }
 

@@ -105,12 +105,15 @@ impl Synchronizer {
         let Some(index) = cx.topology.get_index(owner) else { return };
         let member = &cx.replicas[index];
         if let Some(query) = self.get_open_query(member).filter(|query| query.valid_from <= given_after) {
-            if head.coverage.epoch < member.replica.epoch.start {
-                // Either the answer is late, or the owner has lost its disk and its clock is behind.
-                let coverage = member.replica.get_coverage();
+            if head.boot_id != member.replica.history.get_live_boot_id() {
+                // Either the answer or the link record is that of another process.
                 query.valid_from = cx.env.now;
-                self.send_routed(cx, &[owner], Payload::Ahead(coverage));
             } else {
+                let lost =
+                    member.replica.get_seen().select_writers(|writer| writer != head.writer).difference(&head.coverage);
+                if !lost.is_empty() {
+                    self.send_routed(cx, &[owner], Payload::Ahead(lost));
+                }
                 self.open_queries.remove(&index);
                 self.request_fetch(cx, index, &head.coverage, MERGE_GRACE, None);
                 cx.replicas.accept_head(cx.env, index, head);

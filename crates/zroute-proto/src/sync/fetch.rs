@@ -11,14 +11,14 @@ use zroute_table::OwnerIndex;
 use self::source::MAX_COORDINATED_ATTEMPT;
 use super::{Context, Synchronizer};
 use crate::data::label::NodeId;
-use crate::data::version_set::{Coverage, VersionSet};
 use crate::durations::{FLOOD_GRACE, MERGE_GRACE};
 use crate::environment::Environment;
+use crate::identity::dots::DotSet;
 use crate::link::{Direction, Link};
 use crate::network::{Channel, ConnectionId};
 use crate::replicas::Confirmation;
 use crate::timers::{NEVER, Time, Timer, millis};
-use crate::wire::{FetchReply, FetchRequest, Message, Payload};
+use crate::wire::{FetchReply, FetchRequest, Message};
 
 /// Least time between two passes over the fetches, so that requests are batched.
 const PASS_INTERVAL: Duration = millis(10);
@@ -38,9 +38,9 @@ const MAX_MESSAGE_REQUESTS: usize = 512;
 
 #[derive(Debug)]
 pub(super) struct Fetch {
-    target: Coverage,
+    target: DotSet,
     /// Versions that became known later. They get their own grace period once `target` is met.
-    next_target: Coverage,
+    next_target: DotSet,
     started_at: Time,
     /// Time of the next request, or the timeout of the one in flight.
     due_at: Time,
@@ -79,7 +79,7 @@ pub(super) struct Fetch {
 }
 
 impl Fetch {
-    pub(super) fn get_targets(&self) -> [&Coverage; 2] {
+    pub(super) fn get_targets(&self) -> [&DotSet; 2] {
         [&self.target, &self.next_target]
     }
 
@@ -91,9 +91,9 @@ impl Fetch {
         self.attempt_count > 0 && now > self.started_at + MAX_BACKOFF
     }
 
-    fn trim_targets(&mut self, seen: &VersionSet) {
-        for versions in [&mut self.target.versions, &mut self.next_target.versions] {
-            if versions.get_ranges().len() > MAX_TARGET_RANGES {
+    fn trim_targets(&mut self, seen: &DotSet) {
+        for versions in [&mut self.target, &mut self.next_target] {
+            if versions.count_ranges() > MAX_TARGET_RANGES {
                 *versions = versions.difference(seen);
                 versions.keep_highest_ranges(MAX_TARGET_RANGES);
             }
@@ -118,7 +118,7 @@ impl Synchronizer {
         &mut self,
         cx: &mut Context<'_>,
         index: OwnerIndex,
-        target: &Coverage,
+        target: &DotSet,
         grace: Duration,
         hint: Option<ConnectionId>,
     ) {
@@ -127,8 +127,8 @@ impl Synchronizer {
             return;
         }
         let fetch = self.fetches.entry(index).or_insert_with(|| Fetch {
-            target: Coverage::default(),
-            next_target: Coverage::default(),
+            target: DotSet::default(),
+            next_target: DotSet::default(),
             started_at: now,
             due_at: NEVER,
             bulk_expected_until: Time::ZERO,
@@ -151,16 +151,19 @@ impl Synchronizer {
             wait_count: 0,
         });
         let is_idle = fetch.in_flight.is_none();
-        if target.epoch > fetch.target.epoch || (is_idle && member.replica.covers(&fetch.target)) {
+        if is_idle && member.replica.covers(&fetch.target) {
             (fetch.target, fetch.started_at, fetch.attempt_count, fetch.wait_count) = (target.clone(), now, 0, 0);
-            fetch.due_at = if is_idle { now + grace } else { fetch.due_at };
+            fetch.due_at = now + grace;
         } else {
-            fetch.next_target.extend(target);
+            fetch.next_target.insert_all(target);
         }
-        fetch.trim_targets(&member.replica.versions);
+        fetch.trim_targets(member.replica.get_seen());
         let has_oldest_missing = |_: &ConnectionId| {
-            let missing = fetch.target.versions.difference(&member.replica.versions);
-            missing.get_ranges().first().is_none_or(|range| target.versions.contains(range.start))
+            let missing = fetch.target.difference(member.replica.get_seen());
+            missing
+                .iter_ranges()
+                .min_by_key(|range| range.start)
+                .is_none_or(|range| target.contains(range.writer.get_dot(range.start)))
         };
         fetch.hint = hint.filter(has_oldest_missing).or(fetch.hint);
         let due_at = fetch.due_at;
@@ -175,7 +178,7 @@ impl Synchronizer {
     }
 
     /// Gives announced bulk transactions `delay` to arrive before anything of their owner is fetched.
-    pub(crate) fn expect_bulk(&mut self, cx: &mut Context<'_>, index: OwnerIndex, target: &Coverage, delay: Duration) {
+    pub(crate) fn expect_bulk(&mut self, cx: &mut Context<'_>, index: OwnerIndex, target: &DotSet, delay: Duration) {
         self.request_fetch(cx, index, target, delay, None);
         if let Some(fetch) = self.fetches.get_mut(&index) {
             fetch.bulk_expected_until = fetch.bulk_expected_until.max(cx.env.now + delay);
@@ -187,7 +190,7 @@ impl Synchronizer {
         &mut self,
         cx: &mut Context<'_>,
         connection: ConnectionId,
-        owners: &[(NodeId, Coverage)],
+        owners: &[(NodeId, DotSet)],
     ) {
         let is_in_region = cx.links.get(connection).is_some_and(Link::is_in_region);
         for (owner, coverage) in owners {
@@ -205,8 +208,8 @@ impl Synchronizer {
                 fetch.has_new_report = true;
             });
             if let Some(fetch) = self.fetches.get_mut(&index).filter(|fetch| fetch.in_flight.is_none()) {
-                fetch.target.extend(coverage);
-                fetch.trim_targets(&cx.replicas[index].replica.versions);
+                fetch.target.insert_all(coverage);
+                fetch.trim_targets(cx.replicas[index].replica.get_seen());
                 fetch.due_at = fetch.due_at.min(cx.env.now + MERGE_GRACE);
                 self.schedule_fetch_pass(cx, cx.env.now + MERGE_GRACE);
             }
@@ -325,6 +328,11 @@ impl Synchronizer {
         if !member.accepts_rows() || (fetch.attempt_count >= MAX_ATTEMPTS && !is_needed_for_routing) {
             return false;
         }
+        // The owner may have lost what no neighbor has. Its answer then ends the wait.
+        if fetch.attempt_count == MAX_ATTEMPTS && fetch.in_flight.is_none() && !member.is_deferred() {
+            cx.replicas.repeat_confirmation(cx.env, index);
+        }
+        let member = &cx.replicas[index];
         if fetch.in_flight.take().is_some() {
             fetch.back_off(now);
             return true;
@@ -352,19 +360,14 @@ impl Synchronizer {
         }
         if fetch.attempt_count >= 2 {
             // The target may be lost with its owner, and must not hide later versions that a neighbor has.
-            fetch.target.extend(&std::mem::take(&mut fetch.next_target));
-            fetch.trim_targets(&member.replica.versions);
+            fetch.target.insert_all(&std::mem::take(&mut fetch.next_target));
+            fetch.trim_targets(member.replica.get_seen());
         }
-        let mut missing = fetch.target.versions.difference(&member.replica.versions);
+        let mut missing = fetch.target.difference(member.replica.get_seen());
         missing.fill_gaps_above(MAX_MISSING_RANGES);
         let page = cx.replicas.request_page(now, index);
         let member = &cx.replicas[index];
-        let request = FetchRequest { owner: member.id, seen: member.replica.get_coverage(), missing, page };
-        if let Some(epoch) = member.ahead_of_epoch {
-            self.send_routed(cx, &[request.owner], Payload::Ahead(request.seen.clone()));
-            // The owner may have lost that epoch too, and then nothing else makes it open a later one.
-            self.send_routed(cx, &[request.owner], Payload::Ahead(Coverage { epoch, ..Coverage::default() }));
-        }
+        let request = FetchRequest { owner: member.id, seen: member.replica.get_seen().clone(), missing, page };
         fetch.awaited_link = None;
         let page_source = fetch.page_source.take().filter(|connection| cx.links.is_link_working(*connection));
         match page_source.or_else(|| self.choose_source(cx, index, fetch)) {

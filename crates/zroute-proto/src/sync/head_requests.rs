@@ -238,7 +238,7 @@ impl Synchronizer {
                 cx.env.timers.schedule_throttled(Timer::Messages, REPLY_INTERVAL);
             }
         }
-        if !requests.children.is_empty() && head.coverage.versions.get_ranges().len() <= MAX_KEPT_RANGES {
+        if !requests.children.is_empty() && head.coverage.count_ranges() <= MAX_KEPT_RANGES {
             requests.answers.insert(owner, (query, head.clone()));
         }
         Some(query.valid_from)

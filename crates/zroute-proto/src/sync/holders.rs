@@ -6,7 +6,7 @@
 //! all its rows asks nobody.
 //!
 //! The check stays open until the table is fresh, so it includes the neighbors and hubs that appear during the catch-up.
-//! A node that knows of an earlier process also passes it before it opens an epoch. Without a table, no timeout ends
+//! A node that knows of an earlier process also passes it before it is established. Without a table, no timeout ends
 //! the check while a live member is known to hold more, or while most of those asked have not answered.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use super::{Context, Synchronizer};
 use crate::data::label::NodeId;
-use crate::data::version_set::Coverage;
+use crate::identity::dots::DotSet;
 use crate::limits::HUB_COUNT;
 use crate::replicas::OwnerState;
 use crate::timers::{NEVER, Time, Timer, millis};
@@ -39,7 +39,7 @@ pub(super) struct Holders {
     /// When each member is asked next, which is never once it has answered with nothing that this node lacks.
     query_times: BTreeMap<NodeId, Time>,
     /// Members that have answered that they are catching up, or fetching versions which this node lacks. Either can
-    /// last until this node's epoch, so the epoch does not wait for these members.
+    /// last until this node is established, so that step does not wait for these members.
     provisional_members: BTreeSet<NodeId>,
     /// Members whose last answer had versions which this node lacks.
     ahead_members: BTreeSet<NodeId>,
@@ -134,7 +134,7 @@ impl Synchronizer {
         if check.has_lost_table && (has_live_holder || 2 * silent_count > asked_count) {
             return false;
         }
-        let may_return = |member: &OwnerState| !member.is_alive() && !member.is_purged;
+        let may_return = |member: &OwnerState| !member.is_alive() && member.is_listed();
         if self.suspects_lost_rows(check) && run_time < DEAD_MEMBER_WAIT && cx.replicas.iter().any(may_return) {
             return false;
         }
@@ -153,23 +153,17 @@ impl Synchronizer {
         incarnation: u64,
         stored_fleet: Option<StoredFleet>,
     ) {
-        // State that it has saved outside the table is restored as soon as it sees the owner alive.
-        if cx.get_owner(owner).is_some_and(|member| member.lost_state.is_some()) {
-            return;
-        }
         let member = cx.get_owner(owner).filter(|member| member.accepts_rows());
-        let held = member.map(|member| cx.replicas.get_held_coverage(member)).unwrap_or_default();
+        let held = member.map(|member| cx.replicas.get_held_dots(member)).unwrap_or_default();
         let missing = member.map(|member| self.get_missing_coverage(member)).unwrap_or_default();
-        // After a long pause this node cannot answer for its region until it has caught up, which needs the owner's epoch.
+        // After a long pause this node cannot answer for its region until it has caught up, which needs the owner's answer.
         let is_provisional = cx.replicas.is_frozen() && self.holders.is_finished;
         let is_witness = member.is_some_and(|member| member.is_witnessed);
-        let drain = member.map(|member| member.drain).unwrap_or_default();
         let answer = Payload::HolderAnswer {
             incarnation,
             held,
             missing: Box::new(missing),
             is_provisional,
-            drain,
             is_witness,
             stored_fleet,
             removal: cx.topology.get_member(owner).and_then(|member| member.removal.clone()).map(Box::new),
@@ -178,10 +172,10 @@ impl Synchronizer {
     }
 
     /// Returns the latest state of an owner that this node has heard of and may lack.
-    fn get_missing_coverage(&self, member: &OwnerState) -> Coverage {
-        let mut missing = Coverage { epoch: member.ahead_of_epoch.unwrap_or(0), ..Coverage::default() };
+    fn get_missing_coverage(&self, member: &OwnerState) -> DotSet {
+        let mut missing = DotSet::default();
         if let Some(fetch) = self.fetches.get(&member.index) {
-            fetch.get_targets().into_iter().for_each(|target| missing.extend(target));
+            fetch.get_targets().into_iter().for_each(|target| missing.insert_all(target));
         }
         missing
     }
@@ -189,7 +183,7 @@ impl Synchronizer {
     /// Records that `source` has followed this node's previous process to its end.
     pub(crate) fn record_witness(&mut self, cx: &Context<'_>, source: NodeId) {
         let own_region = cx.replicas[cx.env.own_index].region;
-        // Once this process has an epoch, `source` may only have followed that.
+        // Once this process is established, `source` may only have followed that.
         if cx.state.get_phase() == Phase::Joining
             && cx.get_owner(source).is_some_and(|member| member.region == own_region)
         {

@@ -1,7 +1,6 @@
 //! Requested snapshots and pages, which are validated and merged in slices between live work. Small ones share a slice.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use zroute_table::OwnerIndex;
 
@@ -11,7 +10,7 @@ use crate::data::page::PageReply;
 use crate::data::snapshot::{EntryCursor, Snapshot, SnapshotValidator};
 use crate::network::{Channel, ConnectionId};
 use crate::replicas::{MERGED_SLICE_ENTRIES, MergeOutcome};
-use crate::timers::{NEVER, Time, Timer};
+use crate::timers::Timer;
 use crate::wire::Message;
 
 /// Entries that one slice of a large snapshot validates.
@@ -34,8 +33,6 @@ struct QueuedReply {
     connection: ConnectionId,
     index: OwnerIndex,
     reply: PageReply,
-    /// No write in `reply` was younger than this at its arrival.
-    age: Duration,
     stage: Stage,
 }
 
@@ -46,21 +43,6 @@ pub(super) struct MergeQueue {
     byte_count: usize,
 }
 
-impl MergeQueue {
-    /// Removes the first reply that need not wait for the pass budget, or returns when one may be admitted.
-    fn take_admitted_reply(&mut self, cx: &mut Context<'_>) -> Result<QueuedReply, Time> {
-        let mut deadline = NEVER;
-        let position = self.replies.iter().position(|queued| match (&queued.stage, &queued.reply) {
-            (Stage::Waiting, PageReply::Last(snapshot)) => {
-                let result = cx.replicas.admit_epoch(cx.env, queued.index, snapshot.epoch);
-                result.inspect_err(|retry_at| deadline = deadline.min(*retry_at)).is_ok()
-            }
-            _ => true,
-        });
-        position.and_then(|position| self.replies.remove(position)).ok_or(deadline)
-    }
-}
-
 impl Synchronizer {
     pub(super) fn queue_reply(
         &mut self,
@@ -68,10 +50,9 @@ impl Synchronizer {
         connection: ConnectionId,
         index: OwnerIndex,
         reply: PageReply,
-        age: Duration,
     ) {
         self.merges.byte_count += reply.get_snapshot().count_bytes();
-        self.merges.replies.push_back(QueuedReply { connection, index, reply, age, stage: Stage::Waiting });
+        self.merges.replies.push_back(QueuedReply { connection, index, reply, stage: Stage::Waiting });
         cx.env.timers.schedule(Timer::Merge, cx.env.now);
         while self.merges.byte_count >= MAX_QUEUED_BYTES {
             let Some(queued) = self.merges.replies.pop_front() else { break };
@@ -110,14 +91,8 @@ impl Synchronizer {
     pub(crate) fn merge_next_slice(&mut self, cx: &mut Context<'_>) {
         let mut entry_count = 0;
         while entry_count < MERGED_SLICE_ENTRIES {
-            let queued = match self.merges.take_admitted_reply(cx) {
-                Ok(queued) => queued,
-                Err(retry_at) => {
-                    self.merges.replies.shrink_to_fit();
-                    return cx.env.timers.schedule(Timer::Merge, retry_at);
-                }
-            };
-            entry_count += queued.reply.get_snapshot().sent.count_versions().min(MERGED_SLICE_ENTRIES as u64) as usize
+            let Some(queued) = self.merges.replies.pop_front() else { break };
+            entry_count += queued.reply.get_snapshot().sent.count_dots().min(MERGED_SLICE_ENTRIES as u64) as usize
                 + cx.replicas.estimate_scan_work(queued.index) / SCANNED_ROWS_PER_ENTRY;
             self.merge_reply_slice(cx, queued);
         }
@@ -129,12 +104,7 @@ impl Synchronizer {
     }
 
     fn merge_reply_slice(&mut self, cx: &mut Context<'_>, mut queued: QueuedReply) {
-        let previous_age = cx.replicas[queued.index].get_replica_age(cx.env);
         let outcome = self.advance_merge(cx, &mut queued);
-        if outcome == Some(MergeOutcome::Merged) {
-            let versions = &queued.reply.get_snapshot().versions;
-            cx.replicas.set_merged_age(cx.env, queued.index, versions, queued.age, previous_age);
-        }
         self.drain_replica_events(cx);
         match outcome {
             Some(outcome) => self.complete_merge(cx, queued.connection, queued.index, queued.reply, outcome),
@@ -150,7 +120,7 @@ impl Synchronizer {
             Stage::Waiting => {
                 // The sender builds its next reply while this one is merged.
                 self.release_queue_space(cx, *connection, snapshot);
-                match snapshot.sent.count_versions() > MERGED_SLICE_ENTRIES as u64 {
+                match snapshot.sent.count_dots() > MERGED_SLICE_ENTRIES as u64 {
                     true => SnapshotValidator::new(snapshot)
                         .map(|validator| *stage = Stage::Validating(validator))
                         .map(|()| false),

@@ -24,21 +24,20 @@ use self::routing::ReversePath;
 pub(crate) use self::serve::SnapshotQuery;
 use self::survey::PendingSurvey;
 use crate::data::label::NodeId;
-use crate::data::version_set::Coverage;
 use crate::detector::FailureDetector;
 use crate::encoding::HashMap;
 use crate::environment::Environment;
+use crate::identity::dots::DotSet;
 use crate::link::{LinkEvent, LinkSet};
 use crate::network::ConnectionId;
 use crate::replicas::{OwnerState, ReplicaEvent, ReplicaStore};
 use crate::state::LifecycleState;
 use crate::timers::{Time, Timer, millis};
 use crate::topology::{SegmentId, Topology};
-use crate::wire::{FetchRequest, MapEntry, Payload, Routed};
+use crate::wire::{FetchRequest, MapEntry, Routed};
 
 mod bypass;
 mod confirmation;
-mod epoch_queries;
 mod fetch;
 mod head_requests;
 mod holders;
@@ -51,6 +50,7 @@ mod routing;
 mod seeds;
 mod serve;
 mod survey;
+mod writer_queries;
 
 /// Least time between two reports of merged owners.
 const MERGE_REPORT_INTERVAL: Duration = millis(10);
@@ -123,9 +123,9 @@ pub(crate) struct Synchronizer {
     merges: MergeQueue,
     page_cache: PageCache,
     /// Owners merged since the tree's neighbors were last told.
-    merged_owners: Vec<(NodeId, Coverage)>,
+    merged_owners: Vec<(NodeId, DotSet)>,
     /// This node's own versions at the last two rounds of anti-entropy, oldest first.
-    own_coverages: [Option<Coverage>; 2],
+    own_coverages: [Option<DotSet>; 2],
     /// The queries of the owners whose confirmation is [`Confirmation::Asking`]. Other entries are outdated.
     open_queries: BTreeMap<OwnerIndex, OpenQuery>,
     head_requests: HeadRequests,
@@ -137,7 +137,7 @@ pub(crate) struct Synchronizer {
     reverse_paths: HashMap<NodeId, ReversePath>,
     /// The last nonce of a head query or survey. It starts at a random value, so no earlier process's answer matches.
     last_nonce: u64,
-    /// The last repair of corruption.
+    /// The last repair.
     repair: Option<Repair>,
     surveys: Vec<PendingSurvey>,
     /// The driver's text for survey answers.
@@ -177,13 +177,12 @@ impl Synchronizer {
         match event {
             ReplicaEvent::FetchNeeded { index, target, grace } => self.request_fetch(cx, index, &target, grace, None),
             ReplicaEvent::ConfirmationNeeded { index, valid_from } => self.open_query(cx, index, valid_from),
-            ReplicaEvent::EpochNeeded(owner, known_epoch) => self.send_epoch_query(cx, owner, known_epoch),
+            ReplicaEvent::WriterNeeded(owner, writer) => self.send_writer_query(cx, owner, writer),
             ReplicaEvent::Cleared(index) => self.discard_fetch(cx, index),
             ReplicaEvent::Merged(owner, coverage) => {
                 self.merged_owners.push((owner, coverage));
                 cx.env.timers.schedule_throttled(Timer::Messages, MERGE_REPORT_INTERVAL);
             }
-            ReplicaEvent::Ahead(owner, coverage) => self.send_routed(cx, &[owner], Payload::Ahead(coverage)),
             ReplicaEvent::Quarantined => schedule_quarantine_reports(cx.env),
         }
     }

@@ -1,6 +1,6 @@
 //! Recent pages of large snapshots, from which requests are answered without a scan of the owner's rows.
 //!
-//! A page stays true of every later state in its epoch, so any requester can use the entries that it lacks. A node thus
+//! A page stays true of every later state, so any requester can use the entries that it lacks. A node thus
 //! builds each page once for all its neighbors, and passes on the pages of a snapshot that it is still loading.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -13,7 +13,7 @@ use crate::data::page::Page;
 use crate::data::replica::Replica;
 use crate::data::snapshot::Snapshot;
 use crate::data::store::Store;
-use crate::data::version_set::VersionSet;
+use crate::identity::dots::DotSet;
 use crate::limits::MAX_PAGE_BYTES;
 use crate::replicas::{OwnerState, ReplicaStore};
 use crate::timers::{Time, millis};
@@ -56,7 +56,7 @@ impl PageCache {
         let cached = self
             .recovery_copies
             .remove(&member.id)
-            .filter(|copy| copy.replica.get_coverage() == replicas.get_held_coverage(member));
+            .filter(|copy| *copy.replica.get_seen() == replicas.get_held_dots(member));
         let (replica, store) =
             cached.map_or_else(|| replicas.create_recovery_copy(member), |copy| (copy.replica, copy.store));
         let copy = self.recovery_copies.entry(member.id).or_insert(RecoveryCopy {
@@ -82,7 +82,7 @@ impl PageCache {
         &self,
         index: OwnerIndex,
         accepts_page: impl Fn(&Snapshot) -> bool,
-        skipped: &VersionSet,
+        skipped: &DotSet,
         max_bytes: usize,
     ) -> Option<Page> {
         let is_usable = |cached: &&CachedPage| cached.index == index && accepts_page(&cached.page.snapshot);

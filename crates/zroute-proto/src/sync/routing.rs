@@ -8,8 +8,8 @@ use zroute_table::OwnerIndex;
 use super::{Context, Synchronizer};
 use crate::data::label::NodeId;
 use crate::data::snapshot::Snapshot;
-use crate::data::version_set::Coverage;
 use crate::encoding::count_encoded_bytes;
+use crate::identity::dots::DotSet;
 use crate::link::{BYTES_PER_WORK_UNIT, Direction};
 use crate::network::{Channel, ConnectionId};
 use crate::timers::{Time, Timer, millis};
@@ -31,7 +31,7 @@ impl Payload {
     /// Returns the entries of a snapshot or a page.
     pub(crate) fn get_snapshot(&self) -> Option<&Snapshot> {
         match self {
-            Self::SnapshotAnswer(snapshot, _) => Some(snapshot),
+            Self::SnapshotAnswer(snapshot) => Some(snapshot),
             Self::SnapshotPage(page) => Some(&page.snapshot),
             _ => None,
         }
@@ -40,7 +40,7 @@ impl Payload {
     fn is_answer(&self) -> bool {
         self.get_snapshot().is_some()
             || matches!(self, Self::HeadAnswer(..) | Self::HolderAnswer { .. } | Self::SurveyAnswer(..))
-            || matches!(self, Self::HandoverAnswer { .. } | Self::EpochAnswer(..))
+            || matches!(self, Self::HandoverAnswer { .. } | Self::WriterAnswer(..))
     }
 
     fn is_large(&self) -> bool {
@@ -53,7 +53,7 @@ impl Routed {
     ///
     /// An owner queries its own rows only in response to a peer's statement of what it holds.
     fn is_response(&self) -> bool {
-        self.payload.is_answer() || matches!(self.payload, Payload::SnapshotQuery(owner, _) if owner == self.source)
+        self.payload.is_answer() || matches!(self.payload, Payload::SnapshotQuery(owner, ..) if owner == self.source)
     }
 }
 
@@ -127,14 +127,10 @@ impl Synchronizer {
         let get_local_index =
             |owner| cx.topology.get_index(owner).filter(|_| message.destinations.contains(&cx.env.id));
         match &message.payload {
-            Payload::SnapshotAnswer(snapshot, _) => {
+            Payload::SnapshotAnswer(snapshot) => {
                 get_local_index(snapshot.owner).map_or_else(copy_work, |index| cx.replicas.estimate_scan_work(index))
             }
-            // A repair scans the owner's rows for each page, and a recovery does not.
-            Payload::SnapshotPage(page) => get_local_index(page.snapshot.owner)
-                .filter(|index| *index != cx.env.own_index)
-                .map_or_else(copy_work, |index| cx.replicas.estimate_scan_work(index)),
-            Payload::SurveyQuery(..) => copy_work(),
+            Payload::SnapshotPage(_) | Payload::SurveyQuery(..) | Payload::WriterAnswer(..) => copy_work(),
             _ => 0,
         }
     }
@@ -200,7 +196,7 @@ impl Synchronizer {
             messages.extend((!batch.is_empty()).then_some((connection, Message::Routed(batch))));
             let Some(peer) = link.peer.filter(|_| link.is_working) else { continue };
             let is_tree_link = peer.is_subscribed || link.subscription.is_some() || peer.root != cx.links.get_root();
-            let is_source = |(id, _): &&(NodeId, Coverage)| {
+            let is_source = |(id, _): &&(NodeId, DotSet)| {
                 cx.get_owner(*id).is_some_and(|member| Self::is_regional_source(cx, link, member))
             };
             let owners = match peer.direction {

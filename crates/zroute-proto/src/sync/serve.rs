@@ -8,9 +8,9 @@ use zroute_table::MAX_OWNERS;
 
 use super::{Context, Synchronizer};
 use crate::data::label::NodeId;
-use crate::data::page::{PageReply, PageRequest};
+use crate::data::page::{Page, PageReply, PageRequest};
 use crate::data::snapshot::Snapshot;
-use crate::data::version_set::VersionSet;
+use crate::identity::dots::DotSet;
 use crate::link::Direction;
 use crate::network::{Channel, ConnectionId, Network};
 use crate::replicas::OwnerState;
@@ -35,6 +35,7 @@ const MAX_QUEUED_QUERIES: usize = 32;
 pub(crate) struct SnapshotQuery {
     pub source: NodeId,
     pub owner: NodeId,
+    pub seen: DotSet,
     pub request: PageRequest,
 }
 
@@ -71,10 +72,7 @@ impl Synchronizer {
         // An honest neighbor has at most one request per owner outstanding.
         let capacity = MAX_OWNERS.saturating_sub(session.fetch_queue.len());
         let count_ranges = |request: &FetchRequest| {
-            [&request.seen.versions, &request.missing, &request.page.skipped]
-                .map(|set| set.get_ranges().len())
-                .iter()
-                .sum::<usize>()
+            [&request.seen, &request.missing, &request.page.skipped].map(|set| set.count_ranges()).iter().sum::<usize>()
         };
         let mut range_count: usize = session.fetch_queue.iter().map(count_ranges).sum();
         session.fetch_queue.extend(requests.into_iter().take(capacity).take_while(|request| {
@@ -141,14 +139,12 @@ impl Synchronizer {
     ) -> FetchReply {
         let Some(member) = cx.get_owner(request.owner) else { return FetchReply::Unavailable };
         let (replica, seen) = (&member.replica, &request.seen);
-        let is_later_epoch = replica.epoch.start > seen.epoch;
-        let has_missing_versions = || request.missing.difference(&seen.versions).intersects(&replica.versions);
-        let mut skipped = seen.versions.clone();
+        let has_missing_versions = || request.missing.difference(&seen).intersects(replica.get_seen());
+        let mut skipped = seen.clone();
         skipped.insert_all(&request.page.skipped);
         let max_bytes = cx.env.config.page_limits.max_page_bytes.min(request.page.max_bytes as usize);
         let find_cached_page = || {
-            let is_in_epoch = |page: &Snapshot| page.epoch.start >= seen.epoch.max(replica.epoch.start);
-            let page = self.page_cache.find_page(member.index, is_in_epoch, &skipped, max_bytes);
+            let page = self.page_cache.find_page(member.index, |_| true, &skipped, max_bytes);
             page.map(|page| FetchReply::Page(Box::new(page)))
         };
         if member.staged_bytes > 0 && request.page.skipped.is_empty() {
@@ -157,26 +153,18 @@ impl Synchronizer {
             } else {
                 FetchReply::InProgress
             }
-        } else if !member.can_serve()
-            || !(is_later_epoch || (replica.epoch.start == seen.epoch && has_missing_versions()))
-        {
+        } else if !member.can_serve() || !has_missing_versions() {
             (replica.is_loading && member.accepts_rows()).then(find_cached_page).flatten().unwrap_or_else(|| {
                 self.add_waiting_link(cx, member.index, connection);
                 self.describe_fetch(cx, member.index, connection)
             })
-        } else if is_later_epoch
-            && seen.versions.difference(&replica.versions).intersects(&(0..replica.epoch.start).into())
-        {
-            // Only the requester knows whether its higher versions are of this epoch.
-            FetchReply::RequesterIsAhead(replica.epoch.start)
         } else {
-            find_cached_page().unwrap_or_else(|| match self.build_and_cache_page(cx, member, &skipped, max_bytes) {
-                Some(PageReply::Page(page)) => FetchReply::Page(page),
-                Some(PageReply::Last(snapshot)) => FetchReply::Snapshot(
-                    snapshot,
-                    member.get_replica_age(cx.env).as_millis().try_into().unwrap_or(u32::MAX),
-                ),
-                None => FetchReply::Unavailable,
+            find_cached_page().unwrap_or_else(|| {
+                match self.build_and_cache_page(cx, member, seen, &skipped, max_bytes) {
+                    Some(PageReply::Page(page)) => FetchReply::Page(page),
+                    Some(PageReply::Last(snapshot)) => FetchReply::Snapshot(snapshot),
+                    None => FetchReply::Unavailable,
+                }
             })
         }
     }
@@ -186,10 +174,12 @@ impl Synchronizer {
         &mut self,
         cx: &Context<'_>,
         member: &OwnerState,
-        skipped: &VersionSet,
+        seen: &DotSet,
+        skipped: &DotSet,
         max_bytes: usize,
     ) -> Option<PageReply> {
-        let (page, is_final) = match self.build_page(cx, member, skipped, u32::MAX) {
+        let max_page_bytes = cx.env.config.page_limits.max_page_bytes;
+        let (page, is_final) = match member.replica.build_page(cx.replicas.get_store(), seen, skipped, max_page_bytes) {
             PageReply::Last(last) if last.entries.len() <= max_bytes => return Some(PageReply::Last(last)),
             PageReply::Last(last) => (member.replica.convert_to_page(cx.replicas.get_store(), *last, skipped), true),
             PageReply::Page(page) => (*page, false),
@@ -208,7 +198,11 @@ impl Synchronizer {
         }
     }
 
-    fn answer_snapshot_query(&mut self, cx: &mut Context<'_>, SnapshotQuery { source, owner, request }: SnapshotQuery) {
+    fn answer_snapshot_query(
+        &mut self,
+        cx: &mut Context<'_>,
+        SnapshotQuery { source, owner, seen, request }: SnapshotQuery,
+    ) {
         // The owner has lost rows, so possibly no node can finish the load or the merge.
         if let Some(member) = cx.get_owner(owner).filter(|member| source == owner && member.is_partly_applied()) {
             let index = member.index;
@@ -219,55 +213,28 @@ impl Synchronizer {
             self.drain_replica_events(cx);
         }
         let max_bytes = cx.env.config.page_limits.max_page_bytes.min(request.max_bytes as usize);
-        if let Some(member) = cx.get_owner(owner).filter(|member| source == owner && !member.replica.is_loading)
-            && cx.replicas.is_awaiting_table_space(member.index)
-        {
-            let (replica, store) = self.page_cache.get_or_create_recovery_copy(cx.env.now, cx.replicas, member);
-            let payload = match replica.build_page(store, &request.skipped, max_bytes) {
-                PageReply::Page(page) => Payload::SnapshotPage(page),
-                PageReply::Last(mut snapshot) => {
-                    replica.add_recent_deletes(store, &mut snapshot);
-                    Payload::SnapshotAnswer(snapshot, 0)
-                }
-            };
-            return self.send_routed(cx, &[source], payload);
-        }
-        // A replica that is ahead shares its state with the owner alone.
-        let can_answer = |member: &&OwnerState| {
-            !member.is_partly_applied() && (member.can_serve() || (source == owner && member.accepts_rows()))
-        };
-        let Some(member) = cx.get_owner(owner).filter(can_answer) else { return };
-        let reply = if source == owner {
-            // A recovery starts again at a page of an earlier state than the previous one.
-            let coverage = member.replica.get_coverage();
-            let is_current = |page: &Snapshot| page.get_coverage() == coverage;
-            let cached = self.page_cache.find_page(member.index, is_current, &request.skipped, max_bytes);
-            (cached.map(|page| PageReply::Page(Box::new(page))))
-                .or_else(|| self.build_and_cache_page(cx, member, &request.skipped, max_bytes))
-        } else {
-            Some(self.build_page(cx, member, &request.skipped, request.max_bytes))
-        };
-        match reply {
-            Some(PageReply::Page(mut page)) => {
-                page.retry_offset_ms = request.retry_offset_ms;
-                self.send_routed(cx, &[source], Payload::SnapshotPage(page))
+        let skipped = seen.union(&request.skipped);
+        let reply = match cx.get_owner(owner).filter(|member| member.accepts_rows() && !member.replica.is_loading) {
+            Some(member) if source == owner && cx.replicas.is_awaiting_table_space(member.index) => {
+                let (replica, store) = self.page_cache.get_or_create_recovery_copy(cx.env.now, cx.replicas, member);
+                Some(replica.build_page(store, &seen, &skipped, max_bytes))
             }
-            Some(PageReply::Last(mut snapshot)) => {
-                if source == owner {
-                    member.replica.add_recent_deletes(cx.replicas.get_store(), &mut snapshot);
-                }
-                let age = member.get_replica_age(cx.env);
-                self.send_routed(cx, &[source], Payload::SnapshotAnswer(snapshot, age.as_millis() as u64))
+            Some(member) if !member.is_partly_applied() && (member.can_serve() || source == owner) => {
+                // A recovery starts again at a page of an earlier state than the previous one.
+                let is_current = |page: &Snapshot| page.seen == *member.replica.get_seen();
+                let cached = self.page_cache.find_page(member.index, is_current, &skipped, max_bytes);
+                (cached.map(|page| PageReply::Page(Box::new(page))))
+                    .or_else(|| self.build_and_cache_page(cx, member, &seen, &skipped, max_bytes))
             }
-            None => {}
-        }
-    }
-
-    fn build_page(&self, cx: &Context<'_>, member: &OwnerState, skipped: &VersionSet, max_bytes: u32) -> PageReply {
-        member.replica.build_page(
-            cx.replicas.get_store(),
-            skipped,
-            cx.env.config.page_limits.max_page_bytes.min(max_bytes as usize),
-        )
+            _ => None,
+        };
+        let payload = match reply {
+            Some(PageReply::Page(page)) => {
+                Payload::SnapshotPage(Box::new(Page { retry_offset_ms: request.retry_offset_ms, ..*page }))
+            }
+            Some(PageReply::Last(snapshot)) => Payload::SnapshotAnswer(snapshot),
+            None => return,
+        };
+        self.send_routed(cx, &[source], payload);
     }
 }

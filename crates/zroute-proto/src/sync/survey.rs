@@ -35,7 +35,7 @@ enum Disagreement {
 
 fn compare_head(cx: &Context<'_>, head: &Head) -> Option<Disagreement> {
     match cx.get_owner(head.owner).map(|member| &member.replica) {
-        Some(replica) if replica.get_coverage() == head.coverage && replica.digest != head.digest => {
+        Some(replica) if *replica.get_seen() == head.coverage && replica.digest != head.digest => {
             Some(Disagreement::Differs)
         }
         Some(replica) if replica.covers(&head.coverage) => None,
@@ -82,10 +82,8 @@ impl Synchronizer {
         let overdue = self.fetches.iter().filter(|(_, fetch)| fetch.is_overdue(cx.env.now));
         let mut lagging_owners: Vec<NodeId> = overdue.map(|(index, _)| cx.replicas[*index].id).collect();
         // The heads of a survey omit the owners for which its source is in one of these states.
-        let unsettled = cx
-            .replicas
-            .iter()
-            .filter(|member| member.is_ahead() || member.replica.is_loading || member.unfinished_merge.is_some());
+        let unsettled =
+            cx.replicas.iter().filter(|member| member.replica.is_loading || member.unfinished_merge.is_some());
         lagging_owners.extend(unsettled.map(|member| member.id));
         lagging_owners.extend(cx.replicas.is_overflow_blocked().then_some(cx.env.id));
         let mut differing_owners = Vec::new();
@@ -108,7 +106,7 @@ impl Synchronizer {
         SurveyReport {
             description: self.description.clone(),
             is_ready: cx.state.is_fresh(),
-            row_count: cx.replicas.get_table().get_total_row_count() as u64,
+            row_count: cx.replicas.count_listed_rows() as u64,
             digest: cx.replicas.compute_digest(),
             lagging_owners,
             differing_owners,
@@ -131,8 +129,12 @@ impl Synchronizer {
 
     /// Sends the query of `survey` to `nodes`, with this node's current versions.
     pub(crate) fn send_survey(&mut self, cx: &mut Context<'_>, survey: u64, mut nodes: Vec<NodeId>) {
-        let heads: Vec<Head> =
-            cx.replicas.iter().filter(|member| member.can_serve()).map(OwnerState::to_head).collect();
+        let heads: Vec<Head> = cx
+            .replicas
+            .iter()
+            .filter(|member| member.can_serve() && member.is_listed())
+            .map(OwnerState::to_head)
+            .collect();
         if let Some(index) = nodes.iter().position(|id| *id == cx.env.id) {
             nodes.remove(index);
             self.handle_survey_query(cx, cx.env.id, survey, heads.clone());

@@ -7,9 +7,9 @@ use crate::data::label::NodeId;
 use crate::data::page::PageRequest;
 use crate::data::stream::ChangeStream;
 use crate::data::transaction::TransactionHeader;
-use crate::data::version_set::Coverage;
 use crate::durations::{FLOOD_GRACE, MERGE_GRACE};
 use crate::fixture::{EPOCH, Fixture, RecordingNetwork, START, create_changes, create_transaction};
+use crate::identity::dots::DotSet;
 use crate::link::LinkEvent;
 use crate::network::ConnectionId;
 use crate::replicas::{Confirmation, ReplicaEvent, StagedSlice};
@@ -40,7 +40,7 @@ fn count_fetch_requests(sync: &mut Synchronizer, cx: &mut Context<'_>) -> usize 
 #[test]
 fn fetch_waits_for_its_grace_and_is_repeated_only_after_its_link_fails() {
     run_with_neighbor(|sync, cx, index| {
-        let target = Coverage { epoch: EPOCH.start, versions: (EPOCH.start..EPOCH.start + 1).into() };
+        let target = DotSet { epoch: EPOCH.start, versions: (EPOCH.start..EPOCH.start + 1).into() };
         sync.handle_replica_event(cx, ReplicaEvent::FetchNeeded { index, target, grace: FLOOD_GRACE });
         assert_eq!(count_fetch_requests(sync, cx), 0);
         cx.env.now += FLOOD_GRACE;
@@ -56,7 +56,7 @@ fn only_the_answer_to_its_query_confirms_an_owner() {
         cx.replicas.mark_alive(cx.env, index, START);
         sync.drain_replica_events(cx);
         sync.send_head_queries(cx);
-        let head = OwnerHead { coverage: cx.replicas[index].replica.get_coverage(), drain: DrainState::default() };
+        let head = OwnerHead { coverage: cx.replicas[index].replica.get_seen().clone(), drain: DrainState::default() };
         for (nonce, expected) in [(2, Confirmation::Asking), (1, Confirmation::Confirmed)] {
             sync.handle_head_answer(cx, NodeId::from_name("peer"), nonce, head.clone());
             assert_eq!(cx.replicas[index].confirmation, expected);
@@ -95,7 +95,7 @@ fn member_that_is_fetching_lost_rows_delays_the_fresh_table_and_not_the_epoch() 
 #[test]
 fn fetch_is_unavailable_to_the_neighbor_from_which_it_awaits_a_page() {
     run_with_neighbor(|sync, cx, index| {
-        let target = Coverage { epoch: EPOCH.start, versions: (EPOCH.start..EPOCH.start + 1).into() };
+        let target = DotSet { epoch: EPOCH.start, versions: (EPOCH.start..EPOCH.start + 1).into() };
         sync.handle_replica_event(cx, ReplicaEvent::FetchNeeded { index, target, grace: FLOOD_GRACE });
         cx.env.now += FLOOD_GRACE;
         cx.replicas.start_loading(cx.env, index).unwrap();
@@ -111,7 +111,7 @@ fn fetch_is_unavailable_to_the_neighbor_from_which_it_awaits_a_page() {
 fn fetch_is_unavailable_to_the_neighbor_that_has_made_it_wait() {
     for refusal in [FetchReply::InProgress, FetchReply::Incoming] {
         run_with_neighbor(|sync, cx, index| {
-            let target = Coverage { epoch: EPOCH.start, versions: (EPOCH.start..EPOCH.start + 1).into() };
+            let target = DotSet { epoch: EPOCH.start, versions: (EPOCH.start..EPOCH.start + 1).into() };
             sync.handle_replica_event(cx, ReplicaEvent::FetchNeeded { index, target, grace: Duration::ZERO });
             assert_eq!(count_fetch_requests(sync, cx), 1);
             sync.handle_fetch_replies(cx, CONNECTION, vec![(NodeId::from_name("peer"), refusal)]);
@@ -128,7 +128,7 @@ fn owner_whose_staged_transaction_has_no_table_space_is_unavailable() {
         let encoded: Vec<u8> =
             (0..1000).flat_map(|row| create_changes(&format!("row-{row}")).encoded.to_vec()).collect();
         cx.replicas.stage_transaction(cx.env, index, header, ChangeStream::Decompressed(encoded.into()));
-        let (seen, missing) = (Coverage::default(), header.get_versions().into());
+        let (seen, missing) = (DotSet::default(), header.get_dots().into());
         let request = FetchRequest { owner: header.owner, seen, missing, page: PageRequest::default() };
         assert_eq!(sync.build_fetch_reply(cx, CONNECTION, &request), FetchReply::InProgress);
         cx.replicas.lend_table().set_capacity_limit(Some(0));
@@ -146,7 +146,7 @@ fn refusal_that_a_report_of_a_merge_has_overtaken_delays_no_request() {
     {
         run_with_neighbor(|sync, cx, index| {
             let (owner, grace) = (NodeId::from_name("peer"), Duration::ZERO);
-            let target = Coverage { epoch: EPOCH.start, versions: (EPOCH.start..EPOCH.start + 1).into() };
+            let target = DotSet { epoch: EPOCH.start, versions: (EPOCH.start..EPOCH.start + 1).into() };
             sync.handle_replica_event(cx, ReplicaEvent::FetchNeeded { index, target: target.clone(), grace });
             assert_eq!(count_fetch_requests(sync, cx), 1);
             if is_overtaken {

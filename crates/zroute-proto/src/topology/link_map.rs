@@ -6,8 +6,8 @@ use std::sync::Arc;
 use zroute_table::{OwnerIndex, RegionIndex};
 
 use crate::data::label::NodeId;
-use crate::data::removal::Removal;
 use crate::encoding::HashMap;
+use crate::identity::removal::Removal;
 use crate::owner_map::OwnerMap;
 use crate::wire::{LinkRecord, MapEntry, ReportedDeath};
 

@@ -3,7 +3,6 @@
 mod dialing;
 mod graph;
 mod link_map;
-mod mutes;
 mod peering;
 mod record_pacing;
 mod records;
@@ -41,7 +40,7 @@ use crate::network::ConnectionId;
 use crate::rate_limiter::MemberLimiters;
 use crate::state::LifecycleState;
 use crate::timers::{Time, Timer, millis};
-use crate::wire::{DrainState, LinkRecord};
+use crate::wire::LinkRecord;
 
 /// Least time between two updates of the topology, plus [`TOPOLOGY_INTERVAL_PER_MEMBER`] for each member.
 const MIN_TOPOLOGY_INTERVAL: Duration = millis(10);
@@ -107,9 +106,7 @@ impl Topology {
             superseded_incarnation: None,
             is_established: false,
             is_ready: false,
-            drain: DrainState::default(),
-            committed_end: 0,
-            mutes: None,
+            has_history: false,
             links: Vec::new(),
         };
         let mut topology = Self {

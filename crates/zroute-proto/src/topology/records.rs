@@ -8,15 +8,15 @@ use zroute_table::OwnerIndex;
 use super::link_map::{MAX_SMALL_RECORD_LINKS, Member};
 use super::record_pacing::{RecordChange, RecordPacing};
 use super::{Context, Topology};
-use crate::data::gaps::GAP_KIND_MODULUS;
 use crate::data::label::{NodeId, is_label};
 use crate::encoding::count_encoded_bytes;
 use crate::environment::Environment;
+use crate::identity::removal::MAX_REMOVED_WRITERS;
 use crate::limits::{MAX_LINKS, SEQUENCE_JUMP, SEQUENCE_LIMIT};
 use crate::rate_limiter::Rate;
 use crate::rejection::{InputError, RejectionReason};
 use crate::timers::{NEVER, Time, Timer, millis};
-use crate::wire::{DrainState, LinkRecord, MapEntry, MuteState, Notice, Phase, RecordLink};
+use crate::wire::{LinkRecord, MapEntry, Notice, Phase, RecordLink};
 
 /// Least time between two records, plus [`RECORD_INTERVAL_PER_LINK`] for each link, since large records cost more.
 const MIN_RECORD_INTERVAL: Duration = millis(60);
@@ -52,10 +52,10 @@ fn validate_entry(entry: &MapEntry) -> Result<(), InputError> {
         "an invalid node or region name"
     } else if record.links.len() > MAX_RECORD_LINKS || !record.links.is_sorted_by(|left, right| left.id < right.id) {
         "too many links, or links out of order"
-    } else if record.sequence >= SEQUENCE_LIMIT || record.drain.sequence >= SEQUENCE_LIMIT {
+    } else if record.sequence >= SEQUENCE_LIMIT {
         "a sequence above the limit"
-    } else if record.mutes.as_ref().is_some_and(|mutes| !mutes.is_recordable()) {
-        "invalid or too many mutes"
+    } else if entry.removal.as_ref().is_some_and(|removal| removal.writers.len() > MAX_REMOVED_WRITERS) {
+        "too many removed writers"
     } else {
         return Ok(());
     };
@@ -69,7 +69,7 @@ pub(crate) enum EntryKind {
     Outdated,
     /// It has this node's name: it is its own, an earlier process's, or that of a live process with the same name.
     Own,
-    /// Only its removal or its mutes are later than those held.
+    /// Only its removal is new.
     Removal(OwnerIndex),
     Update(OwnerIndex),
     /// The member is in another region now.
@@ -98,7 +98,7 @@ impl Topology {
         schedule_record(cx.env, cx.links.get_adjacencies().len());
     }
 
-    /// Publishes at once that this node has opened an epoch.
+    /// Publishes at once that this node has checked its disk.
     pub(crate) fn mark_established(&mut self, cx: &mut Context<'_>) {
         Arc::make_mut(&mut self.members[cx.env.own_index].record).is_established = true;
         cx.env.timers.schedule(Timer::OwnRecord, cx.env.now);
@@ -111,24 +111,10 @@ impl Topology {
         self.invalidate_own_record(cx);
     }
 
-    /// Publishes this node's `mutes` at once, if a record can have them.
-    pub(crate) fn set_own_mutes(&mut self, cx: &mut Context<'_>, mutes: &MuteState) {
-        let mutes = mutes.is_recordable().then(|| Box::new(mutes.clone()));
-        if self.members[cx.env.own_index].record.mutes != mutes {
-            Arc::make_mut(&mut self.members[cx.env.own_index].record).mutes = mutes;
-            cx.env.timers.schedule(Timer::OwnRecord, cx.env.now);
-            self.invalidate_own_record(cx);
-        }
-    }
-
-    /// Makes the next record supersede those of all processes before the epoch `epoch_start`, whatever their clocks were.
-    pub(crate) fn raise_own_sequence(&mut self, env: &Environment, epoch_start: u64) {
-        // Otherwise the clock has chosen the epoch, and the first sequence too.
-        if epoch_start >= env.get_unix_time_us() + GAP_KIND_MODULUS {
-            let own = &self.members[env.own_index].record;
-            let record = LinkRecord { sequence: own.sequence.max(epoch_start), ..LinkRecord::clone(own) };
-            self.members.replace_record(env.own_index, record.into());
-        }
+    /// Publishes that this node has seen a dot of its name.
+    pub(crate) fn mark_history(&mut self, cx: &mut Context<'_>) {
+        Arc::make_mut(&mut self.members[cx.env.own_index].record).has_history = true;
+        self.invalidate_own_record(cx);
     }
 
     /// Issues a record soon even if the links are unchanged.
@@ -164,8 +150,6 @@ impl Topology {
     pub(crate) fn issue_own_record(
         &mut self,
         cx: &mut Context<'_>,
-        drain: DrainState,
-        committed_end: u64,
         is_routable: impl Fn(OwnerIndex) -> bool,
     ) -> Option<Notice> {
         if !cx.state.is_joined() {
@@ -199,8 +183,7 @@ impl Topology {
         pacing.clear_change(Some(cx.env.now));
         self.own_record.is_outdated = false;
         let sequence = member.record.sequence + 1;
-        let committed_end = if drain == DrainState::default() { 0 } else { committed_end };
-        let record = LinkRecord { links, drain, committed_end, sequence, ..LinkRecord::clone(&member.record) };
+        let record = LinkRecord { links, sequence, ..LinkRecord::clone(&member.record) };
         self.members.replace_record(cx.env.own_index, record.into());
         cx.env.counters.issued_records += 1;
         self.schedule_update(cx.env);
@@ -216,9 +199,9 @@ impl Topology {
             return Ok(if entry.record.sequence >= SEQUENCE_LIMIT / 2 { EntryKind::Outdated } else { EntryKind::Own });
         }
         let held = self.members.get(id);
-        if held.is_some_and(|held| {
-            entry.record.sequence <= held.sequence && entry.removal <= held.removal && !held.lacks_mutes_of(entry)
-        }) {
+        if held
+            .is_some_and(|held| entry.record.sequence <= held.sequence && !held.lacks_removal(entry.removal.as_ref()))
+        {
             return Ok(EntryKind::Outdated);
         }
         self.admit_record(env.now, id, &entry.record)?;

@@ -4,13 +4,12 @@ use zroute_table::OwnerIndex;
 
 use super::{Member, Topology};
 use crate::data::label::NodeId;
-use crate::data::removal::Removal;
 use crate::environment::Environment;
 use crate::stored_member::StoredMember;
 use crate::timers::Timer;
-use crate::wire::MapEntry;
+use crate::wire::{MapEntry, Removal};
 
-/// Bounds the removals that the disk keeps beyond the link map. Those of the lowest versions are dropped first.
+/// Bounds the removals that the disk keeps beyond the link map. Those of the lowest sequences are dropped first.
 const MAX_UNLISTED_REMOVALS: usize = 1024;
 
 impl Member {
@@ -18,18 +17,21 @@ impl Member {
     pub(crate) fn is_removed(&self) -> bool {
         self.removal.as_ref().is_some_and(Removal::is_active)
     }
+
+    /// Returns whether a join with `removal` would change the member's.
+    pub(crate) fn lacks_removal(&self, removal: Option<&Removal>) -> bool {
+        removal.is_some_and(|removal| self.removal.as_ref().is_none_or(|held| !held.includes(removal)))
+    }
 }
 
 impl Topology {
-    /// Merges a `removal` of the member. Returns whether it was new.
-    pub(crate) fn merge_removal(&mut self, env: &mut Environment, index: OwnerIndex, removal: Option<Removal>) -> bool {
-        let is_new = removal > self.members[index].removal;
-        if is_new {
-            self.members[index].removal = removal;
+    /// Joins a `removal` of the member.
+    pub(crate) fn merge_removal(&mut self, env: &mut Environment, index: OwnerIndex, removal: &Removal) {
+        if self.members[index].lacks_removal(Some(removal)) {
+            self.members[index].removal.get_or_insert_default().join(removal);
             self.schedule_update(env);
             env.timers.schedule(Timer::Contacts, env.now);
         }
-        is_new
     }
 
     /// Keeps the active removal of a member that leaves the link map, since a peer's table can be of any age.
@@ -41,7 +43,7 @@ impl Topology {
         let stored = StoredMember { record: member.record.clone(), removal: member.removal.clone() };
         unlisted.insert(member.id, stored.to_stored_fields());
         while unlisted.len() > MAX_UNLISTED_REMOVALS
-            && let Some((&oldest, _)) = unlisted.iter().min_by_key(|(_, stored)| &stored.removal)
+            && let Some((&oldest, _)) = unlisted.iter().min_by_key(|(_, stored)| stored.record.sequence)
         {
             unlisted.remove(&oldest);
         }

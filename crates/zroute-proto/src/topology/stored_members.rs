@@ -35,7 +35,9 @@ impl Topology {
         let mut has_changed = false;
         for stored in &mut contacts.members {
             let member = self.members.get(NodeId::from_name(&stored.record.node));
-            if let Some(member) = member.filter(|member| member.removal > stored.removal) {
+            if let Some(member) = member
+                .filter(|member| member.removal != stored.removal && !member.lacks_removal(stored.removal.as_ref()))
+            {
                 let member_count = contacts.member_count + usize::from(stored.is_removed());
                 contacts.member_count = member_count.saturating_sub(usize::from(member.is_removed()));
                 (stored.removal, has_changed) = (member.removal.clone(), true);

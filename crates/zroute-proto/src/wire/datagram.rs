@@ -4,9 +4,9 @@ use serde::{Deserialize, Serialize};
 
 use super::HeartbeatPacket;
 use crate::data::label::NodeId;
-use crate::data::version_set::VersionSet;
 use crate::encoding::{CHECKSUM_BYTES, append_checksum, decode, encode_into, serialize_bytes, verify_checksum};
 use crate::network::MAX_DATAGRAM_BYTES;
+use crate::range_set::RangeSet;
 use crate::rejection::{InputError, contain_panic};
 
 /// An unreliable packet between neighbors.
@@ -33,7 +33,7 @@ pub enum Datagram<'a> {
         next_sequence: u64,
     },
     /// Asks for these `Data` datagrams again.
-    Nack(VersionSet),
+    Nack(RangeSet<u64>),
     /// Makes the connection a standby link, and keeps it open.
     StandbyHello(StandbyHello),
     /// Evidence that members are alive.

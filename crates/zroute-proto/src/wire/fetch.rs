@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::data::label::NodeId;
 use crate::data::page::{Page, PageRequest};
 use crate::data::snapshot::Snapshot;
-use crate::data::version_set::{Coverage, VersionSet};
+use crate::identity::dots::{DotSet, deserialize_seen_dots};
 
 /// Asks a neighbor for a snapshot of one owner.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -13,9 +13,10 @@ pub struct FetchRequest {
     /// The owner.
     pub owner: NodeId,
     /// What the requester has seen. The reply leaves that out.
-    pub seen: Coverage,
-    /// The versions that it needs. A neighbor in the same epoch that has none of them sends no snapshot.
-    pub missing: VersionSet,
+    #[serde(deserialize_with = "deserialize_seen_dots")]
+    pub seen: DotSet,
+    /// The versions that it needs. A neighbor that has none of them sends no snapshot.
+    pub missing: DotSet,
     /// What it has from earlier pages, and the size of the next.
     pub page: PageRequest,
 }
@@ -23,15 +24,12 @@ pub struct FetchRequest {
 /// The answer to a [`FetchRequest`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FetchReply {
-    /// The input of a merge, with the entries that no earlier page had, and a lower bound on the milliseconds since the
-    /// latest write among its versions.
-    Snapshot(Box<Snapshot>, u32),
+    /// The input of a merge, with the entries that no earlier page had.
+    Snapshot(Box<Snapshot>),
     /// The sender has nothing that the requester needs.
     Unavailable,
     /// The sender is fetching or applying the owner's rows itself.
     InProgress,
-    /// The requester holds versions that this later epoch of the owner lacks.
-    RequesterIsAhead(u64),
     /// The sender has asked another region for the owner's rows or has received them, so it waits for nobody in its own.
     Incoming,
     /// The first of the entries that the requester lacks. It asks again for the rest.
@@ -42,7 +40,7 @@ impl FetchReply {
     /// Returns the entries of a snapshot or a page.
     pub fn get_snapshot(&self) -> Option<&Snapshot> {
         match self {
-            Self::Snapshot(snapshot, _) => Some(snapshot),
+            Self::Snapshot(snapshot) => Some(snapshot),
             Self::Page(page) => Some(&page.snapshot),
             _ => None,
         }

@@ -2,15 +2,13 @@
 
 use zroute_table::MAX_OWNERS;
 
-use super::{FetchReply, Message, NOTICE_KIND, OwnerHead, Payload, Routed};
+use super::{FetchReply, Message, NOTICE_KIND, Payload, Routed};
 use crate::encoding::count_encoded_bytes;
-use crate::limits::VERSION_LIMIT;
+use crate::limits::MAX_WRITERS;
 use crate::rejection::{InputError, RejectionReason};
 
 /// The largest link record takes less than half of this.
 const MAX_NOTICE_BYTES: usize = 64 << 10;
-/// An owner closes its oldest gaps at each epoch, so its own version set stays well below this.
-const MAX_OWNER_HEAD_RANGES: usize = 256;
 /// A node keeps a survey's heads until it answers. This allows 64 ranges for each owner.
 const MAX_SURVEY_RANGES: usize = 64 * MAX_OWNERS;
 const MAX_SURVEY_REPORT_BYTES: usize = 16 << 10;
@@ -29,29 +27,19 @@ pub(super) fn strip_notice_kind(item: &[u8]) -> Result<&[u8], InputError> {
         .ok_or_else(|| RejectionReason::Malformed.with_detail("an item has an unknown kind"))
 }
 
-impl OwnerHead {
-    fn validate(&self) -> Result<(), InputError> {
-        check_limit(
-            "version ranges in an owner's head",
-            self.coverage.versions.get_ranges().len(),
-            MAX_OWNER_HEAD_RANGES,
-        )
-    }
-}
-
 impl Routed {
     fn validate(&self) -> Result<(), InputError> {
         let is_multicast = matches!(
             self.payload,
-            Payload::HeadQuery(_) | Payload::HolderQuery(_) | Payload::SurveyQuery(..) | Payload::EpochQuery(..)
+            Payload::HeadQuery(_) | Payload::HolderQuery(_) | Payload::SurveyQuery(..) | Payload::WriterQuery(..)
         );
         check_limit("destinations", self.destinations.len(), if is_multicast { MAX_OWNERS } else { 1 })?;
         match &self.payload {
-            Payload::HeadAnswer(_, head) | Payload::Handover(head) => head.validate(),
+            Payload::WriterAnswer(_, records) => check_limit("writers", records.len(), MAX_WRITERS),
             Payload::SnapshotPage(page) => page.validate_sets(),
             Payload::SurveyQuery(_, heads) => {
                 check_limit("heads in a survey", heads.len(), MAX_OWNERS)?;
-                let range_count = heads.iter().map(|head| head.coverage.versions.get_ranges().len()).sum();
+                let range_count = heads.iter().map(|head| head.coverage.count_ranges()).sum();
                 check_limit("version ranges in a survey", range_count, MAX_SURVEY_RANGES)
             }
             Payload::SurveyAnswer(_, report) => {
@@ -65,12 +53,8 @@ impl Routed {
 impl Message {
     pub(super) fn validate(&self) -> Result<(), InputError> {
         match self {
-            Self::HeadReplies(replies) => replies.iter().try_for_each(|(.., head)| head.validate()),
             Self::FetchReplies(replies) => replies.iter().try_for_each(|(_, reply)| match reply {
                 FetchReply::Page(page) => page.validate_sets(),
-                FetchReply::RequesterIsAhead(epoch) if *epoch >= VERSION_LIMIT => {
-                    Err(RejectionReason::Malformed.with_detail(format!("epoch {epoch} exceeds the limit of versions")))
-                }
                 _ => Ok(()),
             }),
             Self::Routed(messages) => messages.iter().try_for_each(Routed::validate),

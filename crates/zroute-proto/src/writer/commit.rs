@@ -9,13 +9,13 @@ use super::{Context, LocalWriter, Waiter, WriterEvent};
 use crate::data::change::ChangeIter;
 use crate::data::stream::ChangeStream;
 use crate::data::transaction::{Transaction, TransactionHeader};
-use crate::data::version_set::{Coverage, VersionSet};
 use crate::event::{DiskError, Event, WriteError};
+use crate::identity::dots::DotSet;
 use crate::limits::{MAX_LIVE_ITEM_BYTES, OWNER_LIVE_RATE};
 use crate::log::{CheckpointWriter, LogContent};
 use crate::state::{Class, Priority};
 use crate::timers::{Time, Timer, millis};
-use crate::wire::{DrainState, Notice};
+use crate::wire::Notice;
 
 /// The log is rewritten once its appended changes exceed this size and twice the size of the rows.
 const MIN_COMPACTION_BYTES: usize = 1 << 20;
@@ -54,9 +54,8 @@ enum Publication {
 #[derive(Debug)]
 struct LogWrite {
     transactions: Vec<LoggedTransaction>,
-    /// The drain state in the checkpoint, if the write has one.
-    drain: Option<DrainState>,
-    /// The rest of the checkpoint, and the epoch that it is of.
+    has_checkpoint: bool,
+    /// The rest of the checkpoint, and the number of merges that precede it.
     pages: Option<(CheckpointWriter, u64)>,
 }
 
@@ -68,21 +67,21 @@ pub(super) struct LogState {
     pub completed_count: u64,
     /// State other than transactions has changed, or the file is in doubt after a failure.
     pub needs_checkpoint: bool,
-    /// The file may hold changes whose clients have got an error.
+    /// The file may hold changes whose clients have got an error. No write is planned until it has been replaced, since
+    /// each that fails can cost a writer.
     pub may_hold_failed_writes: bool,
     /// The value that `completed_count` has once the last change to such state that a client asked for is durable.
     checkpoint_write_count: u64,
-    pub planned_drain: DrainState,
     pending_bytes: usize,
     appended_bytes: usize,
     retry_at: Time,
     /// Bulk versions that are not yet announced, and their size.
-    unannounced: (VersionSet, usize),
+    unannounced: (DotSet, usize),
     announced_at: Time,
     /// When the verdicts that wait for the disk are published without it.
     pub verdict_deadline: Option<Time>,
     /// Versions that were published without the disk, until they are applied.
-    pub unsynced_versions: VersionSet,
+    pub unsynced_versions: DotSet,
 }
 
 impl LogState {
@@ -103,11 +102,6 @@ impl LogState {
             logged.publication = Publication::ByDeadline;
             self.verdict_deadline = Some(due_since + VERDICT_SYNC_TIMEOUT);
         }
-    }
-
-    /// Returns whether a checkpoint has yet to copy some rows, which only verdicts may then change within their epoch.
-    pub(super) fn is_copying_rows(&self) -> bool {
-        self.in_flight.as_ref().is_some_and(|write| write.pages.is_some())
     }
 
     pub(super) fn is_writing(&self) -> bool {
@@ -133,21 +127,20 @@ fn preserve_replaced_rows(
     pages: &mut CheckpointWriter,
     cx: &Context<'_>,
     unapplied: &[PlannedTransaction],
-    unsynced_versions: &VersionSet,
+    unsynced_versions: &DotSet,
 ) {
-    let verdicts = unapplied.iter().filter(|planned| unsynced_versions.contains(planned.versions.start));
+    let verdicts = unapplied.iter().filter(|planned| unsynced_versions.contains_range(planned.versions));
     let changes = verdicts.flat_map(|planned| planned.changes.iter_pieces()).flat_map(|piece| ChangeIter(piece));
-    let rows = changes.filter_map(|change| cx.replicas.get_own_table(cx.env).get_row(cx.env.own_index, change.id));
-    rows.for_each(|row| pages.preserve_row(row));
+    let (replica, store) = (&cx.replicas[cx.env.own_index].replica, cx.replicas.get_store());
+    changes.flat_map(|change| replica.list_key_entries(store, change.id)).for_each(|entry| pages.preserve_entry(entry));
 }
 
 impl LocalWriter {
     /// Hands everything that is queued to the driver as one write, unless one is outstanding.
     pub(super) fn start_log_write(&mut self, cx: &mut Context<'_>) {
-        let (member, log) = (&cx.replicas[cx.env.own_index], &mut self.log);
+        let (committed_dots, member, log) = (self.get_committed_dots(), &cx.replicas[cx.env.own_index], &mut self.log);
         // A checkpoint holds the table's rows, so it waits until those include every durable transaction.
-        let is_applied = !member.replica.is_loading
-            && member.replica.versions.contains_range(&(member.replica.epoch.start..self.committed_end));
+        let is_applied = member.replica.get_seen().contains_range(committed_dots);
         if log.in_flight.is_some() || self.stall.is_abandoned || (log.needs_checkpoint && !is_applied) {
             return;
         }
@@ -158,42 +151,43 @@ impl LocalWriter {
         if log.queued.is_empty() && !replace {
             return;
         }
-        if self.waiters.is_empty() && cx.env.now < log.retry_at {
+        let is_awaited = !self.waiters.is_empty() || (log.may_hold_failed_writes && !self.queue.is_empty());
+        if !is_awaited && cx.env.now < log.retry_at {
             return cx.env.timers.schedule(Timer::Owner, log.retry_at);
         }
-        let drain = replace.then(|| log.planned_drain.max(member.drain));
         if replace {
             (log.needs_checkpoint, log.appended_bytes) = (false, 0);
         }
         let transactions = std::mem::take(&mut log.queued);
         log.appended_bytes += transactions.iter().map(|logged| logged.changes.count_bytes()).sum::<usize>();
-        self.continue_log_write(cx, LogWrite { transactions, drain, pages: None });
+        self.continue_log_write(cx, LogWrite { transactions, has_checkpoint: replace, pages: None });
     }
 
-    /// Hands the driver all of `write`, or the next page of its checkpoint. A new epoch restarts the checkpoint.
+    /// Hands the driver all of `write`, or the next page of its checkpoint. A merge restarts the checkpoint.
     fn continue_log_write(&mut self, cx: &mut Context<'_>, mut write: LogWrite) {
         let (replica, store, config) =
             (&cx.replicas[cx.env.own_index].replica, cx.replicas.get_store(), &cx.env.config);
         let transactions = write.transactions.iter().map(|logged| logged.encoded.clone());
-        let content = if let Some(drain) = write.drain {
+        let content = if write.has_checkpoint {
+            let (next_writer, process) = (self.identity.pending_record.clone(), cx.replicas.get_process_stamp());
             let mut pages = match write.pages.take() {
-                Some((pages, epoch)) if epoch == replica.epoch.start => pages,
-                _ => CheckpointWriter::new(replica, store, &config.node, self.tombstone_floor, drain),
+                Some((pages, merge_count)) if merge_count == self.recovery.merge_count => pages,
+                _ => CheckpointWriter::new(replica, store, &config.node, next_writer, process),
             };
             preserve_replaced_rows(&mut pages, cx, &self.unapplied, &self.log.unsynced_versions);
             let content = pages.take_page(replica, store, config.page_limits.max_page_bytes, transactions);
-            write.pages = (!content.is_complete()).then_some((pages, replica.epoch.start));
+            write.pages = (!content.is_complete()).then_some((pages, self.recovery.merge_count));
             content
         } else {
             LogContent::from_transactions(transactions.collect())
         };
-        cx.env.events.push_back(Event::WriteLog { replace: write.drain.is_some(), content });
+        cx.env.events.push_back(Event::WriteLog { replace: write.has_checkpoint, content });
         (self.log.in_flight, self.stall.started_at) = (Some(write), cx.env.now);
     }
 
-    /// Returns whether a checkpoint is needed or being written, as after each new epoch.
+    /// Returns whether a checkpoint is needed or being written, as after each merge.
     pub(crate) fn is_checkpoint_pending(&self) -> bool {
-        self.log.needs_checkpoint || self.log.in_flight.as_ref().is_some_and(|write| write.drain.is_some())
+        self.log.needs_checkpoint || self.log.in_flight.as_ref().is_some_and(|write| write.has_checkpoint)
     }
 
     /// Reports the outcome of the outstanding [`Event::WriteLog`].
@@ -215,15 +209,8 @@ impl LocalWriter {
         }
         self.log.completed_count += 1;
         self.log.may_hold_failed_writes = false;
-        if !self.log.needs_checkpoint {
-            cx.replicas.set_first_unlogged_version(cx.env, None);
-        }
         self.stall.abandoned_duration = Duration::ZERO;
-        if let Some(drain) = write.drain.filter(|drain| *drain > cx.replicas[cx.env.own_index].drain) {
-            cx.replicas.raise_drain(cx.env, cx.env.own_index, drain);
-            self.writer_events.push_back(WriterEvent::DrainChanged);
-        }
-        let committed = write.transactions.iter().map(|logged| (logged.header.get_versions(), &logged.encoded[..]));
+        let committed = write.transactions.iter().map(|logged| (logged.header.get_dots(), &logged.encoded[..]));
         cx.replicas.save_own_transactions(cx.env, committed);
         for mut logged in write.transactions {
             self.committed_end = self.committed_end.max(logged.header.get_versions().end);
@@ -249,7 +236,7 @@ impl LocalWriter {
             if self.committed_end == versions.start {
                 self.committed_end = versions.end;
             }
-            self.log.unsynced_versions.insert(versions);
+            self.log.unsynced_versions.insert(logged.header.get_dots());
             self.publish_transaction(cx, logged);
         }
         if let Some((pages, _)) = in_flight.as_mut().and_then(|write| write.pages.as_mut()) {
@@ -265,12 +252,13 @@ impl LocalWriter {
             Publication::ByDeadline => self.log.verdict_deadline = None,
             Publication::Done => return,
         }
+        self.announce_writer(cx);
         // Only the live class reads the changes to forward them, and those in pieces are too large for it.
         let changes =
             if let ChangeStream::Decompressed(changes) = &logged.changes { changes.clone() } else { Bytes::new() };
         let (encoded, is_urgent) = (logged.encoded.clone(), logged.is_urgent);
         let transaction = Transaction { header: logged.header, changes };
-        let versions = transaction.header.get_versions();
+        let versions = transaction.header.get_dots();
         cx.env.counters.committed_changes += versions.end - versions.start;
         let is_live = encoded.len() <= MAX_LIVE_ITEM_BYTES
             && (transaction.header.change_count <= MAX_ORDINARY_LIVE_CHANGES
@@ -294,14 +282,15 @@ impl LocalWriter {
     /// Tells all replicas over the redundant live paths which versions went by the single bulk path.
     pub(super) fn announce_bulk(&mut self, cx: &mut Context<'_>) {
         let log = &mut self.log;
-        let Some(first) = log.unannounced.0.get_ranges().first().map(|range| range.start) else { return };
+        if log.unannounced.0.is_empty() {
+            return;
+        }
         if cx.env.now < log.announced_at + ANNOUNCEMENT_INTERVAL {
             return cx.env.timers.schedule(Timer::Owner, log.announced_at + ANNOUNCEMENT_INTERVAL);
         }
-        let (versions, byte_count) = std::mem::take(&mut log.unannounced);
+        let (mut coverage, byte_count) = std::mem::take(&mut log.unannounced);
         log.announced_at = cx.env.now;
-        let epoch = cx.replicas[cx.env.own_index].replica.epoch.start;
-        let coverage = Coverage { epoch, versions: (first..versions.get_end()).into() };
+        coverage.fill_gaps_above(1);
         let delay_ms = (BULK_DELAY_MS + byte_count / BULK_BYTES_PER_MS) as u32;
         self.writer_events.push_back(WriterEvent::Announced(Notice::BulkSent { owner: cx.env.id, coverage, delay_ms }));
     }
@@ -310,7 +299,10 @@ impl LocalWriter {
     fn fail_uncommitted_writes(&mut self, cx: &mut Context<'_>, error: &DiskError) {
         cx.env.counters.log_failures += 1;
         self.log.retry_at = cx.env.now + RETRY_INTERVAL;
-        for Waiter { id, write, .. } in self.abandon_uncommitted_versions() {
+        if self.log.may_hold_failed_writes {
+            self.refuse_queued_writes(cx, &WriteError::Disk(error.clone()));
+        }
+        for Waiter { id, write, .. } in self.abandon_uncommitted_versions(cx) {
             self.unanswered_bytes -= write.count_bytes();
             self.log.may_hold_failed_writes = true;
             cx.env.events.push_back(Event::WriteDone { id, result: Err(WriteError::Disk(error.clone())) });
@@ -321,25 +313,25 @@ impl LocalWriter {
     ///
     /// The file may hold some of them. So no write is acknowledged, not even a repeated one, until the file has been
     /// replaced, and their versions are not assigned again, since a backup may have copied it.
-    pub(super) fn abandon_uncommitted_versions(&mut self) -> Vec<Waiter> {
+    pub(super) fn abandon_uncommitted_versions(&mut self, cx: &mut Context<'_>) -> Vec<Waiter> {
         let (committed_end, log) = (self.committed_end, &mut self.log);
         let is_durable = |waiter: &Waiter| {
-            (waiter.versions.is_empty() || waiter.versions.end <= committed_end)
+            (waiter.versions.start == waiter.versions.end || waiter.versions.end <= committed_end)
                 && waiter.log_write_count <= log.completed_count
         };
         let waiters = self.waiters.extract_if(.., |waiter| !is_durable(waiter)).collect();
         log.queued.clear();
-        (log.in_flight, log.pending_bytes, log.planned_drain) = (None, 0, DrainState::default());
+        (log.in_flight, log.pending_bytes) = (None, 0);
         log.require_checkpoint_for_write();
-        if self.next_version > committed_end {
-            self.epochs.abandon_versions(self.next_version);
-        }
         self.unapplied.retain(|planned| {
-            planned.versions.end <= committed_end || log.unsynced_versions.contains(planned.versions.start)
+            planned.versions.end <= committed_end || log.unsynced_versions.contains_range(planned.versions)
         });
+        if self.next_version > committed_end {
+            self.end_writer(cx, true);
+        }
         self.pending_rows.clear();
         // The cleared entries may have hidden durable changes that are still being applied.
-        self.epochs.must_drain_writes = true;
+        self.identity.must_drain_writes = true;
         waiters
     }
 }

@@ -15,6 +15,7 @@ use crate::data::change::{Change, ChangeIter};
 use crate::data::change_set::ChangeSet;
 use crate::data::health::Health;
 use crate::timers::{Time, Timer};
+use crate::wire::Phase;
 
 /// The owner renews for a waiting client this often in each lease's duration, as the client itself would.
 const RENEWALS_PER_LEASE: u32 = 3;
@@ -96,7 +97,7 @@ impl LocalWriter {
         let announced_at = renewals.expected_writes.first().map(|(time, _)| *time);
         let due_at = renewals.due.front().map(|renewal| renewal.due_at);
         self.verdicts.monitor.end_leases(due_at.into_iter().chain(announced_at).min());
-        if self.epochs.first_epoch != 0 {
+        if cx.state.get_phase() != Phase::Joining {
             self.verdicts.monitor.save_lease_times(now, cx.replicas.lend_table(), cx.env.own_index);
         }
         let poll_time = (!renewals.waiting.is_empty()).then_some(renewals.next_poll_time);

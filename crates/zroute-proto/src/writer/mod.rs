@@ -3,16 +3,15 @@
 //! A write is planned (it takes versions), logged, flooded and applied, and then acknowledged.
 
 mod commit;
-mod epoch;
 mod first_checks;
+mod identity;
 mod lease_clock;
 mod lease_times;
 mod monitor;
 mod pending;
 mod plan;
-mod recovery_pages;
-mod restatement;
-mod restore;
+mod recovery;
+mod repeats;
 mod stall;
 #[cfg(test)]
 mod tests;
@@ -21,29 +20,29 @@ mod verdict_tests;
 mod verdicts;
 
 use std::collections::VecDeque;
-use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
 
 use self::commit::LogState;
-use self::epoch::EpochState;
+use self::identity::Identity;
 use self::lease_clock::RenewalState;
 pub use self::lease_times::HealthAges;
 pub use self::monitor::{CheckTask, CheckUpdate};
 use self::pending::{PendingRow, PlannedTransaction};
 use self::plan::{Growth, Plan};
-use self::recovery_pages::RecoveryTransfer;
+use self::recovery::Recovery;
+pub(crate) use self::recovery::RecoveryScope;
+use self::repeats::QuorumLoss;
 use self::stall::StallState;
 use self::verdicts::VerdictState;
 use crate::data::label::NodeId;
 use crate::data::page::PageRequest;
-use crate::data::stamp::Stamp;
 use crate::data::transaction::Transaction;
-use crate::data::version_set::{Coverage, VersionSet};
 use crate::encoding::HashMap;
 use crate::environment::Environment;
 use crate::event::{Event, Write, WriteError, WriteId};
+use crate::identity::dots::{DotRange, DotSet};
 use crate::rate_limiter::RateLimiter;
 use crate::replicas::ReplicaStore;
 use crate::state::{Class, LifecycleState};
@@ -69,7 +68,7 @@ struct Waiter {
     id: WriteId,
     write: Write,
     /// Versions that must be applied: the write's own, and any pending ones that it repeats.
-    versions: Range<u64>,
+    versions: DotRange,
     /// Number of log writes that must have succeeded.
     log_write_count: u64,
     highest_version: u64,
@@ -77,8 +76,8 @@ struct Waiter {
 
 impl Waiter {
     /// Returns whether the write is durable, and its versions are among `applied_versions`.
-    fn is_applied(&self, log: &LogState, applied_versions: &VersionSet) -> bool {
-        self.log_write_count <= log.completed_count && applied_versions.contains_range(&self.versions)
+    fn is_applied(&self, log: &LogState, applied_versions: &DotSet) -> bool {
+        self.log_write_count <= log.completed_count && applied_versions.contains_range(self.versions)
     }
 }
 
@@ -95,21 +94,13 @@ pub(crate) struct Context<'a> {
 #[derive(Debug)]
 pub(crate) enum WriterEvent {
     /// A transaction is committed, and is to be flooded in `class`.
-    Committed {
-        transaction: Transaction,
-        encoded: Bytes,
-        class: Class,
-    },
+    Committed { transaction: Transaction, encoded: Bytes, class: Class },
     /// A notice is to be flooded.
     Announced(Notice),
     /// `peer` is to be asked for this node's rows. Report the link with [`LocalWriter::set_recovery_link`].
-    RecoveryNeeded {
-        peer: NodeId,
-        request: PageRequest,
-    },
+    RecoveryNeeded { peer: NodeId, seen: DotSet, request: PageRequest },
     /// A start has received the last reply of a recovery.
     RecoveryAnswered,
-    DrainChanged,
 }
 
 #[derive(Debug, Default)]
@@ -122,7 +113,7 @@ pub(crate) struct LocalWriter {
     plan: Option<Plan>,
     waiters: Vec<Waiter>,
     next_version: u64,
-    /// Versions of the current epoch below this one are published: durable, or verdicts for which the disk was late.
+    /// Versions of the current writer below this one are published: durable, or verdicts for which the disk was late.
     committed_end: u64,
     /// The latest planned change of each key, by the hash of its id. An entry may outlive its application.
     pending_rows: HashMap<u64, PendingRow>,
@@ -130,14 +121,13 @@ pub(crate) struct LocalWriter {
     unapplied: Vec<PlannedTransaction>,
     /// The size of the owner's rows once `unapplied` is applied. It is outdated while that is empty.
     planned_size: Growth,
-    /// Deletes from this bound on have a tombstone.
-    tombstone_floor: Stamp,
+    quorum_loss: QuorumLoss,
     change_limiter: RateLimiter,
     live_limiter: RateLimiter,
     log: LogState,
     stall: StallState,
-    epochs: EpochState,
-    recovery: RecoveryTransfer,
+    identity: Identity,
+    recovery: Recovery,
     verdicts: VerdictState,
     renewals: RenewalState,
 }
@@ -146,14 +136,17 @@ impl Write {
     fn count_bytes(&self) -> usize {
         match self {
             Self::Changes(changes) | Self::Replace(changes) | Self::Stop(changes) => changes.encoded.len(),
-            Self::Drain(_) => 0,
+            Self::Drain(_) | Self::Mute { .. } => 0,
         }
     }
 }
 
 impl LocalWriter {
-    pub(crate) fn new(boot_id: u64) -> Self {
-        Self { epochs: EpochState::new(boot_id), ..Self::default() }
+    /// `is_replacement` tells whether the process has neither a log nor a table with a dot of its name.
+    pub(crate) fn new(is_replacement: bool, is_disk_behind: bool) -> Self {
+        let mut writer = Self::default();
+        (writer.identity.is_replacement, writer.recovery.is_disk_behind) = (is_replacement, is_disk_behind);
+        writer
     }
 
     pub(crate) fn poll_event(&mut self) -> Option<WriterEvent> {
@@ -178,7 +171,7 @@ impl LocalWriter {
     pub(crate) fn advance(&mut self, cx: &mut Context<'_>) {
         self.publish_overdue_verdicts(cx);
         self.acknowledge_writes(cx);
-        let allows_planning = self.advance_epoch(cx);
+        let allows_planning = self.advance_identity(cx);
         self.track_changed_rows(cx);
         self.age_leases(cx);
         if allows_planning {
@@ -194,46 +187,48 @@ impl LocalWriter {
     fn acknowledge_writes(&mut self, cx: &mut Context<'_>) {
         let replica = &cx.replicas[cx.env.own_index].replica;
         self.waiters.retain(|waiter| {
-            let is_done = waiter.is_applied(&self.log, &replica.versions)
-                && !replica.is_loading
-                && !cx.replicas.is_copying_overflow();
+            let is_done = waiter.is_applied(&self.log, replica.get_seen()) && !cx.replicas.is_copying_overflow();
             if is_done {
                 self.unanswered_bytes -= waiter.write.count_bytes();
                 cx.env.events.push_back(Event::WriteDone { id: waiter.id, result: Ok(waiter.highest_version) });
             }
             !is_done
         });
-        self.log.unsynced_versions = self.log.unsynced_versions.difference(&replica.versions);
-        self.unapplied.retain(|planned| !replica.versions.contains_range(&planned.versions));
+        self.log.unsynced_versions = self.log.unsynced_versions.difference(replica.get_seen());
+        self.unapplied.retain(|planned| !replica.get_seen().contains_range(planned.versions));
         let unapplied_count: u64 =
             self.unapplied.iter().map(|planned| planned.versions.end - planned.versions.start).sum();
         if unapplied_count == 0 {
             self.pending_rows.clear();
             self.pending_rows.shrink_to(64);
         } else if self.pending_rows.len() as u64 > 2 * unapplied_count + 4096 {
-            self.pending_rows.retain(|_, row| !replica.versions.contains(row.version));
+            self.pending_rows.retain(|_, row| !replica.get_seen().contains(self.identity.writer.get_dot(row.version)));
         }
-        self.evict_tombstones(cx);
     }
 
-    /// Returns the epoch and every published version, including those that are still being applied.
-    pub(crate) fn get_committed_coverage(&self, cx: &Context<'_>) -> Coverage {
-        let mut coverage = cx.replicas[cx.env.own_index].replica.get_coverage();
-        coverage.versions.insert(coverage.epoch..self.committed_end);
-        coverage.versions.insert_all(&self.log.unsynced_versions);
+    /// Fails the writes that are not yet planned.
+    fn refuse_queued_writes(&mut self, cx: &mut Context<'_>, error: &WriteError) {
+        (self.plan, self.stall.blocked_writes) = Default::default();
+        for QueuedWrite { id, write, .. } in self.queue.drain(..) {
+            self.unanswered_bytes -= write.count_bytes();
+            cx.env.events.push_back(Event::WriteDone { id, result: Err(error.clone()) });
+        }
+    }
+
+    /// Returns every published dot, including those that are still being applied.
+    pub(crate) fn get_committed_coverage(&self, cx: &Context<'_>) -> DotSet {
+        let mut coverage = cx.replicas[cx.env.own_index].replica.get_seen().clone();
+        coverage.insert(self.get_committed_dots());
+        coverage.insert_all(&self.log.unsynced_versions);
         coverage
     }
 
-    /// Returns the bound from which on every delete has a tombstone.
-    pub(crate) fn get_tombstone_floor(&self) -> Stamp {
-        self.tombstone_floor
-    }
-
-    /// Returns what this node has committed, once it has opened an epoch.
+    /// Returns what this node has committed, once it has checked its disk.
     pub(crate) fn get_own_head(&self, cx: &Context<'_>) -> Option<OwnerHead> {
         (cx.state.get_phase() != Phase::Joining).then(|| OwnerHead {
             coverage: self.get_committed_coverage(cx),
-            drain: cx.replicas[cx.env.own_index].drain,
+            writer: self.identity.writer,
+            boot_id: cx.replicas.get_process_stamp().boot_id,
         })
     }
 }

@@ -9,27 +9,29 @@ use super::{Context, LocalWriter, QueuedWrite, Waiter};
 use crate::data::change::{Change, Content, InvalidChange, MAX_CHANGE_BYTES};
 use crate::data::change_set::{ChangeSet, check_address_is_specified, is_within_limits};
 use crate::data::compression::BlockWriter;
-use crate::data::delete_bounds::format_marker_id;
-use crate::data::gaps::has_recent_unknown_gap;
 use crate::data::health::Health;
 use crate::data::order::locate_changes;
 use crate::data::planned_changes::PlannedChanges;
 use crate::data::transaction::TransactionHeader;
 use crate::encoding::{HashMap, HashSet, count_encoded_bytes};
 use crate::event::{Event, Write, WriteError};
-use crate::limits::{MAX_ATOMIC_CHANGES, MAX_REPLICA_TOMBSTONES};
+use crate::identity::control::ControlChange;
+use crate::identity::dots::{DotRange, WriterId};
+use crate::identity::settings::SettingKey;
+use crate::limits::MAX_ATOMIC_CHANGES;
 use crate::rate_limiter::Rate;
 use crate::storage::{Excess, Role, StorageBudget, Usage};
 use crate::timers::Timer;
-use crate::wire::DrainState;
+/// The most names that one node has muted or unmuted. Every node keeps an entry for each.
+const MAX_MUTE_ENTRIES: usize = 4096;
 
-/// The owner keeps at least this many of its latest tombstones, and at most twice as many.
-///
-/// They stop rows that are recovered from peers from undoing a later delete. Older rows are in doubt.
-const OWNER_TOMBSTONE_COUNT: usize = 16_384;
-/// The same for the retention period after the loss of a disk, while an absent peer may hold such rows. It is what a
-/// checkpoint can hold beside all rows and the largest transaction.
-const RECOVERY_TOMBSTONE_COUNT: usize = MAX_REPLICA_TOMBSTONES / 2;
+/// What a plan depends on. If it has changed, so may the rows, and the plan is void.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+struct PlanBase {
+    writer: WriterId,
+    first_version: u64,
+    own_revision: u64,
+}
 
 /// What a transaction, or all of them, add to the owner's rows.
 #[derive(Clone, Copy, Debug, Default)]
@@ -47,8 +49,7 @@ impl Growth {
 /// The changes of a write that take a version. A large write is planned in slices.
 #[derive(Debug, Default)]
 pub(super) struct Plan {
-    /// The epoch and the first version. If the owner's have changed, so may its rows, and the plan is void.
-    base: (u64, u64),
+    base: PlanBase,
     /// The length of the write's encoded changes that are planned, and their number.
     planned_bytes: usize,
     planned_count: usize,
@@ -76,8 +77,6 @@ pub(super) struct Plan {
     has_limited_growth: bool,
     /// The range of the versions that the write repeats.
     repeated_versions: Option<(u64, u64)>,
-    /// [`LocalWriter::must_date_repeats`], once a change has needed it.
-    dates_repeats: Option<bool>,
 }
 
 impl Plan {
@@ -92,15 +91,16 @@ impl Plan {
     }
 
     fn push_change(&mut self, change: &Change<'_>, row: PendingRow) {
-        let (version, offset) = (self.base.1 + self.count_changes() as u64, self.changes.count_bytes() as u32);
+        let (version, offset) =
+            (self.base.first_version + self.count_changes() as u64, self.changes.count_bytes() as u32);
         self.rows.insert(xxh3_64(change.id.as_bytes()), PendingRow { version, offset, ..row });
         self.has_health |= change.content.is_some_and(|content| !content.health.is_empty());
         self.changes.push(change);
     }
 
-    /// Adds the change from which a later recovery learns that all rows were replaced.
+    /// Adds the change from which a concurrent history learns that all rows were replaced.
     fn push_replacement_marker(&mut self) {
-        let id = format_marker_id(self.base.0);
+        let id = ControlChange::Replacement.format_id();
         let change = Change::new(&id, None);
         if is_within_limits(self.changes.change_count + 1, self.changes.count_bytes() + count_encoded_bytes(&change)) {
             self.push_change(&change, PendingRow::new(0, &change));
@@ -126,14 +126,15 @@ impl LocalWriter {
                 return;
             }
         }
-        if self.stall.is_abandoned { self.plan_repeated_writes(cx) } else { self.plan_client_writes(cx) }
+        match (self.log.may_hold_failed_writes, self.stall.is_abandoned) {
+            (true, _) => {}
+            (false, true) => self.plan_repeated_writes(cx),
+            (false, false) => self.plan_client_writes(cx),
+        }
     }
 
     /// Accepts the queued writes that change nothing whatever becomes of the earlier ones, up to about one slice.
     fn plan_repeated_writes(&mut self, cx: &mut Context<'_>) {
-        if self.log.may_hold_failed_writes || cx.replicas[cx.env.own_index].replica.is_loading {
-            return;
-        }
         let mut change_count = 0;
         while let Some(write) = self.queue.get(self.stall.blocked_writes.count).map(|queued| queued.write.clone()) {
             if change_count >= MAX_ATOMIC_CHANGES {
@@ -168,10 +169,8 @@ impl LocalWriter {
     fn plan_client_writes(&mut self, cx: &mut Context<'_>) {
         let mut change_count = 0;
         while let Some(QueuedWrite { write, .. }) = self.queue.front() {
-            // A replacement deletes what the table holds, so it waits for earlier writes and for the end of a load.
-            if matches!(write, Write::Replace(_))
-                && (!self.unapplied.is_empty() || cx.replicas[cx.env.own_index].replica.is_loading)
-            {
+            // A replacement deletes what the table holds, so it waits for earlier writes.
+            if matches!(write, Write::Replace(_)) && !self.unapplied.is_empty() {
                 return;
             }
             if change_count >= MAX_ATOMIC_CHANGES {
@@ -182,8 +181,12 @@ impl LocalWriter {
             let changes = match &queued.write {
                 Write::Changes(changes) | Write::Replace(changes) | Write::Stop(changes) => changes,
                 &Write::Drain(is_drained) => {
-                    self.plan_drain(cx, is_drained);
-                    self.waiters.push(self.create_waiter(cx, queued));
+                    self.plan_setting(cx, queued, SettingKey::Drain, is_drained);
+                    continue;
+                }
+                &Write::Mute { ref node, is_muted } => {
+                    let key = SettingKey::Mute(node.as_str().into());
+                    self.plan_setting(cx, queued, key, is_muted);
                     continue;
                 }
             };
@@ -195,34 +198,55 @@ impl LocalWriter {
             };
             match self.admit_plan(cx, &plan, queued.is_admitted) {
                 Ok(()) => self.accept_plan(cx, queued, plan),
-                Err(error) => {
-                    self.unanswered_bytes -= queued.write.count_bytes();
-                    cx.env.events.push_back(Event::WriteDone { id: queued.id, result: Err(error) });
-                }
+                Err(error) => self.refuse_write(cx, &queued, error),
             }
         }
     }
 
-    fn create_waiter(&self, cx: &Context<'_>, QueuedWrite { id, write, .. }: QueuedWrite) -> Waiter {
-        let highest_version = self.get_committed_coverage(cx).versions.get_end().saturating_sub(1);
-        let log_write_count = self.log.get_checkpoint_write_count();
-        Waiter { id, write, versions: 0..0, log_write_count, highest_version }
+    fn refuse_write(&mut self, cx: &mut Context<'_>, queued: &QueuedWrite, error: WriteError) {
+        self.unanswered_bytes -= queued.write.count_bytes();
+        cx.env.events.push_back(Event::WriteDone { id: queued.id, result: Err(error) });
     }
 
-    fn plan_drain(&mut self, cx: &mut Context<'_>, is_drained: bool) {
-        let (member, log) = (&cx.replicas[cx.env.own_index], &mut self.log);
-        let current = log.planned_drain.max(member.drain);
-        // A drain state from before the start may come from an old disk, so repeating it is not redundant.
-        if current.is_drained != is_drained
-            || current.sequence < self.epochs.first_epoch
-            || cx.replicas.get_local_drain() != Some(current)
-        {
-            // The time orders it against the drain state of another host that has this node's name.
-            let sequence = (1000 * cx.env.get_unix_time_ms()).max(member.replica.epoch.start).max(current.sequence + 1);
-            log.planned_drain = DrainState { sequence, is_drained };
-            log.require_checkpoint_for_write();
-            cx.replicas.set_local_drain(log.planned_drain);
+    fn create_waiter(&self, cx: &Context<'_>, QueuedWrite { id, write, .. }: QueuedWrite) -> Waiter {
+        let (applied, DotRange { writer, end, .. }) =
+            (cx.replicas[cx.env.own_index].replica.get_seen(), self.get_committed_dots());
+        let published_end =
+            end.max(applied.get_writer_end(writer)).max(self.log.unsynced_versions.get_writer_end(writer));
+        let log_write_count = self.log.get_checkpoint_write_count();
+        Waiter {
+            id,
+            write,
+            versions: DotRange::default(),
+            log_write_count,
+            highest_version: published_end.saturating_sub(1),
         }
+    }
+
+    fn plan_setting(&mut self, cx: &mut Context<'_>, queued: QueuedWrite, key: SettingKey, is_enabled: bool) {
+        self.update_quorum_loss(cx);
+        let history = &cx.replicas[cx.env.own_index].replica.history;
+        let (writes, min_version) = (history.get_setting_writes(&key), self.get_min_stop_repeat_version(cx));
+        let is_repeated = self.unapplied.is_empty()
+            && matches!(*writes, [(dot, value)] if value == is_enabled && dot.version >= min_version);
+        if key != SettingKey::Drain && writes.is_empty() && history.iter_settings().count() >= MAX_MUTE_ENTRIES {
+            let message = format!("this node has muted {MAX_MUTE_ENTRIES} different names, which is the limit");
+            return self.refuse_write(cx, &queued, WriteError::OverQuota(message));
+        }
+        let id = ControlChange::Setting { key, is_enabled }.format_id();
+        let change = Change::new(&id, None);
+        if let Err(error) = change.validate(0) {
+            return self.refuse_write(cx, &queued, WriteError::Invalid(error));
+        }
+        let mut waiter = self.create_waiter(cx, queued);
+        if !is_repeated {
+            (waiter.versions, waiter.highest_version) =
+                (self.identity.writer.get_dot(self.next_version).into(), self.next_version);
+            let mut changes = ChangeSet::default();
+            changes.push(&change);
+            self.queue_changes(cx, changes, Growth::default(), true, 0);
+        }
+        self.waiters.push(waiter);
     }
 
     fn plan_change(&self, cx: &Context<'_>, plan: &mut Plan, change: &Change<'_>) {
@@ -254,13 +278,12 @@ impl LocalWriter {
 
     fn add_to_plan(&self, cx: &Context<'_>, plan: &mut Plan, change: &Change<'_>) {
         let (latest, new) = (self.get_latest_row(cx, change.id), PendingRow::new(0, change));
-        let min_version = self.epochs.first_epoch.max(cx.replicas[cx.env.own_index].replica.epoch.min_routable_version);
+        let can_stop = !change.is_routable() || plan.listed_ids.is_some();
+        let min_version =
+            if can_stop { self.get_min_stop_repeat_version(cx) } else { Self::get_min_repeat_version(cx) };
         if let Some(latest) =
             latest.filter(|latest| latest.version >= min_version && latest.content_hash == new.content_hash)
         {
-            if !change.is_routable() && *plan.dates_repeats.get_or_insert_with(|| self.must_date_repeats(cx)) {
-                return plan.push_change(change, new);
-            }
             let (low, high) = plan.repeated_versions.unwrap_or((latest.version, latest.version));
             plan.repeated_versions = Some((low.min(latest.version), high.max(latest.version)));
             return;
@@ -278,29 +301,12 @@ impl LocalWriter {
         plan.push_change(change, new);
     }
 
-    /// Returns whether a repeated stop, delete or replacement takes a version, and with it a new write time.
-    ///
-    /// It does if another host may have written the row meanwhile under this node's name: this process has taken the
-    /// name after a removal or with a disk that lacked versions, or the members that it does not follow would be a
-    /// quorum for such a start.
-    fn must_date_repeats(&self, cx: &Context<'_>) -> bool {
-        let region = cx.replicas[cx.env.own_index].region;
-        let count_peers = |is_regional: bool| {
-            let peers = cx.replicas.iter().filter(|member| member.index != cx.env.own_index && !member.is_purged);
-            peers.filter(|member| !is_regional || member.region == region).fold((0, 0), |(lost, all), member| {
-                (lost + usize::from(!member.is_alive() || !cx.state.is_fresh()), all + 1)
-            })
-        };
-        let [(lost_count, peer_count), (regional_lost_count, regional_count)] = [false, true].map(count_peers);
-        let has_lost_quorum =
-            (lost_count > 0 && 2 * lost_count >= peer_count) || 2 * regional_lost_count > regional_count;
-        let may_be_replacement = self.epochs.is_disk_behind || self.epochs.active_removal.is_some();
-        // A stalled disk accepts only the writes that take no version.
-        !self.stall.is_abandoned && (has_lost_quorum || may_be_replacement)
-    }
-
-    fn get_plan_base(&self, cx: &Context<'_>) -> (u64, u64) {
-        (cx.replicas[cx.env.own_index].replica.epoch.start, self.next_version)
+    fn get_plan_base(&self, cx: &Context<'_>) -> PlanBase {
+        PlanBase {
+            writer: self.identity.writer,
+            first_version: self.next_version,
+            own_revision: cx.replicas.get_own_revision(),
+        }
     }
 
     /// Plans the first slice of `encoded`, and returns its length.
@@ -333,6 +339,7 @@ impl LocalWriter {
 
     /// Does one slice of each step of planning `changes` that can run. Returns the plan once it is complete.
     fn advance_plan(&mut self, cx: &mut Context<'_>, changes: &ChangeSet, write: &Write) -> Option<Plan> {
+        self.update_quorum_loss(cx);
         let base = self.get_plan_base(cx);
         let mut plan = self.plan.take().unwrap_or_else(|| Plan {
             base,
@@ -358,10 +365,9 @@ impl LocalWriter {
             let deletes = plan.deletes.get_or_insert_with(|| self.encode_unlisted_deletes(cx, listed_ids)).clone();
             let length = self.plan_slice(cx, &mut plan, &deletes);
             (plan.deletes, is_complete) = (Some(deletes.slice(length..)), length == deletes.len());
-            // A replacement from before the start may come from an old disk, so repeating it is not redundant.
-            let previous_end = cx.replicas[cx.env.own_index].replica.delete_bounds.replacement_end.version;
+            let last_replacement = cx.replicas[cx.env.own_index].replica.history.get_deletes().get_last_replacement();
             let is_repeated =
-                plan.changes.change_count == 0 && previous_end > self.epochs.first_epoch && !self.must_date_repeats(cx);
+                plan.changes.change_count == 0 && last_replacement >= self.get_min_stop_repeat_version(cx);
             if is_complete && !is_repeated && !std::mem::replace(&mut plan.has_marker, true) {
                 plan.push_replacement_marker();
             }
@@ -374,27 +380,28 @@ impl LocalWriter {
     }
 
     fn accept_plan(&mut self, cx: &mut Context<'_>, queued: QueuedWrite, mut plan: Plan) {
-        let (start, epoch) = (self.next_version, cx.replicas[cx.env.own_index].replica.epoch.start);
+        let (start, writer) = (self.next_version, self.identity.writer);
         let marker = plan.separate_marker.take();
         let end = start + plan.count_changes() as u64 + u64::from(marker.is_some());
         let mut waiter = self.create_waiter(cx, queued);
-        waiter.versions = start..end;
-        if let Some((low, high)) = plan.repeated_versions.filter(|(_, high)| *high >= epoch) {
+        waiter.versions = writer.get_dots(start..end);
+        if let Some((low, high)) = plan.repeated_versions {
             let is_pending = |PlannedTransaction { versions, .. }: &_| versions.start <= high && low < versions.end;
             if self.unapplied.iter().any(is_pending) {
-                waiter.versions = low.max(epoch)..if start == end { high + 1 } else { end };
+                waiter.versions =
+                    writer.get_dots(low.max(self.identity.start)..if start == end { high + 1 } else { end });
             }
         }
-        if !waiter.versions.is_empty() {
+        if waiter.versions.start < waiter.versions.end {
             waiter.highest_version = waiter.highest_version.max(waiter.versions.end - 1);
-        } else if !self.log.may_hold_failed_writes {
+        } else {
             // It repeats only committed rows, which a pending checkpoint does not change.
             waiter.log_write_count = 0;
         }
-        let write_time_ms = cx.env.get_unix_time_ms();
-        self.queue_plan(cx, plan, write_time_ms);
+        let commit_time_ms = cx.env.get_unix_time_ms();
+        self.queue_plan(cx, plan, commit_time_ms);
         if let Some(marker) = marker {
-            self.queue_changes(cx, marker, Growth::default(), false, write_time_ms);
+            self.queue_changes(cx, marker, Growth::default(), false, commit_time_ms);
         }
         self.waiters.push(waiter);
     }
@@ -420,7 +427,7 @@ impl LocalWriter {
             return Err(WriteError::TooLarge);
         }
         let added = plan.growth.to_usage();
-        // A stop repeats a stopped row at most once in each process, so that needs no limit either.
+        // A stop repeats a stopped row at most once for each writer, so that needs no limit either.
         if is_admitted || ((plan.is_stop || !plan.is_limited) && added == Usage::default()) {
             return Ok(());
         }
@@ -432,6 +439,7 @@ impl LocalWriter {
             (Role::StoppingOwner, cx.replicas.reserve_unused_shares(cx.env, budget))
         };
         if let Some(Excess { budget, total, limit }) = cx.replicas.find_current_excess(quota_budget, role, added) {
+            cx.replicas.record_shortage(cx.env);
             let subject = match budget {
                 "owner rows" => "rows of this node",
                 "owner bytes" => "row bytes of this node",
@@ -468,18 +476,18 @@ impl LocalWriter {
         changes: ChangeSet,
         growth: Growth,
         is_urgent: bool,
-        write_time_ms: u64,
+        commit_time_ms: u64,
     ) {
         let mut plan = Plan { base: self.get_plan_base(cx), growth, is_limited: !is_urgent, ..Plan::default() };
         changes.iter().for_each(|change| plan.push_change(&change, PendingRow::new(0, &change)));
-        self.queue_plan(cx, plan, write_time_ms);
+        self.queue_plan(cx, plan, commit_time_ms);
     }
 
     fn queue_plan(
         &mut self,
         cx: &mut Context<'_>,
         Plan { full_transactions, changes, rows, block, growth, is_limited, has_health, .. }: Plan,
-        write_time_ms: u64,
+        commit_time_ms: u64,
     ) {
         if rows.is_empty() {
             return;
@@ -494,39 +502,18 @@ impl LocalWriter {
         } else {
             self.pending_rows.extend(rows);
         }
-        let epoch = cx.replicas[cx.env.own_index].replica.epoch.start;
         let transactions = full_transactions.into_iter().chain([(changes, block)]);
         for (mut changes, block) in transactions.filter(|(changes, _)| changes.change_count > 0) {
-            let (offset, change_count) = (self.next_version - epoch, changes.change_count as u32);
-            let header = TransactionHeader { owner: cx.env.id, epoch, offset, change_count, write_time_ms };
+            let (writer, first_version, change_count) =
+                (self.identity.writer, self.next_version, changes.change_count as u32);
+            let header = TransactionHeader { owner: cx.env.id, writer, first_version, change_count, commit_time_ms };
             self.next_version = header.get_versions().end;
             let pieces = changes.flush_pieces();
             let encoded = header.finish_encoding(pieces, block);
             self.verdicts.push_changes(pieces, self.next_version, has_health);
-            self.unapplied.push(PlannedTransaction {
-                versions: header.get_versions(),
-                write_time_ms,
-                changes: pieces.clone(),
-            });
+            self.unapplied.push(PlannedTransaction { versions: header.get_dots(), changes: pieces.clone() });
             self.log.push(encoded, header, changes.into_stream(), !is_limited);
         }
-    }
-
-    pub(super) fn evict_tombstones(&mut self, cx: &mut Context<'_>) {
-        let replica = &cx.replicas[cx.env.own_index].replica;
-        // The rollback of a load restores each archived row that has no later entry.
-        if replica.tombstones.len() <= 2 * OWNER_TOMBSTONE_COUNT || replica.has_gap() || replica.is_loading {
-            return;
-        }
-        let may_recover =
-            has_recent_unknown_gap(&replica.versions, replica.epoch.start, cx.env.get_expired_version_end());
-        let kept_count = if may_recover { RECOVERY_TOMBSTONE_COUNT } else { OWNER_TOMBSTONE_COUNT };
-        if replica.tombstones.len() <= 2 * kept_count {
-            return;
-        }
-        let mut stamps = Vec::from_iter(replica.tombstones.values().copied());
-        let (evicted, first_kept, _) = stamps.select_nth_unstable(replica.tombstones.len() - kept_count);
-        evicted.iter().for_each(|stamp| self.tombstone_floor.raise_bound(stamp.to_bound()));
-        cx.replicas.drop_own_tombstones(cx.env, first_kept.version);
+        self.record_assigned_versions(cx);
     }
 }

@@ -1,4 +1,4 @@
-//! Abandons a log write that keeps a verdict or an epoch waiting.
+//! Abandons a log write that keeps a verdict or a merge waiting.
 //!
 //! Its versions are given up as after a failure, since the disk may still store them. The clients' writes return to the
 //! queue, and are planned again once the disk has responded. Until then the owner's rows are only its committed ones,
@@ -66,7 +66,7 @@ impl LocalWriter {
         }
         tracing::warn!("a log write is stalled, so its changes will be written again under new versions");
         self.publish_waiting_verdicts(cx);
-        let waiters = self.abandon_uncommitted_versions();
+        let waiters = self.abandon_uncommitted_versions(cx);
         if let Some(oldest) = waiters.first() {
             self.stall.repeated_write.take_if(|write| write.id != oldest.id);
             let initial = RepeatedWrite { id: oldest.id, abandoned_count: 0, first_started_at: self.stall.started_at };
@@ -91,11 +91,10 @@ impl LocalWriter {
             .map_or(Duration::ZERO, |write| self.stall.started_at - write.first_started_at)
     }
 
-    /// Returns whether an epoch or a recovery waits for the outstanding log write, or the gap below a published verdict.
+    /// Returns whether a merge or a repair waits for the outstanding log write, or the gap below a published verdict.
     /// That gap makes every table incomplete.
     fn is_blocked_by_log_write(&self, cx: &Context<'_>) -> bool {
-        let has_gap = cx.replicas[cx.env.own_index].replica.has_gap();
-        (self.committed_end < self.next_version && (self.epochs.is_epoch_requested || has_gap))
-            || (self.is_recovering(cx.run_time) && self.log.is_copying_rows())
+        let has_gap = cx.replicas[cx.env.own_index].replica.history.has_gap();
+        self.committed_end < self.next_version && (self.is_awaiting_drained_writes(cx.env.now) || has_gap)
     }
 }

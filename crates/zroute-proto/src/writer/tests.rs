@@ -5,9 +5,9 @@ use crate::data::health::{Check, Health};
 use crate::data::label::NodeId;
 use crate::data::page::Page;
 use crate::data::snapshot::{Epoch, Snapshot};
-use crate::data::version_set::VersionSet;
 use crate::event::{DiskError, Event, Write, WriteError, WriteId};
 use crate::fixture::{Fixture, UNIX_TIME_US, create_changes};
+use crate::identity::dots::DotSet;
 use crate::log::replay;
 use crate::state::LifecycleState;
 use crate::timers::millis;
@@ -146,7 +146,7 @@ fn recovery_neither_repeats_nor_ends_a_request_that_is_as_slow_as_the_previous_o
     // Returns the number of queries during `seconds` in each of which the peer states what it holds.
     let count_queries = |writer: &mut LocalWriter, cx: &mut Context<'_>, seconds: u64| {
         for _ in 0..seconds {
-            writer.handle_ahead_peer(cx, peer, &snapshot.get_coverage());
+            writer.handle_ahead_peer(cx, peer, &snapshot.seen.clone());
             cx.env.now += millis(1000);
             cx.run_time += millis(1000);
         }
@@ -155,7 +155,7 @@ fn recovery_neither_repeats_nor_ends_a_request_that_is_as_slow_as_the_previous_o
     };
     assert_eq!(count_queries(&mut writer, cx, 8), 3);
     for version in 1..4 {
-        let covered = VersionSet::from(version..version + 1);
+        let covered = DotSet::from(version..version + 1);
         writer.handle_recovery_page(
             cx,
             peer,
@@ -184,7 +184,7 @@ fn recovery_after_the_first_epoch_lasts_until_its_rows_are_merged() {
         checksum,
         delete_bounds: Default::default(),
     };
-    let coverage = snapshot.get_coverage();
+    let coverage = snapshot.seen.clone();
     writer.handle_ahead_peer(cx, NodeId(2), &coverage);
     writer.handle_recovery_snapshot(cx, snapshot, Default::default());
     // The merge waits for the least interval between two epochs.

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_64;
-use zroute_table::{Row, State};
+use zroute_table::{Row, Standing, State};
 
 use super::first_checks::compute_check_key;
 use super::lease_times::{HealthAges, LeaseTimes, compute_key};
@@ -20,8 +20,10 @@ use crate::data::health::{CheckFailure, Health};
 use crate::data::planned_changes::MAX_COPIED_BYTES;
 use crate::data::rope::Rope;
 use crate::event::Write;
+use crate::identity::dots::WriterId;
 use crate::limits::MAX_ATOMIC_CHANGES;
 use crate::timers::{Time, Timer};
+use crate::wire::Phase;
 
 /// Changes that the monitor reads in one step. A step plans fewer, so the monitor keeps up.
 pub(super) const TRACKED_SLICE_CHANGES: usize = 3 * MAX_ATOMIC_CHANGES;
@@ -43,7 +45,8 @@ pub(super) struct VerdictState {
     untracked: VecDeque<(Bytes, Tracking)>,
     /// What joins `untracked` once the transaction whose versions end at the key is applied or abandoned.
     deferred: BTreeMap<u64, Vec<(Bytes, Tracking)>>,
-    tracked_epoch: u64,
+    /// The writer and the own revision at which the monitor has last read all rows.
+    tracked_state: Option<(WriterId, u64)>,
     /// What the driver has saved of an earlier process, until the monitor reads the rows.
     restored_ages: HealthAges,
     /// A verdict waits for an uncommitted write of its row. No further write is planned, since it could be of that row too.
@@ -71,11 +74,9 @@ impl VerdictState {
     }
 }
 
-/// Returns whether a row with `version` and `content` is active, was written since the host's boot, and is not in doubt.
-fn is_monitored(cx: &Context<'_>, version: u64, content: &Content<'_>) -> bool {
-    version >= cx.replicas[cx.env.own_index].replica.epoch.min_routable_version
-        && is_active(content)
-        && !Health::decode(content.health).is_in_doubt()
+/// Returns whether a row is active, and needs no write of a client to be routed.
+fn is_monitored(standing: Standing, content: &Content<'_>) -> bool {
+    standing == Standing::Current && is_active(content)
 }
 
 /// Returns the version of the client's last write of `row`, if the row has a lease that has not ended.
@@ -86,27 +87,27 @@ fn get_lease_version(row: &Row<'_>) -> Option<u64> {
 }
 
 /// Returns the key under which an earlier process may have saved the first check of `row`, if that passes.
-fn find_check_key(cx: &Context<'_>, row: Row<'_>) -> Option<u32> {
-    let content = Change::from(row).content.filter(|content| is_monitored(cx, row.version, content))?;
+fn find_check_key(row: Row<'_>) -> Option<u32> {
+    let content = Change::from(row).content.filter(|content| is_monitored(row.standing, content))?;
     let health = Health::decode(row.health);
     (health.check.is_some() && health.failure.is_none()).then(|| compute_check_key(row.id, hash_instance(&content)))
 }
 
 /// Returns what a verdict depends on.
 fn get_verdict_inputs<'a>(content: &Content<'a>) -> impl PartialEq + use<'a> {
-    (content.app, content.address, content.state, Health { write_version: None, ..Health::decode(content.health) })
+    (content.app, content.address, content.state, Health::decode(content.health).with_write_dot(None))
 }
 
 impl LocalWriter {
     /// Returns the latest content of a row for which [`is_monitored`] holds.
     fn find_monitored_content<'a>(&'a self, cx: &'a Context<'_>, id: &str) -> Option<Content<'a>> {
-        let (version, content) = self.find_latest_content(cx, id)?;
-        is_monitored(cx, version, &content).then_some(content)
+        let (standing, content) = self.find_latest_content(cx, id)?;
+        is_monitored(standing, &content).then_some(content)
     }
 
     /// Returns the health bytes to store for a client's upsert.
     ///
-    /// If it repeats a write of this process, they are the row's own, so that it takes no version.
+    /// If it repeats a write that needs no new version, they are the row's own, so that it takes no version.
     pub(super) fn inherit_health(&self, cx: &Context<'_>, id: &str, content: &Content<'_>) -> Vec<u8> {
         // A write that has waited for longer than the lease since its client disconnected does not end an expiry.
         let is_expired = !self.renewals.has_due_renewals() && self.verdicts.monitor.is_still_expired(id, content);
@@ -114,8 +115,8 @@ impl LocalWriter {
         let health = Health { is_expired, failure, ..Health::decode(content.health) };
         let is_repeated = |latest: &Content<'_>| {
             let stored = Health::decode(latest.health);
-            stored.write_version >= Some(self.epochs.first_epoch)
-                && health == Health { write_version: None, ..stored }
+            stored.write_version >= Some(Self::get_min_repeat_version(cx))
+                && health == stored.with_write_dot(None)
                 && *latest == Content { health: latest.health, ..*content }
         };
         self.find_monitored_content(cx, id)
@@ -145,7 +146,7 @@ impl LocalWriter {
     fn track_row<'a>(&mut self, cx: &'a Context<'_>, id: &str) -> Option<Content<'a>> {
         let row = cx.replicas.get_own_table(cx.env).get_row(cx.env.own_index, id).filter(|row| !row.health.is_empty());
         let content =
-            row.and_then(|row| Change::from(row).content.filter(|content| is_monitored(cx, row.version, content)));
+            row.and_then(|row| Change::from(row).content.filter(|content| is_monitored(row.standing, content)));
         let lease_version = row.as_ref().and_then(get_lease_version);
         match &content {
             Some(content) => self.verdicts.monitor.track_row(cx.env.now, id, content, lease_version),
@@ -163,24 +164,26 @@ impl LocalWriter {
 
     /// Shows the monitor one slice of the rows that have changed.
     pub(super) fn track_changed_rows(&mut self, cx: &mut Context<'_>) {
-        let (verdicts, epoch) = (&mut self.verdicts, cx.replicas[cx.env.own_index].replica.epoch.start);
-        if self.epochs.first_epoch != 0 && verdicts.tracked_epoch == 0 {
+        if cx.state.get_phase() == Phase::Joining {
+            return;
+        }
+        let (verdicts, state) = (&mut self.verdicts, (self.identity.writer, cx.replicas.get_own_revision()));
+        if verdicts.tracked_state.is_none() {
             let rows =
                 cx.replicas.get_own_table(cx.env).iter_rows(cx.env.own_index).filter(|row| !row.health.is_empty());
-            let keys =
-                rows.flat_map(|row| [get_lease_version(&row).map(compute_key), find_check_key(cx, row)]).flatten();
+            let keys = rows.flat_map(|row| [get_lease_version(&row).map(compute_key), find_check_key(row)]).flatten();
             let words = cx.replicas.get_table().iter_owner_words(cx.env.own_index);
             verdicts.monitor.lease_times =
                 LeaseTimes::load(words, &keys.collect(), std::mem::take(&mut verdicts.restored_ages));
         }
-        // Rows change without a plan only before an epoch opens: by replay, recovery, a reboot or a failed log write.
-        if self.epochs.first_epoch != 0 && std::mem::replace(&mut verdicts.tracked_epoch, epoch) != epoch {
+        // Rows change without a plan by replay, a merge or a removal, and a failed log write undoes plans.
+        if verdicts.tracked_state.replace(state) != Some(state) {
             let mut encoded = Vec::new();
             let rows =
                 cx.replicas.get_own_table(cx.env).iter_rows(cx.env.own_index).filter(|row| !row.health.is_empty());
             let mut ids = Vec::from_iter(rows.map(|row| row.id).chain(verdicts.monitor.iter_ids()));
             // First checks run in this order, and a process in a restart loop may reach only some of them.
-            let first_index = xxh3_64(&epoch.to_le_bytes()) as usize % ids.len().max(1);
+            let first_index = xxh3_64(&cx.env.incarnation.to_le_bytes()) as usize % ids.len().max(1);
             ids.rotate_left(first_index);
             ids.into_iter().for_each(|id| Change::new(id, None).encode(&mut encoded));
             verdicts.untracked.push_back((encoded.into(), Tracking::All));
@@ -212,9 +215,7 @@ impl LocalWriter {
 
     /// Returns whether the rows are final: the start is over, and no recovery is about to replace any.
     pub(super) fn allows_verdicts(&self, cx: &Context<'_>) -> bool {
-        cx.state.accepts_writes()
-            && !self.is_recovering(cx.run_time)
-            && !cx.replicas[cx.env.own_index].replica.is_loading
+        cx.state.accepts_writes() && !self.is_recovering(cx.run_time)
     }
 
     /// Updates [`VerdictState::blocked_since`] after a step's planning.
@@ -248,14 +249,14 @@ impl LocalWriter {
             let Some(stored) = self.track_row(cx, id) else { continue };
             let is_committed = |version| {
                 version < self.committed_end
-                    || self.log.unsynced_versions.contains(version)
-                    || cx.replicas[cx.env.own_index].replica.versions.contains(version)
+                    || self.log.unsynced_versions.contains(self.identity.writer.get_dot(version))
+                    || cx.replicas[cx.env.own_index].replica.get_seen().contains(self.identity.writer.get_dot(version))
             };
             if !self.get_latest_row(cx, id).is_some_and(|latest| is_committed(latest.version)) {
                 self.verdicts.is_awaiting_commit = true;
                 continue;
             }
-            let Some((version, row @ Change { content: Some(content), .. })) = self.find_latest_change(cx, id) else {
+            let Some((dot, row @ Change { content: Some(content), .. }, _)) = self.find_latest_change(cx, id) else {
                 continue;
             };
             let latest = Health::decode(content.health);
@@ -264,7 +265,7 @@ impl LocalWriter {
             if verdict == latest || get_verdict_inputs(&content) != get_verdict_inputs(&stored) {
                 continue;
             }
-            let health = Health { write_version: verdict.write_version.or(Some(version)), ..verdict }.encode();
+            let health = verdict.with_write_dot(Some(row.get_write_dot(dot))).encode();
             let change = Change { content: Some(Content { health: &health, ..content }), ..row };
             let (changes, growth) = if change.is_routable() { &mut recoveries } else { &mut stops };
             changes.push(&change);
@@ -297,7 +298,7 @@ impl LocalWriter {
     }
 
     pub(crate) fn export_health_ages(&mut self) -> Option<HealthAges> {
-        (self.verdicts.tracked_epoch != 0).then(|| self.verdicts.monitor.export_ages())
+        self.verdicts.tracked_state.is_some().then(|| self.verdicts.monitor.export_ages())
     }
 
     pub(crate) fn handle_check_start(&mut self, cx: &mut Context<'_>, id: &str, generation: u64) {

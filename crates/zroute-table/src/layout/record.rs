@@ -1,5 +1,5 @@
 //! A stored row: a [`RecordHeader`], the version, the checksum with the health length and the port, the IP address in
-//! one or two words, and then the app, ID, metadata, health bytes and write time with no padding between them. A record
+//! one or two words, and then the app, ID, metadata, health bytes and writer id with no padding between them. A record
 //! with a [`template`](super::template) has no app and metadata bytes.
 
 use std::{
@@ -9,14 +9,14 @@ use std::{
 
 use super::template::{MAX_TEMPLATES, decode_template, load_template};
 use crate::{
-    HealthVerdict, MAX_HEALTH_BYTES, MAX_METADATA_BYTES, MAX_OWNERS, Row, RowSummary, State, WRITE_TIME_LIMIT_MS,
+    HealthVerdict, MAX_HEALTH_BYTES, MAX_METADATA_BYTES, MAX_OWNERS, Row, RowSummary, Standing, State, WRITER_ID_LIMIT,
     error::ReadResult,
     label::{Label, MAX_LABEL_BYTES, decode_text, is_stored_at},
     shared_memory::{WORD_BYTES, Words},
 };
 
 pub(crate) const VERSION_WORD: usize = 1;
-/// From the low bit: port (16), health length (8), unused (4), the four flags below and checksum (32).
+/// From the low bit: port (16), health length (8), standing (2), unused (2), the four flags below and checksum (32).
 pub(crate) const PORT_WORD: usize = 2;
 /// The row was withdrawn for a stop. Readers ignore it.
 pub(crate) const STOP_FLAG: u64 = 1 << 31;
@@ -24,9 +24,10 @@ pub(crate) const STOP_FLAG: u64 = 1 << 31;
 pub(crate) const ADDED_FLAG: u64 = 1 << 30;
 /// The row was replaced or deleted after the last commit. Readers ignore it.
 pub(crate) const REPLACED_FLAG: u64 = 1 << 29;
-/// The write time follows the health bytes.
-const WRITE_TIME_FLAG: u64 = 1 << 28;
-pub(crate) const WRITE_TIME_BYTES: usize = WRITE_TIME_LIMIT_MS.ilog2() as usize / 8;
+/// The writer id follows the health bytes.
+const WRITER_ID_FLAG: u64 = 1 << 28;
+const STANDING_SHIFT: u32 = 24;
+pub(crate) const WRITER_ID_BYTES: usize = WRITER_ID_LIMIT.ilog2() as usize / 8;
 const IP_WORD: usize = 3;
 /// The most words before the text.
 pub(crate) const MAX_FIXED_WORDS: usize = IP_WORD + 2;
@@ -37,7 +38,7 @@ const _: () = assert!(FIRST_TEMPLATE + MAX_TEMPLATES <= 1 << 19);
 const _: () = assert!(MAX_OWNERS <= 1 << 14 && MAX_HEALTH_BYTES.div_ceil(WORD_BYTES) < 1 << 5);
 
 /// From the low bit: weight (16), owner (14), ID length (6), app length (6), metadata length (13), state (2), IPv6 (1),
-/// and the words that the health bytes and the write time add to the record (5). In a record with a template, the 19
+/// and the words that the health bytes and the writer id add to the record (5). In a record with a template, the 19
 /// bits of the app and metadata lengths are [`FIRST_TEMPLATE`] plus its index.
 #[derive(Clone, Copy)]
 pub(crate) struct RecordHeader(pub(crate) u64);
@@ -55,7 +56,7 @@ impl RecordHeader {
             Some(index) => (id_length, FIRST_TEMPLATE + index),
             None => (app_length + id_length + metadata_length, app_length | metadata_length << 6),
         };
-        let trailer_length = row.health.len() + if row.write_time_ms == 0 { 0 } else { WRITE_TIME_BYTES };
+        let trailer_length = row.health.len() + if row.writer_id == 0 { 0 } else { WRITER_ID_BYTES };
         let trailer_word_count = (text_length + trailer_length).div_ceil(WORD_BYTES) - text_length.div_ceil(WORD_BYTES);
         let lengths = (id_length | shared_lengths << 6) as u64;
         let flags = row.state as u64 | u64::from(row.address.is_ipv6()) << 2 | (trailer_word_count as u64) << 3;
@@ -121,7 +122,8 @@ pub(crate) fn encode_record(header: RecordHeader, row: &Row<'_>, bytes: &mut Vec
         SocketAddr::V6(address) => [(address.ip().to_bits() >> 64) as u64, address.ip().to_bits() as u64],
     };
     let port = u64::from(row.checksum) << 32 | (row.health.len() as u64) << 16 | u64::from(row.address.port());
-    let port = if row.write_time_ms == 0 { port } else { port | WRITE_TIME_FLAG };
+    let port = if row.writer_id == 0 { port } else { port | WRITER_ID_FLAG };
+    let port = replace_standing(port, row.standing);
     bytes.clear();
     bytes.extend_from_slice([header.0, row.version, port, ip[0], ip[1]].map(u64::to_le_bytes).as_flattened());
     bytes.truncate(header.get_text_offsets()[0]);
@@ -133,7 +135,7 @@ pub(crate) fn encode_record(header: RecordHeader, row: &Row<'_>, bytes: &mut Vec
         bytes.extend_from_slice(row.metadata);
     }
     bytes.extend_from_slice(row.health);
-    bytes.extend_from_slice(&row.write_time_ms.to_le_bytes()[..WRITE_TIME_BYTES]);
+    bytes.extend_from_slice(&row.writer_id.to_le_bytes()[..WRITER_ID_BYTES]);
     bytes.extend_from_slice(&[0; WORD_BYTES]);
     bytes.truncate(header.get_word_count() * WORD_BYTES);
 }
@@ -144,7 +146,28 @@ pub(crate) fn decode_serving_state(bytes: &[u8]) -> (bool, u64) {
     let load = |index: usize| u64::from_le_bytes(bytes.as_chunks().0[index]);
     let header = RecordHeader(load(0));
     let verdict = HealthVerdict::decode(get_health(bytes, header, load(PORT_WORD)));
-    (verdict.is_serving_in(header.get_state()), load(VERSION_WORD))
+    (
+        verdict.is_serving_in(header.get_state()) && decode_standing(load(PORT_WORD)) == Standing::Current,
+        load(VERSION_WORD),
+    )
+}
+
+#[inline]
+fn decode_standing(port_word: u64) -> Standing {
+    Standing::ALL[(port_word >> STANDING_SHIFT) as usize & 3]
+}
+
+/// Returns `port_word` with `standing` in place of its own.
+#[inline]
+pub(crate) fn replace_standing(port_word: u64, standing: Standing) -> u64 {
+    port_word & !(3 << STANDING_SHIFT) | (standing as u64) << STANDING_SHIFT
+}
+
+/// Returns the writer id and the version of the record at the start of `bytes`.
+#[inline]
+pub(crate) fn decode_origin(bytes: &[u8]) -> (u64, u64) {
+    let load = |index: usize| u64::from_le_bytes(bytes.as_chunks().0[index]);
+    (decode_writer_id(bytes, RecordHeader(load(0)), load(PORT_WORD)), load(VERSION_WORD))
 }
 
 #[inline]
@@ -153,10 +176,10 @@ fn get_health(bytes: &[u8], header: RecordHeader, port_word: u64) -> &[u8] {
 }
 
 #[inline]
-fn decode_write_time(bytes: &[u8], header: RecordHeader, port_word: u64) -> u64 {
+fn decode_writer_id(bytes: &[u8], header: RecordHeader, port_word: u64) -> u64 {
     let (start, mut word) = (header.get_text_offsets()[3] + usize::from((port_word >> 16) as u8), [0; WORD_BYTES]);
-    if let Some(stored) = bytes.get(start..start + WRITE_TIME_BYTES).filter(|_| port_word & WRITE_TIME_FLAG != 0) {
-        word[..WRITE_TIME_BYTES].copy_from_slice(stored);
+    if let Some(stored) = bytes.get(start..start + WRITER_ID_BYTES).filter(|_| port_word & WRITER_ID_FLAG != 0) {
+        word[..WRITER_ID_BYTES].copy_from_slice(stored);
     }
     u64::from_le_bytes(word)
 }
@@ -182,7 +205,8 @@ pub(crate) fn decode_record<'a>(bytes: &'a [u8], get_template: impl FnOnce(usize
         metadata,
         health: get_health(bytes, header, load(PORT_WORD)),
         version: load(VERSION_WORD),
-        write_time_ms: decode_write_time(bytes, header, load(PORT_WORD)),
+        writer_id: decode_writer_id(bytes, header, load(PORT_WORD)),
+        standing: decode_standing(load(PORT_WORD)),
         checksum: (load(PORT_WORD) >> 32) as u32,
     }
 }
@@ -196,7 +220,12 @@ pub(crate) fn summarize_record<'a>(bytes: &[u8], get_template: impl FnOnce(usize
     let shared_text = header.get_template().map(|index| decode_template(get_template(index)));
     let shared_length = shared_text.map_or(0, |(app, metadata)| app.len() + metadata.len());
     let byte_count = end - start + shared_length + get_health(bytes, header, port_word).len();
-    RowSummary { version: load(VERSION_WORD), checksum: (port_word >> 32) as u32, byte_count }
+    RowSummary {
+        writer_id: decode_writer_id(bytes, header, port_word),
+        version: load(VERSION_WORD),
+        checksum: (port_word >> 32) as u32,
+        byte_count,
+    }
 }
 
 /// A record in memory that the writer may be reusing.

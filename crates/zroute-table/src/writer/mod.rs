@@ -39,11 +39,12 @@ use self::{
     templates::MAX_TEMPLATE_OVERHEAD_WORDS, topology::Topology, trie::Tries,
 };
 use crate::{
-    CapacityError, MAX_OWNERS, MAX_ROWS, OwnerIndex, OwnerVisibility, Reader, RegionIndex, Row, RowSummary, Withdrawal,
+    CapacityError, MAX_OWNERS, MAX_ROWS, OwnerIndex, OwnerVisibility, Reader, RegionIndex, Row, RowSummary, Standing,
+    Withdrawal,
     layout::{
         boot_clock::{RenewalClock, get_boot_hash, read_boot_clock},
         header,
-        record::{MAX_FIXED_WORDS, WRITE_TIME_BYTES},
+        record::{MAX_FIXED_WORDS, WRITER_ID_BYTES},
         topology::OwnerField,
     },
     shared_memory::WORD_BYTES,
@@ -229,14 +230,14 @@ impl Writer {
 
     /// Returns the owner's rows in an unspecified order, including uncommitted changes.
     pub fn iter_rows(&self, owner: OwnerIndex) -> impl Iterator<Item = Row<'_>> {
-        self.iter_rows_by_version(owner, |_| true)
+        self.iter_selected_rows(owner, |_, _| true)
     }
 
-    /// Like [`Self::iter_rows`], but decodes only the rows whose version satisfies `is_selected`.
-    pub fn iter_rows_by_version(
+    /// Like [`Self::iter_rows`], but decodes only the rows whose writer id and version satisfy `is_selected`.
+    pub fn iter_selected_rows(
         &self,
         owner: OwnerIndex,
-        is_selected: impl FnMut(u64) -> bool,
+        is_selected: impl FnMut(u64, u64) -> bool,
     ) -> impl Iterator<Item = Row<'_>> {
         self.rows.iter_rows(&self.heap, owner, is_selected)
     }
@@ -297,7 +298,7 @@ impl Writer {
         if change_count > MAX_ROWS - self.rows.row_count {
             return Err(CapacityError::Rows);
         }
-        let byte_count = byte_count + change_count * WRITE_TIME_BYTES;
+        let byte_count = byte_count + change_count * WRITER_ID_BYTES;
         let record_words = change_count * (MAX_FIXED_WORDS + 1 + MAX_TEMPLATE_OVERHEAD_WORDS) + byte_count / WORD_BYTES;
         // A change inserts at most one row into a trie, and removes at most one.
         let insertion_count = routed_count + self.rows.pending_insertion_count;
@@ -330,6 +331,14 @@ impl Writer {
     /// Does nothing if the row does not exist. A `reason` of [`Withdrawal::Stop`] outlasts any later one.
     pub fn withdraw_row(&mut self, owner: OwnerIndex, id: &str, reason: Withdrawal) {
         self.rows.withdraw_row(&mut self.heap, owner, id, reason);
+    }
+
+    /// From the next commit, gives a row another standing. Does nothing if the row does not exist.
+    ///
+    /// It needs no space unless it routes the row, which counts as a change for [`Self::reserve`]. As with a withdrawal,
+    /// [`Self::reopen`] does not roll it back.
+    pub fn set_row_standing(&mut self, owner: OwnerIndex, id: &str, standing: Standing) {
+        self.rows.set_row_standing(&mut self.heap, owner, id, standing);
     }
 
     /// Returns why the row has been withdrawn since it was written, or `None` if it has not or does not exist.

@@ -114,7 +114,8 @@ fn apply_step(writer: &mut Writer, step: u64) {
                 metadata,
                 health: &[],
                 version: step,
-                write_time_ms: 0,
+                writer_id: 0,
+                standing: crate::Standing::Current,
                 checksum: 0,
             };
             writer.upsert_row(owner, &row);
@@ -425,7 +426,8 @@ fn kill_after_any_store_of_a_removal_in_a_gap_leaves_no_fresh_empty_answer() {
             metadata: &[],
             health: &[],
             version: 1,
-            write_time_ms: 0,
+            writer_id: 0,
+            standing: crate::Standing::Current,
             checksum: 0,
         };
         writer.upsert_row(owner, &row);

@@ -16,7 +16,8 @@ pub(crate) fn create_row<'a>(id: &'a str, app: &'a str) -> Row<'a> {
         weight: 100,
         metadata: &[],
         version: 1,
-        write_time_ms: 0,
+        writer_id: 0,
+        standing: zroute_table::Standing::Current,
         checksum: 0,
         health: &[],
     }

@@ -104,7 +104,7 @@ impl ModelRow {
             weight: *weight,
             metadata,
             version: *version,
-            write_time_ms: *version % 3 * 0x1234_5678_9abc,
+            writer_id: *version % 3 * 0x1234_5678_9abc,
             checksum,
             health: &[],
         }

@@ -166,7 +166,8 @@ impl RowPage {
                 metadata,
                 health: &tail[..entry.health_length.into()],
                 version: entry.version,
-                write_time_ms: 0,
+                writer_id: 0,
+                standing: zroute_table::Standing::Current,
                 checksum: 0,
             }
         })

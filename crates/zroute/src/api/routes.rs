@@ -115,7 +115,8 @@ fn write_routes(body: &mut Vec<u8>, app: &str, buffer: &InstanceBuffer, is_stale
             metadata,
             health: &[],
             version,
-            write_time_ms: 0,
+            writer_id: 0,
+            standing: zroute_table::Standing::Current,
             checksum: 0,
         };
         body.push(b'{');

@@ -1,8 +1,6 @@
 //! This node's transactions that are applied in slices. The table keeps each whole until its last slice, so that a
 //! process which has lost the log completes it. A rollback would undo stops that lookups have seen.
 
-use std::ops::Range;
-
 use bytes::Bytes;
 
 use crate::data::change::ChangeIter;
@@ -10,6 +8,7 @@ use crate::data::replica::Replica;
 use crate::data::store::Store;
 use crate::data::transaction::SealedTransaction;
 use crate::environment::Environment;
+use crate::identity::dots::DotRange;
 use crate::limits::MAX_ATOMIC_CHANGES;
 use crate::replicas::ReplicaStore;
 
@@ -19,18 +18,17 @@ pub(super) fn complete_own_transactions(replica: &mut Replica, store: &mut Store
         let Ok(transaction) = SealedTransaction::decode(encoded).and_then(SealedTransaction::validate) else {
             continue;
         };
-        let versions = transaction.header.get_versions();
-        if !replica.versions.contains(versions.start) {
+        let dots = transaction.header.get_dots();
+        if !replica.get_seen().contains(dots.writer.get_dot(dots.start)) {
             continue;
         }
-        let first_missing = replica.versions.find_gap(versions.start);
-        let changes = versions.zip(ChangeIter(&transaction.changes));
-        for (version, change) in changes.filter(|(version, _)| *version >= first_missing) {
-            if store.reserve_change(&change).is_err() {
+        replica.history.expect_dots(&dots.into());
+        for (dot, change) in dots.iter().zip(ChangeIter(&transaction.changes)) {
+            if !replica.get_seen().contains(dot) && store.reserve_change(&change).is_err() {
                 return;
             }
-            replica.apply_change(store, version, change.with_header_time(transaction.header.write_time_ms));
-            replica.versions.insert(version..version + 1);
+            replica.apply_change(store, dot, change);
+            replica.history.record_dots(&dot.into());
         }
     }
 }
@@ -41,13 +39,14 @@ impl ReplicaStore {
     pub(crate) fn save_own_transactions<'a>(
         &mut self,
         env: &Environment,
-        committed: impl IntoIterator<Item = (Range<u64>, &'a [u8])>,
+        committed: impl IntoIterator<Item = (DotRange, &'a [u8])>,
     ) {
         let sliced =
             committed.into_iter().filter(|(versions, _)| versions.end - versions.start > MAX_ATOMIC_CHANGES as u64);
         let (added_versions, added): (Vec<_>, Vec<_>) = sliced.unzip();
         let saved_versions = &mut self.saved_state.pending_write_versions;
-        let is_pending = |versions: &Range<u64>| !self.members[env.own_index].replica.versions.contains_range(versions);
+        let is_pending =
+            |versions: &DotRange| !self.members[env.own_index].replica.get_seen().contains_range(*versions);
         // A removal copies the remaining transactions, so it waits for an addition or for the last of them.
         if added.is_empty() && (saved_versions.is_empty() || saved_versions.iter().any(is_pending)) {
             return;

@@ -4,18 +4,19 @@ use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
 use zroute_table::{OwnerIndex, OwnerInfo, OwnerVisibility, RegionIndex, Writer};
 
-use super::journal::SavedReplica;
+use super::journal::{SavedBase, SavedReplica};
 use super::own_transactions::complete_own_transactions;
 use super::{FORMAT_VERSION, NodeState, SavedOwner, decode_state, encode_padded_state, load_owner};
 use crate::config::{Config, StartError};
-use crate::data::archive::Archive;
-use crate::data::change::Change;
 use crate::data::label::{NodeId, is_label};
 use crate::data::replica::Replica;
 use crate::data::store::Store;
 use crate::encoding::HashSet;
 use crate::environment::Environment;
+use crate::identity::dots::DotSet;
+use crate::identity::removal::Removal;
 use crate::limits::VERSION_LIMIT;
+use crate::log::Replay;
 use crate::replicas::ReplicaStore;
 use crate::replicas::owner_state::{OwnerState, Readiness};
 use crate::replicas::visibility::Visibility;
@@ -50,7 +51,7 @@ fn hide_outdated_table(table: &mut Writer) {
     hide_all_owners(table);
     for index in Vec::from_iter(table.iter_owners().map(|owner| owner.index)) {
         if let Some(state) = load_owner(table, index) {
-            let encoded = encode_padded_state(&SavedOwner { is_monotonic: false, ..state }, super::PADDED_STATE_BYTES);
+            let encoded = encode_padded_state(&SavedOwner { is_monotonic: false, ..state }, super::PADDED_OWNER_BYTES);
             table.set_owner_state(index, &encoded).expect("a state of the same length needs no space");
         }
     }
@@ -63,60 +64,64 @@ fn hide_all_owners(table: &mut Writer) {
     }
 }
 
-/// Replaces the rows of an interrupted load with those of `archive`, if it has one.
-fn roll_back_load(store: &mut Store, mut replica: Replica, archive: Option<&Archive>) -> Option<Replica> {
-    replica.clear(store);
-    store.table.set_min_routable_version(replica.index, 0);
-    store.table.commit();
-    if let Some(archive) = archive {
-        archive.restore(&mut replica, store).ok()?;
+/// Returns the replica that the journal and the owner's rows describe, or `None` if they are invalid or contradict each
+/// other.
+///
+/// It may change rows, so the caller saves the replica and commits.
+fn restore_replica(
+    store: &mut Store,
+    owner: NodeId,
+    index: OwnerIndex,
+    saved: SavedReplica,
+    base: &SavedBase,
+) -> Option<Replica> {
+    let mut replica = Replica::new(owner, index);
+    replica.history.set_live_boot_id(base.live_boot_id);
+    base.removal.iter().for_each(|removal| replica.history.join_removal(removal));
+    if base.is_loading {
+        base.state_before_load.as_ref().is_none_or(|backup| backup.is_intact(&store.table, index)).then_some(())?;
+        replica.clear(store);
+        store.table.commit();
+        base.state_before_load.iter().try_for_each(|backup| backup.restore(&mut replica, store)).ok()?;
+        return Some(replica);
     }
+    let SavedReplica { history, siblings, deferred_changes, .. } = saved;
+    siblings.into_iter().for_each(|(id, entries)| replica.siblings.set_entries(&id, entries));
+    replica.siblings.take_changes();
+    (replica.history.join(&history.described, &history) && replica.recount_entries(store)).then_some(())?;
+    // The replay of the log and the end of an overflow commit this node's rows in slices, and their dots last.
+    let mut unrecorded =
+        Vec::from_iter(replica.iter_entries(store, |dot| !history.described.contains(dot)).map(|entry| entry.dot));
+    unrecorded.sort_unstable();
+    unrecorded.iter().all(|dot| dot.version < VERSION_LIMIT - 1).then_some(())?;
+    let unrecorded = DotSet::from_iter(unrecorded);
+    replica.history.knows_writers(&unrecorded).then_some(())?;
+    replica.history.expect_dots(&unrecorded);
+    if base.unfinished_merge.is_none() {
+        replica.history.record_dots(&unrecorded);
+    }
+    replica.adopt_withdrawals(&store.table);
+    deferred_changes.into_iter().for_each(|change| replica.withdraw_row(store, change));
+    // A kill does not roll back a standing.
+    replica.update_standings(store);
+    replica.history.changes.has_new_settings = false;
     Some(replica)
 }
 
-/// Returns the replica that `state` and the owner's rows describe, or `None` if they are invalid or contradict each other.
-///
-/// It may change rows, so the caller saves the replica and commits.
-fn restore_replica(store: &mut Store, owner: NodeId, index: OwnerIndex, state: &SavedReplica) -> Option<Replica> {
-    let (table, mut replica) = (&store.table, Replica::new(owner, index));
-    let archives = [state.state_before_load.as_deref(), state.lost_state.as_ref().map(|lost_state| &lost_state.1)];
-    archives.iter().flatten().all(|archive| archive.is_intact(table, index)).then_some(())?;
-    if state.is_loading {
-        return roll_back_load(store, replica, state.state_before_load.as_deref());
-    }
-    (replica.epoch, replica.versions, replica.delete_bounds) =
-        (state.epoch, state.versions.clone(), state.delete_bounds);
-    replica.recent_deletes = state.recent_deletes.clone();
-    // The replay of the log and the end of an overflow commit this node's rows in slices, and their versions last.
-    let mut unrecorded_versions = Vec::new();
-    // The table's index has one row for each id.
-    for row in table.iter_rows(index) {
-        let change = Change::from(row);
-        (change.compute_checksum(owner, row.version) == row.checksum).then_some(())?;
-        change.validate(0).ok()?;
-        replica.account_replacement(None, Some(&row));
-        unrecorded_versions.extend((!replica.versions.contains(row.version)).then_some(row.version));
-    }
-    let is_valid = unrecorded_versions.iter().all(|version| *version < VERSION_LIMIT - 1)
-        && state
-            .tombstones
-            .iter()
-            .all(|(id, stamp)| stamp.to_delete(id).validate(0).is_ok() && replica.versions.contains(stamp.version));
-    is_valid.then_some(())?;
-    replica.adopt_withdrawals(table);
-    if state.unfinished_merge.is_none() {
-        unrecorded_versions.sort_unstable();
-        replica.versions.insert_all(&unrecorded_versions.into_iter().collect());
-    }
-    // Only this node's own replica keeps tombstones below its watermark.
-    let min_version = if index == OwnerIndex(0) { 0 } else { replica.get_watermark() };
-    for (id, stamp) in &state.tombstones {
-        if stamp.version >= min_version && table.get_row(index, id).is_none() {
-            replica.tombstones.insert_latest(id, *stamp);
+/// Returns whether the log shows that a later process has run with another table than that of `state`.
+fn is_table_outdated(table: &Writer, state: &NodeState, replay: &Replay) -> bool {
+    match replay.get_process() {
+        Some(process) => {
+            process.boot_id == state.boot_id
+                && process.table_id != state.writers.table_id
+                && process.started_at > state.run_time
+        }
+        None => {
+            let own = SavedReplica::load(table, OwnerIndex(0)).and_then(|(saved, _)| saved.history.legacy);
+            let logged = replay.get_snapshot().and_then(|snapshot| snapshot.history.legacy);
+            logged.zip(own).is_some_and(|(logged, own)| logged.epoch.start > own.epoch.start)
         }
     }
-    state.deferred_changes.iter().for_each(|change| replica.withdraw_row(store, change.clone()));
-    Some(replica)
 }
 
 /// A member of the previous process's table. It counts as dead until a path leads to it.
@@ -124,86 +129,83 @@ fn restore_replica(store: &mut Store, owner: NodeId, index: OwnerIndex, state: &
 pub(crate) struct RestoredMember {
     pub index: OwnerIndex,
     pub record: LinkRecord,
+    pub removal: Option<Removal>,
     pub death: Death,
 }
 
 impl ReplicaStore {
-    /// Restores this node's rows by `restore_own`, and continues from the previous process's table if there is one.
+    /// Restores this node's rows from its log, and continues from the previous process's table if there is one.
     ///
-    /// Lookups then keep their routes, as after a long pause, until the node has caught up. `log_epoch` is the start of
-    /// the log's epoch, or 0.
+    /// Lookups then keep their routes, as after a long pause, until the node has caught up.
     pub(crate) fn restore_state(
         &mut self,
         env: &mut Environment,
-        log_epoch: u64,
-        restore_own: impl FnOnce(&mut Environment, &mut Self, Option<Replica>) -> Result<(), StartError>,
+        replay: Replay,
     ) -> Result<Vec<RestoredMember>, StartError> {
         let Some(state) = load_node_state(&self.store.table) else {
-            return restore_own(env, self, None).map(|()| Vec::new());
+            self.replay_log(env, replay, None)?;
+            self.update_mutes(env);
+            return Ok(Vec::new());
         };
-        catch_unwind(AssertUnwindSafe(|| self.resume_table(env, state, log_epoch, restore_own))).unwrap_or_else(
-            |panic| {
-                // The table's content would end every later start too.
-                let _ = self.store.table.set_table_state(&[]);
-                resume_unwind(panic)
-            },
-        )
+        catch_unwind(AssertUnwindSafe(|| self.resume_table(env, state, replay))).unwrap_or_else(|panic| {
+            // The table's content would end every later start too.
+            let _ = self.store.table.set_table_state(&[]);
+            resume_unwind(panic)
+        })
     }
 
     fn resume_table(
         &mut self,
         env: &mut Environment,
-        mut state: NodeState,
-        log_epoch: u64,
-        restore_own: impl FnOnce(&mut Environment, &mut Self, Option<Replica>) -> Result<(), StartError>,
+        state: NodeState,
+        replay: Replay,
     ) -> Result<Vec<RestoredMember>, StartError> {
-        if log_epoch > state.own_epoch {
+        self.saved_state.previous_incarnation = Some(state.incarnation);
+        self.saved_state.has_all_own_rows = state.has_all_own_rows;
+        self.saved_state.writers = state.writers.clone();
+        if is_table_outdated(&self.store.table, &state, &replay) {
             tracing::warn!(
                 "a later process has used another table, so this one's rows are hidden until they are confirmed"
             );
             hide_outdated_table(&mut self.store.table);
-            (state.has_all_own_rows, state.local_drain) = (false, None);
+            self.saved_state.has_all_own_rows = false;
         }
-        self.saved_state.previous_incarnation = Some(state.incarnation);
-        self.saved_state.has_all_own_rows = state.has_all_own_rows;
-        self.saved_state.first_local_version = state.first_local_version;
-        self.saved_state.creation_time = state.creation_time;
-        self.saved_state.local_drain = state.local_drain;
-        self.saved_state.epoch_chain = state.epoch_chain;
         self.is_frozen = true;
         let copy_owner =
             |owner: OwnerInfo<'_>| (owner.index, owner.node.into(), owner.region, owner.region_name.into());
         let owners: Vec<_> = self.store.table.iter_owners().skip(1).map(copy_owner).collect();
-        self.restore_own_rows(env, restore_own)?;
+        self.restore_own_rows(env, replay)?;
         let mut ids = HashSet::from_iter([env.id]);
         Ok(owners.into_iter().filter_map(|owner| self.restore_member(env, owner, &state, &mut ids)).collect())
     }
 
     /// Merges the log with the rows that the previous process has shown, which are ahead of an old disk.
-    fn restore_own_rows(
-        &mut self,
-        env: &mut Environment,
-        restore_own: impl FnOnce(&mut Environment, &mut Self, Option<Replica>) -> Result<(), StartError>,
-    ) -> Result<(), StartError> {
+    fn restore_own_rows(&mut self, env: &mut Environment, replay: Replay) -> Result<(), StartError> {
         let index = env.own_index;
         let (state, saved) = (load_owner(&self.store.table, index), SavedReplica::load(&self.store.table, index));
-        let mut shown = saved.and_then(|saved| restore_replica(&mut self.store, env.id, index, &saved));
+        let mut shown = saved.and_then(|(saved, base)| restore_replica(&mut self.store, env.id, index, saved, &base));
         shown.iter_mut().for_each(|replica| complete_own_transactions(replica, &mut self.store));
         let state = state.filter(|_| shown.is_some());
         if state.is_none() {
             self.store.table.expire_freshness();
         }
-        restore_own(env, self, shown)?;
-        self.store.table.commit();
+        // Any other dots of the log are of a process with another table.
+        let mut known = shown.as_ref().map(|shown| shown.get_seen().clone());
+        known
+            .iter_mut()
+            .for_each(|known| self.saved_state.writers.assigned.iter().for_each(|dots| known.insert(*dots)));
+        if known.is_none_or(|known| replay.get_snapshot().is_some_and(|log| !known.is_superset(&log.seen))) {
+            (self.saved_state.writers.min_repeat_version, self.saved_state.has_all_own_rows) = (None, false);
+        }
+        self.replay_log(env, replay, shown)?;
         self.store.table.clear_pending_writes();
         let member = &mut self.members[index];
         self.last_known_owner_count -= usize::from(member.visibility.is_last_known());
         member.visibility.routes = self.store.table.get_owner_visibility(index);
         self.last_known_owner_count += usize::from(member.visibility.is_last_known());
-        if let Some(state) = state {
-            (member.drain, member.is_monotonic) = (member.drain.max(state.drain), state.is_monotonic);
-        }
+        member.is_monotonic = state.is_some_and(|state| state.is_monotonic);
         member.visibility.is_readable = member.is_readable();
+        self.update_mutes(env);
         self.update_visibility(env, index);
         Ok(())
     }
@@ -220,13 +222,14 @@ impl ReplicaStore {
         let (id, routes) = (NodeId::from_name(&node), table.get_owner_visibility(index));
         let restored = load_owner(table, index).filter(|_| !ids.contains(&id)).and_then(|mut state| {
             let saved = SavedReplica::load(&self.store.table, index);
-            // A member that has entered no epoch has no journal.
-            state.is_monotonic &= saved.as_ref().is_some_and(SavedReplica::has_shown_rows);
-            let saved = saved.or_else(|| (self.store.table.get_row_count(index) == 0).then(SavedReplica::default))?;
-            Some((restore_replica(&mut self.store, id, index, &saved)?, state, saved))
+            // A member without a dot may have no journal.
+            state.is_monotonic &= saved.as_ref().is_some_and(|(_, base)| base.has_shown_rows());
+            let (saved, base) =
+                saved.or_else(|| (self.store.table.get_row_count(index) == 0).then(Default::default))?;
+            Some((restore_replica(&mut self.store, id, index, saved, &base)?, state, base))
         });
         let table = &mut self.store.table;
-        let Some((replica, state, saved)) = restored else {
+        let Some((replica, state, base)) = restored else {
             if table.get_row_count(index) > 0 {
                 table.expire_freshness();
             }
@@ -241,13 +244,11 @@ impl ReplicaStore {
             region: region_name,
             address: state.address,
             incarnation: 0,
-            boot_id: replica.epoch.boot_id,
+            boot_id: replica.history.get_live_boot_id(),
             sequence: RESTORED_SEQUENCE,
-            is_established: replica.epoch.start != 0,
+            is_established: state.is_monotonic || !replica.get_seen().is_empty(),
             is_ready: !state.is_start_overdue,
-            drain: state.drain,
-            committed_end: replica.get_watermark().max(state.undrain_end),
-            mutes: None,
+            has_history: !replica.get_seen().is_empty(),
             links: Vec::new(),
         };
         let death = state.death.unwrap_or(Death { as_of: node_state.run_time, dead_for: Default::default() });
@@ -255,28 +256,24 @@ impl ReplicaStore {
         let liveness = if state.death.is_some() { Liveness::Dead } else { Liveness::Unverified };
         let mut member = OwnerState::new(id, index, region, liveness);
         (member.replica, member.is_monotonic) = (replica, state.is_monotonic);
-        (member.ahead_of_epoch, member.lost_state) = (state.ahead_of_epoch, saved.lost_state);
-        (member.is_established, member.drain) = (record.is_established, record.drain);
-        (member.undrain_end, member.is_unmute_pending) = (state.undrain_end, state.is_unmute_pending);
-        member.death_epoch = state.has_seen_boot_end.then_some(member.replica.epoch.start);
+        (member.is_established, member.has_history) = (record.is_established, record.has_history);
+        (member.is_muted, member.is_unmute_pending, member.has_died) =
+            (self.muted.contains(&id), state.is_unmute_pending, state.has_died);
+        member.is_removed = liveness == Liveness::Dead && base.removal.as_ref().is_some_and(Removal::is_active);
         member.readiness = if state.is_start_overdue { Readiness::Overdue } else { Readiness::Ready };
-        let super::SavedState { host_start_time, start_time, .. } = self.saved_state;
-        member.restore_write_time_bound(
-            state.write_time_bound.map(|bound| bound.convert_clock(host_start_time, start_time)),
-        );
-        member.unfinished_merge = saved.unfinished_merge.filter(|_| !saved.is_loading);
+        member.unfinished_merge = base.unfinished_merge.filter(|_| !base.is_loading);
         member.visibility = Visibility {
             routes,
             is_readable: member.is_readable(),
-            min_routable_version: member.replica.epoch.min_routable_version,
+            is_listed: member.is_listed(),
             ..Visibility::HIDDEN
         };
         self.insert_owner(member);
-        if saved.is_loading {
+        if base.is_loading {
             self.save_visibility_inputs(index);
-            self.commit_rows(env, index);
         }
+        self.commit_rows(env, index);
         self.update_visibility(env, index);
-        Some(RestoredMember { index, record, death: Death { as_of: env.now, dead_for } })
+        Some(RestoredMember { index, record, removal: base.removal, death: Death { as_of: env.now, dead_for } })
     }
 }

@@ -32,13 +32,13 @@ impl Synchronizer {
         for (owner, reply) in replies {
             let index = cx.topology.get_index(owner).filter(|index| *index != cx.env.own_index);
             match (index, reply) {
-                (Some(index), FetchReply::Snapshot(snapshot, age_ms)) if snapshot.owner == owner => {
-                    self.handle_fetched_entries(cx, connection, index, PageReply::Last(snapshot), millis(age_ms.into()))
+                (Some(index), FetchReply::Snapshot(snapshot)) if snapshot.owner == owner => {
+                    self.handle_fetched_entries(cx, connection, index, PageReply::Last(snapshot))
                 }
                 (Some(index), FetchReply::Page(page)) if page.snapshot.owner == owner => {
-                    self.handle_fetched_entries(cx, connection, index, PageReply::Page(page), Duration::ZERO)
+                    self.handle_fetched_entries(cx, connection, index, PageReply::Page(page))
                 }
-                (_, FetchReply::Snapshot(snapshot, _)) => self.acknowledge_snapshot(cx, connection, &snapshot),
+                (_, FetchReply::Snapshot(snapshot)) => self.acknowledge_snapshot(cx, connection, &snapshot),
                 (_, FetchReply::Page(page)) => self.acknowledge_snapshot(cx, connection, &page.snapshot),
                 (Some(index), reply) => self.handle_refusal(cx, connection, index, &reply),
                 (None, _) => {}
@@ -46,29 +46,26 @@ impl Synchronizer {
         }
     }
 
-    /// No write in `reply` is younger than `age`.
     fn handle_fetched_entries(
         &mut self,
         cx: &mut Context<'_>,
         connection: ConnectionId,
         index: OwnerIndex,
         reply: PageReply,
-        age: Duration,
     ) {
         if let Some(fetch) = self.fetches.get_mut(&index).filter(|fetch| fetch.is_in_flight(connection)) {
             (fetch.is_merging, fetch.due_at) = (true, NEVER);
-            return self.queue_reply(cx, connection, index, reply, age);
+            return self.queue_reply(cx, connection, index, reply);
         }
         self.acknowledge_snapshot(cx, connection, reply.get_snapshot());
         // A whole snapshot that arrives after its request was sent elsewhere is as good as any.
         if let PageReply::Last(snapshot) = reply
             && cx.replicas.get_transfer(index).is_none()
+            && !cx.replicas[index].replica.covers(&snapshot.seen)
             && cx.links.admit_work(cx.env, connection, cx.replicas.estimate_scan_work(index))
         {
-            let previous_age = cx.replicas[index].get_replica_age(cx.env);
-            match snapshot.validate().map(|()| cx.replicas.merge_valid_snapshot(cx.env, index, &snapshot)) {
-                Ok(true) => cx.replicas.set_merged_age(cx.env, index, &snapshot.versions, age, previous_age),
-                Ok(false) => {}
+            match snapshot.validate() {
+                Ok(()) => _ = cx.replicas.merge_valid_snapshot(cx.env, index, &snapshot),
                 Err(error) => cx.links.reject_from_link(cx.env, connection, error, &snapshot.entries),
             }
             self.drain_replica_events(cx);
@@ -86,17 +83,17 @@ impl Synchronizer {
     ) {
         let is_loading = cx.replicas[index].replica.is_loading;
         // The report of merges is enough for small owners, of which a start fetches thousands.
-        let is_large = is_loading || reply.get_snapshot().held.count_versions() > MERGED_SLICE_ENTRIES as u64;
+        let is_large = is_loading || reply.get_snapshot().held.count_dots() > MERGED_SLICE_ENTRIES as u64;
         let relay_link = is_loading.then(|| self.find_relay_link(cx, index, connection)).flatten();
         let Some(fetch) = self.fetches.get_mut(&index) else { return };
         (fetch.in_flight, fetch.is_merging, fetch.due_at) = (None, false, cx.env.now);
         if let Some(transfer) = cx.replicas.get_transfer(index) {
             // The fetch must outlast its transfer.
-            fetch.target.extend(&transfer.basis);
-            fetch.trim_targets(&cx.replicas[index].replica.versions);
+            fetch.target.insert_all(&transfer.basis);
+            fetch.trim_targets(cx.replicas[index].replica.get_seen());
         }
         if outcome != MergeOutcome::Refused && is_large {
-            let message = Message::Merged(vec![(cx.replicas[index].id, reply.get_snapshot().get_coverage())]);
+            let message = Message::Merged(vec![(cx.replicas[index].id, reply.get_snapshot().seen.clone())]);
             for link in std::mem::take(&mut fetch.waiting_links) {
                 cx.links.send_message(link, Channel::Control, &message);
             }
@@ -131,10 +128,6 @@ impl Synchronizer {
         index: OwnerIndex,
         reply: &FetchReply,
     ) {
-        if let FetchReply::RequesterIsAhead(epoch) = reply {
-            cx.replicas.mark_ahead(cx.env, index, *epoch);
-            self.drain_replica_events(cx);
-        }
         let Some(fetch) = self.fetches.get_mut(&index).filter(|fetch| fetch.is_in_flight(connection)) else {
             return;
         };

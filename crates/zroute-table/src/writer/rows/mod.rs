@@ -14,12 +14,13 @@ pub(super) use self::records::{decode_row, get_app, get_record, have_same_app};
 use self::unrouted::UnroutedRows;
 use super::{block_cache::PrefetchCounts, heap::Heap, id_index::IdIndex, templates::Templates, trie::Toggle};
 use crate::{
-    OwnerIndex, RegionIndex, Row, RowSummary, Withdrawal,
+    OwnerIndex, RegionIndex, Row, RowSummary, Standing, Withdrawal,
     label::pack_words,
     layout::{
         hash_id, hash_label,
         record::{
-            ADDED_FLAG, PORT_WORD, REPLACED_FLAG, RecordHeader, STOP_FLAG, VERSION_WORD, encode_record, prefetch_record,
+            ADDED_FLAG, PORT_WORD, REPLACED_FLAG, RecordHeader, STOP_FLAG, decode_origin, encode_record,
+            prefetch_record, replace_standing,
         },
         trie::{Entry, Key},
     },
@@ -171,6 +172,16 @@ impl RowStore {
         heap.memory.store(offset, heap.memory.load(offset) | WITHDRAWN_FLAG);
     }
 
+    pub(super) fn set_row_standing(&mut self, heap: &mut Heap, owner: OwnerIndex, id: &str, standing: Standing) {
+        let Some(offset) = self.find_record(heap, owner, id) else { return };
+        let min_routable_version = self.get_owner(owner).min_routable_version;
+        let was_indexed = is_indexed(heap, offset, min_routable_version);
+        heap.memory.store(offset + PORT_WORD, replace_standing(heap.memory.load(offset + PORT_WORD), standing));
+        if is_indexed(heap, offset, min_routable_version) != was_indexed {
+            self.set_routed(heap, offset, !was_indexed);
+        }
+    }
+
     /// Each step is a short loop over many rows, so that its misses overlap in the processor's reorder buffer.
     pub(super) fn prefetch_rows<'a>(&self, heap: &Heap, mut keys: impl Iterator<Item = (OwnerIndex, &'a str)>) {
         let (words, mut counts) = (heap.memory.get_words(), PrefetchCounts::default());
@@ -206,11 +217,14 @@ impl RowStore {
         &'a self,
         heap: &'a Heap,
         owner: OwnerIndex,
-        mut is_selected: impl FnMut(u64) -> bool,
+        mut is_selected: impl FnMut(u64, u64) -> bool,
     ) -> impl Iterator<Item = Row<'a>> {
         let offsets = prefetch_ahead(heap, &self.get_owner(owner).records).map(|offset| offset as usize);
         offsets
-            .filter(move |offset| is_selected(heap.memory.load(offset + VERSION_WORD)))
+            .filter(move |&offset| {
+                let (writer_id, version) = decode_origin(get_record(heap, offset).1);
+                is_selected(writer_id, version)
+            })
             .map(|offset| decode_row(heap, offset))
     }
 

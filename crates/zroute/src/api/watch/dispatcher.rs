@@ -148,7 +148,19 @@ impl Dispatcher {
             {
                 self.append_upsert(
                     owner,
-                    &Row { id, app, address, state, weight, metadata, health, version, write_time_ms: 0, checksum: 0 },
+                    &Row {
+                        id,
+                        app,
+                        address,
+                        state,
+                        weight,
+                        metadata,
+                        health,
+                        version,
+                        writer_id: 0,
+                        standing: zroute_table::Standing::Current,
+                        checksum: 0,
+                    },
                 );
             }
         }

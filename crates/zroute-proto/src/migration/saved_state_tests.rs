@@ -9,7 +9,7 @@ use super::migration::{migrate_owner, migrate_saved_state};
 use super::{ReplicaStore, SavedState, can_resume_table, encode_state};
 use crate::config::Config;
 use crate::data::snapshot::Epoch;
-use crate::data::version_set::VersionSet;
+use crate::identity::dots::DotSet;
 use crate::environment::Environment;
 use crate::fixture::{START, UNIX_TIME_US, create_address};
 use crate::state::{Death, Liveness};
@@ -60,8 +60,8 @@ fn released_table_is_resumed_whole_also_after_an_interrupted_migration() {
                 Vec::from_iter(table.iter_rows(member.index).map(|row| format!("{} {:?}", row.id, row.state)));
             rows.sort();
             assert_eq!(rows.join(", "), expected_rows);
-            assert_eq!(member.replica.versions.count_versions(), version_count, "{node}");
-            assert_eq!(member.replica.delete_bounds.delete_end.version, member.replica.versions.get_end(), "{node}");
+            assert_eq!(member.replica.get_seen().count_dots(), version_count, "{node}");
+            assert_eq!(member.replica.delete_bounds.delete_end.version, member.replica.get_seen().get_end(), "{node}");
             assert_eq!((member.liveness == Liveness::Dead, member.is_monotonic), (is_dead, true), "{node}");
         }
         let routes = table.create_reader().unwrap().lookup("web", 8).or_else(LookupError::into_last_known).unwrap();
@@ -89,7 +89,7 @@ fn reopen_reserves_the_space_for_the_migration() {
     for tombstone_count in (0..70_000).step_by(500) {
         // The shortest tombstones grow most.
         let tombstones = vec![("a", 1_u64); tombstone_count];
-        let replica = (Epoch::default(), VersionSet::default(), tombstones, [None::<u64>; 3]);
+        let replica = (Epoch::default(), DotSet::default(), tombstones, [None::<u64>; 3]);
         let state = encode_state(&(create_address(3), DrainState::default(), None::<Death>, true, replica));
         words[FREE_OFFSET..].as_flattened_mut()[..state.len()].copy_from_slice(&state);
         words[span_index] = encode_span(FREE_OFFSET, state.len());

@@ -1,0 +1,208 @@
+//! An owner's latest deletes.
+//!
+//! A tombstone tells which row a delete has ended, to a history that did not know the delete. It stays until
+//! [`KEPT_TOMBSTONE_COUNT`] others are after it, also if its key is written again. So the tombstones depend only on the
+//! dots that a replica has seen, and not on their order of arrival.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::dots::{Dot, DotSet, WriterId, deserialize_version};
+use super::lineage::Lineage;
+use crate::encoding::HashMap;
+
+/// With more deletes in one history, the rows of a concurrent one are conflicts even if their keys differ.
+pub const KEPT_TOMBSTONE_COUNT: usize = 64;
+/// Up to this many tombstones are searched without an index.
+const MAX_UNINDEXED_COUNT: usize = 4 * KEPT_TOMBSTONE_COUNT;
+
+/// The hash of a deleted instance id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct KeyHash(#[serde(with = "postcard::fixint::le")] pub u64);
+
+impl KeyHash {
+    /// Hashes an instance id.
+    pub fn from_id(id: &str) -> Self {
+        Self(xxh3_64(id.as_bytes()))
+    }
+}
+
+/// The deletes of one writer.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WriterDeletes {
+    /// The writer.
+    pub writer: WriterId,
+    /// The highest version of a delete whose key is no longer known, or of a replacement of all rows. 0 means none.
+    #[serde(deserialize_with = "deserialize_version")]
+    pub forgotten: u64,
+    /// The version of the last replacement of all rows. It raises `forgotten` once all earlier dots have arrived.
+    #[serde(deserialize_with = "deserialize_version")]
+    pub replacement: u64,
+    /// The key of each delete, by version.
+    pub tombstones: BTreeMap<u64, KeyHash>,
+}
+
+type TombstoneIndex = HashMap<KeyHash, SmallVec<[Dot; 1]>>;
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Deletes {
+    /// In ascending order of writer id.
+    writers: Vec<WriterDeletes>,
+    tombstone_count: usize,
+    /// No tombstone has a higher version.
+    highest_version: u64,
+    index: Option<Box<TombstoneIndex>>,
+}
+
+impl Deletes {
+    pub(crate) fn count_tombstones(&self) -> usize {
+        self.tombstone_count
+    }
+
+    fn find_writer(&self, id: WriterId) -> Option<&WriterDeletes> {
+        Some(&self.writers[self.writers.binary_search_by_key(&id, |deletes| deletes.writer).ok()?])
+    }
+
+    fn get_or_insert_writer(&mut self, id: WriterId) -> &mut WriterDeletes {
+        let index = self.writers.binary_search_by_key(&id, |deletes| deletes.writer).unwrap_or_else(|index| {
+            self.writers.reserve_exact(1);
+            self.writers.insert(index, WriterDeletes { writer: id, ..WriterDeletes::default() });
+            index
+        });
+        &mut self.writers[index]
+    }
+
+    /// See [`WriterDeletes::forgotten`].
+    pub(crate) fn get_forgotten(&self, id: WriterId) -> u64 {
+        self.find_writer(id).map_or(0, |deletes| deletes.forgotten)
+    }
+
+    /// Returns the highest version of a replacement of all rows, or 0.
+    pub(crate) fn get_last_replacement(&self) -> u64 {
+        self.writers.iter().map(|deletes| deletes.replacement).max().unwrap_or(0)
+    }
+
+    fn iter_tombstones(&self) -> impl Iterator<Item = (Dot, KeyHash)> {
+        self.writers.iter().flat_map(|deletes| {
+            deletes.tombstones.iter().map(|(version, key)| (deletes.writer.get_dot(*version), *key))
+        })
+    }
+
+    /// Returns the deletes of `id`. Those whose versions are at most `min_version` may be left out.
+    #[inline]
+    pub(crate) fn find_tombstones(&self, id: &str, min_version: u64) -> SmallVec<[Dot; 1]> {
+        if self.highest_version <= min_version { SmallVec::new() } else { self.find_key(KeyHash::from_id(id)) }
+    }
+
+    fn find_key(&self, key: KeyHash) -> SmallVec<[Dot; 1]> {
+        match &self.index {
+            Some(index) => index.get(&key).cloned().unwrap_or_default(),
+            None => self.iter_tombstones().filter(|(_, other)| *other == key).map(|(dot, _)| dot).collect(),
+        }
+    }
+
+    pub(crate) fn insert_tombstone(&mut self, dot: Dot, key: KeyHash) {
+        let std::collections::btree_map::Entry::Vacant(entry) =
+            self.get_or_insert_writer(dot.writer).tombstones.entry(dot.version)
+        else {
+            return;
+        };
+        entry.insert(key);
+        (self.tombstone_count, self.highest_version) =
+            (self.tombstone_count + 1, self.highest_version.max(dot.version));
+        if let Some(index) = &mut self.index {
+            index.entry(key).or_default().push(dot);
+        } else if self.tombstone_count > MAX_UNINDEXED_COUNT {
+            self.rebuild_index();
+        }
+    }
+
+    fn rebuild_index(&mut self) {
+        self.index = (self.tombstone_count > MAX_UNINDEXED_COUNT).then(|| {
+            let mut index = Box::<TombstoneIndex>::default();
+            self.iter_tombstones().for_each(|(dot, key)| index.entry(key).or_default().push(dot));
+            index
+        });
+    }
+
+    pub(crate) fn insert_replacement(&mut self, dot: Dot) {
+        let deletes = self.get_or_insert_writer(dot.writer);
+        deletes.replacement = deletes.replacement.max(dot.version);
+    }
+
+    /// Records a delete without its key.
+    pub(crate) fn insert_forgotten(&mut self, dot: Dot) {
+        let deletes = self.get_or_insert_writer(dot.writer);
+        deletes.forgotten = deletes.forgotten.max(dot.version);
+    }
+
+    /// Adds the registers of `other`, and its tombstones that are not `seen`.
+    pub(crate) fn join(&mut self, other: &WriterDeletes, seen: &DotSet) {
+        let deletes = self.get_or_insert_writer(other.writer);
+        deletes.forgotten = deletes.forgotten.max(other.forgotten);
+        deletes.replacement = deletes.replacement.max(other.replacement);
+        let tombstones = other.tombstones.iter().map(|(version, key)| (other.writer.get_dot(*version), *key));
+        tombstones.filter(|(dot, _)| !seen.contains(*dot)).for_each(|(dot, key)| self.insert_tombstone(dot, key));
+    }
+
+    /// Returns all registers, and the tombstones that are not `seen`.
+    pub(crate) fn copy_unseen(&self, seen: &DotSet) -> Vec<WriterDeletes> {
+        let copy_writer = |deletes: &WriterDeletes| {
+            let unseen =
+                deletes.tombstones.iter().filter(|(version, _)| !seen.contains(deletes.writer.get_dot(**version)));
+            WriterDeletes { tombstones: unseen.map(|(version, key)| (*version, *key)).collect(), ..*deletes }
+        };
+        self.writers.iter().map(copy_writer).collect()
+    }
+
+    /// Drops the tombstones that `kept_count` others follow. Returns whether any [`WriterDeletes::forgotten`] has risen.
+    ///
+    /// `get_complete_end` returns the version below which the replica has seen all that a writer had seen. Above it, a
+    /// row that a tombstone ends can still arrive.
+    pub(crate) fn drop_surplus(
+        &mut self,
+        lineage: &Lineage,
+        kept_count: usize,
+        get_complete_end: impl Fn(WriterId) -> u64,
+    ) -> bool {
+        let mut has_risen = false;
+        for deletes in self.writers.iter_mut().filter(|deletes| deletes.replacement > deletes.forgotten) {
+            if deletes.replacement < get_complete_end(deletes.writer) {
+                (deletes.forgotten, has_risen) = (deletes.replacement, true);
+            }
+        }
+        if self.tombstone_count <= kept_count {
+            return has_risen;
+        }
+        let counts = self.writers.iter().map(|deletes| (deletes.writer, deletes.tombstones.len()));
+        let counts = SmallVec::<[_; 4]>::from_iter(counts.filter(|(_, count)| *count > 0));
+        for deletes in self.writers.iter_mut().filter(|deletes| !deletes.tombstones.is_empty()) {
+            let complete_end = get_complete_end(deletes.writer);
+            while let Some((&version, &key)) = deletes.tombstones.first_key_value() {
+                let dot = deletes.writer.get_dot(version);
+                let later_writers =
+                    counts.iter().filter(|(id, _)| *id != dot.writer && lineage.is_before_writer(dot, *id));
+                let later_count = deletes.tombstones.len() - 1 + later_writers.map(|(_, count)| count).sum::<usize>();
+                if version >= complete_end || later_count < kept_count {
+                    break;
+                }
+                deletes.tombstones.pop_first();
+                (deletes.forgotten, has_risen) = (deletes.forgotten.max(version), true);
+                self.tombstone_count -= 1;
+                if let Some(std::collections::hash_map::Entry::Occupied(mut entry)) =
+                    self.index.as_mut().map(|index| index.entry(key))
+                {
+                    entry.get_mut().retain(|other| *other != dot);
+                    if entry.get().is_empty() {
+                        entry.remove();
+                    }
+                }
+            }
+        }
+        self.index.take_if(|_| self.tombstone_count <= MAX_UNINDEXED_COUNT / 2);
+        has_risen
+    }
+}

@@ -1,0 +1,469 @@
+//! [`History`]: all that a replica knows of a name besides its rows, and what follows from that for a row.
+//!
+//! Invariants:
+//! - Every seen dot has the record of its writer.
+//! - A seen dot without a row, tombstone or setting was superseded, or is at most its writer's `forgotten`.
+
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+use zroute_table::Standing;
+
+use super::control::ControlChange;
+use super::deletes::{Deletes, KEPT_TOMBSTONE_COUNT, KeyHash, WriterDeletes};
+use super::dots::{Dot, DotRange, DotSet, WriterId, deserialize_seen_dots};
+use super::legacy::LegacyState;
+use super::lineage::{Lineage, WriterRecord};
+use super::removal::Removal;
+use super::settings::{SettingEntry, SettingKey, Settings};
+use crate::data::label::is_label;
+use crate::encoding::encode_into;
+use crate::limits::{MAX_REPLICA_TOMBSTONES, MAX_WRITERS, VERSION_LIMIT};
+
+/// The part of a [`History`] that a receiver may lack.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HistoryDelta {
+    /// The dots whose records and tombstones are included.
+    #[serde(deserialize_with = "deserialize_seen_dots")]
+    pub described: DotSet,
+    /// Each follows the records of its base.
+    pub records: Vec<WriterRecord>,
+    /// The registers of all writers.
+    pub deletes: Vec<WriterDeletes>,
+    /// All settings.
+    pub settings: Vec<SettingEntry>,
+    /// It is `None` for a name that no earlier release has used.
+    pub legacy: Option<LegacyState>,
+}
+
+impl HistoryDelta {
+    /// Returns the number of tombstones and settings.
+    pub(crate) fn count_entries(&self) -> usize {
+        self.settings.len() + self.deletes.iter().map(|deletes| deletes.tombstones.len()).sum::<usize>()
+    }
+
+    /// Returns about the memory that it takes.
+    pub(crate) fn count_bytes(&self) -> usize {
+        32 * (self.count_entries() + self.deletes.len() + 2 * self.records.len())
+    }
+
+    /// Returns whether it is within the limits, and names only dots of `seen`.
+    pub(crate) fn is_valid(&self, seen: &DotSet) -> bool {
+        let are_deletes_seen = |deletes: &WriterDeletes| {
+            let is_seen = |version: &u64| seen.contains(deletes.writer.get_dot(*version));
+            // An earlier release may know only a bound on its deletes.
+            let registers = [deletes.forgotten, deletes.replacement];
+            (deletes.writer == WriterId::LEGACY || registers.iter().all(|version| *version == 0 || is_seen(version)))
+                && deletes.tombstones.keys().all(is_seen)
+        };
+        let is_setting_valid = |entry: &SettingEntry| {
+            seen.contains(entry.dot) && !matches!(&entry.key, SettingKey::Mute(node) if !is_label(node))
+        };
+        self.records.len().max(self.deletes.len()) <= MAX_WRITERS + 1
+            && self.count_entries() <= 2 * MAX_REPLICA_TOMBSTONES
+            && self.records.iter().all(|record| seen.contains(record.get_dot()))
+            && self.deletes.iter().all(are_deletes_seen)
+            && self.settings.iter().all(is_setting_valid)
+    }
+}
+
+/// The parts of a history that most names lack.
+#[derive(Clone, Debug, Default)]
+struct Exceptions {
+    legacy: Option<LegacyState>,
+    removal: Removal,
+    settings: Settings,
+    /// Dots whose rows are being applied, and which are not yet seen.
+    expected: DotSet,
+    /// The dots whose rows a forgotten delete of a concurrent history may have ended.
+    possibly_deleted: DotSet,
+}
+
+/// What has changed in a [`History`], until its replica has followed.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct HistoryChanges {
+    /// Rows that no change has touched may have another standing.
+    pub has_new_standings: bool,
+    /// The drain or a mute may have another value.
+    pub has_new_settings: bool,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct History {
+    seen: DotSet,
+    lineage: Lineage,
+    deletes: Deletes,
+    /// The boot of the owner's running host, as far as this node knows. It is not replicated.
+    live_boot_id: u64,
+    /// A leaf lacks a part of its base, or a leaf other than the last writer has a gap.
+    has_earlier_gap: bool,
+    exceptions: Option<Box<Exceptions>>,
+    pub changes: HistoryChanges,
+}
+
+impl History {
+    #[inline]
+    pub(crate) fn get_seen(&self) -> &DotSet {
+        &self.seen
+    }
+
+    #[inline]
+    pub(crate) fn get_lineage(&self) -> &Lineage {
+        &self.lineage
+    }
+
+    #[inline]
+    pub(crate) fn get_deletes(&self) -> &Deletes {
+        &self.deletes
+    }
+
+    pub(crate) fn get_legacy(&self) -> Option<LegacyState> {
+        self.exceptions.as_ref()?.legacy
+    }
+
+    fn get_exceptions_mut(&mut self) -> &mut Exceptions {
+        self.exceptions.get_or_insert_default()
+    }
+
+    /// Returns whether any dot is more than a writer's record.
+    pub(crate) fn has_changes(&self) -> bool {
+        self.seen.count_dots() > self.lineage.count_records() as u64
+    }
+
+    /// Returns the number of tombstones and settings.
+    pub(crate) fn count_entries(&self) -> usize {
+        self.deletes.count_tombstones() + self.exceptions.as_ref().map_or(0, |rare| rare.settings.count_keys())
+    }
+
+    /// Forgets all that is replicated.
+    pub(crate) fn clear(&mut self) {
+        let removal = self.get_removal().cloned();
+        *self = Self { live_boot_id: self.live_boot_id, ..Self::default() };
+        removal.inspect(|removal| self.join_removal(removal));
+        self.changes = HistoryChanges { has_new_standings: false, has_new_settings: true };
+    }
+
+    /// Returns the version from which on `writer` has no permanent gap.
+    #[inline]
+    fn get_first_version(&self, writer: WriterId) -> u64 {
+        let find_legacy_start = || self.get_legacy().map_or(0, |legacy| legacy.epoch.start);
+        self.lineage.find_record(writer).map_or_else(find_legacy_start, |record| record.start)
+    }
+
+    /// Returns the first version of `writer` that has not been seen.
+    #[inline]
+    pub(crate) fn get_watermark(&self, writer: WriterId) -> u64 {
+        self.seen.find_gap(writer.get_dot(self.get_first_version(writer)))
+    }
+
+    /// Returns the version below which all that `writer` had seen has been seen here.
+    fn get_complete_end(&self, writer: WriterId) -> u64 {
+        if self.lineage.has_base(writer) { self.get_watermark(writer) } else { 0 }
+    }
+
+    fn is_writer_complete(&self, writer: WriterId) -> bool {
+        self.get_complete_end(writer) >= self.seen.get_writer_end(writer)
+    }
+
+    /// Returns whether a change is seen, but not all that preceded it. What a later writer has lacked too does not count.
+    #[inline]
+    pub(crate) fn has_gap(&self) -> bool {
+        self.has_earlier_gap || !self.is_writer_complete(self.lineage.get_last_writer())
+    }
+
+    /// Returns the dots of [`Self::has_gap`].
+    pub(crate) fn list_missing_dots(&self) -> DotSet {
+        let mut expected = DotSet::default();
+        for leaf in self.lineage.iter_leaves() {
+            expected.insert(leaf.get_dots(self.get_first_version(leaf)..self.seen.get_writer_end(leaf)));
+            if !self.lineage.has_base(leaf) {
+                expected.insert_all(&self.lineage.compute_base(leaf));
+            }
+        }
+        expected.difference(&self.seen)
+    }
+
+    /// Adds the `records` whose bases have only known writers, and their dots. Returns whether any was new.
+    pub(crate) fn insert_records<'a>(&mut self, records: impl IntoIterator<Item = &'a WriterRecord>) -> bool {
+        let previous_count = self.lineage.count_records();
+        for record in records {
+            if !self.lineage.contains(record.id) && self.lineage.insert_record(record) {
+                self.seen.insert(record.get_dot());
+            }
+        }
+        let is_any_new = self.lineage.count_records() > previous_count;
+        if is_any_new {
+            self.update_order();
+            self.update_completeness();
+        }
+        is_any_new
+    }
+
+    /// Adds the records and the legacy registers of `delta`, on which the standing of any row depends.
+    pub(crate) fn insert_writers(&mut self, delta: &HistoryDelta) -> bool {
+        let previous = self.get_legacy();
+        let legacy = delta.legacy.map(|legacy| legacy.join(previous.unwrap_or_default())).or(previous);
+        if legacy != previous {
+            self.get_exceptions_mut().legacy = legacy;
+            self.changes.has_new_standings |= self.seen.get_writer_end(WriterId::LEGACY) > 0;
+            self.changes.has_new_settings = true;
+        }
+        self.insert_records(&delta.records) || legacy != previous
+    }
+
+    /// Returns whether every writer of `dots` is known.
+    pub(crate) fn knows_writers(&self, dots: &DotSet) -> bool {
+        dots.iter_ranges().all(|range| self.lineage.contains(range.writer))
+    }
+
+    /// Prepares for changes with `dots`, whose writers must be known. [`Self::record_dots`] follows those.
+    pub(crate) fn expect_dots(&mut self, dots: &DotSet) {
+        let last_writer = self.lineage.get_last_writer();
+        let is_ordered = |range: DotRange| range.writer == last_writer || self.seen.contains_range(range);
+        if dots.iter_ranges().all(is_ordered) {
+            return;
+        }
+        let expected = dots.difference(&self.seen);
+        if !self.get_exceptions_mut().expected.is_superset(&expected) {
+            self.get_exceptions_mut().expected.insert_all(&expected);
+            self.update_order();
+        }
+    }
+
+    /// Adds a delete of `id`, or a [`ControlChange`].
+    pub(crate) fn insert_delete(&mut self, dot: Dot, id: &str) {
+        match ControlChange::parse(id) {
+            // The replicas of earlier releases know only a bound on their deletes, and all nodes must convert alike.
+            _ if dot.writer == WriterId::LEGACY => self.deletes.insert_forgotten(dot),
+            None => self.deletes.insert_tombstone(dot, KeyHash::from_id(id)),
+            Some(ControlChange::Replacement) => self.deletes.insert_replacement(dot),
+            Some(ControlChange::Setting { key, is_enabled }) => {
+                self.insert_setting(SettingEntry { key, dot, is_enabled })
+            }
+        }
+    }
+
+    fn insert_setting(&mut self, entry: SettingEntry) {
+        let settings = &mut self.exceptions.get_or_insert_default().settings;
+        self.changes.has_new_settings |= settings.insert(&self.lineage, entry);
+    }
+
+    /// Adds the deletes and the settings of `delta`.
+    pub(crate) fn insert_entries(&mut self, delta: &HistoryDelta) {
+        delta.deletes.iter().for_each(|deletes| self.deletes.join(deletes, &self.seen));
+        delta.settings.iter().for_each(|entry| self.insert_setting(entry.clone()));
+        self.update_possibly_deleted();
+    }
+
+    /// Records that the changes with `dots` have been applied.
+    pub(crate) fn record_dots(&mut self, dots: &DotSet) {
+        self.seen.insert_all(dots);
+        let last_writer = self.lineage.get_last_writer();
+        if dots.iter_ranges().any(|range| range.writer != last_writer) {
+            if let Some(rare) = &mut self.exceptions {
+                rare.expected = rare.expected.difference(&self.seen);
+            }
+            self.update_completeness();
+        } else {
+            self.drop_surplus_tombstones(KEPT_TOMBSTONE_COUNT);
+        }
+    }
+
+    /// Joins a whole state that has no rows, such as a saved one. Returns false if it lacks a record.
+    pub(crate) fn join(&mut self, seen: &DotSet, delta: &HistoryDelta) -> bool {
+        self.insert_writers(delta);
+        let knows_writers = self.knows_writers(seen);
+        if knows_writers {
+            self.expect_dots(seen);
+            self.insert_entries(delta);
+            self.record_dots(seen);
+        }
+        knows_writers
+    }
+
+    fn update_order(&mut self) {
+        match &self.exceptions {
+            Some(rare) => self.lineage.update_order(&self.seen.union(&rare.expected)),
+            None => self.lineage.update_order(&self.seen),
+        }
+        self.update_possibly_deleted();
+    }
+
+    fn update_completeness(&mut self) {
+        self.lineage.update_bases(&self.seen);
+        let last_writer = self.lineage.get_last_writer();
+        self.has_earlier_gap =
+            self.lineage.iter_leaves().any(|leaf| leaf != last_writer && !self.is_writer_complete(leaf));
+        self.drop_surplus_tombstones(KEPT_TOMBSTONE_COUNT);
+    }
+
+    /// Forgets the keys of the deletes that `kept_count` others follow, as far as no earlier change is missing.
+    pub(crate) fn drop_surplus_tombstones(&mut self, kept_count: usize) {
+        let mut deletes = std::mem::take(&mut self.deletes);
+        let has_forgotten_more =
+            deletes.drop_surplus(&self.lineage, kept_count, |writer| self.get_complete_end(writer));
+        self.deletes = deletes;
+        if has_forgotten_more {
+            self.update_possibly_deleted();
+        }
+    }
+
+    /// Iterates over pairs of a writer's `forgotten` and dots that it makes possibly deleted: the writer did not know
+    /// them, and their own writer did not know all of its forgotten deletes.
+    fn iter_possible_deletes(&self) -> impl Iterator<Item = (Dot, DotSet)> {
+        self.lineage.iter_forks().flat_map(|(record, lacking)| {
+            let own = record.id.get_dot(self.deletes.get_forgotten(record.id));
+            let unknown = lacking.iter_ranges().filter_map(|range| {
+                let forgotten = self.deletes.get_forgotten(range.writer);
+                (range.start.max(1) <= forgotten).then(|| range.writer.get_dot(forgotten))
+            });
+            let all_dots = record.id.get_dots(record.start..VERSION_LIMIT);
+            let own = (own.version > 0).then(|| (own, lacking.clone()));
+            own.into_iter().chain(unknown.map(move |forgotten| (forgotten, all_dots.into())))
+        })
+    }
+
+    fn update_possibly_deleted(&mut self) {
+        if !self.lineage.is_forked() {
+            return;
+        }
+        let mut dots = DotSet::default();
+        self.iter_possible_deletes().for_each(|(_, added)| dots.insert_all(&added));
+        let rare = self.exceptions.get_or_insert_default();
+        self.changes.has_new_standings |= dots.difference(&rare.possibly_deleted).intersects(&self.seen);
+        rare.possibly_deleted = dots;
+    }
+
+    /// Returns whether a delete of `id` is after `dot`.
+    #[inline]
+    pub(crate) fn is_deleted(&self, id: &str, dot: Dot) -> bool {
+        self.deletes.find_tombstones(id, dot.version).iter().any(|delete| self.lineage.is_before(dot, *delete))
+    }
+
+    /// Returns the standing of the only entry of `id`. It has `dot`, and is or repeats the client's write `write_dot`.
+    #[inline]
+    pub(crate) fn get_standing(&self, id: &str, dot: Dot, write_dot: Dot) -> Standing {
+        if self.is_hidden(dot.writer) {
+            Standing::Removed
+        } else if self.lineage.is_forked() && self.may_be_deleted(id, dot, write_dot) {
+            Standing::Conflict
+        } else if self.is_of_live_boot(dot) {
+            Standing::Current
+        } else {
+            Standing::OtherBoot
+        }
+    }
+
+    fn may_be_deleted(&self, id: &str, dot: Dot, write_dot: Dot) -> bool {
+        self.exceptions.as_ref().is_some_and(|rare| rare.possibly_deleted.contains(dot))
+            || self.deletes.find_tombstones(id, 0).iter().any(|delete| !self.lineage.is_before(*delete, write_dot))
+    }
+
+    /// Returns the highest version of a delete that may have ended a row of `id` which some node has shown. `dots` are
+    /// the key's entries.
+    pub(crate) fn find_last_possible_delete(&self, id: &str, dots: &[Dot]) -> u64 {
+        let deletes = Vec::from_iter(self.iter_possible_deletes());
+        let affects =
+            |forgotten: Dot, dot: Dot| deletes.iter().any(|(other, set)| *other == forgotten && set.contains(dot));
+        let forgotten = deletes.iter().map(|(forgotten, _)| *forgotten);
+        let forgotten = forgotten.filter(|forgotten| dots.iter().all(|dot| affects(*forgotten, *dot)));
+        forgotten.chain(self.deletes.find_tombstones(id, 0)).map(|dot| dot.version).max().unwrap_or(0)
+    }
+
+    #[inline]
+    pub(crate) fn is_of_live_boot(&self, dot: Dot) -> bool {
+        match self.lineage.find_record(dot.writer) {
+            Some(record) => record.boot_id == self.live_boot_id,
+            None => self.get_legacy().is_some_and(|LegacyState { epoch, .. }| {
+                epoch.boot_id == self.live_boot_id && dot.version >= epoch.min_routable_version
+            }),
+        }
+    }
+
+    /// Returns whether any change is of the live boot.
+    pub(crate) fn has_changes_of_live_boot(&self) -> bool {
+        self.seen.iter_ranges().any(|range| range.end > 1 && self.is_of_live_boot(range.writer.get_dot(range.end - 1)))
+    }
+
+    pub(crate) fn get_live_boot_id(&self) -> u64 {
+        self.live_boot_id
+    }
+
+    pub(crate) fn set_live_boot_id(&mut self, boot_id: u64) {
+        self.changes.has_new_standings |= std::mem::replace(&mut self.live_boot_id, boot_id) != boot_id;
+    }
+
+    #[inline]
+    pub(crate) fn is_hidden(&self, writer: WriterId) -> bool {
+        self.exceptions.as_ref().is_some_and(|rare| rare.removal.hides_writer(writer))
+    }
+
+    /// Returns the removals of the name, if there has been one. They travel in the link map.
+    pub(crate) fn get_removal(&self) -> Option<&Removal> {
+        self.exceptions.as_ref().map(|rare| &rare.removal).filter(|removal| **removal != Removal::default())
+    }
+
+    pub(crate) fn join_removal(&mut self, removal: &Removal) {
+        let own = &mut self.get_exceptions_mut().removal;
+        let hidden_writers = Vec::from_iter(own.iter_hidden_writers());
+        own.join(removal);
+        if !own.iter_hidden_writers().eq(hidden_writers) {
+            self.changes = HistoryChanges { has_new_standings: true, has_new_settings: true };
+        }
+    }
+
+    /// Returns the dot and the value of each current write of a setting.
+    pub(crate) fn get_setting_writes(&self, key: &SettingKey) -> &[(Dot, bool)] {
+        self.exceptions.as_ref().map_or(&[], |rare| rare.settings.get_writes(key))
+    }
+
+    pub(crate) fn is_drained(&self) -> bool {
+        match self.get_setting_writes(&SettingKey::Drain) {
+            [] => self.get_legacy().is_some_and(|legacy| legacy.drain.is_drained) && !self.is_hidden(WriterId::LEGACY),
+            writes => writes.iter().any(|&(dot, is_enabled)| is_enabled && !self.is_hidden(dot.writer)),
+        }
+    }
+
+    /// Returns whether an undrain has overtaken changes that its writer had committed before it.
+    pub(crate) fn lacks_changes_before_undrain(&self) -> bool {
+        let is_early = |&(dot, _): &(Dot, bool)| dot.version >= self.get_complete_end(dot.writer);
+        self.get_setting_writes(&SettingKey::Drain).iter().any(is_early) && self.has_gap()
+    }
+
+    pub(crate) fn iter_settings(&self) -> impl Iterator<Item = SettingEntry> {
+        self.exceptions.iter().flat_map(|rare| rare.settings.iter_entries())
+    }
+
+    /// Iterates over the names that the owner has muted. Concurrent mutes repeat one.
+    pub(crate) fn iter_muted_nodes(&self) -> impl Iterator<Item = Box<str>> {
+        self.iter_settings().filter_map(|entry| match entry.key {
+            SettingKey::Mute(node) if entry.is_enabled && !self.is_hidden(entry.dot.writer) => Some(node),
+            _ => None,
+        })
+    }
+
+    /// Returns a hash of what decides routes besides the rows. Replicas with equal dots nearly always agree on it.
+    pub(crate) fn hash_registers(&self) -> u32 {
+        let Some(rare) = &self.exceptions else { return 0 };
+        let registers = (rare.legacy, Vec::from_iter(rare.settings.iter_entries()), &rare.possibly_deleted);
+        let is_default = registers.0.is_none() && registers.1.is_empty() && registers.2.is_empty();
+        if is_default { 0 } else { xxh3_64(&encode_into(Vec::new(), &registers)) as u32 }
+    }
+
+    /// Returns the records that are not `seen` and the legacy registers, which suffice for [`Self::insert_writers`].
+    pub(crate) fn copy_writers(&self, seen: &DotSet) -> HistoryDelta {
+        let unseen = self.lineage.iter_records().filter(|record| !seen.contains(record.get_dot()));
+        let mut records = Vec::from_iter(unseen.cloned());
+        records.sort_by_key(|record| record.start);
+        HistoryDelta { records, legacy: self.get_legacy(), ..HistoryDelta::default() }
+    }
+
+    /// Returns all that a replica with the dots `seen` may lack.
+    pub(crate) fn copy_unseen(&self, seen: &DotSet) -> HistoryDelta {
+        HistoryDelta {
+            described: self.seen.difference(seen),
+            deletes: self.deletes.copy_unseen(seen),
+            settings: self.iter_settings().collect(),
+            ..self.copy_writers(seen)
+        }
+    }
+}

@@ -1,0 +1,134 @@
+//! What follows from an owner's history for all of its rows at once: the live boot, removals, the drain and mutes.
+
+use zroute_table::OwnerIndex;
+
+use super::ReplicaStore;
+use crate::data::label::NodeId;
+use crate::durations::TABLE_SPACE_RETRY_INTERVAL;
+use crate::encoding::HashSet;
+use crate::environment::Environment;
+use crate::identity::dots::WriterId;
+use crate::identity::history::HistoryChanges;
+use crate::identity::lineage::WriterRecord;
+use crate::identity::removal::Removal;
+use crate::timers::{NEVER, Time, Timer};
+
+impl ReplicaStore {
+    /// Shows lookups what has changed in an owner's history. Its replica must be saved, and is committed if anything has.
+    #[inline]
+    pub(super) fn publish_history(&mut self, env: &mut Environment, index: OwnerIndex) {
+        let HistoryChanges { has_new_standings, has_new_settings } = self.members[index].replica.history.changes;
+        if has_new_standings || has_new_settings {
+            let retry_at = self.follow_history(env, index);
+            env.timers.schedule(Timer::Liveness, retry_at);
+        }
+    }
+
+    /// Like [`Self::publish_history`]. The owner is hidden while its rows wait for their standings. Returns when to try again.
+    pub(crate) fn follow_history(&mut self, env: &mut Environment, index: OwnerIndex) -> Time {
+        let (changes, mut retry_at) = (self.members[index].replica.history.changes, NEVER);
+        if !changes.has_new_standings && !changes.has_new_settings {
+            return NEVER;
+        }
+        if changes.has_new_standings {
+            match self.admit_pass(env, index) {
+                Ok(()) => self.members[index].replica.update_standings(&mut self.store),
+                Err(admitted_at) => retry_at = admitted_at,
+            }
+            if retry_at == NEVER && self.members[index].replica.history.changes.has_new_standings {
+                self.report_excess(env, index, "table space");
+                retry_at = env.now + TABLE_SPACE_RETRY_INTERVAL;
+            }
+            self.own_revision += u64::from(index == env.own_index);
+        }
+        self.members[index].replica.history.changes.has_new_settings = false;
+        if self.members[index].replica.is_drained() {
+            self.update_visibility(env, index);
+        }
+        // Lookups must not see a newly routable owner before its rows.
+        self.commit_rows(env, index);
+        self.update_visibility(env, index);
+        self.report_member_change(env, index);
+        if index == env.own_index {
+            self.update_mutes(env);
+        }
+        retry_at
+    }
+
+    /// Applies the mutes of this node's own history.
+    pub(super) fn update_mutes(&mut self, env: &mut Environment) {
+        let own = &self.members[env.own_index].replica;
+        // The rollback of a load clears the history for a moment.
+        if own.is_loading {
+            return;
+        }
+        let muted = own.history.iter_muted_nodes().map(|node| NodeId::from_name(&node));
+        let muted: HashSet<_> = muted.filter(|id| *id != env.id).collect();
+        if muted == self.muted {
+            return;
+        }
+        self.muted = muted;
+        for index in self.list_indexes() {
+            let member = &mut self.members[index];
+            if member.is_muted == self.muted.contains(&member.id) {
+                continue;
+            }
+            member.is_muted = !member.is_muted;
+            if !member.is_muted && member.may_be_alive() {
+                // The correction that has preceded the unmute may still be on its way, so the rows stay hidden until confirmed.
+                member.is_unmute_pending = true;
+                if member.is_alive() {
+                    self.mark_unconfirmed(index, env.now);
+                }
+            }
+            self.update_visibility(env, index);
+        }
+    }
+
+    /// Routes only the rows that were written in the boot `boot_id`, once its process has confirmed the replica.
+    ///
+    /// An outdated link record can name an earlier boot, so the rows are hidden until then.
+    pub(super) fn set_live_boot(&mut self, env: &mut Environment, index: OwnerIndex, boot_id: u64) {
+        let member = &mut self.members[index];
+        if member.replica.history.get_live_boot_id() == boot_id {
+            return;
+        }
+        member.replica.history.set_live_boot_id(boot_id);
+        if member.is_alive() {
+            self.mark_unconfirmed(index, env.now);
+        }
+        self.update_visibility(env, index);
+        self.publish_history(env, index);
+    }
+
+    /// Hides or restores the writers that `removal` names.
+    pub(crate) fn join_removal(&mut self, env: &mut Environment, index: OwnerIndex, removal: &Removal) {
+        let history = &mut self.members[index].replica.history;
+        if history.get_removal().is_none_or(|held| !held.includes(removal)) {
+            history.join_removal(removal);
+            self.save_replica(index);
+            self.publish_history(env, index);
+        }
+    }
+
+    /// Returns the removal of a member and of those of its writers that have anything to hide or may get it.
+    pub(crate) fn create_removal(&self, index: OwnerIndex, mut previous: Removal) -> Removal {
+        let replica = &self.members[index].replica;
+        let rows = replica.iter_entries(&self.store, |_| true).map(|entry| entry.dot.writer);
+        let settings = replica.history.iter_settings().map(|entry| entry.dot.writer);
+        let legacy = replica.history.get_legacy().map(|_| WriterId::LEGACY);
+        let leaves = replica.history.get_lineage().iter_leaves().filter(|_| !replica.get_seen().is_empty());
+        previous.remove_member(rows.chain(settings).chain(legacy).chain(leaves));
+        previous
+    }
+
+    /// Adds writers of an owner, and applies the transactions that have waited for them.
+    pub(crate) fn add_writers(&mut self, env: &mut Environment, index: OwnerIndex, records: &[WriterRecord]) {
+        let member = &mut self.members[index];
+        if member.accepts_rows() && member.replica.history.insert_records(records) {
+            self.commit_rows(env, index);
+            self.publish_new_dots(env, index);
+            self.request_missing_dots(index);
+        }
+    }
+}

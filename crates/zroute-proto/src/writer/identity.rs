@@ -1,0 +1,280 @@
+//! The writer under which this node assigns versions.
+//!
+//! A writer continues, also across restarts, while its table has all of its dots and its base has all others. So a new
+//! one follows a start without that table, a failed or abandoned log write, and a merge of unseen dots. It exists only
+//! once its first transaction is published, so failing writes leave no trace.
+
+use rand::RngExt;
+use zroute_table::{Standing, WRITER_ID_LIMIT};
+
+use super::plan::Growth;
+use super::{Context, LocalWriter, WriterEvent};
+use crate::data::change::{Change, ChangeIter};
+use crate::data::change_set::ChangeSet;
+use crate::data::withdrawals::WithdrawnRows;
+use crate::encoding::hash_pair;
+use crate::event::WriteError;
+use crate::identity::dots::{DotRange, DotSet, WriterId};
+use crate::identity::lineage::WriterRecord;
+use crate::identity::removal::Removal;
+use crate::limits::{MAX_ATOMIC_CHANGES, MAX_WRITERS};
+use crate::timers::{Time, Timer};
+use crate::wire::{Notice, Phase};
+
+/// From this many writers on, each new one is logged as a warning.
+const WARNING_WRITER_COUNT: usize = 1024;
+/// Writers whose assigned dots the table remembers.
+const MAX_ASSIGNED_RANGES: usize = 4;
+/// Ranges in an announcement of dots. A fetch of those brings all others too.
+const MAX_ANNOUNCED_RANGES: usize = 16;
+
+#[derive(Debug, Default)]
+pub(super) struct Identity {
+    /// The writer of `LocalWriter::next_version`, and its first version.
+    pub writer: WriterId,
+    pub start: u64,
+    /// Its record, until that is announced.
+    pub pending_record: Option<WriterRecord>,
+    /// It assigns no further version. The next one is created once all planned changes are applied.
+    pub has_ended: bool,
+    /// The next writer is announced at once, so that peers stop waiting for quarantined dots of this one.
+    announces_next_writer: bool,
+    /// No write is planned until all planned ones are applied.
+    pub must_drain_writes: bool,
+    /// The process has started with an empty data directory and no table, and has not been fresh. It takes a removal of
+    /// its name for that of a server which it replaces.
+    pub is_replacement: bool,
+    /// Encoded changes by which this node repairs its rows on its own authority. They precede any further write.
+    pub repairs: Vec<u8>,
+    /// Rows that a peer has withdrawn for lost changes.
+    withdrawn_rows: Option<WithdrawnRows>,
+    /// When the rows that a removal hides are deleted.
+    hidden_rows_expire_at: Option<Time>,
+}
+
+impl LocalWriter {
+    /// Returns the dots of the current writer that are durable, or were published in order without the disk.
+    pub(super) fn get_committed_dots(&self) -> DotRange {
+        let Identity { writer, start, .. } = self.identity;
+        writer.get_dots(start..if self.identity.pending_record.is_some() { start } else { self.committed_end })
+    }
+
+    /// Returns the version from which on a repeated write needs no new one.
+    pub(super) fn get_min_repeat_version(cx: &Context<'_>) -> u64 {
+        cx.replicas.get_table_writers().min_repeat_version.unwrap_or(u64::MAX)
+    }
+
+    /// Ends the start: from now on this node shares its rows and plans writes.
+    ///
+    /// That does not wait for the disk, so that a node with a failed disk still serves.
+    pub(crate) fn establish(&mut self, cx: &mut Context<'_>) {
+        self.discard_recovery_pages(cx);
+        cx.replicas.establish_own_rows(cx.env);
+        let (history, writers) = (&cx.replicas[cx.env.own_index].replica.history, cx.replicas.get_table_writers());
+        let continues = |dots: &DotRange| {
+            writers.min_repeat_version.is_some()
+                && history.get_lineage().is_after_all_others(dots.writer)
+                && history.get_seen().select_writer(dots.writer) == (*dots).into()
+        };
+        let (last_writer, previous) =
+            (history.get_lineage().get_last_writer(), writers.assigned.last().copied().filter(continues));
+        // The log can have transactions that the previous process did not flood.
+        self.announce_dots(cx, history.get_seen().select_writer(last_writer));
+        match previous {
+            Some(DotRange { writer, start, end }) => {
+                (self.identity.writer, self.identity.start, self.identity.has_ended) = (writer, start, false);
+                (self.next_version, self.committed_end) = (end, end);
+            }
+            None => self.create_writer(cx),
+        }
+        self.log.needs_checkpoint = true;
+        cx.env.timers.schedule(Timer::Owner, cx.env.now);
+    }
+
+    /// Tells all replicas to fetch `dots` unless they have them.
+    pub(super) fn announce_dots(&mut self, cx: &Context<'_>, mut dots: DotSet) {
+        dots.keep_highest_ranges(MAX_ANNOUNCED_RANGES);
+        if !dots.is_empty() {
+            self.writer_events.push_back(WriterEvent::Announced(Notice::BulkSent {
+                owner: cx.env.id,
+                coverage: dots,
+                delay_ms: 30,
+            }));
+        }
+    }
+
+    /// Replaces the current writer. No planned change may be unapplied.
+    fn create_writer(&mut self, cx: &mut Context<'_>) {
+        self.announce_bulk(cx);
+        let (history, process) = (&cx.replicas[cx.env.own_index].replica.history, cx.replicas.get_process_stamp());
+        let (lineage, seen) = (history.get_lineage(), history.get_seen());
+        self.identity.has_ended = lineage.count_records() >= MAX_WRITERS;
+        if self.identity.has_ended {
+            return;
+        }
+        // A revert of a virtual machine also restores the generator.
+        let salt = hash_pair(seen.compute_hash(), cx.env.now.as_nanos() as u64);
+        let ids = std::iter::repeat_with(|| WriterId(hash_pair(cx.env.rng.random(), salt) % WRITER_ID_LIMIT));
+        let id = ids.into_iter().find(|id| !lineage.contains(*id)).expect("the sequence is endless");
+        let (record, has_gap) = (lineage.create_record(id, process.boot_id, process.table_id, seen), history.has_gap());
+        (self.identity.writer, self.identity.start) = (id, record.start);
+        (self.next_version, self.committed_end) = (record.start + 1, record.start + 1);
+        cx.replicas.get_table_writers_mut().min_repeat_version.get_or_insert(record.start);
+        (self.identity.pending_record, self.log.needs_checkpoint) = (Some(record), true);
+        // Replicas wait for the missing dots until a later writer shows that the owner lacks them too.
+        if std::mem::take(&mut self.identity.announces_next_writer) || has_gap {
+            self.record_assigned_versions(cx);
+            self.announce_writer(cx);
+        }
+    }
+
+    /// Saves in the table that the versions below `next_version` may be in use.
+    pub(super) fn record_assigned_versions(&self, cx: &mut Context<'_>) {
+        let (assigned, writer) = (&mut cx.replicas.get_table_writers_mut().assigned, self.identity.writer);
+        assigned.pop_if(|last| last.writer == writer);
+        assigned.drain(..assigned.len().saturating_sub(MAX_ASSIGNED_RANGES - 1));
+        assigned.push(writer.get_dots(self.identity.start..self.next_version));
+    }
+
+    /// Adds the current writer to the history and floods its record, unless that has been done.
+    pub(super) fn announce_writer(&mut self, cx: &mut Context<'_>) {
+        let Some(record) = self.identity.pending_record.take() else { return };
+        cx.replicas.add_writers(cx.env, cx.env.own_index, std::slice::from_ref(&record));
+        cx.env.counters.created_writers += 1;
+        let writer_count = cx.replicas[cx.env.own_index].replica.history.get_lineage().count_records();
+        if writer_count >= WARNING_WRITER_COUNT {
+            tracing::warn!(
+                writer_count,
+                limit = MAX_WRITERS,
+                "this node name has many writers; at the limit it needs a new name"
+            );
+        }
+        self.writer_events.push_back(WriterEvent::Announced(Notice::WriterCreated { owner: cx.env.id, record }));
+    }
+
+    /// Ends the current writer. Unless `keeps_repeats`, the next write of each row takes a version.
+    pub(super) fn end_writer(&mut self, cx: &mut Context<'_>, keeps_repeats: bool) {
+        self.identity.has_ended = true;
+        if !keeps_repeats {
+            cx.replicas.get_table_writers_mut().min_repeat_version = None;
+        }
+        cx.env.timers.schedule(Timer::Owner, cx.env.now);
+    }
+
+    /// Returns whether a merge, a repair or a new writer waits for the planned changes.
+    pub(super) fn is_awaiting_drained_writes(&self, now: Time) -> bool {
+        let Identity { has_ended, repairs, withdrawn_rows, hidden_rows_expire_at, .. } = &self.identity;
+        *has_ended
+            || !repairs.is_empty()
+            || withdrawn_rows.is_some()
+            || hidden_rows_expire_at.is_some_and(|time| time <= now)
+            || self.recovery.is_merge_due(now)
+    }
+
+    /// Does what has waited for the planned changes, once those are applied. Returns whether writes may be planned.
+    pub(super) fn advance_identity(&mut self, cx: &mut Context<'_>) -> bool {
+        if cx.state.get_phase() == Phase::Joining {
+            return false;
+        }
+        self.identity.is_replacement &= !cx.state.is_fresh();
+        self.schedule_merge(cx);
+        self.schedule_hidden_row_expiry(cx);
+        if !self.identity.must_drain_writes && !self.is_awaiting_drained_writes(cx.env.now) {
+            return true;
+        }
+        if !self.unapplied.is_empty() {
+            return false;
+        }
+        self.identity.must_drain_writes = false;
+        self.merge_due_reply(cx);
+        if self.identity.has_ended {
+            self.create_writer(cx);
+        }
+        if self.identity.has_ended {
+            let message =
+                format!("the node name has had {MAX_WRITERS} writers, which is the limit; give the server a new name");
+            self.refuse_queued_writes(cx, &WriteError::OverQuota(message));
+            return false;
+        }
+        self.queue_repairs(cx);
+        true
+    }
+
+    fn schedule_hidden_row_expiry(&mut self, cx: &mut Context<'_>) {
+        let removal = cx.replicas[cx.env.own_index].replica.history.get_removal();
+        let expires_at =
+            self.identity.hidden_rows_expire_at.unwrap_or(cx.env.now.saturating_add(cx.env.config.retention));
+        self.identity.hidden_rows_expire_at =
+            removal.and_then(|removal| removal.iter_hidden_writers().next()).map(|_| expires_at);
+        self.identity.hidden_rows_expire_at.inspect(|time| cx.env.timers.schedule(Timer::Owner, *time));
+    }
+
+    /// Like verdicts, repairs do not wait long for the disk.
+    fn queue_repairs(&mut self, cx: &mut Context<'_>) {
+        let (replica, store) = (&cx.replicas[cx.env.own_index].replica, cx.replicas.get_store());
+        let mut encoded = std::mem::take(&mut self.identity.repairs);
+        // Each kind is based on the rows as they are, so only one is planned at a time.
+        if encoded.is_empty()
+            && let Some(report) = self.identity.withdrawn_rows.take()
+        {
+            encoded = replica.replace_withdrawn_rows(store, &report);
+        }
+        if encoded.is_empty() && self.identity.hidden_rows_expire_at.take_if(|time| *time <= cx.env.now).is_some() {
+            let hidden = store.iter_rows(replica.index, |_| true).filter(|row| row.standing == Standing::Removed);
+            hidden.for_each(|row| Change::new(row.id, None).encode(&mut encoded));
+        }
+        let mut changes = ChangeIter(&encoded).peekable();
+        while changes.peek().is_some() {
+            let mut slice = ChangeSet::default();
+            changes.by_ref().take(MAX_ATOMIC_CHANGES).for_each(|change| slice.push(&change));
+            self.queue_changes(cx, slice, Growth::default(), true, 0);
+            self.log.set_verdict_deadline(cx.env.now);
+        }
+        cx.env.timers.schedule(Timer::Owner, cx.env.now);
+    }
+
+    /// Handles a peer's report of `rows` that it has withdrawn for changes which the disk has lost. The peer repeats it.
+    pub(crate) fn handle_withdrawn_rows(&mut self, cx: &mut Context<'_>, rows: WithdrawnRows) {
+        let replica = &cx.replicas[cx.env.own_index].replica;
+        if cx.state.get_phase() != Phase::Joining
+            && self.identity.withdrawn_rows.is_none()
+            && !replica.replace_withdrawn_rows(cx.replicas.get_store(), &rows).is_empty()
+        {
+            self.identity.withdrawn_rows = Some(rows);
+            cx.env.timers.schedule(Timer::Owner, cx.env.now);
+        }
+    }
+
+    /// Handles a peer's report that it has quarantined dots of this node.
+    ///
+    /// Committed ones are announced, so that all replicas fetch their valid rows while later transactions keep applying.
+    /// Any others must never be assigned, since the peer would drop them, so their writer ends.
+    pub(crate) fn handle_quarantine_report(&mut self, cx: &mut Context<'_>, quarantined: DotSet) {
+        if cx.state.get_phase() == Phase::Joining {
+            return;
+        }
+        let uncommitted = quarantined.difference(&self.get_committed_coverage(cx));
+        if uncommitted.get_writer_end(self.identity.writer) > 0 {
+            self.identity.announces_next_writer = true;
+            self.end_writer(cx, true);
+        } else if uncommitted == quarantined {
+            return;
+        }
+        cx.env.counters.voided_transactions += 1;
+        self.announce_dots(cx, quarantined.difference(&uncommitted));
+    }
+
+    /// Joins a `removal` of this node's name, and ends it. Returns the name's removals if they have changed.
+    pub(crate) fn join_removal(&mut self, cx: &mut Context<'_>, removal: &Removal) -> Option<Removal> {
+        let mut own = cx.replicas[cx.env.own_index].replica.history.get_removal().cloned().unwrap_or_default();
+        own.join_as_owner(removal, self.identity.is_replacement && !cx.state.is_fresh()).then_some(())?;
+        // A removal can name a writer of this very process, which has certainly outlived it.
+        let table_id = cx.replicas.get_process_stamp().table_id;
+        let lineage = cx.replicas[cx.env.own_index].replica.history.get_lineage();
+        own.restore_writers(|id| lineage.find_record(id).is_some_and(|record| record.table_id == table_id));
+        cx.replicas.join_removal(cx.env, cx.env.own_index, &own);
+        self.log.needs_checkpoint |= cx.state.get_phase() != Phase::Joining;
+        cx.env.timers.schedule(Timer::Owner, cx.env.now);
+        Some(own)
+    }
+}
