@@ -29,6 +29,8 @@ pub enum Verdict {
     Expired,
     /// The row's check does not pass.
     Unhealthy,
+    /// Two histories of the owner disagree on the row, and it has not been written since.
+    Conflict,
     /// A cause that only a newer agent knows.
     #[serde(other)]
     Unknown,
@@ -47,6 +49,7 @@ impl Verdict {
             Self::Muted => "muted",
             Self::Expired => "expired",
             Self::Unhealthy => "unhealthy",
+            Self::Conflict => "conflict",
             Self::Unknown => "unknown",
         }
     }

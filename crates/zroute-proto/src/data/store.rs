@@ -151,6 +151,8 @@ pub(crate) struct Store {
     /// Changes since they were last taken, or `None` while nobody watches.
     pub captured: Option<CapturedChanges>,
     pub pins: PinRegistry,
+    /// The number of calls of [`Self::set_standing`].
+    pub standing_revision: u64,
 }
 
 impl Store {
@@ -161,6 +163,7 @@ impl Store {
             overflow: None,
             captured: None,
             pins: PinRegistry::default(),
+            standing_revision: 0,
         }
     }
 
@@ -201,6 +204,7 @@ impl Store {
 
     /// Gives the current row of `id` another standing. The table's outdated copy follows unless that would route it.
     pub(crate) fn set_standing(&mut self, owner: OwnerIndex, id: &str, standing: Standing) {
+        self.standing_revision += 1;
         if let Some(overflow) = self.overflow.as_mut().filter(|overflow| overflow.owner == owner) {
             overflow.changed_ids.insert(id.into());
             overflow.table.set_row_standing(owner, id, standing);
@@ -208,6 +212,7 @@ impl Store {
                 return;
             }
         }
+        self.preserve_pinned_row(owner, id);
         self.table.set_row_standing(owner, id, standing);
         self.capture_row(owner, id);
     }
@@ -284,12 +289,18 @@ impl Store {
         if let Some(captured) = &mut self.captured {
             captured.push_change(id, self.table.get_row(owner, id).map(|row| row.app), row);
         }
+        self.preserve_pinned_row(owner, id);
+        store_row(&mut self.table, owner, id, row);
+    }
+
+    /// Copies the table's row of `id` into the views that have it, before it changes.
+    #[inline]
+    fn preserve_pinned_row(&mut self, owner: OwnerIndex, id: &str) {
         if self.pins.contains_owner(owner)
             && let Some(previous) = self.table.get_row(owner, id)
         {
             self.pins.preserve_row(owner, previous);
         }
-        store_row(&mut self.table, owner, id, row);
     }
 }
 

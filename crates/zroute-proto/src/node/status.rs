@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use xxhash_rust::xxh3::xxh3_64;
 use zroute_table::{OwnerIndex, Row, Writer};
 
 use super::Node;
@@ -12,6 +13,7 @@ use crate::counters::Counter;
 use crate::data::label::NodeId;
 use crate::data::pinned_rows::{PinExpired, PinnedRows};
 use crate::data::replica::Replica;
+use crate::encoding::encode_into;
 use crate::identity::dots::{Dot, DotSet};
 use crate::identity::settings::SettingKey;
 use crate::replicas::{OwnerState, UnroutableReason};
@@ -110,6 +112,7 @@ pub struct MemberView<'a> {
     /// The neighbors in its link record.
     pub links: &'a [RecordLink],
     replica: &'a Replica,
+    standing_revision: u64,
 }
 
 impl MemberView<'_> {
@@ -118,6 +121,13 @@ impl MemberView<'_> {
     /// It differs from [`Row::version`] only for a conflict. Rows whose standing is `Removed` are not reported at all.
     pub fn get_shown_version(&self, row: &Row<'_>) -> u64 {
         self.replica.get_shown_version(row.id, row.into(), row.standing)
+    }
+
+    /// Returns a hash that changes with any of the member's rows, their standings or their shown versions.
+    pub fn compute_listing_hash(&self) -> u64 {
+        let history = &self.replica.history;
+        let counts = (self.versions.count_dots(), history.get_lineage().count_records(), self.standing_revision);
+        xxh3_64(&encode_into(Vec::new(), &(self.digest, counts)))
     }
 
     /// Returns whether two histories of the member have ever been concurrent. Otherwise only it can declare a conflict.
@@ -294,6 +304,7 @@ impl Node {
             is_drained: member.replica.is_drained(),
             withdrawn_dots: member.replica.withdrawals.as_ref().map(|withdrawals| &withdrawals.row_dots),
             replica: &member.replica,
+            standing_revision: self.replicas.get_standing_revision(),
             digest: member.replica.digest,
             versions: member.replica.get_seen(),
             change_count: member.change_count,

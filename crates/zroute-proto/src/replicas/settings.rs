@@ -55,6 +55,11 @@ impl ReplicaStore {
         retry_at
     }
 
+    /// Returns the number of standings that have changed in place, in the rows of all owners.
+    pub(crate) fn get_standing_revision(&self) -> u64 {
+        self.store.standing_revision
+    }
+
     /// Applies the mutes of this node's own history.
     pub(super) fn update_mutes(&mut self, env: &mut Environment) {
         let own = &self.members[env.own_index].replica;

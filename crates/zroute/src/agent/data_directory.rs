@@ -1,6 +1,6 @@
 //! The data directory: its lock, its identity and its small state files.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fs::{self, DirBuilder, File, OpenOptions, Permissions, TryLockError};
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::ffi::OsStrExt;
@@ -15,7 +15,6 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use zroute_proto::Contacts;
-use zroute_proto::wire::MuteState;
 
 use super::log_file::{archive_foreign_log, read_log_node};
 
@@ -29,9 +28,6 @@ pub(super) const CONTACTS_FILE: &str = "members.json";
 pub(super) const QUARANTINE_FILE: &str = "quarantine.json";
 pub(super) const HEALTH_FILE: &str = "health.json";
 pub(super) const USERS_FILE: &str = "users.json";
-pub(crate) const MUTED_FILE: &str = "muted.json";
-/// Earlier releases accept only the names in [`MUTED_FILE`], and change them without this file.
-const MUTE_SEQUENCE_FILE: &str = "mute-sequence.json";
 /// The running agent's status at its start, from which scripts learn the bound ports.
 pub(super) const STATUS_FILE: &str = "agent.json";
 
@@ -47,14 +43,6 @@ struct StateFile<T> {
 #[derive(Serialize, Deserialize)]
 struct Identity {
     node: String,
-}
-
-/// The content of [`MUTE_SEQUENCE_FILE`].
-#[derive(Deserialize)]
-#[serde(untagged)]
-enum SavedMuteSequence {
-    WithNodes(MuteState),
-    WithoutNodes(u64),
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -167,21 +155,6 @@ impl DataDirectory {
             let _ = fs::remove_file(&path).and_then(|()| sync_parent_directory(&path));
         }
         self.save_state(CONTACTS_FILE, contacts)
-    }
-
-    /// Reads the sequence of the mutes, which is 0 if its file is missing or invalid, and the names that it was saved with.
-    pub(super) fn load_mute_sequence(&self) -> anyhow::Result<(u64, Option<BTreeSet<String>>)> {
-        Ok(match ignore_invalid_content(self.load_state(MUTE_SEQUENCE_FILE))? {
-            Some(SavedMuteSequence::WithNodes(mutes)) => (mutes.sequence, Some(mutes.nodes)),
-            Some(SavedMuteSequence::WithoutNodes(sequence)) => (sequence, None),
-            None => (0, None),
-        })
-    }
-
-    /// Durably replaces the mutes. The sequence comes last, so that earlier names never have it.
-    pub(crate) fn save_mutes(&self, mutes: &MuteState) -> io::Result<()> {
-        self.save_state(MUTED_FILE, &mutes.nodes)?;
-        self.save_state(MUTE_SEQUENCE_FILE, mutes)
     }
 
     /// Atomically writes [`STATUS_FILE`], which need not survive a power loss.

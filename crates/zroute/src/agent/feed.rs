@@ -204,8 +204,7 @@ mod tests {
             status: MemberStatus::Alive,
             is_readable: true,
             verdict: Verdict::Routable,
-            min_routable_version: 0,
-            withdrawn_versions: None,
+            withdrawn_dots: None,
         };
         let create_changes = || CapturedChanges { byte_count: 1 << 20, ..CapturedChanges::default() };
         (0..100).for_each(|_| feed.publish_item(FeedItem::Rows(owner.clone(), create_changes())));

@@ -34,7 +34,7 @@ use tokio::sync::watch;
 use zroute_client::Status;
 use zroute_table::Reader;
 
-pub(crate) use self::data_directory::{DataDirectory, MUTED_FILE};
+pub(crate) use self::data_directory::DataDirectory;
 pub(crate) use self::driver::Driver;
 pub(crate) use self::expected_writes::ExpectedWrite;
 pub(crate) use self::feed::{FeedItem, FeedReceiver, Freshness, MAX_QUEUED_CHANGE_BYTES, Subscription, TableFreshness};

@@ -5,8 +5,8 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use zroute_client::{MemberStatus, Verdict};
-use zroute_proto::{MemberView, NodeId};
-use zroute_table::{HealthVerdict, Row, State};
+use zroute_proto::{Dot, Health, MemberView, NodeId};
+use zroute_table::{HealthVerdict, Row, Standing, State};
 
 /// The state of an owner that decides whether its rows are read and routed.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -18,8 +18,7 @@ pub(crate) struct OwnerView {
     /// Whether interfaces may show the rows. An unreadable row may be older than one that was shown before.
     pub(crate) is_readable: bool,
     pub(crate) verdict: Verdict,
-    pub(crate) min_routable_version: u64,
-    pub(crate) withdrawn_versions: Option<Arc<BTreeSet<u64>>>,
+    pub(crate) withdrawn_dots: Option<Arc<BTreeSet<Dot>>>,
 }
 
 impl OwnerView {
@@ -31,15 +30,22 @@ impl OwnerView {
         match HealthVerdict::decode(row.health) {
             _ if self.is_readable && row.state != State::Running => Verdict::NotRunning,
             _ if !self.is_routable() => self.verdict,
-            _ if row.version < self.min_routable_version => Verdict::HostRebooted,
+            _ if row.standing == Standing::Conflict => Verdict::Conflict,
+            _ if row.standing != Standing::Current => Verdict::HostRebooted,
+            HealthVerdict::Expired | HealthVerdict::Unhealthy if Health::decode(row.health).is_conflict() => {
+                Verdict::Conflict
+            }
             HealthVerdict::Expired => Verdict::Expired,
             HealthVerdict::Unhealthy => Verdict::Unhealthy,
-            _ if self.withdrawn_versions.as_ref().is_some_and(|versions| versions.contains(&row.version)) => {
-                Verdict::Masked
-            }
+            _ if self.withdrawn_dots.as_ref().is_some_and(|dots| dots.contains(&row.into())) => Verdict::Masked,
             HealthVerdict::Healthy => Verdict::Routable,
         }
     }
+}
+
+/// Returns `row` of `member` with the version that interfaces report.
+pub(super) fn with_shown_version<'a>(member: &MemberView<'_>, row: Row<'a>) -> Row<'a> {
+    Row { version: member.get_shown_version(&row), ..row }
 }
 
 /// Converts an IPv4-mapped address to IPv4.
@@ -78,7 +84,8 @@ impl RowFilter {
     }
 
     pub(super) fn matches_row(&self, owner: &OwnerView, row: &Row<'_>) -> bool {
-        self.app.as_ref().is_none_or(|app| app == row.app)
+        row.standing != Standing::Removed
+            && self.app.as_ref().is_none_or(|app| app == row.app)
             && self.state.is_none_or(|state| state == row.state)
             && self.addresses.as_ref().is_none_or(|addresses| addresses.contains(&to_canonical_address(row.address)))
             && self.app_substring.as_ref().is_none_or(|substring| row.app.contains(substring))
@@ -90,6 +97,7 @@ impl RowFilter {
 struct Entry {
     address: SocketAddr,
     version: u64,
+    writer_id: u64,
     name_offset: u32,
     metadata_offset: u32,
     metadata_length: u16,
@@ -99,6 +107,7 @@ struct Entry {
     id_length: u8,
     app_length: u8,
     state: State,
+    standing: Standing,
 }
 
 /// Rows of one owner at one instant, in three allocations.
@@ -123,6 +132,7 @@ impl RowPage {
         self.entries.push(Entry {
             address: row.address,
             version: row.version,
+            writer_id: row.writer_id,
             name_offset: self.names.len() as u32,
             metadata_offset: self.metadata.len() as u32,
             metadata_length: row.metadata.len() as u16,
@@ -131,6 +141,7 @@ impl RowPage {
             id_length: row.id.len() as u8,
             app_length: row.app.len() as u8,
             state: row.state,
+            standing: row.standing,
         });
         self.names.extend([row.id, row.app]);
         self.metadata.extend_from_slice(row.metadata);
@@ -166,8 +177,8 @@ impl RowPage {
                 metadata,
                 health: &tail[..entry.health_length.into()],
                 version: entry.version,
-                writer_id: 0,
-                standing: zroute_table::Standing::Current,
+                writer_id: entry.writer_id,
+                standing: entry.standing,
                 checksum: 0,
             }
         })

@@ -9,10 +9,10 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use tokio::sync::watch;
-use zroute_proto::{NodeId, PinnedRows};
+use zroute_proto::{MemberView, NodeId, PinnedRows};
 use zroute_table::Row;
 
-use super::page::{OwnerView, RowFilter, RowPage};
+use super::page::{OwnerView, RowFilter, RowPage, with_shown_version};
 
 /// A copy of at most this size does not count toward the limit, and never waits.
 const MAX_SMALL_COPY_BYTES: usize = 8 << 10;
@@ -80,8 +80,8 @@ impl OwnerCopy {
 
 struct CacheEntry {
     owner: OwnerView,
-    /// The digest of all of the owner's rows when they were copied.
-    digest: u64,
+    /// The result of [`MemberView::compute_listing_hash`] when the rows were copied.
+    listing_hash: u64,
     copy_time: Instant,
     copy: Weak<OwnerCopy>,
 }
@@ -99,7 +99,7 @@ impl PageCache {
     pub(super) fn copy_rows<'a>(
         &mut self,
         budget: &PageBudget,
-        (owner, digest): (OwnerView, u64),
+        (owner, member): (OwnerView, &MemberView<'_>),
         filter: &Arc<RowFilter>,
         rows: impl Iterator<Item = Row<'a>>,
     ) -> Option<Arc<OwnerCopy>> {
@@ -107,7 +107,7 @@ impl PageCache {
         let shared_copy = self.entries.get(&key).filter(|entry| {
             // Otherwise a succession of slow readers could keep a copy for ever.
             let is_expired = *budget.waiter_count.borrow() > 0 && entry.copy_time.elapsed() > CONTENDED_HOLD_TIMEOUT;
-            entry.owner == owner && entry.digest == digest && !is_expired
+            entry.owner == owner && entry.listing_hash == member.compute_listing_hash() && !is_expired
         });
         if let Some(copy) = shared_copy.and_then(|entry| entry.copy.upgrade()) {
             return Some(copy);
@@ -115,7 +115,10 @@ impl PageCache {
         let mut rows = rows.filter(|row| filter.matches_row(&owner, row)).peekable();
         let (mut pages, mut byte_count) = (Vec::new(), 0);
         while byte_count < MAX_COPIED_BYTES && rows.peek().is_some() {
-            let page = RowPage::new(owner.clone(), rows.by_ref().take(ROWS_PER_PAGE));
+            let page = RowPage::new(
+                owner.clone(),
+                rows.by_ref().take(ROWS_PER_PAGE).map(|row| with_shown_version(member, row)),
+            );
             byte_count += page.get_byte_count();
             pages.push(page);
             if byte_count > MAX_SMALL_COPY_BYTES && *budget.used_bytes.borrow() >= MAX_LARGE_COPY_BYTES {
@@ -130,8 +133,15 @@ impl PageCache {
         let copy = Arc::new(OwnerCopy { pages, pinned_rows, byte_count, charge });
         if copy.is_large() {
             self.entries.retain(|_, entry| entry.copy.strong_count() > 0);
-            self.entries
-                .insert(key, CacheEntry { owner, digest, copy_time: Instant::now(), copy: Arc::downgrade(&copy) });
+            self.entries.insert(
+                key,
+                CacheEntry {
+                    owner,
+                    listing_hash: member.compute_listing_hash(),
+                    copy_time: Instant::now(),
+                    copy: Arc::downgrade(&copy),
+                },
+            );
         }
         Some(copy)
     }

@@ -4,11 +4,11 @@ use std::collections::{BTreeSet, HashMap};
 use std::time::{Duration, Instant};
 
 use zroute_proto::{CapturedChanges, MAX_CAPTURED_BYTES, Node, NodeId, OmittedApps};
-use zroute_table::Reader;
+use zroute_table::{Reader, Standing};
 
 use super::Driver;
 use super::feed::{FeedItem, Freshness, PublishedState, Subscription, TableFreshness};
-use super::page::{OwnerView, RowPage};
+use super::page::{OwnerView, RowPage, with_shown_version};
 use super::views::create_owner_view;
 
 /// The freshness is repeated at the first renewal after this time, which is within a second.
@@ -120,10 +120,7 @@ impl Driver {
         let previous = owners.insert(id, owner.clone());
         let previous = previous.as_ref();
         let needs_rows = previous.is_none_or(|previous| {
-            !previous.is_readable
-                || (owner.is_routable() && !previous.is_routable())
-                || previous.min_routable_version != owner.min_routable_version
-                || previous.region != owner.region
+            !previous.is_readable || (owner.is_routable() && !previous.is_routable()) || previous.region != owner.region
         });
         if needs_rows && owner.is_readable {
             pending_pages.insert(id);
@@ -150,7 +147,8 @@ impl Driver {
             let Some(member) = self.node.get_member(id).filter(|member| member.is_readable) else { continue };
             row_count += self.node.table().get_row_count(member.index);
             let (mut byte_count, mut omitted_apps) = (0, OmittedApps::default());
-            let rows = self.node.table().iter_rows(member.index).filter(|row| {
+            let rows = self.node.table().iter_rows(member.index).filter(|row| row.standing != Standing::Removed);
+            let rows = rows.map(|row| with_shown_version(&member, row)).filter(|row| {
                 byte_count += RowPage::count_row_bytes(row);
                 if byte_count > MAX_CAPTURED_BYTES {
                     omitted_apps.insert(row.app);

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use zroute_proto::{MemberView, Node, NodeId, PinExpired};
-use zroute_table::{Row, RowCursor};
+use zroute_table::{Row, RowCursor, Standing};
 
-use super::page::{OwnerView, RowFilter, RowPage};
+use super::page::{OwnerView, RowFilter, RowPage, with_shown_version};
 use super::page_cache::OwnerCopy;
 use super::views::create_owner_view;
 use super::{Agent, Driver};
@@ -46,7 +46,9 @@ struct OwnerVisit<'a> {
 
 fn create_filtered_view(agent: &Agent, member: &MemberView<'_>, filter: &RowFilter) -> OwnerView {
     if filter.includes_last_known && member.is_last_known {
-        create_owner_view(&MemberView { is_readable: true, unroutable_reason: None, ..*member })
+        let mut member = *member;
+        (member.is_readable, member.unroutable_reason) = (true, None);
+        create_owner_view(&member)
     } else if !filter.reports_freshness {
         OwnerView { verdict: agent.get_effective_verdict(member), ..create_owner_view(member) }
     } else {
@@ -108,7 +110,7 @@ fn visit_owners<'a>(
 impl Driver {
     pub(crate) fn find_own_row(&self, id: &str) -> Option<Row<'_>> {
         let member = self.node.get_member(NodeId::from_name(self.agent.get_node_name()))?;
-        self.node.get_own_table().get_row(member.index, id)
+        self.node.get_own_table().get_row(member.index, id).filter(|row| row.standing != Standing::Removed)
     }
 
     pub(crate) fn is_overflow_blocked(&self, owner: &str) -> bool {
@@ -119,8 +121,9 @@ impl Driver {
     pub(crate) fn read_pinned_rows(&self, copy: &OwnerCopy, start_index: usize) -> Result<RowPage, PinExpired> {
         let mut page = RowPage::new(copy.pages[0].owner.clone(), []);
         if let Some(rows) = &copy.pinned_rows {
+            let member = self.node.get_member(page.owner.id).ok_or(PinExpired)?;
             self.node.visit_pinned_rows(rows, start_index, |row| {
-                page.push_row(row);
+                page.push_row(with_shown_version(&member, row));
                 page.get_byte_count() < BATCH_BYTES
             })?;
         }
@@ -134,7 +137,7 @@ impl Driver {
             if byte_count >= BATCH_BYTES {
                 return false;
             }
-            let owner = (create_filtered_view(&self.agent, member, filter), member.digest);
+            let owner = (create_filtered_view(&self.agent, member, filter), member);
             let copy = self.page_cache.copy_rows(&self.agent.page_budget, owner, filter, rows);
             lacks_memory = copy.is_none();
             if let Some(copy) = copy.filter(|copy| !copy.pages.is_empty()) {
@@ -157,7 +160,8 @@ impl Driver {
     ) -> Option<ScanCursor> {
         visit_owners(&self.node, filter, cursor, |member, rows| {
             let owner = create_filtered_view(&self.agent, member, filter);
-            rows.filter(|row| filter.matches_row(&owner, row)).for_each(|row| visit(&owner, &row));
+            rows.filter(|row| filter.matches_row(&owner, row))
+                .for_each(|row| visit(&owner, &with_shown_version(member, row)));
             true
         })
     }

@@ -1,6 +1,5 @@
 //! Acquires the agent's resources, so that a bad setting fails before anything is served, and then starts the threads.
 
-use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::net::{SocketAddr, UdpSocket};
@@ -15,7 +14,6 @@ use tokio::task::spawn_blocking;
 use tracing_appender::non_blocking::ErrorCounter;
 use zroute_client::{ApiAddress, Status};
 use zroute_proto::log::{Damage, Replay};
-use zroute_proto::wire::MuteState;
 use zroute_proto::{
     CheckUpdate, Config, Contacts, HealthAges, Node, PROTOCOL_VERSION, Startup, can_resume_table,
     hide_table_of_earlier_boot, migrate_saved_state,
@@ -23,7 +21,7 @@ use zroute_proto::{
 use zroute_table::{Writer, read_boot_clock};
 use zroute_transport::{ClusterKeys, Transport, TransportConfig};
 
-use super::data_directory::{HEALTH_FILE, LOG_FILE, QUARANTINE_FILE, STATUS_FILE, is_file_damaged, lock_file};
+use super::data_directory::{HEALTH_FILE, LOG_FILE, QUARANTINE_FILE, STATUS_FILE, lock_file};
 use super::driver::{Driver, DriverOutputs};
 use super::feed::{Feed, FeedReceiver};
 use super::frontends::FrontendSockets;
@@ -34,7 +32,7 @@ use super::table_location::wait_for_moved_table;
 use super::tasks::{EssentialTasks, spawn_thread};
 use super::trace::Trace;
 use super::watchdog::Heartbeat;
-use super::{Agent, DataDirectory, Frontends, KnownUsers, MUTED_FILE, Metrics, ProtocolHandle, Quarantine};
+use super::{Agent, DataDirectory, Frontends, KnownUsers, Metrics, ProtocolHandle, Quarantine};
 use super::{get_unix_time, maintenance};
 use crate::config::Settings;
 use crate::socket_activation::SocketStore;
@@ -53,10 +51,6 @@ pub(crate) struct AgentInputs {
 /// An agent that has its resources, and whose threads have not started.
 pub(crate) struct PreparedAgent {
     pub(crate) agent: Arc<Agent>,
-    /// The sequence of the mutes on the disk.
-    pub(crate) mute_sequence: u64,
-    /// That sequence, if the names have changed since it was saved, as an earlier release changes them.
-    pub(crate) outdated_mute_sequence: Option<u64>,
     node: Node,
     transport: Transport,
     keys: ClusterKeys,
@@ -86,17 +80,7 @@ impl PreparedAgent {
         let frontend_sockets = FrontendSockets::acquire(settings, sockets)?;
         let open_trace = |path| Trace::open(path).map(Arc::new).with_context(|| format!("trace-file {path:?}"));
         let trace = settings.trace_file.as_deref().map(open_trace).transpose()?;
-        let (muted_nodes, mute_warning) = match directory.load_state::<BTreeSet<String>>(MUTED_FILE) {
-            Err(error) if is_file_damaged(&error) => {
-                (None, Some(format!("{error:#}; only the mutes that a peer holds are recovered")))
-            }
-            result => (result?, None),
-        };
         let contacts = directory.load_contacts()?;
-        // Without `muted_nodes` the sequence is 0, so that any peer's copy is later.
-        let (mute_sequence, sequenced_nodes) =
-            if muted_nodes.is_some() { directory.load_mute_sequence()? } else { (0, None) };
-        let outdated_mute_sequence = (muted_nodes != sequenced_nodes).then_some(mute_sequence);
         let (replay, corrupt_log) = replay_log(&directory.get_file_path(LOG_FILE))?;
         let (corrupt_copy_path, corruption_warning) = corrupt_log.map(|log| (log.copy_path, log.warning)).unzip();
         let log_file = LogFile::new(directory.get_file_path(LOG_FILE), corrupt_copy_path);
@@ -124,7 +108,6 @@ impl PreparedAgent {
         let health_ages: HealthAges = directory.load_replaceable_state(HEALTH_FILE).unwrap_or_default();
         let has_health_ages = health_ages != HealthAges::default();
         node.restore_health_ages(health_ages);
-        node.set_mutes(MuteState { sequence: mute_sequence, nodes: muted_nodes.unwrap_or_default() });
         if has_resumed_table {
             frontends.mark_published();
         }
@@ -160,20 +143,7 @@ impl PreparedAgent {
             warnings: Default::default(),
         });
         agent.set_warning("corrupt-log", corruption_warning);
-        agent.set_warning("corrupt-mutes", mute_warning);
-        Ok(Self {
-            agent,
-            mute_sequence,
-            outdated_mute_sequence,
-            node,
-            transport,
-            keys,
-            command_queues,
-            log_file,
-            trace,
-            table_lock,
-            has_health_ages,
-        })
+        Ok(Self { agent, node, transport, keys, command_queues, log_file, trace, table_lock, has_health_ages })
     }
 
     /// Adds the agent's threads and tasks to `tasks`. It must be called within the main runtime.

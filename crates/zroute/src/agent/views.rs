@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use tokio::sync::mpsc;
 use zroute_client::{ExplainedInstance, Member, MemberStatus, Region, RegionLink, Status, SurveyNode, Verdict};
-use zroute_proto::wire::MuteState;
 use zroute_proto::{MemberView, NodeId, OVERDUE_LAG, RemoveError, SurveyReport, UnroutableReason};
 
 use super::member_log::format_names;
@@ -38,7 +37,6 @@ pub(super) fn get_verdict(member: &MemberView<'_>) -> Verdict {
             UnroutableReason::OverBudget(_)
             | UnroutableReason::Masked
             | UnroutableReason::CatchingUp
-            | UnroutableReason::OwnerRecovering
             | UnroutableReason::OwnerStarting,
         ) => Verdict::Masked,
     }
@@ -81,9 +79,8 @@ pub(super) fn create_owner_view(member: &MemberView<'_>) -> OwnerView {
         status: get_member_status(member),
         is_readable: member.is_readable,
         verdict: get_verdict(member),
-        min_routable_version: member.min_routable_version,
         // The set changes while its owner is masked, and each change would copy it if a view shared it.
-        withdrawn_versions: member.withdrawn_versions.filter(|_| member.unroutable_reason.is_none()).cloned(),
+        withdrawn_dots: member.withdrawn_dots.filter(|_| member.unroutable_reason.is_none()).cloned(),
     }
 }
 
@@ -325,18 +322,6 @@ impl Driver {
         self.node.get_member(NodeId::from_name(node)).is_some()
     }
 
-    pub(crate) fn get_mutes(&self) -> MuteState {
-        self.node.get_mutes().clone()
-    }
-
-    pub(crate) fn apply_mute_change(&mut self, node: String, is_muted: bool, saved: &MuteState) {
-        self.node.apply_mute_change(node, is_muted, saved);
-    }
-
-    pub(crate) fn set_mutes(&mut self, mutes: MuteState) {
-        self.node.set_mutes(mutes);
-    }
-
     pub(crate) fn remove_member(&mut self, node: &str) -> Result<(), RemoveError> {
         self.node.remove_member(self.get_time(), node).inspect(|()| tracing::info!(node, "removed a member"))
     }
@@ -395,5 +380,5 @@ impl Driver {
 }
 
 fn get_highest_version(member: &MemberView<'_>) -> u64 {
-    member.versions.get_end().saturating_sub(1)
+    member.versions.get_version_end().saturating_sub(1)
 }

@@ -140,8 +140,8 @@ fn describe_verdict(verdict: Verdict, node: &str, row: &Row<'_>) -> String {
             )
         }
         Verdict::HostRebooted => format!("the host of {node} rebooted, and the row has not been written since"),
-        Verdict::Expired | Verdict::Unhealthy if Health::decode(row.health).is_in_doubt() => {
-            format!("the row is unroutable until it is written again: {}", CheckFailure::InDoubt)
+        Verdict::Conflict => {
+            format!("two histories of {node} disagree on the row, so it is unroutable until it is written again")
         }
         Verdict::Expired => {
             let ttl_seconds = Health::decode(row.health).ttl_seconds.unwrap_or_default();

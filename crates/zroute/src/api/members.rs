@@ -10,22 +10,18 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use serde::{Deserialize, Serialize};
-use tokio::sync::OwnedMutexGuard;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, timeout_at};
 use utoipa::IntoParams;
 use zroute_client::{Members, Regions, Survey};
-use zroute_proto::RemoveError;
-use zroute_proto::wire::MuteState;
+use zroute_proto::{RemoveError, Write};
 
 use super::ApiState;
 use super::client_connection::ClientConnection;
 use super::error::{ApiError, ApiResult};
 use super::parameters::{Query, Segment, parse_name, parse_seconds};
-use crate::agent::{Agent, MUTED_FILE, get_unix_time};
-
-/// Time between two checks for recovered mutes that the disk lacks.
-const MUTE_SAVE_INTERVAL: Duration = Duration::from_millis(250);
+use super::writes::submit_write;
+use crate::agent::Agent;
 
 /// A node answers 1.5 s after the query. One that has not after this time is asked again.
 const SURVEY_RETRY_INTERVAL: Duration = Duration::from_millis(2500);
@@ -104,56 +100,12 @@ pub(super) async fn unmute_member(
 }
 
 async fn set_muted(api: &ApiState, client: &ClientConnection, node: String, is_muted: bool) -> ApiResult<StatusCode> {
-    let saved_sequence = client.lock_if_connected(&api.mute_sequence).await?;
-    // The task completes even if the client disconnects, so that the file and the protocol agree.
-    tokio::spawn(change_mute(api.agent.clone(), saved_sequence, node, is_muted)).await?
-}
-
-async fn change_mute(
-    agent: Arc<Agent>,
-    mut saved_sequence: OwnedMutexGuard<u64>,
-    node: String,
-    is_muted: bool,
-) -> ApiResult<StatusCode> {
-    let mut mutes = agent.protocol.run_query(|driver| driver.get_mutes()).await?;
-    mutes.sequence = mutes.sequence.saturating_add(1).max(get_unix_time().as_micros() as u64);
-    mutes.set_muted(&node, is_muted);
-    save_mutes(agent.clone(), mutes.clone()).await?;
-    *saved_sequence = mutes.sequence;
-    tracing::info!(node, is_muted, "changed whether a member is muted");
-    agent.protocol.run_query(move |driver| driver.apply_mute_change(node, is_muted, &mutes)).await?;
-    Ok(StatusCode::NO_CONTENT)
-}
-
-async fn save_mutes(agent: Arc<Agent>, mutes: MuteState) -> ApiResult<()> {
-    spawn_blocking(move || agent.directory.save_mutes(&mutes)).await?.map_err(|error| {
-        ApiError::new(StatusCode::INSUFFICIENT_STORAGE, "disk_error", format!("cannot save {MUTED_FILE}: {error}"))
-    })
-}
-
-/// Once the agent is ready, saves the mutes whenever it has recovered them from a peer, and retries while the disk fails.
-///
-/// Mutes that still have `outdated_sequence` then get the next one, so that they win over any backup with other names.
-pub(crate) async fn save_recovered_mutes(api: Arc<ApiState>, outdated_sequence: Option<u64>) {
-    loop {
-        if api.agent.is_ready() {
-            let mut saved_sequence = api.mute_sequence.lock().await;
-            let get_mutes = api.agent.protocol.run_query(move |driver| {
-                let mut mutes = driver.get_mutes();
-                if outdated_sequence == Some(mutes.sequence) {
-                    mutes.sequence = mutes.sequence.saturating_add(1);
-                    driver.set_mutes(mutes.clone());
-                }
-                mutes
-            });
-            let Ok(mutes) = get_mutes.await else { return };
-            let sequence = mutes.sequence;
-            if sequence != *saved_sequence && save_mutes(api.agent.clone(), mutes).await.is_ok() {
-                *saved_sequence = sequence;
-            }
-        }
-        tokio::time::sleep(MUTE_SAVE_INTERVAL).await;
+    // This node is never muted, so unmuting it changes nothing.
+    if node != api.agent.get_node_name() {
+        let _ = submit_write(api, client, Write::Mute { node: node.clone(), is_muted }, None).await?;
+        tracing::info!(node, is_muted, "changed whether a member is muted");
     }
+    Ok(StatusCode::NO_CONTENT)
 }
 
 #[derive(Deserialize, IntoParams)]

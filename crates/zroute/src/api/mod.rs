@@ -42,7 +42,6 @@ use zroute_client::ErrorBody;
 pub(crate) use self::access::AccessPolicy;
 use self::body::BodyBudget;
 use self::error::{ApiError, ApiResult, quote_value};
-pub(crate) use self::members::save_recovered_mutes;
 pub(crate) use self::parse::{READ_ONLY_FIELDS, WRITABLE_FIELDS, borrow_check, parse_check};
 pub(crate) use self::server::Listener;
 use self::watch::{Dispatcher, DispatcherHandle};
@@ -62,15 +61,13 @@ pub(crate) struct ApiState {
     submission_lock: Arc<Mutex<()>>,
     large_lookup_permits: Arc<Semaphore>,
     sample_permits: Semaphore,
-    /// The sequence of the mutes on the disk. Locked from the save of a change until the protocol has it.
-    mute_sequence: Arc<Mutex<u64>>,
     /// The protocol runs one survey at a time.
     survey_lock: Mutex<()>,
 }
 
 impl ApiState {
     /// Also returns the dispatcher, which the watch thread must run.
-    pub(crate) fn new(agent: Arc<Agent>, access: AccessPolicy, mute_sequence: u64) -> (Self, Dispatcher) {
+    pub(crate) fn new(agent: Arc<Agent>, access: AccessPolicy) -> (Self, Dispatcher) {
         let (dispatcher, dispatcher_handle) = Dispatcher::new();
         let state = Self {
             agent,
@@ -82,7 +79,6 @@ impl ApiState {
             submission_lock: Arc::default(),
             large_lookup_permits: Semaphore::new(routes::MAX_CONCURRENT_LARGE_LOOKUPS).into(),
             sample_permits: Semaphore::new(watch::top::MAX_CONCURRENT_SAMPLES),
-            mute_sequence: Mutex::new(mute_sequence).into(),
             survey_lock: Mutex::new(()),
         };
         (state, dispatcher)

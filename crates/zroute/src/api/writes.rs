@@ -161,7 +161,7 @@ async fn run_with_guard<T>(task: impl Future<Output = T>, guard: impl Sized, rel
     task.await
 }
 
-async fn submit_write(
+pub(super) async fn submit_write(
     api: &ApiState,
     client: &ClientConnection,
     write: Write,

@@ -81,8 +81,8 @@ fn start_components(
     let (listeners, api_addresses): (Vec<_>, _) = runtimes.lookups.block_on(bind_listeners)?;
     let inputs = AgentInputs { keys: keys.clone(), directory, api_addresses, dropped_log_lines };
     let prepared = PreparedAgent::new(settings, inputs, &mut sockets)?;
-    let (api, dispatcher) = ApiState::new(prepared.agent.clone(), access, prepared.mute_sequence);
-    let (api, outdated_mute_sequence) = (Arc::new(api), prepared.outdated_mute_sequence);
+    let (api, dispatcher) = ApiState::new(prepared.agent.clone(), access);
+    let api = Arc::new(api);
 
     let stop_signals = [signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?];
     let mut tasks = EssentialTasks::new();
@@ -92,7 +92,6 @@ fn start_components(
     spawn_thread(&mut tasks, "watch", move || dispatcher.run(feed))?;
     tasks.spawn(reload::reload_secrets(api.clone(), (settings.key_file.clone(), keys), token_files, hangup));
     tasks.spawn(allocator::trim_heaps());
-    tokio::spawn(crate::api::save_recovered_mutes(api.clone(), outdated_mute_sequence));
     let servers = listeners
         .into_iter()
         .map(|listener| listener.serve(api.clone(), runtimes.requests.handle().clone(), sockets.get_startup_timeout()));

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::{Context, Result};
 use zroute_proto::{
     Change, Channel, Config, ConnectionId, Content, Event as PeerEvent, Network, NodeId, Startup, TransactionHeader,
+    Write, WriteId,
 };
 use zroute_table::{State, Writer};
 use zroute_transport::{ClusterKeys, Transport, TransportConfig, TransportEvent};
@@ -30,8 +31,13 @@ fn encode_invalid_transaction(peer: &zroute_proto::Node, change_count: u32) -> R
         Change::new(&format!("i{index}"), Some(content)).encode(&mut changes);
     }
     let own = peer.get_member(NodeId::from_name(NAME)).context("the faulty peer is not its own member")?;
-    let offset = own.versions.find_gap(own.epoch) - own.epoch;
-    Ok(TransactionHeader { owner: own.id, epoch: own.epoch, offset, change_count, write_time_ms: 0 }.encode(&changes))
+    let last = own.versions.iter_ranges().next_back().context("the faulty peer has no writer")?;
+    let (writer, first_version) = (last.writer, last.end);
+    Ok(TransactionHeader { owner: own.id, writer, first_version, change_count, commit_time_ms: 0 }.encode(&changes))
+}
+
+fn create_first_write() -> Write {
+    Write::Mute { node: "absent".to_owned(), is_muted: true }
 }
 
 fn create_peer(seed: &Node) -> Result<(zroute_proto::Node, Transport)> {
@@ -62,8 +68,11 @@ fn run_peer(seed: &Node, end: Time) -> Result<()> {
     while seed.get_time() < end {
         peer.advance(start_time.elapsed(), &mut transport);
         while let Some(event) = peer.poll_event() {
-            if let PeerEvent::WriteLog { .. } = event {
-                peer.handle_log_result(start_time.elapsed(), Ok(()));
+            match event {
+                PeerEvent::WriteLog { .. } => peer.handle_log_result(start_time.elapsed(), Ok(())),
+                // A node has a writer only after its first write. This one changes no row.
+                PeerEvent::Ready => peer.submit_write(start_time.elapsed(), WriteId(0), create_first_write()),
+                _ => {}
             }
         }
         let mut handle_event = |event: TransportEvent<'_>| match (event, start_time.elapsed()) {
@@ -83,6 +92,7 @@ fn run_peer(seed: &Node, end: Time) -> Result<()> {
         transport.poll(Duration::from_millis(1), &mut handle_event)?;
         if (due_time..end - SECOND).contains(&seed.get_time())
             && peer.is_fresh()
+            && peer.get_status().writer_count > 0
             && let Some(&connection) = connections.first()
             && let Some(target) =
                 nodes.iter().position(|it| Some(it.address) == transport.get_remote_address(connection))

@@ -142,8 +142,17 @@ impl Dispatcher {
                 }
             }
             // An unreadable owner's rows are sent as a page when it becomes readable.
-            if let Some(&CapturedRow { ref app, address, state, weight, ref metadata, ref health, version }) =
-                row.as_ref()
+            if let Some(&CapturedRow {
+                ref app,
+                address,
+                state,
+                weight,
+                ref metadata,
+                ref health,
+                version,
+                standing,
+                dot,
+            }) = row.as_ref()
                 && owner.is_readable
             {
                 self.append_upsert(
@@ -157,8 +166,8 @@ impl Dispatcher {
                         metadata,
                         health,
                         version,
-                        writer_id: 0,
-                        standing: zroute_table::Standing::Current,
+                        writer_id: dot.writer.0,
+                        standing,
                         checksum: 0,
                     },
                 );

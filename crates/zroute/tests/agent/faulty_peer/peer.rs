@@ -42,8 +42,14 @@ impl PeerState {
     fn run_iteration(&mut self) {
         self.node.advance(self.start_time.elapsed(), &mut self.transport);
         while let Some(event) = self.node.poll_event() {
-            if let Event::WriteLog { .. } = event {
-                self.node.handle_log_result(self.start_time.elapsed(), Ok(()));
+            match event {
+                Event::WriteLog { .. } => self.node.handle_log_result(self.start_time.elapsed(), Ok(())),
+                // A node has a writer only after its first write. This one changes no row.
+                Event::Ready => {
+                    let write = Write::Mute { node: "absent".to_owned(), is_muted: true };
+                    self.node.submit_write(self.start_time.elapsed(), WriteId(0), write);
+                }
+                _ => {}
             }
         }
         for _ in 0..REPEATS_PER_ITERATION {
@@ -88,8 +94,14 @@ impl PeerState {
     /// Returns the header of this node's next transaction.
     pub(super) fn create_header(&self, change_count: u32) -> TransactionHeader {
         let own = self.node.get_member(NodeId::from_name(NAME)).unwrap();
-        let offset = own.versions.find_gap(own.epoch) - own.epoch;
-        TransactionHeader { owner: own.id, epoch: own.epoch, offset, change_count, write_time_ms: 0 }
+        let last = own.versions.iter_ranges().next_back().unwrap();
+        TransactionHeader {
+            owner: own.id,
+            writer: last.writer,
+            first_version: last.end,
+            change_count,
+            commit_time_ms: 0,
+        }
     }
 }
 
@@ -128,7 +140,8 @@ impl FaultyPeer {
             }
         });
         let peer = Self(sender);
-        wait_until("the faulty peer is ready", async || peer.run(|state| state.node.is_fresh()).await).await;
+        let is_ready = |state: &mut PeerState| state.node.is_fresh() && state.node.get_status().writer_count > 0;
+        wait_until("the faulty peer is ready", async || peer.run(is_ready).await).await;
         peer
     }
 
