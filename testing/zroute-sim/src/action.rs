@@ -60,6 +60,12 @@ pub enum Action {
     /// Gives the second host, which has never run, the name of the first and a copy of its disk. All promises about the
     /// original hold until the clone has passed its name check.
     CloneHost(HostIndex, HostIndex),
+    /// Takes a snapshot of the memory and the disk of a host whose agent is ready and has no pending write. Only actions
+    /// may have changed the fleet so far.
+    SnapshotHost(HostIndex),
+    /// Lets the second host continue from the last snapshot of the first, without notice and without its connections. It
+    /// is the same host, which is reverted, or one that has never run, which then runs beside the original.
+    RestoreSnapshot(HostIndex, HostIndex),
     /// Submits a write to the agent.
     Write(HostIndex, ClientWrite),
 }

@@ -68,7 +68,6 @@ pub(crate) struct Disk {
     pub(crate) mode: DiskMode,
     random: Random,
     backup: Files,
-    backup_time: Time,
     pending_write: Option<PendingWrite>,
     /// The file that will replace the log.
     staged_bytes: Vec<u8>,
@@ -82,7 +81,6 @@ impl Disk {
             mode: DiskMode::Healthy,
             random,
             backup: Files::default(),
-            backup_time: Time::ZERO,
             pending_write: None,
             staged_bytes: Vec::new(),
             last_appended_bytes: Vec::new(),
@@ -142,17 +140,22 @@ impl Disk {
         Some(Err(DiskError { is_full: self.mode == DiskMode::Full, message: message.to_owned() }))
     }
 
-    pub(crate) fn create_backup(&mut self, now: Time) {
-        (self.backup, self.backup_time) = (self.files.create_copy(), now);
+    pub(crate) fn create_backup(&mut self) {
+        self.backup = self.files.create_copy();
     }
 
-    pub(crate) fn create_snapshot(&mut self, now: Time) {
-        (self.backup, self.backup_time) = (self.files.clone(), now);
+    pub(crate) fn create_snapshot(&mut self) {
+        self.backup = self.files.clone();
     }
 
-    /// Puts the files of a stopped process into `state`. If that may lose completed writes, returns the time up to
-    /// which they are still there.
-    pub(crate) fn prepare_start(&mut self, state: DiskState) -> Option<Time> {
+    /// Takes over the content and the pending write of `snapshot`.
+    pub(crate) fn restore_snapshot(&mut self, snapshot: &mut Self) {
+        std::mem::swap(self, snapshot);
+        (self.mode, self.backup) = (snapshot.mode, std::mem::take(&mut snapshot.backup));
+    }
+
+    /// Puts the files of a stopped process into `state`. Returns whether that may lose completed writes.
+    pub(crate) fn prepare_start(&mut self, state: DiskState) -> bool {
         let mut pending_write = self.pending_write.take();
         if state == DiskState::Torn && pending_write.is_none() && self.last_appended_bytes.len() > 1 {
             // An incomplete copy of the first record of the last append stands in for an interrupted write.
@@ -163,22 +166,16 @@ impl Disk {
             self.interrupt_write(write, state == DiskState::Torn);
         }
         match state {
-            DiskState::Current | DiskState::Torn => None,
+            DiskState::Current | DiskState::Torn => return false,
             DiskState::Corrupt => {
-                let log = self.files.log.as_mut().filter(|log| !log.is_empty())?;
+                let Some(log) = self.files.log.as_mut().filter(|log| !log.is_empty()) else { return false };
                 let offset = self.random.random_range(0..log.len());
                 log[offset] ^= 1 << self.random.random_range(0..8);
-                Some(Time::ZERO)
             }
-            DiskState::Old => {
-                self.files = self.backup.clone();
-                Some(self.backup_time)
-            }
-            DiskState::Empty => {
-                self.files = Files::default();
-                Some(Time::ZERO)
-            }
+            DiskState::Old => self.files = self.backup.clone(),
+            DiskState::Empty => self.files = Files::default(),
         }
+        true
     }
 
     /// Stores all or nothing of `write`. If `is_torn`, an append stores a prefix, which zeros may follow.

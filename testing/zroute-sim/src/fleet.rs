@@ -120,6 +120,16 @@ impl Fleet {
         self.network.unbind(self.now, host, is_graceful);
     }
 
+    /// Moves the process and the disk of `source` in `snapshot` to the stopped host `destination`.
+    pub(crate) fn restore_host(&mut self, destination: HostIndex, snapshot: &mut Self, source: HostIndex) {
+        self.hosts[destination].restore_snapshot(self.now, &mut snapshot.hosts[source], snapshot.now);
+        self.network.bind(destination, self.hosts[destination].start_count);
+        for connection in snapshot.network.list_failing_connections(source) {
+            self.hosts[destination].push_input(Input::Closed(connection));
+        }
+        self.schedule_host(destination);
+    }
+
     pub(crate) fn set_paused(&mut self, host: HostIndex, is_paused: bool) {
         let Some(process) = &mut self.hosts[host].process else { return };
         process.is_paused = is_paused;

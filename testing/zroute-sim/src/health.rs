@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::ops::Range;
 use std::time::Duration;
 
+use crate::history::Boot;
 use crate::network::{LinkFaults, PathFaults};
 use crate::{HostIndex, Time};
 
@@ -67,6 +68,7 @@ pub(crate) enum ProcessState {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct HostHealth {
     pub(crate) state: ProcessState,
+    pub(crate) boot: Boot,
     /// When the current or last outage (a pause or a stop) began and ended.
     pub(crate) outage_start: Time,
     pub(crate) outage_end: Time,
@@ -90,8 +92,6 @@ pub(crate) struct HostHealth {
     pub(crate) regions: BTreeSet<String>,
     /// The process has restarted without a table.
     pub(crate) has_lost_table: bool,
-    /// The host whose node name this one has taken.
-    pub(crate) original_host: Option<HostIndex>,
     /// When such a start was last unfinished while at most half of the hosts were connected to it.
     pub(crate) minority_start_end: Time,
     /// The seeds and stored contacts with which the process started.
@@ -152,9 +152,14 @@ pub(crate) struct Health {
 
 impl Health {
     pub(crate) fn new(host_count: usize) -> Self {
-        let stopped_host = HostHealth { outage_end: ONGOING, long_outage_end: ONGOING, ..HostHealth::default() };
+        let create_host = |host| HostHealth {
+            boot: Boot { host, time: Time::ZERO },
+            outage_end: ONGOING,
+            long_outage_end: ONGOING,
+            ..HostHealth::default()
+        };
         Self {
-            hosts: vec![stopped_host; host_count],
+            hosts: (0..host_count).map(create_host).collect(),
             unusable_path_ends: vec![vec![Time::ZERO; host_count]; host_count],
             faulty_path_ends: vec![vec![Time::ZERO; host_count]; host_count],
             open_path_ends: vec![vec![ONGOING; host_count]; host_count],
@@ -204,6 +209,18 @@ impl Health {
         }
         self.last_change_time = now;
         self.update_connections(now);
+    }
+
+    /// Records that the stopped `host` continues from `snapshot`, which was taken at `snapshot_time`.
+    pub(crate) fn record_restore(&mut self, now: Time, host: HostIndex, snapshot: &HostHealth, snapshot_time: Time) {
+        let (health, snapshot) = (&mut self.hosts[host], snapshot.clone());
+        (health.boot, health.known_hosts, health.muted_hosts) =
+            (snapshot.boot, snapshot.known_hosts, snapshot.muted_hosts);
+        (health.has_lost_table, health.is_waiting_clone, health.suspensions) = (false, false, snapshot.suspensions);
+        health.suspensions.push(snapshot_time..now);
+        health.regions.extend(snapshot.regions);
+        self.record_long_outage(now, host);
+        self.record_process_state(now, host, ProcessState::Running);
     }
 
     /// Classifies the current outage of `host` as long, whatever its duration.
@@ -408,6 +425,12 @@ impl Health {
                 }
             })
         })
+    }
+
+    /// Returns the components of the hosts that have a process, under the paths that are uncut in either direction.
+    pub(crate) fn find_reachable_components(&self) -> Vec<Option<usize>> {
+        let is_linked = |left, right| !self.is_path_cut(left, right) || !self.is_path_cut(right, left);
+        find_components(self.hosts.len(), |host| self.hosts[host].state != ProcessState::Stopped, is_linked)
     }
 
     /// Returns the components of the running hosts that satisfy `is_included`, under the usable paths.

@@ -177,6 +177,18 @@ impl Host {
         process.deadline += duration;
     }
 
+    /// Takes over the memory and the disk that `snapshot` had at `snapshot_time`.
+    pub(crate) fn restore_snapshot(&mut self, now: Time, snapshot: &mut Self, snapshot_time: Time) {
+        (self.process, self.table) = (snapshot.process.take(), None);
+        (self.boot_id, self.suspended_duration) = (snapshot.boot_id, snapshot.suspended_duration);
+        self.config = Config { advertise_address: self.config.advertise_address, ..snapshot.config.clone() };
+        self.disk.restore_snapshot(&mut snapshot.disk);
+        self.start_count += 1;
+        self.stop_clocks(snapshot_time);
+        self.resume_clocks(now);
+        self.set_table_full(self.is_table_full);
+    }
+
     pub(crate) fn end_process(&mut self) {
         if let Some(process) = self.process.take().filter(|process| process.is_ready || process.has_resumed_table) {
             let mut table = process.node.into_table();

@@ -14,6 +14,7 @@ mod fleet;
 mod health;
 mod history;
 mod host;
+mod knowledge;
 mod network;
 mod processor;
 mod queue;

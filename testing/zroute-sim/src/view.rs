@@ -20,8 +20,8 @@ pub(crate) struct ObservedRow {
     /// A lookup returns the row as stale, because its app has no other route.
     pub(crate) is_last_known: bool,
     pub(crate) is_healthy: bool,
-    /// The owner keeps the row unroutable because a client may have deleted it, and the history allows that.
-    pub(crate) is_in_doubt: bool,
+    /// The row has the verdict `conflict`.
+    pub(crate) is_in_conflict: bool,
     /// The row is withdrawn or stopped, and the owner's disk has lost a later stop. P6 then keeps it unrouted.
     pub(crate) has_lost_stop: bool,
 }
@@ -43,7 +43,7 @@ pub(crate) struct OwnerView {
     pub(crate) rows: Vec<Option<ObservedRow>>,
     /// The keys whose rows are unrouted for a stop that the node could not apply.
     pub(crate) withdrawn_keys: Vec<Key>,
-    /// For each key whose row this process has seen disappear, the earliest delete that explains it.
+    /// For each key whose row this process has seen disappear, a delete that it has applied or superseded.
     pub(crate) deletes: BTreeMap<Key, usize>,
     /// While the node loads a snapshot, the rows that it held before.
     pub(crate) rows_before_load: Option<Vec<(Key, ObservedRow)>>,
@@ -74,9 +74,11 @@ impl OwnerView {
         if !self.is_readable || !previous.is_readable {
             return;
         }
-        let removed_rows = previous.iter_rows().filter(|(key, _)| self.get_row(*key).is_none());
+        let removed_rows = previous
+            .iter_rows()
+            .filter(|&(key, row)| self.get_row(key).is_none() && !history.may_be_hidden(key, row.revision));
         let new_deletes =
-            removed_rows.filter_map(|(key, row)| Some((key, history.keys[key].find_delete(row.revision)?)));
+            removed_rows.filter_map(|(key, row)| Some((key, history.find_first_delete(key, row.revision)?)));
         let deletes = previous.deletes.clone().into_iter().chain(new_deletes);
         self.deletes = deletes.filter(|(key, _)| self.get_row(*key).is_none()).collect();
     }
@@ -102,9 +104,10 @@ impl fmt::Display for OwnerView {
         self.iter_rows().try_for_each(|(key, row)| {
             write!(
                 formatter,
-                " k{key}=r{}@{}{}",
+                " k{key}=r{}@{}{}{}",
                 row.revision,
                 row.version,
+                if row.is_in_conflict { "(conflict)" } else { "" },
                 [["", "(last known)"], ["(routed)"; 2]][usize::from(row.is_routed)][usize::from(row.is_last_known)]
             )
         })
@@ -151,10 +154,16 @@ impl NodeView {
 pub(crate) struct Scanner {
     /// After [`Self::scan`], the views that were replaced.
     pub(crate) previous: Vec<OwnerView>,
+    /// Whether a member's retention period can end within the run. Otherwise only a removal unlists it, which deletes nothing.
+    may_purge: bool,
     routes: InstanceBuffer,
 }
 
 impl Scanner {
+    pub(crate) fn new(may_purge: bool) -> Self {
+        Self { may_purge, ..Self::default() }
+    }
+
     /// Updates `view` from the table of `process`, and returns the owners whose view is new or has changed.
     pub(crate) fn scan(
         &mut self,
@@ -196,8 +205,8 @@ impl Scanner {
                     is_routed: false,
                     is_last_known: false,
                     is_healthy: HealthVerdict::decode(row.health) == HealthVerdict::Healthy,
-                    is_in_doubt: Health::decode(row.health).is_in_doubt() && history.may_have_rows_in_doubt(),
-                    has_lost_stop: history.keys[key].has_lost_stop(revision)
+                    is_in_conflict: Health::decode(row.health).is_in_doubt(),
+                    has_lost_stop: history.has_lost_stop(key, revision)
                         && (row.state != State::Running || is_withdrawn),
                 });
             }
@@ -224,7 +233,7 @@ impl Scanner {
         }
         for ((owner, previous), history) in view.owners.iter_mut().zip(&self.previous).zip(histories) {
             owner.update_deletes(previous, history);
-            owner.generation += u32::from(previous.is_known && !owner.is_known);
+            owner.generation += u32::from(previous.is_known && !owner.is_known && self.may_purge);
         }
         view.is_incomplete = process.reader.are_rows_missing();
         view.has_gap_apps = !process.node.table().get_gap_apps().is_empty();

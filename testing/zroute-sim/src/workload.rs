@@ -15,8 +15,8 @@ use rand::{RngExt, SeedableRng};
 use zroute_proto::{ChangeSetBuilder, Health, Upsert, Write};
 use zroute_table::{Row, State};
 
-use crate::history::{Key, OwnerHistory};
-use crate::{HostIndex, Random, Time};
+use crate::history::{Key, OwnerHistory, WriteKind, WriteOrigin};
+use crate::{HostIndex, Random};
 
 /// All rows belong to these apps, so looking them up yields every route.
 pub(crate) const APP_NAMES: [&str; 3] = ["checkout", "search", "video"];
@@ -86,14 +86,19 @@ impl ClientWrite {
     }
 
     /// Records the write in `history`, and returns its index there and the protocol's form of it.
-    pub(crate) fn record(&self, now: Time, owner: HostIndex, history: &mut OwnerHistory) -> (usize, Write) {
+    pub(crate) fn record(&self, origin: WriteOrigin, owner: HostIndex, history: &mut OwnerHistory) -> (usize, Write) {
         let create_change = |key: Key, state: Option<State>| {
             // Every fourth revision of a key moves the instance to another app.
             let revision = history.keys.get(key).map_or(0, |key| key.revisions.len());
             (key, state, (owner + key + revision / 4) % APP_NAMES.len())
         };
         let changes: Vec<_> = match self {
-            Self::Drain(is_drained) => return (history.record_drain(now, *is_drained), Write::Drain(*is_drained)),
+            &Self::Drain(is_drained) => {
+                return (
+                    history.record_write(WriteKind::Drain(is_drained), Vec::new(), origin),
+                    Write::Drain(is_drained),
+                );
+            }
             Self::Changes(changes) => changes.iter().map(|&(key, state)| create_change(key, state)).collect(),
             Self::Padded { keys, state, .. } => keys.clone().map(|key| create_change(key, Some(*state))).collect(),
             Self::Monitored(keys, _) => keys.clone().map(|key| create_change(key, Some(State::Running))).collect(),
@@ -106,12 +111,14 @@ impl ClientWrite {
             }
         };
         let padding_bytes = if let Self::Padded { padding_bytes, .. } = self { *padding_bytes } else { 0 };
-        let write =
-            history.record_write(&changes, padding_bytes, matches!(self, Self::Repeat(_) | Self::RepeatRevision(..)));
-        if let &Self::RepeatRevision(key, revision) = self {
-            history.writes[write].changes = vec![(key, revision)];
-        }
+        let select_revision = |(key, state, app)| match *self {
+            Self::RepeatRevision(_, revision) => (key, revision),
+            _ => (key, history.select_revision(key, state, padding_bytes, app, matches!(self, Self::Repeat(_)))),
+        };
+        let changes = changes.into_iter().map(select_revision).collect();
         let is_replace = matches!(self, Self::Replace(_));
+        let write =
+            history.record_write(if is_replace { WriteKind::Replacement } else { WriteKind::Changes }, changes, origin);
         let health = if let Self::Monitored(_, health) = self { Some(*health) } else { None };
         let mut builder = ChangeSetBuilder::default();
         for &(key, index) in &history.writes[write].changes {
@@ -197,7 +204,7 @@ pub(crate) fn identify_row(history: &OwnerHistory, row: &Row<'_>) -> Option<(Key
     let is_stopped_by_owner = (revision.state, row.state) == (Some(State::Running), State::Stopped)
         && Health::decode(row.health).write_version.is_some()
         && history.keys[key].was_withdrawn
-        && history.keys[key].has_lost_stop(index);
+        && history.has_lost_stop(key, index);
     let is_equal = (revision.state == Some(row.state) || is_stopped_by_owner)
         && row.app == APP_NAMES[revision.app]
         && row.address == get_address(key, index)

@@ -3,8 +3,6 @@
 
 use std::time::Duration;
 
-use zroute_table::State;
-
 use super::{CheckResult, Checker, Evidence, Promise};
 use crate::HostIndex;
 use crate::view::{ObservedRow, OwnerView};
@@ -31,10 +29,11 @@ impl Checker for AnswerChecker {
             return Ok(());
         }
         let is_running = |(key, row): (usize, ObservedRow)| {
-            let revision = &history.keys[key].revisions[row.revision];
-            revision.state == Some(State::Running)
-                && (revision.first_boot == history.boot
-                    || revision.boot_acknowledgment.is_some_and(|(boot, _)| boot == history.boot))
+            history.keys[key].revisions[row.revision].is_running()
+                && !row.is_in_conflict
+                && evidence
+                    .find_host(owner)
+                    .is_some_and(|host| evidence.is_of_current_boot(host, key, row.revision, evidence.now))
         };
         if evidence.is_muted(observer, owner) {
             return Ok(());

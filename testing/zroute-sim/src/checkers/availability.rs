@@ -33,9 +33,9 @@ impl Checker for AvailabilityChecker {
                     "n{host} has a stale table, although it was fresh and has had no long outage since"
                 ));
             }
-            // A node with a faulty disk cannot open an epoch, so it does not have to finish its start.
+            // A node with a faulty disk does not have to finish its start.
             let is_settled = health.outage_end.max(health.disk_fault_end) <= evidence.now - STABILITY_WINDOW;
-            if evidence.owners[host].is_duplicated && evidence.health.last_change_time > evidence.now - STABILITY_WINDOW
+            if evidence.has_recent_namesake(host) && evidence.health.last_change_time > evidence.now - STABILITY_WINDOW
             {
                 // Its name check may have begun again when its namesake joined.
                 continue;

@@ -27,7 +27,7 @@ fn are_rows_equal(left: Option<ObservedRow>, right: Option<ObservedRow>, is_mute
     left.map(normalize_row) == right.map(normalize_row)
 }
 
-fn find_compared_components(evidence: &Evidence) -> Vec<Option<usize>> {
+pub(crate) fn find_compared_components(evidence: &Evidence) -> Vec<Option<usize>> {
     evidence.health.find_current_components(|host| !evidence.is_undiscoverable(host))
 }
 
@@ -55,11 +55,12 @@ fn find_divergence_without(evidence: &Evidence, exempt_hosts: &[HostIndex]) -> O
         !evidence.is_starting_in_minority(host) && (evidence.is_fresh(host) || !exempt_hosts.contains(&host))
     };
     let hosts: Vec<_> = (0..components.len()).filter(is_compared).collect();
-    let mut namesakes = hosts.iter().filter(|&&host| evidence.owners[host].is_duplicated && evidence.is_fresh(host));
-    if let (Some(&left), Some(&right)) = (namesakes.next(), namesakes.next())
-        && components[left] == components[right]
-    {
-        return Some(format!("hosts {left} and {right} run under one name"));
+    let fresh_hosts = || hosts.iter().copied().filter(|&host| evidence.is_fresh(host));
+    for left in fresh_hosts().filter(|&host| evidence.has_recent_namesake(host)) {
+        let is_namesake = |&right: &HostIndex| right != left && evidence.get_owner(right) == evidence.get_owner(left);
+        if let Some(right) = fresh_hosts().filter(is_namesake).find(|&right| components[right] == components[left]) {
+            return Some(format!("hosts {left} and {right} run under one name"));
+        }
     }
     for &host in hosts.iter().filter(|&&host| components[host].is_some()) {
         let view = &evidence.views[host];
@@ -74,10 +75,12 @@ fn find_divergence_without(evidence: &Evidence, exempt_hosts: &[HostIndex]) -> O
             }
             return Some(format!("n{host} has no fresh table"));
         }
-        for &owner in hosts.iter().filter(|&owner| !evidence.is_name_ambiguous(*owner) && !exempt_hosts.contains(owner))
-        {
+        let is_compared_owner = |&owner: &HostIndex| {
+            evidence.iter_named_hosts(owner).all(|named| hosts.contains(&named) && !exempt_hosts.contains(&named))
+        };
+        for owner in (0..components.len()).filter(is_compared_owner) {
             let owner_view = &view.owners[owner];
-            let is_connected = components[owner] == components[host];
+            let is_connected = evidence.iter_named_hosts(owner).any(|named| components[named] == components[host]);
             if owner_view.is_alive != is_connected
                 || is_connected && !owner_view.is_readable && !evidence.is_muted(host, owner)
             {

@@ -20,14 +20,16 @@ fn get_in_flight_time(evidence: &Evidence, owner: HostIndex, death_time: Time) -
 }
 
 fn check_pair(evidence: &Evidence, observer: HostIndex, owner: HostIndex) -> CheckResult {
-    let death_time = evidence.health.get_death_time(observer, owner);
+    if evidence.get_owner(observer) == owner {
+        return Ok(());
+    }
+    let deaths = evidence.iter_named_hosts(owner).map(|host| (evidence.health.get_death_time(observer, host), host));
+    let Some((death_time, host)) = deaths.max() else { return Ok(()) };
     let dead_duration = evidence.health.hosts[observer].measure_own_time(death_time, evidence.now);
     if dead_duration + CHECK_INTERVAL > LIMIT
-        && observer != owner
         && evidence.is_fresh(observer)
-        && !evidence.is_name_ambiguous(owner)
         && evidence.get_view(observer, owner).has_routes()
-        && dead_duration + CHECK_INTERVAL > LIMIT + get_in_flight_time(evidence, owner, death_time)
+        && dead_duration + CHECK_INTERVAL > LIMIT + get_in_flight_time(evidence, host, death_time)
     {
         return Err(format!(
             "n{observer} routes to n{owner}, which has been dead or unreachable for {dead_duration:?}"

@@ -5,39 +5,44 @@
 //! owner's first fresh table must already have it. Once shown, it must survive a restart, unless the disk accepted no
 //! write from then until the process ended.
 
-use super::{CheckResult, Checker, Evidence, Promise};
+use super::{CheckResult, Checker, Evidence, PairFilter, Promise};
 use crate::history::{Key, WriteOutcome};
 use crate::view::OwnerView;
 use crate::{FixedMap, HostIndex, Time};
 
-/// The revisions of one key that its owner has shown, in ascending order, each with the time at which it first did.
+/// The revisions of one key that a host of its owner has shown, in ascending order, each with the time at which it first did.
 type ShownRevisions = Vec<(usize, Time)>;
 
 #[derive(Default)]
 pub(super) struct DurabilityChecker {
-    /// The revisions that an owner has shown, which includes recovered ones, by owner and number of disk losses.
-    shown_revisions: FixedMap<(HostIndex, usize), Vec<ShownRevisions>>,
+    /// The own revisions that a host has shown, which includes recovered ones, by host, owner and start of its history.
+    shown_revisions: FixedMap<(HostIndex, HostIndex, Time), Vec<ShownRevisions>>,
 }
 
-fn check_key(evidence: &Evidence, owner: HostIndex, key: Key, expected: usize) -> CheckResult {
-    if evidence.is_revision_visible(owner, owner, key, expected) {
+fn check_key(evidence: &Evidence, host: HostIndex, key: Key, expected: usize) -> CheckResult {
+    let owner = evidence.get_owner(host);
+    if evidence.is_revision_visible(host, owner, key, expected) {
         return Ok(());
     }
-    let observed = evidence.get_view(owner, owner).get_revision(key);
-    Err(format!("n{owner} saved revision {expected} of k{key}, but shows {observed:?}"))
+    let observed = evidence.get_view(host, owner).get_revision(key);
+    Err(format!("n{host} saved revision {expected} of k{key}, but shows {observed:?}"))
 }
 
-/// Checks that the first table of `owner` has every row and delete of its own that a settled node holds.
-fn check_recovery(evidence: &Evidence, owner: HostIndex) -> CheckResult {
-    for holder in evidence.iter_settled_peers(owner).filter(|_| evidence.is_fresh(owner)) {
+/// Checks that the first table of `host` has every row and delete of its name that a settled node holds.
+fn check_recovery(evidence: &Evidence, host: HostIndex) -> CheckResult {
+    let owner = evidence.get_owner(host);
+    let is_recovered = |key: Key, revision: usize| {
+        evidence.is_revision_visible(host, owner, key, revision) || evidence.owners[owner].may_be_hidden(key, revision)
+    };
+    for holder in evidence.iter_settled_peers(host).filter(|_| evidence.is_fresh(host)) {
         for (key, row) in evidence.get_view(holder, owner).list_recoverable_rows() {
-            if !evidence.is_revision_visible(owner, owner, key, row.revision) {
-                return Err(format!("n{owner} is fresh without {row:?} of its k{key}, which n{holder} holds"));
+            if !is_recovered(key, row.revision) {
+                return Err(format!("n{host} is fresh without {row:?} of its k{key}, which n{holder} holds"));
             }
         }
         for (&key, &delete) in &evidence.get_view(holder, owner).deletes {
-            if !evidence.is_revision_visible(owner, owner, key, delete) {
-                return Err(format!("n{owner} is fresh without delete {delete} of its k{key}, which n{holder} holds"));
+            if !is_recovered(key, delete) {
+                return Err(format!("n{host} is fresh without delete {delete} of its k{key}, which n{holder} holds"));
             }
         }
     }
@@ -52,23 +57,29 @@ impl Checker for DurabilityChecker {
     fn check_view(&mut self, evidence: &Evidence, observer: HostIndex, owner: HostIndex, _: &OwnerView) -> CheckResult {
         let (history, view) = (&evidence.owners[owner], evidence.get_view(observer, owner));
         // Before it is ready, an owner shows what its previous process has left in the table.
-        if observer != owner || !view.is_readable || !evidence.views[owner].is_ready {
+        if evidence.get_owner(observer) != owner
+            || !view.is_readable
+            || !evidence.views[observer].is_ready
+            || history.has_open_collision()
+        {
             return Ok(());
         }
-        if evidence.views[owner].first_scan_time == evidence.now {
-            check_recovery(evidence, owner)?;
+        if evidence.views[observer].first_scan_time == evidence.now {
+            check_recovery(evidence, observer)?;
         }
-        let shown_revisions = self.shown_revisions.entry((owner, history.lost_periods.len())).or_default();
+        let knowledge = &evidence.knowledge.hosts[observer];
+        let shown_revisions = self.shown_revisions.entry((observer, owner, knowledge.history_start)).or_default();
         shown_revisions.resize(history.keys.len(), Vec::new());
         for (key, shown) in shown_revisions.iter_mut().enumerate() {
             let is_unsaved = |(revision, time): &mut (usize, Time)| {
-                *revision < history.keys[key].lost_revision_count
+                history.may_be_lost(key, *revision)
                     && history.unwritable_periods.iter().any(|period| period.contains(time))
             };
             while shown.pop_if(is_unsaved).is_some() {}
             let last_shown = shown.last().map(|(revision, _)| *revision);
-            if let Some(expected) = history.keys[key].find_durable_revision().max(last_shown) {
-                check_key(evidence, owner, key, expected)?;
+            let last_saved = history.keys[key].find_last_revision(&knowledge.disk.saved_writes);
+            for expected in last_saved.into_iter().chain(last_shown) {
+                check_key(evidence, observer, key, expected)?;
             }
             let revision = view.get_revision(key).filter(|&revision| Some(revision) > last_shown);
             shown.extend(revision.map(|revision| (revision, evidence.now)));
@@ -79,11 +90,11 @@ impl Checker for DurabilityChecker {
     fn check_acknowledgment(&mut self, evidence: &Evidence, owner: HostIndex, write: usize) -> CheckResult {
         let history = &evidence.owners[owner];
         let WriteOutcome::Acknowledged(version) = history.writes[write].outcome else { return Ok(()) };
-        let highest = history.writes[write].min_version;
+        let (host, highest) = (history.writes[write].origin.host, history.writes[write].origin.min_version);
         if version < highest {
             return Err(format!("n{owner} acknowledged version {version} after version {highest}"));
         }
-        let view = evidence.get_view(owner, owner);
+        let view = evidence.get_view(host, owner);
         // `check_view` also requires the write in the table, once that has had space for it.
         if let Some(revisions) = &view.overflow_revisions
             && !view.is_readable
@@ -99,6 +110,10 @@ impl Checker for DurabilityChecker {
             }
             return Ok(());
         }
-        history.writes[write].changes.iter().try_for_each(|&(key, revision)| check_key(evidence, owner, key, revision))
+        history.writes[write].changes.iter().try_for_each(|&(key, revision)| check_key(evidence, host, key, revision))
+    }
+
+    fn forget_views(&mut self, is_forgotten: PairFilter<'_>) {
+        self.shown_revisions.retain(|&(host, owner, _), _| !is_forgotten(host, owner));
     }
 }

@@ -3,8 +3,6 @@
 
 use std::time::Duration;
 
-use zroute_table::State;
-
 use super::{CheckResult, Checker, Evidence, Promise};
 use crate::HostIndex;
 use crate::health::STABILITY_WINDOW;
@@ -20,7 +18,7 @@ fn check_first_table(evidence: &Evidence, observer: HostIndex, owner: HostIndex)
     let (start, view) = (evidence.now - STABILITY_WINDOW, evidence.get_view(observer, owner));
     if evidence.is_fresh(observer)
         && evidence.has_clear_start(observer, start)
-        && evidence.has_run_since(owner, start)
+        && evidence.find_host(owner).is_some_and(|host| evidence.has_run_since(host, start))
         && !evidence.is_masked_for_space(observer, owner, start)
         && !evidence.was_muted_since(observer, owner, start)
         && evidence.owners[owner].load_end <= start
@@ -37,18 +35,13 @@ fn may_be_masked(evidence: &Evidence, observer: HostIndex, owner: HostIndex) -> 
     let is_undisturbed =
         evidence.health.is_undisturbed_since(start) && evidence.health.hosts[owner].slow_repair_time <= start;
     let unmute_start = if is_undisturbed { evidence.now - UNMUTE_LIMIT } else { start };
-    !evidence.is_write_ordered(owner, evidence.now)
-        || history.load_end > start
-        || evidence.was_muted_since(observer, owner, unmute_start)
+    history.load_end > start || evidence.was_muted_since(observer, owner, unmute_start)
 }
 
 fn check_pair(evidence: &Evidence, observer: HostIndex, owner: HostIndex) -> CheckResult {
     let (history, view) = (&evidence.owners[owner], evidence.get_view(observer, owner));
-    let component = evidence.stable_components[observer];
-    if component.is_none()
-        || component != evidence.stable_components[owner]
-        || !evidence.is_fresh(observer)
-        || evidence.is_name_ambiguous(owner)
+    let Some(host) = evidence.find_connected_host(observer, owner) else { return Ok(()) };
+    if !evidence.is_fresh(observer)
         || view.is_alive && may_be_masked(evidence, observer, owner)
         || evidence.is_masked_for_space(observer, owner, evidence.now - STABILITY_WINDOW)
     {
@@ -59,23 +52,25 @@ fn check_pair(evidence: &Evidence, observer: HostIndex, owner: HostIndex) -> Che
         return Err(format!("n{observer} considers n{owner} {status}, although both are healthy and connected"));
     }
     let window_start = (evidence.now - STABILITY_WINDOW).max(evidence.convergence_time);
-    let Some(is_drained) =
-        history.is_drained.filter(|_| history.is_ordered() && history.attribute_change_time <= window_start)
-    else {
+    let boot = evidence.health.hosts[host].boot;
+    let is_drained = history.find_drain_state(&evidence.knowledge.hosts[host].disk.saved_writes, window_start);
+    let Some(is_drained) = is_drained.filter(|_| boot.time <= window_start && !history.has_open_collision()) else {
         return Ok(());
     };
     for (key, row) in view.iter_rows() {
         let revision = &history.keys[key].revisions[row.revision];
-        let is_rewritten = |(boot, time)| boot == history.boot && time <= window_start;
-        let is_current = revision.first_boot == history.boot || revision.boot_acknowledgment.is_some_and(is_rewritten);
-        if row.is_routed && (is_drained || revision.last_boot < history.boot) {
+        if row.is_routed
+            && (is_drained || history.iter_writes(key, row.revision).all(|write| write.origin.boot != boot))
+        {
             return Err(format!("n{observer} routes to {row:?} of n{owner}/k{key}, whose host is drained or rebooted"));
         }
-        // A removal has purged the only copies of what the disk lost, which may include a stop of this row.
-        let may_have_purged_stop = history.has_lost_disk() && row.revision < history.keys[key].removed_revision_count;
-        let may_be_stopped = row.has_lost_stop || row.is_in_doubt || may_have_purged_stop;
-        let is_healthy = (row.is_healthy || !revision.is_monitored) && !may_be_stopped;
-        if !row.is_routed && is_healthy && !is_drained && is_current && revision.state == Some(State::Running) {
+        let is_healthy = (row.is_healthy || !revision.is_monitored) && !row.has_lost_stop && !row.is_in_conflict;
+        if !row.is_routed
+            && is_healthy
+            && !is_drained
+            && revision.is_running()
+            && evidence.is_of_current_boot(host, key, row.revision, window_start)
+        {
             return Err(format!(
                 "n{observer} does not route to {row:?} of n{owner}/k{key}, which is healthy and connected"
             ));

@@ -3,6 +3,7 @@
 
 mod answers;
 mod availability;
+mod conflicts;
 mod convergence;
 mod dead_servers;
 mod durability;
@@ -16,9 +17,10 @@ mod withdrawals;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-pub(crate) use self::convergence::{find_divergence, get_convergence_hold_time};
+pub(crate) use self::convergence::{find_compared_components, find_divergence, get_convergence_hold_time};
 use crate::health::{Health, ProcessState, STABILITY_WINDOW};
 use crate::history::{Key, OwnerHistory};
+use crate::knowledge::Knowledge;
 use crate::view::{NodeView, OwnerView};
 use crate::{HostIndex, Time};
 
@@ -53,6 +55,8 @@ pub enum Promise {
     Answers,
     /// A muted or drained owner is not routed, and an undrain exposes no row that was superseded before it.
     Withdrawals,
+    /// Only concurrent writes put a row in conflict, and the next write of the row ends that.
+    Conflicts,
     /// No node panics, fences itself without a duplicate name, or refuses an intact log.
     NoCrash,
 }
@@ -74,6 +78,7 @@ pub(crate) struct Evidence {
     pub(crate) now: Time,
     pub(crate) owners: Vec<OwnerHistory>,
     pub(crate) health: Health,
+    pub(crate) knowledge: Knowledge,
     pub(crate) views: Vec<NodeView>,
     /// Result of [`Health::find_stable_components`] at the last periodic check or fault.
     pub(crate) stable_components: Vec<Option<usize>>,
@@ -86,7 +91,8 @@ impl Evidence {
     pub(crate) fn new(now: Time, host_count: usize) -> Self {
         Self {
             now,
-            owners: vec![OwnerHistory::new(); host_count],
+            owners: vec![OwnerHistory::default(); host_count],
+            knowledge: Knowledge::new(host_count),
             health: Health::new(host_count),
             views: vec![NodeView::new(host_count); host_count],
             stable_components: vec![None; host_count],
@@ -145,7 +151,9 @@ impl Evidence {
         };
         let health = &self.health.hosts[host];
         health.is_waiting_clone
-            || self.owners[host].has_lost_disk() && !self.is_fresh(host) && !(0..self.views.len()).any(is_contact)
+            || self.owners[self.get_owner(host)].has_lost_disk
+                && !self.is_fresh(host)
+                && !(0..self.views.len()).any(is_contact)
     }
 
     /// Whether `host` has restarted without a table, is not ready, is connected to at most half of the hosts, and has no
@@ -159,7 +167,7 @@ impl Evidence {
         // Two hosts with one node name are one member.
         let count_members = |is_included: &dyn Fn(&HostIndex) -> bool| {
             let hosts = (0..components.len()).filter(is_included);
-            BTreeSet::from_iter(hosts.map(|other| self.health.hosts[other].original_host.unwrap_or(other))).len()
+            BTreeSet::from_iter(hosts.map(|other| self.get_owner(other))).len()
         };
         let connected_count =
             count_members(&|&other| components[other].is_some() && components[other] == components[host]);
@@ -196,20 +204,53 @@ impl Evidence {
             && !self.get_view(observer, owner).has_routes()
     }
 
-    /// Whether another host has had a process under the node name of `host` within the last [`STABILITY_WINDOW`].
-    pub(crate) fn has_recent_namesake(&self, host: HostIndex) -> bool {
-        let get_owner = |host: HostIndex| self.health.hosts[host].original_host.unwrap_or(host);
-        self.owners[host].is_duplicated
-            && self.health.hosts.iter().enumerate().any(|(other, health)| {
-                other != host
-                    && get_owner(other) == get_owner(host)
-                    && (health.state != ProcessState::Stopped || self.now < health.stop_time + STABILITY_WINDOW)
-            })
+    /// Returns the host whose name `host` uses. Histories and views are indexed by it.
+    pub(crate) fn get_owner(&self, host: HostIndex) -> HostIndex {
+        self.knowledge.hosts[host].owner
     }
 
-    /// Whether the views of `owner` may show another host than `owner`. A clone has no view of its own.
-    fn is_name_ambiguous(&self, owner: HostIndex) -> bool {
-        self.health.hosts[owner].original_host.is_some() || self.has_recent_namesake(owner)
+    fn is_saved(&self, host: HostIndex, write: usize) -> bool {
+        self.knowledge.hosts[host].disk.saved_writes.contains(write)
+    }
+
+    /// Iterates over the hosts that have had a process under the name of `owner`, apart from a waiting clone.
+    fn iter_named_hosts(&self, owner: HostIndex) -> impl Iterator<Item = HostIndex> + Clone {
+        let candidates = if self.owners[owner].has_clone { 0..self.views.len() } else { owner..owner + 1 };
+        candidates.filter(move |&host| self.get_owner(host) == owner && !self.health.hosts[host].is_waiting_clone)
+    }
+
+    /// Whether another host has had a process under the node name of `host` within the last [`STABILITY_WINDOW`].
+    pub(crate) fn has_recent_namesake(&self, host: HostIndex) -> bool {
+        self.iter_named_hosts(self.get_owner(host)).any(|other| {
+            let health = &self.health.hosts[other];
+            other != host && (health.state != ProcessState::Stopped || self.now < health.stop_time + STABILITY_WINDOW)
+        })
+    }
+
+    /// Returns the host that the views of `owner` describe: the last one to run under that name, unless two have done
+    /// so recently.
+    fn find_host(&self, owner: HostIndex) -> Option<HostIndex> {
+        let get_stop_time = |&host: &HostIndex| {
+            let health = &self.health.hosts[host];
+            if health.state == ProcessState::Stopped { health.stop_time } else { Time::MAX }
+        };
+        self.iter_named_hosts(owner).max_by_key(get_stop_time).filter(|&host| !self.has_recent_namesake(host))
+    }
+
+    /// Like [`Self::find_host`], if that host and `observer` are stably connected.
+    fn find_connected_host(&self, observer: HostIndex, owner: HostIndex) -> Option<HostIndex> {
+        let component = self.stable_components[observer];
+        self.find_host(owner).filter(|&host| component.is_some() && component == self.stable_components[host])
+    }
+
+    /// Whether `revision` of `key` certainly belongs to the current boot of `host`, counting the repeats that it has
+    /// acknowledged until `time`.
+    fn is_of_current_boot(&self, host: HostIndex, key: Key, revision: usize, time: Time) -> bool {
+        let history = &self.owners[self.get_owner(host)];
+        let writes = &history.keys[key].revisions[revision].writes;
+        let is_current = |&write: &usize| history.writes[write].origin.boot == self.health.hosts[host].boot;
+        let is_settled = |write: &usize| self.is_saved(host, *write) && history.writes[*write].end_time <= time;
+        writes.iter().all(is_current) || writes.iter().any(|write| is_current(write) && is_settled(write))
     }
 
     /// Whether the agent of `host` has run without an outage since `start`.
@@ -242,50 +283,43 @@ impl Evidence {
             .filter(move |&peer| contacts.clone().any(|contact| is_reachable(contact, peer)))
     }
 
-    /// Records that the agent of `owner` has the epoch with the first version `epoch`.
-    pub(crate) fn record_epoch(&mut self, owner: HostIndex, epoch: u64) {
-        let history = &mut self.owners[owner];
-        let is_below_earlier_run = epoch > 0 && history.epochs.insert(epoch) && history.epochs.last() > Some(&epoch);
-        if is_below_earlier_run && history.has_backward_clock_step && history.has_lost_disk() {
-            let holds_later_version = |peer| self.get_view(peer, owner).iter_rows().any(|(_, row)| row.version > epoch);
-            let could_learn = self.iter_settled_peers(owner).any(holds_later_version);
-            if !could_learn {
-                (self.owners[owner].has_unordered_runs, self.owners[owner].unordered_run_time) = (true, self.now);
-            }
-        }
-    }
-
-    /// Whether a write that `owner` acknowledges at `time` must supersede all of its earlier ones. After unordered runs,
-    /// that holds again once the fleet has converged.
-    pub(crate) fn is_write_ordered(&self, owner: HostIndex, time: Time) -> bool {
-        let history = &self.owners[owner];
-        history.is_ordered()
-            || !history.is_duplicated && (history.unordered_run_time..=time).contains(&self.convergence_time)
-    }
-
-    /// Whether `observer` shows revision `expected` of `key` or a later one.
+    /// Whether `observer` shows what it can show after merging revision `expected` of `key`.
     fn is_revision_visible(&self, observer: HostIndex, owner: HostIndex, key: Key, expected: usize) -> bool {
-        let view = self.get_view(observer, owner);
-        let is_reflected = |observed| self.owners[owner].is_revision_reflected(key, observed, expected);
-        let is_in_doubt = view.get_row(key).is_some_and(|row| row.is_in_doubt);
-        view.is_readable && (is_reflected(view.get_revision(key)) || (is_in_doubt && is_reflected(None)))
+        let (history, view) = (&self.owners[owner], self.get_view(observer, owner));
+        let is_reflected = |observed| history.is_revision_reflected(key, observed, expected);
+        // A delete that did not name the row leaves it in conflict.
+        let is_in_conflict = view.get_row(key).is_some_and(|row| row.is_in_conflict);
+        view.is_readable && (is_reflected(view.get_revision(key)) || (is_in_conflict && is_reflected(None)))
+    }
+
+    /// Whether a node that the last starts of `observer` and of every host of `owner` must all have found has a view
+    /// of `owner` that satisfies `is_holder`.
+    fn has_common_holder(&self, observer: HostIndex, owner: HostIndex, is_holder: impl Fn(&OwnerView) -> bool) -> bool {
+        self.iter_settled_peers(observer).any(|holder| {
+            let view = self.get_view(holder, owner);
+            view.is_readable
+                && is_holder(view)
+                && self.iter_named_hosts(owner).all(|host| self.iter_settled_peers(host).any(|peer| peer == holder))
+        })
     }
 
     /// Whether `observer` may have forgotten `revision` of `key`, which it saw in `generation`. Replicas keep nothing
     /// on disk, so that is unavoidable if the owner's disk lost the write, the observer has since dropped its copy, and
     /// no node that both of their starts must have found holds it.
     fn may_forget(&self, observer: HostIndex, owner: HostIndex, key: Key, revision: usize, generation: u32) -> bool {
-        let is_common_holder = |holder: HostIndex| {
-            let view = self.get_view(holder, owner);
-            view.is_readable
-                && view.get_held_revision(key) >= Some(revision)
-                && self.iter_settled_peers(observer).any(|peer| peer == holder)
+        let history = &self.owners[owner];
+        let is_holder = |view: &OwnerView| {
+            view.get_held_revision(key)
+                .is_some_and(|held| held == revision || history.must_precede(key, revision, held))
         };
         generation != self.get_view(observer, owner).generation
-            && revision < self.owners[owner].keys[key].lost_revision_count
-            && !self.iter_settled_peers(owner).any(is_common_holder)
+            && history.may_be_lost(key, revision)
+            && !self.has_common_holder(observer, owner, is_holder)
     }
 }
+
+/// A predicate of an observer and an owner.
+type PairFilter<'a> = &'a dyn Fn(HostIndex, HostIndex) -> bool;
 
 /// A description of what broke the promise.
 type CheckResult = Result<(), String>;
@@ -309,6 +343,14 @@ pub(crate) trait Checker: Send {
         Ok(())
     }
 
+    /// Called when the fleet has converged.
+    fn check_convergence(&mut self, _: &Evidence) -> CheckResult {
+        Ok(())
+    }
+
+    /// Discards what the selected observers have shown of the selected owners.
+    fn forget_views(&mut self, _: PairFilter<'_>) {}
+
     /// Called every [`CHECK_INTERVAL`], with all views up to date.
     fn check_periodically(&mut self, _: &Evidence) -> CheckResult {
         Ok(())
@@ -322,6 +364,7 @@ pub(crate) fn create_checkers(forbids_masking: bool) -> Vec<Box<dyn Checker>> {
         Box::<durability::DurabilityChecker>::default(),
         Box::<stops::StopChecker>::default(),
         Box::<monotonicity::MonotonicityChecker>::default(),
+        Box::new(conflicts::ConflictChecker),
         Box::<withdrawals::WithdrawalChecker>::default(),
         Box::new(availability::AvailabilityChecker),
         Box::new(dead_servers::DeadServerChecker),

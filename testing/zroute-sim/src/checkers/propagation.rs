@@ -33,11 +33,13 @@ fn pop_due(queue: &mut VecDeque<Acknowledgment>, now: Time, limit: Duration) -> 
 ///
 /// A fenced process has left the fleet, like one that has exited.
 fn find_late_nodes(evidence: &Evidence, (owner, write, time): Acknowledgment) -> Vec<HostIndex> {
+    let history = &evidence.owners[owner];
+    let origin_host = history.writes[write].origin.host;
     let is_eligible = |host: HostIndex| {
         evidence.health.hosts[host].outage_end <= time - SETTLING_TIME
             && evidence.views[host].is_ready
             && evidence.views[host].fenced_at.is_none()
-            && evidence.health.is_path_healthy_since(owner, host, time - SETTLING_TIME)
+            && evidence.health.is_path_healthy_since(origin_host, host, time - SETTLING_TIME)
     };
     let changes = &evidence.owners[owner].writes[write].changes;
     let is_late = |observer: HostIndex| {
@@ -47,9 +49,10 @@ fn find_late_nodes(evidence: &Evidence, (owner, write, time): Acknowledgment) ->
     };
     (0..evidence.views.len())
         .filter(|&host| {
-            evidence.is_write_ordered(owner, time)
+            !evidence.has_recent_namesake(origin_host)
+                && !history.has_open_collision()
                 && evidence.owners[owner].load_end <= time - SETTLING_TIME
-                && is_eligible(owner)
+                && is_eligible(origin_host)
                 && is_eligible(host)
                 && is_late(host)
         })
@@ -72,20 +75,23 @@ impl Checker for PropagationChecker {
         for queue in [&mut self.awaiting_quantile, &mut self.awaiting_failover, &mut self.awaiting_maximum] {
             queue.retain(|(_, _, time)| *time >= evidence.convergence_time);
         }
+        let get_host = |(owner, write, _): Acknowledgment| evidence.owners[owner].writes[write].origin.host;
         let check_write = |acknowledgment: Acknowledgment, limit: Duration, allowed_count: usize, is_failover: bool| {
             let (mut late_nodes, (owner, write, time)) = (find_late_nodes(evidence, acknowledgment), acknowledgment);
             let has_region_failed = |host| evidence.health.has_region_failed_since(host, time - SETTLING_TIME);
-            late_nodes.retain(|&host| !(is_failover && (has_region_failed(owner) || has_region_failed(host))));
+            late_nodes.retain(|&host| {
+                !(is_failover && (has_region_failed(get_host(acknowledgment)) || has_region_failed(host)))
+            });
             if late_nodes.len() > allowed_count {
                 return Err(format!("nodes {late_nodes:?} do not show write {write} of n{owner} within {limit:?}"));
             }
             Ok(())
         };
         let (health, quantile_count) = (&evidence.health, evidence.views.len() / 100);
-        let is_quantile_due = |(owner, _, time): Acknowledgment| {
-            let start = time - SETTLING_TIME;
-            health.is_component_healthy_since(owner, start)
-                && health.connection_reset_time.max(health.hosts[owner].slow_repair_time) <= start
+        let is_quantile_due = |acknowledgment: Acknowledgment| {
+            let (host, start) = (get_host(acknowledgment), acknowledgment.2 - SETTLING_TIME);
+            health.is_component_healthy_since(host, start)
+                && health.connection_reset_time.max(health.hosts[host].slow_repair_time) <= start
         };
         while let Some(acknowledgment) = pop_due(&mut self.awaiting_quantile, evidence.now, QUANTILE_LIMIT) {
             if is_quantile_due(acknowledgment) && health.is_undisturbed_since(acknowledgment.2 - SETTLING_TIME) {
@@ -103,7 +109,7 @@ impl Checker for PropagationChecker {
             }
         }
         while let Some(acknowledgment) = pop_due(&mut self.awaiting_maximum, evidence.now, MAXIMUM_LIMIT) {
-            if health.is_component_healthy_since(acknowledgment.0, acknowledgment.2 - SETTLING_TIME) {
+            if health.is_component_healthy_since(get_host(acknowledgment), acknowledgment.2 - SETTLING_TIME) {
                 check_write(acknowledgment, MAXIMUM_LIMIT, 0, false)?;
             }
         }

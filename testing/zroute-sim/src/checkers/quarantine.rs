@@ -29,10 +29,15 @@ impl Checker for QuarantineChecker {
         let mut transactions = Vec::new();
         for (key, row) in view.iter_rows().filter(|&(key, row)| previous.get_revision(key) != Some(row.revision)) {
             let revision = &history.keys[key].revisions[row.revision];
-            if revision.possible_write_count == 0 {
+            if revision.writes.is_empty() {
                 return Err(format!("n{observer} holds {row:?} of n{owner}/k{key}, whose write was refused"));
             }
-            transactions.extend(revision.only_write.filter(|_| view.is_readable).map(|write| (write, revision.app)));
+            transactions.extend(
+                revision
+                    .get_only_write()
+                    .filter(|_| view.is_readable && !history.has_open_collision())
+                    .map(|write| (write, revision.app)),
+            );
         }
         transactions.sort_unstable();
         transactions.dedup();
@@ -43,6 +48,7 @@ impl Checker for QuarantineChecker {
                 // A repeated change takes no version, so it is not part of the transaction.
                 if expected.app == app
                     && !history.keys[key].is_repeated(revision)
+                    && !history.may_be_hidden(key, revision)
                     && !evidence.is_revision_visible(observer, owner, key, revision)
                 {
                     return Err(format!("n{observer} shows write {write} of n{owner} without its change to k{key}"));

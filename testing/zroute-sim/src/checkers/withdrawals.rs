@@ -1,15 +1,31 @@
-//! A node routes to no owner that is muted on it. After a drain that it has seen, it routes to no row that was
-//! superseded before the undrain. Last known routes count as routes.
+//! A node routes to no owner that is muted on it. After a drain that it has seen, it routes again only after a causally
+//! later undrain, and to no row that was superseded before that. Last known routes count as routes.
 
-use super::{CheckResult, Checker, Evidence, Promise};
-use crate::history::WriteOutcome;
+use super::{CheckResult, Checker, Evidence, PairFilter, Promise};
+use crate::history::{OwnerHistory, WriteKind};
 use crate::view::OwnerView;
 use crate::{FixedMap, HostIndex};
 
-/// For each observer and owner, the earliest write that can be the last drain or undrain which the observer has seen,
-/// and the generation in which it did.
+/// The last drain or undrain that a node has seen of one owner.
+struct SeenDrain {
+    is_drained: bool,
+    /// The writes that it may be.
+    writes: Vec<usize>,
+    generation: u32,
+}
+
 #[derive(Default)]
-pub(super) struct WithdrawalChecker(FixedMap<(HostIndex, HostIndex), (Option<usize>, u32)>);
+pub(super) struct WithdrawalChecker(FixedMap<(HostIndex, HostIndex), SeenDrain>);
+
+/// Returns the drains or undrains that can change the state `seen` to `is_drained`. A drain beats a concurrent undrain.
+fn list_causes(history: &OwnerHistory, seen: Option<&SeenDrain>, is_drained: bool) -> Vec<usize> {
+    let may_override = |write: usize, earlier: usize| {
+        if is_drained { !history.must_write_precede(write, earlier) } else { history.may_write_precede(earlier, write) }
+    };
+    let is_cause =
+        |&write: &usize| seen.is_none_or(|seen| seen.writes.iter().any(|&earlier| may_override(write, earlier)));
+    history.iter_drains(is_drained).filter(is_cause).collect()
+}
 
 impl Checker for WithdrawalChecker {
     fn get_promise(&self) -> Promise {
@@ -18,38 +34,42 @@ impl Checker for WithdrawalChecker {
 
     fn check_view(&mut self, evidence: &Evidence, observer: HostIndex, owner: HostIndex, _: &OwnerView) -> CheckResult {
         let (history, view) = (&evidence.owners[owner], evidence.get_view(observer, owner));
-        let mut routes = view.iter_rows().filter(|(_, row)| row.is_routed || row.is_last_known);
-        if (evidence.is_muted(observer, owner) || view.is_drained)
-            && let Some((key, _)) = routes.next()
-        {
+        let routes = Vec::from_iter(view.iter_rows().filter(|(_, row)| row.is_routed || row.is_last_known));
+        if let Some((key, _)) = routes.first().filter(|_| evidence.is_muted(observer, owner) || view.is_drained) {
             return Err(format!(
                 "n{observer} routes to n{owner}/k{key}, although that owner is muted or drained there"
             ));
         }
-        // A lost disk can end a drain without a write.
-        if history.has_lost_disk() {
-            return Ok(());
+        // A removal hides the drain from a new data directory.
+        let may_end_without_write =
+            history.has_open_collision() || history.is_forked() && history.removal_time.is_some();
+        let pair = (observer, owner);
+        if may_end_without_write || self.0.get(&pair).is_some_and(|seen| seen.generation != view.generation) {
+            self.0.remove(&pair);
         }
-        let (seen_write, generation) = self.0.entry((observer, owner)).or_default();
-        if std::mem::replace(generation, view.generation) != view.generation {
-            *seen_write = None;
-        }
-        let was_drained = seen_write.is_some_and(|write| history.writes[write].drain == Some(true));
-        let routes = Vec::from_iter(routes);
+        let was_drained = self.0.get(&pair).is_some_and(|seen| seen.is_drained);
         if if was_drained { !routes.is_empty() } else { view.is_drained } {
-            let mut later_writes = seen_write.unwrap_or(0)..history.writes.len();
-            *seen_write = later_writes.find(|&write| history.writes[write].drain == Some(!was_drained));
-            if seen_write.is_none() {
-                return Err(format!("n{observer} has changed the drain state of n{owner} without a write: {view}"));
+            let writes = list_causes(history, self.0.get(&pair), !was_drained);
+            if writes.is_empty() {
+                return Err(format!(
+                    "n{observer} has changed the drain state of n{owner} without a later write: {view}"
+                ));
             }
+            self.0.insert(pair, SeenDrain { is_drained: !was_drained, writes, generation: view.generation });
         }
-        let Some(undrain) = *seen_write else { return Ok(()) };
-        for write in &history.writes[..undrain] {
-            let precedes_undrain = matches!(write.outcome, WriteOutcome::Acknowledged(_))
-                && write.end_time < history.writes[undrain].drain_time;
-            for &(key, revision) in write.changes.iter().filter(|_| precedes_undrain && !routes.is_empty()) {
+        let Some(SeenDrain { writes: undrains, .. }) = self.0.get(&pair).filter(|_| !routes.is_empty()) else {
+            return Ok(());
+        };
+        for (write, record) in history.writes.iter().enumerate().filter(|(_, record)| record.is_acknowledged()) {
+            let precedes = |&undrain: &usize| {
+                let origin = &history.writes[undrain].origin;
+                record.end_time < origin.time
+                    && (record.origin.host, record.origin.history_start) == (origin.host, origin.history_start)
+                    && history.must_write_precede(write, undrain)
+            };
+            for &(key, revision) in record.changes.iter().filter(|_| undrains.iter().all(precedes)) {
                 if let Some(row) = view.get_row(key).filter(|row| row.is_routed || row.is_last_known)
-                    && row.revision < revision
+                    && history.must_precede(key, row.revision, revision)
                 {
                     return Err(format!(
                         "n{observer} routes to {row:?} of n{owner}/k{key}, although revision {revision} preceded the undrain"
@@ -58,5 +78,19 @@ impl Checker for WithdrawalChecker {
             }
         }
         Ok(())
+    }
+
+    fn check_acknowledgment(&mut self, evidence: &Evidence, owner: HostIndex, write: usize) -> CheckResult {
+        let record = &evidence.owners[owner].writes[write];
+        let view = evidence.get_view(record.origin.host, owner);
+        if record.kind == WriteKind::Drain(true) && view.is_drained {
+            let seen = SeenDrain { is_drained: true, writes: vec![write], generation: view.generation };
+            self.0.insert((record.origin.host, owner), seen);
+        }
+        Ok(())
+    }
+
+    fn forget_views(&mut self, is_forgotten: PairFilter<'_>) {
+        self.0.retain(|&(observer, owner), _| !is_forgotten(observer, owner));
     }
 }

@@ -68,6 +68,15 @@ impl VirtualNetwork {
         connections
     }
 
+    /// Returns the connections whose loss the transport reports to a restored snapshot of `host`. The others stay silent.
+    pub(crate) fn list_failing_connections(&self, host: HostIndex) -> Vec<ConnectionId> {
+        let mut connections = self.get_connections(host);
+        connections.retain(|connection| self.profile.sends_stateless_resets || !self.sockets[connection].is_open);
+        let closures = self.inputs.iter().filter(|(other, input)| *other == host && matches!(input, Input::Closed(_)));
+        connections.extend(closures.filter_map(|(_, input)| input.get_connection()));
+        connections
+    }
+
     /// Fails every connection of `host`, as a transport error does.
     pub(crate) fn reset_connections(&mut self, now: Time, host: HostIndex) {
         for connection in self.get_connections(host) {

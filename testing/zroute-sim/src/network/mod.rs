@@ -181,6 +181,11 @@ impl VirtualNetwork {
         outbox.message_bytes.clear();
         for command in outbox.commands.drain(..) {
             match command {
+                // A restored snapshot still names connections of the host that it was taken from.
+                Command::Close(connection)
+                | Command::SendDatagram(connection, _)
+                | Command::SendMessage(connection, ..)
+                    if self.sockets.get(&connection).is_some_and(|socket| socket.host != outbox.host) => {}
                 Command::Connect(connection, address) => self.dial(now, outbox.host, connection, address),
                 Command::Close(connection) => self.close(now, connection),
                 Command::SendDatagram(connection, datagram) => {

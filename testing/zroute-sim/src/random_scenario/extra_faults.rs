@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
+use strum::VariantArray;
 use zroute_table::State;
 
 use super::faults::FaultKind;
 use super::{KEYS_PER_OWNER, MEDIUM_KEY_COUNTS, RandomScenario, draw_skewed_index};
-use crate::{Action, ClientWrite, DiskState, HostIndex, Random, Topology};
+use crate::{Action, ClientWrite, DiskState, HostIndex, LinkEffect, LinkFault, Random, Topology};
 
 /// Distinguishes the random stream of these faults from the scenario's other streams.
 const STREAM_MASK: u64 = 0xc2b2_ae3d_27d4_eb4f;
@@ -16,11 +17,9 @@ const STREAM_MASK: u64 = 0xc2b2_ae3d_27d4_eb4f;
 const RESTARTS: [FaultKind; 4] = [FaultKind::Restart, FaultKind::Restart, FaultKind::Reboot, FaultKind::DiskLoss];
 /// Faults after which a node has to catch up.
 const ABSENCES: [FaultKind; 4] = [FaultKind::Restart, FaultKind::Pause, FaultKind::Partition, FaultKind::Loss];
-/// The lower seeds, which CI runs, have no extra faults by default.
-const FIRST_EXTRA_SEED: u64 = 10_000;
 
 /// A kind of fault that [`RandomScenario::generate_with_extra_faults`] can add to any seed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, strum::VariantArray)]
 pub enum ExtraFaultKind {
     /// Some nodes mute an owner.
     Mute,
@@ -38,23 +37,16 @@ pub enum ExtraFaultKind {
     ClockStepWithDiskLoss,
     /// A host is suspended, often while another one dies.
     Suspension,
+    /// A host's memory and disk return to a snapshot.
+    Revert,
+    /// A snapshot of a host's memory and disk runs beside the original, behind a cut.
+    RunningCopy,
 }
 
 impl ExtraFaultKind {
-    /// The kinds that seeds have by default.
-    pub const DEFAULT: [Self; 7] = [
-        Self::Mute,
-        Self::DrainWithCorrection,
-        Self::RegionChange,
-        Self::AddressChange,
-        Self::KillInsideStep,
-        Self::DuplicateName,
-        Self::ClockStepWithDiskLoss,
-    ];
-
     /// Returns the kinds from which the scenario of `seed` draws by default.
     pub(super) fn list_for_seed(seed: u64) -> &'static [Self] {
-        if seed >= FIRST_EXTRA_SEED && seed / 10 % 2 == 1 { &Self::DEFAULT } else { &[] }
+        if seed / 10 % 2 == 1 { Self::VARIANTS } else { &[] }
     }
 }
 
@@ -95,6 +87,8 @@ impl RandomScenario {
                 ExtraFaultKind::DuplicateName => self.add_clone(host, peer, start),
                 ExtraFaultKind::KillInsideStep => self.add_kill_inside_step(host, peer, start),
                 ExtraFaultKind::ClockStepWithDiskLoss => self.add_clock_step_with_disk_loss(host, start),
+                ExtraFaultKind::Revert => self.add_revert(host, peer, start),
+                ExtraFaultKind::RunningCopy => self.add_running_copy(host, peer, start),
                 ExtraFaultKind::Suspension => self.add_suspension(host, peer, start),
             }
         }
@@ -106,7 +100,7 @@ impl RandomScenario {
         *items.choose(&mut self.random).expect("the list is not empty")
     }
 
-    /// Adds a fault of one of `kinds`. A short retention period, which expires tombstones, permits no disk loss.
+    /// Adds a fault of one of `kinds`. A short retention period, which purges copies, permits no disk loss.
     fn add_any_fault(&mut self, kinds: &[FaultKind], host: HostIndex, start: Duration) {
         let kind = self.draw_item(kinds);
         let is_permitted = self.options.retention.is_none() || !kind.loses_disk();
@@ -174,7 +168,43 @@ impl RandomScenario {
         }
     }
 
-    /// Adds the host of [`Self::add_clone`] to the fleet, once no further fault can draw it as a target.
+    /// Adds a few writes to `host` within `duration` of `start`.
+    fn add_some_writes(&mut self, host: HostIndex, start: Duration, duration: Duration) {
+        for _ in 0..self.random.random_range(0..6) {
+            let time = start + self.random.random_range(Duration::ZERO..duration);
+            self.schedule.push((time, Action::Write(host, ClientWrite::draw(&mut self.random, KEYS_PER_OWNER))));
+        }
+    }
+
+    /// Reverts `host`, which often writes before it hears of its abandoned writes. `observer` may have missed those.
+    fn add_revert(&mut self, host: HostIndex, observer: HostIndex, start: Duration) {
+        let duration = self.draw_fault_duration();
+        self.add_pair(start, duration, Action::SnapshotHost(host), Action::RestoreSnapshot(host, host));
+        self.add_some_writes(host, start, duration);
+        let write_period = self.draw_duration(0.001, 5.0);
+        self.add_some_writes(host, start + duration, write_period);
+        if self.random.random() {
+            self.add_any_fault(&ABSENCES, observer, start);
+        }
+    }
+
+    /// Lets a snapshot of `original` run on a spare host, which a cut puts on the side of `neighbor`.
+    fn add_running_copy(&mut self, original: HostIndex, neighbor: HostIndex, start: Duration) {
+        if self.spare_host.is_some() || neighbor == original {
+            return;
+        }
+        self.spare_host = Some(SpareHost { region: self.options.topology.get_region(original), neighbor });
+        let (copy, delay) = (self.options.topology.get_host_count(), self.draw_duration(0.001, 5.0));
+        self.add_pair(start, delay, Action::SnapshotHost(original), Action::RestoreSnapshot(original, copy));
+        let mut group = self.draw_group(neighbor);
+        group.retain(|&host| host != original);
+        let cut = LinkFault::new(&group, &self.options.topology.get_other_hosts(&group), LinkEffect::Cut);
+        let duration = self.draw_fault_duration();
+        self.add_link_fault(start, delay + duration, cut);
+        [original, copy].into_iter().for_each(|host| self.add_some_writes(host, start + delay, duration));
+    }
+
+    /// Adds the host of [`Self::add_clone`] or [`Self::add_running_copy`] to the fleet, once no further fault can draw it as a target.
     fn add_spare_host(&mut self) {
         let Some(SpareHost { region, neighbor }) = self.spare_host else { return };
         let spare_host = self.options.topology.add_host(region);

@@ -70,7 +70,7 @@ impl RandomScenario {
         self.schedule.extend([(start, begin), (start + duration, end)]);
     }
 
-    fn add_link_fault(&mut self, start: Duration, duration: Duration, mut fault: LinkFault) {
+    pub(super) fn add_link_fault(&mut self, start: Duration, duration: Duration, mut fault: LinkFault) {
         fault.is_bidirectional = self.random.random_bool(0.7);
         if self.random.random() {
             std::mem::swap(&mut fault.sources, &mut fault.destinations);

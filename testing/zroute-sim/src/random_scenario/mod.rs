@@ -132,11 +132,8 @@ impl RandomScenario {
         if random.random_bool(0.2) {
             kinds.extend([FaultKind::DiskLoss, FaultKind::Partition]);
         }
-        if kinds.iter().any(|kind| kind.loses_disk()) {
-            // Only the extra faults combine a disk loss with a clock step.
-            kinds.retain(|&kind| kind != FaultKind::ClockStep);
-        } else if random.random_bool(0.15) {
-            // Tombstones expire with the retention period, so it must outlast the faults where disks are lost.
+        if !kinds.iter().any(|kind| kind.loses_disk()) && random.random_bool(0.15) {
+            // A purge deletes copies, so the retention period must outlast the faults where disks are lost.
             options.retention = Some(SHORT_RETENTION);
         }
 

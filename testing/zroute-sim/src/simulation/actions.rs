@@ -5,18 +5,33 @@ use zroute_proto::{CheckFailure, PageLimits, Time, WriteId};
 use super::Simulation;
 use crate::faulty_owner::FaultyOwner;
 use crate::health::{HostHealth, ProcessState, STABILITY_WINDOW};
+use crate::history::{Boot, WriteOrigin, WriteOutcome};
 use crate::workload::{format_node_name, parse_index};
 use crate::{Action, ClientWrite, DiskMode, DiskState, HostIndex, Promise, Violation};
 
 impl Simulation {
     /// Applies `action` now.
     pub fn apply_action(&mut self, action: Action) -> Result<(), Violation> {
+        self.applied_actions.push((self.fleet.now, action.clone()));
+        self.execute_action(action)
+    }
+
+    pub(super) fn execute_action(&mut self, action: Action) -> Result<(), Violation> {
         let now = self.fleet.now;
         if let Some(tracer) = &self.fleet.tracer {
             tracer.print_line(now, format_args!("action: {action:?}"));
         }
         self.last_action_time = now;
         let (hosts, network, health) = (&mut self.fleet.hosts, &mut self.fleet.network, &mut self.evidence.health);
+        let changes_components = matches!(
+            action,
+            Action::RemoveLinkFault(_)
+                | Action::AddLinkFault(..)
+                | Action::RestoreSnapshot(..)
+                | Action::Kill(_)
+                | Action::Stop(_)
+                | Action::Reboot(_)
+        );
         match action {
             Action::Start(host, disk) => self.start_agent(host, disk)?,
             Action::Kill(host) => self.end_agent(host, false),
@@ -26,9 +41,10 @@ impl Simulation {
             Action::Stop(host) => self.end_agent(host, true),
             Action::Reboot(host) => {
                 self.end_agent(host, false);
-                self.fleet.hosts[host].boot_id += 1;
+                // No later boot gets this id, also after the restore of a snapshot.
+                self.fleet.hosts[host].boot_id = self.fleet.hosts[host].boot_id.wrapping_add(now.as_nanos() as u64);
                 self.fleet.hosts[host].table = None;
-                self.evidence.owners[self.host_owners[host]].record_reboot(now);
+                self.evidence.health.hosts[host].boot = Boot { host, time: now };
                 self.evidence.health.record_long_outage(now, host);
             }
             Action::DeleteTable(host) => hosts[host].table = None,
@@ -55,12 +71,17 @@ impl Simulation {
                 health.record_disk_fault(now, host, mode != DiskMode::Healthy);
                 self.fleet.schedule_host(host);
             }
-            Action::BackUpDisk(host) => hosts[host].disk.create_backup(now),
-            Action::SnapshotDisk(host) => hosts[host].disk.create_snapshot(now),
-            Action::StepClock(host, seconds) => {
-                hosts[host].clock_offset_us += seconds * 1_000_000;
-                self.evidence.owners[host].has_backward_clock_step |= seconds < 0;
+            Action::BackUpDisk(host) => {
+                hosts[host].disk.create_backup();
+                self.evidence.knowledge.hosts[host].record_backup();
             }
+            Action::SnapshotDisk(host) => {
+                hosts[host].disk.create_snapshot();
+                self.evidence.knowledge.hosts[host].record_backup();
+            }
+            Action::SnapshotHost(host) => self.take_snapshot(host),
+            Action::RestoreSnapshot(source, destination) => self.restore_snapshot(source, destination)?,
+            Action::StepClock(host, seconds) => hosts[host].clock_offset_us += seconds * 1_000_000,
             Action::AddLinkFault(id, fault) => {
                 network.faults.insert(id, fault, hosts.len());
                 health.record_link_faults(now, &network.faults);
@@ -86,7 +107,7 @@ impl Simulation {
                     let result = process.node.remove_member(process.read_clock(now), &format_node_name(member));
                     process.wake_up(now);
                     if result.is_ok() {
-                        self.evidence.owners[member].record_removal();
+                        self.evidence.owners[member].removal_time = Some(now);
                     }
                     if result.is_ok()
                         && !hosts[host].config.seeds.contains(&network.topology.get_current_address(member))
@@ -103,24 +124,44 @@ impl Simulation {
             Action::ChangeAddress(host) => hosts[host].changes_address = true,
             Action::CloneHost(original, clone) => {
                 self.clone_host(original, clone);
-                self.evidence.owners[original].is_duplicated = false;
                 self.evidence.health.hosts[clone].is_waiting_clone = true;
                 self.fleet.hosts[clone].disk.files = self.fleet.hosts[original].disk.files.create_copy();
             }
             Action::Write(host, write) => {
-                self.submit_write(host, &write);
+                self.push_write(host, &write);
                 return Ok(());
             }
+        }
+        if changes_components {
+            self.spread_writes();
         }
         self.evidence.update_stable_components();
         Ok(())
     }
 
+    fn spread_writes(&mut self) {
+        self.evidence.knowledge.spread_writes(self.evidence.health.find_reachable_components());
+    }
+
     /// Submits `write` to the agent of `host`, if there is one. Returns its index for [`Self::get_write_outcome`].
     pub fn submit_write(&mut self, host: HostIndex, write: &ClientWrite) -> Option<usize> {
+        self.applied_actions.push((self.fleet.now, Action::Write(host, write.clone())));
+        self.push_write(host, write)
+    }
+
+    fn push_write(&mut self, host: HostIndex, write: &ClientWrite) -> Option<usize> {
         self.fleet.hosts[host].process.as_ref().filter(|_| !self.evidence.health.hosts[host].is_waiting_clone)?;
-        let (now, owner) = (self.fleet.now, self.host_owners[host]);
-        let (index, write) = write.record(now, owner, &mut self.evidence.owners[owner]);
+        let (now, knowledge) = (self.fleet.now, &self.evidence.knowledge.hosts[host]);
+        let origin = WriteOrigin {
+            time: now,
+            host,
+            boot: self.evidence.health.hosts[host].boot,
+            history_start: knowledge.history_start,
+            min_version: knowledge.disk.highest_version,
+            certain_predecessors: knowledge.certain_writes.clone(),
+        };
+        let (index, write) = write.record(origin, knowledge.owner, &mut self.evidence.owners[knowledge.owner]);
+        self.evidence.knowledge.record_submission(host, index);
         (self.evidence.last_write_time, self.last_action_time) = (now, now);
         self.fleet.hosts[host].push_write(WriteId(index as u64), write);
         self.fleet.schedule_host(host);
@@ -138,11 +179,9 @@ impl Simulation {
         let hosts = &mut self.fleet.hosts;
         hosts[clone].config.node = hosts[original].config.node.clone();
         hosts[clone].disk.files = hosts[original].disk.files.clone();
-        self.host_owners[clone] = original;
-        self.evidence.health.hosts[clone].original_host = Some(original);
-        for host in [original, clone] {
-            self.evidence.owners[host].is_duplicated = true;
-        }
+        let knowledge = self.evidence.knowledge.hosts[original].clone();
+        self.evidence.knowledge.hosts[clone].record_cloning(self.fleet.now, &knowledge);
+        self.evidence.owners[knowledge.owner].has_clone = true;
     }
 
     /// Makes every later start delete the host's table, except after [`Action::KeepTable`].
@@ -190,14 +229,14 @@ impl Simulation {
             let detail = format!("host {clone} has joined under the name of the healthy n{original}");
             return Err(self.create_violation(Promise::HealthyRoutes, detail));
         }
-        (evidence.health.hosts[clone].is_waiting_clone, evidence.owners[original].is_duplicated) = (false, true);
+        evidence.health.hosts[clone].is_waiting_clone = false;
         evidence.health.last_change_time = self.fleet.now;
         Ok(())
     }
 
     pub(super) fn find_waiting_clone(&self, original: HostIndex) -> Option<HostIndex> {
-        let mut hosts = self.evidence.health.hosts.iter().zip(&self.host_owners);
-        hosts.position(|(health, &owner)| health.is_waiting_clone && owner == original)
+        let mut hosts = self.evidence.health.hosts.iter().zip(&self.evidence.knowledge.hosts);
+        hosts.position(|(health, knowledge)| health.is_waiting_clone && knowledge.owner == original)
     }
 
     fn start_agent(&mut self, host: HostIndex, disk: DiskState) -> Result<(), Violation> {
@@ -208,20 +247,18 @@ impl Simulation {
             self.change_address(host);
         }
         let (now, simulated_host) = (self.fleet.now, &mut self.fleet.hosts[host]);
-        let kept_until = simulated_host.disk.prepare_start(disk);
-        let kept_until = kept_until.filter(|_| simulated_host.start_count > 0);
-        if kept_until.is_some() || simulated_host.config.lock_id.is_none() {
+        let has_lost_disk = simulated_host.disk.prepare_start(disk) && simulated_host.start_count > 0;
+        if has_lost_disk || simulated_host.config.lock_id.is_none() {
             // Each data directory has its own lock file.
             simulated_host.config.lock_id = Some((host as u64) << 32 | simulated_host.start_count as u64);
         }
-        let loses_table = kept_until.is_some() || simulated_host.deletes_table;
+        let loses_table = has_lost_disk || simulated_host.deletes_table;
         if loses_table && !std::mem::take(&mut simulated_host.keeps_table) {
             simulated_host.table = None;
         }
         simulated_host.has_resumed_by_default |=
             !loses_table && !simulated_host.keeps_table && simulated_host.table.is_some();
-        if let Some(kept_until) = kept_until {
-            self.evidence.owners[self.host_owners[host]].record_disk_loss(now, kept_until);
+        if has_lost_disk {
             self.evidence.health.record_long_outage(now, host);
         }
         self.evidence.health.hosts[host].regions.insert(simulated_host.config.region.clone());
@@ -246,13 +283,20 @@ impl Simulation {
             view.generation += u32::from(!has_resumed_table || !kept_owners.contains(&owner));
         }
         self.evidence.health.hosts[host].has_lost_table =
-            !has_resumed_table && (self.fleet.hosts[host].start_count > 1 || self.host_owners[host] != host);
+            !has_resumed_table && (self.fleet.hosts[host].start_count > 1 || self.evidence.get_owner(host) != host);
         self.evidence.health.record_process_state(now, host, ProcessState::Running);
+        let knowledge = &mut self.evidence.knowledge.hosts[host];
+        knowledge.record_start(now, disk, has_resumed_table);
+        if has_lost_disk {
+            self.evidence.owners[knowledge.owner].record_disk_loss(&knowledge.disk.saved_writes);
+        }
+        self.spread_writes();
         self.scan_table(host, true)
     }
 
-    fn end_agent(&mut self, host: HostIndex, is_graceful: bool) {
+    pub(super) fn end_agent(&mut self, host: HostIndex, is_graceful: bool) {
         let Some(process) = &self.fleet.hosts[host].process else { return };
+        let owner = self.evidence.get_owner(host);
         if process.is_ready {
             self.evidence.health.hosts[host].last_ready_time = self.fleet.now;
         }
@@ -262,11 +306,15 @@ impl Simulation {
         }
         if matches!(self.fleet.hosts[host].disk.mode, DiskMode::Stalled | DiskMode::Failing | DiskMode::Full) {
             let period = self.evidence.health.hosts[host].disk_fault_start..self.fleet.now;
-            self.evidence.owners[self.host_owners[host]].unwritable_periods.push(period);
+            self.evidence.owners[owner].unwritable_periods.push(period);
         }
         self.final_counters.extend(process.node.get_counters());
-        self.evidence.owners[self.host_owners[host]].record_process_end(self.fleet.now, &process.submitted_writes);
-        self.fleet.end_process(host, is_graceful && !process.is_paused);
+        let (mut pending_writes, is_paused) = (process.submitted_writes.clone(), process.is_paused);
+        pending_writes.retain(|&write| self.evidence.owners[owner].writes[write].outcome == WriteOutcome::Pending);
+        for write in pending_writes {
+            self.record_outcome(host, write, WriteOutcome::Interrupted(self.fleet.now));
+        }
+        self.fleet.end_process(host, is_graceful && !is_paused);
         self.evidence.health.record_process_state(self.fleet.now, host, ProcessState::Stopped);
         self.evidence.views[host].reset();
     }

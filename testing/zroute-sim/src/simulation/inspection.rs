@@ -68,7 +68,7 @@ impl Simulation {
 
     /// Returns the outcome of a write that [`Self::submit_write`] sent to `host`.
     pub fn get_write_outcome(&self, host: HostIndex, write: usize) -> &WriteOutcome {
-        &self.evidence.owners[self.host_owners[host]].writes[write].outcome
+        &self.evidence.owners[self.evidence.get_owner(host)].writes[write].outcome
     }
 
     /// Returns every input that a node has quarantined, with the node's host.

@@ -2,18 +2,23 @@
 
 mod actions;
 mod inspection;
+mod snapshots;
 
 use std::time::Duration;
 
-use zroute_proto::{Counter, Event, NodeId, Rejection, WriteError};
+use zroute_proto::{Counter, Event, Rejection, WriteError};
 
-use crate::checkers::{CHECK_INTERVAL, Checker, Evidence, create_checkers, find_divergence, get_convergence_hold_time};
+use self::snapshots::Snapshot;
+use crate::checkers::{
+    CHECK_INTERVAL, Checker, Evidence, create_checkers, find_compared_components, find_divergence,
+    get_convergence_hold_time,
+};
 use crate::fleet::{Fleet, START_TIME};
 use crate::history::WriteOutcome;
 use crate::queue::EventQueue;
 use crate::view::Scanner;
 use crate::workload::parse_index;
-use crate::{Action, FleetOptions, HostIndex, Promise, Time, Topology, Violation};
+use crate::{Action, FixedMap, FleetOptions, HostIndex, Promise, Time, Topology, Violation};
 
 /// Lookups turn stale this long after the last renewal.
 const FRESHNESS_DURATION: Duration = Duration::from_secs(5);
@@ -28,13 +33,13 @@ pub struct Simulation {
     evidence: Evidence,
     checkers: Vec<Box<dyn Checker>>,
     scanner: Scanner,
-    /// See [`FleetOptions::allows_loads`].
-    allows_loads: bool,
+    options: FleetOptions,
+    /// The actions so far and their times, without those that the simulation itself causes.
+    applied_actions: Vec<(Time, Action)>,
+    snapshots: FixedMap<HostIndex, Snapshot>,
     schedule: EventQueue<Action>,
     next_check_time: Time,
     last_action_time: Time,
-    /// The owner whose name each host uses. It is the host itself unless the host is a clone.
-    host_owners: Vec<HostIndex>,
     /// The observer and the owner each time that a node stopped routing to all of an owner's rows.
     route_withdrawals: Vec<(HostIndex, HostIndex)>,
     rejections: Vec<(HostIndex, Rejection)>,
@@ -53,12 +58,13 @@ impl Simulation {
             fleet: Fleet::new(options),
             evidence: Evidence::new(START_TIME, host_count),
             checkers: create_checkers(options.forbids_masking),
-            scanner: Scanner::default(),
-            allows_loads: options.allows_loads,
+            scanner: Scanner::new(options.retention.is_some()),
+            options: options.clone(),
+            applied_actions: Vec::new(),
+            snapshots: FixedMap::default(),
             schedule: EventQueue::new(),
             next_check_time: START_TIME,
             last_action_time: START_TIME,
-            host_owners: (0..host_count).collect(),
             route_withdrawals: Vec::new(),
             rejections: Vec::new(),
             fence_messages: Vec::new(),
@@ -114,11 +120,53 @@ impl Simulation {
                 None => {}
             }
         }
-        self.evidence.health.record_convergence();
-        self.evidence.views.iter_mut().for_each(|view| view.first_renewal_time = Time::ZERO);
-        self.evidence.convergence_time = self.fleet.now;
-        self.check_periodically()?;
+        self.record_convergence()?;
         Ok(converged_since.unwrap_or_default().saturating_sub(self.last_action_time))
+    }
+
+    fn record_convergence(&mut self) -> Result<(), Violation> {
+        let (now, evidence) = (self.fleet.now, &mut self.evidence);
+        evidence.health.record_convergence();
+        evidence.views.iter_mut().for_each(|view| view.first_renewal_time = Time::ZERO);
+        evidence.convergence_time = now;
+        let components = find_compared_components(evidence);
+        let fresh_hosts = Vec::from_iter((0..components.len()).filter(|&host| evidence.is_fresh(host)));
+        for &host in &fresh_hosts {
+            let has_converged = |other| fresh_hosts.contains(&other) && components[other] == components[host];
+            evidence.knowledge.record_convergence(host, has_converged);
+            // Only a running owner repairs a collision.
+            let owner = evidence.get_owner(host);
+            if evidence.owners[owner].has_open_collision() && fresh_hosts.iter().all(|&other| has_converged(other)) {
+                evidence.owners[owner].collision_periods.iter_mut().for_each(|period| period.end = period.end.min(now));
+                self.checkers.iter_mut().for_each(|checker| checker.forget_views(&|_, other| other == owner));
+            }
+        }
+        self.check_periodically()?;
+        self.run_checkers(|checker, evidence, _| checker.check_convergence(evidence))
+    }
+
+    /// Records the `outcome` of `write` on `host`.
+    fn record_outcome(&mut self, host: HostIndex, write: usize, outcome: WriteOutcome) {
+        let knowledge = &mut self.evidence.knowledge.hosts[host];
+        let history = &mut self.evidence.owners[knowledge.owner];
+        if let WriteOutcome::Acknowledged(version) = outcome {
+            knowledge.record_acknowledgment(write, &history.writes[write].origin.certain_predecessors, version);
+        }
+        history.record_outcome(self.fleet.now, write, outcome, knowledge.possible_writes[knowledge.owner].clone());
+    }
+
+    /// Records that `host` knows the writes whose rows it shows of its own name.
+    fn record_known_writes(&mut self, host: HostIndex) {
+        let knowledge = &mut self.evidence.knowledge.hosts[host];
+        let (history, view) =
+            (&self.evidence.owners[knowledge.owner], &self.evidence.views[host].owners[knowledge.owner]);
+        for (key, row) in view.iter_rows().filter(|_| view.is_readable && !history.has_open_collision()) {
+            if let Some(write) = history.keys[key].revisions[row.revision].get_only_write()
+                && !knowledge.certain_writes.contains(write)
+            {
+                knowledge.record_known_write(write, &history.writes[write].origin.certain_predecessors);
+            }
+        }
     }
 
     pub(crate) fn create_violation(&self, promise: Promise, detail: String) -> Violation {
@@ -146,19 +194,13 @@ impl Simulation {
 
     /// Processes what `host` did in its last step.
     fn observe_host(&mut self, host: HostIndex) -> Result<(), Violation> {
-        let (now, owner) = (self.fleet.now, self.host_owners[host]);
+        let (now, owner) = (self.fleet.now, self.evidence.get_owner(host));
         if self.fleet.hosts[host].process.as_ref().is_some_and(|process| process.is_interrupted) {
             self.interrupted_step_count += 1;
-            return self.apply_action(Action::Kill(host));
+            return self.execute_action(Action::Kill(host));
         }
         if host != owner && self.fleet.hosts[host].disk.get_completion_time() != Time::MAX {
             self.admit_clone(owner)?;
-        }
-        let own_member = self
-            .get_node(host)
-            .and_then(|node| node.get_member(NodeId::from_name(&self.fleet.hosts[host].config.node)));
-        if let Some(epoch) = own_member.map(|member| member.epoch) {
-            self.evidence.record_epoch(owner, epoch);
         }
         self.record_loads(host);
         let (mut acknowledged_writes, mut has_purged) = (Vec::new(), false);
@@ -177,7 +219,7 @@ impl Simulation {
                         Err(error @ WriteError::Disk(_)) => WriteOutcome::Failed(error.to_string()),
                         Err(error) => WriteOutcome::Refused(error.to_string()),
                     };
-                    self.evidence.owners[owner].record_outcome(now, id.0 as usize, outcome);
+                    self.record_outcome(host, id.0 as usize, outcome);
                 }
                 Event::MemberChanged { id, .. } => {
                     self.evidence.views[host].mutation_count = None;
@@ -188,7 +230,7 @@ impl Simulation {
                 Event::Rejected(rejection) => self.rejections.push((host, rejection)),
                 Event::Fenced(message) if self.evidence.has_recent_namesake(host) => {
                     self.fence_messages.push((host, message));
-                    return self.apply_action(Action::Stop(host));
+                    return self.execute_action(Action::Stop(host));
                 }
                 Event::Fenced(message) => {
                     return Err(self.create_violation(Promise::NoCrash, format!("n{host}: {message}")));
@@ -211,17 +253,17 @@ impl Simulation {
         }
         let is_required = view.first_scan_time.is_zero() || has_purged || !acknowledged_writes.is_empty();
         self.scan_table(host, is_required)?;
-        if self.evidence.is_write_ordered(owner, now) {
-            for write in acknowledged_writes {
-                self.run_checkers(|checker, evidence, _| checker.check_acknowledgment(evidence, owner, write))?;
-            }
+        for write in acknowledged_writes {
+            self.run_checkers(|checker, evidence, _| checker.check_acknowledgment(evidence, owner, write))?;
         }
         Ok(())
     }
 
     /// Records the owners whose pages `host` is loading, if [`FleetOptions::allows_loads`] exempts them.
     fn record_loads(&mut self, host: HostIndex) {
-        let Some(process) = self.fleet.hosts[host].process.as_ref().filter(|_| self.allows_loads) else { return };
+        let Some(process) = self.fleet.hosts[host].process.as_ref().filter(|_| self.options.allows_loads) else {
+            return;
+        };
         let loading_members = process.node.iter_members().filter(|member| member.is_loading);
         for owner in loading_members.filter_map(|member| parse_index(member.node)) {
             self.evidence.owners[owner].load_end = self.fleet.now;
@@ -243,7 +285,7 @@ impl Simulation {
         }
         for owner in self.scanner.scan(self.fleet.now, process, &self.evidence.owners, view) {
             let view = &self.evidence.views[host].owners[owner];
-            if self.scanner.previous[owner].generation != view.generation {
+            if self.scanner.previous[owner].is_known && !view.is_known {
                 self.evidence.owners[owner].last_purge_time = self.fleet.now;
             }
             for &key in &view.withdrawn_keys {
@@ -259,11 +301,12 @@ impl Simulation {
             if view.is_known && view.address == clone_address {
                 self.admit_clone(owner)?;
             }
-            if self.evidence.owners[owner].is_ordered() {
-                self.run_checkers(|checker, evidence, scanner| {
-                    checker.check_view(evidence, host, owner, &scanner.previous[owner])
-                })?;
+            if owner == self.evidence.get_owner(host) {
+                self.record_known_writes(host);
             }
+            self.run_checkers(|checker, evidence, scanner| {
+                checker.check_view(evidence, host, owner, &scanner.previous[owner])
+            })?;
         }
         Ok(())
     }

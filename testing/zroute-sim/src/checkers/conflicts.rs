@@ -1,0 +1,77 @@
+//! A row is in conflict only if a concurrent write may disagree with it, and any write of the row ends that. The checker
+//! of stops covers the converse.
+//!
+//! After the restore of a memory snapshot, the other checkers assume no order of that name's writes until the fleet has
+//! converged. Each row must then reflect its last write, if the surviving host has acknowledged that.
+
+use super::{CheckResult, Checker, Evidence, Promise};
+use crate::health::STABILITY_WINDOW;
+use crate::view::OwnerView;
+use crate::{HostIndex, Time};
+
+pub(super) struct ConflictChecker;
+
+fn check_pair(evidence: &Evidence, observer: HostIndex, owner: HostIndex) -> CheckResult {
+    let (history, view) = (&evidence.owners[owner], evidence.get_view(observer, owner));
+    let possible_writes = &evidence.knowledge.hosts[observer].possible_writes[owner];
+    for (key, row) in view.iter_rows().filter(|(_, row)| row.is_in_conflict && view.is_readable) {
+        if row.is_routed || row.is_last_known {
+            return Err(format!("n{observer} routes to {row:?} of n{owner}/k{key}, which is in conflict"));
+        }
+        let writes = &history.keys[key].revisions[row.revision].writes;
+        let host = evidence.find_connected_host(observer, owner);
+        let settled_time = (evidence.now - STABILITY_WINDOW).max(evidence.convergence_time);
+        let has_arrived = |write: usize| {
+            host.is_some_and(|host| evidence.is_saved(host, write)) && history.writes[write].end_time <= settled_time
+        };
+        let is_repeated =
+            |write| writes.iter().any(|&later| has_arrived(later) && history.must_write_precede(write, later));
+        let may_conflict = |&write: &usize| !is_repeated(write) && history.may_conflict(key, write, possible_writes);
+        if !writes.iter().any(may_conflict) && !row.has_lost_stop && !history.has_open_collision() {
+            return Err(format!("n{observer} has {row:?} of n{owner}/k{key} in conflict without a concurrent write"));
+        }
+    }
+    Ok(())
+}
+
+/// Checks the rows that `host` has written since `start`.
+fn check_last_writes(evidence: &Evidence, host: HostIndex, start: Time) -> CheckResult {
+    let owner = evidence.get_owner(host);
+    let history = &evidence.owners[owner];
+    for (key, key_history) in history.keys.iter().enumerate() {
+        let Some(last) = key_history.revisions.iter().rposition(|revision| !revision.writes.is_empty()) else {
+            continue;
+        };
+        let revision = &key_history.revisions[last];
+        let write = revision.writes[revision.writes.len() - 1];
+        if !evidence.is_saved(host, write) || history.writes[write].origin.time < start {
+            continue;
+        }
+        let row = evidence.get_view(host, owner).get_row(key);
+        if row.map_or(revision.state.is_some(), |row| row.is_routed && row.revision != last) {
+            return Err(format!("n{host} has {row:?} of n{owner}/k{key} after a restore, instead of revision {last}"));
+        }
+    }
+    Ok(())
+}
+
+impl Checker for ConflictChecker {
+    fn get_promise(&self) -> Promise {
+        Promise::Conflicts
+    }
+
+    fn check_view(&mut self, evidence: &Evidence, observer: HostIndex, owner: HostIndex, _: &OwnerView) -> CheckResult {
+        check_pair(evidence, observer, owner)
+    }
+
+    fn check_convergence(&mut self, evidence: &Evidence) -> CheckResult {
+        let hosts = 0..evidence.views.len();
+        for host in hosts.clone().filter(|&host| evidence.is_fresh(host)) {
+            hosts.clone().try_for_each(|owner| check_pair(evidence, host, owner))?;
+            if let Some(period) = evidence.owners[evidence.get_owner(host)].collision_periods.last() {
+                check_last_writes(evidence, host, period.start)?;
+            }
+        }
+        Ok(())
+    }
+}
