@@ -211,9 +211,18 @@ impl Health {
         self.update_connections(now);
     }
 
-    /// Records that the stopped `host` continues from `snapshot`, which was taken at `snapshot_time`.
-    pub(crate) fn record_restore(&mut self, now: Time, host: HostIndex, snapshot: &HostHealth, snapshot_time: Time) {
-        let (health, snapshot) = (&mut self.hosts[host], snapshot.clone());
+    /// Records that the stopped `host` continues as `source` of `snapshot`, which was taken at `snapshot_time`.
+    pub(crate) fn record_restore(
+        &mut self,
+        now: Time,
+        host: HostIndex,
+        snapshot: &Self,
+        source: HostIndex,
+        snapshot_time: Time,
+    ) {
+        self.connection_ends[host] =
+            snapshot.connection_ends[source].iter().map(|&end| end.min(snapshot_time)).collect();
+        let (health, snapshot) = (&mut self.hosts[host], snapshot.hosts[source].clone());
         (health.boot, health.known_hosts, health.muted_hosts) =
             (snapshot.boot, snapshot.known_hosts, snapshot.muted_hosts);
         (health.has_lost_table, health.is_waiting_clone, health.suspensions) = (false, false, snapshot.suspensions);
