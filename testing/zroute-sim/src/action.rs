@@ -50,7 +50,7 @@ pub enum Action {
     InvalidateNextTransaction(HostIndex),
     /// Asks the first host's agent to remove the second host, which it does only if it considers that host dead.
     RemoveMember(HostIndex, HostIndex),
-    /// Mutes or unmutes the second host on the first host's running agent. A mute outlasts every restart.
+    /// Submits [`ClientWrite::Mute`] of the second host to the first, unless they have one name.
     SetMuted(HostIndex, HostIndex, bool),
     /// Sets the region with which the agent next starts. The host's delays stay the same.
     SetRegion(HostIndex, &'static str),

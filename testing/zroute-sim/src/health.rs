@@ -96,10 +96,6 @@ pub(crate) struct HostHealth {
     pub(crate) minority_start_end: Time,
     /// The seeds and stored contacts with which the process started.
     pub(crate) known_hosts: Vec<HostIndex>,
-    /// The owners that an operator has muted on this host.
-    pub(crate) muted_hosts: Vec<HostIndex>,
-    /// Each unmute on this host, with its owner.
-    pub(crate) unmutes: Vec<(HostIndex, Time)>,
     /// The process has started with stored members.
     pub(crate) has_stored_members: bool,
     /// The current address, unless it is the first one.
@@ -223,8 +219,7 @@ impl Health {
         self.connection_ends[host] =
             snapshot.connection_ends[source].iter().map(|&end| end.min(snapshot_time)).collect();
         let (health, snapshot) = (&mut self.hosts[host], snapshot.hosts[source].clone());
-        (health.boot, health.known_hosts, health.muted_hosts) =
-            (snapshot.boot, snapshot.known_hosts, snapshot.muted_hosts);
+        (health.boot, health.known_hosts) = (snapshot.boot, snapshot.known_hosts);
         (health.has_lost_table, health.is_waiting_clone, health.suspensions) = (false, false, snapshot.suspensions);
         health.suspensions.push(snapshot_time..now);
         health.regions.extend(snapshot.regions);

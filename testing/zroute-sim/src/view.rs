@@ -5,7 +5,7 @@ use std::fmt;
 use std::net::SocketAddr;
 
 use zroute_proto::Health;
-use zroute_table::{HealthVerdict, InstanceBuffer, LookupError, OwnerVisibility, Query, State, Withdrawal};
+use zroute_table::{HealthVerdict, InstanceBuffer, LookupError, OwnerVisibility, Query, Standing, State, Withdrawal};
 
 use crate::history::{Key, OwnerHistory};
 use crate::host::Process;
@@ -191,7 +191,7 @@ impl Scanner {
             owner.is_drained = member.is_drained;
             owner.rows_before_load = member.is_loading.then(|| self.previous[index].list_recoverable_rows());
             owner.address = Some(member.address);
-            for row in process.node.table().iter_rows(member.index) {
+            for row in process.node.table().iter_rows(member.index).filter(|row| row.standing != Standing::Removed) {
                 let Some((key, revision)) = identify_row(history, &row) else {
                     owner.unknown_row = Some(format!("{row:?}"));
                     continue;
@@ -201,11 +201,11 @@ impl Scanner {
                 owner.rows.resize(owner.rows.len().max(key + 1), None);
                 owner.rows[key] = Some(ObservedRow {
                     revision,
-                    version: row.version,
+                    version: member.get_shown_version(&row),
                     is_routed: false,
                     is_last_known: false,
                     is_healthy: HealthVerdict::decode(row.health) == HealthVerdict::Healthy,
-                    is_in_conflict: Health::decode(row.health).is_in_doubt(),
+                    is_in_conflict: row.standing == Standing::Conflict || Health::decode(row.health).is_conflict(),
                     has_lost_stop: history.has_lost_stop(key, revision)
                         && (row.state != State::Running || is_withdrawn),
                 });

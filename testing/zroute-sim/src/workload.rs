@@ -15,7 +15,7 @@ use rand::{RngExt, SeedableRng};
 use zroute_proto::{ChangeSetBuilder, Health, Upsert, Write};
 use zroute_table::{Row, State};
 
-use crate::history::{Key, OwnerHistory, WriteKind, WriteOrigin};
+use crate::history::{Key, OwnerHistory, Setting, WriteKind, WriteOrigin};
 use crate::{HostIndex, Random};
 
 /// All rows belong to these apps, so looking them up yields every route.
@@ -55,6 +55,8 @@ pub enum ClientWrite {
     Replace(Vec<(Key, State)>),
     /// Drains or undrains the owner.
     Drain(bool),
+    /// Mutes or unmutes this other owner on the agent.
+    Mute(HostIndex, bool),
 }
 
 impl ClientWrite {
@@ -94,10 +96,13 @@ impl ClientWrite {
         };
         let changes: Vec<_> = match self {
             &Self::Drain(is_drained) => {
-                return (
-                    history.record_write(WriteKind::Drain(is_drained), Vec::new(), origin),
-                    Write::Drain(is_drained),
-                );
+                let kind = WriteKind::Setting(Setting::Drain, is_drained);
+                return (history.record_write(kind, Vec::new(), origin), Write::Drain(is_drained));
+            }
+            &Self::Mute(other, is_muted) => {
+                let write =
+                    history.record_write(WriteKind::Setting(Setting::Mute(other), is_muted), Vec::new(), origin);
+                return (write, Write::Mute { node: format_node_name(other), is_muted });
             }
             Self::Changes(changes) => changes.iter().map(|&(key, state)| create_change(key, state)).collect(),
             Self::Padded { keys, state, .. } => keys.clone().map(|key| create_change(key, Some(*state))).collect(),

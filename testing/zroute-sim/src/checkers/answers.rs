@@ -35,7 +35,7 @@ impl Checker for AnswerChecker {
                     .find_host(owner)
                     .is_some_and(|host| evidence.is_of_current_boot(host, key, row.revision, evidence.now))
         };
-        if evidence.is_muted(observer, owner) {
+        if evidence.may_be_muted(observer, owner) {
             return Ok(());
         }
         if view.is_alive && !view.is_drained && view.iter_rows().any(is_running) {

@@ -82,13 +82,13 @@ fn find_divergence_without(evidence: &Evidence, exempt_hosts: &[HostIndex]) -> O
             let owner_view = &view.owners[owner];
             let is_connected = evidence.iter_named_hosts(owner).any(|named| components[named] == components[host]);
             if owner_view.is_alive != is_connected
-                || is_connected && !owner_view.is_readable && !evidence.is_muted(host, owner)
+                || is_connected && !owner_view.is_readable && !evidence.may_be_muted(host, owner)
             {
                 let (is_alive, is_readable) = (owner_view.is_alive, owner_view.is_readable);
                 return Some(format!("n{host} has n{owner} alive: {is_alive}, readable: {is_readable}"));
             }
             let first_view = evidence.get_view(first_host, owner);
-            let is_muted = evidence.is_muted(host, owner) || evidence.is_muted(first_host, owner);
+            let is_muted = evidence.may_be_muted(host, owner) || evidence.may_be_muted(first_host, owner);
             let key_count = owner_view.rows.len().max(first_view.rows.len());
             if let Some(key) =
                 (0..key_count).find(|&key| !are_rows_equal(owner_view.get_row(key), first_view.get_row(key), is_muted))

@@ -6,6 +6,7 @@ use std::time::Duration;
 use super::{CheckResult, Checker, Evidence, Promise};
 use crate::HostIndex;
 use crate::health::STABILITY_WINDOW;
+use crate::history::Setting;
 use crate::view::OwnerView;
 
 /// Time after an unmute by which an undisturbed fleet routes to the owner again.
@@ -53,7 +54,7 @@ fn check_pair(evidence: &Evidence, observer: HostIndex, owner: HostIndex) -> Che
     }
     let window_start = (evidence.now - STABILITY_WINDOW).max(evidence.convergence_time);
     let boot = evidence.health.hosts[host].boot;
-    let is_drained = history.find_drain_state(&evidence.knowledge.hosts[host].disk.saved_writes, window_start);
+    let is_drained = evidence.find_setting(host, Setting::Drain, window_start);
     let Some(is_drained) = is_drained.filter(|_| boot.time <= window_start && !history.has_open_collision()) else {
         return Ok(());
     };

@@ -19,7 +19,7 @@ use std::time::Duration;
 
 pub(crate) use self::convergence::{find_compared_components, find_divergence, get_convergence_hold_time};
 use crate::health::{Health, ProcessState, STABILITY_WINDOW};
-use crate::history::{Key, OwnerHistory};
+use crate::history::{Key, OwnerHistory, Setting};
 use crate::knowledge::Knowledge;
 use crate::view::{NodeView, OwnerView};
 use crate::{HostIndex, Time};
@@ -118,15 +118,19 @@ impl Evidence {
         &self.views[observer].owners[owner]
     }
 
-    fn is_muted(&self, observer: HostIndex, owner: HostIndex) -> bool {
-        self.health.hosts[observer].muted_hosts.contains(&owner)
+    /// Returns the value of `setting` on `host`, if that has been certain since `start`.
+    fn find_setting(&self, host: HostIndex, setting: Setting, start: Time) -> Option<bool> {
+        let knowledge = &self.knowledge.hosts[host];
+        self.owners[knowledge.owner].find_setting(setting, &knowledge.disk.saved_writes, start)
     }
 
-    /// Whether `owner` has been muted on `observer` after `start`. An unmute waits for the owner to confirm its rows.
+    fn may_be_muted(&self, observer: HostIndex, owner: HostIndex) -> bool {
+        self.was_muted_since(observer, owner, self.now)
+    }
+
+    /// Whether `owner` may have been muted on `observer` after `start`. An unmute waits for the owner to confirm its rows.
     fn was_muted_since(&self, observer: HostIndex, owner: HostIndex, start: Time) -> bool {
-        let mut unmutes = self.health.hosts[observer].unmutes.iter();
-        self.is_muted(observer, owner)
-            || unmutes.any(|&(other, time)| other == owner && time > start.max(self.convergence_time))
+        self.find_setting(observer, Setting::Mute(owner), start.max(self.convergence_time)) != Some(false)
     }
 
     pub(crate) fn is_fresh(&self, observer: HostIndex) -> bool {

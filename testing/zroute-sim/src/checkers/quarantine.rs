@@ -47,7 +47,7 @@ impl Checker for QuarantineChecker {
                 let expected = &history.keys[key].revisions[revision];
                 // A repeated change takes no version, so it is not part of the transaction.
                 if expected.app == app
-                    && !history.keys[key].is_repeated(revision)
+                    && !history.is_repeated(key, revision)
                     && !history.may_be_hidden(key, revision)
                     && !evidence.is_revision_visible(observer, owner, key, revision)
                 {

@@ -2,7 +2,7 @@
 //! later undrain, and to no row that was superseded before that. Last known routes count as routes.
 
 use super::{CheckResult, Checker, Evidence, PairFilter, Promise};
-use crate::history::{OwnerHistory, WriteKind};
+use crate::history::{OwnerHistory, Setting, WriteKind};
 use crate::view::OwnerView;
 use crate::{FixedMap, HostIndex};
 
@@ -24,7 +24,17 @@ fn list_causes(history: &OwnerHistory, seen: Option<&SeenDrain>, is_drained: boo
     };
     let is_cause =
         |&write: &usize| seen.is_none_or(|seen| seen.writes.iter().any(|&earlier| may_override(write, earlier)));
-    history.iter_drains(is_drained).filter(is_cause).collect()
+    history.iter_setting_writes(Setting::Drain, is_drained).filter(is_cause).collect()
+}
+
+fn check_mute(evidence: &Evidence, observer: HostIndex, owner: HostIndex) -> CheckResult {
+    let view = evidence.get_view(observer, owner);
+    if evidence.find_setting(observer, Setting::Mute(owner), evidence.now) == Some(true)
+        && view.iter_rows().any(|(_, row)| row.is_routed || row.is_last_known)
+    {
+        return Err(format!("n{observer} routes to n{owner}, although that is muted there: {view}"));
+    }
+    Ok(())
 }
 
 impl Checker for WithdrawalChecker {
@@ -35,10 +45,9 @@ impl Checker for WithdrawalChecker {
     fn check_view(&mut self, evidence: &Evidence, observer: HostIndex, owner: HostIndex, _: &OwnerView) -> CheckResult {
         let (history, view) = (&evidence.owners[owner], evidence.get_view(observer, owner));
         let routes = Vec::from_iter(view.iter_rows().filter(|(_, row)| row.is_routed || row.is_last_known));
-        if let Some((key, _)) = routes.first().filter(|_| evidence.is_muted(observer, owner) || view.is_drained) {
-            return Err(format!(
-                "n{observer} routes to n{owner}/k{key}, although that owner is muted or drained there"
-            ));
+        check_mute(evidence, observer, owner)?;
+        if view.is_drained && !routes.is_empty() {
+            return Err(format!("n{observer} routes to n{owner}, although that is drained there: {view}"));
         }
         // A removal hides the drain from a new data directory.
         let may_end_without_write =
@@ -83,11 +92,16 @@ impl Checker for WithdrawalChecker {
     fn check_acknowledgment(&mut self, evidence: &Evidence, owner: HostIndex, write: usize) -> CheckResult {
         let record = &evidence.owners[owner].writes[write];
         let view = evidence.get_view(record.origin.host, owner);
-        if record.kind == WriteKind::Drain(true) && view.is_drained {
+        if record.kind == WriteKind::Setting(Setting::Drain, true) && view.is_drained {
             let seen = SeenDrain { is_drained: true, writes: vec![write], generation: view.generation };
             self.0.insert((record.origin.host, owner), seen);
         }
         Ok(())
+    }
+
+    fn check_periodically(&mut self, evidence: &Evidence) -> CheckResult {
+        let hosts = 0..evidence.views.len();
+        hosts.clone().try_for_each(|observer| hosts.clone().try_for_each(|owner| check_mute(evidence, observer, owner)))
     }
 
     fn forget_views(&mut self, is_forgotten: PairFilter<'_>) {

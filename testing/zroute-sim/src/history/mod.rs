@@ -57,15 +57,6 @@ impl KeyHistory {
     pub(crate) fn find_last_revision(&self, writes: &WriteSet) -> Option<usize> {
         self.revisions.iter().rposition(|revision| revision.writes.iter().any(|&write| writes.contains(write)))
     }
-
-    /// Returns whether a write of `revision` may have found the key with that value already.
-    ///
-    /// That includes a delete of which only refused writes follow the previous delete.
-    pub(crate) fn is_repeated(&self, revision: usize) -> bool {
-        let previous = self.revisions[..revision].iter().rfind(|earlier| !earlier.writes.is_empty());
-        let Revision { writes, state, .. } = &self.revisions[revision];
-        writes.len() > 1 || (state.is_none() && previous.is_some_and(|earlier| earlier.state.is_none()))
-    }
 }
 
 /// The outcome of a write, as its client saw it.
@@ -97,11 +88,19 @@ pub(crate) struct WriteOrigin {
     pub(crate) certain_predecessors: WriteSet,
 }
 
+/// A flag of a name. Enabling it beats a concurrent disabling.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Setting {
+    Drain,
+    /// The name's agent has muted this owner.
+    Mute(HostIndex),
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum WriteKind {
     Changes,
     Replacement,
-    Drain(bool),
+    Setting(Setting, bool),
 }
 
 #[derive(Clone, Debug)]
@@ -127,6 +126,8 @@ impl WriteRecord {
 pub(crate) struct OwnerHistory {
     pub(crate) keys: Vec<KeyHistory>,
     pub(crate) writes: Vec<WriteRecord>,
+    /// The indexes of the writes of settings.
+    setting_writes: Vec<usize>,
     pub(crate) pending_write_count: usize,
     pub(crate) has_lost_disk: bool,
     /// Whether a second host has a copy of this name's disk.
@@ -171,6 +172,7 @@ impl OwnerHistory {
         changes.iter().for_each(|&(key, revision)| self.keys[key].revisions[revision].writes.push(write));
         let (outcome, end_time) = (WriteOutcome::Pending, Time::MAX);
         self.writes.push(WriteRecord { kind, changes, origin, outcome, end_time, possible_predecessors: None });
+        self.setting_writes.extend(matches!(kind, WriteKind::Setting(..)).then_some(write));
         self.pending_write_count += 1;
         write
     }
@@ -196,6 +198,17 @@ impl OwnerHistory {
                 self.keys[key].lost_revision_count = self.keys[key].lost_revision_count.max(revision + 1);
             }
         }
+    }
+
+    /// Returns whether a write of `revision` may have found `key` with that value already.
+    ///
+    /// That includes a delete of a row that no acknowledged write has restored since the previous delete.
+    pub(crate) fn is_repeated(&self, key: Key, revision: usize) -> bool {
+        let revisions = &self.keys[key].revisions;
+        let is_acknowledged = |index: usize| self.iter_writes(key, index).any(WriteRecord::is_acknowledged);
+        let previous = (0..revision).rfind(|&index| revisions[index].state.is_none() || is_acknowledged(index));
+        let may_be_absent = self.is_forked() || previous.is_none_or(|index| revisions[index].state.is_none());
+        revisions[revision].writes.len() > 1 || (revisions[revision].state.is_none() && may_be_absent)
     }
 
     /// Whether a disk of this name may lack `revision` of `key` or a later one, after a node has shown that.

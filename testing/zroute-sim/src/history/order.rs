@@ -3,7 +3,7 @@
 //! Without a fork, it is the order of submission. Otherwise it has a lower bound (`must_precede`) and an upper bound
 //! (`may_precede`). Two writes of which neither may precede the other are certainly concurrent.
 
-use super::{Key, OwnerHistory, WriteKind, WriteOutcome};
+use super::{Key, OwnerHistory, Setting, WriteKind, WriteOutcome};
 use crate::Time;
 use crate::knowledge::WriteSet;
 
@@ -112,28 +112,26 @@ impl OwnerHistory {
         })
     }
 
-    /// Iterates over the drains if `is_drained`, or else the undrains, that may have taken effect.
-    pub(crate) fn iter_drains(&self, is_drained: bool) -> impl DoubleEndedIterator<Item = usize> + Clone {
-        (0..self.writes.len()).filter(move |&write| {
+    /// Iterates over the writes that may have given `setting` the `value`.
+    pub(crate) fn iter_setting_writes(&self, setting: Setting, value: bool) -> impl Iterator<Item = usize> {
+        self.setting_writes.iter().copied().filter(move |&write| {
             let record = &self.writes[write];
-            record.kind == WriteKind::Drain(is_drained) && !matches!(record.outcome, WriteOutcome::Refused(_))
+            record.kind == WriteKind::Setting(setting, value) && !matches!(record.outcome, WriteOutcome::Refused(_))
         })
     }
 
-    /// Returns the drain state of a host whose disk has `saved_writes`, if that has been certain since `start`.
-    pub(crate) fn find_drain_state(&self, saved_writes: &WriteSet, start: Time) -> Option<bool> {
-        let is_final = |is_drained: bool| {
-            let mut writes = self.iter_drains(is_drained);
-            writes.any(|write| {
+    /// Returns the value of `setting` on a host whose disk has `saved_writes`, if that has been certain since `start`.
+    pub(crate) fn find_setting(&self, setting: Setting, saved_writes: &WriteSet, start: Time) -> Option<bool> {
+        let is_final = |&value: &bool| {
+            self.iter_setting_writes(setting, value).any(|write| {
                 saved_writes.contains(write)
                     && self.writes[write].end_time <= start
-                    && self.iter_drains(!is_drained).all(|other| self.must_write_precede(other, write))
+                    && self.iter_setting_writes(setting, !value).all(|other| self.must_write_precede(other, write))
             })
         };
-        if self.iter_drains(true).next().is_none() {
-            Some(false)
-        } else {
-            [true, false].into_iter().find(|&state| is_final(state))
+        if self.iter_setting_writes(setting, true).next().is_none() {
+            return Some(false);
         }
+        [true, false].into_iter().find(is_final).filter(|_| !self.has_open_collision())
     }
 }

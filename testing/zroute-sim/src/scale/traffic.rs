@@ -61,7 +61,7 @@ impl TrafficMeter {
                 add_bytes(get_message_kind(&message), bytes.len());
                 if let (Message::FetchReplies(replies), Some(count)) = (message, self.entry_counts.get_mut(direction)) {
                     for (_, reply) in replies {
-                        *count += reply.get_snapshot().map_or(0, |snapshot| snapshot.sent.count_versions());
+                        *count += reply.get_snapshot().map_or(0, |snapshot| snapshot.sent.count_dots());
                     }
                 }
             }

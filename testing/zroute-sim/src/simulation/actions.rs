@@ -4,7 +4,7 @@ use zroute_proto::{CheckFailure, PageLimits, Time, WriteId};
 
 use super::Simulation;
 use crate::faulty_owner::FaultyOwner;
-use crate::health::{HostHealth, ProcessState, STABILITY_WINDOW};
+use crate::health::{ProcessState, STABILITY_WINDOW};
 use crate::history::{Boot, WriteOrigin, WriteOutcome};
 use crate::workload::{format_node_name, parse_index};
 use crate::{Action, ClientWrite, DiskMode, DiskState, HostIndex, Promise, Violation};
@@ -119,7 +119,11 @@ impl Simulation {
                     self.fleet.schedule_host(host);
                 }
             }
-            Action::SetMuted(host, owner, is_muted) => self.set_muted(host, owner, is_muted)?,
+            Action::SetMuted(host, owner, is_muted) => {
+                if self.evidence.get_owner(host) != owner {
+                    self.push_write(host, &ClientWrite::Mute(owner, is_muted));
+                }
+            }
             Action::SetRegion(host, region) => hosts[host].config.region = region.to_owned(),
             Action::ChangeAddress(host) => hosts[host].changes_address = true,
             Action::CloneHost(original, clone) => {
@@ -194,22 +198,6 @@ impl Simulation {
         self.fleet.hosts.iter().any(|host| host.has_resumed_by_default)
     }
 
-    fn set_muted(&mut self, host: HostIndex, owner: HostIndex, is_muted: bool) -> Result<(), Violation> {
-        let process = self.fleet.hosts[host].process.as_mut();
-        let Some(process) = process.filter(|process| !process.is_paused && host != owner) else { return Ok(()) };
-        process.node.set_muted(&format_node_name(owner), is_muted);
-        process.wake_up(self.fleet.now);
-        self.fleet.schedule_host(host);
-        // An unmute has as long as a write to take effect.
-        self.evidence.last_write_time = self.fleet.now;
-        let HostHealth { muted_hosts, unmutes, .. } = &mut self.evidence.health.hosts[host];
-        unmutes.extend((!is_muted && muted_hosts.contains(&owner)).then_some((owner, self.fleet.now)));
-        muted_hosts.retain(|&other| other != owner);
-        muted_hosts.extend(is_muted.then_some(owner));
-        self.evidence.views[host].mutation_count = None;
-        self.scan_table(host, true)
-    }
-
     fn change_address(&mut self, host: HostIndex) {
         let address = self.fleet.network.topology.change_address(host);
         let previous = std::mem::replace(&mut self.fleet.hosts[host].config.advertise_address, address);
@@ -271,9 +259,7 @@ impl Simulation {
         let result = self.fleet.start_process(host);
         result
             .map_err(|error| self.create_violation(Promise::NoCrash, format!("n{host} does not start: {error:#}")))?;
-        let muted_hosts = self.evidence.health.hosts[host].muted_hosts.clone();
         let node = self.get_node_mut(host).expect("the process has started");
-        muted_hosts.into_iter().for_each(|owner| node.set_muted(&format_node_name(owner), true));
         node.set_change_capture(true);
         // Without a table, a node knows only itself, and that only from the log.
         let kept_owners: Vec<_> = node.iter_members().filter_map(|member| parse_index(member.node)).collect();

@@ -3,11 +3,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use zroute_proto::{Config, Node, Rejection};
+use zroute_proto::{Config, Node, Rejection, Write, WriteId};
 
 use super::Simulation;
 use crate::fleet::START_TIME;
 use crate::{DiskState, HostIndex, Key, LinkFault, Topology, Traffic, WriteOutcome};
+
+pub(super) const PLANTED_WRITE_ID: WriteId = WriteId(u64::MAX);
 
 impl Simulation {
     /// Returns the virtual time since the start.
@@ -54,6 +56,12 @@ impl Simulation {
     pub fn get_routed_keys(&self, observer: HostIndex, owner: HostIndex) -> Vec<Key> {
         let rows = self.evidence.views[observer].owners[owner].iter_rows();
         rows.filter(|(_, row)| row.is_routed).map(|(key, _)| key).collect()
+    }
+
+    /// Returns the keys of `owner` that have the verdict `conflict` on `observer`.
+    pub fn get_conflicting_keys(&self, observer: HostIndex, owner: HostIndex) -> Vec<Key> {
+        let rows = self.evidence.views[observer].owners[owner].iter_rows();
+        rows.filter(|(_, row)| row.is_in_conflict).map(|(key, _)| key).collect()
     }
 
     /// Returns the keys of `owner` that `observer` holds, routed or not.
@@ -111,6 +119,14 @@ impl Simulation {
     /// Adds a link fault of which the checkers know nothing until the next action on a link fault.
     pub fn plant_link_fault(&mut self, fault: LinkFault) {
         self.fleet.network.faults.insert(u32::MAX, fault, self.fleet.hosts.len());
+    }
+
+    /// Submits `write` to the running agent of `host`, without recording it.
+    pub fn plant_write(&mut self, host: HostIndex, write: Write) {
+        let process = self.fleet.hosts[host].process.as_mut().expect("`host` must have a running process");
+        process.node.submit_write(process.read_clock(self.fleet.now), PLANTED_WRITE_ID, write);
+        process.wake_up(self.fleet.now);
+        self.fleet.schedule_host(host);
     }
 
     /// Deletes the log of the stopped `host` and its interrupted write, without recording a disk loss.

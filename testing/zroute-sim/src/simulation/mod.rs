@@ -212,7 +212,7 @@ impl Simulation {
                 self.admit_clone(host)?;
             }
             match event {
-                Event::WriteDone { id, result } => {
+                Event::WriteDone { id, result } if id != inspection::PLANTED_WRITE_ID => {
                     acknowledged_writes.extend(result.is_ok().then_some(id.0 as usize));
                     let outcome = match result {
                         Ok(version) => WriteOutcome::Acknowledged(version),
