@@ -1,6 +1,5 @@
 //! What a node stores of each member, so that a restart of all running nodes forgets no dead member and no removal.
 
-use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
@@ -92,8 +91,12 @@ impl RemovalFields {
         if let Some(RemovalCounters { member, writers }) = &self.counters {
             return Removal { sequence: *member, writers: writers.iter().copied().collect() };
         }
-        let sequence = if matches!(self.state, LegacyRemovalState::Active) { 1 } else { 2 };
-        Removal { sequence, writers: BTreeMap::from([(WriterId::LEGACY, sequence)]) }
+        let mut removal = Removal::default();
+        removal.remove_member([WriterId::LEGACY]);
+        if !matches!(self.state, LegacyRemovalState::Active) {
+            removal.join_as_owner(&removal.clone(), false);
+        }
+        removal
     }
 }
 
