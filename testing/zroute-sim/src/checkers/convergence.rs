@@ -101,7 +101,8 @@ fn find_divergence_without(evidence: &Evidence, exempt_hosts: &[HostIndex]) -> O
             continue;
         }
         if (view.is_incomplete || view.has_gap_apps) && view.owners.iter().all(|owner| owner.is_alive) {
-            return Some(format!("n{host} has an incomplete table, although all owners are alive"));
+            let defect = if view.is_incomplete { "an incomplete table" } else { "an app with a gap" };
+            return Some(format!("n{host} has {defect}, although all owners are alive"));
         }
         if view.digest != evidence.views[first_host].digest {
             return Some(format!("n{host} and n{first_host} report different digests"));

@@ -6,7 +6,7 @@ mod snapshots;
 
 use std::time::Duration;
 
-use zroute_proto::{Counter, Event, Rejection, WriteError};
+use zroute_proto::{Counter, Event, NodeId, Rejection, WriteError};
 
 use self::snapshots::Snapshot;
 use crate::checkers::{
@@ -17,7 +17,7 @@ use crate::fleet::{Fleet, START_TIME};
 use crate::history::WriteOutcome;
 use crate::queue::EventQueue;
 use crate::view::Scanner;
-use crate::workload::parse_index;
+use crate::workload::{format_node_name, parse_index};
 use crate::{Action, FixedMap, FleetOptions, HostIndex, Promise, Time, Topology, Violation};
 
 /// Lookups turn stale this long after the last renewal.
@@ -295,7 +295,9 @@ impl Simulation {
                 self.route_withdrawals.push((host, owner));
             }
             if let Some(tracer) = &self.fleet.tracer {
-                tracer.print_line(self.fleet.now, format_args!("n{host} view of n{owner}: {view}"));
+                let member = self.get_node(host).and_then(|node| node.get_member(NodeId::from_name(&format_node_name(owner))));
+                let reason = member.and_then(|member| member.unroutable_reason).map_or(String::new(), |reason| format!(" {reason:?}"));
+                tracer.print_line(self.fleet.now, format_args!("n{host} view of n{owner}: {view}{reason}"));
             }
             let clone_address = self.find_waiting_clone(owner).map(Topology::get_address);
             if view.is_known && view.address == clone_address {
