@@ -200,9 +200,9 @@ impl Node {
                 let region = self.allocate_for_entry(&entry, Self::add_region)?;
                 self.topology.set_member_region(&mut self.env, index, region);
                 self.replicas.set_region(index, region);
-                self.update_member(index, entry);
                 // The next update of liveness repeats a move that has to wait.
                 self.replicas.move_rows(&mut self.env, index);
+                self.update_member(index, entry);
                 Ok(true)
             }
             EntryKind::New => self.add_member(entry),

@@ -183,6 +183,7 @@ impl ReplicaStore {
             // A merge delivers the rest.
             self.sliced_owners.remove(&staged.index);
             self.members[staged.index].is_sliced = false;
+            self.update_gap(staged.index);
         } else if staged.is_started() || self.admit_transaction(env, staged.index, &staged.header, &staged.changes) {
             let previous_row_count = self.store.table.get_row_count(staged.index);
             if is_large {
@@ -195,6 +196,10 @@ impl ReplicaStore {
                     staged.changes.skip_slice(length);
                 }
                 None => {
+                    if is_large {
+                        // A transaction without an applied slice can still be dropped.
+                        self.members[staged.index].is_sliced = staged.is_started();
+                    }
                     self.defer_staged(env, &mut staged);
                     if let Some(deferral) = &mut self.members[staged.index].deferral {
                         deferral.has_blocked_merges = true;
