@@ -11,7 +11,7 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 use xxhash_rust::xxh3::xxh3_64;
 use zroute_proto::wire::{pack_items, unpack_items};
-use zroute_proto::{Change, Content, NodeId, SealedTransaction, TransactionHeader};
+use zroute_proto::{Change, Content, NodeId, SealedTransaction, TransactionHeader, WriterId};
 
 const ROW_COUNT: usize = 100_000;
 const WORDS: [&str; 8] = ["api", "billing", "checkout", "frontend", "postgres", "production", "staging", "worker"];
@@ -102,10 +102,15 @@ fn create_batches(kind: RowKind, item_count: usize, change_count: usize) -> anyh
             };
             let (owner, mut changes) = (NodeId(hash_integer(owner_index as u64)), Vec::new());
             row_indexes.by_ref().take(change_count).for_each(|index| append_row(&mut changes, kind, index, app_index));
-            let (epoch, offset) = ((1 << 50) + (hash_integer(owner.0) >> 24), offsets[owner_index]);
+            let (writer, first_version) = (WriterId(hash_integer(owner.0) >> 16), offsets[owner_index]);
             offsets[owner_index] += change_count as u64;
-            let header =
-                TransactionHeader { owner, epoch, offset, change_count: change_count as u32, write_time_ms: 0 };
+            let header = TransactionHeader {
+                owner,
+                writer,
+                first_version,
+                change_count: change_count as u32,
+                commit_time_ms: 0,
+            };
             batch.extend(postcard::to_stdvec(&header.encode(&changes))?);
         }
     }
@@ -118,10 +123,10 @@ fn main() -> anyhow::Result<()> {
         (0..ROW_COUNT as u64).for_each(|index| append_row(&mut changes[0], kind, index, 0));
         let header = TransactionHeader {
             owner: NodeId(1),
-            epoch: 1,
-            offset: 0,
+            writer: WriterId(1),
+            first_version: 1,
             change_count: ROW_COUNT as u32,
-            write_time_ms: 0,
+            commit_time_ms: 0,
         };
         let validate = |encoded: &Bytes| SealedTransaction::decode(encoded.clone())?.validate();
         let decompress = |encoded: &Bytes| validate(encoded).expect("the rows are valid").changes;

@@ -10,21 +10,29 @@ use crate::config::{Config, Contacts};
 use crate::data::change::{Change, Content};
 use crate::data::change_set::ChangeSet;
 use crate::data::label::NodeId;
-use crate::data::snapshot::Epoch;
+use crate::data::page::PageReply;
+use crate::data::replica::Replica;
+use crate::data::snapshot::Snapshot;
+use crate::data::store::Store;
 use crate::data::transaction::{Transaction, TransactionHeader};
 use crate::detector::FailureDetector;
 use crate::environment::Environment;
+use crate::identity::dots::{DotSet, WriterId};
+use crate::identity::lineage::WriterRecord;
 use crate::link::{LinkSet, LocalView};
 use crate::network::{Channel, ConnectionId, Network};
 use crate::replicas::{ReplicaStore, SavedState};
 use crate::state::{Death, LifecycleState};
 use crate::timers::{Time, millis};
 use crate::topology::Topology;
-use crate::wire::{DrainState, Hello, LinkRecord, MapEntry, Message, Notice, Padding};
+use crate::wire::{Hello, LinkRecord, MapEntry, Message, Notice, OwnerHead, Padding};
 
 pub(crate) const START: Time = millis(100_000);
-pub(crate) const UNIX_TIME_US: u64 = 1 << 40;
-pub(crate) const EPOCH: Epoch = Epoch { start: 1000, min_routable_version: 0, boot_id: 1 };
+const UNIX_TIME_US: u64 = 1 << 40;
+pub(crate) const BOOT_ID: u64 = 1;
+/// The writer of the member `peer`, and the version of its first change.
+pub(crate) const WRITER: WriterId = WriterId(7);
+pub(crate) const FIRST_VERSION: u64 = 1000;
 
 /// Records what a component sends.
 #[derive(Default)]
@@ -72,14 +80,12 @@ pub(crate) fn create_entry(node: &str, region: &str, sequence: u64) -> MapEntry 
         address: create_address(2),
         incarnation: 1,
         sequence,
-        boot_id: EPOCH.boot_id,
+        boot_id: BOOT_ID,
         lock_id: None,
         superseded_incarnation: None,
         is_established: true,
         is_ready: true,
-        drain: DrainState::default(),
-        committed_end: 0,
-        mutes: None,
+        has_history: true,
         links: Vec::new(),
     };
     MapEntry { record, removal: None, death: None }
@@ -100,16 +106,59 @@ pub(crate) fn create_changes(id: &str) -> ChangeSet {
     changes
 }
 
-/// Returns the transaction of the member `peer` with the version `offset` of [`EPOCH`].
+/// Returns the transaction of the member `peer` with the version `offset` above [`FIRST_VERSION`].
 pub(crate) fn create_transaction(offset: u64) -> Transaction {
     let header = TransactionHeader {
         owner: NodeId::from_name("peer"),
-        epoch: EPOCH.start,
-        offset,
+        writer: WRITER,
+        first_version: FIRST_VERSION + offset,
         change_count: 1,
-        write_time_ms: 0,
+        commit_time_ms: 0,
     };
     Transaction { header, changes: create_changes(&format!("row-{offset}")).share_encoding() }
+}
+
+pub(crate) fn create_writer_record() -> WriterRecord {
+    WriterRecord {
+        id: WRITER,
+        start: FIRST_VERSION - 1,
+        boot_id: BOOT_ID,
+        table_id: 1,
+        parent: None,
+        added: DotSet::default(),
+    }
+}
+
+/// Returns the dots of the record of [`WRITER`] and of its first `change_count` changes.
+pub(crate) fn create_coverage(change_count: u64) -> DotSet {
+    WRITER.get_dots(FIRST_VERSION - 1..FIRST_VERSION + change_count).into()
+}
+
+pub(crate) fn create_head(change_count: u64) -> OwnerHead {
+    OwnerHead { coverage: create_coverage(change_count), writer: WRITER, boot_id: BOOT_ID }
+}
+
+impl Replica {
+    /// Returns all that a peer with the dots `seen` lacks, without a limit on its size.
+    pub(crate) fn build_snapshot(&self, store: &Store, seen: &DotSet) -> Snapshot {
+        let (mut skipped, mut pages) = (seen.clone(), Vec::new());
+        loop {
+            match self.build_page(store, seen, &skipped, usize::MAX) {
+                PageReply::Page(page) => {
+                    skipped.insert_all(&page.covered);
+                    pages.push(page.snapshot);
+                }
+                PageReply::Last(last) => {
+                    return pages.into_iter().rfold(*last, |later, page| Snapshot {
+                        sent: page.sent.union(&later.sent),
+                        entries: [page.entries, later.entries].concat().into(),
+                        checksum: page.checksum.wrapping_add(later.checksum),
+                        ..later
+                    });
+                }
+            }
+        }
+    }
 }
 
 impl Fixture {
@@ -117,11 +166,12 @@ impl Fixture {
     pub(crate) fn new() -> Self {
         let config = Config::new("local", "home", create_address(1));
         let saved_state = SavedState::new(START, Duration::ZERO, 1);
-        let (replicas, own_index) =
+        let (mut replicas, own_index) =
             ReplicaStore::new(Writer::create_anonymous().unwrap(), &config, saved_state).unwrap();
-        let env = Environment::new(config, own_index, START, UNIX_TIME_US, 0);
+        let mut env = Environment::new(config, own_index, START, UNIX_TIME_US, 0);
+        replicas.restore_state(&mut env, Default::default()).unwrap();
         let topology =
-            Topology::new(&env, 1, EPOCH.boot_id, &[(replicas[own_index].region, "home".into())], Contacts::default());
+            Topology::new(&env, 1, BOOT_ID, &[(replicas[own_index].region, "home".into())], Contacts::default());
         Self {
             links: LinkSet::new(&env),
             topology,
@@ -131,7 +181,7 @@ impl Fixture {
         }
     }
 
-    /// Adds the member `peer` of the region `far`, which counts as dead and has opened [`EPOCH`] without rows.
+    /// Adds the member `peer` of the region `far`, which counts as dead and has created [`WRITER`] without rows.
     pub(crate) fn add_peer(&mut self) -> OwnerIndex {
         let (record, region) = (create_entry("peer", "far", 1).record, self.replicas.add_region("far").unwrap());
         let index = self.replicas.allocate_owner("peer", region).unwrap();
@@ -139,8 +189,7 @@ impl Fixture {
         self.detector.add_member(index, Death { as_of: self.env.now, dead_for: Duration::ZERO }, false);
         self.topology.add_region(region, "far");
         self.topology.add_member(index, region, record);
-        let head = self.replicas[index].to_head();
-        assert!(self.replicas.enter_epoch(&mut self.env, index, &head, EPOCH));
+        self.replicas.add_writers(&mut self.env, index, &[create_writer_record()]);
         index
     }
 
@@ -185,7 +234,7 @@ impl Fixture {
     pub(crate) fn publish_links(&mut self) -> Option<Notice> {
         let cx =
             &mut crate::topology::Context { env: &mut self.env, state: LifecycleState::Fresh, links: &mut self.links };
-        let notice = self.topology.issue_own_record(cx, DrainState::default(), 0, |_| true);
+        let notice = self.topology.issue_own_record(cx, |_| true);
         self.topology.update_graph(&mut self.env);
         notice
     }

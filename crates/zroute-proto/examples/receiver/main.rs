@@ -10,11 +10,13 @@ use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use bytes::Bytes;
-use zroute_proto::wire::{Datagram, Head, LinkRecord, MapEntry, Notice};
-use zroute_proto::{Channel, Config, ConnectionId, Coverage, Epoch, Event, Network, Node, NodeId, Startup, Time};
+use zroute_proto::wire::{Datagram, LinkRecord, MapEntry, Notice};
+use zroute_proto::{Channel, Config, ConnectionId, Event, Network, Node, NodeId, Startup, Time, WriterRecord};
 use zroute_table::Writer;
 
-use self::workload::{BULK_ROW_COUNT, EPOCH, OWNER_COUNT, ROW_COUNT, Workload, format_node, format_region, hash_index};
+use self::workload::{
+    BULK_ROW_COUNT, OWNER_COUNT, ROW_COUNT, WRITER, Workload, format_node, format_region, hash_index,
+};
 
 const PARENT: ConnectionId = ConnectionId(0);
 /// The clock stands still, so that the link to the silent parent stays open.
@@ -57,7 +59,7 @@ fn create_node(table: Writer) -> anyhow::Result<Node> {
         table,
         replay: None,
         contacts: None,
-        unix_time_us: EPOCH,
+        unix_time_us: 1_800_000_000_000_000,
         host_time: Default::default(),
         boot_id: 0,
         seed: 1,
@@ -67,7 +69,7 @@ fn create_node(table: Writer) -> anyhow::Result<Node> {
     Ok(node)
 }
 
-/// Returns the notices that make `owner` a member with an open epoch.
+/// Returns the notices that make `owner` a member with a writer.
 fn announce_owner(owner: usize) -> [Bytes; 2] {
     let record = LinkRecord {
         node: format_node(owner),
@@ -80,18 +82,13 @@ fn announce_owner(owner: usize) -> [Bytes; 2] {
         superseded_incarnation: None,
         is_established: true,
         is_ready: true,
-        drain: Default::default(),
-        committed_end: 0,
-        mutes: None,
+        has_history: true,
         links: Default::default(),
     };
     let (owner, entry) = (NodeId::from_name(&record.node), MapEntry { record, removal: None, death: None });
-    let head = Head { owner, coverage: Coverage { epoch: EPOCH, ..Coverage::default() }, digest: 0 };
-    let epoch = Epoch { start: EPOCH, ..Epoch::default() };
-    [
-        Notice::Record { origin: owner, entry }.encode(),
-        Notice::EpochOpened { head, epoch, chain_start: epoch.start }.encode(),
-    ]
+    let record =
+        WriterRecord { id: WRITER, start: 1, boot_id: 0, table_id: 1, parent: None, added: Default::default() };
+    [Notice::Record { origin: owner, entry }.encode(), Notice::WriterCreated { owner, record }.encode()]
 }
 
 fn split_into_turns(transactions: &[Bytes]) -> Vec<Input> {

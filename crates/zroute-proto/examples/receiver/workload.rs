@@ -5,10 +5,10 @@ use std::net::{Ipv6Addr, SocketAddr};
 
 use bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
-use zroute_proto::{Change, Content, NodeId, TransactionHeader};
+use zroute_proto::{Change, Content, NodeId, TransactionHeader, WriterId};
 use zroute_table::{State, compute_id_rank};
 
-pub(crate) const EPOCH: u64 = 1_800_000_000_000_000;
+pub(crate) const WRITER: WriterId = WriterId(1 << 47);
 pub(crate) const OWNER_COUNT: usize = 3000;
 pub(crate) const ROW_COUNT: usize = 400_000;
 /// The rows of the large app, which come first, and of each bulk change.
@@ -30,7 +30,7 @@ pub(crate) fn format_node(owner: usize) -> String {
 pub(crate) struct Workload {
     /// For each row, the number of its writes.
     generations: Vec<u32>,
-    next_offsets: Vec<u64>,
+    next_versions: Vec<u64>,
     /// The number of rows that a receiver of all transactions holds.
     pub(crate) expected_row_count: usize,
 }
@@ -66,7 +66,7 @@ impl Workload {
     pub(crate) fn new() -> Self {
         Self {
             generations: vec![0; ROW_COUNT + BULK_ROW_COUNT],
-            next_offsets: vec![0; OWNER_COUNT],
+            next_versions: vec![2; OWNER_COUNT],
             expected_row_count: 0,
         }
     }
@@ -86,10 +86,10 @@ impl Workload {
             *change_count += 1;
         }
         let transactions = transactions.into_iter().map(|((_, owner), (changes, change_count))| {
-            let offset = self.next_offsets[owner];
-            self.next_offsets[owner] += u64::from(change_count);
+            let first_version = self.next_versions[owner];
+            self.next_versions[owner] += u64::from(change_count);
             let owner = NodeId::from_name(&format_node(owner));
-            TransactionHeader { owner, epoch: EPOCH, offset, change_count, write_time_ms: 0 }.encode(&changes)
+            TransactionHeader { owner, writer: WRITER, first_version, change_count, commit_time_ms: 0 }.encode(&changes)
         });
         transactions.collect()
     }

@@ -11,6 +11,7 @@ use super::super::transaction::{SealedTransaction, TransactionHeader};
 use super::super::zstd_frame::compress_bytes;
 use super::*;
 use crate::encoding::{CHECKSUM_BYTES, append_checksum, hash_pair};
+use crate::identity::dots::WriterId;
 use crate::rejection::RejectionReason;
 
 /// An index, a byte, and whether to insert it instead of replacing one.
@@ -43,13 +44,13 @@ fn generate_changes() -> impl Strategy<Value = Vec<Vec<u8>>> {
 /// Transactions with good checksums, of which half have a damaged header or change.
 fn generate_items() -> impl Strategy<Value = Vec<u8>> {
     let item = (0..3u64, 1..3u64, 0..300u64, generate_changes(), generate_edits());
-    let item = item.prop_map(|(owner, epoch, offset, changes, edits)| {
+    let item = item.prop_map(|(owner, writer, first_version, changes, edits)| {
         let header = TransactionHeader {
             owner: NodeId(owner),
-            epoch,
-            offset,
+            writer: WriterId(writer),
+            first_version,
             change_count: changes.len() as u32,
-            write_time_ms: 0,
+            commit_time_ms: 0,
         };
         let (encoded, mut item) = (header.encode(&changes.concat()), Vec::new());
         let content = apply_edits(encoded[..encoded.len() - CHECKSUM_BYTES].into(), &edits);
@@ -105,8 +106,13 @@ fn encode_upserts(indexes: std::ops::Range<u64>, metadata: &[u8]) -> Vec<u8> {
 fn encode_single_upserts(item_count: u64) -> Vec<u8> {
     let mut items = Vec::new();
     for offset in 0..item_count {
-        let header =
-            TransactionHeader { owner: NodeId(offset % 4), epoch: 1 << 50, offset, change_count: 1, write_time_ms: 0 };
+        let header = TransactionHeader {
+            owner: NodeId(offset % 4),
+            writer: WriterId(1 << 47),
+            first_version: offset,
+            change_count: 1,
+            commit_time_ms: 0,
+        };
         append_bytes(&mut items, &header.encode(&encode_upserts(offset..offset + 1, &[])));
     }
     items
@@ -114,7 +120,13 @@ fn encode_single_upserts(item_count: u64) -> Vec<u8> {
 
 #[test]
 fn transaction_of_many_frames_is_within_a_byte_per_row_of_its_entropy() {
-    let header = TransactionHeader { owner: NodeId(1), epoch: 1, offset: 0, change_count: 20_000, write_time_ms: 0 };
+    let header = TransactionHeader {
+        owner: NodeId(1),
+        writer: WriterId(1),
+        first_version: 1,
+        change_count: 20_000,
+        commit_time_ms: 0,
+    };
     let changes = encode_upserts(0..20_000, &[]);
     let encoded = header.encode(&changes);
     assert!(encoded.len() < 16 * 20_000, "{} bytes", encoded.len());

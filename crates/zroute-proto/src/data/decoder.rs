@@ -106,7 +106,6 @@ mod tests {
             (ip, port, state, weight, is_upsert) in any::<(IpAddr, u16, u8, u16, bool)>(),
             metadata in prop::collection::vec(any::<u8>(), 0..200),
             health in prop::collection::vec(any::<u8>(), 0..3),
-            write_time_ms in prop_oneof![Just(0), 0..zroute_table::WRITE_TIME_LIMIT_MS],
             edits in prop::collection::vec(
                 (any::<Index>(), prop_oneof![any::<u8>(), select(&[0, 1, 2, 4, 16, 0x7f, 0x80, 0xff][..])], 0..3),
                 0..3,
@@ -115,7 +114,7 @@ mod tests {
             let address = SocketAddr::new(ip, port);
             let content = Content { app: &app, address, state, weight, metadata: &metadata, health: &health };
             let mut encoded = Vec::new();
-            let change = Change { id: &id, content: is_upsert.then_some(content), write_time_ms };
+            let change = Change::new(&id, is_upsert.then_some(content));
             change.encode(&mut encoded);
             prop_assert_eq!(&encoded, &postcard::to_stdvec(&change).unwrap());
             for (index, byte, kind) in edits {

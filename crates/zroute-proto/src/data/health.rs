@@ -122,7 +122,8 @@ fn is_check_path(path: &str) -> bool {
 pub(super) fn validate_health(encoded: &[u8], index: usize) -> Result<(), InvalidChange> {
     let health = Health::decode(encoded);
     let has_stray_result = (health.is_expired && health.ttl_seconds.is_none())
-        || (health.failure.is_some() && health.check.is_none() && !health.is_conflict());
+        || (health.failure.is_some() && health.check.is_none() && !health.is_conflict())
+        || (health.write_writer.is_some() && health.write_version.is_none());
     if has_stray_result || health.encode() != encoded {
         let problem = "expected a lease or a check, and a verdict that follows from them";
         return Err(InvalidChange::new(index, "health", encoded.escape_ascii(), problem));

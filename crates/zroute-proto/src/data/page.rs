@@ -299,6 +299,7 @@ impl Transfer {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::fixture::{WRITER, create_changes};
 
     /// Returns the page size after one page for each of `fixed_delays_ms`, on a link with this rate.
     fn get_settled_page_bytes(bytes_per_second: f64, fixed_delays_ms: &[u64]) -> u32 {
@@ -306,7 +307,7 @@ mod tests {
         for (version, delay_ms) in (0..).zip(fixed_delays_ms) {
             let page_bytes = f64::from(transfer.request_page(now).max_bytes);
             now += millis(*delay_ms) + Duration::from_secs_f64(page_bytes / bytes_per_second);
-            assert!(transfer.record_page(now, &(version..version + 1).into()));
+            assert!(transfer.record_page(now, &WRITER.get_dot(version).into()));
         }
         transfer.request_page(now).max_bytes
     }
@@ -314,30 +315,30 @@ mod tests {
     #[test]
     fn selected_entries_are_valid_pages_that_add_up_to_the_original() {
         let (owner, ids) = (crate::NodeId(1), ["a", "b", "c", "d", "e"]);
-        let (sent, mut entries, mut checksum) = (DotSet::from_iter([1, 3, 4, 6, 8]), Vec::new(), 0u32);
-        for (version, change) in sent.iter().zip(ids.map(|id| Change::new(id, None))) {
+        let (sent, mut entries, mut checksum) =
+            (DotSet::from_iter([1, 3, 4, 6, 8].map(|version| WRITER.get_dot(version))), Vec::new(), 0u32);
+        let upsert = create_changes("a");
+        let content = upsert.iter().next().unwrap().content;
+        for (dot, change) in sent.iter().zip(ids.map(|id| Change::new(id, content))) {
             change.encode(&mut entries);
-            checksum = checksum.wrapping_add(change.compute_checksum(owner, version));
+            checksum = checksum.wrapping_add(change.compute_checksum(owner, dot));
         }
-        let (max_bytes, epoch, versions) = (2 * entries.len() / ids.len(), Default::default(), (1..20).into());
-        let snapshot = Snapshot {
-            owner,
-            epoch,
-            versions,
-            held: sent.clone(),
-            sent,
-            entries: entries.into(),
-            checksum,
-            delete_bounds: crate::DeleteBounds::from_delete_end(9),
+        let (max_bytes, seen, history) =
+            (2 * entries.len() / ids.len(), WRITER.get_dots(1..20).into(), Default::default());
+        let snapshot = Snapshot { owner, seen, held: sent.clone(), sent, entries: entries.into(), checksum, history };
+        let mut page = Page {
+            snapshot,
+            covered: WRITER.get_dots(1..10).into(),
+            owner_usage: Usage::default(),
+            retry_offset_ms: 0,
         };
-        let mut page = Page { snapshot, covered: (1..10).into(), owner_usage: Usage::default(), retry_offset_ms: 0 };
-        let (mut skipped, mut selected_ids) = (DotSet::from(3..4), Vec::new());
+        let (mut skipped, mut selected_ids) = (DotSet::from(WRITER.get_dot(3)), Vec::new());
         while let Some(selected) = page.select_entries(&skipped, max_bytes) {
             assert!(selected.validate_sets().is_ok() && selected.snapshot.validate().is_ok());
             selected_ids.push(String::from_iter(selected.snapshot.iter_entries().map(|(_, change)| change.id)));
             skipped.insert_all(&selected.covered);
         }
-        assert_eq!((selected_ids, skipped), (vec!["ac".to_owned(), "de".to_owned()], (1..10).into()));
+        assert_eq!((selected_ids, skipped), (vec!["ac".to_owned(), "de".to_owned()], WRITER.get_dots(1..10).into()));
 
         page.snapshot.checksum ^= 1;
         let selected = page.select_entries(&DotSet::default(), 0).expect("a page has at least one entry");

@@ -1,285 +1,395 @@
-//! Property tests of the merge, epoch and recovery rules against a plain map of the owner's history.
+//! The merge rule under random histories of one name, checked against the real-time order of the writes.
+//!
+//! The oracle knows no dot. It tracks which writes each node has learned of, and which ones each write's host knew.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use proptest::prelude::*;
-use zroute_table::Writer;
+use zroute_table::{State, Writer};
 
 use super::*;
 use crate::data::change::Content;
-use crate::data::recovery::CurrentBoot;
+use crate::data::health::Health;
+use crate::identity::control::ControlChange;
+use crate::identity::deletes::KEPT_TOMBSTONE_COUNT;
+use crate::identity::dots::WriterId;
+use crate::identity::history::HistoryDelta;
+use crate::identity::settings::SettingKey;
 
-const KEYS: [&str; 4] = ["a", "b", "c", "d"];
-const REPLICA_COUNT: usize = 3;
-const EPOCH_SPAN: u64 = 1000;
+const KEYS: [&str; 3] = ["a", "b", "c"];
+/// Nodes with a lower index have the owner's name. The others are its peers.
+const HOST_COUNT: usize = 2;
+const NODE_COUNT: usize = 4;
+/// Every node takes this boot for the owner's current one.
+const LIVE_BOOT_ID: u64 = 1;
 
-struct Peer {
-    replica: Replica,
-    store: Store,
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Request {
+    Start(usize),
+    Stop(usize),
+    Delete(usize),
+    /// Deletes of other keys, so many that all earlier tombstones are dropped.
+    DeleteMany,
+    /// The marker of a replacement that lists the rows which its host has.
+    Replace,
+    Drain(bool),
+    /// The owner's own rewrite of a row, as for a check that passes again.
+    Verdict(usize),
 }
 
-impl Peer {
-    fn new() -> Self {
-        let mut table = Writer::create_anonymous().unwrap();
-        let region = table.add_region("nrt").unwrap();
-        let index = table.add_owner("owner", region).unwrap();
-        Self { replica: Replica::new(NodeId(1), index), store: Store::new(table) }
-    }
-
-    /// Returns the version of the client's write of each row that is not in doubt.
-    fn get_rows(&self) -> BTreeMap<String, u64> {
-        let rows = self.store.table.iter_rows(self.replica.index).filter(Row::is_serving);
-        rows.map(|row| (row.id.to_owned(), Stamp::from_row(&row).version)).collect()
-    }
-
-    /// Returns the version of each row, in doubt or not.
-    fn get_versions(&self) -> BTreeMap<String, u64> {
-        self.store.table.iter_rows(self.replica.index).map(|row| (row.id.to_owned(), row.version)).collect()
-    }
-
-    fn apply(&mut self, version: u64, (key, is_delete): (usize, bool)) {
-        let content = Content {
-            app: "app",
-            address: ([10, 0, 0, 1], 80).into(),
-            state: 1,
-            weight: 1,
-            metadata: &[],
-            health: &[],
-        };
-        self.store.table.reserve(16, 1024).unwrap();
-        let change = Change::new(KEYS[key], (!is_delete).then_some(content));
-        self.replica.apply_change(&mut self.store, version, change);
-        self.replica.get_seen().insert(version..version + 1);
-        self.store.table.commit();
-    }
-
-    fn build_snapshot(&self, receiver: &Self) -> Snapshot {
-        let snapshot =
-            self.replica.build_snapshot(&self.store, receiver.replica.get_seen(), self.replica.get_watermark());
-        snapshot.validate().unwrap();
-        snapshot
-    }
-
-    fn merge(&mut self, snapshot: &Snapshot) {
-        if self.replica.check_compatibility(snapshot, &DotSet::default()) == Compatibility::Mergeable {
-            self.store.table.reserve(16, 1024).unwrap();
-            self.replica.merge(&mut self.store, snapshot, |_| true);
-            self.store.table.commit();
-        }
+impl Request {
+    fn get_key(self) -> Option<usize> {
+        if let Self::Start(key) | Self::Stop(key) | Self::Delete(key) = self { Some(key) } else { None }
     }
 }
 
 #[derive(Clone, Debug)]
 enum Step {
-    /// The owner changes a key, and the change is sent to the replicas in the mask.
     Write {
-        key: usize,
-        is_delete: bool,
-        receiver_mask: u8,
+        host: usize,
+        request: Request,
     },
-    /// A snapshot is built now and delivered later. The sender [`REPLICA_COUNT`] is the owner.
+    /// The host continues with its state, and a new writer.
+    Restart {
+        host: usize,
+        is_live_boot: bool,
+    },
+    SaveBackup {
+        host: usize,
+    },
+    /// The host continues with the last backup of any host, or with nothing.
+    ReplaceDisk {
+        host: usize,
+        has_backup: bool,
+    },
+    /// Any earlier transaction reaches a peer.
+    Flood {
+        position: prop::sample::Index,
+        peer: usize,
+    },
+    /// A snapshot is built now, and merged unless it `is_delayed`.
     Sync {
         sender: usize,
         receiver: usize,
+        is_delayed: bool,
     },
-    Deliver {
-        position: usize,
-        is_duplicated: bool,
-    },
-    Recover {
-        sender: usize,
-    },
-    Backup,
-    Restart {
-        loses_disk: bool,
-    },
+    DeliverSnapshot(prop::sample::Index),
 }
 
-fn generate_step() -> impl Strategy<Value = Step> {
-    prop_oneof![
-        10 => (0..KEYS.len(), any::<bool>(), any::<u8>())
-            .prop_map(|(key, is_delete, receiver_mask)| Step::Write { key, is_delete, receiver_mask }),
-        12 => (0..REPLICA_COUNT + 2, 0..REPLICA_COUNT)
-            .prop_map(|(sender, receiver)| Step::Sync { sender: sender.min(REPLICA_COUNT), receiver }),
-        30 => (any::<usize>(), prop::bool::weighted(0.2))
-            .prop_map(|(position, is_duplicated)| Step::Deliver { position, is_duplicated }),
-        3 => (0..REPLICA_COUNT).prop_map(|sender| Step::Recover { sender }),
-        1 => Just(Step::Backup),
-        2 => any::<bool>().prop_map(|loses_disk| Step::Restart { loses_disk }),
-    ]
+fn generate_steps() -> impl Strategy<Value = Vec<Step>> {
+    let key = || 0..KEYS.len();
+    let request = prop_oneof![
+        10 => key().prop_map(Request::Start),
+        4 => key().prop_map(Request::Stop),
+        4 => key().prop_map(Request::Delete),
+        1 => Just(Request::DeleteMany),
+        1 => Just(Request::Replace),
+        2 => any::<bool>().prop_map(Request::Drain),
+        4 => key().prop_map(Request::Verdict),
+    ];
+    let step = prop_oneof![
+        12 => (0..HOST_COUNT, request).prop_map(|(host, request)| Step::Write { host, request }),
+        1 => (0..HOST_COUNT, any::<bool>()).prop_map(|(host, is_live_boot)| Step::Restart { host, is_live_boot }),
+        1 => (0..HOST_COUNT).prop_map(|host| Step::SaveBackup { host }),
+        1 => (0..HOST_COUNT, any::<bool>()).prop_map(|(host, has_backup)| Step::ReplaceDisk { host, has_backup }),
+        12 => (any::<prop::sample::Index>(), HOST_COUNT..NODE_COUNT).prop_map(|(position, peer)| Step::Flood { position, peer }),
+        8 => (0..NODE_COUNT, 0..NODE_COUNT, any::<bool>())
+            .prop_map(|(sender, receiver, is_delayed)| Step::Sync { sender, receiver, is_delayed }),
+        3 => any::<prop::sample::Index>().prop_map(Step::DeliverSnapshot),
+    ];
+    prop::collection::vec(step, 0..80)
 }
 
-#[derive(Clone)]
-enum Packet {
-    Change(u64),
-    Snapshot(Snapshot),
+/// Indexes into [`World::writes`].
+type WriteSet = BTreeSet<usize>;
+
+struct Write {
+    request: Request,
+    is_live_boot: bool,
+    known_writes: WriteSet,
+    first_dot: Dot,
+    changes: Vec<u8>,
+    writers: HistoryDelta,
 }
 
-struct Model {
-    owner: Peer,
-    tombstone_floor: Stamp,
-    backup: Option<(Snapshot, Stamp)>,
-    next_version: u64,
-    disk_loss_budget: usize,
-    replicas: Vec<Peer>,
-    highest_seen: Vec<BTreeMap<String, u64>>,
-    /// Like `highest_seen`, for the rows' own versions, which a recovery raises.
-    highest_row_versions: Vec<BTreeMap<String, u64>>,
-    history: BTreeMap<u64, (usize, bool)>,
-    in_flight: Vec<(usize, Packet)>,
+struct Node {
+    replica: Replica,
+    store: Store,
+    known_writes: WriteSet,
+    shown_versions: BTreeMap<usize, u64>,
+    /// The dot of a host's next change. Without one, that creates a writer.
+    next_dot: Option<Dot>,
+    is_in_other_boot: bool,
 }
 
-impl Model {
-    fn open_epoch(&mut self) {
-        self.next_version = (self.next_version / EPOCH_SPAN + 1) * EPOCH_SPAN;
-        self.owner.replica.enter_epoch(&mut self.owner.store, Epoch { start: self.next_version, ..Epoch::default() });
+/// The port of a row is the index of its write plus one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct ShownRow {
+    write_index: usize,
+    version: u64,
+    standing: Standing,
+    is_routed: bool,
+}
+
+impl Node {
+    fn new() -> Self {
+        let mut table = Writer::create_anonymous().unwrap();
+        let region = table.add_region("nrt").unwrap();
+        let mut replica = Replica::new(NodeId(1), table.add_owner("owner", region).unwrap());
+        replica.history.set_live_boot_id(LIVE_BOOT_ID);
+        let (known_writes, shown_versions, next_dot, is_in_other_boot) = Default::default();
+        Self { replica, store: Store::new(table), known_writes, shown_versions, next_dot, is_in_other_boot }
     }
 
-    fn recover(&mut self, sender: usize) {
-        let peer = &self.replicas[sender];
-        let has_health = self.owner.store.table.iter_rows(self.owner.replica.index).any(|row| !row.health.is_empty());
-        let mut snapshot =
-            if has_health { peer.build_snapshot(&Peer::new()) } else { peer.build_snapshot(&self.owner) };
-        // The first replica stands for one whose process has restarted.
-        if sender != 0 {
-            peer.replica.add_recent_deletes(&peer.store, &mut snapshot);
-            snapshot.validate().unwrap();
+    fn commit_rows(&mut self) {
+        if self.replica.history.changes.has_new_standings {
+            self.replica.update_standings(&mut self.store);
         }
-        if !self.owner.replica.get_seen().is_superset(&snapshot.seen) {
-            self.owner.store.table.reserve(16, 1024).unwrap();
-            let (held_ids, mut winners) = Default::default();
-            self.owner.replica.recover(
-                &mut self.owner.store,
-                &snapshot,
-                held_ids,
-                &mut self.tombstone_floor,
-                0,
-                &mut winners,
-            );
-            self.open_epoch();
-            let boot = CurrentBoot::new(0, [(self.owner.replica.epoch, self.owner.replica.get_seen())]);
-            self.owner.replica.rewrite_winners(&mut self.owner.store, winners, self.next_version, &boot);
-            self.owner.store.table.commit();
-            self.open_epoch();
+        self.store.table.commit();
+    }
+
+    fn apply_write(&mut self, index: usize, write: &Write) {
+        let changes = Vec::from_iter(crate::data::change::ChangeIter(&write.changes));
+        let Dot { writer, version } = write.first_dot;
+        let dots = DotSet::from(writer.get_dots(version..version + changes.len() as u64));
+        self.replica.history.insert_writers(&write.writers);
+        self.replica.history.expect_dots(&dots);
+        self.store.table.reserve(128, 4096).unwrap();
+        dots.iter().zip(changes).for_each(|(dot, change)| self.replica.apply_change(&mut self.store, dot, change));
+        self.replica.history.record_dots(&dots);
+        self.commit_rows();
+        self.known_writes.insert(index);
+    }
+
+    fn build_snapshot(&self, seen: &DotSet) -> (Snapshot, WriteSet) {
+        let snapshot = self.replica.build_snapshot(&self.store, seen);
+        snapshot.validate().unwrap();
+        (snapshot, self.known_writes.clone())
+    }
+
+    fn merge_snapshot(&mut self, (snapshot, known_writes): &(Snapshot, WriteSet)) {
+        if self.replica.has_seen_omitted_entries(snapshot, &DotSet::default()) && !self.replica.covers(&snapshot.seen) {
+            assert!(self.replica.prepare_entries(snapshot));
+            self.store.table.reserve(128, 4096).unwrap();
+            self.replica.merge(&mut self.store, snapshot);
+            self.commit_rows();
+            self.known_writes.extend(known_writes);
+            self.next_dot = None;
         }
+    }
+
+    fn find_row(&self, key: usize) -> Option<ShownRow> {
+        let row = self.store.table.get_row(self.replica.index, KEYS[key])?;
+        let version = self.replica.get_shown_version(row.id, Dot::from(&row), row.standing);
+        Some(ShownRow {
+            write_index: usize::from(row.address.port() - 1),
+            version,
+            standing: row.standing,
+            is_routed: row.is_serving(),
+        })
+    }
+
+    /// Returns `None` for a verdict on a row that is not running.
+    fn encode_request(&self, request: Request, write_index: usize) -> Option<Vec<u8>> {
+        let (address, mut encoded) = (([10, 0, 0, 1], write_index as u16 + 1).into(), Vec::new());
+        let create_content = |state: State| {
+            Some(Content { app: "app", address, state: state as u8, weight: 1, metadata: &[], health: &[] })
+        };
+        let mut append_change = |id: &str, content| Change::new(id, content).encode(&mut encoded);
+        match request {
+            Request::Start(key) => append_change(KEYS[key], create_content(State::Running)),
+            Request::Stop(key) => append_change(KEYS[key], create_content(State::Stopped)),
+            Request::Delete(key) => append_change(KEYS[key], None),
+            Request::DeleteMany => (0..KEPT_TOMBSTONE_COUNT).for_each(|index| append_change(&index.to_string(), None)),
+            Request::Replace => append_change(&ControlChange::Replacement.format_id(), None),
+            Request::Drain(is_enabled) => {
+                append_change(&ControlChange::Setting { key: SettingKey::Drain, is_enabled }.format_id(), None)
+            }
+            Request::Verdict(key) => {
+                let (dot, change, standing) = self.replica.find_shown_entry(&self.store, KEYS[key])?;
+                (standing == Standing::Current && change.is_routable() && !self.is_in_other_boot).then_some(())?;
+                let health = &Health::default().with_write_dot(Some(change.get_write_dot(dot))).encode();
+                Change::new(change.id, Some(Content { health, ..change.content? })).encode(&mut encoded);
+            }
+        }
+        Some(encoded)
+    }
+}
+
+struct World {
+    nodes: Vec<Node>,
+    writes: Vec<Write>,
+    backup: Option<(Snapshot, WriteSet)>,
+    delayed_snapshots: Vec<(usize, (Snapshot, WriteSet))>,
+}
+
+impl World {
+    fn run_steps(steps: &[Step]) -> Self {
+        let nodes = (0..NODE_COUNT).map(|_| Node::new()).collect();
+        let mut world = Self { nodes, writes: Vec::new(), backup: None, delayed_snapshots: Vec::new() };
+        for step in steps {
+            world.run_step(step);
+            (0..NODE_COUNT).for_each(|node| world.check_node(node));
+        }
+        world
     }
 
     fn run_step(&mut self, step: &Step) {
         match *step {
-            Step::Write { key, is_delete, receiver_mask } => {
-                let version = self.next_version;
-                self.next_version += 1;
-                self.history.insert(version, (key, is_delete));
-                self.owner.apply(version, (key, is_delete));
-                let receivers = (0..REPLICA_COUNT).filter(|receiver| receiver_mask >> (2 * receiver) & 3 != 0);
-                self.in_flight.extend(receivers.map(|receiver| (receiver, Packet::Change(version))));
+            Step::Write { host, request } => self.submit_write(host, request),
+            Step::Restart { host, is_live_boot } => {
+                (self.nodes[host].next_dot, self.nodes[host].is_in_other_boot) = (None, !is_live_boot);
             }
-            Step::Sync { sender, receiver } => {
-                let snapshot =
-                    self.replicas.get(sender).unwrap_or(&self.owner).build_snapshot(&self.replicas[receiver]);
-                self.in_flight.push((receiver, Packet::Snapshot(snapshot)));
+            Step::SaveBackup { host } => self.backup = Some(self.nodes[host].build_snapshot(&DotSet::default())),
+            Step::ReplaceDisk { host, has_backup } => {
+                self.nodes[host] = Node::new();
+                self.backup.iter().filter(|_| has_backup).for_each(|backup| self.nodes[host].merge_snapshot(backup));
             }
-            Step::Deliver { position, is_duplicated } if !self.in_flight.is_empty() => {
-                let position = position % self.in_flight.len();
-                let (receiver, packet) =
-                    if is_duplicated { self.in_flight[position].clone() } else { self.in_flight.remove(position) };
-                self.deliver(receiver, &packet);
+            Step::Flood { position, peer } if !self.writes.is_empty() => {
+                let index = position.index(self.writes.len());
+                self.nodes[peer].apply_write(index, &self.writes[index]);
             }
-            Step::Deliver { .. } => {}
-            Step::Recover { sender } => self.recover(sender),
-            Step::Backup => {
-                let snapshot = self.owner.replica.build_snapshot(&self.owner.store, &DotSet::default(), 0);
-                self.backup = Some((snapshot, self.tombstone_floor));
-            }
-            Step::Restart { loses_disk } => {
-                if loses_disk && self.disk_loss_budget > 0 {
-                    (self.owner, self.tombstone_floor) = (Peer::new(), Stamp::default());
-                    if let Some((snapshot, tombstone_floor)) = &self.backup {
-                        self.owner.merge(snapshot);
-                        self.tombstone_floor = *tombstone_floor;
-                    }
-                    self.disk_loss_budget -= 1;
+            Step::Sync { sender, receiver, is_delayed } => {
+                let snapshot = self.nodes[sender].build_snapshot(self.nodes[receiver].replica.get_seen());
+                if is_delayed {
+                    self.delayed_snapshots.push((receiver, snapshot));
+                } else {
+                    self.nodes[receiver].merge_snapshot(&snapshot);
                 }
-                self.open_epoch();
             }
+            Step::DeliverSnapshot(position) if !self.delayed_snapshots.is_empty() => {
+                let (receiver, snapshot) = position.get(&self.delayed_snapshots);
+                self.nodes[*receiver].merge_snapshot(snapshot);
+            }
+            Step::Flood { .. } | Step::DeliverSnapshot(_) => {}
         }
     }
 
-    /// Delivers a packet, then checks that no row went backward and that no superseded row is held.
-    fn deliver(&mut self, receiver: usize, packet: &Packet) {
-        let peer = &mut self.replicas[receiver];
-        match packet {
-            Packet::Change(version) if version / EPOCH_SPAN * EPOCH_SPAN == peer.replica.epoch.start => {
-                peer.apply(*version, self.history[version]);
-            }
-            Packet::Change(_) => {}
-            Packet::Snapshot(snapshot) => peer.merge(snapshot),
-        }
-        peer.replica.drop_tombstones_below(peer.replica.get_watermark());
-        for (id, version) in peer.get_versions() {
-            let previous = self.highest_row_versions[receiver].insert(id, version);
-            assert!(previous <= Some(version), "row version {version} follows {previous:?}");
-        }
-        for (id, version) in peer.get_rows() {
-            let mut later_changes = self.history.range(version + 1..).filter(|(_, (key, _))| KEYS[*key] == id);
-            assert!(!later_changes.any(|(later, _)| peer.replica.get_seen().contains(*later)), "{id} is superseded");
-            let previous = self.highest_seen[receiver].insert(id, version);
-            assert!(previous <= Some(version), "version {version} follows {previous:?}");
-        }
+    fn submit_write(&mut self, host: usize, request: Request) {
+        let (node, index) = (&mut self.nodes[host], self.writes.len());
+        let Some(changes) = node.encode_request(request, index) else { return };
+        let (history, is_live_boot) = (&mut node.replica.history, !node.is_in_other_boot);
+        let first_dot = node.next_dot.unwrap_or_else(|| {
+            let id = WriterId(crate::encoding::hash_pair(index as u64, 1) >> 16);
+            let boot_id = LIVE_BOOT_ID + u64::from(!is_live_boot);
+            let record = history.get_lineage().create_record(id, boot_id, 1, history.get_seen());
+            assert!(history.insert_records([&record]));
+            record.get_dot().get_next()
+        });
+        let (known_writes, writers) = (node.known_writes.clone(), history.copy_writers(&DotSet::default()));
+        self.writes.push(Write { request, is_live_boot, known_writes, first_dot, changes, writers });
+        node.apply_write(index, &self.writes[index]);
+        node.next_dot = Some(first_dot.writer.get_dot(node.replica.get_seen().get_writer_end(first_dot.writer)));
     }
-}
 
-/// Runs the steps and then a full sync. Returns the owner's rows, and the latest rows among the versions that it has.
-fn run_history(steps: &[Step], disk_loss_budget: usize) -> (BTreeMap<String, u64>, BTreeMap<String, u64>) {
-    let mut model = Model {
-        owner: Peer::new(),
-        tombstone_floor: Stamp::default(),
-        backup: None,
-        next_version: 0,
-        disk_loss_budget,
-        replicas: (0..REPLICA_COUNT).map(|_| Peer::new()).collect(),
-        highest_seen: vec![BTreeMap::new(); REPLICA_COUNT],
-        highest_row_versions: vec![BTreeMap::new(); REPLICA_COUNT],
-        history: BTreeMap::new(),
-        in_flight: Vec::new(),
-    };
-    model.open_epoch();
-    steps.iter().for_each(|step| model.run_step(step));
-    (0..REPLICA_COUNT).for_each(|sender| model.recover(sender));
-    for receiver in 0..REPLICA_COUNT {
-        model.deliver(receiver, &Packet::Snapshot(model.owner.build_snapshot(&model.replicas[receiver])));
-        let peer = &model.replicas[receiver];
-        assert_eq!(peer.get_rows(), model.owner.get_rows());
-        assert_eq!(peer.get_versions(), model.owner.get_versions());
-        assert_eq!(peer.replica.digest, model.owner.replica.digest);
-        assert!(peer.replica.tombstones.is_empty());
+    fn iter_known_writes(&self, node: usize) -> impl DoubleEndedIterator<Item = (usize, &Write)> {
+        self.nodes[node].known_writes.iter().map(|&index| (index, &self.writes[index]))
     }
-    let mut expected_rows = BTreeMap::new();
-    for version in model.owner.replica.get_seen().iter().filter(|version| model.history.contains_key(version)) {
-        match model.history[&version] {
-            (key, true) => expected_rows.remove(KEYS[key]),
-            (key, false) => expected_rows.insert(KEYS[key].to_owned(), version),
+
+    fn find_last_write(&self, node: usize, key: usize) -> Option<(usize, &Write)> {
+        self.iter_known_writes(node).rfind(|(_, write)| write.request.get_key() == Some(key))
+    }
+
+    fn check_node(&mut self, node: usize) {
+        let last_drain = self.iter_known_writes(node).rfind(|(_, write)| matches!(write.request, Request::Drain(_)));
+        let is_drain_due = last_drain.is_some_and(|(_, write)| write.request == Request::Drain(true));
+        assert!(!is_drain_due || self.nodes[node].replica.is_drained(), "node {node} has lost a drain");
+        for key in 0..KEYS.len() {
+            let Some((last_index, last)) = self.find_last_write(node, key) else { continue };
+            let Some(row) = self.nodes[node].find_row(key) else {
+                assert_eq!(last.request, Request::Delete(key), "node {node} has lost write {last_index}");
+                continue;
+            };
+            // A verdict can bring a row whose write the node has not received.
+            if row.is_routed && row.write_index <= last_index {
+                self.check_route(node, row.write_index, last_index);
+            }
+            let previous = self.nodes[node].shown_versions.insert(key, row.version);
+            assert!(previous <= Some(row.version), "node {node} shows {row:?} after version {previous:?}");
+        }
+    }
+
+    fn check_route(&self, node: usize, routed_index: usize, last_index: usize) {
+        let last = &self.writes[last_index];
+        assert!(matches!(last.request, Request::Start(_)), "node {node} has undone the stop {last_index}");
+        assert!(self.writes[routed_index].is_live_boot, "node {node} routes write {routed_index} of another boot");
+        assert!(
+            routed_index == last_index || !last.is_live_boot,
+            "node {node} routes the outdated write {routed_index}"
+        );
+        for (index, marker) in self.iter_known_writes(node).filter(|(_, write)| write.request == Request::Replace) {
+            let is_applied = marker.known_writes.is_subset(&self.nodes[node].known_writes)
+                && self.nodes[node].replica.history.get_deletes().get_forgotten(marker.first_dot.writer)
+                    >= marker.first_dot.version;
+            let is_listed = marker.known_writes.iter().any(|known| self.is_write_or_verdict(*known, routed_index));
+            assert!(index < last_index || is_listed || !is_applied, "node {node} has undone the replacement {index}");
+        }
+    }
+
+    /// Returns whether write `index` is `original_index`, or a verdict on it.
+    fn is_write_or_verdict(&self, index: usize, original_index: usize) -> bool {
+        let change = crate::data::change::ChangeIter(&self.writes[index].changes).next().unwrap();
+        change.content.is_some_and(|content| usize::from(content.address.port() - 1) == original_index)
+    }
+
+    fn sync_all_nodes(&mut self) {
+        for sender in (0..NODE_COUNT).chain(0..NODE_COUNT) {
+            let receiver = (sender + 1) % NODE_COUNT;
+            self.run_step(&Step::Sync { sender, receiver, is_delayed: false });
+            self.check_node(receiver);
+        }
+    }
+
+    /// Returns whether the last write of `key` is ordered with all other writes of it, and with all deletes.
+    fn is_last_write_ordered(&self, key: usize) -> bool {
+        let Some((last_index, last)) = self.find_last_write(0, key) else { return false };
+        let is_related = |request| match request {
+            Request::Start(other) | Request::Stop(other) | Request::Verdict(other) => other == key,
+            Request::Delete(_) | Request::DeleteMany | Request::Replace => true,
+            Request::Drain(_) => false,
         };
+        self.iter_known_writes(0).filter(|(_, write)| is_related(write.request)).all(|(index, write)| {
+            // A forgotten delete cannot be told from an earlier change of its writer, so those must be known too.
+            let is_known = last.known_writes.contains(&index) && write.known_writes.is_subset(&last.known_writes);
+            index == last_index || is_known || write.known_writes.contains(&last_index)
+        })
     }
-    let Peer { store, replica } = &model.owner;
-    expected_rows.keys().for_each(|id| assert!(store.table.get_row(replica.index, id).is_some(), "{id} was dropped"));
-    let doubtful_count = store.table.iter_rows(replica.index).filter(|row| !row.is_serving()).count();
-    assert!(disk_loss_budget > 1 || doubtful_count == 0, "{doubtful_count} rows are in doubt after one disk loss");
-    (model.owner.get_rows(), expected_rows)
 }
 
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(4000))]
 
     #[test]
-    fn one_disk_loss_drops_nothing_that_a_peer_held(steps in prop::collection::vec(generate_step(), 0..200)) {
-        let (rows, expected_rows) = run_history(&steps, 1);
-        prop_assert_eq!(rows, expected_rows);
+    fn replicas_converge_and_show_ordered_writes_without_a_conflict(steps in generate_steps()) {
+        let mut world = World::run_steps(&steps);
+        world.sync_all_nodes();
+        let describe_node = |node: &Node| {
+            let (rows, history) = ([0, 1, 2].map(|key| node.find_row(key)), &node.replica.history);
+            (rows, node.replica.digest, history.hash_registers(), history.copy_unseen(&DotSet::default()).deletes)
+        };
+        for node in &world.nodes {
+            prop_assert_eq!(describe_node(node), describe_node(&world.nodes[0]));
+        }
+        for key in (0..KEYS.len()).filter(|key| world.is_last_write_ordered(*key)) {
+            let (index, last) = world.find_last_write(0, key).unwrap();
+            let standing = if last.is_live_boot { Standing::Current } else { Standing::OtherBoot };
+            let expected = (last.request != Request::Delete(key)).then_some((index, standing));
+            prop_assert_eq!(world.nodes[0].find_row(key).map(|row| (row.write_index, row.standing)), expected);
+        }
     }
 
     #[test]
-    fn several_disk_losses_never_expose_a_superseded_row(steps in prop::collection::vec(generate_step(), 0..200)) {
-        let (rows, expected_rows) = run_history(&steps, 5);
-        prop_assert!(rows.iter().all(|(id, version)| expected_rows.get(id) == Some(version)));
+    fn one_write_after_a_heal_ends_any_conflict(steps in generate_steps()) {
+        let mut world = World::run_steps(&steps);
+        world.sync_all_nodes();
+        world.run_step(&Step::Restart { host: 0, is_live_boot: true });
+        for request in [Request::Drain(false), Request::Start(0), Request::Delete(1), Request::Stop(2), Request::Replace] {
+            world.submit_write(0, request);
+        }
+        world.sync_all_nodes();
+        let peer = &world.nodes[NODE_COUNT - 1];
+        let rows = [0, 1, 2].map(|key| peer.find_row(key).map(|row| (row.standing, row.is_routed)));
+        prop_assert_eq!(rows, [Some((Standing::Current, true)), None, Some((Standing::Current, false))]);
+        prop_assert!(!peer.replica.is_drained());
     }
 }

@@ -337,7 +337,8 @@ mod tests {
             metadata: &metadata,
             health: &[],
             version: 1,
-            write_time_ms: 0,
+            writer_id: 1,
+            standing: Standing::Current,
             checksum: 0,
         };
         let mut captured = CapturedChanges::default();

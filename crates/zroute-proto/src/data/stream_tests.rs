@@ -6,6 +6,7 @@ use crate::data::change::{Change, ChangeIter, Content};
 use crate::data::label::NodeId;
 use crate::data::transaction::{SealedTransaction, TRANSACTION_KIND};
 use crate::encoding::{append_checksum, encode_into};
+use crate::fixture::WRITER;
 
 fn encode_changes(change_count: usize, max_metadata_bytes: usize) -> Vec<u8> {
     let mut encoded = Vec::new();
@@ -49,7 +50,7 @@ proptest! {
             *index.get_mut(&mut changes) = byte;
         }
         let change_count = (change_count as u32).saturating_add_signed(count_error);
-        let header = TransactionHeader {owner: NodeId(1), epoch: 1, offset: 0, change_count, write_time_ms: 0 };
+        let header = TransactionHeader { owner: NodeId(1), writer: WRITER, first_version: 1, change_count, commit_time_ms: 0 };
         let mut content = match is_compressed {
             true => header.encode(&changes).split_last_chunk::<CHECKSUM_BYTES>().unwrap().0.to_vec(),
             false => [encode_into(Vec::new(), &(TRANSACTION_KIND, header, 0u8)), changes].concat(),

@@ -108,7 +108,7 @@ impl DotRange {
 
 impl From<Dot> for DotRange {
     fn from(dot: Dot) -> Self {
-        dot.writer.get_dots(dot.version..dot.version + 1)
+        dot.writer.get_dots(dot.version..dot.version.saturating_add(1))
     }
 }
 

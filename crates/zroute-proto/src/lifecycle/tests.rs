@@ -1,13 +1,13 @@
 use super::{Context, FLEET_TIMEOUT, Lifecycle, LifecycleEvent, NAME_CONFLICT_TIMEOUT, OwnRows};
 use crate::config::Contacts;
-use crate::fixture::{EPOCH, Fixture, create_address, create_entry};
+use crate::fixture::{Fixture, create_address, create_entry};
 use crate::network::ConnectionId;
 use crate::state::{Death, LifecycleState};
 use crate::timers::millis;
 
 fn run_with_context(test: impl FnOnce(&mut Context<'_>)) {
     let mut fixture = Fixture::new();
-    fixture.replicas.open_own_epoch(&mut fixture.env, EPOCH);
+    fixture.replicas.establish_own_rows(&mut fixture.env);
     fixture.publish_links();
     let Fixture { env, topology, detector, replicas, .. } = &mut fixture;
     test(&mut Context { env, topology, detector, replicas });
@@ -84,7 +84,7 @@ fn name_that_stays_alive_at_another_address_fences_the_node() {
 #[test]
 fn restart_waits_for_the_heartbeat_of_a_long_dead_member_that_has_a_working_path() {
     let mut fixture = Fixture::new();
-    fixture.replicas.open_own_epoch(&mut fixture.env, EPOCH);
+    fixture.replicas.establish_own_rows(&mut fixture.env);
     let index = fixture.add_peer();
     fixture.detector.add_member(index, Death { as_of: fixture.env.now, dead_for: millis(60_000) }, false);
     fixture.connect_neighbor("peer", ConnectionId(1));

@@ -67,7 +67,7 @@ fn nack_and_retransmission_precede_new_data() {
     let (mut fixture, connection) = (create_fixture(), CONNECTIONS[0]);
     replay_stops(&mut fixture, &[connection], 1);
     fixture.env.now += millis(24);
-    fixture.links.handle_nack(&mut fixture.env, connection, &(0..1).into());
+    fixture.links.handle_nack(&mut fixture.env, connection, &std::iter::once(0..1).collect());
     fixture.links.handle_tail(&mut fixture.env, connection, 1);
     let sent = replay_stops(&mut fixture, &[connection], 1);
     let datagrams = Vec::from_iter(sent.iter().map(|(_, bytes)| Datagram::decode(bytes).unwrap()));

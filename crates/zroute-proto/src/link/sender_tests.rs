@@ -50,7 +50,7 @@ fn run_congested_link(
             }
         }
         if has_nacks {
-            sender.handle_nack(&(0..u64::MAX).into());
+            sender.handle_nack(&std::iter::once(0..u64::MAX).collect());
         }
         sender.run_timers(now, millis(1), &mut send);
         sender.flush(now, millis(36), false, &mut send);
@@ -147,7 +147,7 @@ fn no_ordinary_item_is_retransmitted_while_stops_wait_for_the_rate() {
     }
     sender.flush(millis(1000), millis(36), false, |_| {});
     let first_retransmission_ms = (1000..2000).step_by(10).find(|time_ms| {
-        sender.handle_nack(&(0..1).into());
+        sender.handle_nack(&std::iter::once(0..1).collect());
         sender.run_timers(millis(*time_ms), millis(1), |_| {}) > 0
     });
     // The stops take about 450 ms.

@@ -57,7 +57,7 @@ fn gap_in_the_sequence_is_requested_and_a_duplicate_is_dropped() {
         [2, 2].map(|sequence| fixture.links.accept_data(&mut fixture.env, CONNECTION, sequence, 0, 100, false)),
         [true, false]
     );
-    let nack = Datagram::Nack((0..2).into()).encode();
+    let nack = Datagram::Nack(std::iter::once(0..2).collect()).encode();
     assert!(fixture.run_link_timers(millis(1)).datagrams.contains(&(CONNECTION, nack)));
 }
 

@@ -128,13 +128,14 @@ mod tests {
     use super::*;
     use crate::data::change::Content;
     use crate::data::change_set::ChangeSet;
-    use crate::fixture::{Fixture, create_changes};
+    use crate::fixture::{Fixture, WRITER, create_changes, create_writer_record};
 
     #[test]
     fn deleted_rows_no_longer_count_against_the_byte_limit() {
         let (Fixture { env, replicas, .. }, template) = (&mut Fixture::new(), create_changes("a"));
         env.config.max_table_bytes = 4 << 20;
-        let steps = [(1..10_001, template.iter().next().unwrap().content), (10_001..20_001, None)];
+        replicas.add_writers(env, env.own_index, &[create_writer_record()]);
+        let steps = [(1000..11_000, template.iter().next().unwrap().content), (11_000..21_000, None)];
         let excesses = steps.map(|(versions, content)| {
             let mut changes = ChangeSet::default();
             for index in 0..10_000 {
@@ -142,7 +143,7 @@ mod tests {
                 let content = content.map(|content| Content { metadata: metadata.as_bytes(), ..content });
                 changes.push(&Change::new(&index.to_string(), content));
             }
-            replicas.apply_changes(env, env.own_index, versions, 0, &changes.encoded).unwrap();
+            replicas.apply_changes(env, env.own_index, WRITER.get_dots(versions), 0, &changes.encoded).unwrap();
             replicas.store.table.commit();
             let budget = StorageBudget { member_count: 3000, ..replicas.get_storage_budget(env, env.own_index) };
             budget.find_excess(Role::Owner, Usage { row_count: 100, byte_count: 10_000 }).map(|excess| excess.budget)

@@ -15,7 +15,7 @@ use crate::data::transaction::{Transaction, TransactionHeader};
 use crate::environment::Environment;
 use crate::event::Event;
 use crate::identity::control::ControlChange;
-use crate::identity::deletes::{KeyHash, WriterDeletes};
+use crate::identity::deletes::{KEPT_TOMBSTONE_COUNT, KeyHash, WriterDeletes};
 use crate::identity::dots::{DotRange, DotSet};
 use crate::limits::{MAX_ATOMIC_CHANGES, MAX_REPLICA_TOMBSTONES, MAX_VERSION_RANGES};
 use crate::state::Class;
@@ -332,7 +332,7 @@ impl ReplicaStore {
     /// Applies the first changes of `encoded` under `dots`, without a commit. `commit_time_ms` is their header's.
     ///
     /// Returns their encoded length, or `None` if the table has no capacity, in which case nothing has changed.
-    fn apply_changes(
+    pub(super) fn apply_changes(
         &mut self,
         env: &mut Environment,
         index: OwnerIndex,
@@ -362,10 +362,12 @@ impl ReplicaStore {
                 }
             }
         }
+        let entry_count = replica.history.count_entries();
         replica.history.record_dots(&dot_set);
+        let has_shrunk = replica.history.count_entries() + KEPT_TOMBSTONE_COUNT < entry_count;
         member.change_count += change_count as u64;
         env.counters.applied_changes += change_count as u64;
-        if has_control_change {
+        if has_control_change || has_shrunk {
             self.save_replica(index)
         } else {
             self.save_changes(index, dots, deletes)

@@ -40,11 +40,10 @@ mod tests {
     use crate::data::change::{Change, ChangeIter};
     use crate::data::change_set::ChangeSet;
     use crate::data::transaction::{Transaction, TransactionHeader};
-    use crate::fixture::{Fixture, START, create_changes, create_transaction};
+    use crate::fixture::{Fixture, START, create_changes, create_head, create_transaction};
     use crate::limits::MAX_ATOMIC_CHANGES;
     use crate::replicas::StagedSlice;
     use crate::state::{Class, Liveness};
-    use crate::wire::{DrainState, OwnerHead};
 
     #[derive(Clone, Copy, Debug, PartialEq)]
     enum Answer {
@@ -58,8 +57,7 @@ mod tests {
         let index = fixture.add_peer();
         let Fixture { env, replicas, .. } = &mut fixture;
         replicas.mark_alive(env, index, START);
-        let coverage = replicas[index].replica.get_seen().clone();
-        replicas.accept_head(env, index, OwnerHead { coverage, drain: DrainState::default() });
+        replicas.accept_head(env, index, create_head(0));
         (fixture, index)
     }
 

@@ -1,7 +1,10 @@
 //! What a process finds in the table of one that was killed within a step, before it saved its state.
 
+use std::io::{self, Cursor, Read, Seek, SeekFrom};
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use zroute_table::{LookupError, OwnerIndex, Writer};
@@ -12,9 +15,15 @@ use crate::data::change_set::ChangeSet;
 use crate::data::transaction::{Transaction, TransactionHeader};
 use crate::durations::SILENCE_TIMEOUT;
 use crate::event::Event;
-use crate::fixture::{EPOCH, Fixture, START, create_address, create_changes, create_entry, create_transaction};
+use crate::fixture::{
+    BOOT_ID, FIRST_VERSION, Fixture, START, WRITER, create_address, create_changes, create_entry, create_head,
+    create_transaction,
+};
+use crate::identity::deletes::KEPT_TOMBSTONE_COUNT;
+use crate::identity::dots::WriterId;
+use crate::log::{CheckpointWriter, ProcessStamp, Replay, replay, replay_source};
 use crate::state::{Class, Liveness};
-use crate::wire::{DrainState, LinkRecord, OwnerHead};
+use crate::wire::LinkRecord;
 
 /// A node with a replica of the member `peer`.
 pub(super) struct Receiver {
@@ -56,10 +65,8 @@ impl Receiver {
 
     pub(super) fn accept_answer(&mut self, version_count: u64) {
         let Fixture { env, replicas, .. } = &mut self.fixture;
-        let mut coverage = replicas[self.index].replica.get_seen().clone();
-        coverage = (EPOCH.start..EPOCH.start + version_count).into();
         replicas.mark_alive(env, self.index, START);
-        replicas.accept_head(env, self.index, OwnerHead { coverage, drain: DrainState::default() });
+        replicas.accept_head(env, self.index, create_head(version_count));
     }
 
     pub(super) fn apply_transaction(&mut self, transaction: Transaction) {
@@ -89,19 +96,19 @@ impl Receiver {
     pub(super) fn merge_replica(&mut self, source: &Self) -> bool {
         let Fixture { env, replicas, .. } = &mut self.fixture;
         let (store, replica) = (source.fixture.replicas.get_store(), &source.fixture.replicas[source.index].replica);
-        let snapshot = replica.build_snapshot(store, replicas[self.index].replica.get_seen(), 0);
+        let snapshot = replica.build_snapshot(store, replicas[self.index].replica.get_seen());
         replicas.merge_valid_snapshot(env, self.index, &snapshot)
     }
 
     pub(super) fn restart(self) -> Self {
-        self.restart_with_log_epoch(0)
+        self.restart_with_log(Replay::default())
     }
 
-    fn restart_with_log_epoch(mut self, log_epoch: u64) -> Self {
+    fn restart_with_log(mut self, log: Replay) -> Self {
         let table = Writer::reopen_anonymous(self.fixture.replicas.into_table()).unwrap();
         let env = &mut self.fixture.env;
         let mut replicas = ReplicaStore::new(table, &env.config, SavedState::new(START, Duration::ZERO, 1)).unwrap().0;
-        let members = replicas.restore_state(env, log_epoch, |_, _, _| Ok(())).unwrap();
+        let members = replicas.restore_state(env, log).unwrap();
         assert_eq!(members.len(), 1, "the restart has discarded the owner");
         self.fixture.replicas = replicas;
         self
@@ -119,25 +126,6 @@ impl Receiver {
 
     pub(super) fn assert_equal_replica(&self, expected: &Self) {
         assert_eq!(self.fixture.replicas[self.index].to_head(), expected.fixture.replicas[expected.index].to_head());
-    }
-}
-
-#[test]
-fn replica_keeps_its_age_unless_it_has_changed_since_the_last_save() {
-    let elapsed = Duration::from_secs(60);
-    for (has_unsaved_change, expected_age) in [(false, 2 * elapsed), (true, Duration::ZERO)] {
-        let mut receiver = Receiver::new([create_upserts(0, 0..1)]);
-        receiver.fixture.env.now += elapsed;
-        receiver.apply_transaction(create_upserts(1, 1..2));
-        let Fixture { env, replicas, .. } = &mut receiver.fixture;
-        replicas.save_state(env, true, |_| (create_address(2), None));
-        env.now += 2 * elapsed;
-        if has_unsaved_change {
-            receiver.apply_transaction(create_upserts(2, 2..3));
-        }
-        receiver.fixture.env.started_at = receiver.fixture.env.now;
-        let Receiver { fixture, index } = receiver.restart();
-        assert_eq!(fixture.replicas[index].get_replica_age(&fixture.env), expected_age);
     }
 }
 
@@ -193,12 +181,20 @@ fn restart_behind_a_gap_remembers_every_delete() {
     receiver.apply_transaction(create_upserts(3001, 0..3000));
     assert_eq!(receiver.count_routes(), 1);
     let journal_bytes = receiver.fixture.replicas.get_table().get_owner_journal_bytes(receiver.index);
-    assert!(journal_bytes < 100, "a replica without a gap has a journal of {journal_bytes} bytes");
+    assert!(
+        journal_bytes < 100 + 10 * KEPT_TOMBSTONE_COUNT,
+        "a replica without a gap has a journal of {journal_bytes} bytes"
+    );
 }
 
 #[test]
 fn table_that_is_older_than_the_log_hides_its_rows_until_they_are_confirmed() {
-    let mut receiver = Receiver::new([create_upserts(0, 0..10)]).restart_with_log_epoch(1).restart();
+    let receiver = Receiver::new([create_upserts(0, 0..10)]);
+    let Fixture { env, replicas, .. } = &receiver.fixture;
+    let (own, store) = (&replicas[env.own_index].replica, replicas.get_store());
+    let later_process = ProcessStamp { boot_id: BOOT_ID, table_id: 2, started_at: Duration::from_secs(1) };
+    let log = CheckpointWriter::new(own, store, "local", None, later_process).take_page(own, store, 1, [].into_iter());
+    let mut receiver = receiver.restart_with_log(replay(&log.encode()).unwrap()).restart();
     assert_eq!(receiver.count_routes(), 0);
     assert!(!receiver.fixture.replicas[receiver.index].is_readable());
     receiver.accept_answer(10);
@@ -206,17 +202,39 @@ fn table_that_is_older_than_the_log_hides_its_rows_until_they_are_confirmed() {
     assert_eq!(receiver.count_routes(), 10);
 }
 
+/// A log whose reads panic once `is_broken` is set.
+#[derive(Debug)]
+struct PanickingLog {
+    file: Cursor<Vec<u8>>,
+    is_broken: Arc<AtomicBool>,
+}
+
+impl Read for PanickingLog {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        assert!(!self.is_broken.load(Ordering::Relaxed), "injected panic");
+        self.file.read(buffer)
+    }
+}
+
+impl Seek for PanickingLog {
+    fn seek(&mut self, position: SeekFrom) -> io::Result<u64> {
+        self.file.seek(position)
+    }
+}
+
 #[test]
 fn table_whose_restore_panics_is_not_resumed_again() {
     let Fixture { mut env, replicas, .. } = Receiver::new([]).fixture;
+    let (own, store) = (&replicas[env.own_index].replica, replicas.get_store());
+    let mut checkpoint = CheckpointWriter::new(own, store, "local", None, replicas.get_process_stamp());
+    let file = Cursor::new(checkpoint.take_page(own, store, 1, [].into_iter()).encode());
+    let is_broken = Arc::new(AtomicBool::new(false));
+    let log = replay_source(PanickingLog { file, is_broken: is_broken.clone() }).unwrap();
     let saved_state = SavedState::new(START, Duration::ZERO, 1);
     let mut replicas = ReplicaStore::new(replicas.into_table(), &env.config, saved_state).unwrap().0;
-    let restore = AssertUnwindSafe(|| {
-        replicas.restore_state(&mut env, 0, |env, replicas, _| {
-            std::panic::panic_any(can_resume_table(replicas.get_table(), &env.config, 1))
-        })
-    });
-    assert_eq!(catch_unwind(restore).unwrap_err().downcast_ref(), Some(&true));
+    assert!(can_resume_table(replicas.get_table(), &env.config, 1));
+    is_broken.store(true, Ordering::Relaxed);
+    assert!(catch_unwind(AssertUnwindSafe(|| replicas.restore_state(&mut env, log))).is_err());
     assert!(!can_resume_table(replicas.get_table(), &env.config, 1));
 }
 
@@ -228,7 +246,7 @@ fn withdrawal_for_a_held_transaction_reaches_watchers_and_outlasts_a_restart() {
         if is_frozen {
             receiver.fixture.replicas.freeze_visibility();
         }
-        delete.header.epoch += 100;
+        (delete.header.writer, delete.header.first_version) = (WriterId(8), FIRST_VERSION + 100);
         receiver.apply_transaction(delete);
         receiver.fixture.env.events.clear();
         receiver.expire_held_transactions();
@@ -240,14 +258,14 @@ fn withdrawal_for_a_held_transaction_reaches_watchers_and_outlasts_a_restart() {
         assert_eq!(receiver.count_routes(), 1);
         let receiver = receiver.restart();
         let withdrawals = receiver.fixture.replicas[receiver.index].replica.withdrawals.as_ref().unwrap();
-        assert_eq!(*withdrawals.row_versions, [EPOCH.start].into());
+        assert_eq!(*withdrawals.row_dots, [WRITER.get_dot(FIRST_VERSION)].into());
     }
 }
 
 #[test]
-fn restart_remembers_the_version_of_a_stop_of_a_later_epoch() {
+fn restart_remembers_the_dot_of_a_stop_of_an_unknown_writer() {
     let (mut receiver, mut delete) = (Receiver::new([create_upserts(0, 0..2)]), create_deletes(0, 0..1));
-    delete.header.epoch += 100;
+    (delete.header.writer, delete.header.first_version) = (WriterId(8), FIRST_VERSION + 100);
     receiver.apply_transaction(delete);
     receiver.expire_held_transactions();
     let mut receiver = receiver.restart();

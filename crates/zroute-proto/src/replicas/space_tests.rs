@@ -52,7 +52,7 @@ fn interrupt_merge(source: &Receiver) -> Receiver {
     let mut receiver = Receiver::new([create_upserts(0, 0..101)]);
     limit_free_space(&mut receiver, 600 << 10);
     let (replicas, index) = (&source.fixture.replicas, source.index);
-    let snapshot = replicas[index].replica.build_snapshot(replicas.get_store(), &Default::default(), 0);
+    let snapshot = replicas[index].replica.build_snapshot(replicas.get_store(), &Default::default());
     assert!(!receiver.fixture.replicas.merge_in_slices(
         &mut receiver.fixture.env,
         index,
@@ -113,7 +113,7 @@ fn owner_recovers_the_whole_transactions_that_wait_for_space() {
     let source = Receiver::new(transactions);
     let (expected, (copy, store)) =
         (&source.fixture.replicas[source.index].replica, replicas.create_recovery_copy(member));
-    assert_eq!(replicas.get_held_coverage(member), expected.get_coverage());
-    assert_eq!((copy.get_coverage(), copy.digest), (expected.get_coverage(), expected.digest));
+    assert_eq!(replicas.get_held_dots(member), *expected.get_seen());
+    assert_eq!((copy.get_seen(), copy.digest), (expected.get_seen(), expected.digest));
     assert_eq!(store.table.get_row_count(copy.index), ROW_COUNT as usize - 2000);
 }

@@ -2,18 +2,14 @@ use zroute_table::{OwnerIndex, OwnerVisibility};
 
 use super::ReplicaEvent;
 use crate::durations::FLOOD_GRACE;
-use crate::fixture::{EPOCH, Fixture, START, create_transaction};
-use crate::identity::dots::DotSet;
+use crate::fixture::{
+    FIRST_VERSION, Fixture, START, WRITER, create_coverage, create_entry, create_head, create_transaction,
+};
 use crate::state::{Class, Liveness};
-use crate::wire::{DrainState, OwnerHead};
 
 fn apply_transaction(Fixture { env, replicas, .. }: &mut Fixture, index: OwnerIndex, offset: u64) {
     replicas.queue_transaction(env, index, create_transaction(offset), Class::Live);
     while replicas.apply_next_live(env) {}
-}
-
-fn create_coverage(version_count: u64) -> DotSet {
-    DotSet { epoch: EPOCH.start, versions: (EPOCH.start..EPOCH.start + version_count).into() }
 }
 
 /// Returns a live owner that has answered with one version, which the replica lacks.
@@ -22,11 +18,7 @@ fn create_answered_owner() -> (Fixture, OwnerIndex) {
     let index = fixture.add_peer();
     fixture.replicas.mark_alive(&mut fixture.env, index, START);
     assert_eq!(fixture.replicas.poll_event(), Some(ReplicaEvent::ConfirmationNeeded { index, valid_from: START }));
-    fixture.replicas.accept_head(
-        &mut fixture.env,
-        index,
-        OwnerHead { coverage: create_coverage(1), drain: DrainState::default() },
-    );
+    fixture.replicas.accept_head(&mut fixture.env, index, create_head(1));
     (fixture, index)
 }
 
@@ -71,7 +63,11 @@ fn gap_asks_for_a_fetch() {
     apply_transaction(&mut fixture, index, 2);
     assert_eq!(
         fixture.replicas.poll_event(),
-        Some(ReplicaEvent::FetchNeeded { index, target: create_coverage(3), grace: FLOOD_GRACE })
+        Some(ReplicaEvent::FetchNeeded {
+            index,
+            target: WRITER.get_dots(FIRST_VERSION..FIRST_VERSION + 2).into(),
+            grace: FLOOD_GRACE
+        })
     );
 }
 
@@ -84,7 +80,7 @@ fn member_revision_rises_with_routability_and_not_with_rows_or_records() {
     assert!(routable_revision > masked_revision);
 
     apply_transaction(&mut fixture, index, 1);
-    fixture.replicas.raise_drain(&mut fixture.env, index, DrainState::default());
+    fixture.replicas.observe_record(&mut fixture.env, index, &create_entry("peer", "far", 2).record);
     assert_eq!(fixture.replicas.get_member_revision(), routable_revision);
 
     fixture.replicas.freeze_visibility();

@@ -8,13 +8,15 @@ use crate::data::page::PageRequest;
 use crate::data::stream::ChangeStream;
 use crate::data::transaction::TransactionHeader;
 use crate::durations::{FLOOD_GRACE, MERGE_GRACE};
-use crate::fixture::{EPOCH, Fixture, RecordingNetwork, START, create_changes, create_transaction};
+use crate::fixture::{
+    Fixture, RecordingNetwork, START, create_changes, create_coverage, create_head, create_transaction,
+};
 use crate::identity::dots::DotSet;
 use crate::link::LinkEvent;
 use crate::network::ConnectionId;
 use crate::replicas::{Confirmation, ReplicaEvent, StagedSlice};
 use crate::state::LifecycleState;
-use crate::wire::{DrainState, FetchReply, FetchRequest, Message, OwnerHead};
+use crate::wire::{FetchReply, FetchRequest, Message};
 
 const CONNECTION: ConnectionId = ConnectionId(1);
 
@@ -40,7 +42,7 @@ fn count_fetch_requests(sync: &mut Synchronizer, cx: &mut Context<'_>) -> usize 
 #[test]
 fn fetch_waits_for_its_grace_and_is_repeated_only_after_its_link_fails() {
     run_with_neighbor(|sync, cx, index| {
-        let target = DotSet { epoch: EPOCH.start, versions: (EPOCH.start..EPOCH.start + 1).into() };
+        let target = create_coverage(1);
         sync.handle_replica_event(cx, ReplicaEvent::FetchNeeded { index, target, grace: FLOOD_GRACE });
         assert_eq!(count_fetch_requests(sync, cx), 0);
         cx.env.now += FLOOD_GRACE;
@@ -56,7 +58,7 @@ fn only_the_answer_to_its_query_confirms_an_owner() {
         cx.replicas.mark_alive(cx.env, index, START);
         sync.drain_replica_events(cx);
         sync.send_head_queries(cx);
-        let head = OwnerHead { coverage: cx.replicas[index].replica.get_seen().clone(), drain: DrainState::default() };
+        let head = create_head(0);
         for (nonce, expected) in [(2, Confirmation::Asking), (1, Confirmation::Confirmed)] {
             sync.handle_head_answer(cx, NodeId::from_name("peer"), nonce, head.clone());
             assert_eq!(cx.replicas[index].confirmation, expected);
@@ -65,7 +67,7 @@ fn only_the_answer_to_its_query_confirms_an_owner() {
 }
 
 #[test]
-fn member_that_is_fetching_lost_rows_delays_the_fresh_table_and_not_the_epoch() {
+fn member_that_is_fetching_lost_rows_delays_the_fresh_table_and_not_the_recovery() {
     let (mut fixture, mut sync, peer) = (Fixture::new(), Synchronizer::new(0), NodeId::from_name("peer"));
     let index = fixture.add_peer();
     fixture.connect_neighbor("peer", CONNECTION);
@@ -95,7 +97,7 @@ fn member_that_is_fetching_lost_rows_delays_the_fresh_table_and_not_the_epoch() 
 #[test]
 fn fetch_is_unavailable_to_the_neighbor_from_which_it_awaits_a_page() {
     run_with_neighbor(|sync, cx, index| {
-        let target = DotSet { epoch: EPOCH.start, versions: (EPOCH.start..EPOCH.start + 1).into() };
+        let target = create_coverage(1);
         sync.handle_replica_event(cx, ReplicaEvent::FetchNeeded { index, target, grace: FLOOD_GRACE });
         cx.env.now += FLOOD_GRACE;
         cx.replicas.start_loading(cx.env, index).unwrap();
@@ -111,7 +113,7 @@ fn fetch_is_unavailable_to_the_neighbor_from_which_it_awaits_a_page() {
 fn fetch_is_unavailable_to_the_neighbor_that_has_made_it_wait() {
     for refusal in [FetchReply::InProgress, FetchReply::Incoming] {
         run_with_neighbor(|sync, cx, index| {
-            let target = DotSet { epoch: EPOCH.start, versions: (EPOCH.start..EPOCH.start + 1).into() };
+            let target = create_coverage(1);
             sync.handle_replica_event(cx, ReplicaEvent::FetchNeeded { index, target, grace: Duration::ZERO });
             assert_eq!(count_fetch_requests(sync, cx), 1);
             sync.handle_fetch_replies(cx, CONNECTION, vec![(NodeId::from_name("peer"), refusal)]);
@@ -146,7 +148,7 @@ fn refusal_that_a_report_of_a_merge_has_overtaken_delays_no_request() {
     {
         run_with_neighbor(|sync, cx, index| {
             let (owner, grace) = (NodeId::from_name("peer"), Duration::ZERO);
-            let target = DotSet { epoch: EPOCH.start, versions: (EPOCH.start..EPOCH.start + 1).into() };
+            let target = create_coverage(1);
             sync.handle_replica_event(cx, ReplicaEvent::FetchNeeded { index, target: target.clone(), grace });
             assert_eq!(count_fetch_requests(sync, cx), 1);
             if is_overtaken {

@@ -355,14 +355,21 @@ mod tests {
     use crate::data::health::Check;
 
     const ADDRESS: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(std::net::Ipv4Addr::LOCALHOST), 80);
-    const LEASED: Health<'_> =
-        Health { ttl_seconds: Some(1), check: None, is_expired: false, failure: None, write_version: None };
+    const LEASED: Health<'_> = Health {
+        ttl_seconds: Some(1),
+        check: None,
+        is_expired: false,
+        failure: None,
+        write_version: None,
+        write_writer: None,
+    };
     const PENDING: Health<'_> = Health {
         ttl_seconds: None,
         check: Some(Check { http_path: None, interval_seconds: 1 }),
         is_expired: false,
         failure: Some(CheckFailure::Pending),
         write_version: None,
+        write_writer: None,
     };
 
     /// Ticks from `start` on, and returns the time at which the lease of `a` expires.

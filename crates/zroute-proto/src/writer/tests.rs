@@ -4,22 +4,23 @@ use crate::data::change_set::ChangeSet;
 use crate::data::health::{Check, Health};
 use crate::data::label::NodeId;
 use crate::data::page::Page;
-use crate::data::snapshot::{Epoch, Snapshot};
+use crate::data::snapshot::Snapshot;
 use crate::event::{DiskError, Event, Write, WriteError, WriteId};
-use crate::fixture::{Fixture, UNIX_TIME_US, create_changes};
+use crate::fixture::{Fixture, WRITER, create_changes, create_coverage, create_writer_record};
 use crate::identity::dots::DotSet;
+use crate::identity::history::HistoryDelta;
 use crate::log::replay;
 use crate::state::LifecycleState;
 use crate::timers::millis;
 
 /// Submits one write in `state`, and ends its log write with `log_result`. Returns its result and whether it is flooded.
 fn run_write(state: LifecycleState, log_result: Result<(), DiskError>) -> (Result<u64, WriteError>, bool) {
-    let (Fixture { env, replicas, .. }, mut writer) = (&mut Fixture::new(), LocalWriter::new(1));
+    let (Fixture { env, replicas, .. }, mut writer) = (&mut Fixture::new(), LocalWriter::default());
     let cx = &mut Context { env, state, run_time: Default::default(), replicas };
     let is_committed = |writer: &mut LocalWriter| {
         std::iter::from_fn(|| writer.poll_event()).any(|event| matches!(event, WriterEvent::Committed { .. }))
     };
-    writer.open_epoch(cx);
+    writer.establish(cx);
     writer.submit_write(cx, WriteId(1), Write::Changes(create_changes("a")));
     writer.advance(cx);
     assert!(!is_committed(&mut writer), "the transaction was flooded before its log write");
@@ -37,7 +38,7 @@ fn run_write(state: LifecycleState, log_result: Result<(), DiskError>) -> (Resul
 
 #[test]
 fn write_is_flooded_and_acknowledged_after_its_log_write() {
-    assert_eq!(run_write(LifecycleState::Fresh, Ok(())), (Ok(UNIX_TIME_US), true));
+    assert_eq!(run_write(LifecycleState::Fresh, Ok(())), (Ok(2), true));
 }
 
 #[test]
@@ -62,7 +63,7 @@ fn create_checked_changes(ids: &[&str]) -> ChangeSet {
 
 #[test]
 fn checkpoint_has_the_rows_that_verdicts_replace_while_it_waits_for_the_disk() {
-    let (Fixture { env, replicas, .. }, mut writer) = (&mut Fixture::new(), LocalWriter::new(1));
+    let (Fixture { env, replicas, .. }, mut writer) = (&mut Fixture::new(), LocalWriter::default());
     env.config.page_limits.max_page_bytes = 1;
     let cx = &mut Context { env, state: LifecycleState::Fresh, run_time: Default::default(), replicas };
     let complete_log_writes = |writer: &mut LocalWriter, cx: &mut Context<'_>| {
@@ -76,13 +77,13 @@ fn checkpoint_has_the_rows_that_verdicts_replace_while_it_waits_for_the_disk() {
         while cx.replicas.apply_next_live(cx.env) {}
         file
     };
-    writer.open_epoch(cx);
+    writer.establish(cx);
     writer.submit_write(cx, WriteId(1), Write::Changes(create_checked_changes(&["a", "b", "c"])));
     writer.advance(cx);
     complete_log_writes(&mut writer, cx);
     let digest = cx.replicas[cx.env.own_index].replica.digest;
 
-    writer.submit_write(cx, WriteId(2), Write::Drain(true));
+    writer.log.needs_checkpoint = true;
     writer.advance(cx);
     for (id, task) in writer.take_check_updates() {
         writer.handle_check_result(cx, &id, task.unwrap().generation, None);
@@ -96,15 +97,15 @@ fn checkpoint_has_the_rows_that_verdicts_replace_while_it_waits_for_the_disk() {
 
     let Fixture { env, replicas, .. } = &mut Fixture::new();
     let cx = &mut Context { env, state: LifecycleState::Fresh, run_time: Default::default(), replicas };
-    LocalWriter::new(1).restore_rows(cx, replay(&file).unwrap(), None).unwrap();
+    cx.replicas.replay_log(cx.env, replay(&file).unwrap(), None).unwrap();
     assert_eq!(cx.replicas[cx.env.own_index].replica.digest, digest);
 }
 
 #[test]
 fn write_that_keeps_verdicts_waiting_completes_on_a_disk_that_is_always_slow() {
-    let (Fixture { env, replicas, .. }, mut writer) = (&mut Fixture::new(), LocalWriter::new(1));
+    let (Fixture { env, replicas, .. }, mut writer) = (&mut Fixture::new(), LocalWriter::default());
     let cx = &mut Context { env, state: LifecycleState::Fresh, run_time: Default::default(), replicas };
-    writer.open_epoch(cx);
+    writer.establish(cx);
     let mut log_write_counts = Vec::new();
     for write in [Write::Changes(create_checked_changes(&["a"])), Write::Changes(create_changes("a"))] {
         writer.submit_write(cx, WriteId(1), write);
@@ -127,22 +128,18 @@ fn write_that_keeps_verdicts_waiting_completes_on_a_disk_that_is_always_slow() {
     assert_eq!(log_write_counts, [Some(1), Some(2)], "only the write of a row with a check is abandoned, and once");
 }
 
+fn create_snapshot_without_rows(owner: NodeId) -> Snapshot {
+    let (held, sent, entries, checksum) = Default::default();
+    let (seen, records) = (create_coverage(100), vec![create_writer_record()]);
+    let history = HistoryDelta { described: seen.clone(), records, ..HistoryDelta::default() };
+    Snapshot { owner, seen, held, sent, entries, checksum, history }
+}
+
 #[test]
 fn recovery_neither_repeats_nor_ends_a_request_that_is_as_slow_as_the_previous_one() {
-    let (Fixture { env, replicas, .. }, mut writer) = (&mut Fixture::new(), LocalWriter::new(1));
+    let (Fixture { env, replicas, .. }, mut writer) = (&mut Fixture::new(), LocalWriter::default());
     let cx = &mut Context { env, state: LifecycleState::Recovering, run_time: Default::default(), replicas };
-    let (peer, epoch) = (NodeId(2), Epoch { start: 1, ..Epoch::default() });
-    let (held, sent, entries, checksum) = Default::default();
-    let snapshot = Snapshot {
-        owner: cx.env.id,
-        epoch,
-        versions: (1..100).into(),
-        held,
-        sent,
-        entries,
-        checksum,
-        delete_bounds: Default::default(),
-    };
+    let (peer, snapshot) = (NodeId(2), create_snapshot_without_rows(cx.env.id));
     // Returns the number of queries during `seconds` in each of which the peer states what it holds.
     let count_queries = |writer: &mut LocalWriter, cx: &mut Context<'_>, seconds: u64| {
         for _ in 0..seconds {
@@ -155,7 +152,7 @@ fn recovery_neither_repeats_nor_ends_a_request_that_is_as_slow_as_the_previous_o
     };
     assert_eq!(count_queries(&mut writer, cx, 8), 3);
     for version in 1..4 {
-        let covered = DotSet::from(version..version + 1);
+        let covered = DotSet::from(WRITER.get_dot(version));
         writer.handle_recovery_page(
             cx,
             peer,
@@ -169,29 +166,17 @@ fn recovery_neither_repeats_nor_ends_a_request_that_is_as_slow_as_the_previous_o
 }
 
 #[test]
-fn recovery_after_the_first_epoch_lasts_until_its_rows_are_merged() {
-    let (Fixture { env, replicas, .. }, mut writer) = (&mut Fixture::new(), LocalWriter::new(1));
+fn recovery_after_the_start_lasts_until_its_rows_are_merged() {
+    let (Fixture { env, replicas, .. }, mut writer) = (&mut Fixture::new(), LocalWriter::default());
     let cx = &mut Context { env, state: LifecycleState::CatchingUp, run_time: Default::default(), replicas };
-    writer.open_epoch(cx);
-    let (epoch, (held, sent, entries, checksum)) = (Epoch { start: 1, ..Epoch::default() }, Default::default());
-    let snapshot = Snapshot {
-        owner: cx.env.id,
-        epoch,
-        versions: (1..100).into(),
-        held,
-        sent,
-        entries,
-        checksum,
-        delete_bounds: Default::default(),
-    };
+    writer.establish(cx);
+    let snapshot = create_snapshot_without_rows(cx.env.id);
     let coverage = snapshot.seen.clone();
     writer.handle_ahead_peer(cx, NodeId(2), &coverage);
-    writer.handle_recovery_snapshot(cx, snapshot, Default::default());
-    // The merge waits for the least interval between two epochs.
+    writer.handle_recovery_snapshot(cx, NodeId(2), snapshot.into());
     for expected in [false, true] {
-        writer.advance(cx);
-        assert_eq!(writer.get_committed_coverage(cx).includes(&coverage), expected);
+        assert_eq!(writer.get_committed_coverage(cx).is_superset(&coverage), expected);
         assert_eq!(writer.is_recovering(cx.run_time), !expected);
-        cx.env.now += millis(1000);
+        writer.advance(cx);
     }
 }

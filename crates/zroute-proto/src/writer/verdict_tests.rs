@@ -59,7 +59,7 @@ impl TestOwner {
     /// Starts with a routable row `a` that has `health`.
     fn new(health: Health<'_>) -> Self {
         let (disk_delay, is_disk_full, log_done_at, check_generation, acknowledged_count) = Default::default();
-        let (fixture, writer) = (Fixture::new(), LocalWriter::new(1));
+        let (fixture, writer) = (Fixture::new(), LocalWriter::default());
         let client_tokens = VecDeque::new();
         let mut owner = Self {
             fixture,
@@ -71,7 +71,7 @@ impl TestOwner {
             acknowledged_count,
             client_tokens,
         };
-        owner.call_writer(LocalWriter::open_epoch);
+        owner.call_writer(LocalWriter::establish);
         owner.submit_write(Write::Changes(create_upsert(health, |_| {})));
         owner.run_for(millis(150), |_| {});
         owner.report_result(None);
@@ -152,7 +152,7 @@ fn lease_ends_while_a_write_of_another_row_or_its_stop_waits_for_the_disk() {
         owner.submit_write(Write::Changes(changes));
         owner.run_for(millis(2000), |_| {});
         assert_eq!(owner.get_verdict(), HealthVerdict::Expired);
-        assert!(!owner.fixture.replicas[owner.fixture.env.own_index].replica.has_gap());
+        assert!(!owner.fixture.replicas[owner.fixture.env.own_index].replica.history.has_gap());
     }
 }
 
@@ -336,11 +336,11 @@ fn lease_of_a_starting_row_begins_at_its_promotion() {
 }
 
 #[test]
-fn stop_that_includes_a_stopped_row_of_an_earlier_process_is_exempt_from_the_write_rate() {
+fn stop_that_includes_a_stopped_row_from_before_a_merge_is_exempt_from_the_write_rate() {
     let mut owner = TestOwner::new(create_lease());
     owner.submit_write(Write::Stop(create_changes("a")));
     owner.run_for(millis(200), |_| {});
-    owner.writer.epochs.first_epoch = owner.writer.next_version;
+    owner.call_writer(|writer, cx| writer.end_writer(cx, false));
     owner.submit_write(Write::Changes(create_changes("b")));
     owner.run_for(millis(200), |_| {});
     (owner.fixture.env.config.max_changes_per_second, owner.fixture.env.config.max_burst_changes) = (1, 1);

@@ -1,12 +1,12 @@
 //! The limits on what a faulty owner can make a receiver store or forward.
 
 use zroute_proto::limits::MAX_OWNER_ROWS;
-use zroute_proto::wire::{Differences, FetchReply, Head, Message, Notice, Payload, Phase};
-use zroute_proto::{Change, Channel, Coverage, NodeId, RejectionReason, Snapshot};
+use zroute_proto::wire::{Differences, FetchReply, Head, Message, Notice, Payload, Phase, Removal};
+use zroute_proto::{Change, Channel, DotSet, NodeId, RejectionReason, Snapshot};
 use zroute_table::State;
 
-use crate::fixture::{EPOCH, FAULTY, Fixture, HEALTHY, NAMES, NODE, create_entry, create_transaction, get_id};
-use crate::inputs::{create_ids, create_snapshot, create_upsert, create_upserts};
+use crate::fixture::{FAULTY, Fixture, HEALTHY, NAMES, NODE, create_entry, create_transaction, get_id};
+use crate::inputs::{create_coverage, create_ids, create_snapshot, create_upsert, create_upserts, replace_seen_dots};
 
 /// Returns a node that defers rows above 1,250.
 fn start_with_small_table() -> Fixture {
@@ -14,13 +14,11 @@ fn start_with_small_table() -> Fixture {
 }
 
 fn create_partial_snapshot(offset: u64, changes: &[Change<'_>]) -> Box<Snapshot> {
-    let mut snapshot = Box::new(create_snapshot(get_id(FAULTY), EPOCH + offset, changes));
-    snapshot.epoch.start = EPOCH;
-    snapshot
+    Box::new(create_snapshot(get_id(FAULTY), offset, changes))
 }
 
 fn send_snapshot(fixture: &mut Fixture, snapshot: Box<Snapshot>) {
-    fixture.send_message(FAULTY, &Message::FetchReplies(vec![(get_id(FAULTY), FetchReply::Snapshot(snapshot, 0))]));
+    fixture.send_message(FAULTY, &Message::FetchReplies(vec![(get_id(FAULTY), FetchReply::Snapshot(snapshot))]));
     fixture.run_for(500);
 }
 
@@ -64,16 +62,15 @@ fn snapshots_of_disjoint_versions_stay_within_the_row_budget() {
 fn snapshot_that_replaces_rows_passes_a_full_table() {
     let mut fixture = start_with_small_table();
     send_snapshot(&mut fixture, create_partial_snapshot(0, &create_upserts(&create_ids("old", 1200))));
-    let mut snapshot = create_partial_snapshot(5000, &create_upserts(&create_ids("new", 1210)));
-    snapshot.versions.insert(EPOCH..EPOCH + 5000);
-    send_snapshot(&mut fixture, snapshot);
+    let snapshot = create_partial_snapshot(5000, &create_upserts(&create_ids("new", 1210)));
+    send_snapshot(&mut fixture, replace_seen_dots(*snapshot, create_coverage(0..6210)).into());
     assert_eq!((fixture.count_rows(FAULTY), fixture.rejections.len()), (1210, 0));
 }
 
 #[test]
 fn repair_of_corruption_stays_within_the_row_budget() {
     let mut fixture = start_with_small_table();
-    let head = Head { owner: get_id(FAULTY), coverage: Coverage { epoch: EPOCH, ..Coverage::default() }, digest: 1 };
+    let head = Head { owner: get_id(FAULTY), coverage: create_coverage([]), digest: 1, register_hash: 0 };
     let differences = Differences {
         phase: Phase::Ready,
         entries: vec![],
@@ -83,7 +80,7 @@ fn repair_of_corruption_stays_within_the_row_budget() {
     };
     fixture.send_message(FAULTY, &Message::Differences(differences));
     let snapshot = create_partial_snapshot(0, &create_upserts(&create_ids("i", 5000)));
-    fixture.send_routed(FAULTY, NODE, Payload::SnapshotAnswer(snapshot, 0), 1);
+    fixture.send_routed(FAULTY, NODE, Payload::SnapshotAnswer(snapshot), 1);
     fixture.run_for(0);
     assert_eq!(fixture.count_rows(FAULTY), 0);
     assert_deferred(&fixture, "table rows");
@@ -130,7 +127,7 @@ fn tombstones_above_a_permanent_gap_are_bounded() {
             }
         }
         assert_deferred(&fixture, "tombstones");
-        let seen_count = fixture.node.get_member(get_id(FAULTY)).unwrap().versions.count_versions();
+        let seen_count = fixture.count_seen_changes(FAULTY);
         assert_eq!(seen_count, if uses_snapshots { 300_000 } else { 600_000 });
     }
 }
@@ -139,11 +136,10 @@ fn tombstones_above_a_permanent_gap_are_bounded() {
 fn version_gaps_from_snapshots_are_bounded() {
     let mut fixture = Fixture::start();
     for round in 0..3 {
-        let mut snapshot = create_partial_snapshot(0, &[]);
-        snapshot.versions = (0..10_000).map(|index| EPOCH + 2 * (round * 10_000 + index)).collect();
-        send_snapshot(&mut fixture, snapshot);
+        let seen = create_coverage((0..10_000).map(|index| 2 * (round * 10_000 + index)));
+        send_snapshot(&mut fixture, replace_seen_dots(*create_partial_snapshot(0, &[]), seen).into());
     }
-    assert_eq!(fixture.node.get_member(get_id(FAULTY)).unwrap().versions.get_ranges().len(), 10_000);
+    assert_eq!(fixture.node.get_member(get_id(FAULTY)).unwrap().versions.count_ranges(), 10_000);
     assert_deferred(&fixture, "version gaps");
 }
 
@@ -179,8 +175,8 @@ fn endless_notices_are_forwarded_at_a_limited_rate() {
             origin: get_id(FAULTY),
             entry: create_entry(NAMES[FAULTY], 2 + index, [get_id(NODE)].into_iter()),
         },
-        |index| Notice::BulkSent { owner: get_id(FAULTY), coverage: Coverage::default(), delay_ms: index as u32 },
-        |index| Notice::BulkSent { owner: NodeId(index), coverage: Coverage::default(), delay_ms: 0 },
+        |index| Notice::BulkSent { owner: get_id(FAULTY), coverage: DotSet::default(), delay_ms: index as u32 },
+        |index| Notice::BulkSent { owner: NodeId(index), coverage: DotSet::default(), delay_ms: 0 },
     ];
     for create_notice in create_notices {
         let mut fixture = Fixture::start();
@@ -234,7 +230,7 @@ fn regions_of_purged_members_give_way_to_a_new_region() {
         fixture.send_message(HEALTHY, &Message::Entries(vec![entry.clone()]));
         fixture.run_for(0);
         assert!(fixture.node.get_member(NodeId::from_name(&node)).is_some(), "{node} was refused");
-        entry.removal = Some(zroute_proto::wire::Removal::default());
+        entry.removal = Some(Removal { sequence: 1, ..Removal::default() });
         fixture.send_message(HEALTHY, &Message::Entries(vec![entry]));
         fixture.run_for(100);
     }

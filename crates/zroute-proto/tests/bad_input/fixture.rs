@@ -7,21 +7,19 @@ use std::time::Duration;
 use bytes::Bytes;
 use zroute_proto::log::Replay;
 use zroute_proto::wire::{
-    Datagram, Head, Hello, LinkRecord, MapEntry, Message, Notice, PACK_KIND, Padding, Part, Payload, RecordLink,
-    Routed, split_items, unpack_items,
+    Datagram, Hello, LinkRecord, MapEntry, Message, Notice, PACK_KIND, Padding, Part, Payload, RecordLink, Routed,
+    split_items, unpack_items,
 };
 use zroute_proto::{
-    Change, ChangeSetBuilder, Channel, Config, ConnectionId, Coverage, Epoch, Event, Network, Node, NodeId, Rejection,
-    StartError, Startup, Time, TransactionHeader, Write, WriteId,
+    Change, ChangeSetBuilder, Channel, Config, ConnectionId, Event, Network, Node, NodeId, Rejection, StartError,
+    Startup, Time, TransactionHeader, Write, WriteId,
 };
 use zroute_table::{State, Writer};
 
-use crate::inputs::encode_changes;
+use crate::inputs::{FIRST_VERSION, WRITER, create_record, encode_changes};
 
 /// First byte of an item that is a fragment of another.
 const FRAGMENT_KIND: u8 = 2;
-/// The first epoch of the node and of every neighbor.
-pub(crate) const EPOCH: u64 = 1_000_000;
 /// The node, its three neighbors, and a name that is not a member.
 pub(crate) const NAMES: [&str; 5] = ["nrt-1", "nrt-2", "nrt-3", "syd-1", "syd-2"];
 /// A neighbor's connection is its index in [`NAMES`].
@@ -48,7 +46,7 @@ pub(crate) fn get_address(node: &str) -> SocketAddr {
 /// Returns the entry of a live member that hears `neighbors`.
 pub(crate) fn create_entry(node: &str, sequence: u64, neighbors: impl Iterator<Item = NodeId>) -> MapEntry {
     let links = neighbors.map(|id| RecordLink { id, rtt_ms: 0, is_working: true, is_selected: false }).collect();
-    let (region, address, drain) = (get_region(node).into(), get_address(node), Default::default());
+    let (region, address) = (get_region(node).into(), get_address(node));
     let record = LinkRecord {
         node: node.into(),
         region,
@@ -60,9 +58,7 @@ pub(crate) fn create_entry(node: &str, sequence: u64, neighbors: impl Iterator<I
         superseded_incarnation: None,
         is_established: true,
         is_ready: true,
-        drain,
-        committed_end: 0,
-        mutes: None,
+        has_history: true,
         links,
     };
     MapEntry { record, removal: None, death: None }
@@ -71,10 +67,10 @@ pub(crate) fn create_entry(node: &str, sequence: u64, neighbors: impl Iterator<I
 pub(crate) fn create_header(owner: usize, offset: u64, change_count: usize) -> TransactionHeader {
     TransactionHeader {
         owner: get_id(owner),
-        epoch: EPOCH,
-        offset,
+        writer: WRITER,
+        first_version: FIRST_VERSION + offset,
         change_count: change_count as u32,
-        write_time_ms: 0,
+        commit_time_ms: 0,
     }
 }
 
@@ -145,7 +141,7 @@ impl Fixture {
             table,
             replay,
             contacts: None,
-            unix_time_us: EPOCH,
+            unix_time_us: 1_000_000,
             host_time: Default::default(),
             boot_id: 0,
             seed: 1,
@@ -167,7 +163,7 @@ impl Fixture {
         })
     }
 
-    /// Returns a ready node with the [`NEIGHBORS`], each of which has opened [`EPOCH`] and has no rows.
+    /// Returns a ready node with the [`NEIGHBORS`], each of which has created [`WRITER`] and has no rows.
     pub(crate) fn start() -> Self {
         Self::start_with(|_| {})
     }
@@ -177,11 +173,10 @@ impl Fixture {
         fixture.run_for(0);
         fixture.connect_neighbors();
         for peer in NEIGHBORS {
-            let (owner, epoch) = (get_id(peer), Epoch { start: EPOCH, ..Epoch::default() });
+            let owner = get_id(peer);
             let entry = create_entry(NAMES[peer], 1, [get_id(NODE)].into_iter());
-            let head = Head { owner, coverage: Coverage { epoch: EPOCH, ..Coverage::default() }, digest: 0 };
             fixture.send_item(peer, &Notice::Record { origin: owner, entry }.encode());
-            fixture.send_item(peer, &Notice::EpochOpened { head, epoch, chain_start: epoch.start }.encode());
+            fixture.send_item(peer, &Notice::WriterCreated { owner, record: create_record() }.encode());
         }
         fixture.run_for(150);
         fixture.take_sent_messages();
@@ -301,6 +296,11 @@ impl Fixture {
         }
         self.node.submit_write(self.now, WriteId(0), Write::Changes(builder.finish().unwrap()));
         self.run_for(0);
+    }
+
+    /// Returns the number of an owner's changes that the node has seen, besides the record of [`WRITER`].
+    pub(crate) fn count_seen_changes(&self, owner: usize) -> u64 {
+        self.node.get_member(get_id(owner)).unwrap().versions.count_dots() - 1
     }
 
     pub(crate) fn count_rows(&self, owner: usize) -> usize {

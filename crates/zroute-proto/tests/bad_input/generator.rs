@@ -10,17 +10,18 @@ use xxhash_rust::xxh3::xxh3_64;
 use zroute_proto::limits::VERSION_LIMIT;
 use zroute_proto::wire::*;
 use zroute_proto::{
-    Change, Content, Coverage, Epoch, NodeId, Page, PageRequest, Snapshot, TransactionHeader, Usage, VersionSet,
+    Change, Content, Dot, DotSet, HistoryDelta, LegacyDrain, LegacyEpoch, LegacyState, NodeId, Page, PageRequest,
+    SettingEntry, SettingKey, Snapshot, TransactionHeader, Usage, WriterId, WriterRecord,
 };
 
-use crate::fixture::{EPOCH, NAMES, get_address, get_region};
-use crate::inputs::{create_snapshot, create_upsert, encode_changes};
+use crate::fixture::{NAMES, get_address, get_region};
+use crate::inputs::{FIRST_VERSION, WRITER, create_snapshot, create_upsert, encode_changes, replace_seen_dots};
 
 pub(crate) const DATAGRAM_KINDS: u8 = 7;
 pub(crate) const NOTICE_KINDS: u8 = 3;
 pub(crate) const MESSAGE_KINDS: u8 = 15;
 pub(crate) const PAYLOAD_KINDS: u8 = 17;
-pub(crate) const REPLY_KINDS: u8 = 6;
+pub(crate) const REPLY_KINDS: u8 = 5;
 const ROW_IDS: [&str; 6] = ["a", "b", "c", "d", "e", "f"];
 
 pub(crate) struct Generator<'a> {
@@ -60,16 +61,16 @@ impl<'a> Generator<'a> {
         (0..self.draw_below(4)).map(|_| draw_item(self)).collect()
     }
 
-    /// Returns a small number, a number near [`EPOCH`], or one at a boundary.
+    /// Returns a small number, a number near [`FIRST_VERSION`], or one at a boundary.
     pub(crate) fn draw_number(&mut self) -> u64 {
         let offset = u64::from(self.draw_below(8));
         match self.draw_below(16) {
             _ if self.draw_is_invalid() => self.choose(&[VERSION_LIMIT + 4, 1 << 62, u64::MAX]) - offset,
             0..4 => offset,
-            4..10 => EPOCH,
-            10..13 => EPOCH + offset,
-            13 => EPOCH + 16 * offset,
-            14 => EPOCH - offset,
+            4..10 => FIRST_VERSION,
+            10..13 => FIRST_VERSION + offset,
+            13 => FIRST_VERSION + 16 * offset,
+            14 => FIRST_VERSION - offset,
             _ => VERSION_LIMIT - 100 - offset,
         }
     }
@@ -82,34 +83,51 @@ impl<'a> Generator<'a> {
         NodeId::from_name(self.choose(&NAMES))
     }
 
-    fn draw_versions(&mut self) -> VersionSet {
-        let mut versions = VersionSet::default();
-        for _ in 0..self.draw_below(4) {
-            let start = self.draw_number();
-            versions.insert(start..start.saturating_add(self.draw_below(8).into()));
-        }
-        versions
+    fn draw_writer(&mut self) -> WriterId {
+        self.choose(&[WRITER, WRITER, WRITER, WriterId(8), WriterId(1 << 40), WriterId::LEGACY])
     }
 
-    fn draw_coverage(&mut self) -> Coverage {
-        Coverage { epoch: self.draw_number(), versions: self.draw_versions() }
+    fn draw_coverage(&mut self) -> DotSet {
+        let mut dots = DotSet::default();
+        for _ in 0..self.draw_below(4) {
+            let start = self.draw_number();
+            dots.insert(self.draw_writer().get_dots(start..start.saturating_add(self.draw_below(8).into())));
+        }
+        dots
     }
 
     fn draw_head(&mut self) -> Head {
-        Head { owner: self.draw_id(), coverage: self.draw_coverage(), digest: self.draw_below(2).into() }
-    }
-
-    fn draw_drain(&mut self) -> DrainState {
-        DrainState { sequence: self.draw_number(), is_drained: self.draw() }
+        let (digest, register_hash) = (self.draw_below(2).into(), self.draw_below(2).into());
+        Head { owner: self.draw_id(), coverage: self.draw_coverage(), digest, register_hash }
     }
 
     fn draw_owner_head(&mut self) -> OwnerHead {
-        OwnerHead { coverage: self.draw_coverage(), drain: self.draw_drain() }
+        OwnerHead { coverage: self.draw_coverage(), writer: self.draw_writer(), boot_id: self.draw_below(2).into() }
     }
 
-    fn draw_epoch(&mut self) -> Epoch {
+    fn draw_record(&mut self) -> WriterRecord {
+        let (id, added) = (self.draw_writer(), self.draw_coverage());
+        let min_start = if self.draw_is_invalid() { 0 } else { added.get_version_end().min(VERSION_LIMIT - 50) };
+        let (start, parent) = (self.draw_number().max(min_start), self.draw::<bool>().then(|| self.draw_writer()));
+        WriterRecord {
+            id,
+            start,
+            boot_id: self.draw_below(2).into(),
+            table_id: self.draw_below(2).into(),
+            parent,
+            added,
+        }
+    }
+
+    fn draw_setting(&mut self, dot: Dot) -> SettingEntry {
+        let key = if self.draw() { SettingKey::Mute(self.choose(&NAMES).into()) } else { SettingKey::Drain };
+        SettingEntry { key, dot, is_enabled: self.draw() }
+    }
+
+    fn draw_legacy_state(&mut self) -> LegacyState {
         let (start, min_routable_version) = (self.draw_number(), self.draw_number());
-        Epoch { start, min_routable_version, boot_id: self.draw_below(2).into() }
+        let epoch = LegacyEpoch { start, min_routable_version, boot_id: self.draw_below(2).into() };
+        LegacyState { epoch, drain: LegacyDrain { sequence: self.draw_number(), is_drained: self.draw() } }
     }
 
     /// Returns at least one change, each with a different id.
@@ -123,46 +141,58 @@ impl<'a> Generator<'a> {
                 state: self.draw_below(4),
                 weight: self.choose(&[1, 100, u16::MAX]),
                 metadata: self.choose(&[&b""[..], b"\x01\x07release\x03v42"]),
-                // None, a current lease, and a verdict on version 7: an expired lease and an HTTP status of 503.
+                // None, a current lease, and a verdict on version 7 of writer 8: an expired lease and an HTTP status of 503.
                 health: self.choose(&[
                     &b""[..],
                     b"\0\x01\x0a\0\0\0\0",
-                    b"\x01\x01\x0a\x01\x01\x02/h\x01\x01\x01\x05\xf7\x03\x01\x07",
+                    b"\x01\x01\x0a\x01\x01\x02/h\x01\x01\x01\x05\xf7\x03\x01\x07\x08",
                 ]),
             };
             if self.draw_is_invalid() {
                 (content.state, content.weight, content.metadata) = (self.draw(), self.draw(), &content.metadata[..0]);
             }
-            Change {
-                id: if self.draw_is_invalid() { "a" } else { id },
-                content: (self.draw_below(4) != 3).then_some(content),
-                write_time_ms: self.choose(&[0, 1_800_000_000_000]),
-            }
+            let id = if self.draw_is_invalid() { "a" } else { id };
+            Change::new(id, (self.draw_below(4) != 3).then_some(content))
         };
         ids.iter().map(draw_change).collect()
     }
 
     pub(crate) fn draw_transaction(&mut self) -> (TransactionHeader, Vec<u8>) {
-        let changes = self.draw_changes();
+        let mut changes = self.draw_changes();
+        let control_id = self.choose(&["", "", "", "*", "+/drain", "-/drain", "+/mute/nrt-3"]);
+        changes.extend((!control_id.is_empty()).then(|| Change::new(control_id, None)));
         let header = TransactionHeader {
             owner: self.draw_id(),
-            epoch: self.draw_number().max(1),
-            offset: if self.draw_is_invalid() { self.draw_number() } else { self.draw_below(16).into() },
+            writer: self.draw_writer().max(WriterId(1)),
+            first_version: if self.draw_is_invalid() {
+                self.draw_number()
+            } else {
+                FIRST_VERSION + u64::from(self.draw_below(16))
+            },
             change_count: if self.draw_is_invalid() { self.draw() } else { changes.len() as u32 },
-            write_time_ms: if self.draw_is_invalid() { self.draw_number() } else { self.draw::<u32>().into() },
+            commit_time_ms: if self.draw_is_invalid() { self.draw_number() } else { self.draw::<u32>().into() },
         };
         (header, encode_changes(&changes))
     }
 
     fn draw_snapshot(&mut self, owner: NodeId) -> Box<Snapshot> {
-        let first_version = self.draw_number().min(VERSION_LIMIT - 100);
-        let mut snapshot = create_snapshot(owner, first_version, &self.draw_changes());
-        snapshot.epoch = self.draw_epoch();
-        snapshot.held.insert_all(&self.draw_versions());
-        snapshot.versions = self.draw_versions();
+        let mut snapshot = create_snapshot(owner, self.draw_below(24).into(), &self.draw_changes());
+        snapshot.held.insert_all(&self.draw_coverage());
+        let (records, mut seen) = (self.draw_list(Self::draw_record), self.draw_coverage());
         if !self.draw_is_invalid() {
-            snapshot.versions.insert_all(&snapshot.held);
+            seen = seen
+                .union(&snapshot.seen)
+                .union(&snapshot.held)
+                .union(&records.iter().map(WriterRecord::get_dot).collect());
         }
+        let mut snapshot = replace_seen_dots(snapshot, seen);
+        let HistoryDelta { records: all_records, deletes, settings, legacy, .. } = &mut snapshot.history;
+        all_records.extend(records);
+        let [forgotten, replacement] =
+            [(); 2].map(|()| self.draw::<bool>().then(|| snapshot.seen.get_writer_end(WRITER).max(1) - 1));
+        (deletes[0].forgotten, deletes[0].replacement) = (forgotten.unwrap_or(0), replacement.unwrap_or(0));
+        settings.extend(snapshot.seen.iter().take(self.draw_below(3).into()).map(|dot| self.draw_setting(dot)));
+        *legacy = self.draw::<bool>().then(|| self.draw_legacy_state());
         Box::new(snapshot)
     }
 
@@ -187,9 +217,7 @@ impl<'a> Generator<'a> {
             superseded_incarnation: self.draw(),
             is_established: self.draw(),
             is_ready: self.draw(),
-            drain: self.draw_drain(),
-            committed_end: self.draw_number(),
-            mutes: None,
+            has_history: self.draw(),
             links,
         };
         let removal = self.draw_removal();
@@ -199,17 +227,13 @@ impl<'a> Generator<'a> {
     }
 
     fn draw_removal(&mut self) -> Option<Removal> {
-        let states = [RemovalState::Active, RemovalState::Revoked, RemovalState::Replaced];
+        let draw_counter = |generator: &mut Self| generator.choose(&[0, 1, 2, u32::MAX]);
         self.draw::<bool>().then(|| Removal {
-            coverage_end: self.draw_number().min(VERSION_LIMIT),
-            version_end: self.draw_number().min(VERSION_LIMIT),
-            sequence: self.choose(&[0, 1, 2, u32::MAX]),
-            state: self.choose(&states),
-            issued_at_us: self.draw_number(),
-            purged: Box::new(zroute_proto::wire::PurgedChanges {
-                earlier_ends: vec![self.draw_number().clamp(1, VERSION_LIMIT)],
-            }),
-            drain: DrainState { sequence: self.draw_number(), is_drained: self.draw() },
+            sequence: draw_counter(self),
+            writers: self
+                .draw_list(|generator| (generator.draw_writer(), draw_counter(generator)))
+                .into_iter()
+                .collect(),
         })
     }
 
@@ -242,7 +266,7 @@ impl<'a> Generator<'a> {
                 items,
             },
             2 => Datagram::Tail { next_sequence: self.draw_number() },
-            3 => Datagram::Nack(self.draw_versions()),
+            3 => Datagram::Nack(self.draw_coverage().iter_ranges().map(|range| range.get_versions()).collect()),
             4 => Datagram::StandbyHello(StandbyHello {
                 next_sequence: self.draw_number(),
                 subscription_ms: self.draw(),
@@ -272,11 +296,7 @@ impl<'a> Generator<'a> {
     pub(crate) fn draw_notice(&mut self, kind: u8) -> Notice {
         match kind {
             0 => Notice::Record { origin: self.draw_id(), entry: self.draw_entry() },
-            1 => {
-                let (head, epoch) = (self.draw_head(), self.draw_epoch());
-                let start = if self.draw_is_invalid() { epoch.start } else { head.coverage.epoch };
-                Notice::EpochOpened { head, epoch: Epoch { start, ..epoch }, chain_start: self.draw_number() }
-            }
+            1 => Notice::WriterCreated { owner: self.draw_id(), record: self.draw_record() },
             _ => Notice::BulkSent { owner: self.draw_id(), coverage: self.draw_coverage(), delay_ms: self.draw() },
         }
     }
@@ -306,10 +326,9 @@ impl<'a> Generator<'a> {
     fn draw_page(&mut self, owner: NodeId) -> Box<Page> {
         let mut snapshot = *self.draw_snapshot(owner);
         if !self.draw_is_invalid() {
-            let first_version = self.draw_versions().get_end().clamp(1, 1 << 40);
-            let entry = create_snapshot(owner, first_version, &[create_upsert("a", zroute_table::State::Running, 1)]);
-            snapshot.versions.insert_all(&entry.versions);
-            snapshot = Snapshot { epoch: snapshot.epoch, versions: snapshot.versions, ..entry };
+            let offset = self.draw_coverage().get_version_end().saturating_sub(FIRST_VERSION).min(1 << 40);
+            let entry = create_snapshot(owner, offset, &[create_upsert("a", zroute_table::State::Running, 1)]);
+            snapshot = Snapshot { seen: snapshot.seen.union(&entry.seen), history: snapshot.history, ..entry };
         }
         let owner_usage = Usage { row_count: self.draw_number() as usize, byte_count: self.draw_number() as usize };
         Box::new(Page {
@@ -322,7 +341,7 @@ impl<'a> Generator<'a> {
 
     fn draw_page_request(&mut self) -> PageRequest {
         PageRequest {
-            skipped: self.draw_versions(),
+            skipped: self.draw_coverage(),
             max_bytes: self.draw_number() as u32,
             retry_offset_ms: self.draw_number() as u32,
         }
@@ -331,11 +350,10 @@ impl<'a> Generator<'a> {
     fn draw_reply(&mut self, kind: u8) -> (NodeId, FetchReply) {
         let owner = self.draw_id();
         let reply = match kind {
-            0 => FetchReply::Snapshot(self.draw_snapshot(owner), self.draw_number() as u32),
+            0 => FetchReply::Snapshot(self.draw_snapshot(owner)),
             1 => FetchReply::Unavailable,
             2 => FetchReply::InProgress,
-            3 => FetchReply::RequesterIsAhead(self.draw_number()),
-            4 => FetchReply::Incoming,
+            3 => FetchReply::Incoming,
             _ => FetchReply::Page(self.draw_page(owner)),
         };
         (owner, reply)
@@ -348,10 +366,10 @@ impl<'a> Generator<'a> {
             1 => Payload::HeadAnswer(self.draw_nonce(), self.draw_owner_head()),
             2 => Payload::Ahead(self.draw_coverage()),
             3 => Payload::Quarantined(self.draw_coverage()),
-            4 => Payload::SnapshotQuery(self.draw_id(), self.draw_page_request()),
+            4 => Payload::SnapshotQuery(self.draw_id(), self.draw_coverage(), self.draw_page_request()),
             5 => {
                 let owner = self.draw_id();
-                Payload::SnapshotAnswer(self.draw_snapshot(owner), self.draw_number())
+                Payload::SnapshotAnswer(self.draw_snapshot(owner))
             }
             6 => Payload::SurveyQuery(self.draw_number(), self.draw_list(Self::draw_head)),
             11 => {
@@ -359,19 +377,14 @@ impl<'a> Generator<'a> {
                 Payload::SnapshotPage(self.draw_page(owner))
             }
             12 => {
-                let [stopped, failed] = [(); 2].map(|()| self.draw_coverage().versions);
+                let [stopped, failed] = [(); 2].map(|()| self.draw_coverage());
                 Payload::Withdrawn(Box::new(WithdrawnRows { stopped, failed }))
             }
             13 => Payload::Handover(self.draw_owner_head()),
             14 => Payload::HandoverAnswer { is_complete: self.draw() },
-            15 => Payload::EpochQuery(self.draw_id(), self.draw_number()),
-            16 => Payload::EpochAnswer(
-                self.draw_id(),
-                self.draw_epoch(),
-                Box::new(self.draw_coverage().versions),
-                self.draw_number(),
-            ),
-            8 => Payload::Drain(self.draw_drain()),
+            15 => Payload::WriterQuery(self.draw_id(), self.draw_writer()),
+            16 => Payload::WriterAnswer(self.draw_id(), self.draw_list(Self::draw_record)),
+            8 => Payload::Diverged,
             9 => Payload::HolderQuery(self.draw_number()),
             10 => Payload::HolderAnswer {
                 incarnation: self.draw_number(),
@@ -384,7 +397,6 @@ impl<'a> Generator<'a> {
                     own_sequence: number ^ 1,
                     peer_sequence: number ^ 2,
                 }),
-                drain: self.draw_drain(),
                 removal: self.draw_removal().map(Box::new),
             },
             _ => {
@@ -428,7 +440,7 @@ impl<'a> Generator<'a> {
                 page: generator.draw_page_request(),
                 owner: generator.draw_id(),
                 seen: generator.draw_coverage(),
-                missing: generator.draw_versions(),
+                missing: generator.draw_coverage(),
             })),
             6 => Message::FetchReplies(self.draw_kinds(REPLY_KINDS).map(|kind| self.draw_reply(kind)).collect()),
             7 => Message::Merged(self.draw_list(|generator| (generator.draw_id(), generator.draw_coverage()))),

@@ -7,11 +7,11 @@ use std::{env, fs};
 
 use bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_64;
-use zroute_proto::log::FORMAT_VERSION;
+use zroute_proto::log::{Damage, FORMAT_VERSION, replay};
 use zroute_proto::wire::{Datagram, FetchReply, Message, Notice, Part, Payload, pack_items, unpack_items};
-use zroute_proto::{Channel, PROTOCOL_VERSION, SealedTransaction};
+use zroute_proto::{Change, Channel, PROTOCOL_VERSION, SealedTransaction};
 
-use crate::fixture::{FAULTY, create_transaction};
+use crate::fixture::{FAULTY, Fixture, NODE, create_transaction, get_id};
 use crate::generator::{DATAGRAM_KINDS, Generator, MESSAGE_KINDS, NOTICE_KINDS, PAYLOAD_KINDS, REPLY_KINDS};
 use crate::inputs::{create_ids, create_upserts};
 use crate::log::{WrittenLog, restore_log};
@@ -44,7 +44,7 @@ fn describe_record(type_name: &str, bytes: &Bytes) -> String {
         "pack" => unpack_items(bytes).map(|items| (format!("items with hash {:016x}", xxh3_64(&items)), bytes.clone())),
         "message" => Message::decode(bytes, Channel::Sync).map(|message| {
             if let Message::FetchReplies(replies) = &message
-                && let (_, FetchReply::Snapshot(snapshot, _)) = &replies[0]
+                && let (_, FetchReply::Snapshot(snapshot)) = &replies[0]
             {
                 snapshot.validate().unwrap();
             }
@@ -117,6 +117,25 @@ fn log_of_each_released_format_restores_the_rows_that_it_was_written_with() {
         let file = hex::decode(lines[0].strip_prefix("log ").unwrap()).unwrap();
         assert_eq!(describe_record("log", &file.into()), lines[1]);
     }
+}
+
+/// The digest in its file covers write times, which no row has any longer.
+#[test]
+fn log_of_format_3_restores_the_rows_that_it_was_written_with() {
+    let digits = include_str!("../golden/log-3.txt").lines().next().unwrap().strip_prefix("log ").unwrap();
+    let list_rows = |file: &[u8]| {
+        let replay = replay(file).unwrap();
+        assert_eq!(replay.damage, Damage::None);
+        let node = Fixture::create(Some(replay), |_| {}).unwrap().node;
+        let rows = node.table().iter_rows(node.get_member(get_id(NODE)).unwrap().index);
+        let mut rows =
+            Vec::from_iter(rows.map(|row| (row.version, format!("{:?}", (Change::from(row), row.standing)))));
+        rows.sort();
+        rows
+    };
+    let (rows, expected) = (list_rows(&hex::decode(digits).unwrap()), list_rows(&WrittenLog::write(&[1, 80, 2]).file));
+    assert!(rows.iter().map(|(_, row)| row).eq(expected.iter().map(|(_, row)| row)), "{rows:?}");
+    assert_eq!((rows.len(), rows[0].0, rows[84].0 - rows[2].0), (85, 1_000_000, 82));
 }
 
 #[test]

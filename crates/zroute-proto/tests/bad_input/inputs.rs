@@ -2,10 +2,42 @@
 
 use bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_64;
-use zroute_proto::{Change, Content, DeleteBounds, Epoch, NodeId, Snapshot, TransactionHeader};
+use zroute_proto::{
+    Change, Content, DotSet, HistoryDelta, KeyHash, NodeId, Snapshot, TransactionHeader, WriterDeletes, WriterId,
+    WriterRecord,
+};
 use zroute_table::State;
 
 const FRAME_BYTES: usize = 128 << 10;
+/// The writer of every faulty peer, and the version of its first change.
+pub(crate) const WRITER: WriterId = WriterId(7);
+pub(crate) const FIRST_VERSION: u64 = 1_000_000;
+
+pub(crate) fn create_record() -> WriterRecord {
+    WriterRecord {
+        id: WRITER,
+        start: FIRST_VERSION - 1,
+        boot_id: 0,
+        table_id: 1,
+        parent: None,
+        added: DotSet::default(),
+    }
+}
+
+/// Returns the dots of [`WRITER`] whose versions are `offsets` above [`FIRST_VERSION`].
+pub(crate) fn create_dots(offsets: impl IntoIterator<Item = u64>) -> DotSet {
+    offsets.into_iter().map(|offset| WRITER.get_dot(FIRST_VERSION + offset)).collect()
+}
+
+/// Like [`create_dots`], with the dot of the writer's record.
+pub(crate) fn create_coverage(offsets: impl IntoIterator<Item = u64>) -> DotSet {
+    create_dots(offsets).union(&create_record().get_dot().into())
+}
+
+/// Replaces the dots that the sender of `snapshot` has seen.
+pub(crate) fn replace_seen_dots(snapshot: Snapshot, seen: DotSet) -> Snapshot {
+    Snapshot { history: HistoryDelta { described: seen.clone(), ..snapshot.history }, seen, ..snapshot }
+}
 
 /// Returns `content` followed by its checksum.
 pub(crate) fn seal_bytes(content: &[u8]) -> Bytes {
@@ -47,18 +79,22 @@ pub(crate) fn encode_changes(changes: &[Change<'_>]) -> Vec<u8> {
     encoded
 }
 
-/// Returns a snapshot in the epoch `first_version` that has seen, holds and sends exactly `changes`.
-pub(crate) fn create_snapshot(owner: NodeId, first_version: u64, changes: &[Change<'_>]) -> Snapshot {
-    let versions = first_version..first_version + changes.len() as u64;
-    let checksums = versions.clone().zip(changes).map(|(version, change)| change.compute_checksum(owner, version));
-    Snapshot {
-        owner,
-        epoch: Epoch { start: first_version, ..Epoch::default() },
-        checksum: checksums.fold(0, u32::wrapping_add),
-        delete_bounds: DeleteBounds::from_delete_end(versions.end),
-        versions: versions.clone().into(),
-        held: versions.clone().into(),
-        sent: versions.into(),
-        entries: encode_changes(changes).into(),
+/// Returns a snapshot of [`WRITER`] that has seen exactly `changes`, from `offset` on, and holds and sends their rows.
+pub(crate) fn create_snapshot(owner: NodeId, offset: u64, changes: &[Change<'_>]) -> Snapshot {
+    let offsets = offset..offset + changes.len() as u64;
+    let (seen, mut held, mut entries, mut checksum) =
+        (create_coverage(offsets.clone()), DotSet::default(), Vec::new(), 0u32);
+    let mut deletes = WriterDeletes { writer: WRITER, ..WriterDeletes::default() };
+    for (dot, change) in create_dots(offsets).iter().zip(changes) {
+        if change.content.is_some() {
+            held.insert(dot);
+            change.encode(&mut entries);
+            checksum = checksum.wrapping_add(change.compute_checksum(owner, dot));
+        } else {
+            deletes.tombstones.insert(dot.version, KeyHash::from_id(change.id));
+        }
     }
+    let (described, records, deletes) = (seen.clone(), vec![create_record()], vec![deletes]);
+    let history = HistoryDelta { described, records, deletes, ..HistoryDelta::default() };
+    Snapshot { owner, seen, sent: held.clone(), held, entries: entries.into(), checksum, history }
 }

@@ -145,7 +145,7 @@ fn replay_holds_less_than_half_of_a_large_group_commit() {
 
 #[test]
 fn newer_format_is_an_error_and_a_foreign_file_is_corrupt() {
-    assert_eq!(replay(&seal_bytes(b"ZROUTLOG\x04\0\0\0")).unwrap_err(), LogError::UnsupportedVersion(4));
+    assert_eq!(replay(&seal_bytes(b"ZROUTLOG\x05\0\0\0")).unwrap_err(), LogError::UnsupportedVersion(5));
     assert_eq!(restore_log(&seal_bytes(b"OTHERLOG\x01\0\0\0")), (Damage::Corrupt { offset: 0 }, 0));
 }
 

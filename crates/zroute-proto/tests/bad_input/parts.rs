@@ -4,7 +4,7 @@ use bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_64;
 use zroute_proto::limits::PART_BYTES;
 use zroute_proto::wire::{ItemId, Message, Part};
-use zroute_proto::{Change, Channel, RejectionReason};
+use zroute_proto::{Change, Channel, RejectionReason, WriterId};
 use zroute_table::State;
 
 use crate::fixture::{FAULTY, Fixture, HEALTHY, NAMES, create_header, create_transaction};
@@ -218,14 +218,14 @@ fn invalid_transaction_of_several_frames_with_held_versions_is_reported() {
 }
 
 #[test]
-fn invalid_parts_of_an_earlier_epoch_are_reported() {
+fn invalid_parts_of_an_unknown_writer_are_reported() {
     let (mut fixture, ids) = (Fixture::start(), create_hashed_ids());
     let mut changes = create_upserts(&ids);
     changes[ROW_COUNT - 1] = create_upsert("last", State::Running, 0);
     fixture.send_item(FAULTY, &create_transaction(FAULTY, 0, &changes[..1]));
     fixture.run_for(20);
     let mut header = create_header(FAULTY, 0, ROW_COUNT);
-    header.epoch -= ROW_COUNT as u64;
+    header.writer = WriterId(8);
     let transaction = header.encode(&encode_changes(&changes));
     send_parts(&mut fixture, FAULTY, &Vec::from_iter(Part::split(&header, &transaction).map(|part| part.encode())));
     assert_single_rejection(&fixture);

@@ -2,14 +2,15 @@
 
 use bytes::Bytes;
 use zroute_proto::limits::VERSION_LIMIT;
-use zroute_proto::wire::{FetchReply, Head, Message, Notice, Payload, Routed};
-use zroute_proto::{Channel, Coverage, Epoch, RejectionReason, TransactionHeader};
+use zroute_proto::wire::{FetchReply, Message, Notice, Payload, Phase, Routed};
+use zroute_proto::{Channel, RejectionReason, TransactionHeader, WriterId, WriterRecord};
 use zroute_table::State;
 
-use crate::fixture::{
-    EPOCH, FAULTY, Fixture, HEALTHY, NAMES, NODE, create_entry, create_header, create_transaction, get_id,
+use crate::fixture::{FAULTY, Fixture, HEALTHY, NAMES, NODE, create_entry, create_header, create_transaction, get_id};
+use crate::inputs::{
+    FIRST_VERSION, WRITER, create_dots, create_ids, create_record, create_snapshot, create_upsert, create_upserts,
+    encode_changes, replace_seen_dots,
 };
-use crate::inputs::{create_ids, create_snapshot, create_upsert, create_upserts, encode_changes};
 
 fn list_rejections(fixture: &Fixture) -> Vec<(RejectionReason, &str)> {
     fixture.rejections.iter().map(|rejection| (rejection.reason, rejection.source.as_str())).collect()
@@ -32,8 +33,7 @@ fn invalid_transaction_is_neither_applied_nor_forwarded_and_blocks_no_other() {
         assert_eq!(list_rejections(&fixture), [(RejectionReason::InvalidChange, NAMES[FAULTY])]);
         assert_eq!(fixture.count_rows(FAULTY), 1);
         assert!(fixture.list_sent_items().contains(&valid) && !fixture.list_sent_items().contains(&invalid));
-        let expected =
-            Payload::Quarantined(Coverage { epoch: EPOCH, versions: (EPOCH..EPOCH + change_count as u64).into() });
+        let expected = Payload::Quarantined(create_dots(0..change_count as u64));
         let is_report = |message: &Message| matches!(message, Message::Routed(all) if all.iter().any(|one| one.payload == expected));
         assert!(fixture.take_sent_messages().iter().any(|(peer, message)| *peer == FAULTY && is_report(message)));
     }
@@ -66,16 +66,16 @@ fn transaction_with_a_quarantined_version_is_never_applied_or_forwarded_and_is_r
 }
 
 #[test]
-fn transaction_of_an_earlier_epoch_is_not_forwarded_and_is_reported_if_invalid() {
+fn transaction_of_an_unknown_writer_is_not_applied_and_is_forwarded_only_if_valid() {
     let mut fixture = Fixture::start();
     let [valid, invalid] = [1, 0].map(|weight| {
-        let header = TransactionHeader { epoch: 1, ..create_header(FAULTY, 0, 1) };
+        let header = TransactionHeader { writer: WriterId(8), ..create_header(FAULTY, 0, 1) };
         header.encode(&encode_changes(&[create_upsert("a", State::Running, weight)]))
     });
     for transaction in [&valid, &invalid] {
         fixture.send_item(FAULTY, transaction);
         fixture.run_for(50);
-        assert!(!fixture.list_sent_items().contains(transaction));
+        assert_eq!(fixture.list_sent_items().contains(transaction), *transaction == valid);
     }
     assert_eq!(list_rejections(&fixture), [(RejectionReason::InvalidChange, NAMES[FAULTY])]);
     assert_eq!(fixture.count_rows(FAULTY), 0);
@@ -134,30 +134,29 @@ fn endless_corruption_cannot_hide_an_invalid_transaction_of_the_same_source() {
 #[test]
 fn invalid_snapshot_is_not_relayed() {
     let mut fixture = Fixture::start();
-    let snapshot = create_snapshot(get_id(FAULTY), EPOCH, &[create_upsert("a", State::Running, 0)]);
-    fixture.send_routed(FAULTY, HEALTHY, Payload::SnapshotAnswer(Box::new(snapshot), 0), 1);
+    let snapshot = create_snapshot(get_id(FAULTY), 0, &[create_upsert("a", State::Running, 0)]);
+    fixture.send_routed(FAULTY, HEALTHY, Payload::SnapshotAnswer(Box::new(snapshot)), 1);
     fixture.run_for(0);
     assert_eq!(list_rejections(&fixture), [(RejectionReason::InvalidChange, NAMES[FAULTY])]);
     assert!(fixture.network.messages.is_empty());
 }
 
 #[test]
-fn epoch_above_the_version_limit_is_neither_entered_nor_forwarded() {
+fn writer_above_the_version_limit_is_neither_added_nor_forwarded() {
     let mut fixture = Fixture::start();
-    let head = Head { owner: get_id(FAULTY), coverage: Coverage { epoch: u64::MAX, ..Coverage::default() }, digest: 0 };
-    let notice =
-        Notice::EpochOpened { head, epoch: Epoch { start: u64::MAX, ..Epoch::default() }, chain_start: 0 }.encode();
+    let record = WriterRecord { id: WriterId(8), start: VERSION_LIMIT, ..create_record() };
+    let notice = Notice::WriterCreated { owner: get_id(FAULTY), record }.encode();
     fixture.send_item(FAULTY, &notice);
     fixture.run_for(50);
     assert_eq!(list_rejections(&fixture), [(RejectionReason::Malformed, NAMES[FAULTY])]);
-    assert_eq!(fixture.node.get_member(get_id(FAULTY)).unwrap().epoch, EPOCH);
+    assert_eq!(fixture.count_seen_changes(FAULTY), 0);
     assert!(!fixture.list_sent_items().contains(&notice));
 }
 
 #[test]
 fn oversized_notice_is_not_forwarded() {
     let mut fixture = Fixture::start();
-    let coverage = Coverage { epoch: EPOCH, versions: (1..700_000).map(|index| index << 30).collect() };
+    let coverage = create_dots((1..700_000).map(|index| index << 30));
     fixture.send_bytes(
         FAULTY,
         Channel::Bulk,
@@ -172,10 +171,12 @@ fn oversized_notice_is_not_forwarded() {
 fn peer_cannot_exhaust_the_versions_of_a_joining_node() {
     let mut fixture = Fixture::create(None, |config| config.seeds = vec![([10, 0, 0, 9], 1).into()]).unwrap();
     fixture.connect_neighbors();
-    let snapshot = create_snapshot(get_id(NODE), VERSION_LIMIT - 2, &[create_upsert("a", State::Running, 1)]);
-    fixture.send_routed(FAULTY, NODE, Payload::SnapshotAnswer(Box::new(snapshot), 0), 1);
+    let snapshot =
+        create_snapshot(get_id(NODE), VERSION_LIMIT - FIRST_VERSION - 2, &[create_upsert("a", State::Running, 1)]);
+    fixture.send_routed(FAULTY, NODE, Payload::SnapshotAnswer(Box::new(snapshot)), 1);
     fixture.run_for(4000);
-    assert!((EPOCH..VERSION_LIMIT / 2).contains(&fixture.node.get_member(get_id(NODE)).unwrap().epoch));
+    assert_ne!(fixture.node.get_status().phase, Phase::Joining);
+    assert!(fixture.node.get_member(get_id(NODE)).unwrap().versions.is_empty());
 }
 
 #[test]
@@ -193,15 +194,20 @@ fn peer_cannot_exhaust_the_record_sequence_of_a_node() {
 
 #[test]
 fn only_a_valid_snapshot_delivers_quarantined_versions_and_ends_their_reports() {
-    for epoch in [EPOCH, EPOCH + 10] {
+    for has_later_writer in [false, true] {
         let mut fixture = Fixture::start();
         let create_changes =
             |weight| [create_upsert("a", State::Running, 1), create_upsert("b", State::Running, weight)];
         fixture.send_item(FAULTY, &create_transaction(FAULTY, 0, &create_changes(0)));
         for (weight, expected_rows, expects_report) in [(0, 0, true), (1, 2, false)] {
-            let mut snapshot = create_snapshot(get_id(FAULTY), EPOCH, &create_changes(weight));
-            snapshot.epoch.start = epoch;
-            let reply = FetchReply::Snapshot(Box::new(snapshot), 0);
+            let mut snapshot = create_snapshot(get_id(FAULTY), 0, &create_changes(weight));
+            if has_later_writer {
+                let (start, added) = (FIRST_VERSION + 10, snapshot.seen.clone());
+                let record = WriterRecord { id: WriterId(8), start, parent: Some(WRITER), added, ..create_record() };
+                snapshot = replace_seen_dots(snapshot, record.added.union(&record.get_dot().into()));
+                snapshot.history.records.push(record);
+            }
+            let reply = FetchReply::Snapshot(Box::new(snapshot));
             fixture.send_message(FAULTY, &Message::FetchReplies(vec![(get_id(FAULTY), reply)]));
             assert_eq!(fixture.count_rows(FAULTY), expected_rows);
             fixture.take_sent_messages();

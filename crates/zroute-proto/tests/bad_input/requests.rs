@@ -1,16 +1,16 @@
 //! The limits on the work and the queues that a neighbor's requests cause.
 
 use bytes::Bytes;
-use zroute_proto::wire::{FetchReply, FetchRequest, Head, Message, Notice, Payload, Routed};
-use zroute_proto::{Channel, ConnectionId, Coverage, Epoch, NodeId, PageRequest, VersionSet};
+use zroute_proto::wire::{FetchReply, FetchRequest, Head, Message, Payload, Routed};
+use zroute_proto::{Channel, ConnectionId, DotSet, NodeId, PageRequest};
 
-use crate::fixture::{EPOCH, FAULTY, Fixture, HEALTHY, NAMES, NODE, create_entry, create_transaction, get_id};
-use crate::inputs::{create_ids, create_snapshot, create_upserts};
+use crate::fixture::{FAULTY, Fixture, HEALTHY, NAMES, NODE, create_entry, create_transaction, get_id};
+use crate::inputs::{create_coverage, create_ids, create_snapshot, create_upserts, replace_seen_dots};
 
-/// Returns 16,000 ranges, which take 256 KB in memory and about 110 KB in a message, compressed or not.
-fn create_fragmented_coverage(seed: u64) -> Coverage {
+/// Returns 16,000 ranges, which take 512 KB in memory and about 110 KB in a message, compressed or not.
+fn create_fragmented_coverage(seed: u64) -> DotSet {
     let get_offset = |index: u64| xxhash_rust::xxh3::xxh3_64_with_seed(&index.to_le_bytes(), seed) >> 27;
-    Coverage { epoch: EPOCH, versions: (1..=16_000).map(|index| (index << 38) + get_offset(index)).collect() }
+    create_coverage((1..=16_000).map(|index| (index << 38) + get_offset(index)))
 }
 
 /// Returns the heap bytes that `action` leaves allocated.
@@ -29,7 +29,8 @@ fn repeated_snapshot_queries_get_few_answers_and_another_neighbor_gets_its_own()
     fixture.write_rows(&create_ids("i", 20_000));
     let query = Payload::SnapshotQuery(
         get_id(NODE),
-        PageRequest { skipped: (EPOCH..EPOCH + 20_000).into(), ..PageRequest::default() },
+        fixture.node.get_member(get_id(NODE)).unwrap().versions.clone(),
+        PageRequest::default(),
     );
     let is_answer = |message: &Message| matches!(message, Message::Routed(routed) if matches!(routed[0].payload, Payload::SnapshotAnswer(..)));
     fixture.send_routed(FAULTY, NODE, query.clone(), 2000);
@@ -54,12 +55,12 @@ fn repeated_unrequested_snapshots_cause_few_merges() {
     fixture.send_bytes(FAULTY, Channel::Bulk, create_transaction(FAULTY, 0, &create_upserts(&create_ids("i", 20_000))));
     fixture.run_for(0);
     let create_reply = |index: u64| {
-        let mut snapshot = create_snapshot(get_id(FAULTY), EPOCH, &[]);
-        snapshot.versions.insert(EPOCH + 20_000..EPOCH + 20_001 + index);
-        (snapshot.owner, FetchReply::Snapshot(Box::new(snapshot), 0))
+        let snapshot =
+            replace_seen_dots(create_snapshot(get_id(FAULTY), 0, &[]), create_coverage(20_000..20_001 + index));
+        (snapshot.owner, FetchReply::Snapshot(Box::new(snapshot)))
     };
     fixture.send_message(FAULTY, &Message::FetchReplies((0..2000).map(create_reply).collect()));
-    let merge_count = fixture.node.get_member(get_id(FAULTY)).unwrap().versions.count_versions() - 20_000;
+    let merge_count = fixture.count_seen_changes(FAULTY) - 20_000;
     assert!((1..=300).contains(&merge_count), "{merge_count} snapshots were merged");
 }
 
@@ -106,23 +107,21 @@ fn requested_snapshots_are_not_limited() {
     let mut changes = create_upserts(&ids);
     changes.iter_mut().flat_map(|change| &mut change.content).for_each(|content| content.metadata = &metadata);
     for round in 0..30 {
-        let mut snapshot = Box::new(create_snapshot(get_id(HEALTHY), EPOCH + round * 20_000, &changes));
-        snapshot.epoch.start = EPOCH;
-        let (owner, coverage) = (snapshot.owner, Coverage { epoch: EPOCH, versions: snapshot.versions.clone() });
+        let snapshot = Box::new(create_snapshot(get_id(HEALTHY), round * 20_000, &changes));
+        let (owner, coverage) = (snapshot.owner, snapshot.seen.clone());
         fixture.send_message(HEALTHY, &Message::Merged(vec![(owner, coverage)]));
         fixture.run_for(40);
-        fixture.send_message(HEALTHY, &Message::FetchReplies(vec![(owner, FetchReply::Snapshot(snapshot, 0))]));
+        fixture.send_message(HEALTHY, &Message::FetchReplies(vec![(owner, FetchReply::Snapshot(snapshot))]));
         fixture.run_for(10);
     }
     assert_eq!(fixture.rejections, []);
-    assert_eq!(fixture.node.get_member(get_id(HEALTHY)).unwrap().versions.count_versions(), 600_000);
+    assert_eq!(fixture.count_seen_changes(HEALTHY), 600_000);
 }
 
 #[test]
 fn queued_fetch_requests_are_bounded() {
     let (mut fixture, seen) = (Fixture::start(), create_fragmented_coverage(0));
-    let request =
-        FetchRequest { owner: get_id(NODE), seen, missing: VersionSet::default(), page: PageRequest::default() };
+    let request = FetchRequest { owner: get_id(NODE), seen, missing: DotSet::default(), page: PageRequest::default() };
     let message = Message::FetchRequests(vec![request; 20]).encode();
     let retained_bytes =
         measure_retained_bytes(|| (0..30).for_each(|_| fixture.send_bytes(FAULTY, Channel::Control, message.clone())));
@@ -163,8 +162,11 @@ fn relayed_messages_neither_exceed_the_channel_limit_nor_close_the_next_link() {
 #[test]
 fn oversized_surveys_are_not_kept() {
     let mut fixture = Fixture::start();
-    for (coverage, head_count) in [(create_fragmented_coverage(0), 100), (Coverage::default(), 500_000)] {
-        let query = Payload::SurveyQuery(1, vec![Head { owner: get_id(NODE), coverage, digest: 0 }; head_count]);
+    for (coverage, head_count) in [(create_fragmented_coverage(0), 100), (DotSet::default(), 500_000)] {
+        let query = Payload::SurveyQuery(
+            1,
+            vec![Head { owner: get_id(NODE), coverage, digest: 0, register_hash: 0 }; head_count],
+        );
         let retained_bytes = measure_retained_bytes(|| fixture.send_routed(FAULTY, NODE, query.clone(), 1));
         assert!(retained_bytes < 1 << 20, "retained {retained_bytes}");
     }
@@ -173,7 +175,7 @@ fn oversized_surveys_are_not_kept() {
 #[test]
 fn answer_to_many_destinations_is_rejected() {
     let mut fixture = Fixture::start();
-    let payload = Payload::SnapshotAnswer(Box::new(create_snapshot(get_id(FAULTY), EPOCH, &[])), 0);
+    let payload = Payload::SnapshotAnswer(Box::new(create_snapshot(get_id(FAULTY), 0, &[])));
     let destinations = (0..NAMES.len()).map(get_id).collect();
     fixture.send_message(
         FAULTY,
@@ -192,14 +194,13 @@ fn answer_to_many_destinations_is_rejected() {
 #[test]
 fn large_reply_to_a_digest_is_deliverable() {
     let mut fixture = Fixture::start();
+    fixture.write_rows(&create_ids("i", 1));
     for (seed, node) in create_ids("ams-", 50).iter().enumerate() {
-        let (owner, epoch) = (NodeId::from_name(node), Epoch { start: EPOCH, ..Epoch::default() });
+        let owner = NodeId::from_name(node);
         fixture.send_message(FAULTY, &Message::Entries(vec![create_entry(node, 1, [].into_iter())]));
-        let head = Head { owner, coverage: Coverage { epoch: EPOCH, ..Coverage::default() }, digest: 0 };
-        fixture.send_item(FAULTY, &Notice::EpochOpened { head, epoch, chain_start: epoch.start }.encode());
-        let mut snapshot = Box::new(create_snapshot(owner, EPOCH, &[]));
-        snapshot.versions = create_fragmented_coverage(seed as u64).versions;
-        fixture.send_message(FAULTY, &Message::FetchReplies(vec![(owner, FetchReply::Snapshot(snapshot, 0))]));
+        let snapshot =
+            Box::new(replace_seen_dots(create_snapshot(owner, 0, &[]), create_fragmented_coverage(seed as u64)));
+        fixture.send_message(FAULTY, &Message::FetchReplies(vec![(owner, FetchReply::Snapshot(snapshot))]));
     }
     fixture.send_message(HEALTHY, &Message::Digest { map_buckets: vec![0], head_buckets: vec![0] });
     let has_all_heads = |message: &Message| matches!(message, Message::Differences(reply) if reply.heads.as_ref().is_some_and(|heads| heads.len() == 54));

@@ -2,7 +2,7 @@
 
 use zroute_proto::log::{Damage, replay};
 use zroute_proto::wire::{FetchReply, Message, Notice, Payload, pack_items};
-use zroute_proto::{Channel, ConnectionId, MAX_DATAGRAM_BYTES, SealedTransaction};
+use zroute_proto::{Channel, ConnectionId, MAX_DATAGRAM_BYTES, SealedTransaction, Write, WriteId};
 
 use crate::fixture::{Fixture, NAMES, NEIGHBORS};
 use crate::generator::{DATAGRAM_KINDS, Generator, MESSAGE_KINDS};
@@ -31,7 +31,10 @@ fn run_step(fixture: &mut Fixture, generator: &mut Generator<'_>) {
             let item = postcard::to_stdvec(&generator.draw_item()).unwrap();
             fixture.send_bytes(peer, Channel::Bulk, pack_items(&item.repeat(1 + 2000 / item.len())));
         }
-        19 => fixture.node.set_muted(generator.choose(&NAMES), generator.draw()),
+        19 => {
+            let write = Write::Mute { node: generator.choose(&NAMES).into(), is_muted: generator.draw() };
+            fixture.node.submit_write(now, WriteId(0), write);
+        }
         20 => drop(fixture.node.remove_member(now, generator.choose(&NAMES))),
         _ => fixture.run_for(generator.choose(&[0, 20, 600, 3500])),
     }
@@ -53,12 +56,12 @@ pub(crate) fn check_output(fixture: &mut Fixture) {
     for (_, message) in fixture.take_sent_messages() {
         match message {
             Message::FetchReplies(replies) => replies.iter().for_each(|(_, reply)| {
-                if let FetchReply::Snapshot(snapshot, _) = reply {
+                if let FetchReply::Snapshot(snapshot) = reply {
                     snapshot.validate().unwrap();
                 }
             }),
             Message::Routed(messages) => messages.iter().for_each(|routed| {
-                if let Payload::SnapshotAnswer(snapshot, _) = &routed.payload {
+                if let Payload::SnapshotAnswer(snapshot) = &routed.payload {
                     snapshot.validate().unwrap();
                 }
             }),

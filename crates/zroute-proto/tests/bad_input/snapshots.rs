@@ -3,26 +3,26 @@
 use std::time::Duration;
 
 use zroute_proto::wire::{FetchReply, FetchRequest, Message, Payload};
-use zroute_proto::{Coverage, NodeId, PageRequest, RejectionReason, Snapshot};
+use zroute_proto::{DotSet, NodeId, PageRequest, RejectionReason, Snapshot};
 
-use crate::fixture::{EPOCH, FAULTY, Fixture, HEALTHY, NODE, create_entry, get_id};
-use crate::inputs::{create_ids, create_snapshot, create_upserts};
+use crate::fixture::{FAULTY, Fixture, HEALTHY, NODE, create_entry, get_id};
+use crate::inputs::{create_dots, create_ids, create_snapshot, create_upserts};
 
 /// A dead member of which the node holds nothing.
 const OWNER: &str = "ams-7";
 const ROW_COUNT: usize = 20_000;
 
 fn create_large_snapshot() -> Snapshot {
-    create_snapshot(NodeId::from_name(OWNER), EPOCH, &create_upserts(&create_ids("i", ROW_COUNT)))
+    create_snapshot(NodeId::from_name(OWNER), 0, &create_upserts(&create_ids("i", ROW_COUNT)))
 }
 
 /// Makes the node request `snapshot`, and delivers it without running the node.
 fn deliver_snapshot(fixture: &mut Fixture, snapshot: Snapshot) {
-    let (owner, coverage) = (snapshot.owner, Coverage { epoch: EPOCH, versions: snapshot.versions.clone() });
+    let (owner, coverage) = (snapshot.owner, snapshot.seen.clone());
     fixture.send_message(HEALTHY, &Message::Entries(vec![create_entry(OWNER, 1, [].into_iter())]));
     fixture.send_message(HEALTHY, &Message::Merged(vec![(owner, coverage)]));
     fixture.run_for(40);
-    fixture.send_message(HEALTHY, &Message::FetchReplies(vec![(owner, FetchReply::Snapshot(Box::new(snapshot), 0))]));
+    fixture.send_message(HEALTHY, &Message::FetchReplies(vec![(owner, FetchReply::Snapshot(Box::new(snapshot)))]));
 }
 
 /// Runs one slice, and returns the number of rows in the table.
@@ -60,31 +60,27 @@ fn first_snapshot_is_stored_in_slices_and_its_versions_are_claimed_last() {
     let mut row_count = 0;
     while row_count < ROW_COUNT {
         let member = fixture.node.get_member(owner).unwrap();
-        assert!(member.versions.is_empty() && !member.is_readable);
+        assert!(member.versions.count_dots() == 1 && !member.is_readable);
         let previous_count = fixture.node.get_status().row_count;
         row_count = run_slice(&mut fixture);
         assert!((1..=1000).contains(&(row_count - previous_count)), "from {previous_count} to {row_count} rows");
     }
     fixture.run_for(0);
-    assert_eq!(fixture.node.get_member(owner).unwrap().versions, &create_large_snapshot().versions);
+    assert_eq!(fixture.node.get_member(owner).unwrap().versions, &create_large_snapshot().seen);
     assert_eq!(fixture.rejections, []);
 }
 
 #[test]
 fn partly_stored_snapshot_is_not_served() {
     let (mut fixture, owner) = (start_partial_merge(), NodeId::from_name(OWNER));
-    let request = FetchRequest {
-        owner,
-        seen: Coverage::default(),
-        missing: (EPOCH..EPOCH + 1).into(),
-        page: PageRequest::default(),
-    };
+    let request =
+        FetchRequest { owner, seen: DotSet::default(), missing: create_dots([0]), page: PageRequest::default() };
     fixture.send_message(FAULTY, &Message::FetchRequests(vec![request]));
     assert_eq!(count_sent_snapshots(&mut fixture), 0);
 }
 
 #[test]
-fn purge_during_a_sliced_merge_leaves_no_rows() {
+fn removal_during_a_sliced_merge_leaves_no_listed_rows() {
     let mut fixture = start_partial_merge();
     fixture.node.remove_member(fixture.now, OWNER).unwrap();
     fixture.run_for(100);
@@ -106,8 +102,8 @@ fn snapshots_wait_until_the_neighbor_has_consumed_earlier_ones() {
     fixture.write_rows(&create_ids("i", ROW_COUNT));
     let request = FetchRequest {
         owner: get_id(NODE),
-        seen: Coverage::default(),
-        missing: (EPOCH..EPOCH + 1).into(),
+        seen: DotSet::default(),
+        missing: fixture.node.get_member(get_id(NODE)).unwrap().versions.clone(),
         page: PageRequest { max_bytes: u32::MAX, ..PageRequest::default() },
     };
     fixture.send_message(FAULTY, &Message::FetchRequests(vec![request.clone(); 40]));
@@ -120,9 +116,9 @@ fn snapshots_wait_until_the_neighbor_has_consumed_earlier_ones() {
 }
 
 #[test]
-fn late_refusal_during_a_sliced_merge_does_not_save_part_of_the_snapshot_as_lost_state() {
+fn late_refusal_during_a_sliced_merge_does_not_end_it() {
     let (mut fixture, owner) = (start_partial_merge(), NodeId::from_name(OWNER));
-    fixture.send_message(FAULTY, &Message::FetchReplies(vec![(owner, FetchReply::RequesterIsAhead(EPOCH))]));
+    fixture.send_message(FAULTY, &Message::FetchReplies(vec![(owner, FetchReply::Unavailable)]));
     fixture.now += Duration::from_millis(100);
     fixture.run_for(0);
     assert_eq!(fixture.node.get_status().row_count, ROW_COUNT);

@@ -8,7 +8,8 @@ use zroute_proto::{Channel, InputError, NodeId, RejectionReason, SealedTransacti
 use crate::fixture::{FAULTY, create_header, get_id};
 use crate::generator::{DATAGRAM_KINDS, Generator, MESSAGE_KINDS, NOTICE_KINDS};
 use crate::inputs::{
-    create_block, create_ids, create_snapshot, create_upserts, encode_changes, seal_bytes, seal_transaction,
+    create_block, create_dots, create_ids, create_snapshot, create_upserts, encode_changes, seal_bytes,
+    seal_transaction,
 };
 
 /// Heap bytes that decoding may hold for each input byte, and for an empty input.
@@ -158,7 +159,7 @@ fn long_list_of_small_values_is_rejected_before_it_is_decoded_whole() {
     // A message can be only a little longer than the decoder's limit of 16 MiB, so the peak memory does not show where
     // decoding stopped. The list therefore ends with replies that each take an allocation.
     let mut replies = vec![(NodeId(0), FetchReply::Unavailable); (17 << 20) / 9];
-    let boxed_reply = FetchReply::Snapshot(Box::new(create_snapshot(get_id(FAULTY), 1, &[])), 0);
+    let boxed_reply = FetchReply::Snapshot(Box::new(create_snapshot(get_id(FAULTY), 0, &[])));
     replies.extend(std::iter::repeat_n((NodeId(0), boxed_reply), BOXED_REPLY_COUNT));
     let message = Message::FetchReplies(replies);
     let (raw_bytes, encoded) = (postcard::to_stdvec(&message).unwrap().len() as u64, message.encode());
@@ -173,9 +174,9 @@ fn long_list_of_small_values_is_rejected_before_it_is_decoded_whole() {
 
 #[test]
 fn largest_snapshot_is_within_the_decoder_limits() {
-    let mut snapshot = create_snapshot(get_id(FAULTY), 1, &[]);
-    snapshot.held = (1..=800_000).map(|index| index << 24).collect();
+    let mut snapshot = create_snapshot(get_id(FAULTY), 0, &[]);
+    snapshot.held = create_dots((1..=800_000).map(|index| index << 24));
     (snapshot.sent, snapshot.entries) = (snapshot.held.clone(), vec![0; zroute_proto::limits::MAX_PAGE_BYTES].into());
-    let message = Message::FetchReplies(vec![(snapshot.owner, FetchReply::Snapshot(Box::new(snapshot), 0))]);
+    let message = Message::FetchReplies(vec![(snapshot.owner, FetchReply::Snapshot(Box::new(snapshot)))]);
     assert!(Message::decode(&message.encode(), Channel::Sync).unwrap() == message);
 }
