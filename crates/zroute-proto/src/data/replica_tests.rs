@@ -343,6 +343,13 @@ impl World {
     /// Returns whether the last write of `key` is ordered with all other writes of it, and with all deletes.
     fn is_last_write_ordered(&self, key: usize) -> bool {
         let Some((last_index, last)) = self.find_last_write(0, key) else { return false };
+        // A verdict repeats its row, which any delete that the verdict did not know may have ended.
+        let mut later_writes = self.iter_known_writes(0).filter(|(index, _)| *index > last_index);
+        if later_writes.any(|(_, write)| write.request == Request::Verdict(key))
+            && self.nodes[0].replica.history.get_lineage().is_forked()
+        {
+            return false;
+        }
         let is_related = |request| match request {
             Request::Start(other) | Request::Stop(other) | Request::Verdict(other) => other == key,
             Request::Delete(_) | Request::DeleteMany | Request::Replace => true,

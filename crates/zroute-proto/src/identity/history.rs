@@ -210,9 +210,16 @@ impl History {
         self.insert_records(&delta.records) || legacy != previous
     }
 
-    /// Returns whether every writer of `dots` is known.
+    /// Returns whether every writer of `dots` is known, and starts at or below them.
     pub(crate) fn knows_writers(&self, dots: &DotSet) -> bool {
-        dots.iter_ranges().all(|range| self.lineage.contains(range.writer))
+        dots.iter_ranges().all(|range| self.knows_writer(range))
+    }
+
+    #[inline]
+    pub(crate) fn knows_writer(&self, dots: DotRange) -> bool {
+        self.lineage
+            .find_record(dots.writer)
+            .map_or(dots.writer == WriterId::LEGACY, |record| record.start <= dots.start)
     }
 
     /// Prepares for changes with `dots`, whose writers must be known. [`Self::record_dots`] follows those.

@@ -268,7 +268,7 @@ impl ReplicaStore {
         if index == env.own_index {
             return true;
         }
-        if !member.accepts_rows() || !member.replica.history.get_lineage().contains(header.writer) {
+        if !member.accepts_rows() || !member.replica.history.knows_writer(header.get_dots()) {
             return false;
         }
         if member.replica.get_seen().contains_range(header.get_dots()) {

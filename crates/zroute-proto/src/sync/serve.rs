@@ -139,7 +139,7 @@ impl Synchronizer {
     ) -> FetchReply {
         let Some(member) = cx.get_owner(request.owner) else { return FetchReply::Unavailable };
         let (replica, seen) = (&member.replica, &request.seen);
-        let has_missing_versions = || request.missing.difference(&seen).intersects(replica.get_seen());
+        let has_missing_versions = || request.missing.difference(seen).intersects(replica.get_seen());
         let mut skipped = seen.clone();
         skipped.insert_all(&request.page.skipped);
         let max_bytes = cx.env.config.page_limits.max_page_bytes.min(request.page.max_bytes as usize);
