@@ -63,9 +63,9 @@ fn get_watermark(history: &History) -> Dot {
 
 impl SavedReplica {
     fn from_member(member: &OwnerState, history: &History) -> Self {
-        let replica = &member.replica;
+        let (replica, watermark) = (&member.replica, get_watermark(history));
         let base = Some(Box::new(SavedBase {
-            watermark_start: get_watermark(history),
+            watermark_start: Dot { version: watermark.version.min(VERSION_LIMIT - 1), ..watermark },
             live_boot_id: history.get_live_boot_id(),
             removal: history.get_removal().cloned(),
             is_loading: replica.is_loading,
