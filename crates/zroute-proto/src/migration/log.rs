@@ -45,6 +45,19 @@ pub(super) struct LegacyDeleteBounds {
 }
 
 impl LegacyDeleteBounds {
+    /// Returns the bounds of a history whose versions below `end` may be deletes.
+    pub(super) fn from_end(end: u64) -> Self {
+        Self { delete_end: (end, 0), ..Self::default() }
+    }
+
+    pub(super) fn join(self, other: Self) -> Self {
+        Self::from_end(self.get_end().max(other.get_end()))
+    }
+
+    pub(super) fn with_delete(self, version: u64) -> Self {
+        self.join(Self::from_end(version + 1))
+    }
+
     /// Returns the end of the versions that may be deletes or replacements of all rows.
     pub(super) fn get_end(self) -> u64 {
         self.delete_end.0.max(self.replacement_end.0)

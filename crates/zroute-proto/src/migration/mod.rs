@@ -2,6 +2,7 @@
 //! [`WriterId::LEGACY`](crate::WriterId::LEGACY), so every node converts them alike and none fetches anything.
 
 pub(crate) mod log;
+mod saved_formats;
 mod saved_state;
 
 pub use self::saved_state::migrate_saved_state;

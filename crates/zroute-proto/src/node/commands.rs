@@ -93,6 +93,13 @@ impl Node {
         self.with_writer(|writer, cx| writer.handle_check_result(cx, id, generation, failure));
     }
 
+    /// Treats those of `nodes` as muted that have no mute entry, until the driver has written what an earlier release had
+    /// stored. The first call must precede the first [`Self::advance`].
+    pub fn set_imported_mutes(&mut self, nodes: Vec<String>) {
+        self.replicas.set_imported_mutes(&mut self.env, nodes);
+        self.dispatch_events();
+    }
+
     /// Replaces the seed addresses, for example after their names were resolved again.
     pub fn set_seeds(&mut self, seeds: Vec<SocketAddr>) {
         self.env.config.seeds = seeds;

@@ -66,6 +66,8 @@ pub struct Status {
     pub voided_transaction_count: u64,
     /// The writers that this node's name has had.
     pub writer_count: usize,
+    /// Those of them that this process has created.
+    pub created_writer_count: usize,
 }
 
 /// One member as this node sees it.
@@ -233,6 +235,7 @@ impl Node {
             is_hub: self.topology.is_hub(),
             applied_change_count: self.env.counters.applied_changes,
             voided_transaction_count: self.env.counters.voided_transactions,
+            created_writer_count: self.env.counters.created_writers as usize,
             writer_count: self.replicas[self.env.own_index].replica.history.get_lineage().count_records(),
         }
     }

@@ -95,6 +95,8 @@ pub(crate) struct ReplicaStore {
     /// When a change has last exceeded a limit on the table's size.
     last_shortage_at: Option<Time>,
     refused_members: HashSet<NodeId>,
+    /// See [`Node::set_imported_mutes`](crate::Node::set_imported_mutes).
+    imported_mutes: Vec<String>,
     saved_state: SavedState,
     unvalidated: VecDeque<UnvalidatedTransaction>,
     /// Validated small transactions, applied in the next call of `advance`.
@@ -144,6 +146,7 @@ impl ReplicaStore {
             own_revision: 0,
             last_shortage_at: None,
             refused_members: HashSet::default(),
+            imported_mutes: Vec::new(),
             saved_state,
             unvalidated: VecDeque::new(),
             live: VecDeque::new(),

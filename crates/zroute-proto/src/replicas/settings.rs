@@ -11,6 +11,7 @@ use crate::identity::dots::WriterId;
 use crate::identity::history::HistoryChanges;
 use crate::identity::lineage::WriterRecord;
 use crate::identity::removal::Removal;
+use crate::identity::settings::SettingKey;
 use crate::timers::{NEVER, Time, Timer};
 
 impl ReplicaStore {
@@ -60,6 +61,11 @@ impl ReplicaStore {
         self.store.standing_revision
     }
 
+    pub(crate) fn set_imported_mutes(&mut self, env: &mut Environment, nodes: Vec<String>) {
+        self.imported_mutes = nodes;
+        self.update_mutes(env);
+    }
+
     /// Applies the mutes of this node's own history.
     pub(super) fn update_mutes(&mut self, env: &mut Environment) {
         let own = &self.members[env.own_index].replica;
@@ -67,7 +73,10 @@ impl ReplicaStore {
         if own.is_loading {
             return;
         }
-        let muted = own.history.iter_muted_nodes().map(|node| NodeId::from_name(&node));
+        let has_no_entry =
+            |node: &&String| own.history.get_setting_writes(&SettingKey::Mute(node.as_str().into())).is_empty();
+        let imported = self.imported_mutes.iter().filter(has_no_entry).map(|node| NodeId::from_name(node));
+        let muted = own.history.iter_muted_nodes().map(|node| NodeId::from_name(&node)).chain(imported);
         let muted: HashSet<_> = muted.filter(|id| *id != env.id).collect();
         if muted == self.muted {
             return;

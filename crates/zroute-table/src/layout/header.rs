@@ -6,7 +6,7 @@ pub(crate) const MAGIC_BYTES: [u8; 8] = *b"zroutetb";
 /// The version of what readers read.
 pub(crate) const FORMAT_VERSION: u64 = 2;
 /// The version of what only a writer that reopens the table reads.
-pub(crate) const WRITER_FORMAT_VERSION: u64 = 3;
+pub(crate) const WRITER_FORMAT_VERSION: u64 = 4;
 
 // The first three words keep their meaning in every format version.
 pub(crate) const MAGIC: usize = 0;
@@ -45,7 +45,7 @@ pub(crate) const IS_CHANGING_TOPOLOGY: usize = 14;
 pub(crate) const RENEWAL_CLOCK: usize = 15;
 /// Counts the commits that changed routes. It has its own cache line, which lookups do not read.
 pub(crate) const COMMIT_SEQUENCE: usize = 16;
-/// [`WRITER_FORMAT_VERSION`]. Earlier writers had their record map here, so they refuse the table.
+/// [`WRITER_FORMAT_VERSION`]. Format 2 has its record map here, so its writers refuse any later table.
 pub(crate) const WRITER_VERSION: usize = 17;
 /// The [`Span`](super::Span) of the bytes of [`Writer::set_table_state`](crate::Writer::set_table_state).
 pub(crate) const TABLE_STATE: usize = 18;

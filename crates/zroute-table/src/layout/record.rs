@@ -140,16 +140,13 @@ pub(crate) fn encode_record(header: RecordHeader, row: &Row<'_>, bytes: &mut Vec
     bytes.truncate(header.get_word_count() * WORD_BYTES);
 }
 
-/// Returns what [`Row::is_serving`] returns for the record at the start of `bytes`, and its version.
+/// Returns [`Row::is_serving`] of the record at the start of `bytes`.
 #[inline]
-pub(crate) fn decode_serving_state(bytes: &[u8]) -> (bool, u64) {
+pub(crate) fn is_record_serving(bytes: &[u8]) -> bool {
     let load = |index: usize| u64::from_le_bytes(bytes.as_chunks().0[index]);
     let header = RecordHeader(load(0));
     let verdict = HealthVerdict::decode(get_health(bytes, header, load(PORT_WORD)));
-    (
-        verdict.is_serving_in(header.get_state()) && decode_standing(load(PORT_WORD)) == Standing::Current,
-        load(VERSION_WORD),
-    )
+    verdict.is_serving_in(header.get_state()) && decode_standing(load(PORT_WORD)) == Standing::Current
 }
 
 #[inline]
@@ -161,6 +158,11 @@ fn decode_standing(port_word: u64) -> Standing {
 #[inline]
 pub(crate) fn replace_standing(port_word: u64, standing: Standing) -> u64 {
     port_word & !(3 << STANDING_SHIFT) | (standing as u64) << STANDING_SHIFT
+}
+
+/// Returns `port_word` for the writer id 0 and `checksum`. The record keeps its size.
+pub(crate) fn clear_writer_id(port_word: u64, checksum: u32) -> u64 {
+    u64::from(port_word as u32) & !WRITER_ID_FLAG | u64::from(checksum) << 32
 }
 
 /// Returns the writer id and the version of the record at the start of `bytes`.

@@ -24,7 +24,8 @@ pub(crate) fn get_name_slot(owners: Span, owner: usize) -> usize {
 /// The words of an owner that only writers read.
 #[derive(Clone, Copy)]
 pub(crate) enum OwnerField {
-    MinRoutableVersion,
+    /// Only writer formats 2 and 3 use it. Their rows below this version are of an earlier boot.
+    LegacyMinRoutableVersion,
     Watermark,
     /// The [`Span`] of the bytes of [`Writer::set_owner_state`](crate::Writer::set_owner_state).
     SavedState,
@@ -36,7 +37,8 @@ pub(crate) enum OwnerField {
     Journal,
     /// The [`Span`] of the journal's words within that block.
     JournalRange,
-    CommittedMinRoutableVersion,
+    /// Only writer format 3 uses it.
+    LegacyCommittedMinRoutableVersion,
     CommittedWatermark,
     CommittedJournalRange,
     /// The [`Span`] of the bytes of [`Writer::grow_owner_words`](crate::Writer::grow_owner_words).
@@ -50,8 +52,7 @@ pub(crate) const FORMAT_2_OWNER_FIELD_COUNT: usize = OwnerField::Journal as usiz
 pub(crate) const OWNER_BYTE_FIELDS: [OwnerField; 4] =
     [OwnerField::SavedState, OwnerField::Archive, OwnerField::Journal, OwnerField::SavedWords];
 /// The fields that are committed with the rows, each with the field that has its value at the last commit.
-pub(crate) const TRANSACTIONAL_FIELDS: [[OwnerField; 2]; 3] = [
-    [OwnerField::MinRoutableVersion, OwnerField::CommittedMinRoutableVersion],
+pub(crate) const TRANSACTIONAL_FIELDS: [[OwnerField; 2]; 2] = [
     [OwnerField::Watermark, OwnerField::CommittedWatermark],
     [OwnerField::JournalRange, OwnerField::CommittedJournalRange],
 ];

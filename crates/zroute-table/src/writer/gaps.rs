@@ -123,7 +123,6 @@ impl Writer {
         self.get_row(owner, previous.id).is_some_and(|row| {
             (row.app, row.metadata) == (previous.app, previous.metadata)
                 && row.is_serving()
-                && row.version >= self.get_min_routable_version(owner)
                 && self.get_withdrawal(owner, row.id).is_none()
         })
     }

@@ -155,7 +155,7 @@ impl Writer {
     /// Adds an owner, which is hidden at first.
     pub fn add_owner(&mut self, node: &str, region: RegionIndex) -> Result<OwnerIndex, CapacityError> {
         let owner = self.topology.add_owner(&mut self.heap, node, region)?;
-        self.rows.add_owner(owner, region, 0);
+        self.rows.add_owner(owner, region);
         Ok(owner)
     }
 
@@ -180,19 +180,6 @@ impl Writer {
     pub fn get_owner_visibility(&self, owner: OwnerIndex) -> OwnerVisibility {
         self.rows.check_owner(owner);
         self.topology.load_state(&self.heap, owner).get_visibility()
-    }
-
-    /// From the next commit, keeps the owner's rows below `version` stored but not routed.
-    ///
-    /// A new value costs a pass over the owner's rows. With a lower one, each counts as a change for [`Self::reserve`].
-    pub fn set_min_routable_version(&mut self, owner: OwnerIndex, version: u64) {
-        self.set_transactional_field(owner, OwnerField::MinRoutableVersion, version);
-        self.rows.set_min_routable_version(&self.heap, owner, version);
-    }
-
-    /// Returns the last value of [`Self::set_min_routable_version`], which is zero at first.
-    pub fn get_min_routable_version(&self, owner: OwnerIndex) -> u64 {
-        self.rows.get_owner(owner).min_routable_version
     }
 
     /// Returns the owners in the order of their indexes.

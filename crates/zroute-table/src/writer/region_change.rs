@@ -17,13 +17,12 @@ impl Writer {
         let (visibility, were_rows_missing) = (self.get_owner_visibility(owner), self.topology.are_rows_missing());
         self.set_rows_missing(were_rows_missing || visibility != OwnerVisibility::Hidden);
         self.set_owner_visibility(owner, OwnerVisibility::Hidden);
-        // The file keeps the true minimum, so `reopen` puts the rows back into their tries.
-        let min_routable_version = self.get_min_routable_version(owner);
-        self.rows.set_min_routable_version(&self.heap, owner, u64::MAX);
+        // No record changes, so `reopen` puts the rows back into their tries.
+        self.rows.set_owner_routed(&self.heap, owner, false);
         self.commit();
         self.topology.set_owner_region(&mut self.heap, owner, region);
         self.rows.set_owner_region(&self.heap, owner, region);
-        self.rows.set_min_routable_version(&self.heap, owner, min_routable_version);
+        self.rows.set_owner_routed(&self.heap, owner, true);
         self.commit();
         self.set_owner_visibility(owner, visibility);
         self.set_rows_missing(were_rows_missing);

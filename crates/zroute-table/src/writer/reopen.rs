@@ -8,11 +8,11 @@ use std::{io, path::Path};
 use super::{
     Writer,
     bit_set::{BitSet, iter_set_bits},
-    commit_point::{is_committing, is_record_committed},
+    commit_point::is_record_committed,
     directory::Directory,
     file,
     heap::{Heap, MAX_COUNTER},
-    migration::{has_format_2_header, initialize_new_header_words},
+    migration::{FORMAT_3, has_format_2_header, initialize_new_header_words},
     templates::Templates,
     topology::Topology,
     trie::{MAX_PATH_WORDS, normalize_toggles},
@@ -44,7 +44,8 @@ fn check_header(heap: &Heap) -> Validation<Span> {
     require(header.load(header::MAGIC)?.to_le_bytes() == header::MAGIC_BYTES, "it is not a route table")?;
     require(header.load(header::VERSION)? == header::FORMAT_VERSION, "it has another format version")?;
     require(
-        header.load(header::WRITER_VERSION)? == header::WRITER_FORMAT_VERSION || has_format_2_header(heap),
+        matches!(header.load(header::WRITER_VERSION)?, FORMAT_3 | header::WRITER_FORMAT_VERSION)
+            || has_format_2_header(heap),
         "it has another writer format version",
     )?;
     require(header.load(header::SUPERSEDED)? == 0, "a newer table was about to replace it")?;
@@ -68,8 +69,8 @@ impl Writer {
     /// file's structure is validated, but not the values in rows or saved states. Only an error of the kind
     /// [`InvalidData`](io::ErrorKind::InvalidData) means that the table is invalid, and calls for [`Self::create`].
     ///
-    /// A table of writer format 2 is converted, and keeps space for the conversion of its saved states. Without space for
-    /// both, the error has the kind [`StorageFull`](io::ErrorKind::StorageFull), and the table stays in format 2.
+    /// A table of writer format 2 or 3 is converted, and keeps space for the conversion of its saved states. Without space for
+    /// both, the error has the kind [`StorageFull`](io::ErrorKind::StorageFull), and the table stays in its format.
     pub fn reopen(path: impl AsRef<Path>) -> io::Result<Self> {
         let path = std::path::absolute(path)?;
         let memory = MemoryWriter::map_file(file::open_own_table(&path)?)?;
@@ -82,6 +83,15 @@ impl Writer {
         Self::adopt(previous.heap.restart())
     }
 
+    /// Like [`Self::reopen`], for a copy of a table file's content in private memory.
+    #[doc(hidden)]
+    pub fn reopen_anonymous_copy(content: &[u8]) -> io::Result<Self> {
+        let (words, mut memory) = (content.as_chunks().0, MemoryWriter::create_private());
+        memory.grow(words.len())?;
+        memory.store_all(0, words.iter().copied().map(u64::from_le_bytes));
+        Self::adopt(Heap::new(memory))
+    }
+
     pub(super) fn adopt(mut heap: Heap) -> io::Result<Self> {
         let record_map = check_header(&heap)?;
         if has_format_2_header(&heap) {
@@ -91,10 +101,11 @@ impl Writer {
         let inventory = writer.load_structures(record_map)?;
         writer.heap.record_map = record_map;
         if !writer.topology.has_format_2_owners {
+            writer.resolve_min_routable_versions();
             writer.resolve_interrupted_changes(&inventory.current_offsets, &inventory.obsolete_offsets);
         }
         writer.heap.adopt(&inventory.blocks.used);
-        writer.migrate_header()?;
+        writer.migrate_header(&inventory.current_offsets)?;
         writer.migrate_owner_table()?;
         let Self { heap, rows, tries, directory, topology, .. } = &mut writer;
         topology.resume(heap);
@@ -125,12 +136,7 @@ impl Writer {
         blocks.claim_template_table(heap.memory.load(header::TEMPLATES))?;
         self.topology = Topology::load(heap, &mut blocks)?;
         self.directory = Directory::load(heap, &mut blocks)?;
-        let version_field =
-            if is_committing(heap) { OwnerField::MinRoutableVersion } else { OwnerField::CommittedMinRoutableVersion };
-        for owner in self.topology.iter_owners(heap) {
-            let version = self.topology.load_fields(heap, owner.index.0.into())[version_field as usize];
-            self.rows.add_owner(owner.index, owner.region, version);
-        }
+        self.topology.iter_owners(heap).for_each(|owner| self.rows.add_owner(owner.index, owner.region));
         self.gaps = self.load_gaps(&mut blocks)?;
 
         let (mut current_offsets, mut current_records) = (Vec::new(), BitSet::new(end));

@@ -7,7 +7,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Writer, heap::Heap, tests::STORE_HOOK};
 use crate::{
-    LookupError, OwnerIndex, OwnerVisibility, Row, State, Withdrawal,
+    LookupError, OwnerIndex, OwnerVisibility, Row, Standing, State, Withdrawal,
     layout::{Span, header},
     shared_memory::MemoryWriter,
 };
@@ -33,12 +33,14 @@ fn list_facts(writer: &Writer) -> Facts {
         let (index, node) = (owner.index, owner.node);
         facts.insert(node.to_owned(), format!("{owner:?}"));
         facts.insert(format!("{node} state"), format!("{:?}", writer.get_owner_state(index)));
-        let words = (writer.get_owner_watermark(index), writer.get_min_routable_version(index));
-        facts.insert(format!("{node} words"), format!("{words:?}"));
+        facts.insert(format!("{node} words"), writer.get_owner_watermark(index).to_string());
         facts.insert(format!("{node} journal"), format!("{:?}", Vec::from_iter(writer.iter_owner_journal(index))));
-        for Row { id, version, app, .. } in writer.iter_rows(index) {
+        for Row { id, version, app, standing, .. } in writer.iter_rows(index) {
             facts.insert(format!("{node} row {id}"), format!("{version} {app}"));
-            facts.insert(format!("{node} withdrawal {id}"), format!("{:?}", writer.get_withdrawal(index, id)));
+            facts.insert(
+                format!("{node} withdrawal {id}"),
+                format!("{:?} {standing:?}", writer.get_withdrawal(index, id)),
+            );
         }
     }
     facts
@@ -49,11 +51,7 @@ fn check_routes(writer: &mut Writer) {
     let (reader, mut expected) = (writer.create_reader().unwrap(), Vec::new());
     for owner in Vec::from_iter(writer.iter_owners().map(|owner| owner.index)) {
         writer.set_owner_visibility(owner, OwnerVisibility::Routable);
-        let is_routed = |row: &Row<'_>| {
-            row.is_serving()
-                && row.version >= writer.get_min_routable_version(owner)
-                && writer.get_withdrawal(owner, row.id).is_none()
-        };
+        let is_routed = |row: &Row<'_>| row.is_serving() && writer.get_withdrawal(owner, row.id).is_none();
         // A damaged name may have upper-case letters, which no lookup matches.
         let rows = writer.iter_rows(owner).filter(is_routed).filter(|row| row.app == row.app.to_ascii_lowercase());
         expected.extend(rows.map(|row| (row.app.to_owned(), row.id.to_owned(), row.version)));
@@ -90,7 +88,7 @@ fn apply_step(writer: &mut Writer, step: u64) {
         13..17 => _ = writer.set_owner_state(owner, &vec![step as u8; value % 40]),
         17..19 => _ = writer.set_table_state(&vec![step as u8; value % 40]),
         19..22 => writer.set_owner_watermark(owner, step),
-        22..24 if writer.reserve(64, 0).is_ok() => writer.set_min_routable_version(owner, step.saturating_sub(200)),
+        22..24 if writer.reserve(1, 0).is_ok() => writer.set_row_standing(owner, &id, Standing::ALL[value % 4]),
         24..32 => {
             let visibilities = [OwnerVisibility::Hidden, OwnerVisibility::LastKnown, OwnerVisibility::Routable];
             writer.set_owner_visibility(owner, visibilities[value % 3]);
@@ -115,7 +113,7 @@ fn apply_step(writer: &mut Writer, step: u64) {
                 health: &[],
                 version: step,
                 writer_id: 0,
-                standing: crate::Standing::Current,
+                standing: Standing::ALL[usize::from(step.is_multiple_of(7))],
                 checksum: 0,
             };
             writer.upsert_row(owner, &row);
@@ -144,7 +142,7 @@ fn predict_persisted_facts(writer: &Writer, previous: &Facts) -> Facts {
     let mut expected = current.clone();
     expected.retain(|name, _| !is_transactional(name) && !name.contains(" withdrawal "));
     for node in writer.iter_owners().map(|owner| owner.node) {
-        expected.extend([(format!("{node} words"), "(0, 0)".into()), (format!("{node} journal"), "[]".into())]);
+        expected.extend([(format!("{node} words"), "0".into()), (format!("{node} journal"), "[]".into())]);
     }
     for (name, value) in previous.iter().filter(|(name, _)| current.contains_key(name.split(' ').next().unwrap())) {
         let row_name = name.replace(" withdrawal ", " row ");
@@ -279,23 +277,31 @@ fn kill_during_a_reopen_loses_nothing() {
     });
 }
 
-/// Returns a table of release 0.2.0, with three owners and five rows.
-fn load_released_words() -> Vec<u64> {
-    let bytes = include_bytes!("../../../../tests/support/table-0.2.0");
+/// Tables of releases 0.2.0 and 0.3.0, in which the row `rebooted-1` is of an earlier boot.
+const RELEASED_TABLES: [&[u8]; 2] =
+    [include_bytes!("../../../../tests/support/table-0.2.0"), include_bytes!("../../../../tests/support/table-0.3.0")];
+
+fn decode_words(bytes: &[u8]) -> Vec<u64> {
     bytes.as_chunks().0.iter().copied().map(u64::from_le_bytes).collect()
 }
 
 #[test]
 fn kill_after_any_store_of_a_migration_loses_nothing() {
-    let words = load_released_words();
-    let migrated = reopen_words(&words).unwrap();
-    assert_eq!((migrated.iter_owners().count(), migrated.get_total_row_count()), (3, 5));
+    check_migration_kills(&decode_words(RELEASED_TABLES[0]), (3, 5));
+    check_migration_kills(&decode_words(RELEASED_TABLES[1]), (4, 6));
+}
+
+fn check_migration_kills(words: &[u64], expected_owner_and_row_counts: (usize, usize)) {
+    let migrated = reopen_words(words).unwrap();
+    assert_eq!((migrated.iter_owners().count(), migrated.get_total_row_count()), expected_owner_and_row_counts);
     for owner in migrated.iter_owners() {
-        assert_eq!(migrated.get_min_routable_version(owner.index) > 0, owner.node == "n1");
-        assert!(migrated.iter_rows(owner.index).all(|row| row.version < migrated.get_owner_watermark(owner.index)));
+        for row in migrated.iter_rows(owner.index) {
+            assert_eq!(row.standing, if row.id == "rebooted-1" { Standing::OtherBoot } else { Standing::Current });
+            assert!(row.version < migrated.get_owner_watermark(owner.index));
+        }
     }
 
-    let (heap, outcomes) = (create_heap(&words), Rc::new(RefCell::new(Vec::new())));
+    let (heap, outcomes) = (create_heap(words), Rc::new(RefCell::new(Vec::new())));
     let (memory, hook_outcomes) = (heap.current_memory.clone(), outcomes.clone());
     STORE_HOOK.set(Some(Box::new(move || {
         let mut reopened = reopen_words(&Vec::from_iter(memory.load().get_words().iter())).unwrap();
@@ -310,7 +316,7 @@ fn kill_after_any_store_of_a_migration_loses_nothing() {
 
 #[test]
 fn failed_migration_keeps_the_header_of_the_release() {
-    let mut words = load_released_words();
+    let mut words = decode_words(RELEASED_TABLES[0]);
     let record_map = Span::decode(words[header::WRITER_VERSION]);
     // The table's state fills all words after this offset, which leaves fewer than a reservation keeps free.
     let first_offset = 4096;
@@ -427,7 +433,7 @@ fn kill_after_any_store_of_a_removal_in_a_gap_leaves_no_fresh_empty_answer() {
             health: &[],
             version: 1,
             writer_id: 0,
-            standing: crate::Standing::Current,
+            standing: Standing::Current,
             checksum: 0,
         };
         writer.upsert_row(owner, &row);

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use zroute_table::{Row, State, Withdrawal};
+use zroute_table::{Row, Standing, State, Withdrawal};
 
 use crate::fixture::{create_anonymous_table, create_row};
 
@@ -31,7 +31,11 @@ fn scan_of_an_app_yields_each_row_once_while_states_change_between_pages() {
         }
         let index = page_number * 7919 % ROW_COUNT;
         match page_number {
-            100 | 200 => writer.set_min_routable_version(owners[1], page_number as u64 % 200),
+            100 | 200 => {
+                let standing = if page_number == 100 { Standing::OtherBoot } else { Standing::Current };
+                let ids = Vec::from_iter(writer.iter_rows(owners[1]).map(|row| row.id.to_owned()));
+                ids.iter().for_each(|id| writer.set_row_standing(owners[1], id, standing));
+            }
             _ if page_number % 5 == 0 => writer.withdraw_row(get_owner(index), &index.to_string(), Withdrawal::Stop),
             _ => writer.upsert_row(
                 get_owner(index),

@@ -2,7 +2,9 @@
 
 use std::{collections::BTreeSet, thread};
 
-use zroute_table::{CapacityError, LookupError, OwnerIndex, OwnerVisibility, Reader, Row, Withdrawal, Writer};
+use zroute_table::{
+    CapacityError, LookupError, OwnerIndex, OwnerVisibility, Reader, Row, Standing, Withdrawal, Writer,
+};
 
 use crate::fixture::{add_owners, create_anonymous_table, create_row, run_on_tmpfs};
 
@@ -63,7 +65,9 @@ fn check_removals_from_full_table(mut writer: Writer) {
     );
     assert_eq!(writer.get_row(owners[0], "0"), Some(create_row("0", "web")));
 
-    writer.set_min_routable_version(owners[5], 2);
+    for index in (5..row_count).step_by(owners.len()) {
+        writer.set_row_standing(owners[5], &index.to_string(), Standing::OtherBoot);
+    }
     (0..row_count).step_by(3).for_each(|index| writer.delete_row(owners[index % owners.len()], &index.to_string()));
     writer.remove_owner(owners[6]);
     expected.retain(|index| index % 3 != 0 && ![5, 6].contains(&(index % owners.len())));

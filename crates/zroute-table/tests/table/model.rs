@@ -10,7 +10,7 @@ use std::{
 use proptest::prelude::*;
 use zroute_table::{
     InstanceBuffer, MAX_EXCLUDED_ROUTES, Order, OwnerIndex, OwnerVisibility, Query, Reader, RegionIndex, Row, Scope,
-    State, Withdrawal, Writer,
+    Standing, State, Withdrawal, Writer,
 };
 
 const REGION_COUNT: usize = 4;
@@ -35,9 +35,10 @@ enum Operation {
         owners: Range<usize>,
         routable: bool,
     },
-    SetMinVersion {
-        owner: usize,
-        age: u64,
+    SetStanding {
+        owners: Range<usize>,
+        ids: Range<usize>,
+        is_current: bool,
     },
     SetRegionOrder(Vec<u8>),
     ReplaceOwner {
@@ -71,7 +72,7 @@ fn generate_operation() -> impl Strategy<Value = Operation> {
         ),
         4 => rows().prop_map(|(owners, ids)| Operation::Delete { owners, ids }),
         3 => (owners(), any::<bool>()).prop_map(|(owners, routable)| Operation::SetRoutable { owners, routable }),
-        1 => (0..4_usize, 0..2000_u64).prop_map(|(owner, age)| Operation::SetMinVersion { owner, age }),
+        2 => (rows(), any::<bool>()).prop_map(|((owners, ids), is_current)| Operation::SetStanding { owners, ids, is_current }),
         1 => (regions, 0..=REGION_COUNT).prop_map(|(order, count)| Operation::SetRegionOrder(order[..count].into())),
         1 => (0..4_usize, 0..REGION_COUNT as u8).prop_map(|(owner, region)| Operation::ReplaceOwner { owner, region }),
         2 => rows().prop_map(|(owners, ids)| Operation::Withdraw { owners, ids }),
@@ -90,6 +91,7 @@ struct ModelRow {
     metadata: Vec<u8>,
     version: u64,
     is_withdrawn: bool,
+    is_current: bool,
 }
 
 impl ModelRow {
@@ -105,6 +107,7 @@ impl ModelRow {
             metadata,
             version: *version,
             writer_id: *version % 3 * 0x1234_5678_9abc,
+            standing: if self.is_current { Standing::Current } else { Standing::Conflict },
             checksum,
             health: &[],
         }
@@ -116,12 +119,11 @@ struct ModelOwner {
     node: String,
     region: u8,
     routable: bool,
-    min_version: u64,
     rows: BTreeMap<String, ModelRow>,
     /// The rows that were routed at the last commit.
     committed: Vec<ModelRow>,
-    /// `rows` and `min_version` at the last commit, with later withdrawals. A reopen rolls back to them.
-    persisted: (BTreeMap<String, ModelRow>, u64),
+    /// `rows` at the last commit, with later withdrawals and standings. A reopen rolls back to them.
+    persisted: BTreeMap<String, ModelRow>,
 }
 
 /// The rank, region, node, ID, address, weight, version and metadata of an instance.
@@ -168,7 +170,6 @@ impl Harness {
             node,
             region,
             routable: false,
-            min_version: 0,
             rows: BTreeMap::new(),
             committed: vec![],
             persisted: Default::default(),
@@ -201,6 +202,7 @@ impl Harness {
                             metadata: (0..metadata_length).map(|index| (index as u64 + metadata_seed) as u8).collect(),
                             version,
                             is_withdrawn: false,
+                            is_current: !version.is_multiple_of(11),
                         };
                         self.writer.upsert_row(owner.index, &row.as_row());
                         assert_eq!(self.writer.get_row(owner.index, &row.id), Some(row.as_row()));
@@ -227,9 +229,18 @@ impl Harness {
                     owner.routable = routable;
                 }
             }
-            Operation::SetMinVersion { owner, age } => {
-                self.owners[owner].min_version = self.version.saturating_sub(age);
-                self.writer.set_min_routable_version(self.owners[owner].index, self.owners[owner].min_version);
+            Operation::SetStanding { owners, ids, is_current } => {
+                self.writer.reserve(owners.len() * ids.len(), 0).unwrap();
+                for owner in &mut self.owners[owners] {
+                    for id in ids.clone().map(|id| format!("{id:0>length$}", length = id % 64)) {
+                        let standing = if is_current { Standing::Current } else { Standing::Conflict };
+                        self.writer.set_row_standing(owner.index, &id, standing);
+                        let Some(row) = owner.rows.get_mut(&id) else { continue };
+                        let persisted =
+                            owner.persisted.get_mut(&id).filter(|persisted| persisted.version == row.version);
+                        persisted.into_iter().chain([row]).for_each(|row| row.is_current = is_current);
+                    }
+                }
             }
             Operation::SetRegionOrder(order) => {
                 self.writer.set_region_order(&order.iter().copied().map(RegionIndex).collect::<Vec<_>>());
@@ -249,7 +260,6 @@ impl Harness {
                         row.is_withdrawn = true;
                         owner
                             .persisted
-                            .0
                             .entry(id)
                             .and_modify(|persisted| persisted.is_withdrawn |= persisted.version == row.version);
                     }
@@ -259,7 +269,7 @@ impl Harness {
                 let previous = std::mem::replace(&mut self.writer, Writer::create_anonymous().unwrap());
                 self.writer =
                     self.path.as_ref().map_or_else(|| Writer::reopen_anonymous(previous), Writer::reopen).unwrap();
-                self.owners.iter_mut().for_each(|owner| (owner.rows, owner.min_version) = owner.persisted.clone());
+                self.owners.iter_mut().for_each(|owner| owner.rows = owner.persisted.clone());
                 self.commit_model();
             }
             Operation::Commit => {
@@ -272,10 +282,9 @@ impl Harness {
 
     fn commit_model(&mut self) {
         for owner in &mut self.owners {
-            let is_routed =
-                |row: &&ModelRow| row.state == State::Running && row.version >= owner.min_version && !row.is_withdrawn;
+            let is_routed = |row: &&ModelRow| row.state == State::Running && row.is_current && !row.is_withdrawn;
             owner.committed = owner.rows.values().filter(is_routed).cloned().collect();
-            owner.persisted = (owner.rows.clone(), owner.min_version);
+            owner.persisted = owner.rows.clone();
         }
     }
 

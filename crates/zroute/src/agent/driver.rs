@@ -287,6 +287,10 @@ impl Driver {
         self.node.submit_write(self.get_time(), WriteId(self.next_write_id), write);
     }
 
+    pub(super) fn has_pending_writes(&self) -> bool {
+        !self.pending_writes.is_empty()
+    }
+
     pub(super) fn handle_log_result(&mut self, result: Result<(), DiskError>) {
         self.log_write_time = None;
         self.node.handle_log_result(self.get_time(), result);

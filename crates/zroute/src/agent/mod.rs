@@ -12,6 +12,7 @@ mod log_thread;
 mod maintenance;
 mod member_log;
 mod metrics;
+mod mute_import;
 mod page;
 mod page_cache;
 mod peer_errors;

@@ -28,6 +28,7 @@ use super::frontends::FrontendSockets;
 use super::handle::CommandQueues;
 use super::log_file::{LogFile, replay_log};
 use super::log_thread::run_log_thread;
+use super::mute_import::MuteImport;
 use super::table_location::wait_for_moved_table;
 use super::tasks::{EssentialTasks, spawn_thread};
 use super::trace::Trace;
@@ -59,6 +60,7 @@ pub(crate) struct PreparedAgent {
     trace: Option<Arc<Trace>>,
     table_lock: Option<File>,
     has_health_ages: bool,
+    mute_import: Option<MuteImport>,
 }
 
 /// What the protocol thread sends to the watch thread and to the health thread.
@@ -82,6 +84,7 @@ impl PreparedAgent {
         let trace = settings.trace_file.as_deref().map(open_trace).transpose()?;
         let contacts = directory.load_contacts()?;
         let (replay, corrupt_log) = replay_log(&directory.get_file_path(LOG_FILE))?;
+        let mute_import = MuteImport::load(&directory, replay.as_ref())?;
         let (corrupt_copy_path, corruption_warning) = corrupt_log.map(|log| (log.copy_path, log.warning)).unzip();
         let log_file = LogFile::new(directory.get_file_path(LOG_FILE), corrupt_copy_path);
         wait_for_moved_table(&directory, &table_path, boot_id);
@@ -108,6 +111,9 @@ impl PreparedAgent {
         let health_ages: HealthAges = directory.load_replaceable_state(HEALTH_FILE).unwrap_or_default();
         let has_health_ages = health_ages != HealthAges::default();
         node.restore_health_ages(health_ages);
+        if let Some(import) = &mute_import {
+            import.apply_mutes(&mut node);
+        }
         if has_resumed_table {
             frontends.mark_published();
         }
@@ -143,7 +149,18 @@ impl PreparedAgent {
             warnings: Default::default(),
         });
         agent.set_warning("corrupt-log", corruption_warning);
-        Ok(Self { agent, node, transport, keys, command_queues, log_file, trace, table_lock, has_health_ages })
+        Ok(Self {
+            agent,
+            node,
+            transport,
+            keys,
+            command_queues,
+            log_file,
+            trace,
+            table_lock,
+            has_health_ages,
+            mute_import,
+        })
     }
 
     /// Adds the agent's threads and tasks to `tasks`. It must be called within the main runtime.
@@ -172,6 +189,9 @@ impl PreparedAgent {
             spawn_thread(tasks, "trace", move || trace.flush_periodically())?;
         }
         tasks.spawn(maintenance::resolve_seeds(agent.clone(), settings.join.clone()));
+        if let Some(import) = self.mute_import {
+            tasks.spawn(import.run(agent.clone()));
+        }
         tasks.spawn(maintenance::persist_quarantine(agent.clone()));
         tasks.spawn(maintenance::persist_health_ages(agent.clone(), self.has_health_ages));
         tasks.spawn(maintenance::persist_known_users(agent.clone(), agent.known_users.subscribe()));

@@ -12,8 +12,7 @@ impl RowStore {
     pub(in crate::writer) fn adopt_record(&mut self, heap: &mut Heap, offset: usize, is_in_trie: bool) {
         let (header, id) = (get_record(heap, offset).0, get_id(heap, offset as u32));
         let id_hash = hash_id(id, self.seed);
-        let min_routable_version = self.get_owner(OwnerIndex(header.get_owner())).min_routable_version;
-        match (is_indexed(heap, offset, min_routable_version), is_in_trie) {
+        match (is_indexed(heap, offset), is_in_trie) {
             (true, true) => {}
             (false, false) => self.unrouted_rows.set_presence(self.create_toggle(heap, offset).into(), true),
             (is_routed, _) => self.set_routed(heap, offset, is_routed),

@@ -30,7 +30,6 @@ use crate::{
 pub(super) struct Owner {
     pub(super) region: RegionIndex,
     pub(super) record_word_count: usize,
-    pub(super) min_routable_version: u64,
     /// The offsets of the owner's records, by the hash of their ID.
     records: IdIndex,
 }
@@ -104,11 +103,10 @@ impl RowStore {
         self.owners.reserve_exact(owner_count.saturating_sub(self.owners.len()));
     }
 
-    pub(super) fn add_owner(&mut self, owner: OwnerIndex, region: RegionIndex, min_routable_version: u64) {
+    pub(super) fn add_owner(&mut self, owner: OwnerIndex, region: RegionIndex) {
         let index = usize::from(owner.0);
         self.owners.resize_with(self.owners.len().max(index + 1), || None);
-        self.owners[index] =
-            Some(Owner { region, record_word_count: 0, min_routable_version, records: IdIndex::default() });
+        self.owners[index] = Some(Owner { region, record_word_count: 0, records: IdIndex::default() });
     }
 
     pub(super) fn get_owner(&self, owner: OwnerIndex) -> &Owner {
@@ -142,7 +140,7 @@ impl RowStore {
     }
 
     #[inline]
-    fn find_record(&self, heap: &Heap, owner: OwnerIndex, id: &str) -> Option<usize> {
+    pub(super) fn find_record(&self, heap: &Heap, owner: OwnerIndex, id: &str) -> Option<usize> {
         let hash = hash_id(id.as_bytes(), self.seed);
         let (_, offset) = self.get_owner(owner).records.find(hash, |offset| has_id(heap, offset, id.as_bytes()))?;
         Some(offset as usize)
@@ -163,7 +161,7 @@ impl RowStore {
 
     pub(super) fn withdraw_row(&mut self, heap: &mut Heap, owner: OwnerIndex, id: &str, reason: Withdrawal) {
         let Some(offset) = self.find_record(heap, owner, id) else { return };
-        if is_indexed(heap, offset, self.get_owner(owner).min_routable_version) {
+        if is_indexed(heap, offset) {
             self.set_routed(heap, offset, false);
         }
         if reason == Withdrawal::Stop {
@@ -174,10 +172,9 @@ impl RowStore {
 
     pub(super) fn set_row_standing(&mut self, heap: &mut Heap, owner: OwnerIndex, id: &str, standing: Standing) {
         let Some(offset) = self.find_record(heap, owner, id) else { return };
-        let min_routable_version = self.get_owner(owner).min_routable_version;
-        let was_indexed = is_indexed(heap, offset, min_routable_version);
+        let was_indexed = is_indexed(heap, offset);
         heap.memory.store(offset + PORT_WORD, replace_standing(heap.memory.load(offset + PORT_WORD), standing));
-        if is_indexed(heap, offset, min_routable_version) != was_indexed {
+        if is_indexed(heap, offset) != was_indexed {
             self.set_routed(heap, offset, !was_indexed);
         }
     }
@@ -241,13 +238,13 @@ impl RowStore {
         heap.mark_record(offset, true);
         self.added_records.push(offset as u32);
 
-        let Owner { region, min_routable_version, .. } = *self.get_owner(owner);
+        let region = self.get_owner(owner).region;
         if let Some(replaced) = self.insert_record(heap, header, offset, row.id.as_bytes(), id_hash) {
             self.discard_record(heap, replaced, id_hash);
         }
         let key = Key::new(region.0, owner.0, id_hash);
         let toggle = Toggle { app_hash, app_run, key, entry: Entry::from_record(header, offset), is_removal: false };
-        if row.is_serving() && row.version >= min_routable_version {
+        if row.is_serving() {
             self.push_toggle(toggle);
         } else {
             self.unrouted_rows.set_presence(toggle.into(), true);
@@ -330,14 +327,11 @@ impl RowStore {
         self.owners[usize::from(owner.0)] = None;
     }
 
-    pub(super) fn set_min_routable_version(&mut self, heap: &Heap, owner: OwnerIndex, version: u64) {
-        let previous = std::mem::replace(&mut self.get_owner_mut(owner).min_routable_version, version);
-        if previous == version {
-            return;
-        }
+    /// Takes all routed rows of `owner` out of their tries, or puts them back. No other change may come in between.
+    pub(super) fn set_owner_routed(&mut self, heap: &Heap, owner: OwnerIndex, is_routed: bool) {
         let offsets = prefetch_ahead(heap, &self.get_owner(owner).records).map(|offset| offset as usize);
-        let changed = offsets.filter(|&offset| is_indexed(heap, offset, previous) != is_indexed(heap, offset, version));
-        Vec::from_iter(changed).into_iter().for_each(|offset| self.set_routed(heap, offset, version < previous));
+        let indexed = Vec::from_iter(offsets.filter(|&offset| is_indexed(heap, offset)));
+        indexed.into_iter().for_each(|offset| self.set_routed(heap, offset, is_routed));
     }
 
     /// Changes the region of an owner that has no row in a trie.
@@ -375,11 +369,11 @@ impl RowStore {
     fn discard_record(&mut self, heap: &mut Heap, offset: usize, id_hash: u32) {
         heap.memory.publish(offset + PORT_WORD, heap.memory.load(offset + PORT_WORD) | REPLACED_FLAG);
         let header = RecordHeader(heap.memory.load(offset));
-        let Owner { region, min_routable_version, .. } = *self.get_owner(OwnerIndex(header.get_owner()));
+        let region = self.get_owner(OwnerIndex(header.get_owner())).region;
         let (app_hash, app_run) = self.app_runs.record_change(get_app(heap, offset), self.seed);
         let (key, entry) = (Key::new(region.0, header.get_owner(), id_hash), Entry::from_record(header, offset));
         let toggle = Toggle { app_hash, app_run, key, entry, is_removal: true };
-        if is_indexed(heap, offset, min_routable_version) {
+        if is_indexed(heap, offset) {
             self.toggles.push(toggle);
         } else {
             self.unrouted_rows.set_presence(toggle.into(), false);

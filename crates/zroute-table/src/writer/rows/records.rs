@@ -4,7 +4,7 @@ use crate::{
     Row, RowSummary, Withdrawal,
     label::are_labels_equal,
     layout::{
-        record::{PORT_WORD, RecordHeader, STOP_FLAG, decode_record, decode_serving_state, summarize_record},
+        record::{PORT_WORD, RecordHeader, STOP_FLAG, decode_record, is_record_serving, summarize_record},
         template::decode_template,
     },
     writer::{heap::Heap, templates::get_template},
@@ -64,7 +64,6 @@ pub(super) fn get_withdrawal(heap: &Heap, offset: usize) -> Option<Withdrawal> {
     is_withdrawn(heap, offset).then_some(if is_stop { Withdrawal::Stop } else { Withdrawal::Failure })
 }
 
-pub(super) fn is_indexed(heap: &Heap, offset: usize, min_routable_version: u64) -> bool {
-    let (is_serving, version) = decode_serving_state(get_record(heap, offset).1);
-    is_serving && version >= min_routable_version && !is_withdrawn(heap, offset)
+pub(super) fn is_indexed(heap: &Heap, offset: usize) -> bool {
+    is_record_serving(get_record(heap, offset).1) && !is_withdrawn(heap, offset)
 }
