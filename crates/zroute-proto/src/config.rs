@@ -100,10 +100,6 @@ impl Default for PageLimits {
 pub struct Tuning {
     /// Which links carry every change.
     pub topology: FloodingTopology,
-    /// When a batch is sent.
-    pub flush: FlushPolicy,
-    /// When cross-region datagrams are sent twice.
-    pub redundancy: Redundancy,
     /// Interval between the batches that a hub sends into its region. Every node wakes once per batch.
     pub tree_flush_us: u32,
     /// The same for items that have come a much shorter way than the fleet's longest. Above 30,000,
@@ -115,8 +111,12 @@ pub struct Tuning {
 
 impl Default for Tuning {
     fn default() -> Self {
-        let (topology, flush, redundancy) = Default::default();
-        Self { topology, flush, redundancy, tree_flush_us: 12_000, max_tree_flush_us: 24_000, cross_flush_us: 5_000 }
+        Self {
+            topology: FloodingTopology::Tree,
+            tree_flush_us: 12_000,
+            max_tree_flush_us: 24_000,
+            cross_flush_us: 5_000,
+        }
     }
 }
 
@@ -137,15 +137,12 @@ impl FromStr for Tuning {
             let (key, value) = (key.trim().replace('-', "_"), value.trim());
             match key.as_str() {
                 "topology" => tuning.topology = parse_variant(value)?,
-                "flush" => tuning.flush = parse_variant(value)?,
-                "redundancy" => tuning.redundancy = parse_variant(value)?,
                 "tree_flush_us" => tuning.tree_flush_us = parse_flush_interval(value)?,
                 "max_tree_flush_us" => tuning.max_tree_flush_us = parse_flush_interval(value)?,
                 "cross_flush_us" => tuning.cross_flush_us = parse_flush_interval(value)?,
                 _ => {
                     return Err(format!(
-                        "unknown field `{key}`, expected topology, flush, redundancy, tree_flush_us, \
-                         max_tree_flush_us or cross_flush_us"
+                        "unknown field `{key}`, expected topology, tree_flush_us, max_tree_flush_us or cross_flush_us"
                     ));
                 }
             }
@@ -170,42 +167,11 @@ pub enum FloodingTopology {
     /// A node receives from one uplink, and subscribes to the next when that one stalls.
     #[default]
     Tree,
-    /// Every link in a region carries every change, batched at each hop. A failed neighbor then causes no failover of
-    /// 60 ms. It is off because it takes 2.3 times the CPU and is no faster. Turn it on in regions of a few nodes whose
-    /// servers stall often. See `journal/design/flooding.md`.
-    Regional,
-    /// As `Regional`, over links to random members of any region. At 140 nodes it is 4 ms faster than `Tree`. It is off
-    /// because it takes 4 times the CPU and 150 times the cross-region bytes. Turn it on only for comparison. See
+    /// Every node also links to random members of any region, and every link carries every change, batched at each hop.
+    /// At 140 nodes it is 4 ms faster than `Tree`, and a failed neighbor causes no failover. It is off because it takes 4
+    /// times the CPU and 150 times the cross-region bytes. Turn it on in small fleets whose servers stall often. See
     /// `journal/design/flooding.md`.
     Uniform,
-}
-
-/// When a batch is sent.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum FlushPolicy {
-    /// One interval after the previous batch, which is at once on an idle link.
-    #[default]
-    Adaptive,
-    /// One interval after the batch's first item. It saves 6% of the CPU at 50 changes/s and none at 2,000. It is off
-    /// because it adds 6 to 8 ms. Turn it on where packets cost more than time. See `journal/design/flooding.md`.
-    Fixed,
-}
-
-/// When a node asks for two copies of each cross-region datagram.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Redundancy {
-    /// While it measures more loss than the two links per region pair can hide, and on a pair's only link.
-    #[default]
-    Adaptive,
-    /// Never. At 5% loss it saves 43% of the cross-region bytes. It is off because the p99 is then 300 ms instead of
-    /// 155 ms. Turn it on if loss comes from a full link. See `journal/design/flooding.md`.
-    Never,
-    /// Always. At 1% loss it lowers the maximum propagation time from about 560 ms to 220 ms. It is off because it
-    /// doubles the cross-region bytes and leaves the p99 unchanged. Turn it on for links with frequent short loss. See
-    /// `journal/design/flooding.md`.
-    Always,
 }
 
 pub(crate) const MAX_STORED_ADDRESSES: usize = 64;
@@ -288,22 +254,16 @@ mod tests {
 
     #[test]
     fn every_tuning_field_is_parsed() {
-        let text =
-            "Topology=Regional,flush=fixed,redundancy=never,tree-flush-us=1,max_tree_flush_us=2, cross_flush_us = 3";
-        let expected = Tuning {
-            topology: FloodingTopology::Regional,
-            flush: FlushPolicy::Fixed,
-            redundancy: Redundancy::Never,
-            tree_flush_us: 1,
-            max_tree_flush_us: 2,
-            cross_flush_us: 3,
-        };
+        let text = "Topology=Uniform,tree-flush-us=1,max_tree_flush_us=2, cross_flush_us = 3";
+        let expected =
+            Tuning { topology: FloodingTopology::Uniform, tree_flush_us: 1, max_tree_flush_us: 2, cross_flush_us: 3 };
         assert_eq!(text.parse(), Ok(expected));
     }
 
     #[test]
     fn tuning_error_names_the_invalid_text() {
-        for (text, expected) in [("flsh=fixed", "flsh"), ("flush=slow", "slow"), ("tree_flush_us=100001", "100001")] {
+        for (text, expected) in [("flsh=fixed", "flsh"), ("topology=ring", "ring"), ("tree_flush_us=100001", "100001")]
+        {
             assert!(text.parse::<Tuning>().unwrap_err().contains(expected));
         }
     }

@@ -37,9 +37,7 @@ mod topology;
 pub mod wire;
 mod writer;
 
-pub use config::{
-    Config, Contacts, FloodingTopology, FlushPolicy, PageLimits, Redundancy, StartError, Startup, Tuning,
-};
+pub use config::{Config, Contacts, FloodingTopology, PageLimits, StartError, Startup, Tuning};
 pub use counters::Counter;
 pub use data::change::{Change, Content, InvalidChange};
 pub use data::change_set::{ChangeSet, ChangeSetBuilder, Upsert};

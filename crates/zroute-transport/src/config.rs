@@ -27,7 +27,7 @@ const QUIC_DATAGRAM_BUFFER_BYTES: usize = 1 << 20;
 /// The first retransmission of a handshake follows after three times this, just above the longest expected RTT.
 const INITIAL_RTT: Duration = Duration::from_millis(110);
 
-/// How this node sends datagrams. Every node receives all three kinds, so a fleet can mix them.
+/// How this node sends datagrams. Every node receives both kinds, so a fleet can mix them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum LiveTransport {
@@ -37,22 +37,17 @@ pub enum LiveTransport {
     /// QUIC DATAGRAM frames. The port then carries only standard QUIC, and propagation is as fast. It is off because it
     /// takes 2.5 times the CPU. Turn it on if a middlebox drops other packets. See `journal/design/transport.md`.
     QuicDatagram,
-    /// A QUIC stream. It saves 30% of the cross-region bytes at 5% loss. It is off because a lost packet delays all
-    /// later ones, which doubles the p99 at 1% loss, and it takes 2.6 times the CPU. Turn it on only for comparison.
-    /// See `journal/design/transport.md`.
-    QuicStream,
 }
 
 impl LiveTransport {
     /// All modes.
-    pub const ALL: [Self; 3] = [Self::Noise, Self::QuicDatagram, Self::QuicStream];
+    pub const ALL: [Self; 2] = [Self::Noise, Self::QuicDatagram];
 
     /// Returns the name that configuration uses.
     pub const fn as_str(self) -> &'static str {
         match self {
             Self::Noise => "noise",
             Self::QuicDatagram => "quic-datagram",
-            Self::QuicStream => "quic-stream",
         }
     }
 }
@@ -62,7 +57,7 @@ impl FromStr for LiveTransport {
 
     fn from_str(text: &str) -> Result<Self, String> {
         let mode = Self::ALL.into_iter().find(|mode| mode.as_str().eq_ignore_ascii_case(text));
-        mode.ok_or_else(|| format!("invalid live transport {text:?}, expected noise, quic-datagram or quic-stream"))
+        mode.ok_or_else(|| format!("invalid live transport {text:?}, expected noise or quic-datagram"))
     }
 }
 
@@ -144,7 +139,7 @@ fn create_quic_config(mode: LiveTransport) -> Arc<quinn_proto::TransportConfig> 
         .datagram_send_buffer_size(QUIC_DATAGRAM_BUFFER_BYTES)
         .congestion_controller_factory(Arc::new(FeedbackFactory));
     if mode == LiveTransport::Noise {
-        // Acknowledging each received batch at once gives exact RTT samples and needs no timer. In the other modes it
+        // Acknowledging each received batch at once gives exact RTT samples and needs no timer. In the other mode it
         // would answer every datagram with a packet.
         let mut acknowledgements = AckFrequencyConfig::default();
         acknowledgements.ack_eliciting_threshold(VarInt::from_u32(0)).max_ack_delay(Some(Duration::from_millis(10)));

@@ -139,7 +139,6 @@ impl Connection {
             receiver.read(&mut self.quic, kind, |message| {
                 match kind {
                     StreamKind::Channel(channel) => handler(TransportEvent::Message(self.id, channel, message)),
-                    StreamKind::Datagrams => handler(TransportEvent::Datagram(self.id, &message)),
                     StreamKind::KeyProof => *key_proofs = message.to_vec(),
                     StreamKind::NoiseHandshake => {
                         let reply = self.noise.handle_handshake(&message).map_err(|_| CloseReason::ProtocolError)?;

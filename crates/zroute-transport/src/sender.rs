@@ -114,7 +114,7 @@ impl Sender {
 
         // QUIC fills packets in order of priority, so the packets that a write allows carry that write.
         let mut packet_count = std::mem::take(&mut self.pending_datagram_count);
-        for kind in [StreamKind::NoiseHandshake, StreamKind::Datagrams, StreamKind::KeyProof] {
+        for kind in [StreamKind::NoiseHandshake, StreamKind::KeyProof] {
             packet_count += self.write(quic, kind, usize::MAX)?.div_ceil(PACKET_PAYLOAD_BYTES);
         }
         let mut progress = Progress::default();

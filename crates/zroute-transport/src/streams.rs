@@ -6,16 +6,16 @@ use std::mem;
 
 use bytes::{Buf, Bytes};
 use quinn_proto::{Dir, SendStream, Side, StreamId, WriteError};
-use zroute_network::{Channel, MAX_DATAGRAM_BYTES};
+use zroute_network::Channel;
 
 use crate::event::CloseReason;
 use crate::key_proof::MAX_KEY_PROOF_BYTES;
 use crate::noise::MAX_HANDSHAKE_BYTES;
 
-pub(crate) const STREAM_COUNT: usize = 6;
+pub(crate) const STREAM_COUNT: usize = 5;
 pub(crate) const PREFIX_BYTES: usize = 4;
-/// Bound on datagrams that wait for the flow control of their stream. Further ones are dropped.
-const MAX_QUEUED_DATAGRAM_BYTES: usize = 256 << 10;
+/// Bound on the queue of Noise handshake messages or of key proofs. Above it, the connection is closed.
+const MAX_QUEUED_HANDSHAKE_BYTES: usize = 256 << 10;
 /// Bound on a channel's queue beyond one message of the largest size. Above it, the connection is closed.
 const MAX_CHANNEL_BACKLOG_BYTES: usize = 64 << 20;
 /// Smaller messages are copied into shared chunks, because QUIC searches its chunks linearly for every packet.
@@ -26,7 +26,6 @@ const RETAINED_CHUNK_COUNT: usize = 16;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum StreamKind {
     NoiseHandshake,
-    Datagrams,
     KeyProof,
     Channel(Channel),
 }
@@ -35,7 +34,6 @@ impl StreamKind {
     /// All kinds, in order of stream index and descending priority.
     pub(crate) const ALL: [Self; STREAM_COUNT] = [
         Self::NoiseHandshake,
-        Self::Datagrams,
         Self::KeyProof,
         Self::Channel(Channel::Control),
         Self::Channel(Channel::Bulk),
@@ -45,9 +43,8 @@ impl StreamKind {
     pub(crate) fn get_index(self) -> usize {
         match self {
             Self::NoiseHandshake => 0,
-            Self::Datagrams => 1,
-            Self::KeyProof => 2,
-            Self::Channel(channel) => 3 + channel as usize,
+            Self::KeyProof => 1,
+            Self::Channel(channel) => 2 + channel as usize,
         }
     }
 
@@ -58,7 +55,6 @@ impl StreamKind {
     pub(crate) fn get_max_message_bytes(self) -> usize {
         match self {
             Self::NoiseHandshake => MAX_HANDSHAKE_BYTES,
-            Self::Datagrams => MAX_DATAGRAM_BYTES,
             Self::KeyProof => MAX_KEY_PROOF_BYTES,
             Self::Channel(channel) => channel.get_max_message_bytes(),
         }
@@ -66,7 +62,7 @@ impl StreamKind {
 
     fn get_max_queued_bytes(self) -> usize {
         match self {
-            Self::NoiseHandshake | Self::Datagrams | Self::KeyProof => MAX_QUEUED_DATAGRAM_BYTES,
+            Self::NoiseHandshake | Self::KeyProof => MAX_QUEUED_HANDSHAKE_BYTES,
             Self::Channel(channel) => channel.get_max_message_bytes() + MAX_CHANNEL_BACKLOG_BYTES,
         }
     }

@@ -183,20 +183,13 @@ impl Transport {
     fn queue_datagram(&mut self, id: ConnectionId, datagram: &[u8]) -> Option<()> {
         let connection = self.endpoint.connections.get_mut(id).filter(|_| datagram.len() <= MAX_DATAGRAM_BYTES)?;
         connection.get_sender()?;
-        match self.endpoint.config.live_transport {
-            LiveTransport::Noise if connection.noise.can_send() => {
-                self.noise_datagrams.push(id, datagram);
-                return Some(());
-            }
-            // The Noise handshake takes the connection's first round trip.
-            LiveTransport::Noise | LiveTransport::QuicDatagram => {
-                connection.quic.datagrams().send(Bytes::copy_from_slice(datagram), true).ok()?;
-                connection.get_sender_mut()?.pending_datagram_count += 1;
-            }
-            LiveTransport::QuicStream => {
-                connection.get_sender_mut()?.push(StreamKind::Datagrams, Bytes::copy_from_slice(datagram)).ok()?;
-            }
+        // The Noise handshake takes the connection's first round trip.
+        if self.endpoint.config.live_transport == LiveTransport::Noise && connection.noise.can_send() {
+            self.noise_datagrams.push(id, datagram);
+            return Some(());
         }
+        connection.quic.datagrams().send(Bytes::copy_from_slice(datagram), true).ok()?;
+        connection.get_sender_mut()?.pending_datagram_count += 1;
         self.quic_datagram_slots.push(get_slot(id));
         Some(())
     }

@@ -9,7 +9,7 @@ use super::adoption::{add_adoption_prefix, is_for_standby};
 use super::path::Path;
 use super::recent::REPLAY_WINDOW;
 use super::{Context, Flooder};
-use crate::config::{FloodingTopology, FlushPolicy};
+use crate::config::FloodingTopology;
 use crate::data::label::NodeId;
 use crate::data::transaction::Transaction;
 use crate::limits::MAX_LIVE_ITEM_BYTES;
@@ -95,15 +95,12 @@ impl Flooder {
         cx.links.queue_item(item, priority, is_primary, |direction, link| {
             let interval = match direction {
                 _ if link.count_waiting_datagrams() >= MAX_WAITING_DATAGRAMS => Duration::ZERO,
-                _ if tuning.topology != FloodingTopology::Tree => cross_interval,
+                _ if tuning.topology == FloodingTopology::Uniform => cross_interval,
                 Direction::Up if path.is_regional => UP_FLUSH_INTERVAL,
                 Direction::Up | Direction::Across => cross_interval,
                 Direction::Down => down_interval,
             };
-            match tuning.flush {
-                FlushPolicy::Adaptive => cx.env.timers.schedule_throttled(get_flush_timer(direction), interval),
-                FlushPolicy::Fixed => cx.env.timers.schedule(get_flush_timer(direction), now + interval),
-            }
+            cx.env.timers.schedule_throttled(get_flush_timer(direction), interval);
         });
         let is_outbound = path.is_outbound();
         if is_for_standby(item) && !path.is_down_only {

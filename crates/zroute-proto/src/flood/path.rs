@@ -103,7 +103,6 @@ impl Path {
                 return None;
             }
             (Direction::Across, _) => !is_bulk || link.role.carries_bulk,
-            (_, FloodingTopology::Regional) if !is_bulk => true,
             // A link between two trees of one region carries everything in both directions.
             _ if peer.root != self.root && link.is_working => true,
             (Direction::Up, _) if self.is_from_above => return None,

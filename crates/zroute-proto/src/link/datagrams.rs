@@ -14,7 +14,6 @@ use super::parents::OVERDUE_TIMEOUT;
 use super::repair::LiveReceiver;
 use super::sender::LiveSender;
 use super::standby::StandbyLink;
-use crate::config::Redundancy;
 use crate::data::label::NodeId;
 use crate::data::version_set::VersionSet;
 use crate::durations::{PROBE_TIMEOUT, assert_ascending};
@@ -209,12 +208,8 @@ impl LinkSet {
     }
 
     /// A sole link has no second link to hide its losses, so it carries the second copy itself.
-    pub(super) fn needs_redundancy(&self, env: &Environment, is_sole_link: bool) -> bool {
-        match env.config.tuning.redundancy {
-            Redundancy::Adaptive => is_sole_link || self.is_lossy,
-            Redundancy::Never => false,
-            Redundancy::Always => true,
-        }
+    pub(super) fn needs_redundancy(&self, is_sole_link: bool) -> bool {
+        is_sole_link || self.is_lossy
     }
 
     /// Adds `item` to the next batch of each link that `is_target` selects, and then passes that link to `on_queued`.

@@ -53,7 +53,7 @@ impl LinkSet {
             needs_link: link.unneeded_since.is_none() || !link.is_working,
             needs_reply,
             needs_redundancy: link.get_direction() == Some(Direction::Across)
-                && self.needs_redundancy(env, link.role.is_sole),
+                && self.needs_redundancy(link.role.is_sole),
             lacks_members: self.lacks_members,
             load: self.load,
             padding,

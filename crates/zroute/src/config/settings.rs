@@ -112,11 +112,11 @@ pub(crate) struct Settings {
     #[arg(long, value_name = "LEVEL", default_value = "info")]
     pub(crate) log_level: LevelFilter,
 
-    /// Flooding parameters: topology, flush, redundancy, tree_flush_us, max_tree_flush_us, cross_flush_us
+    /// Flooding parameters: topology, tree_flush_us, max_tree_flush_us, cross_flush_us
     #[arg(long, value_name = "KEY=VALUE,...")]
     pub(crate) tuning: Option<Tuning>,
 
-    /// How small changes travel: noise, quic-datagram or quic-stream; servers may differ
+    /// How small changes travel: noise or quic-datagram; servers may differ
     #[arg(long, value_name = "MODE", default_value = LiveTransport::default().as_str())]
     pub(crate) live_transport: LiveTransport,
 
