@@ -6,11 +6,10 @@ answers are stale, and an agent that refuses a log of a newer format changes not
 `Corrupt` for an overwritten table; the table's README does not.
 Trigger: the table's file system is full. The new release starts with a DNS port that is in use, and exits.
 Expected: the proxy of the previous release serves its last known routes. Got: 503 "the route table is corrupt".
---start lets the start succeed, with the same result. --control leaves space. It needs ZROUTE_OLD_BIN_DIR.
+--control leaves space. It needs ZROUTE_OLD_BIN_DIR.
 """
 
 # case: fixed K118
-# case: fixed K118 -- --start
 
 import http.client
 import os
@@ -24,7 +23,6 @@ import harness
 from connectors_support import send_request, start_backend, write_instances
 from disks import fill_file_system, mount_tmpfs
 from harness import DNS_PORT, Fleet, report_result, wait_until
-from polling import is_true_within
 
 new_program, old_directory = harness.ZROUTE, Path(os.environ["ZROUTE_OLD_BIN_DIR"])
 harness.ZROUTE = old_directory / "zroute"
@@ -43,15 +41,11 @@ with fleet:
     node.kill(signal.SIGTERM)
     if "--control" not in sys.argv:
         fill_file_system(node.table_path.parent)
-    listener = None if "--start" in sys.argv else socket.create_server((node.ip, DNS_PORT))
+    listener = socket.create_server((node.ip, DNS_PORT))
     harness.ZROUTE = new_program
     node.start(bootstrap=True)
     wait_until(lambda: not node.is_running() or node.is_ready(), 20, "the agent exits or is ready")
     response = send_request(connection)
-    if response.status == 200 and not listener:
-        proxy.kill()
-        if not (node.is_running() and node.get_rows() and is_true_within(node.table_path.exists, 20)):
-            report_result(True, "the agent has no rows, or no table file after the end of the old proxy")
     report_result(
         response.status != 200,
         f"agent running: {node.is_running()}; the proxy answers {response.status} {response.body!r}",

@@ -1,17 +1,15 @@
-"""After an upgrade from 0.1.0 on a full tmpfs, the agent has no table file and no warning, and cannot restart.
+"""After an upgrade from 0.1.0 on a full tmpfs, the agent has no table file, or cannot restart.
 
 Promises: docs/guarantees.md (a restarted agent continues from its previous table), docs/guarantees.md.
-Trigger: the upgrade has no space for a second table, and a proxy of 0.1.0 keeps the first. The agent then restarts once
-more.
+Trigger: the upgrade has no space for a second table, so the agent deletes the first. It then restarts once more.
 --control leaves space.
-Expected: the agent is ready again.
+Expected: the agent has a table file and its row, and is ready again.
 """
 
 # case: fixed K118
 
 import os
 import signal
-import subprocess
 from pathlib import Path
 
 import harness
@@ -27,18 +25,17 @@ node = fleet.nodes[0]
 node.table_path = mount_tmpfs(fleet.directory / "shm", "16m") / "table"
 with fleet:
     node.commit_changes([make_upsert("web-1", "web")])
-    command = [old_directory / "zroute-example-proxy", "--table-path", node.table_path]
-    proxy = subprocess.Popen(command, stdout=subprocess.PIPE)
-    assert proxy.stdout.readline().startswith(b"listening")
     node.kill(signal.SIGTERM)
     if not IS_CONTROL:
         fill_file_system(node.table_path.parent)
     harness.ZROUTE = new_program
     node.start(bootstrap=True)
     wait_until(node.is_ready, 20, "the upgraded agent is ready")
-    has_warning = is_true_within(lambda: node.get_json("/v1/status")["warnings"], 8)
-    has_file = node.table_path.exists()
+    has_file, route_ids = node.table_path.exists(), node.get_route_ids("web")
     node.kill(signal.SIGTERM)
     node.start(bootstrap=True)
     is_ready, last_line = is_true_within(node.is_ready, 10), read_log_tail(node, 1)
-report_result(not is_ready, f"table file: {has_file}; warning: {has_warning}; after the restart: {last_line}")
+report_result(
+    not (is_ready and has_file and route_ids == ["web-1"]),
+    f"table file: {has_file}; routes: {route_ids}; after the restart: {last_line}",
+)

@@ -1,13 +1,11 @@
 //! Creating an empty table, and giving a table its path.
 
 use std::{
-    fs::{self, File},
+    fs,
     hash::{BuildHasher, RandomState},
     io,
-    path::{Path, PathBuf},
+    path::Path,
 };
-
-use rustix::fs::{MemfdFlags, memfd_create};
 
 use super::{Writer, file, heap::Heap};
 use crate::{
@@ -28,8 +26,7 @@ impl Writer {
     /// Like [`Self::create`], with space for `byte_count` bytes if the file system has that much.
     ///
     /// If the previous table leaves too little space, the new one overwrites it and is published at once. Its readers
-    /// then have a stale, empty table. Readers of another format could not read that, so their table is only unlinked,
-    /// and the new one has no path until [`Self::restore_path`] finds space. Neither has its successor until then.
+    /// then have a stale, empty table. A table of another format is deleted instead.
     pub fn create_with_capacity(path: impl AsRef<Path>, byte_count: usize) -> io::Result<Self> {
         let path = std::path::absolute(path)?;
         let seed = RandomState::new().hash_one(&path);
@@ -39,16 +36,19 @@ impl Writer {
             Ok((Self { path: Some(path.clone()), ..writer }, has_capacity))
         };
         file::remove_staged_table(&path)?;
-        let created = initialize(MemoryWriter::map_file(file::create_unnamed_file(&path)?)?);
+        let create_beside_previous = || initialize(MemoryWriter::map_file(file::create_unnamed_file(&path)?)?);
+        let mut created = create_beside_previous();
         let mut previous = file::open_own_table(&path).and_then(MemoryWriter::map_file).ok();
         previous.iter_mut().for_each(expire_future_renewal);
-        if !matches!(created, Ok((_, true))) && (previous.is_some() || is_detached(&path)) {
+        if let Some(previous) = previous.filter(|_| !matches!(created, Ok((_, true)))) {
             drop(created);
-            let memory = previous.and_then(empty_previous_table).map_or_else(|| detach_table(&path), Ok)?;
-            return Ok(Self { is_published: true, ..initialize(memory)?.0 });
+            if let Some(memory) = empty_previous_table(previous) {
+                return Ok(Self { is_published: true, ..initialize(memory)?.0 });
+            }
+            fs::remove_file(&path)?;
+            created = create_beside_previous();
         }
         let (writer, _) = created?;
-        remove_detached_marker(&path);
         file::stage_file(writer.heap.memory.get_memory(), &path).map(|()| writer)
     }
 
@@ -92,7 +92,6 @@ impl Writer {
         }
         let path = path.clone();
         self.move_to_copy(&path)?;
-        remove_detached_marker(&path);
         Ok(true)
     }
 
@@ -118,30 +117,6 @@ fn expire_future_renewal(memory: &mut MemoryWriter) {
         && memory.load(header::VERSION) == header::FORMAT_VERSION
     {
         memory.publish(header::RENEWAL_TIME, 0);
-    }
-}
-
-/// Returns the path of an empty file that exists while the table is outside the file system of `path`.
-fn get_detached_marker_path(path: &Path) -> PathBuf {
-    path.with_added_extension("detached")
-}
-
-fn is_detached(path: &Path) -> bool {
-    get_detached_marker_path(path).exists() && matches!(path.try_exists(), Ok(false))
-}
-
-fn remove_detached_marker(path: &Path) {
-    let _ = fs::remove_file(get_detached_marker_path(path));
-}
-
-/// Unlinks any table at `path`, whose space is free once its last reader ends. Returns memory outside its file system.
-fn detach_table(path: &Path) -> io::Result<MemoryWriter> {
-    let memory = MemoryWriter::map_file(memfd_create("zroute-table", MemfdFlags::CLOEXEC)?.into())?;
-    // The marker exists already, or only a restart depends on it.
-    let _ = File::create_new(get_detached_marker_path(path));
-    match fs::remove_file(path) {
-        Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
-        _ => Ok(memory),
     }
 }
 
