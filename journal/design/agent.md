@@ -38,10 +38,9 @@ alternating runs on a shared 32-core AMD EPYC VM at a load average of 37:
 | Adaptive thresholds | 75, 71, 71 MiB | 429, 376, 407 ms |
 | Fixed thresholds | 27, 27, 27 MiB | 622, 435, 476 ms |
 
-Every server pays the memory all the time, and only bulk writes pay the time, so the thresholds are fixed. Setting
-`MALLOC_MMAP_THRESHOLD_` and `MALLOC_TRIM_THRESHOLD_` overrides them.
+Every server pays the memory all the time, and only bulk writes pay the time, so the thresholds are fixed.
 
-`mallopt` needs unsafe code, which only the table's crate may have. So the agent sets the two variables and executes itself once.
+The agent calls `mallopt` through `zroute-sys`. Up to 0.3.0 it set two environment variables and executed itself once, to avoid unsafe code.
 
 ## Free pages inside the heaps
 

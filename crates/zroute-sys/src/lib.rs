@@ -61,6 +61,17 @@ pub fn decode_utf8(bytes: &[u8]) -> Option<&str> {
     if is_ascii { Some(unsafe { str::from_utf8_unchecked(bytes) }) } else { str::from_utf8(bytes).ok() }
 }
 
+/// Fixes the sizes from which glibc maps a block separately and trims a heap. Call it before any thread is spawned.
+#[cfg_attr(not(target_env = "gnu"), expect(unused_variables, reason = "other allocators have no such thresholds"))]
+pub fn set_malloc_thresholds(mmap_threshold_bytes: i32, trim_threshold_bytes: i32) {
+    // SAFETY: mallopt(3) takes no pointer, and ignores a value that is out of range.
+    #[cfg(target_env = "gnu")]
+    unsafe {
+        libc::mallopt(libc::M_MMAP_THRESHOLD, mmap_threshold_bytes);
+        libc::mallopt(libc::M_TRIM_THRESHOLD, trim_threshold_bytes);
+    }
+}
+
 /// Returns the free pages inside glibc's heaps to the operating system. Other allocators do that by themselves.
 ///
 /// Each heap is locked meanwhile.

@@ -36,7 +36,7 @@ use crate::socket_activation::SocketStore;
 
 /// Runs the agent until it receives SIGTERM or SIGINT, or fails.
 pub fn run_agent(arguments: AgentArguments) -> anyhow::Result<ExitCode> {
-    allocator::restart_with_fixed_thresholds();
+    allocator::fix_thresholds();
     let settings = arguments.resolve_settings()?;
     let log_format = settings.log_format;
     let (_flush_guard, dropped_log_lines) = logging::start_logging(log_format, settings.log_level);
