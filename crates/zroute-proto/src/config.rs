@@ -167,7 +167,7 @@ pub enum FloodingTopology {
     /// A node receives from one uplink, and subscribes to the next when that one stalls.
     #[default]
     Tree,
-    /// Every node also links to random members of any region, and every link carries every change, batched at each hop.
+    /// Every node also links to random members of any region, and every link carries every small transaction.
     /// At 140 nodes it is 4 ms faster than `Tree`, and a failed neighbor causes no failover. It is off because it takes 4
     /// times the CPU and 150 times the cross-region bytes. Turn it on in small fleets whose servers stall often. See
     /// `journal/design/flooding.md`.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use rand::SeedableRng;
 use rand::seq::index::sample;
 use rayon::prelude::*;
-use zroute_proto::{Config, PageLimits};
+use zroute_proto::{Config, FloodingTopology, PageLimits};
 
 use crate::host::Host;
 use crate::network::{Input, VirtualNetwork};
@@ -33,6 +33,8 @@ pub struct FleetOptions {
     pub retention: Option<Duration>,
     /// Sizes for snapshots in pages.
     pub page_limits: PageLimits,
+    /// Which links carry every change.
+    pub flooding_topology: FloodingTopology,
     /// Whether to check healthy routes and P3.
     pub forbids_masking: bool,
     /// Whether healthy routes and P3 exempt an owner while any node loads its pages, which masks it.
@@ -53,6 +55,7 @@ impl FleetOptions {
             profile: NetworkProfile::default(),
             retention: None,
             page_limits: PageLimits::default(),
+            flooding_topology: FloodingTopology::default(),
             forbids_masking: true,
             allows_loads: false,
             time_step: None,
@@ -90,6 +93,7 @@ impl Fleet {
             let mut config = Config::new(format_node_name(host), region.to_owned(), Topology::get_address(host));
             config.bootstrap = host == 0;
             config.seeds = seed_hosts.iter().map(|&seed| Topology::get_address(seed)).collect();
+            config.tuning.topology = options.flooding_topology;
             config.page_limits = options.page_limits;
             config.retention = options.retention.unwrap_or(config.retention);
             Host::new(host, config, Random::from_rng(&mut random))

@@ -32,6 +32,9 @@ struct Arguments {
     /// In `run` and `replay`, gives every seed extra faults of these kinds.
     #[arg(long, global = true, value_delimiter = ',')]
     extra_faults: Vec<ExtraFaultKind>,
+    /// In `run` and `replay`, floods to random peers, as `topology=uniform` does, with at least 100 Mbit/s for each region.
+    #[arg(long, global = true)]
+    uniform: bool,
     #[command(subcommand)]
     command: Command,
 }
@@ -163,6 +166,9 @@ fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             [] => RandomScenario::generate(seed),
             kinds => RandomScenario::generate_with_extra_faults(seed, kinds),
         };
+        if arguments.uniform {
+            scenario.use_uniform_topology();
+        }
         if arguments.force_loads {
             scenario.force_loads();
         }

@@ -53,7 +53,12 @@ impl Flooder {
             return self.forward_bulk_item(cx, item, origin, source, 0);
         }
         self.seen.insert(cx.env.now, item);
-        let path = Path::new(cx, class, origin, source);
+        let mut path = Path::new(cx, class, origin, source);
+        // Only small transactions take every link. Copies of bulk items or link records would fill the links between
+        // regions, and the queueing would change RTTs and so cause more records.
+        if class == Class::Live && priority != Priority::Notice {
+            path.topology = cx.env.config.tuning.topology;
+        }
         if class == Class::Live {
             return self.queue_live_item(cx, item, priority, origin, &path);
         }
@@ -95,7 +100,7 @@ impl Flooder {
         cx.links.queue_item(item, priority, is_primary, |direction, link| {
             let interval = match direction {
                 _ if link.count_waiting_datagrams() >= MAX_WAITING_DATAGRAMS => Duration::ZERO,
-                _ if tuning.topology == FloodingTopology::Uniform => cross_interval,
+                _ if path.topology == FloodingTopology::Uniform => cross_interval,
                 Direction::Up if path.is_regional => UP_FLUSH_INTERVAL,
                 Direction::Up | Direction::Across => cross_interval,
                 Direction::Down => down_interval,

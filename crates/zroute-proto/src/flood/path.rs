@@ -35,7 +35,7 @@ pub(super) struct Path {
     /// For a part, the links that lead to the next segments of its relay tree.
     relay_links: Option<SmallVec<[ConnectionId; 8]>>,
     root: (NodeId, u64),
-    topology: FloodingTopology,
+    pub topology: FloodingTopology,
     uplinks: SmallVec<[ConnectionId; UPLINK_COPIES]>,
 }
 
@@ -60,7 +60,7 @@ impl Path {
             origin_segment: origin.and_then(|origin| cx.topology.get_graph().get_known_segment(origin)),
             relay_links: None,
             root,
-            topology: cx.env.config.tuning.topology,
+            topology: FloodingTopology::Tree,
             uplinks: cx.links.get_uplinks().iter().take(uplink_count).copied().collect(),
         }
     }

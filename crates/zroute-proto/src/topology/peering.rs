@@ -135,7 +135,8 @@ impl Topology {
         self.dial_contacts(cx, network);
         self.peering.has_had_peers |= self.graph.count_reachable() > 1;
         let mut selected = Vec::new();
-        if self.peering.has_had_peers && cx.env.config.tuning.topology == FloodingTopology::Uniform {
+        // A starting node fetches the table anyway, and in a cold start the ranks that it would dial keep changing.
+        if cx.state.get_phase() == Phase::Ready && cx.env.config.tuning.topology == FloodingTopology::Uniform {
             let mut candidates = self.graph.ranked_members.concat();
             candidates.retain(|id| *id != cx.env.id);
             candidates.sort_by_cached_key(|id| hash_pair(cx.env.id.0, id.0));

@@ -55,7 +55,14 @@ pub(crate) struct Harness {
 impl Harness {
     /// Starts the fleet and the load. From then on it is a violation if a node that is not affected loses a route.
     pub(crate) async fn start() -> Result<Self> {
-        let fleet = Fleet::create_on_loopback(&FleetOptions::new(BINARY), &REGIONS)?;
+        Self::start_with_arguments(&[]).await
+    }
+
+    /// Like [`Self::start`], with `arguments` for every agent.
+    pub(crate) async fn start_with_arguments(arguments: &[&str]) -> Result<Self> {
+        let options =
+            FleetOptions { arguments: arguments.iter().map(Into::into).collect(), ..FleetOptions::new(BINARY) };
+        let fleet = Fleet::create_on_loopback(&options, &REGIONS)?;
         fleet.start_all()?;
         fleet.wait_until_ready(STEP_TIMEOUT).await?;
         let mut harness =

@@ -16,3 +16,4 @@ mod restarts;
 mod runbook;
 mod starts;
 mod unfinished_loads;
+mod uniform_topology;

@@ -116,6 +116,13 @@ pub(crate) fn draw_skewed_index(random: &mut Random, count: usize) -> usize {
 }
 
 impl RandomScenario {
+    /// Floods to random peers. That multiplies the traffic between regions, so a lower limit on it is raised to 100 Mbit/s.
+    pub fn use_uniform_topology(&mut self) {
+        self.options.flooding_topology = zroute_proto::FloodingTopology::Uniform;
+        let rate = &mut self.options.profile.region_bits_per_second;
+        *rate = rate.map(|rate| rate.max(100_000_000));
+    }
+
     /// Derives the scenario of `seed`.
     pub fn generate(seed: u64) -> Self {
         Self::generate_with_extra_faults(seed, ExtraFaultKind::list_for_seed(seed))

@@ -18,4 +18,5 @@ mod resource_limits;
 mod retention;
 mod seeds;
 mod support;
+mod uniform_topology;
 mod verdicts;
