@@ -134,10 +134,15 @@ impl LinkSet {
                     (link.subscription, link.overdue_at) = (None, None);
                 }
             }
-            if !has_parent && link.get_late_time() > now {
+            let adjacency = link.peer.and_then(|peer| self.adjacencies.get(&peer.id));
+            let has_restarted = adjacency.is_some_and(|adjacency| adjacency.replaced_incarnation.is_some());
+            if has_restarted && now < link.opened_at + MIN_SUBSCRIPTION_TIME {
+                // Its previous process may have applied items without forwarding them, so the next uplink replays too.
+                deadline = deadline.min(link.opened_at + MIN_SUBSCRIPTION_TIME);
+            } else if !has_parent && link.get_late_time() > now {
                 // An uplink that has not yet confirmed the subscription counts as on time until it is overdue.
                 has_parent = true;
-                deadline = link.get_late_time();
+                deadline = deadline.min(link.get_late_time());
             }
         }
         let is_late = |connection: &ConnectionId| self.links[connection].get_late_time() <= now;

@@ -211,3 +211,26 @@ fn stop_that_is_lost_between_regions_arrives_promptly_if_the_hubs_pause_before_t
         run_configured_scenario(&regions, 6, |_| {}, |simulation| run(simulation, pause_delay))
     })
 }
+
+/// The parent has applied the change, and is killed before its next batch. Its next process takes it for a duplicate.
+#[test]
+fn change_arrives_promptly_although_a_parent_restarts_before_it_has_forwarded_that() -> TestResult {
+    for parent_rank in 0..4 {
+        run_scenario(&[("ord", 20)], |simulation| {
+            simulation.run_for(seconds(6.0))?;
+            let hosts = list_ranked_hosts(simulation, 0);
+            let (parent, owner) = (hosts[parent_rank], hosts[19]);
+            // The first change makes the second wait for a batch.
+            for key in [2, 3] {
+                simulation.start_instance(owner, key)?;
+                simulation.wait_until(seconds(1.0), |simulation| simulation.find_row(parent, owner, key).is_some())?;
+            }
+            simulation.apply_action(Action::KeepTable(parent))?;
+            simulation.restart_agent(parent, DiskState::Current)?;
+            simulation
+                .wait_until(seconds(0.3), |simulation| simulation.is_routed_everywhere(owner, &[0, 1, 2, 3]))
+                .map(drop)
+        })?;
+    }
+    Ok(())
+}
