@@ -10,7 +10,8 @@ use serde::de::DeserializeOwned;
 
 use crate::{
     ApiAddress, Apps, Change, Error, ErrorBody, Explanation, Instance, InstanceFilter, JsonLines, Member, Members,
-    Quarantine, Region, Regions, RouteSelection, Routes, Row, Status, Survey, Top, WatchEvent, WriteResult,
+    Propagation, Quarantine, Region, Regions, RouteSelection, Routes, Row, Status, Survey, Top, WatchEvent,
+    WriteResult,
 };
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -105,6 +106,20 @@ impl Client {
     /// Makes the node's instances unroutable in the whole fleet, or routable again.
     pub async fn set_drained(&self, drained: bool) -> Result<u64, Error> {
         self.write(self.build_request(get_switch_method(drained), &["v1", "drain"])).await
+    }
+
+    /// Waits up to `timeout` until every member's lookups show the agent's own changes up to `version`, or all of them.
+    ///
+    /// It returns earlier if only `max_unreachable_count` dead members remain; see [`Propagation::has_arrived`].
+    pub async fn wait_for_propagation(
+        &self,
+        version: Option<u64>,
+        timeout: Duration,
+        max_unreachable_count: usize,
+    ) -> Result<Propagation, Error> {
+        let request = self.build_request(Method::GET, &["v1", "propagation"]).query(&[("version", version)]);
+        let request = request.query(&[("timeout_seconds", timeout.as_secs_f64())]);
+        self.extend_timeout(timeout).fetch(request.query(&[("allow_unreachable", max_unreachable_count)])).await
     }
 
     /// Returns up to `limit` routable instances of `app`, nearest first.

@@ -189,10 +189,13 @@ pub struct SurveyNode {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Survey {
-    /// Whether every live node answered, is ready, and neither lags nor differs.
+    /// Whether no server is dead or missing, and every node answered, is ready, and neither lags nor differs.
     pub consistent: bool,
     /// Every live node, sorted by name.
     pub nodes: Vec<SurveyNode>,
+    /// The dead members, which could not be checked, sorted by name.
+    #[serde(default)]
+    pub unreachable: Vec<String>,
     /// A lower bound on the servers that are no members because they have missed an upgrade.
     #[serde(default)]
     pub missing_count: u64,

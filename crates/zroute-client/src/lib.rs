@@ -21,6 +21,7 @@ mod diagnostics;
 mod error;
 mod fleet;
 mod json_lines;
+mod propagation;
 mod rows;
 mod selection;
 mod watch;
@@ -33,6 +34,7 @@ pub use diagnostics::{
 pub use error::{Error, ErrorBody, ErrorDetail};
 pub use fleet::{Member, MemberStatus, Members, Region, RegionLink, Regions, Status, Survey, SurveyNode};
 pub use json_lines::{JsonLines, MISSING_OWNERS_HEADER};
+pub use propagation::{DEFAULT_WAIT_TIMEOUT, MAX_WAIT_TIMEOUT, Propagation};
 pub use rows::{
     Change, Check, DEFAULT_CHECK_INTERVAL_SECONDS, DEFAULT_WEIGHT, IdList, Instance, InstanceFilter, InstanceList,
     Route, Routes, Row, State, Transaction, WriteResult,

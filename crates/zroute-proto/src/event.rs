@@ -1,5 +1,6 @@
 //! Local writes, and the outputs of a node other than packets.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use crate::config::Contacts;
@@ -77,6 +78,30 @@ pub struct Rejection {
     pub sample: Vec<u8>,
 }
 
+/// The driver's name for a wait for a write.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct WaitId(pub u64);
+
+/// Which members show a write. Each one is counted or named once, and the names are sorted.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct PropagationReport {
+    /// The number of members whose lookups show the write, the owner included.
+    pub applied_count: usize,
+    /// Live members that have not confirmed it.
+    pub pending: Vec<String>,
+    /// Dead members that have not confirmed it.
+    pub unreachable: Vec<String>,
+    /// Live members that have muted the owner.
+    pub muted: Vec<String>,
+}
+
+impl PropagationReport {
+    /// Returns whether every member's lookups show the write.
+    pub fn is_complete(&self) -> bool {
+        self.pending.is_empty() && self.unreachable.is_empty() && self.muted.is_empty()
+    }
+}
+
 /// An output of [`crate::Node::poll_event`].
 #[derive(Debug)]
 pub enum Event {
@@ -94,6 +119,13 @@ pub enum Event {
         id: WriteId,
         /// The owner's highest version as of the write.
         result: Result<u64, WriteError>,
+    },
+    /// The fleet shows a write, or the wait has timed out.
+    WaitDone {
+        /// The value passed to [`crate::Node::start_wait`].
+        id: WaitId,
+        /// The members' answers.
+        report: Arc<PropagationReport>,
     },
     /// Store this for the next start. If it ends [`Contacts::is_sole_member`], first delete the stored value, which
     /// succeeds on a full disk.

@@ -57,3 +57,6 @@ pub(crate) const OWNER_LIVE_RATE: Rate = Rate { per_second: 512 << 10, burst: 25
 
 const _: () = assert!(MAX_TRANSACTION_BYTES + 1024 < Channel::Bulk.get_max_message_bytes());
 const _: () = assert!(MAX_PAGE_BYTES + MAX_STRUCTURE_BYTES < Channel::Sync.get_max_message_bytes());
+
+/// Hops after which a message that follows the link map is dropped. It ends loops between nodes whose link maps differ.
+pub(crate) const MAX_HOP_COUNT: u8 = 24;

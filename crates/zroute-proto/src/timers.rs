@@ -31,6 +31,7 @@ pub(crate) enum Timer {
     Fetch,
     Messages,
     Surveys,
+    Propagation,
     Quarantines,
     Owner,
     Validation,

@@ -8,6 +8,7 @@ mod heartbeat;
 mod mutes;
 mod pack;
 mod part;
+mod propagation;
 mod validation;
 
 use std::net::SocketAddr;
@@ -25,6 +26,7 @@ pub(crate) use self::pack::{LENGTH_PREFIX_BYTES, MAX_PACK_BYTES, fits_pack};
 pub use self::pack::{pack_items, unpack_items};
 pub(crate) use self::part::PART_KIND;
 pub use self::part::Part;
+pub use self::propagation::{PropagationAnswer, PropagationQuery};
 use crate::data::compression::{append_block, read_block};
 use crate::data::label::NodeId;
 use crate::data::page::{Page, PageRequest};
@@ -33,6 +35,7 @@ pub use crate::data::removal::{Removal, RemovalState};
 use crate::data::snapshot::{Epoch, Snapshot};
 use crate::data::version_set::{Coverage, VersionSet};
 pub use crate::data::withdrawals::WithdrawnRows;
+pub use crate::data::write_mark::WriteMark;
 use crate::encoding::{append_checksum, decode, encode_into, verify_checksum};
 use crate::network::Channel;
 use crate::rejection::{InputError, contain_panic};
@@ -360,6 +363,8 @@ pub enum Message {
     BulkRequest(Vec<ItemId>),
     /// The sender has taken this many bytes of the receiver's snapshots from its queue, and has capacity for as many more.
     RepliesConsumed(u64),
+    /// Queries on their way from owners that wait for a write, and answers on their way back.
+    Propagation(Vec<PropagationQuery>, Vec<PropagationAnswer>),
 }
 
 impl Notice {

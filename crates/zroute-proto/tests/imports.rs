@@ -4,17 +4,32 @@ use std::path::{Path, PathBuf};
 
 /// Each component and the components that it may name. An entry names only earlier ones, so there is no cycle.
 /// Any other module may name no component.
-const COMPONENTS: [(&str, &[&str]); 10] = [
+const COMPONENTS: [(&str, &[&str]); 11] = [
     ("link", &[]),
     ("replicas", &[]),
     ("topology", &["link"]),
     ("detector", &["link", "topology"]),
     ("flood", &["link", "replicas", "topology"]),
     ("sync", &["link", "replicas", "topology", "detector"]),
+    ("propagation", &["link", "replicas", "topology"]),
     ("writer", &["replicas"]),
     ("handover", &["replicas"]),
     ("lifecycle", &["replicas", "topology", "detector"]),
-    ("node", &["link", "replicas", "topology", "detector", "flood", "sync", "writer", "handover", "lifecycle"]),
+    (
+        "node",
+        &[
+            "link",
+            "replicas",
+            "topology",
+            "detector",
+            "flood",
+            "sync",
+            "propagation",
+            "writer",
+            "handover",
+            "lifecycle",
+        ],
+    ),
 ];
 
 fn list_files(path: &Path) -> Vec<PathBuf> {

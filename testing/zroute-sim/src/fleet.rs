@@ -5,7 +5,7 @@ use std::time::Duration;
 use rand::SeedableRng;
 use rand::seq::index::sample;
 use rayon::prelude::*;
-use zroute_proto::{Config, FloodingTopology, PageLimits};
+use zroute_proto::{Config, FloodingTopology, PageLimits, UnknownVersion, WaitId, WaitRequest};
 
 use crate::host::Host;
 use crate::network::{Input, VirtualNetwork};
@@ -122,6 +122,19 @@ impl Fleet {
         self.hosts[host].resume_clocks(self.now);
         self.hosts[host].end_process();
         self.network.unbind(self.now, host, is_graceful);
+    }
+
+    pub(crate) fn start_wait(
+        &mut self,
+        host: HostIndex,
+        id: WaitId,
+        request: WaitRequest,
+    ) -> Result<(), UnknownVersion> {
+        let process = self.hosts[host].process.as_mut().expect("`host` must have a running process");
+        process.node.start_wait(process.read_clock(self.now), id, request)?;
+        process.wake_up(self.now);
+        self.schedule_host(host);
+        Ok(())
     }
 
     pub(crate) fn set_paused(&mut self, host: HostIndex, is_paused: bool) {

@@ -83,6 +83,8 @@ enum Command {
     Bulk(scale::BulkOptions),
     /// Measures the restart of many agents at once under load.
     Restart(scale::RestartOptions),
+    /// Measures waits for writes under load. Exits with 1 if one is incomplete.
+    Wait(scale::WaitOptions),
     /// Measures an overload with limited CPU and bandwidth. Exits with 1 if a healthy server is unrouted or a table is stale.
     Overload(OverloadOptions),
 }
@@ -187,6 +189,7 @@ fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         Command::Failover(options) => measure_failover(&options, |line| println!("{line}")).map(drop),
         Command::Bulk(options) => measure_bulk_writes(&options),
         Command::Restart(options) => scale::measure_restart(&options, |line| println!("{line}")).map(drop),
+        Command::Wait(options) => scale::measure_waits(&options, |line| println!("{line}")).map(drop),
         Command::Heal(options) => scale::measure_heal(&options, |line| println!("{line}")).map(drop),
         Command::Overload(options) => {
             let report = scale::measure_overload(&options, |line| println!("{line}"))?;

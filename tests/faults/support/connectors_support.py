@@ -50,8 +50,8 @@ def write_instances(owner: Node, indexes: Iterable[int], state: str = "running",
 
 
 def wait_for_dns_proxies(owner: Node) -> None:
-    """Wait as docs/deployment.md prescribes after a write on owner: a passing `zroute verify`, plus 2 s."""
-    wait_until(lambda: owner.run_cli("verify").returncode == 0, 30, "zroute verify passes")
+    """Wait as docs/deployment.md prescribes after a write on owner: `zroute wait`, plus 2 s."""
+    owner.run_cli("wait", "--wait-timeout", "30", check=True)
     time.sleep(2)
 
 

@@ -34,4 +34,5 @@ mod tagged_change;
 pub(crate) mod transaction;
 pub(crate) mod version_set;
 pub(crate) mod withdrawals;
+pub(crate) mod write_mark;
 mod zstd_frame;

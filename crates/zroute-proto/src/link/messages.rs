@@ -63,7 +63,7 @@ impl LinkSet {
         let encoded = message.encode();
         let length = get_raw_length(&encoded).unwrap_or(0).max(encoded.len());
         let channel = if length <= channel.get_max_message_bytes() { channel } else { Channel::Sync };
-        let is_relayed = matches!(message, Message::Routed(_) | Message::HeadReplies(_));
+        let is_relayed = matches!(message, Message::Routed(_) | Message::HeadReplies(_) | Message::Propagation(..));
         self.outbox.push(OutgoingMessage { connection, channel, encoded, is_relayed });
     }
 

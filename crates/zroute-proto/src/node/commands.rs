@@ -6,7 +6,9 @@ use super::Node;
 use crate::data::change_set::ChangeSet;
 use crate::data::health::CheckFailure;
 use crate::data::label::NodeId;
-use crate::event::{DiskError, Write, WriteId};
+use crate::data::write_mark::UnknownVersion;
+use crate::event::{DiskError, WaitId, Write, WriteId};
+use crate::propagation::WaitRequest;
 use crate::timers::Time;
 use crate::topology::RecordInterner;
 use crate::writer::{CheckUpdate, HealthAges};
@@ -27,6 +29,14 @@ impl Node {
     pub fn submit_write(&mut self, now: Time, id: WriteId, write: Write) {
         self.observe_time(now);
         self.with_writer(|writer, cx| writer.submit_write(cx, id, write));
+    }
+
+    /// Starts to wait until every member's lookups show this node's changes up to a version, and its drain state.
+    ///
+    /// [`Event::WaitDone`](crate::Event::WaitDone) reports the outcome.
+    pub fn start_wait(&mut self, now: Time, id: WaitId, request: WaitRequest) -> Result<(), UnknownVersion> {
+        self.observe_time(now);
+        self.with_propagation(|propagation, cx| propagation.start_wait(cx, id, request))
     }
 
     /// Renews the leases of the running instances in `changes`, and keeps renewing them until `token` is dropped.

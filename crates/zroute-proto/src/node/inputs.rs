@@ -299,6 +299,9 @@ impl Node {
             Message::BulkRequest(items) => {
                 self.with_flooder(|flooder, cx| flooder.handle_bulk_request(cx, connection, &items))
             }
+            Message::Propagation(queries, answers) => {
+                self.with_propagation(|propagation, cx| propagation.handle_message(cx, connection, queries, &answers))
+            }
             Message::MessageRejected => self.repeat_requests(connection),
         }
     }

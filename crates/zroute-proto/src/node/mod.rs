@@ -26,6 +26,7 @@ use crate::handover::Handover;
 use crate::lifecycle::Lifecycle;
 use crate::link::{LinkSet, LocalView};
 use crate::network::Network;
+use crate::propagation::PropagationTracker;
 use crate::rate_limiter::MemberLimiters;
 use crate::rejection::RejectionReason;
 use crate::replicas::{ReplicaStore, StagedSlice};
@@ -35,7 +36,7 @@ use crate::timers::{NEVER, Time, Timer};
 use crate::topology::Topology;
 use crate::wire::MuteState;
 use crate::writer::LocalWriter;
-use crate::{flood, lifecycle, sync, topology, writer};
+use crate::{flood, lifecycle, propagation, sync, topology, writer};
 
 /// One member of the fleet.
 pub struct Node {
@@ -48,6 +49,7 @@ pub struct Node {
     sync: Synchronizer,
     writer: LocalWriter,
     lifecycle: Lifecycle,
+    propagation: PropagationTracker,
     mutes: MuteState,
     mute_recovery: mutes::MuteRecovery,
     /// Replaces all other components once the node is fenced.
@@ -65,6 +67,8 @@ impl Node {
         if let Some(deadline) = self.advance_handover(network) {
             return deadline;
         }
+        // A table that turns fresh in this call is published only after it, so no answer may count on that yet.
+        let initial_state = self.get_state();
         // Heartbeats that leave with a batch cost the nodes below no wake-up of their own.
         if self.env.timers.get_deadline(Timer::FlushDown) <= self.env.now {
             self.send_heartbeats(true, network);
@@ -98,6 +102,8 @@ impl Node {
         self.run_if_due(Timer::Owner, |node| node.with_writer(LocalWriter::advance));
         self.publish_readiness();
         self.run_sync(Timer::Messages, Synchronizer::send_batched_messages);
+        let is_fresh = initial_state.is_fresh() && self.get_state().is_fresh();
+        self.with_propagation(|propagation, cx| propagation.advance(cx, is_fresh));
         self.links.flush_live_items(&mut self.env, network);
         self.links.flush_outbox(&mut self.env, network);
         self.dispatch_events();
@@ -188,6 +194,14 @@ impl Node {
         let state = self.get_state();
         let Self { sync, env, links, topology, detector, replicas, .. } = self;
         call(sync, &mut sync::Context { env, state, links, topology, detector, replicas })
+    }
+
+    fn with_propagation<T>(
+        &mut self,
+        call: impl FnOnce(&mut PropagationTracker, &mut propagation::Context<'_>) -> T,
+    ) -> T {
+        let Self { propagation, env, links, topology, replicas, .. } = self;
+        call(propagation, &mut propagation::Context { env, links, topology, replicas })
     }
 
     fn with_writer<T>(&mut self, call: impl FnOnce(&mut LocalWriter, &mut writer::Context<'_>) -> T) -> T {

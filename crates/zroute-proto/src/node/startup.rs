@@ -74,6 +74,7 @@ impl Node {
             sync: Synchronizer::new(env.rng.random_range(0..1 << 40)),
             writer,
             lifecycle,
+            propagation: Default::default(),
             mutes: Default::default(),
             mute_recovery: Default::default(),
             handover: None,

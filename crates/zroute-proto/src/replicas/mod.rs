@@ -30,6 +30,7 @@ mod tests;
 mod transfers;
 mod visibility;
 mod write_age;
+mod write_marks;
 
 use std::collections::VecDeque;
 use std::ops::Index;

@@ -33,7 +33,7 @@ use crate::network::ConnectionId;
 use crate::replicas::{OwnerState, ReplicaEvent, ReplicaStore};
 use crate::state::LifecycleState;
 use crate::timers::{Time, Timer, millis};
-use crate::topology::{SegmentId, Topology};
+use crate::topology::Topology;
 use crate::wire::{FetchRequest, MapEntry, Payload, Routed};
 
 mod bypass;
@@ -69,16 +69,6 @@ pub(crate) struct Context<'a> {
 impl Context<'_> {
     fn get_owner(&self, id: NodeId) -> Option<&OwnerState> {
         Some(&self.replicas[self.topology.get_index(id)?])
-    }
-
-    /// Returns a working link to a member of `segment`.
-    fn find_segment_link(&self, segment: SegmentId) -> Option<ConnectionId> {
-        let neighbors = self.links.get_adjacencies().keys();
-        neighbors.filter(|id| self.get_segment(**id) == Some(segment)).find_map(|id| self.links.find_working_link(*id))
-    }
-
-    fn get_segment(&self, id: NodeId) -> Option<SegmentId> {
-        self.topology.get_graph().get_segments().get_segment(self.topology.get_index(id)?.0.into())
     }
 
     fn create_map_entry(&self, index: OwnerIndex) -> MapEntry {

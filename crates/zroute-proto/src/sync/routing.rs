@@ -3,19 +3,18 @@
 use std::time::Duration;
 
 use smallvec::SmallVec;
-use zroute_table::OwnerIndex;
 
 use super::{Context, Synchronizer};
 use crate::data::label::NodeId;
 use crate::data::snapshot::Snapshot;
 use crate::data::version_set::Coverage;
 use crate::encoding::count_encoded_bytes;
+use crate::limits::MAX_HOP_COUNT;
 use crate::link::{BYTES_PER_WORK_UNIT, Direction};
 use crate::network::{Channel, ConnectionId};
 use crate::timers::{Time, Timer, millis};
 use crate::wire::{Message, Payload, Routed};
 
-const MAX_HOP_COUNT: u8 = 24;
 /// How long an answer can return along the path of its query. That works before the querier is in the link map.
 const REVERSE_PATH_LIFETIME: Duration = millis(4000);
 /// For this long, a longer path does not replace a reverse path.
@@ -65,20 +64,6 @@ pub(super) struct ReversePath {
     seen_at: Time,
 }
 
-/// Returns the link toward a member according to the link map.
-///
-/// While hubs change, each can take the other for the way out of the region. So a node uses its own link if it has one.
-fn find_forward_link(cx: &Context<'_>, destination: OwnerIndex) -> Option<ConnectionId> {
-    let graph = cx.topology.get_graph();
-    let next_hop = graph.find_next_hop(destination).and_then(|id| cx.links.find_working_link(id));
-    let is_local = cx.topology[destination].region == cx.topology[cx.env.own_index].region;
-    if is_local || next_hop.is_some_and(|connection| !cx.links[connection].is_in_region()) {
-        return next_hop;
-    }
-    let segment = graph.get_segments().get_segment(destination.0.into());
-    segment.and_then(|segment| cx.find_segment_link(segment)).or(next_hop)
-}
-
 impl Synchronizer {
     pub(crate) fn send_routed(&mut self, cx: &mut Context<'_>, destinations: &[NodeId], payload: Payload) {
         self.forward_routed(cx, Routed { source: cx.env.id, destinations: destinations.into(), hop_count: 0, payload });
@@ -90,8 +75,7 @@ impl Synchronizer {
                 (is_response && cx.env.now < seen_at + REVERSE_PATH_LIFETIME).then_some(connection)
             });
         (reverse_path.filter(|connection| cx.links.is_link_working(*connection)))
-            .or_else(|| cx.links.find_working_link(destination))
-            .or_else(|| find_forward_link(cx, cx.topology.get_index(destination)?))
+            .or_else(|| cx.topology.find_link_toward(cx.links, destination))
             // A query can overtake the hello that makes its link work at this end.
             .or(reverse_path.filter(|connection| cx.links.contains(*connection)))
     }

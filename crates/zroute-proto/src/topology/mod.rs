@@ -4,6 +4,7 @@ mod dialing;
 mod graph;
 mod link_map;
 mod mutes;
+mod next_hop;
 mod peering;
 mod record_pacing;
 mod records;

@@ -74,6 +74,10 @@ impl Regions {
         self.regions.len()
     }
 
+    pub(super) fn get_own_index(&self) -> RegionIndex {
+        self.order[0]
+    }
+
     pub(crate) fn get_name(&self, index: RegionIndex) -> &str {
         &self.regions[usize::from(index.0)].name
     }
@@ -95,7 +99,7 @@ impl Regions {
 
     /// Takes the RTTs from the link records of this node's region. Returns when one of them expires.
     pub(super) fn update_rtts(&mut self, now: Time, graph: &Graph) -> Time {
-        let own_region = self.order[0];
+        let own_region = self.get_own_index();
         let mut measured_rtts = vec![None::<u16>; self.regions.len()];
         for (_, vertex) in graph.iter_vertices().filter(|(_, vertex)| vertex.region == own_region) {
             for edge in graph.get_edges(vertex) {

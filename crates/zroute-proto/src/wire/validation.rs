@@ -73,6 +73,9 @@ impl Message {
                 }
                 _ => Ok(()),
             }),
+            Self::Propagation(queries, _) => {
+                queries.iter().try_for_each(|query| check_limit("destinations", query.destinations.len(), MAX_OWNERS))
+            }
             Self::Routed(messages) => messages.iter().try_for_each(Routed::validate),
             _ => Ok(()),
         }

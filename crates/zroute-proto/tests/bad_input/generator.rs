@@ -18,7 +18,7 @@ use crate::inputs::{create_snapshot, create_upsert, encode_changes};
 
 pub(crate) const DATAGRAM_KINDS: u8 = 7;
 pub(crate) const NOTICE_KINDS: u8 = 3;
-pub(crate) const MESSAGE_KINDS: u8 = 15;
+pub(crate) const MESSAGE_KINDS: u8 = 16;
 pub(crate) const PAYLOAD_KINDS: u8 = 17;
 pub(crate) const REPLY_KINDS: u8 = 6;
 const ROW_IDS: [&str; 6] = ["a", "b", "c", "d", "e", "f"];
@@ -444,7 +444,21 @@ impl<'a> Generator<'a> {
             11 => Message::MessageRejected,
             12 => Message::BulkOffer(self.draw_list(|generator| ItemId(generator.draw_number()))),
             13 => Message::BulkRequest(self.draw_list(|generator| ItemId(generator.draw_number()))),
-            _ => Message::RepliesConsumed(self.draw_number()),
+            14 => Message::RepliesConsumed(self.draw_number()),
+            _ => Message::Propagation(
+                self.draw_list(|generator| PropagationQuery {
+                    id: generator.draw_nonce(),
+                    owner: generator.draw_id(),
+                    mark: WriteMark::default(),
+                    hop_count: generator.draw(),
+                    destinations: generator.draw_list(Self::draw_id),
+                }),
+                self.draw_list(|generator| PropagationAnswer {
+                    id: generator.draw_nonce(),
+                    shown: generator.draw_versions(),
+                    muted: generator.draw_versions(),
+                }),
+            ),
         }
     }
 }

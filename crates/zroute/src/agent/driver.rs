@@ -10,8 +10,8 @@ use std::time::Duration;
 use anyhow::{Context, bail};
 use tokio::sync::{mpsc as async_mpsc, watch};
 use zroute_proto::{
-    CheckFailure, CheckUpdate, Contacts, DiskError, Event, Network, Node, NodeId, SurveyReport, Time, Write,
-    WriteError, WriteId,
+    CheckFailure, CheckUpdate, Contacts, DiskError, Event, Network, Node, NodeId, PropagationReport, SurveyReport,
+    Time, UnknownVersion, WaitId, WaitRequest, Write, WriteError, WriteId,
 };
 use zroute_table::read_boot_clock;
 use zroute_transport::{CloseReason, ClusterKeys, Transport, TransportEvent};
@@ -38,6 +38,7 @@ const QUERY_SLICE: Duration = Duration::from_micros(250);
 const STOP_DELAY: Duration = Duration::from_millis(50);
 
 pub(crate) type WriteCallback = Box<dyn FnOnce(Result<u64, WriteError>) + Send>;
+pub(crate) type WaitCallback = Box<dyn FnOnce(Arc<PropagationReport>) + Send>;
 
 /// Where the protocol thread sends its outputs. No send blocks.
 pub(super) struct DriverOutputs {
@@ -64,6 +65,8 @@ pub(crate) struct Driver {
     member_log: MemberLog,
     pending_writes: HashMap<WriteId, WriteCallback>,
     next_write_id: u64,
+    pending_waits: HashMap<WaitId, WaitCallback>,
+    next_wait_id: u64,
     /// The time of the last [`Node::advance`]. Freshness counts from it, since the process may have been paused since.
     pub(super) advance_time: Time,
     next_renewal_time: Time,
@@ -92,6 +95,8 @@ impl Driver {
             member_log: MemberLog::default(),
             pending_writes: HashMap::new(),
             next_write_id: 0,
+            pending_waits: HashMap::new(),
+            next_wait_id: 0,
             advance_time: Time::ZERO,
             next_renewal_time: Time::ZERO,
             next_restore_time: Time::ZERO,
@@ -235,6 +240,11 @@ impl Driver {
                         report_result(result);
                     }
                 }
+                Event::WaitDone { id, report } => {
+                    if let Some(report_result) = self.pending_waits.remove(&id) {
+                        report_result(report);
+                    }
+                }
                 Event::SaveContacts(contacts) => drop(self.outputs.contacts.send(Some(contacts))),
                 Event::Ready => self.publish_table()?,
                 Event::Fenced(message) => bail!(message),
@@ -285,6 +295,17 @@ impl Driver {
         self.next_write_id += 1;
         self.pending_writes.insert(WriteId(self.next_write_id), report_result);
         self.node.submit_write(self.get_time(), WriteId(self.next_write_id), write);
+    }
+
+    pub(crate) fn start_wait(
+        &mut self,
+        request: WaitRequest,
+        report_result: WaitCallback,
+    ) -> Result<(), UnknownVersion> {
+        self.next_wait_id += 1;
+        self.node.start_wait(self.get_time(), WaitId(self.next_wait_id), request)?;
+        self.pending_waits.insert(WaitId(self.next_wait_id), report_result);
+        Ok(())
     }
 
     pub(super) fn handle_log_result(&mut self, result: Result<(), DiskError>) {

@@ -321,6 +321,10 @@ impl Driver {
         self.node.get_status().unnamed_member_count as u64
     }
 
+    pub(crate) fn list_dead_members(&self) -> Vec<String> {
+        self.node.iter_members().filter(|member| !member.is_alive).map(|member| member.node.to_owned()).collect()
+    }
+
     pub(crate) fn has_member(&self, node: &str) -> bool {
         self.node.get_member(NodeId::from_name(node)).is_some()
     }

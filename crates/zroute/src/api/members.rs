@@ -31,7 +31,9 @@ const MUTE_SAVE_INTERVAL: Duration = Duration::from_millis(250);
 const SURVEY_RETRY_INTERVAL: Duration = Duration::from_millis(2500);
 
 /// Encodes a response that grows with the fleet, off the serving thread.
-async fn encode_large<T: Serialize>(create_value: impl FnOnce() -> T + Send + 'static) -> ApiResult<Response> {
+pub(super) async fn encode_large<T: Serialize>(
+    create_value: impl FnOnce() -> T + Send + 'static,
+) -> ApiResult<Response> {
     Ok(spawn_blocking(|| Json(create_value()).into_response()).await?)
 }
 
@@ -174,7 +176,8 @@ pub(super) async fn run_survey(
     agent.check_ready()?;
     let _lock = api.survey_lock.lock().await;
     let deadline = Instant::now() + timeout;
-    let (nodes, mut answers) = agent.protocol.run_query(|driver| driver.start_survey()).await?;
+    let ((nodes, mut answers), mut unreachable) =
+        agent.protocol.run_query(|driver| (driver.start_survey(), driver.list_dead_members())).await?;
     let (mut silent_nodes, mut nodes): (HashMap<_, _>, _) = (nodes, Vec::new());
     let mut incompatible_peers = BTreeSet::new();
     let mut retry_time = Instant::now() + SURVEY_RETRY_INTERVAL;
@@ -206,9 +209,11 @@ pub(super) async fn run_survey(
     encode_large(move || {
         nodes.extend(silent_nodes.into_values());
         nodes.sort_unstable_by(|a, b| a.node.cmp(&b.node));
-        let consistent =
-            nodes.iter().all(|node| node.ready && node.lagging_owner_count + node.differing_owner_count == 0);
-        Survey { consistent, nodes, missing_count }
+        unreachable.sort_unstable();
+        let consistent = unreachable.is_empty()
+            && missing_count == 0
+            && nodes.iter().all(|node| node.ready && node.lagging_owner_count + node.differing_owner_count == 0);
+        Survey { consistent, nodes, unreachable, missing_count }
     })
     .await
 }

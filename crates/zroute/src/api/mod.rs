@@ -14,6 +14,7 @@ mod members;
 mod parameters;
 mod parse;
 mod permit_loan;
+mod propagation;
 mod resetting_socket;
 mod route_parameters;
 mod routes;
@@ -58,6 +59,7 @@ pub(crate) struct ApiState {
     stream_permits: Arc<Semaphore>,
     dispatcher: DispatcherHandle,
     write_permits: Arc<Semaphore>,
+    wait_permits: Arc<Semaphore>,
     /// Locked from the check that a write's client is connected until the protocol has the write.
     submission_lock: Arc<Mutex<()>>,
     large_lookup_permits: Arc<Semaphore>,
@@ -79,6 +81,7 @@ impl ApiState {
             stream_permits: Semaphore::new(stream::MAX_CONCURRENT_STREAMS).into(),
             dispatcher: dispatcher_handle,
             write_permits: Semaphore::new(writes::MAX_PENDING_WRITES as usize).into(),
+            wait_permits: Semaphore::new(propagation::MAX_PENDING_WAITS).into(),
             submission_lock: Arc::default(),
             large_lookup_permits: Semaphore::new(routes::MAX_CONCURRENT_LARGE_LOOKUPS).into(),
             sample_permits: Semaphore::new(watch::top::MAX_CONCURRENT_SAMPLES),
@@ -137,6 +140,7 @@ fn register_endpoints(router: OpenApiRouter<RouterState>) -> OpenApiRouter<Route
         .routes(routes!(writes::replace_instances, instances::list_instances))
         .routes(routes!(writes::stop_instances))
         .routes(routes!(writes::drain_node, writes::undrain_node))
+        .routes(routes!(propagation::wait_for_propagation))
         .routes(routes!(routes::get_routes))
         .routes(routes!(watch::watch_changes))
         .routes(routes!(watch::top::get_top))

@@ -33,6 +33,9 @@ pub struct VerifyArguments {
     /// List every server, with its release and keys
     #[arg(long)]
     all: bool,
+    /// Succeed although up to this many servers are dead, and so cannot be checked
+    #[arg(long, value_name = "COUNT", default_value_t = 0)]
+    allow_unreachable: usize,
 }
 
 /// The arguments of `zroute top`.
@@ -148,10 +151,9 @@ pub(super) async fn print_quarantine(session: &mut Session, arguments: Quarantin
 
 pub(super) async fn verify_fleet(session: &mut Session, arguments: VerifyArguments) -> Result<Outcome, Error> {
     let survey = session.client.run_survey(arguments.wait).await?;
-    // A server behind a cut is dead here and is not surveyed, so agreement without this count would mislead.
-    let dead_count = session.client.get_status().await?.dead_count;
-    session.output.print_result(&survey, |output| print_survey(output, &survey, dead_count, arguments.all))?;
-    Ok(Outcome::from_condition(survey.consistent))
+    session.output.print_result(&survey, |output| print_survey(output, &survey, arguments.all))?;
+    let is_complete = survey.missing_count == 0 && survey.unreachable.len() <= arguments.allow_unreachable;
+    Ok(Outcome::from_condition(is_complete && survey.nodes.iter().all(|node| describe_disagreement(node).is_none())))
 }
 
 /// Describes how `node` disagrees with the surveying agent, or returns `None` if it agrees.
@@ -169,7 +171,7 @@ fn describe_disagreement(node: &SurveyNode) -> Option<String> {
     (!findings.is_empty()).then(|| findings.join(", "))
 }
 
-fn print_survey(output: &mut Output, survey: &Survey, dead_count: u64, list_all: bool) -> io::Result<()> {
+fn print_survey(output: &mut Output, survey: &Survey, list_all: bool) -> io::Result<()> {
     let mut table = Table::with_header(&["NODE", "REGION", "ROWS", "RESULT", "AGENT"]);
     let mut agreeing_count = 0;
     for node in &survey.nodes {
@@ -185,12 +187,16 @@ fn print_survey(output: &mut Output, survey: &Survey, dead_count: u64, list_all:
         output.print_table(&table)?;
         output.print_line("")?;
     }
-    let verdict = if survey.consistent { "Consistent" } else { "Inconsistent" };
+    let verdict = match survey.consistent {
+        true => "Consistent",
+        false if agreeing_count == survey.nodes.len() => "Incomplete",
+        false => "Inconsistent",
+    };
     let server_count = format_count(survey.nodes.len(), "live server");
     output.print_line(format_args!("{verdict}: tables agree on {agreeing_count} of {server_count}."))?;
-    if dead_count > 0 {
-        let dead_count = format_count(dead_count, "dead server");
-        output.print_line(format_args!("Not checked: {dead_count}; see `zroute members --dead`."))?;
+    if !survey.unreachable.is_empty() {
+        let dead_count = format_count(survey.unreachable.len(), "dead server");
+        output.print_line(format_args!("Not checked: {dead_count}: {}", survey.unreachable.join(" ")))?;
     }
     if survey.missing_count > 0 {
         let missing_count = format_count(survey.missing_count, "server");

@@ -36,6 +36,9 @@ pub(super) enum Error {
     Invalid(String),
     #[error(transparent)]
     Client(#[from] zroute_client::Error),
+    /// The agent has confirmed a write, and has then not answered the wait for it.
+    #[error("the write is saved as version {version}, but the wait for it has failed: {cause}")]
+    WaitFailed { version: u64, cause: Box<Self> },
     #[error(transparent)]
     Io(#[from] io::Error),
 }
@@ -49,6 +52,7 @@ impl Error {
             Self::Client(zroute_client::Error::Api { code, .. }) => (EXIT_REFUSED, code),
             Self::Client(zroute_client::Error::MetadataDropped { .. }) => (EXIT_NEGATIVE, "metadata_dropped"),
             Self::Client(_) => (EXIT_UNREACHABLE, "unreachable"),
+            Self::WaitFailed { .. } => (EXIT_NEGATIVE, "wait_failed"),
             Self::Io(_) => (EXIT_IO, "io"),
         }
     }
@@ -61,6 +65,7 @@ impl Error {
             Self::Client(zroute_client::Error::Api { status: 401, .. }) => {
                 Some("pass the agent's token with --api-token-file or ZROUTE_API_TOKEN_FILE")
             }
+            Self::WaitFailed { .. } => Some("repeat the wait with `zroute wait`"),
             _ => None,
         }
     }

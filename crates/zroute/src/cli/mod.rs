@@ -6,6 +6,7 @@ mod diagnostics;
 mod error;
 mod fleet;
 mod output;
+mod propagation;
 mod reads;
 mod session;
 mod writes;
@@ -17,6 +18,7 @@ use clap::{Args, CommandFactory, Subcommand};
 
 use error::{Error, Outcome};
 pub(crate) use output::format_count;
+use propagation::{Commit, WriteArguments};
 use session::{Session, SessionArguments};
 
 /// The arguments of a command, followed by those that select the agent and the output format.
@@ -41,6 +43,12 @@ impl<A: Args> Request<A> {
     }
 }
 
+impl<A: Args> Request<WriteArguments<A>> {
+    fn run_write(self, write: impl AsyncFnOnce(&Session, A) -> Result<Commit, Error>) -> ExitCode {
+        self.run(async |session, arguments| propagation::run_write(session, arguments, write).await)
+    }
+}
+
 /// The arguments of a command that has none of its own.
 #[derive(Args, Debug)]
 pub struct NoArguments {}
@@ -62,24 +70,26 @@ pub enum Command {
     Watch(Request<reads::WatchArguments>),
     /// Show why an instance or app is or is not routed (exit 1 if not)
     Explain(Request<diagnostics::ExplainArguments>),
-    /// Compare the tables of all live servers (exit 1 if any lags, differs or does not answer)
+    /// Compare the tables of all servers (exit 1 if any lags, differs, is dead or does not answer)
     Verify(Request<diagnostics::VerifyArguments>),
     /// Show the owners and apps with the most changes
     Top(Request<diagnostics::TopArguments>),
     /// List rejected updates
     Quarantine(Request<diagnostics::QuarantineArguments>),
     /// Create or replace one of this server's instances
-    Put(Request<writes::PutArguments>),
+    Put(Request<WriteArguments<writes::PutArguments>>),
     /// Mark instances of this server as stopped
-    Stop(Request<writes::IdArguments>),
+    Stop(Request<WriteArguments<writes::IdArguments>>),
     /// Delete instances of this server
-    Delete(Request<writes::IdArguments>),
+    Delete(Request<WriteArguments<writes::IdArguments>>),
     /// Commit a JSON or JSON Lines file as one transaction
-    Apply(Request<writes::ApplyArguments>),
+    Apply(Request<WriteArguments<writes::ApplyArguments>>),
     /// Make all of this server's instances unroutable, without changing their rows
-    Drain(Request<NoArguments>),
+    Drain(Request<WriteArguments<NoArguments>>),
     /// Reverse `drain`
-    Undrain(Request<NoArguments>),
+    Undrain(Request<WriteArguments<NoArguments>>),
+    /// Wait until every server's lookups show this server's writes (exit 1 if they do not)
+    Wait(Request<propagation::WaitArguments>),
     /// Make this agent stop routing to another server
     Mute(Request<fleet::NodeArguments>),
     /// Reverse `mute`
@@ -124,12 +134,13 @@ pub fn run_command<Root: CommandFactory>(command: Command) -> ExitCode {
         Command::Verify(request) => request.run(diagnostics::verify_fleet),
         Command::Top(request) => request.run(diagnostics::print_top),
         Command::Quarantine(request) => request.run(diagnostics::print_quarantine),
-        Command::Put(request) => request.run(writes::put_instance),
-        Command::Stop(request) => request.run(writes::stop_instances),
-        Command::Delete(request) => request.run(writes::delete_instances),
-        Command::Apply(request) => request.run(writes::apply_file),
-        Command::Drain(request) => request.run(async |session, _| writes::set_drained(session, true).await),
-        Command::Undrain(request) => request.run(async |session, _| writes::set_drained(session, false).await),
+        Command::Put(request) => request.run_write(writes::put_instance),
+        Command::Stop(request) => request.run_write(writes::stop_instances),
+        Command::Delete(request) => request.run_write(writes::delete_instances),
+        Command::Apply(request) => request.run_write(writes::apply_file),
+        Command::Drain(request) => request.run_write(async |session, _| writes::set_drained(session, true).await),
+        Command::Undrain(request) => request.run_write(async |session, _| writes::set_drained(session, false).await),
+        Command::Wait(request) => request.run(propagation::wait_for_write),
         Command::Mute(request) => request.run(async |session, node| fleet::set_muted(session, node, true).await),
         Command::Unmute(request) => request.run(async |session, node| fleet::set_muted(session, node, false).await),
         Command::Member(MemberCommand::Remove(request)) => request.run(fleet::remove_member),

@@ -6,13 +6,12 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use clap::{Args, ValueHint};
-use zroute_client::{
-    Change, Check, DEFAULT_CHECK_INTERVAL_SECONDS, DEFAULT_WEIGHT, InstanceFilter, Row, State, WriteResult,
-};
+use zroute_client::{Change, Check, DEFAULT_CHECK_INTERVAL_SECONDS, DEFAULT_WEIGHT, InstanceFilter, Row, State};
 
 use super::change_file::{Mode, parse_changes};
-use super::error::{Error, Outcome};
+use super::error::Error;
 use super::output::format_count;
+use super::propagation::Commit;
 use super::reads::create_state_parser;
 use super::session::Session;
 
@@ -76,14 +75,7 @@ pub(super) fn parse_metadata_entry(text: &str) -> Result<(String, String), &'sta
     text.split_once('=').map(|(key, value)| (key.to_owned(), value.to_owned())).ok_or("expected KEY=VALUE")
 }
 
-fn print_commit(session: &mut Session, version: u64, summary: &str) -> Result<Outcome, Error> {
-    session.output.print_result(&WriteResult::new(version), |output| {
-        output.print_line(format_args!("{summary} (version {version})."))
-    })?;
-    Ok(Outcome::Success)
-}
-
-pub(super) async fn put_instance(session: &mut Session, arguments: PutArguments) -> Result<Outcome, Error> {
+pub(super) async fn put_instance(session: &Session, arguments: PutArguments) -> Result<Commit, Error> {
     let PutArguments { id, app, address, state, weight, metadata, ttl_seconds, .. } = arguments;
     let interval_seconds = arguments.check_interval_seconds;
     let http_check = arguments.check_http.map(|path| Check::Http { path, interval_seconds });
@@ -91,7 +83,7 @@ pub(super) async fn put_instance(session: &mut Session, arguments: PutArguments)
     let summary = format!("Wrote {id}: {app} {address} {state}");
     let row = Row { id, app, address, state, weight, metadata: metadata.into_iter().collect(), ttl_seconds, check };
     let version = session.client.commit_transaction(&[Change::Upsert(row)]).await?;
-    print_commit(session, version, &summary)
+    Ok(Commit { version, summary })
 }
 
 /// Returns whether the agent's own `node` has a row with `id`, or `None` if the agent cannot list its rows, as on a full table.
@@ -115,7 +107,7 @@ async fn has_own_row(session: &Session, node: &str, id: &str) -> Result<Option<b
     }
 }
 
-pub(super) async fn stop_instances(session: &mut Session, arguments: IdArguments) -> Result<Outcome, Error> {
+pub(super) async fn stop_instances(session: &Session, arguments: IdArguments) -> Result<Commit, Error> {
     let result = session.client.stop_instances(&arguments.ids).await;
     if result.as_ref().is_err_and(|error| error.get_status() == Some(400)) {
         let node = session.client.get_status().await?.node;
@@ -125,10 +117,10 @@ pub(super) async fn stop_instances(session: &mut Session, arguments: IdArguments
             }
         }
     }
-    print_commit(session, result?, &format!("Stopped {}", format_count(arguments.ids.len(), "instance")))
+    Ok(Commit { version: result?, summary: format!("Stopped {}", format_count(arguments.ids.len(), "instance")) })
 }
 
-pub(super) async fn delete_instances(session: &mut Session, arguments: IdArguments) -> Result<Outcome, Error> {
+pub(super) async fn delete_instances(session: &Session, arguments: IdArguments) -> Result<Commit, Error> {
     let node = session.client.get_status().await?.node;
     let mut existing_count = Some(0);
     for id in &arguments.ids {
@@ -140,17 +132,16 @@ pub(super) async fn delete_instances(session: &mut Session, arguments: IdArgumen
     let version = session.client.commit_transaction(&changes).await?;
     let Some(existing_count) = existing_count else {
         let id_count = format_count(changes.len(), "id");
-        return print_commit(
-            session,
+        return Ok(Commit {
             version,
-            &format!("Deleted {id_count} on {node}, which cannot list its rows now"),
-        );
+            summary: format!("Deleted {id_count} on {node}, which cannot list its rows now"),
+        });
     };
     let mut summary = format!("Deleted {}", format_count(existing_count, "instance"));
     if existing_count < changes.len() {
         summary += &format!("; {} did not exist", changes.len() - existing_count);
     }
-    print_commit(session, version, &summary)
+    Ok(Commit { version, summary })
 }
 
 fn read_input(path: &Path) -> io::Result<Vec<u8>> {
@@ -162,7 +153,7 @@ fn read_input(path: &Path) -> io::Result<Vec<u8>> {
     Ok(bytes)
 }
 
-pub(super) async fn apply_file(session: &mut Session, arguments: ApplyArguments) -> Result<Outcome, Error> {
+pub(super) async fn apply_file(session: &Session, arguments: ApplyArguments) -> Result<Commit, Error> {
     let name = if arguments.file == *"-" { "standard input".into() } else { arguments.file.display().to_string() };
     let bytes = read_input(&arguments.file).map_err(|error| Error::Invalid(format!("cannot read {name}: {error}")))?;
     let node = session.client.get_status().await?.node;
@@ -185,14 +176,14 @@ pub(super) async fn apply_file(session: &mut Session, arguments: ApplyArguments)
     body.extend(b"]}");
     if mode == Mode::Merge {
         let version = session.client.commit_json(body).await?;
-        return print_commit(session, version, &format!("Applied {}", format_count(entry_count, "change")));
+        return Ok(Commit { version, summary: format!("Applied {}", format_count(entry_count, "change")) });
     }
     let version = session.client.replace_json(body).await?;
-    print_commit(session, version, &format!("{node} now has exactly {}", format_count(entry_count, "row")))
+    Ok(Commit { version, summary: format!("{node} now has exactly {}", format_count(entry_count, "row")) })
 }
 
-pub(super) async fn set_drained(session: &mut Session, drained: bool) -> Result<Outcome, Error> {
+pub(super) async fn set_drained(session: &Session, drained: bool) -> Result<Commit, Error> {
     let node = session.client.get_status().await?.node;
     let version = session.client.set_drained(drained).await?;
-    print_commit(session, version, &format!("{} {node}", if drained { "Drained" } else { "Undrained" }))
+    Ok(Commit { version, summary: format!("{} {node}", if drained { "Drained" } else { "Undrained" }) })
 }

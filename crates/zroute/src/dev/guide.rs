@@ -34,7 +34,7 @@ Try these in another terminal:
   zroute put {id} --app {DEMO_APP} --address {address}
   zroute routes {DEMO_APP}
   zroute top
-  zroute verify
+  zroute verify --allow-unreachable 1
 
 Look up over HTTP or DNS:
   curl http://{api_address}/v1/routes/{DEMO_APP}

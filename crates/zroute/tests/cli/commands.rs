@@ -12,9 +12,9 @@ use zroute_fleet::{Fleet, FleetOptions, PortReservation};
 use crate::command::{BINARY, CommandResult, create_command, run_cli};
 
 const TIMEOUT: Duration = Duration::from_secs(60);
-const PUT_WEB_1: &str = "put web-1 --app shop --address 10.0.0.1:80";
+pub(crate) const PUT_WEB_1: &str = "put web-1 --app shop --address 10.0.0.1:80";
 
-async fn start_fleet(node_count: usize) -> Result<Fleet> {
+pub(crate) async fn start_fleet(node_count: usize) -> Result<Fleet> {
     let fleet = Fleet::create_on_loopback(&FleetOptions::new(BINARY), &[("nrt", node_count)])?;
     fleet.start_all()?;
     fleet.wait_until_ready(TIMEOUT).await?;
@@ -22,7 +22,7 @@ async fn start_fleet(node_count: usize) -> Result<Fleet> {
 }
 
 /// Runs a command against nrt-1.
-fn run_on_fleet(fleet: &Fleet, arguments: &str) -> CommandResult {
+pub(crate) fn run_on_fleet(fleet: &Fleet, arguments: &str) -> CommandResult {
     run_cli(fleet.get_agents()[0].api_address, arguments)
 }
 

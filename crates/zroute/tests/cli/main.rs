@@ -3,3 +3,4 @@
 mod command;
 mod commands;
 mod dev;
+mod waits;

@@ -120,7 +120,9 @@ async fn cut_is_visible_from_both_sides_and_heals_by_itself() -> Result<()> {
     harness.run_cli("nrt-1", "regions").assert_output(0, "syd - 0 2");
     harness.run_cli("syd-1", "regions").assert_output(0, "syd local 2 0");
     harness.run_cli("syd-1", "status").assert_output(0, "2 alive, 4 dead");
-    harness.run_cli("nrt-1", "verify").assert_output(0, "4 of 4 live servers. Not checked: 2 dead servers");
+    harness
+        .run_cli("nrt-1", "verify")
+        .assert_output(1, "4 of 4 live servers. Not checked: 2 dead servers: syd-1 syd-2");
 
     harness.fleet.heal_cut(cut);
     harness.wait_for_routable_nodes(&NODES, &NODES, CONVERGENCE_LIMIT).await?;

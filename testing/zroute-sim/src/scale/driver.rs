@@ -12,6 +12,7 @@ use zroute_table::State;
 
 use super::propagation::PropagationRecorder;
 use super::record_pool::RecordPool;
+use super::waits::WaitRecorder;
 use crate::fleet::{Fleet, START_TIME};
 use crate::random_scenario::draw_skewed_index;
 use crate::workload::{APP_NAMES, push_row};
@@ -25,6 +26,7 @@ pub(super) struct Driver {
     pub(super) fleet: Fleet,
     pub(super) random: Random,
     pub(super) recorder: Option<PropagationRecorder>,
+    pub(super) waits: WaitRecorder,
     /// When to print the next line of progress, if at all.
     progress_time: Option<Time>,
     /// The writes that owners have refused because of their rate. With `None`, a refusal is an error.
@@ -42,6 +44,7 @@ impl Driver {
             fleet,
             random,
             recorder: None,
+            waits: WaitRecorder::default(),
             progress_time,
             refused_write_count: None,
             write_count: 0,
@@ -65,6 +68,7 @@ impl Driver {
                 self.progress_time = Some(self.fleet.now + PROGRESS_INTERVAL);
                 eprintln!("{}", self.describe_progress());
             }
+            let mut commits = Vec::new();
             for &host in &self.fleet.stepped_hosts {
                 for event in self.fleet.hosts[host].events.drain(..) {
                     match (event, &mut self.recorder) {
@@ -88,11 +92,19 @@ impl Driver {
                             *count += 1
                         }
                         (Event::WriteDone { result: Err(error), .. }, _) => bail!("a write to n{host} failed: {error}"),
+                        (Event::WriteDone { id, result: Ok(version) }, _) => commits.push((host, id.0, version)),
+                        (Event::WaitDone { id, report }, _) => {
+                            ensure!(report.is_complete(), "a wait on n{host} is incomplete: {report:?}");
+                            self.waits.handle_completion(self.fleet.now, id);
+                        }
                         (Event::Fenced(message), _) => bail!("n{host} exited: {message}"),
                         (Event::Rejected(rejection), _) => bail!("n{host} rejected valid input: {rejection:?}"),
                         _ => {}
                     }
                 }
+            }
+            for (host, id, version) in commits {
+                self.waits.handle_commit(&mut self.fleet, host, id, version)?;
             }
         }
         Ok(())
@@ -134,6 +146,10 @@ impl Driver {
         self.write_count += 1;
         self.fleet.hosts[owner].push_write(WriteId(self.write_count as u64), write);
         self.fleet.schedule_host(owner);
+    }
+
+    pub(super) fn get_last_write_id(&self) -> u64 {
+        self.write_count as u64
     }
 
     /// Submits a write of one stop, which the recorder also times separately.

@@ -12,6 +12,7 @@ mod propagation;
 mod record_pool;
 mod restart;
 pub(crate) mod traffic;
+mod waits;
 
 use std::fmt;
 use std::time::{Duration, Instant};
@@ -31,6 +32,7 @@ pub use self::propagation::Propagation;
 use self::propagation::PropagationRecorder;
 pub use self::restart::{RestartOptions, RestartReport, measure_restart};
 use self::traffic::TrafficMeter;
+pub use self::waits::{WaitOptions, WaitReport, measure_waits};
 use crate::fleet::Fleet;
 use crate::workload::format_node_name;
 use crate::{FleetOptions, HostIndex, LinkEffect, LinkFault, REFERENCE_REGION_COUNT, Random, Topology, Traffic};

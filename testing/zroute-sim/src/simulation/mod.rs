@@ -2,10 +2,12 @@
 
 mod actions;
 mod inspection;
+mod waits;
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use zroute_proto::{Counter, Event, NodeId, Rejection, WriteError};
+use zroute_proto::{Counter, Event, NodeId, PropagationReport, Rejection, WriteError};
 
 use crate::checkers::{CHECK_INTERVAL, Checker, Evidence, create_checkers, find_divergence, get_convergence_hold_time};
 use crate::fleet::{Fleet, START_TIME};
@@ -39,6 +41,8 @@ pub struct Simulation {
     route_withdrawals: Vec<(HostIndex, HostIndex)>,
     rejections: Vec<(HostIndex, Rejection)>,
     fence_messages: Vec<(HostIndex, String)>,
+    /// The outcome of each wait, once it has ended.
+    wait_reports: Vec<Option<Arc<PropagationReport>>>,
     /// The last counters of the processes that have ended.
     final_counters: Vec<Counter>,
     /// The number of kills that [`Action::KillAfterStores`] has caused.
@@ -62,6 +66,7 @@ impl Simulation {
             route_withdrawals: Vec::new(),
             rejections: Vec::new(),
             fence_messages: Vec::new(),
+            wait_reports: Vec::new(),
             final_counters: Vec::new(),
             interrupted_step_count: 0,
         }
@@ -185,6 +190,7 @@ impl Simulation {
                     has_purged |= self.get_node(host).is_some_and(|node| node.get_member(id).is_none());
                 }
                 Event::RowsChanged { .. } => self.evidence.views[host].mutation_count = None,
+                Event::WaitDone { id, report } => self.wait_reports[id.0 as usize] = Some(report),
                 Event::Rejected(rejection) => self.rejections.push((host, rejection)),
                 Event::Fenced(message) if self.evidence.has_recent_namesake(host) => {
                     self.fence_messages.push((host, message));

@@ -20,3 +20,4 @@ mod seeds;
 mod support;
 mod uniform_topology;
 mod verdicts;
+mod waits;

@@ -75,8 +75,13 @@ impl Synchronizer {
         source: ConnectionId,
     ) -> Option<ConnectionId> {
         let peer = cx.links.get(source).filter(|link| !link.is_in_region())?.peer?;
-        let relay = cx.topology.get_graph().get_segments().find_part_source(cx.get_segment(cx.replicas[index].id)?)?;
-        if cx.get_segment(peer.id) == Some(relay) { Some(source) } else { cx.find_segment_link(relay) }
+        let relay =
+            cx.topology.get_graph().get_segments().find_part_source(cx.topology.get_segment(cx.replicas[index].id)?)?;
+        if cx.topology.get_segment(peer.id) == Some(relay) {
+            Some(source)
+        } else {
+            cx.topology.find_segment_link(cx.links, relay)
+        }
     }
 
     /// Returns the link to the parent, or else to the lowest rank in the region, which for a hub is the other hub.

@@ -1,0 +1,33 @@
+//! A point in an owner's history that a client waits for. Only `replicas/write_marks.rs` reads its fields.
+
+use serde::{Deserialize, Serialize};
+
+use crate::wire::DrainState;
+
+/// All of an owner's changes up to some version, and its drain state.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WriteMark {
+    pub(crate) epoch: u64,
+    /// The version plus one.
+    pub(crate) version_end: u64,
+    /// A drain takes no version, so every mark has the owner's latest state.
+    pub(crate) drain: DrainState,
+}
+
+/// Whether a node's lookups show a [`WriteMark`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum MarkVisibility {
+    Shown,
+    /// The node lacks changes, or does not route by them yet.
+    Pending,
+    /// An operator has muted the owner on the node.
+    Muted,
+}
+
+/// The owner has not committed a version that a client asks about.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("this node has committed no version above {highest_version}")]
+pub struct UnknownVersion {
+    /// The owner's highest version.
+    pub highest_version: u64,
+}

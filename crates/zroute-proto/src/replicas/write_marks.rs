@@ -1,0 +1,40 @@
+//! Whether lookups show all of an owner's changes up to a version.
+
+use zroute_table::{OwnerIndex, OwnerVisibility};
+
+use super::{ReplicaStore, UnroutableReason};
+use crate::data::write_mark::{MarkVisibility, WriteMark};
+use crate::environment::Environment;
+
+impl ReplicaStore {
+    /// Returns this node's highest version, or 0 if it has none.
+    pub(crate) fn get_highest_own_version(&self, env: &Environment) -> u64 {
+        self[env.own_index].replica.versions.get_end().saturating_sub(1)
+    }
+
+    /// Returns the mark of this node's changes up to `version`, which it has committed.
+    pub(crate) fn create_write_mark(&self, env: &Environment, version: u64) -> WriteMark {
+        let own = &self[env.own_index];
+        WriteMark { epoch: own.replica.epoch.start, version_end: version + 1, drain: own.drain }
+    }
+
+    /// Returns whether lookups answer by all that the owner at `index` had committed at `mark`.
+    pub(crate) fn get_mark_visibility(&self, index: OwnerIndex, mark: &WriteMark) -> MarkVisibility {
+        let member = &self[index];
+        let has_changes = (member.replica.epoch.start, member.replica.get_watermark())
+            >= (mark.epoch, mark.version_end)
+            && member.drain >= mark.drain;
+        let is_published = match member.get_unroutable_reason() {
+            None => member.visibility.is_routable(),
+            Some(UnroutableReason::Drained) => member.visibility.routes == OwnerVisibility::Hidden,
+            Some(_) => false,
+        };
+        if member.is_muted {
+            MarkVisibility::Muted
+        } else if has_changes && is_published && member.is_current() && !self.is_frozen {
+            MarkVisibility::Shown
+        } else {
+            MarkVisibility::Pending
+        }
+    }
+}

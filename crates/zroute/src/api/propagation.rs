@@ -1,0 +1,69 @@
+//! The endpoint that waits until the fleet routes by a write of this node.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::State;
+use axum::response::Response;
+use serde::Deserialize;
+use tokio::sync::oneshot;
+use utoipa::IntoParams;
+use zroute_client::{DEFAULT_WAIT_TIMEOUT, MAX_WAIT_TIMEOUT, Propagation};
+use zroute_proto::{PropagationReport, WaitRequest};
+
+use super::ApiState;
+use super::error::{ApiError, ApiResult};
+use super::members::encode_large;
+use super::parameters::Query;
+use crate::agent::ProtocolStopped;
+
+/// Waits that the protocol holds, including those whose client has disconnected.
+pub(super) const MAX_PENDING_WAITS: usize = 4096;
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct PropagationParameters {
+    /// The version that a write to this agent has returned. The default is this node's highest.
+    version: Option<u64>,
+    /// How long to wait, at most 60. The default is 10.
+    timeout_seconds: Option<f64>,
+    /// Answers as soon as all live members show the write and at most this many dead ones do not. The default is 0.
+    allow_unreachable: Option<usize>,
+}
+
+fn parse_timeout(seconds: f64) -> ApiResult<Duration> {
+    Duration::try_from_secs_f64(seconds).ok().filter(|timeout| *timeout <= MAX_WAIT_TIMEOUT).ok_or_else(|| {
+        let limit = MAX_WAIT_TIMEOUT.as_secs();
+        ApiError::invalid(format!("timeout_seconds {seconds} is invalid: expected 0 to {limit}"))
+    })
+}
+
+/// Waits until every member's lookups show this node's changes up to a version, and its drain state.
+#[utoipa::path(get, path = "/v1/propagation", tag = "writes", params(PropagationParameters),
+    responses((status = 200, description = "The members' answers, also at the timeout", body = Propagation)))]
+pub(super) async fn wait_for_propagation(
+    State(api): State<Arc<ApiState>>,
+    Query(PropagationParameters { version, timeout_seconds, allow_unreachable }): Query<PropagationParameters>,
+) -> ApiResult<Response> {
+    let timeout = timeout_seconds.map_or(Ok(DEFAULT_WAIT_TIMEOUT), parse_timeout)?;
+    let request = WaitRequest { version, timeout, max_unreachable_count: allow_unreachable.unwrap_or(0) };
+    api.agent.check_ready()?;
+    let permit = api.wait_permits.clone().try_acquire_owned().map_err(|_| {
+        ApiError::unavailable("overloaded", format!("{MAX_PENDING_WAITS} waits for writes are in progress"))
+    })?;
+    let (sender, receiver) = oneshot::channel();
+    let report_result = Box::new(move |report| drop((permit, sender.send(report))));
+    api.agent.protocol.run_query(move |driver| driver.start_wait(request, report_result)).await?.map_err(|error| {
+        ApiError::invalid(format!(
+            "version {} is invalid: {error}; ask the agent that took the write",
+            version.unwrap_or(0)
+        ))
+    })?;
+    let report = receiver.await.map_err(|_| ProtocolStopped)?;
+    encode_large(move || {
+        let complete = report.is_complete();
+        let PropagationReport { applied_count, pending, unreachable, muted } = Arc::unwrap_or_clone(report);
+        Propagation { complete, applied_count: applied_count as u64, pending, unreachable, muted }
+    })
+    .await
+}
