@@ -33,6 +33,10 @@ MARKS = {
 }
 
 
+def get_child_cpu_seconds() -> float:
+    return os.times().children_user + os.times().children_system
+
+
 def run_script(case: Case) -> subprocess.CompletedProcess[str]:
     return subprocess.run(
         [sys.executable, "-B", case.script, *case.arguments],
@@ -49,10 +53,13 @@ def run_script(case: Case) -> subprocess.CompletedProcess[str]:
 @pytest.mark.parametrize(
     "case", [pytest.param(case, id=case.format_id(), marks=MARKS[case.state] + MARKS[case.cores]) for case in CASES]
 )
-def test_promise_holds(case: Case) -> None:
+def test_promise_holds(case: Case, record_property) -> None:
     """Only a run without a verdict is repeated, as when a kill has missed the step that it was to interrupt."""
     for _ in range(MAX_SETUP_ATTEMPTS):
+        start_cpu_s = get_child_cpu_seconds()
         process = run_script(case)
+        record_property("cpu_seconds", round(get_child_cpu_seconds() - start_cpu_s, 1))
+        record_property("last_line", process.stdout.rstrip().rpartition("\n")[2])
         if process.returncode == 1 and "BUG: " in process.stdout:
             raise PromiseViolation(process.stdout)
         if process.returncode == 0 and "held: " in process.stdout:

@@ -1,4 +1,4 @@
-// Package library tests the installed libzroute on real agents. `.ci/library` puts the programs on the PATH.
+// Package library tests the installed libzroute on real agents. `tests/library/run` puts the programs on the PATH.
 package library
 
 import (

@@ -8,8 +8,8 @@ Expected: 0.5 s later a pick is stale, or lacks web-1.
 --control deletes only the table. --rename renames the directory instead of deleting it.
 """
 
-# case: fixed K73
-# case: fixed K73 -- --rename
+# case: fixed timed K73
+# case: fixed timed K73 -- --rename
 
 import shutil
 import signal

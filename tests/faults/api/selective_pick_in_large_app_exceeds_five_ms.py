@@ -9,7 +9,7 @@ Got: more.
 write.
 """
 
-# case: open K78
+# case: open timed K78
 
 import os
 import statistics

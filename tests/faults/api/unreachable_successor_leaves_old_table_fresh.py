@@ -10,7 +10,7 @@ Got: ZROUTE_OK with web-1, until 5 s after the previous agent's last renewal.
 --control opens the table's own path.
 """
 
-# case: fixed K73
+# case: fixed timed K73
 
 import signal
 import subprocess

@@ -7,7 +7,7 @@ Got: over 2 s.
 --control writes 16 changes, which are in the live class.
 """
 
-# case: fixed K86
+# case: fixed timed K86
 
 import re
 import statistics

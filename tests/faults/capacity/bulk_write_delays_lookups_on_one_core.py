@@ -6,7 +6,7 @@ Expected: at most 5 ms for each lookup of another app. Got: tens of milliseconds
 --control writes nothing. Other load on the machine delays lookups too, so only a run on an idle one tells the two apart.
 """
 
-# case: open K102
+# case: open timed K102
 
 import contextlib
 import http.client

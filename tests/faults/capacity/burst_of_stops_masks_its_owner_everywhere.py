@@ -10,7 +10,7 @@ sync repeats them, and mask n0, so lookups get 503.
 --control changes the weight instead of the state, at the same rate.
 """
 
-# case: fixed K44
+# case: fixed timed K44
 
 import concurrent.futures
 import json

@@ -10,7 +10,7 @@ Got: in about a third of the rounds one pick takes 50 to 350 ms, because each st
 --control leaves space on the file system.
 """
 
-# case: fixed K78
+# case: fixed timed K78
 
 import os
 import shutil

@@ -8,7 +8,7 @@ Got: new API connections wait for up to 10 s, and a write can get 507.
 --control gives the agent the 65,536 descriptors of packaging/zroute.service.
 """
 
-# case: fixed K55
+# case: fixed timed K55
 
 import collections
 import os

@@ -8,7 +8,7 @@ Expected: it is routed within 3 s.
 --control has 3,000 hanging instances.
 """
 
-# case: fixed K116
+# case: fixed timed K116
 
 import resource
 import socket

@@ -7,7 +7,7 @@ Expected: it is routed within 3 s.
 --control writes the same instances as one app.
 """
 
-# case: fixed K186
+# case: fixed timed K186
 
 import resource
 import socket

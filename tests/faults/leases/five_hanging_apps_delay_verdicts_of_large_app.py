@@ -8,7 +8,7 @@ Expected: all 30 are unrouted within 4 s. Got: they stay fresh routes, while abo
 --control leaves out the hanging apps.
 """
 
-# case: fixed K186
+# case: fixed timed K186
 
 import asyncio
 import resource

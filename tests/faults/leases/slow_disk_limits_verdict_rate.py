@@ -6,7 +6,7 @@ Expected: the peer has no route 4 s after the first lease has ended.
 --control delays each sync by 1 ms. --delay-ms N sets the delay; a disk with 2,000 ms holds.
 """
 
-# case: fixed K425
+# case: fixed timed K425
 
 import subprocess
 import sys

@@ -6,8 +6,8 @@ Expected: the peer has no route 4 s after the first lease has ended.
 --full fills the disk instead. --control does neither.
 """
 
-# case: fixed K425
-# case: fixed K425 -- --full
+# case: fixed timed K425
+# case: fixed timed K425 -- --full
 
 import sys
 import time

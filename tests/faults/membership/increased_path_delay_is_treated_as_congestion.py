@@ -6,7 +6,7 @@ rows with 800 bytes of metadata. --control has 300 ms from the start.
 Expected: the 99th percentile of the propagation time is at most 2 s.
 """
 
-# case: open K198
+# case: open timed K198
 
 import runpy
 import sys

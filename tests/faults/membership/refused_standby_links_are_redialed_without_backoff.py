@@ -8,7 +8,7 @@ Got: that server accepts 64 standby links and closes the rest after their handsh
 --control has 60 servers in the first region.
 """
 
-# case: fixed K85
+# case: fixed timed K85
 
 import sys
 import time

@@ -6,7 +6,7 @@ Trigger: both hubs of one of three regions run for 2 ms after each pause of 400 
 Expected: between the other servers, the 99th percentile of the propagation time is at most 2 s.
 """
 
-# case: fixed K260
+# case: fixed timed K260
 
 import runpy
 import sys

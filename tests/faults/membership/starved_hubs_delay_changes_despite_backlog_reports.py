@@ -9,8 +9,8 @@ Trigger: under 2,000 changes/s, hubs run only for an instant after each pause of
 Expected: at least 99% of the deliveries between the other servers take at most 2 s (--bulk: of the 1,500 rows).
 """
 
-# case: open K260
-# case: open K260 -- --bulk
+# case: open timed K260
+# case: open timed K260 -- --bulk
 
 import contextlib
 import http.client

@@ -6,7 +6,7 @@ Trigger: one agent runs for 8 ms after each pause of 3 s, while the five others 
 Expected: every peer keeps a fresh route to the starved server's instance.
 """
 
-# case: open K97
+# case: open timed K97
 
 import http.client
 import itertools

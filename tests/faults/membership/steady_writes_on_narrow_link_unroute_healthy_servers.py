@@ -7,7 +7,7 @@ one row of 200 random bytes ten times a second.
 Expected: every answer has the unchanged route of each server.
 """
 
-# case: fixed K310
+# case: fixed timed K310
 
 import heapq
 import mmap

@@ -6,8 +6,8 @@ Expected: every request that starts 0.3 s or more after the refusals have ended 
 --control leaves out the refusals. The optional argument is another proxy: haproxy, nginx or envoy.
 """
 
-# case: fixed K196
-# case: fixed K196 -- nginx
+# case: fixed timed K196
+# case: fixed timed K196 -- nginx
 
 import sys
 import time

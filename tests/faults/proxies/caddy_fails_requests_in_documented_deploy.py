@@ -11,7 +11,7 @@ draining instance.
 --control leaves out the drain.
 """
 
-# case: fixed K68
+# case: fixed timed K68
 
 import sys
 

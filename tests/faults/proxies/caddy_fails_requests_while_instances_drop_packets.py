@@ -8,7 +8,7 @@ leaves 5 of the 31 attempts, and nothing marks an instance as failed.
 --control makes those instances refuse connections.
 """
 
-# case: fixed K196
+# case: fixed timed K196
 
 import sys
 import time

@@ -10,7 +10,7 @@ Expected: no further call reaches the stopped canary. Got: calls do, during that
 --control gives the second canary the weight 51. --no-delay leaves out the handshake's delay.
 """
 
-# case: fixed K131
+# case: fixed timed K131
 
 import socket
 import sys

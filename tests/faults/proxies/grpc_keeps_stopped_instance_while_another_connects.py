@@ -12,8 +12,8 @@ previous endpoint list meanwhile, and the agent sends all instances of one regio
 the cause. --default-timeout runs the client without the example's channel options.
 """
 
-# case: fixed K67
-# case: open K67 -- --default-timeout
+# case: fixed timed K67
+# case: open timed K67 -- --default-timeout
 
 import sys
 import time

@@ -9,7 +9,7 @@ gRPC adopts a locality's new endpoint list only once all of its connections are 
 --control replaces one every 500 ms.
 """
 
-# case: fixed K130
+# case: fixed timed K130
 
 import contextlib
 import socket

@@ -7,7 +7,7 @@ Expected: no call reaches i0 from 2 s after its stop. Got: calls do, until the a
 --control makes i1 refuse connections.
 """
 
-# case: fixed K67
+# case: fixed timed K67
 
 import sys
 import time

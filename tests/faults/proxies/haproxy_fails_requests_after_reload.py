@@ -5,7 +5,7 @@ Trigger: 12 reloads in master-worker mode, under load. --control leaves them out
 Expected: no 503. A reload also closes idle client connections, which is not counted.
 """
 
-# case: fixed K105
+# case: fixed timed K105
 
 import signal
 import sys

@@ -8,7 +8,7 @@ Expected: requests succeed from 2 s after the outage. Got: 503 for 15 s. Without
 --control makes the instance refuse connections instead.
 """
 
-# case: fixed K132
+# case: fixed timed K132
 
 import sys
 import time

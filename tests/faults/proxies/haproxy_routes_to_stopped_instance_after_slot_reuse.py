@@ -14,8 +14,8 @@ but a connection that was busy returns to that slot's pool, and is reused althou
 for 120 s.
 """
 
-# case: fixed K64
-# case: fixed K64 -- --draining
+# case: fixed timed K64
+# case: fixed timed K64 -- --draining
 
 import sys
 import time

@@ -8,7 +8,7 @@ Expected: 503 within 1 s, with no connection from HAProxy to itself.
 --control keeps the example's bind address.
 """
 
-# case: fixed K191
+# case: fixed timed K191
 
 import resource
 import sys

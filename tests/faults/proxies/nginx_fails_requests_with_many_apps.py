@@ -8,7 +8,7 @@ and it removes the servers whose targets timed out.
 --control has 3 apps.
 """
 
-# case: fixed K67
+# case: fixed timed K67
 
 import http.client
 import re

@@ -10,8 +10,8 @@ Expected: no request that starts over 1.4 s after the agent has acknowledged a s
 An optional argument is the number of apps.
 """
 
-# case: fixed K250
-# case: fixed K250 -- --start
+# case: fixed timed K250
+# case: fixed timed K250 -- --start
 
 import http.client
 import re

@@ -8,7 +8,7 @@ Expected: every request gets 200, a POST with its body, and none reaches the sto
 --control commits the transaction at another time.
 """
 
-# case: fixed K251
+# case: fixed timed K251
 
 import http.client
 import queue

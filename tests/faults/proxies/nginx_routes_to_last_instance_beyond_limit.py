@@ -6,7 +6,7 @@ Got: up to 2 s, through the fallback upstream, whose `valid=1s` resolves every 2
 --control uses HAProxy.
 """
 
-# case: fixed K67
+# case: fixed timed K67
 
 import sys
 import time

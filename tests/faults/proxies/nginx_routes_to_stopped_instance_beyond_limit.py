@@ -8,8 +8,8 @@ Got: up to 2.0 s. nginx counts `valid=1s` in whole seconds and adds one, so it r
 --large uses 250 instances and gets up to 3 s. --control runs the same stops through the HAProxy example.
 """
 
-# case: fixed K67
-# case: fixed K67 -- --large
+# case: fixed timed K67
+# case: fixed timed K67 -- --large
 
 import sys
 import time

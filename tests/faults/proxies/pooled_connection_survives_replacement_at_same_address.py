@@ -8,13 +8,13 @@ Expected: "new" answers every request that starts 1.4 s later. The argument is h
 reconnects in that time whatever their age.
 """
 
-# case: fixed K109 -- envoy --shared
-# case: fixed K109 -- grpc --shared
-# case: fixed K109 -- nginx
-# case: fixed K109 -- envoy
-# case: fixed K109 -- grpc
-# case: fixed K109 -- caddy
-# case: open K109 -- nginx --late
+# case: fixed timed K109 -- envoy --shared
+# case: fixed timed K109 -- grpc --shared
+# case: fixed timed K109 -- nginx
+# case: fixed timed K109 -- envoy
+# case: fixed timed K109 -- grpc
+# case: fixed timed K109 -- caddy
+# case: open timed K109 -- nginx --late
 
 import asyncio
 import itertools

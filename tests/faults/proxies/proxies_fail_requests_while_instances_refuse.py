@@ -13,9 +13,9 @@ region does.
 --control leaves out the refusals. With --majority the app has only three instances, and two refuse Caddy.
 """
 
-# case: fixed K70
-# case: fixed K70 -- --haproxy
-# case: fixed K70 -- --majority
+# case: fixed timed K70
+# case: fixed timed K70 -- --haproxy
+# case: fixed timed K70 -- --majority
 
 import sys
 import time

@@ -12,8 +12,8 @@ Got: HAProxy, nginx, Envoy and gRPC send it half of their requests for as long a
 clients. Other arguments select proxies; the default is those that are installed.
 """
 
-# case: fixed K65
-# case: fixed K65 -- --immediate
+# case: fixed timed K65
+# case: fixed timed K65 -- --immediate
 
 import contextlib
 import importlib.util

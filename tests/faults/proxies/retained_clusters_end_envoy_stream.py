@@ -11,7 +11,7 @@ RESOURCE_EXHAUSTED, on each new stream.
 --control starts 4,800 apps, so that the sum stays below 10,000.
 """
 
-# case: fixed K112
+# case: fixed timed K112
 
 import sys
 import time

@@ -8,7 +8,7 @@ Expected: the peer keeps its fresh route to the unchanged instance of the app `w
 --control omits the restart. --sigterm stops the agent with SIGTERM instead of SIGKILL.
 """
 
-# case: fixed K190
+# case: fixed timed K190
 
 import signal
 import sys

@@ -7,7 +7,7 @@ After they have resumed, the owner starts an instance of another app, and its ag
 Expected: after the pause the peers keep their fresh route for the unchanged app `web`.
 """
 
-# case: fixed K354
+# case: fixed timed K354
 
 import sys
 import time

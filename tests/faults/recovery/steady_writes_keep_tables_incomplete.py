@@ -8,7 +8,7 @@ Expected: at most 3% of the lookups of an app without instances are stale, and 9
 --control writes only single changes, without loss.
 """
 
-# case: fixed K128
+# case: fixed timed K128
 
 import http.client
 import itertools

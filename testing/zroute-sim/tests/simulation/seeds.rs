@@ -5,21 +5,19 @@ use rayon::prelude::*;
 use zroute_sim::scale::{ScaleOptions, measure_fleet};
 use zroute_sim::{RandomScenario, run_random_scenario, run_seed};
 
-/// Seeds for each core, which keeps the time near a minute on any machine. A larger machine runs a superset.
-const SEEDS_PER_CORE: u64 = 150;
-const MAX_SEED_COUNT: u64 = 4800;
+/// `.ci/run` runs the following seeds, up to 4,800.
+const SEED_COUNT: u64 = 600;
 
 #[test]
 fn fixed_seeds_violate_no_promise() {
-    let seed_count = MAX_SEED_COUNT.min(SEEDS_PER_CORE * rayon::current_num_threads() as u64);
     let describe_failure = |seed| run_seed(seed, false).err().map(|violation| format!("seed {seed}: {violation}"));
-    let failures: Vec<_> = (0..seed_count).into_par_iter().filter_map(describe_failure).collect();
+    let failures: Vec<_> = (0..SEED_COUNT).into_par_iter().filter_map(describe_failure).collect();
     assert!(failures.is_empty(), "inspect with `zroute-sim replay SEED --trace`:\n{}", failures.join("\n"));
 }
 
 #[test]
-fn fixed_seeds_of_two_cores_reach_parts_offers_and_sliced_merges() {
-    let seeds: Vec<_> = (0..2 * SEEDS_PER_CORE).filter(|&seed| RandomScenario::has_large_writes(seed)).collect();
+fn first_300_seeds_reach_parts_offers_and_sliced_merges() {
+    let seeds: Vec<_> = (0..300).filter(|&seed| RandomScenario::has_large_writes(seed)).collect();
     let reports: Vec<_> = seeds.into_par_iter().map(|seed| run_seed(seed, false).unwrap()).collect();
     for (name, min_seed_count) in
         [("assembled_transactions", 18), ("requested_bulk_items", 3), ("sliced_merges", 3), ("merged_pages", 3)]

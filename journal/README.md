@@ -1,0 +1,68 @@
+# Journal
+
+Why the system is as it is: each entry has the problem, the options with their numbers, and what failed. An entry describes
+the commit on which it was written. [`docs/`](../docs) describes the present.
+
+| Directory | Entries |
+| --- | --- |
+| [`design/`](design) | One for each key decision. They are listed below |
+| [`measurements/`](measurements) | Runs and their figures, failed ones included |
+| [`bugs/`](bugs) | Cause and fix of each bug, in the areas of [`tests/faults`](../tests/faults/README.md#areas). Bug K28 is `bugs/*/k28-*.md` |
+| [`test-changes/`](test-changes) | Changed assertions, with their reasons, and what the checkers exempt |
+
+## Propagation
+
+| Entry | Decision |
+| --- | --- |
+| [flooding](design/flooding.md) | Topology, redundancy and flush times |
+| [random-relays](design/random-relays.md) | Hubs with standby links, against random relays |
+| [failover](design/failover.md) | Standby links for a region whose hubs stop |
+| [slow-neighbors](design/slow-neighbors.md) | Bypassing a neighbor that is slow or does not serve |
+| [transport](design/transport.md) | Datagrams for small changes, and streams for large ones |
+| [overload](design/overload.md) | Why the fleet collapsed under overload |
+| [congestion-control](design/congestion-control.md) | Rate control of the live class |
+| [bulk](design/bulk.md) | A change of 100,000 rows |
+| [bulk-streams](design/bulk-streams.md) | Large transactions as streams |
+| [columns](design/columns.md) | Encoding changes in columns |
+
+## Repair and recovery
+
+| Entry | Decision |
+| --- | --- |
+| [epochs-and-merge](design/epochs-and-merge.md) | Versions after a disk loss, and the merge rule |
+| [heal](design/heal.md) | Catch-up after a long partition |
+| [snapshot-streams](design/snapshot-streams.md) | Snapshots in pages, and fair shares of the table |
+| [restart-confirmation](design/restart-confirmation.md) | Confirming owners after a restart |
+| [answers](design/answers.md) | Answers from an incomplete table, and what a restart remembers |
+| [bad-updates](design/bad-updates.md) | Bounds on what a faulty peer can cost |
+
+## Membership
+
+| Entry | Decision |
+| --- | --- |
+| [heartbeats](design/heartbeats.md) | Failure detection by heartbeats |
+| [suspicion](design/suspicion.md) | The detector that heartbeats replaced |
+| [cold-start](design/cold-start.md) | The start of a whole fleet |
+| [mass-restart](design/mass-restart.md) | The restart of most of a region |
+| [key-rotation](design/key-rotation.md) | Rotating the cluster key without closing connections |
+
+## The agent and its readers
+
+| Entry | Decision |
+| --- | --- |
+| [agent](design/agent.md) | Threads and memory |
+| [components](design/components.md) | The parts of the state machine |
+| [log-durability](design/log-durability.md) | The log against fsync(2) and rename(2) |
+| [log-streaming](design/log-streaming.md) | Reading and writing the log in pages |
+| [health](design/health.md) | Leases and health checks |
+| [route-table](design/route-table.md) | The table in shared memory |
+| [selection](design/selection.md) | Filters, and the order by key |
+| [libzroute](design/libzroute.md) | The C interface and the Go package |
+| [upgrade](design/upgrade.md) | Upgrading a fleet across wire versions |
+
+## Testing
+
+| Entry | Decision |
+| --- | --- |
+| [simulation](design/simulation.md) | The deterministic simulator and its checkers |
+| [continuous-integration](design/continuous-integration.md) | The stages of `.ci/run`, and the build profiles |
