@@ -26,6 +26,7 @@ mod migration;
 mod node;
 mod owner_map;
 mod pass_budget;
+mod propagation;
 mod range_set;
 mod rate_limiter;
 mod rejection;
@@ -40,9 +41,7 @@ mod topology;
 pub mod wire;
 mod writer;
 
-pub use config::{
-    Config, Contacts, FloodingTopology, FlushPolicy, PageLimits, Redundancy, StartError, Startup, Tuning,
-};
+pub use config::{Config, Contacts, FloodingTopology, PageLimits, StartError, Startup, Tuning};
 pub use counters::Counter;
 pub use data::change::{Change, Content, InvalidChange};
 pub use data::change_set::{ChangeSet, ChangeSetBuilder, Upsert};
@@ -53,8 +52,9 @@ pub use data::pinned_rows::{PinExpired, PinnedRows};
 pub use data::snapshot::Snapshot;
 pub use data::store::{CapturedChanges, CapturedRow, MAX_CAPTURED_BYTES, OmittedApps, RowChange};
 pub use data::transaction::{SealedTransaction, Transaction, TransactionHeader};
+pub use data::write_mark::UnknownVersion;
 pub use detector::OVERDUE_LAG;
-pub use event::{DiskError, Event, Rejection, Write, WriteError, WriteId};
+pub use event::{DiskError, Event, PropagationReport, Rejection, WaitId, Write, WriteError, WriteId};
 pub use identity::deletes::{KEPT_TOMBSTONE_COUNT, KeyHash, WriterDeletes};
 pub use identity::dots::{Dot, DotRange, DotSet, WriterId};
 pub use identity::history::HistoryDelta;
@@ -63,6 +63,7 @@ pub use identity::lineage::WriterRecord;
 pub use identity::settings::{SettingEntry, SettingKey};
 pub use migration::migrate_saved_state;
 pub use node::{MemberView, Node, RemoveError, Status};
+pub use propagation::WaitRequest;
 pub use range_set::RangeSet;
 pub use rejection::{InputError, RejectionReason};
 pub use replicas::{UnroutableReason, can_resume_table, hide_table_of_earlier_boot};

@@ -7,6 +7,7 @@ mod fetch;
 mod heartbeat;
 mod pack;
 mod part;
+mod propagation;
 mod validation;
 
 use std::net::SocketAddr;
@@ -23,11 +24,13 @@ pub(crate) use self::pack::{LENGTH_PREFIX_BYTES, MAX_PACK_BYTES, fits_pack};
 pub use self::pack::{pack_items, unpack_items};
 pub(crate) use self::part::PART_KIND;
 pub use self::part::Part;
+pub use self::propagation::{PropagationAnswer, PropagationQuery};
 use crate::data::compression::{append_block, read_block};
 use crate::data::label::NodeId;
 use crate::data::page::{Page, PageRequest};
 use crate::data::snapshot::Snapshot;
 pub use crate::data::withdrawals::WithdrawnRows;
+pub use crate::data::write_mark::WriteMark;
 use crate::encoding::{append_checksum, decode, encode_into, verify_checksum};
 use crate::identity::dots::{DotSet, WriterId, deserialize_seen_dots};
 use crate::identity::lineage::WriterRecord;
@@ -350,6 +353,8 @@ pub enum Message {
     BulkRequest(Vec<ItemId>),
     /// The sender has taken this many bytes of the receiver's snapshots from its queue, and has capacity for as many more.
     RepliesConsumed(u64),
+    /// Queries on their way from owners that wait for a write, and answers on their way back.
+    Propagation(Vec<PropagationQuery>, Vec<PropagationAnswer>),
 }
 
 impl Notice {

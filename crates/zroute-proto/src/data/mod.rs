@@ -28,4 +28,5 @@ pub(crate) mod stream;
 mod tagged_change;
 pub(crate) mod transaction;
 pub(crate) mod withdrawals;
+pub(crate) mod write_mark;
 mod zstd_frame;

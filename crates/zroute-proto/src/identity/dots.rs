@@ -163,6 +163,11 @@ impl DotSet {
         Self(ranges.map(|range| range.start..range.end.min(end.pack())).collect())
     }
 
+    /// Returns the dots of all writers whose versions are below `end`.
+    pub(crate) fn select_versions_below(&self, end: u64) -> Self {
+        Self(self.iter_ranges().map(|range| DotRange { end: range.end.min(end), ..range }.pack()).collect())
+    }
+
     fn get_writer_ranges(&self, writer: WriterId) -> &[Range<u128>] {
         let find_index = |id| self.0.get_ranges().partition_point(|range| range.start < WriterId(id).get_dot(0).pack());
         &self.0.get_ranges()[find_index(writer.0)..find_index(writer.0 + 1)]

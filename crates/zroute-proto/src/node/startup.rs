@@ -79,6 +79,7 @@ impl Node {
             sync: Synchronizer::new(env.rng.random_range(0..1 << 40)),
             writer,
             lifecycle,
+            propagation: Default::default(),
             handover: None,
             rejection_limiters: BTreeMap::new(),
             env,

@@ -25,6 +25,7 @@ mod tests;
 mod transfers;
 mod unknown_writers;
 mod visibility;
+mod write_marks;
 
 use std::collections::VecDeque;
 use std::ops::Index;

@@ -3,6 +3,7 @@
 mod dialing;
 mod graph;
 mod link_map;
+mod next_hop;
 mod peering;
 mod record_pacing;
 mod records;

@@ -57,6 +57,9 @@ impl Message {
                 FetchReply::Page(page) => page.validate_sets(),
                 _ => Ok(()),
             }),
+            Self::Propagation(queries, _) => {
+                queries.iter().try_for_each(|query| check_limit("destinations", query.destinations.len(), MAX_OWNERS))
+            }
             Self::Routed(messages) => messages.iter().try_for_each(Routed::validate),
             _ => Ok(()),
         }

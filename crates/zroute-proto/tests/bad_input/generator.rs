@@ -11,7 +11,7 @@ use zroute_proto::limits::VERSION_LIMIT;
 use zroute_proto::wire::*;
 use zroute_proto::{
     Change, Content, Dot, DotSet, HistoryDelta, LegacyDrain, LegacyEpoch, LegacyState, NodeId, Page, PageRequest,
-    SettingEntry, SettingKey, Snapshot, TransactionHeader, Usage, WriterId, WriterRecord,
+    RangeSet, SettingEntry, SettingKey, Snapshot, TransactionHeader, Usage, WriterId, WriterRecord,
 };
 
 use crate::fixture::{NAMES, get_address, get_region};
@@ -19,7 +19,7 @@ use crate::inputs::{FIRST_VERSION, WRITER, create_snapshot, create_upsert, encod
 
 pub(crate) const DATAGRAM_KINDS: u8 = 7;
 pub(crate) const NOTICE_KINDS: u8 = 3;
-pub(crate) const MESSAGE_KINDS: u8 = 15;
+pub(crate) const MESSAGE_KINDS: u8 = 16;
 pub(crate) const PAYLOAD_KINDS: u8 = 17;
 pub(crate) const REPLY_KINDS: u8 = 5;
 const ROW_IDS: [&str; 6] = ["a", "b", "c", "d", "e", "f"];
@@ -94,6 +94,10 @@ impl<'a> Generator<'a> {
             dots.insert(self.draw_writer().get_dots(start..start.saturating_add(self.draw_below(8).into())));
         }
         dots
+    }
+
+    fn draw_ranges(&mut self) -> RangeSet<u64> {
+        self.draw_coverage().iter_ranges().map(|range| range.get_versions()).collect()
     }
 
     fn draw_head(&mut self) -> Head {
@@ -266,7 +270,7 @@ impl<'a> Generator<'a> {
                 items,
             },
             2 => Datagram::Tail { next_sequence: self.draw_number() },
-            3 => Datagram::Nack(self.draw_coverage().iter_ranges().map(|range| range.get_versions()).collect()),
+            3 => Datagram::Nack(self.draw_ranges()),
             4 => Datagram::StandbyHello(StandbyHello {
                 next_sequence: self.draw_number(),
                 subscription_ms: self.draw(),
@@ -456,7 +460,21 @@ impl<'a> Generator<'a> {
             11 => Message::MessageRejected,
             12 => Message::BulkOffer(self.draw_list(|generator| ItemId(generator.draw_number()))),
             13 => Message::BulkRequest(self.draw_list(|generator| ItemId(generator.draw_number()))),
-            _ => Message::RepliesConsumed(self.draw_number()),
+            14 => Message::RepliesConsumed(self.draw_number()),
+            _ => Message::Propagation(
+                self.draw_list(|generator| PropagationQuery {
+                    id: generator.draw_nonce(),
+                    owner: generator.draw_id(),
+                    mark: WriteMark::default(),
+                    hop_count: generator.draw(),
+                    destinations: generator.draw_list(Self::draw_id),
+                }),
+                self.draw_list(|generator| PropagationAnswer {
+                    id: generator.draw_nonce(),
+                    shown: generator.draw_ranges(),
+                    muted: generator.draw_ranges(),
+                }),
+            ),
         }
     }
 }

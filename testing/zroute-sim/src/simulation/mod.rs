@@ -3,10 +3,12 @@
 mod actions;
 mod inspection;
 mod snapshots;
+mod waits;
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use zroute_proto::{Counter, Event, NodeId, Rejection, WriteError};
+use zroute_proto::{Counter, Event, NodeId, PropagationReport, Rejection, WriteError};
 
 use self::snapshots::Snapshot;
 use crate::checkers::{
@@ -44,6 +46,8 @@ pub struct Simulation {
     route_withdrawals: Vec<(HostIndex, HostIndex)>,
     rejections: Vec<(HostIndex, Rejection)>,
     fence_messages: Vec<(HostIndex, String)>,
+    /// The outcome of each wait, once it has ended.
+    wait_reports: Vec<Option<Arc<PropagationReport>>>,
     /// The last counters of the processes that have ended.
     final_counters: Vec<Counter>,
     /// The number of kills that [`Action::KillAfterStores`] has caused.
@@ -68,6 +72,7 @@ impl Simulation {
             route_withdrawals: Vec::new(),
             rejections: Vec::new(),
             fence_messages: Vec::new(),
+            wait_reports: Vec::new(),
             final_counters: Vec::new(),
             interrupted_step_count: 0,
         }
@@ -227,6 +232,7 @@ impl Simulation {
                     has_purged |= self.get_node(host).is_some_and(|node| node.get_member(id).is_none());
                 }
                 Event::RowsChanged { .. } => self.evidence.views[host].mutation_count = None,
+                Event::WaitDone { id, report } => self.wait_reports[id.0 as usize] = Some(report),
                 Event::Rejected(rejection) => self.rejections.push((host, rejection)),
                 Event::Fenced(message) if self.evidence.has_recent_namesake(host) => {
                     self.fence_messages.push((host, message));
@@ -295,8 +301,11 @@ impl Simulation {
                 self.route_withdrawals.push((host, owner));
             }
             if let Some(tracer) = &self.fleet.tracer {
-                let member = self.get_node(host).and_then(|node| node.get_member(NodeId::from_name(&format_node_name(owner))));
-                let reason = member.and_then(|member| member.unroutable_reason).map_or(String::new(), |reason| format!(" {reason:?}"));
+                let member =
+                    self.get_node(host).and_then(|node| node.get_member(NodeId::from_name(&format_node_name(owner))));
+                let reason = member
+                    .and_then(|member| member.unroutable_reason)
+                    .map_or(String::new(), |reason| format!(" {reason:?}"));
                 tracer.print_line(self.fleet.now, format_args!("n{host} view of n{owner}: {view}{reason}"));
             }
             let clone_address = self.find_waiting_clone(owner).map(Topology::get_address);

@@ -18,4 +18,6 @@ mod resource_limits;
 mod retention;
 mod seeds;
 mod support;
+mod uniform_topology;
 mod verdicts;
+mod waits;
