@@ -295,8 +295,11 @@ impl Simulation {
                 self.route_withdrawals.push((host, owner));
             }
             if let Some(tracer) = &self.fleet.tracer {
-                let member = self.get_node(host).and_then(|node| node.get_member(NodeId::from_name(&format_node_name(owner))));
-                let reason = member.and_then(|member| member.unroutable_reason).map_or(String::new(), |reason| format!(" {reason:?}"));
+                let member =
+                    self.get_node(host).and_then(|node| node.get_member(NodeId::from_name(&format_node_name(owner))));
+                let reason = member
+                    .and_then(|member| member.unroutable_reason)
+                    .map_or(String::new(), |reason| format!(" {reason:?}"));
                 tracer.print_line(self.fleet.now, format_args!("n{host} view of n{owner}: {view}{reason}"));
             }
             let clone_address = self.find_waiting_clone(owner).map(Topology::get_address);

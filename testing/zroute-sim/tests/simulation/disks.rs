@@ -5,7 +5,9 @@ use zroute_proto::log::{Damage, replay};
 use zroute_sim::{Action, ClientWrite, DiskMode, DiskState, HostIndex, Simulation, WriteOutcome};
 use zroute_table::State;
 
-use crate::support::{INITIAL_KEYS, Scenario, THREE_REGIONS, TestResult, assert_no_flaps, run_scenario, seconds};
+use crate::support::{
+    INITIAL_KEYS, Scenario, THREE_REGIONS, TestResult, assert_no_flaps, assert_rows, run_scenario, seconds,
+};
 
 const OWNER: HostIndex = 1;
 const OWNER_REGION: [HostIndex; 4] = [0, 1, 2, 3];
@@ -14,7 +16,7 @@ const REMOTE_HOST: HostIndex = 8;
 fn recover_across_partition(simulation: &mut Simulation, disk: DiskState) -> TestResult {
     simulation.apply_action(Action::BackUpDisk(OWNER))?;
     simulation.stop_instance(OWNER, 0)?;
-    let lost_version = simulation.commit_write(OWNER, ClientWrite::set_state([2, 3, 4], State::Running))?;
+    simulation.commit_write(OWNER, ClientWrite::set_state([2, 3, 4], State::Running))?;
     simulation.run_until_converged()?;
 
     // The whole region restarts behind the cut without its tables, so only other regions hold the lost versions.
@@ -26,13 +28,12 @@ fn recover_across_partition(simulation: &mut Simulation, disk: DiskState) -> Tes
     simulation.apply_to_hosts(&OWNER_REGION, |host| Action::Start(host, get_disk(host)))?;
     simulation.wait_until(seconds(20.0), |simulation| simulation.is_fresh(OWNER))?;
     assert!(!simulation.get_held_keys(OWNER, OWNER).contains(&2));
-    assert!(simulation.stop_instance(OWNER, 3)? > lost_version);
+    simulation.stop_instance(OWNER, 3)?;
     simulation.commit_write(OWNER, ClientWrite::delete(4))?;
     simulation.start_instance(OWNER, 5)?;
 
     assert!(simulation.heal_paths(0)? < seconds(10.0));
-    assert_eq!(simulation.get_held_keys(OWNER, OWNER), [0, 1, 2, 3, 5]);
-    assert!(simulation.is_routed_everywhere(OWNER, &[1, 2, 5]));
+    assert_rows(simulation, OWNER, [&[1, 2, 5], &[3, 4], &[0]]);
     Ok(())
 }
 
@@ -58,7 +59,7 @@ fn expire_leases_of_old_disk(simulation: &mut Simulation, max_page_bytes: usize)
     simulation.apply_action(Action::BackUpDisk(OWNER))?;
     simulation.stop_instance(OWNER, 2)?;
     simulation.commit_write(OWNER, ClientWrite::delete(3))?;
-    let lost_version = simulation.start_instance(OWNER, 4)?;
+    simulation.start_instance(OWNER, 4)?;
     simulation.run_for(seconds(1.0))?;
 
     simulation.isolate_hosts(0, &OWNER_REGION)?;
@@ -68,7 +69,7 @@ fn expire_leases_of_old_disk(simulation: &mut Simulation, max_page_bytes: usize)
     let get_disk = |host| if host == OWNER { DiskState::Old } else { DiskState::Current };
     simulation.apply_to_hosts(&OWNER_REGION, |host| Action::Start(host, get_disk(host)))?;
     let has_verdict = |simulation: &Simulation, key| {
-        simulation.find_row(OWNER_REGION[0], OWNER, key).is_some_and(|row| row.version > lost_version)
+        simulation.find_row(OWNER_REGION[0], OWNER, key).is_some_and(|row| Health::decode(row.health).is_expired)
     };
     simulation.wait_until(seconds(60.0), |simulation| (2..6).all(|key| has_verdict(simulation, key)))?;
 

@@ -1,6 +1,8 @@
 //! The extra faults of the random scenarios: a fixed set of seeds, planted faults, and the bugs that they have found.
 
+use clap::ValueEnum;
 use rayon::prelude::*;
+use zroute_proto::Write;
 use zroute_sim::{
     Action, ClientWrite, DiskMode, DiskState, ExtraFaultKind, FleetOptions, Promise, RandomScenario, Simulation,
     Topology, run_random_scenario,
@@ -23,9 +25,8 @@ fn apply_and_run(simulation: &mut Simulation, actions: impl IntoIterator<Item = 
 
 #[test]
 fn fixed_seeds_with_extra_faults_violate_no_promise() {
-    use ExtraFaultKind::{AddressChange, DrainWithCorrection, KillInsideStep, Mute, RegionChange};
-    let kinds = [Mute, DrainWithCorrection, RegionChange, AddressChange, KillInsideStep];
-    let generate_scenario = |seed| RandomScenario::generate_with_extra_faults(seed, &kinds);
+    let kinds = ExtraFaultKind::value_variants();
+    let generate_scenario = |seed| RandomScenario::generate_with_extra_faults(seed, kinds);
     let count_interrupted_steps = |scenario: RandomScenario| {
         let seed = scenario.options.seed;
         let result = run_random_scenario(scenario, false);
@@ -52,7 +53,7 @@ fn suspended_host_measures_no_time_unlike_a_paused_one() {
 fn route_to_a_muted_owner_is_detected() {
     let mut simulation = create_fleet(THREE_REGIONS, &[]);
     apply_and_run(&mut simulation, [Action::SetMuted(0, 1, true)], 1.0);
-    simulation.get_node_mut(0).unwrap().set_muted("n1", false);
+    simulation.plant_write(0, Write::Mute { node: "n1".into(), is_muted: false });
     assert_eq!(simulation.run_for(seconds(1.0)).unwrap_err().promise, Promise::Withdrawals);
 }
 

@@ -20,7 +20,7 @@ fn create_fleet_with_clone(seed: u64) -> Result<Simulation, Violation> {
 fn joiner_whose_name_is_alive_at_another_address_refuses_to_start() -> TestResult {
     for seed in 0..8 {
         let mut simulation = create_fleet_with_clone(seed)?;
-        let epoch = simulation.find_member(0, ORIGINAL).unwrap().epoch;
+        let versions = simulation.find_member(0, ORIGINAL).unwrap().versions.clone();
         simulation.apply_action(Action::Start(CLONE, DiskState::Current))?;
         simulation.run_for(seconds(20.0))?;
 
@@ -28,7 +28,7 @@ fn joiner_whose_name_is_alive_at_another_address_refuses_to_start() -> TestResul
             panic!("seed {seed}: {:?}", simulation.get_fence_messages())
         };
         assert!(message.contains("\"n1\"") && message.contains("10.0.0.1:"), "{message}");
-        assert_eq!(simulation.find_member(0, ORIGINAL).unwrap().epoch, epoch);
+        assert_eq!(*simulation.find_member(0, ORIGINAL).unwrap().versions, versions);
         assert_no_flaps(&simulation, &[]);
     }
     Ok(())
@@ -107,7 +107,7 @@ fn one_of_two_nodes_with_one_name_fences_itself_after_a_heal() -> TestResult {
         simulation.run_until_converged()?;
         assert!(simulation.is_routed_everywhere(ORIGINAL, &simulation.get_routed_keys(ORIGINAL, ORIGINAL)));
         assert!([0, 1, 3, 4].iter().all(|key| simulation.get_routed_keys(0, ORIGINAL).contains(key)));
-        // A version race would go on opening epochs.
+        // A version race would go on creating writers.
         simulation.run_for(seconds(10.0))?;
         assert_eq!(simulation.start_instance(ORIGINAL, 4)?, version + 1);
     }

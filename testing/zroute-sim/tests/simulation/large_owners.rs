@@ -1,7 +1,7 @@
 //! Events that change all rows of several large owners. Time must pass between two owners, for other work.
 
 use zroute_sim::{Action, ClientWrite, DiskState, FleetOptions, HostIndex, Simulation, Topology, Violation};
-use zroute_table::State;
+use zroute_table::{Standing, State};
 
 use crate::support::{Scenario, TestResult, seconds};
 
@@ -45,6 +45,6 @@ fn reboots_of_large_owners_are_applied_with_pauses_between_them() -> TestResult 
     simulation.run_for(seconds(15.0))?;
     simulation.apply_to_hosts(&OWNERS, |owner| Action::Start(owner, DiskState::Current))?;
     assert_pauses(&mut simulation, |simulation, owner| {
-        simulation.find_member(0, owner).unwrap().min_routable_version > 0
+        simulation.find_row(0, owner, 0).unwrap().standing == Standing::OtherBoot
     })
 }

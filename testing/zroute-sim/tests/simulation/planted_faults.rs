@@ -1,6 +1,6 @@
 //! Proof that each checker can fail: each test plants the fault that one of them looks for.
 
-use zroute_proto::{Health, Node};
+use zroute_proto::{Health, Node, Write};
 use zroute_sim::{
     Action, ClientWrite, DiskMode, DiskState, FleetOptions, HostIndex, Key, LinkEffect, LinkFault, Promise, Simulation,
     Topology,
@@ -34,7 +34,7 @@ struct SavedRow {
 fn save_row(simulation: &Simulation, key: Key) -> SavedRow {
     let row = simulation.find_row(OWNER, OWNER, key).unwrap();
     let (id, app, metadata) = (row.id.to_owned(), row.app.to_owned(), row.metadata.to_vec());
-    let Row { address, state, weight, version, write_time_ms, checksum, .. } = row;
+    let Row { address, state, weight, version, writer_id, standing, checksum, .. } = row;
     SavedRow {
         id,
         app,
@@ -47,7 +47,8 @@ fn save_row(simulation: &Simulation, key: Key) -> SavedRow {
             state,
             weight,
             version,
-            write_time_ms,
+            writer_id,
+            standing,
             checksum,
             health: &[],
         },
@@ -219,7 +220,7 @@ fn healthy_route_checker_detects_a_missing_route_seconds_after_an_unmute() {
     assert_violation(Promise::HealthyRoutes, "n8 does not route to", |simulation| {
         simulation.apply_action(Action::SetMuted(OBSERVER, OWNER, true))?;
         simulation.apply_action(Action::SetMuted(OBSERVER, OWNER, false))?;
-        simulation.get_node_mut(OBSERVER).unwrap().set_muted("n1", true);
+        simulation.plant_write(OBSERVER, Write::Mute { node: "n1".into(), is_muted: true });
         simulation.run_for(seconds(3.0))?;
         panic!("no violation 3 s after the unmute");
     });

@@ -212,3 +212,20 @@ pub(crate) fn list_ranked_hosts(simulation: &Simulation, region: usize) -> Vec<H
     hosts.sort_by_key(get_node_id);
     hosts
 }
+
+/// Asserts that every running node lists exactly the rows of `owner` in `routed_keys`, `conflicting_keys` and
+/// `other_keys`, and routes to the first and shows the second as conflicts.
+#[track_caller]
+pub(crate) fn assert_rows(
+    simulation: &Simulation,
+    owner: HostIndex,
+    [routed_keys, conflicting_keys, other_keys]: [&[Key]; 3],
+) {
+    let mut held_keys = [routed_keys, conflicting_keys, other_keys].concat();
+    held_keys.sort_unstable();
+    for host in simulation.list_running_hosts() {
+        assert_eq!(simulation.get_routed_keys(host, owner), routed_keys, "the routed keys differ on n{host}");
+        assert_eq!(simulation.get_conflicting_keys(host, owner), conflicting_keys, "the conflicts differ on n{host}");
+        assert_eq!(simulation.get_held_keys(host, owner), held_keys, "the held keys differ on n{host}");
+    }
+}

@@ -4,7 +4,7 @@ use zroute_proto::Node;
 use zroute_sim::{Action, ClientWrite, DiskMode, DiskState, FleetOptions, HostIndex, Simulation, Topology, Violation};
 use zroute_table::State;
 
-use crate::support::{Scenario, TestResult, seconds};
+use crate::support::{Scenario, TestResult, assert_rows, seconds};
 
 const ORIGINAL: HostIndex = 1;
 const CLONE: HostIndex = 4;
@@ -40,6 +40,7 @@ fn run_replacement_with_clock_behind(seed: u64, connected_hosts: &[HostIndex]) -
     simulation.apply_action(Action::RemoveLinkFault(0))?;
     simulation.run_for(seconds(30.0))?;
     assert!(matches!(simulation.get_fence_messages(), [(ORIGINAL, _)]), "seed {seed}");
+    assert_eq!(simulation.get_conflicting_keys(0, ORIGINAL), [2], "seed {seed}");
     Ok(simulation.find_row(0, ORIGINAL, 2).expect("both processes have written the row").state)
 }
 
@@ -76,9 +77,7 @@ fn earlier_write_of_the_exiting_process_loses_although_the_clock_of_the_survivor
     Ok(())
 }
 
-/// K15: a peer that has just fetched the write reports too low an age.
 #[test]
-#[should_panic(expected = "the earlier write has won")]
 fn earlier_write_loses_although_a_peer_fetches_it_before_the_survivor() {
     for seed in 0..32 {
         let state = run_replacement_with_clock_behind(seed, &[0, 2, 3, CLONE]).unwrap();
@@ -131,7 +130,7 @@ fn owner_recovers_a_write_that_only_one_of_two_namesakes_holds() {
 ///
 /// A client then stops row 0 and deletes row 1 on the replacement, and the original rejoins.
 #[test]
-fn handover_keeps_the_running_rows_that_the_replacement_has_recovered() -> TestResult {
+fn conflicts_that_the_replacement_has_recovered_and_its_resolutions_outlast_its_exit() -> TestResult {
     const ORIGINAL_PEER: HostIndex = 2;
     for seed in 0..8 {
         let simulation = &mut Simulation::new(&FleetOptions::new(seed, Topology::new(&[("nrt", 6)])));
@@ -152,16 +151,16 @@ fn handover_keeps_the_running_rows_that_the_replacement_has_recovered() -> TestR
         simulation.isolate_hosts(1, &[ORIGINAL])?;
         simulation.apply_action(Action::RemoveLinkFault(0))?;
         simulation.run_for(seconds(20.0))?;
-        assert_eq!(simulation.find_row(0, ORIGINAL, 2).map(|row| row.state), Some(State::Stopped), "seed {seed}");
+        assert_eq!(simulation.get_conflicting_keys(0, ORIGINAL), Vec::from_iter(0..200), "seed {seed}");
         simulation.commit_write(CLONE, ClientWrite::Changes(vec![(0, Some(State::Stopped)), (1, None)]))?;
         simulation.apply_action(Action::RemoveLinkFault(1))?;
         simulation.run_for(seconds(30.0))?;
 
         assert!(matches!(simulation.get_fence_messages(), [(CLONE, _)]), "seed {seed}");
-        for observer in simulation.list_running_hosts() {
-            let routed_keys = simulation.get_routed_keys(observer, ORIGINAL);
-            assert_eq!(routed_keys, Vec::from_iter(2..200), "seed {seed}, n{observer}");
-        }
+        assert_rows(simulation, ORIGINAL, [&[], &Vec::from_iter(2..200), &[0]]);
+        simulation.commit_write(ORIGINAL, ClientWrite::set_state(2..200, State::Running))?;
+        simulation.run_until_converged()?;
+        assert_rows(simulation, ORIGINAL, [&Vec::from_iter(2..200), &[], &[0]]);
     }
     Ok(())
 }

@@ -1,12 +1,13 @@
 //! Starts after a disk loss that did not ask the node which held the lost rows.
 
+use zroute_proto::wire::Phase;
 use zroute_sim::{Action, ClientWrite, DiskState, HostIndex, Simulation};
 use zroute_table::State;
 
 use crate::support::{INITIAL_KEYS, Scenario, TestResult, get_node_id, run_configured_scenario, run_scenario, seconds};
 
-fn has_opened_epoch(simulation: &Simulation, host: HostIndex) -> bool {
-    simulation.find_member(host, host).is_some_and(|member| member.epoch != 0)
+fn has_recovered(simulation: &Simulation, host: HostIndex) -> bool {
+    simulation.get_node(host).is_some_and(|node| matches!(node.get_status().phase, Phase::CatchingUp | Phase::Ready))
 }
 
 /// Hosts 1 and 2 find each other first, so the new link record of host 1 replaces its previous one before it sees that.
@@ -49,9 +50,9 @@ fn start_asks_every_member_if_its_neighbors_only_know_of_later_rows() -> TestRes
     })
 }
 
-/// Hosts 0 and 1 form a fleet of new names, and host 0 is paused between its first epoch and its first fresh table.
+/// Hosts 0 and 1 form a fleet of new names, and host 0 is paused between its recovery and its first fresh table.
 #[test]
-fn first_table_waits_for_a_holder_that_appears_after_the_first_epoch() -> TestResult {
+fn first_table_waits_for_a_holder_that_appears_after_the_recovery() -> TestResult {
     run_scenario(&[("nrt", 1), ("arn", 1), ("sin", 1)], |simulation| {
         let (owner, holder) = (0, 2);
         // The recovery takes several pages, and so more round trips than the catch-up.
@@ -60,7 +61,7 @@ fn first_table_waits_for_a_holder_that_appears_after_the_first_epoch() -> TestRe
         simulation.run_until_converged()?;
         simulation.apply_to_hosts(&[0, 1, 2], Action::Kill)?;
         simulation.apply_to_hosts(&[0, 1], |host| Action::Start(host, DiskState::Empty))?;
-        simulation.wait_until(seconds(10.0), |simulation| has_opened_epoch(simulation, owner))?;
+        simulation.wait_until(seconds(10.0), |simulation| has_recovered(simulation, owner))?;
         simulation.apply_action(Action::Pause(owner))?;
         // The owner is dead by the holder's start, so no report of the lost rows waits in its socket.
         simulation.run_for(seconds(10.0))?;
@@ -98,7 +99,7 @@ fn nodes_that_started_alone_answer_each_other_when_they_meet() -> TestResult {
     })
 }
 
-/// The catch-up of the hub needs the epoch of the owner, whose start needs the answer of the hub.
+/// The catch-up of the hub needs the answer of the owner, whose start needs the answer of the hub.
 #[test]
 fn start_and_hub_that_resumes_from_a_long_pause_do_not_wait_for_each_other() -> TestResult {
     run_scenario(&[("ams", 4)], |simulation| {
@@ -130,15 +131,13 @@ fn start_without_a_table_waits_for_a_live_holder_whose_path_leaves_the_link_map(
         simulation.stop_instance(owner, 0)?;
         simulation.run_for(seconds(5.0))?;
         simulation.apply_action(Action::Kill(owner))?;
-        let lost_epoch = simulation.find_member(holder, owner).unwrap().epoch;
         simulation.apply_action(Action::RemoveLinkFault(0))?;
         simulation.isolate_hosts(0, &[holder])?;
         simulation.apply_action(Action::Resume(neighbor))?;
         simulation.apply_action(Action::Start(owner, DiskState::Old))?;
         simulation.run_for(seconds(2.5))?;
         simulation.apply_action(Action::RemoveLinkFault(0))?;
-        simulation
-            .wait_until(seconds(20.0), |simulation| simulation.find_member(owner, owner).unwrap().epoch > lost_epoch)?;
+        simulation.wait_until(seconds(20.0), |simulation| has_recovered(simulation, owner))?;
         assert_eq!(simulation.find_row(owner, owner, 0).unwrap().state, State::Stopped);
         simulation.run_until_converged().map(drop)
     })

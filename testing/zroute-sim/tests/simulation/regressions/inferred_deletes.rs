@@ -1,11 +1,12 @@
-//! Recoveries that took an overwritten version, or one in a closed gap, for a delete.
+//! Recoveries that must take no missing row for a deleted one, and no deleted row for a missing one.
 
 use zroute_proto::{Check, CheckFailure, Health, PageLimits};
-use zroute_sim::{Action, ClientWrite, DiskMode, DiskState, HostIndex, Simulation, WriteOutcome};
+use zroute_sim::{Action, ClientWrite, DiskMode, DiskState, HostIndex, Simulation};
 use zroute_table::State;
 
+use super::recovery::fail_write;
 use super::stalled_disks::report_result;
-use crate::support::{Scenario, TestResult, run_configured_scenario, run_scenario, seconds};
+use crate::support::{Scenario, TestResult, assert_rows, run_configured_scenario, run_scenario, seconds};
 
 const LAGGING_PEER: HostIndex = 0;
 const OWNER: HostIndex = 1;
@@ -49,8 +50,8 @@ fn restart_with_table(simulation: &mut Simulation) -> TestResult {
     simulation.wait_until(seconds(30.0), |simulation| simulation.is_fresh(OWNER)).map(drop)
 }
 
-/// Adds `count` ranges to the versions of [`OWNER`], by restarts with one write of `key` each.
-fn add_version_ranges(simulation: &mut Simulation, count: usize, key: usize) -> TestResult {
+/// Restarts [`OWNER`] `count` times, with one write of `key` each.
+fn restart_and_write(simulation: &mut Simulation, count: usize, key: usize) -> TestResult {
     (0..count).try_for_each(|_| {
         restart_with_table(simulation)?;
         simulation.start_instance(OWNER, key).map(drop)
@@ -58,26 +59,23 @@ fn add_version_ranges(simulation: &mut Simulation, count: usize, key: usize) -> 
 }
 
 #[test]
-fn failed_write_in_a_closed_gap_is_reverted_whole() -> TestResult {
+fn failed_write_in_a_backup_takes_effect_whole_after_many_restarts() -> TestResult {
     for max_page_bytes in [1 << 20, 1] {
         // The failed write reaches the file in about a quarter of the seeds.
         let scenario = |simulation: &mut Simulation| {
-            simulation.apply_action(Action::SetDiskMode(OWNER, DiskMode::Failing))?;
             let changes = vec![(0, Some(State::Stopped)), (1, None), (2, Some(State::Running))];
-            let outcome = simulation.send_write(OWNER, ClientWrite::Changes(changes))?;
-            assert!(matches!(outcome, WriteOutcome::Failed(_)), "{outcome:?}");
+            let is_logged = fail_write(simulation, ClientWrite::Changes(changes))?;
             simulation.apply_action(Action::BackUpDisk(OWNER))?;
             simulation.apply_action(Action::SetDiskMode(OWNER, DiskMode::Healthy))?;
             simulation.start_instance(OWNER, 3)?;
-            add_version_ranges(simulation, 130, 3)?;
+            restart_and_write(simulation, 130, 3)?;
             simulation.run_until_converged()?;
-            assert!(simulation.find_member(HOLDER, OWNER).unwrap().versions.get_ranges().len() < 130);
 
             simulation.apply_action(Action::Kill(OWNER))?;
             simulation.apply_action(Action::DeleteTable(OWNER))?;
             simulation.apply_action(Action::Start(OWNER, DiskState::Old))?;
             simulation.run_until_converged()?;
-            assert!(simulation.is_routed_everywhere(OWNER, &[0, 1, 3]));
+            assert!(simulation.is_routed_everywhere(OWNER, if is_logged { &[2, 3] } else { &[0, 1, 3] }));
             Ok(())
         };
         let limits = PageLimits { max_page_bytes, max_staged_bytes: max_page_bytes };
@@ -90,7 +88,7 @@ fn failed_write_in_a_closed_gap_is_reverted_whole() -> TestResult {
 fn lost_stop_is_recovered_after_sixty_restarts_and_a_lost_table() -> TestResult {
     run_scenario(REGIONS, |simulation| {
         lose_write(simulation, ClientWrite::Changes(vec![(0, Some(State::Stopped)), (2, Some(State::Running))]), 0)?;
-        add_version_ranges(simulation, 60, 3)?;
+        restart_and_write(simulation, 60, 3)?;
         simulation.apply_action(Action::Kill(OWNER))?;
         simulation.apply_action(Action::DeleteTable(OWNER))?;
         simulation.apply_action(Action::Start(OWNER, DiskState::Current))?;
@@ -105,12 +103,11 @@ fn lost_stop_is_recovered_after_sixty_restarts_and_a_lost_table() -> TestResult 
 /// `start_count` times with a write on each.
 fn recover_after_restarts(backup: Action, table_count: usize, start_count: usize) -> TestResult {
     run_scenario(REGIONS, |simulation| {
-        // The first gaps of an owner count as disk losses whatever their kind, so the lost row must lie in a later one.
-        add_version_ranges(simulation, 10, 3)?;
+        restart_and_write(simulation, 10, 3)?;
         lose_write_after_backup(simulation, backup.clone(), ClientWrite::set_state([2], State::Running), 0)?;
         for _ in 0..table_count {
             simulation.start_instance(OWNER, 3)?;
-            add_version_ranges(simulation, start_count - 1, 3)?;
+            restart_and_write(simulation, start_count - 1, 3)?;
             simulation.apply_action(Action::Kill(OWNER))?;
             simulation.apply_action(Action::DeleteTable(OWNER))?;
             simulation.apply_action(Action::Start(OWNER, DiskState::Current))?;
@@ -123,20 +120,19 @@ fn recover_after_restarts(backup: Action, table_count: usize, start_count: usize
 }
 
 #[test]
-fn lost_row_is_recovered_after_more_restarts_than_version_ranges() -> TestResult {
+fn lost_row_is_recovered_after_many_restarts() -> TestResult {
     recover_after_restarts(Action::BackUpDisk(OWNER), 4, 36)?;
     recover_after_restarts(Action::SnapshotDisk(OWNER), 4, 36)
 }
 
 #[test]
-fn lost_row_is_recovered_after_more_lost_tables_than_version_ranges() -> TestResult {
+fn lost_row_is_recovered_after_many_lost_tables() -> TestResult {
     recover_after_restarts(Action::BackUpDisk(OWNER), 140, 1)
 }
 
 #[test]
-#[should_panic(expected = "which was not deleted")]
-fn row_lost_with_a_disk_snapshot_is_recovered_after_more_lost_tables_than_version_ranges() {
-    recover_after_restarts(Action::SnapshotDisk(OWNER), 140, 1).unwrap();
+fn row_lost_with_a_disk_snapshot_is_recovered_after_many_lost_tables() -> TestResult {
+    recover_after_restarts(Action::SnapshotDisk(OWNER), 140, 1)
 }
 
 #[test]
@@ -165,24 +161,25 @@ fn restart_after_unsaved_verdicts_drops_no_lost_row() -> TestResult {
 }
 
 #[test]
-fn restart_between_a_restatement_and_its_checkpoint_drops_only_deleted_rows() -> TestResult {
-    let cases = [(ClientWrite::delete(2), &[0, 1, 3][..]), (ClientWrite::Replace(vec![(4, State::Running)]), &[4])];
+fn restart_between_a_recovery_and_its_checkpoint_unroutes_only_deleted_rows() -> TestResult {
+    let cases: [(_, [&[usize]; 3]); 2] = [
+        (ClientWrite::delete(2), [&[0, 1, 3], &[2], &[]]),
+        (ClientWrite::Replace(vec![(4, State::Running)]), [&[4], &[2, 3], &[]]),
+    ];
     cases.iter().try_for_each(|(write, expected_keys)| {
         run_scenario(REGIONS, |simulation| {
             lose_write(simulation, ClientWrite::set_state([2, 3], State::Running), 3600)?;
             simulation.commit_write(OWNER, write.clone())?;
             simulation.apply_action(Action::SetDiskMode(OWNER, DiskMode::Stalled))?;
-            let get_epoch = |simulation: &Simulation| simulation.find_member(OWNER, OWNER).unwrap().epoch;
-            let epoch = get_epoch(simulation);
             simulation.apply_action(Action::RemoveLinkFault(0))?;
-            simulation.wait_until(seconds(20.0), |simulation| get_epoch(simulation) > epoch)?;
+            simulation.wait_until(seconds(20.0), |simulation| simulation.find_row(OWNER, OWNER, 3).is_some())?;
             simulation.isolate_hosts(0, &[HOLDER])?;
             for _ in 0..2 {
                 restart_with_table(simulation)?;
             }
             simulation.apply_action(Action::SetDiskMode(OWNER, DiskMode::Healthy))?;
             simulation.heal_paths(0)?;
-            assert_eq!(simulation.get_held_keys(HOLDER, OWNER), *expected_keys);
+            assert_rows(simulation, OWNER, *expected_keys);
             Ok(())
         })
     })
@@ -232,15 +229,15 @@ fn overwrite_on_an_empty_disk_drops_no_row_of_a_backup() -> TestResult {
 }
 
 #[test]
-fn deletes_on_an_empty_disk_drop_only_their_rows_of_a_backup() -> TestResult {
+fn deletes_on_an_empty_disk_unroute_only_their_rows_of_a_backup() -> TestResult {
     let writes = [1, 2, 4].map(ClientWrite::delete);
-    check_restored_backup(&writes, |simulation| assert!(simulation.is_routed_everywhere(OWNER, &[3])))
+    check_restored_backup(&writes, |simulation| assert_rows(simulation, OWNER, [&[3], &[2], &[]]))
 }
 
 #[test]
-fn replacement_that_deletes_known_rows_also_deletes_those_of_a_backup() -> TestResult {
+fn replacement_that_deletes_known_rows_also_unroutes_those_of_a_backup() -> TestResult {
     let writes = [ClientWrite::Replace(vec![(4, State::Running)])];
-    check_restored_backup(&writes, |simulation| assert!(simulation.is_routed_everywhere(OWNER, &[4])))
+    check_restored_backup(&writes, |simulation| assert_rows(simulation, OWNER, [&[4], &[2, 3], &[]]))
 }
 
 /// Deletes the row 2, and then more other keys than replicas remember.
@@ -286,7 +283,7 @@ fn rows_recovered_onto_a_stalled_disk_survive_the_loss_of_all_tables() {
 }
 
 #[test]
-fn backup_of_a_removed_member_undoes_no_stop_that_the_removal_has_purged() -> TestResult {
+fn backup_of_a_removed_member_recovers_the_stop_that_the_removal_has_hidden() -> TestResult {
     run_scenario(REGIONS, |simulation| {
         simulation.apply_action(Action::BackUpDisk(OWNER))?;
         simulation.stop_instance(OWNER, 0)?;
@@ -298,11 +295,7 @@ fn backup_of_a_removed_member_undoes_no_stop_that_the_removal_has_purged() -> Te
         simulation.apply_action(Action::Start(OWNER, DiskState::Old))?;
         simulation.run_until_converged()?;
         simulation.run_for(seconds(30.0))?;
-        assert!(simulation.is_routed_everywhere(OWNER, &[]));
-
-        simulation.commit_write(OWNER, ClientWrite::Repeat(vec![1]))?;
-        simulation.run_until_converged()?;
-        assert!(simulation.is_routed_everywhere(OWNER, &[1]));
+        assert_rows(simulation, OWNER, [&[1], &[], &[0]]);
         Ok(())
     })
 }

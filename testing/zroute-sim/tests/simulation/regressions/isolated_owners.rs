@@ -3,7 +3,7 @@
 use zroute_sim::{Action, ClientWrite, DiskState, HostIndex, Simulation};
 use zroute_table::State;
 
-use crate::support::{Scenario, TestResult, run_scenario, seconds};
+use crate::support::{Scenario, TestResult, assert_rows, run_scenario, seconds};
 
 const OWNER: HostIndex = 1;
 const REGIONS: &[(&str, usize)] = &[("nrt", 3)];
@@ -51,8 +51,8 @@ fn check_writes_win_after_restart(end_process: fn(HostIndex) -> Action, expected
             }
             start_alone(simulation, DiskState::Current)?;
             simulation.heal_paths(0)?;
-            assert_eq!(simulation.get_held_keys(OWNER, OWNER), [0, 1, 2, 4, 5]);
-            assert!(simulation.is_routed_everywhere(OWNER, expected_keys));
+            let unrouted_keys = Vec::from_iter([0, 1, 4].into_iter().filter(|key| !expected_keys.contains(key)));
+            assert_rows(simulation, OWNER, [expected_keys, &[2, 3], &unrouted_keys]);
             Ok(())
         })?;
     }
@@ -70,12 +70,12 @@ fn writes_under_a_clock_that_is_behind_stay_routable_above_lost_ones_of_an_earli
 }
 
 #[test]
-fn replacement_under_a_clock_that_is_behind_deletes_the_lost_rows() -> TestResult {
+fn replacement_under_a_clock_that_is_behind_unroutes_the_lost_rows() -> TestResult {
     run_scenario(REGIONS, |simulation| {
         lose_writes_of_later_clock(simulation, Action::Kill)?;
         simulation.commit_write(OWNER, ClientWrite::Replace(vec![(5, State::Running)]))?;
         simulation.heal_paths(0)?;
-        assert!(simulation.is_routed_everywhere(OWNER, &[5]));
+        assert_rows(simulation, OWNER, [&[5], &[2, 3, 4], &[]]);
         Ok(())
     })
 }
@@ -114,7 +114,7 @@ fn lost_rows_are_recovered_after_sixty_restarts_with_writes() -> TestResult {
         }
         simulation.heal_paths(0)?;
         assert!(simulation.is_routed_everywhere(OWNER, &[0, 1, 2, 3]));
-        assert!(simulation.find_member(0, OWNER).unwrap().versions.get_ranges().len() < 60);
+        assert_eq!(simulation.get_node(OWNER).unwrap().get_status().writer_count, 2, "a restart has created a writer");
         Ok(())
     })
 }

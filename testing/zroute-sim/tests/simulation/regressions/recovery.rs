@@ -1,17 +1,20 @@
 //! Failed log writes, and recovery after an old or empty disk.
 
 use zroute_proto::PageLimits;
-use zroute_sim::{Action, ClientWrite, DiskMode, DiskState, FleetOptions, Simulation, WriteOutcome};
+use zroute_proto::log::{Damage, replay};
+use zroute_sim::{Action, ClientWrite, DiskMode, DiskState, FleetOptions, Simulation, Violation, WriteOutcome};
 use zroute_table::State;
 
-use crate::support::{INITIAL_KEYS, Scenario, TestResult, run_configured_scenario, run_scenario, seconds};
+use crate::support::{INITIAL_KEYS, Scenario, TestResult, assert_rows, run_configured_scenario, run_scenario, seconds};
 
-/// Makes the disk of host 1 fail, and submits a write that fails with it.
-fn fail_write(simulation: &mut Simulation, write: ClientWrite) -> TestResult {
+/// Makes the disk of host 1 fail, and submits a write that fails with it. Returns whether the log has all of it.
+pub(super) fn fail_write(simulation: &mut Simulation, write: ClientWrite) -> Result<bool, Violation> {
+    let previous_length = simulation.get_log_mut(1).unwrap().len();
     simulation.apply_action(Action::SetDiskMode(1, DiskMode::Failing))?;
     let outcome = simulation.send_write(1, write)?;
     assert!(matches!(outcome, WriteOutcome::Failed(_)), "{outcome:?}");
-    Ok(())
+    let log = simulation.get_log_mut(1).unwrap();
+    Ok(log.len() > previous_length && replay(log).unwrap().damage == Damage::None)
 }
 
 #[test]
@@ -36,7 +39,7 @@ fn backup_that_holds_a_failed_write_reuses_no_version_and_loses_no_row() -> Test
 fn failed_write_in_a_backup_does_not_take_effect_in_part() -> TestResult {
     for (keeps_table, max_page_bytes) in [(true, 1 << 20), (false, 1 << 20), (false, 1)] {
         let scenario = |simulation: &mut Simulation| {
-            fail_write(simulation, ClientWrite::set_state(0..20, State::Stopped))?;
+            let is_logged = fail_write(simulation, ClientWrite::set_state(0..20, State::Stopped))?;
             simulation.apply_action(Action::BackUpDisk(1))?;
             simulation.apply_action(Action::SetDiskMode(1, DiskMode::Healthy))?;
             // Peers forget the first key that this deletes, so it may be any that the failed write has added.
@@ -50,7 +53,8 @@ fn failed_write_in_a_backup_does_not_take_effect_in_part() -> TestResult {
             let is_stopped =
                 |key: &usize| simulation.find_row(0, 1, *key).is_some_and(|row| row.state == State::Stopped);
             let stopped_count = (0..20).filter(is_stopped).count();
-            assert!(stopped_count == 20 || (stopped_count == 0 && simulation.is_routed_everywhere(1, &INITIAL_KEYS)));
+            assert_eq!(stopped_count, if is_logged { 20 } else { 0 });
+            assert!(simulation.is_routed_everywhere(1, if is_logged { &[] } else { &INITIAL_KEYS }));
             Ok(())
         };
         let limits = PageLimits { max_page_bytes, max_staged_bytes: max_page_bytes };
@@ -59,12 +63,10 @@ fn failed_write_in_a_backup_does_not_take_effect_in_part() -> TestResult {
     Ok(())
 }
 
-/// A restart makes the peers forget the key of the delete, so the row of the failed write is in doubt (K23).
 #[test]
-#[should_panic(expected = "of n1/k2 after")]
-fn failed_write_in_a_backup_does_not_list_a_row_that_was_deleted_since() {
+fn failed_write_in_a_backup_conflicts_with_a_later_delete_of_its_row() {
     let scenario = |simulation: &mut Simulation| {
-        fail_write(simulation, ClientWrite::set_state([2], State::Running))?;
+        let is_logged = fail_write(simulation, ClientWrite::set_state([2], State::Running))?;
         simulation.apply_action(Action::BackUpDisk(1))?;
         simulation.apply_action(Action::SetDiskMode(1, DiskMode::Healthy))?;
         simulation.start_instance(1, 2)?;
@@ -76,7 +78,9 @@ fn failed_write_in_a_backup_does_not_list_a_row_that_was_deleted_since() {
             simulation.run_until_converged()?;
         }
         simulation.restart_agent(1, DiskState::Old)?;
-        simulation.run_until_converged().map(drop)
+        simulation.run_until_converged()?;
+        assert_rows(simulation, 1, [&INITIAL_KEYS, if is_logged { &[2] } else { &[] }, &[]]);
+        Ok(())
     };
     // The disk keeps a random part of a failed write, and all of it in some of the seeds.
     run_configured_scenario(&[("nrt", 3)], 24, |_| {}, scenario).unwrap();
@@ -86,7 +90,7 @@ fn failed_write_in_a_backup_does_not_list_a_row_that_was_deleted_since() {
 fn repeated_write_is_not_acknowledged_while_the_log_may_hold_a_failed_write() -> TestResult {
     run_scenario(&[("nrt", 2)], |simulation| {
         fail_write(simulation, ClientWrite::delete(0))?;
-        fail_write(simulation, ClientWrite::Repeat(vec![1]))
+        fail_write(simulation, ClientWrite::Repeat(vec![1])).map(drop)
     })
 }
 
@@ -112,7 +116,7 @@ fn drain_that_the_disk_lost_returns_from_peers_across_a_partition() -> TestResul
 }
 
 #[test]
-fn rows_of_a_disk_from_before_a_reboot_stay_unroutable_although_peers_hold_an_epoch_of_this_boot() -> TestResult {
+fn rows_of_a_disk_from_before_a_reboot_stay_unroutable_although_peers_hold_a_writer_of_this_boot() -> TestResult {
     run_scenario(&[("nrt", 2)], |simulation| {
         simulation.apply_action(Action::BackUpDisk(0))?;
         simulation.apply_action(Action::Reboot(0))?;
@@ -250,7 +254,7 @@ fn recovered_rows_are_on_disk_before_the_first_table_shows_them() -> TestResult 
 }
 
 #[test]
-fn replacement_on_an_empty_disk_also_deletes_the_rows_of_a_backup_that_is_restored_later() -> TestResult {
+fn replacement_on_an_empty_disk_also_unroutes_the_rows_of_a_backup_that_is_restored_later() -> TestResult {
     run_scenario(&[("nrt", 2)], |simulation| {
         simulation.apply_action(Action::BackUpDisk(1))?;
         simulation.apply_to_hosts(&[0, 1], Action::Kill)?;
@@ -264,7 +268,7 @@ fn replacement_on_an_empty_disk_also_deletes_the_rows_of_a_backup_that_is_restor
 
         simulation.restart_agent(1, DiskState::Old)?;
         simulation.run_until_converged()?;
-        assert!(simulation.is_routed_everywhere(1, &[3, 4]));
+        assert_rows(simulation, 1, [&[3, 4], &INITIAL_KEYS, &[]]);
         Ok(())
     })
 }
@@ -291,7 +295,7 @@ fn recovery_from_a_lagging_peer_first_keeps_a_failed_write_that_took_effect_at_a
         let (holder, owner, lagging_peer) = (0, 1, 2);
         simulation.commit_write(owner, ClientWrite::delete(0))?;
         fail_write(simulation, ClientWrite::set_state([2], State::Running))?;
-        // The epoch that follows the failure reaches the peers, and its checkpoint never reaches the disk.
+        // The checkpoint that follows the failure never reaches the disk.
         simulation.apply_action(Action::SetDiskMode(owner, DiskMode::Stalled))?;
         simulation.run_for(seconds(0.5))?;
         simulation.isolate_hosts(0, &[lagging_peer])?;

@@ -1,7 +1,7 @@
 //! A host returns after another one has had its node name.
 
 use zroute_sim::{Action, ClientWrite, DiskState, FleetOptions, HostIndex, Simulation, Topology, Violation};
-use zroute_table::State;
+use zroute_table::{Standing, State};
 
 use crate::support::{Scenario, TestResult, seconds};
 
@@ -29,10 +29,15 @@ enum Variant {
 fn check_return(writes: &[ClientWrite], expected_keys: &[usize]) -> TestResult {
     use Variant::*;
     let is_drained = matches!(writes.last(), Some(ClientWrite::Drain(true)));
-    let mut variants =
-        vec![KeepsRunning, RestartsBefore, LosesTableBefore, RestartsDuring, RestartsBeside, RestartsAfter];
-    // Only the clocks order two drain states.
-    variants.extend((!is_drained).then_some(ReplacementClockIsAhead));
+    let variants = [
+        KeepsRunning,
+        RestartsBefore,
+        LosesTableBefore,
+        RestartsDuring,
+        RestartsBeside,
+        RestartsAfter,
+        ReplacementClockIsAhead,
+    ];
     for (variant, seed) in variants.into_iter().flat_map(|variant| (0..4).map(move |seed| (variant, seed))) {
         println!("{variant:?}, seed {seed}");
         let simulation = &mut Simulation::new(&FleetOptions::new(seed, Topology::new(&[("nrt", 5)])));
@@ -76,7 +81,6 @@ fn check_return(writes: &[ClientWrite], expected_keys: &[usize]) -> TestResult {
             simulation.run_for(seconds(10.0))?;
             simulation.apply_action(Action::Start(ORIGINAL, DiskState::Current))?;
         }
-        // The checkers skip an owner whose name two hosts have used.
         for _ in 0..3000 {
             simulation.run_for(seconds(0.01))?;
             let keys = simulation.get_routed_keys(0, ORIGINAL);
@@ -93,11 +97,10 @@ fn check_return(writes: &[ClientWrite], expected_keys: &[usize]) -> TestResult {
             }
             // The rows of the host that has exited are stored, and only the replacement's own row 4 is routed.
             let is_running = |key: &usize| {
-                simulation.find_row(observer, ORIGINAL, *key).is_some_and(|row| row.state == State::Running)
+                let row = simulation.find_row(observer, ORIGINAL, *key);
+                row.is_some_and(|row| row.state == State::Running && row.standing != Standing::Conflict)
             };
-            let mut stored_keys = Vec::from(if is_drained { &[0, 1, 2, 3] } else { expected_keys });
-            // A refused start hands nothing over, and no peer has row 3.
-            stored_keys.retain(|key| *key != 3 || !matches!(variant, RestartsBeside));
+            let stored_keys = if is_drained { &[0, 1, 2, 3] } else { expected_keys };
             assert_eq!(Vec::from_iter((0..4).filter(is_running)), stored_keys);
             assert_eq!(routed_keys, Vec::from_iter((4..5).filter(is_running)), "on n{observer}");
             assert_eq!(routed_keys.is_empty(), is_drained, "on n{observer}");
@@ -179,9 +182,7 @@ fn check_removed_replacement(writes: &[ClientWrite], expected_keys: &[usize]) ->
     Ok(())
 }
 
-/// K350: the removal does not tell which ids the purged changes have.
 #[test]
-#[should_panic(expected = "the routes differ")]
 fn removal_of_a_replacement_keeps_the_routes_that_it_did_not_change() {
     let writes = [
         ClientWrite::set_state(4..7, State::Running),
@@ -194,14 +195,14 @@ fn removal_of_a_replacement_keeps_the_routes_that_it_did_not_change() {
 fn removal_of_a_replacement_undoes_none_of_its_stops_or_deletes() -> TestResult {
     let writes =
         [ClientWrite::set_state([1], State::Running), ClientWrite::Changes(vec![(0, Some(State::Stopped)), (1, None)])];
-    check_removed_replacement(&writes, &[])
+    check_removed_replacement(&writes, &[2, 3])
 }
 
 #[test]
 fn removal_of_a_replacement_undoes_no_stop_among_many_changes() -> TestResult {
     let stop = ClientWrite::set_state([0], State::Stopped);
     let deletes = ClientWrite::Changes(Vec::from_iter([0].into_iter().chain(4..100).map(|key| (key, None))));
-    check_removed_replacement(&[stop.clone(), ClientWrite::set_state(4..100, State::Running)], &[])?;
+    check_removed_replacement(&[stop.clone(), ClientWrite::set_state(4..100, State::Running)], &[1, 2, 3])?;
     check_removed_replacement(&[stop, ClientWrite::set_state(4..100, State::Running), deletes], &[])?;
     check_removed_replacement(&[ClientWrite::Replace(vec![(4, State::Running)])], &[])
 }
@@ -227,9 +228,7 @@ fn exiting_process_hands_over_writes_that_no_peer_has() -> TestResult {
     check_unreplicated_writes(false)
 }
 
-/// K18
 #[test]
-#[should_panic(expected = "the original's stop is lost")]
 fn refused_start_hands_over_writes_that_no_peer_has() {
     check_unreplicated_writes(true).unwrap();
 }
