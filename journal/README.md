@@ -29,7 +29,8 @@ the commit on which it was written. [`docs/`](../docs) describes the present.
 
 | Entry | Decision |
 | --- | --- |
-| [epochs-and-merge](design/epochs-and-merge.md) | Versions after a disk loss, and the merge rule |
+| [identity](design/identity.md) | Writer ids and one merge for all histories of a name |
+| [epochs-and-merge](design/epochs-and-merge.md) | Versions after a disk loss, and the merge rule, until 0.3.0 |
 | [heal](design/heal.md) | Catch-up after a long partition |
 | [snapshot-streams](design/snapshot-streams.md) | Snapshots in pages, and fair shares of the table |
 | [restart-confirmation](design/restart-confirmation.md) | Confirming owners after a restart |
