@@ -10,7 +10,7 @@ and each fix added a rule that corrected another.
 
 | Option | Result |
 | --- | --- |
-| More rules on epochs | Three rounds of it left the number of open rows about constant |
+| More rules on epochs | Each fix opened further cases |
 | Hybrid logical clocks, last writer wins | Simple, but a wrong clock still undoes a stop (K15, K21), and a delete needs a tombstone forever |
 | A consensus on each name's current process | A cut-off region could not write, which is the product's purpose |
 | Random writer ids, a causal context, and conflicts that unroute | Chosen. A model passed 39 million states exhaustively and 50,000 random seeds, and each of 24 planted defects failed a check |
