@@ -140,7 +140,7 @@ pub enum Event {
     SaveContacts(Contacts),
     /// Publish the table. Emitted once.
     Ready,
-    /// Another live node has this node's name. The node has ended its handover and does nothing further; exit with this message.
+    /// Another live node has this node's name. This one is no longer needed as a replica; exit with this message.
     Fenced(String),
     /// Record this in the quarantine.
     Rejected(Rejection),

@@ -16,7 +16,6 @@ mod event;
 #[cfg(test)]
 mod fixture;
 mod flood;
-mod handover;
 mod identity;
 mod lifecycle;
 pub mod limits;

@@ -22,26 +22,22 @@ pub(crate) enum LifecycleState {
     /// Its table is published, but it has paused for long or has reached none of its members.
     Stale,
     Fresh,
-    /// Another live node has its name. The fields keep what it had reached.
-    Fenced {
-        phase: Phase,
-        is_joined: bool,
-    },
+    /// It has given up its name, and serves its own rows until a peer has them.
+    Departing,
 }
 
 impl LifecycleState {
     pub(crate) fn get_phase(self) -> Phase {
         match self {
-            Self::CheckingName | Self::Recovering => Phase::Joining,
+            Self::CheckingName | Self::Recovering | Self::Departing => Phase::Joining,
             Self::CatchingUp => Phase::CatchingUp,
             Self::Stale | Self::Fresh => Phase::Ready,
-            Self::Fenced { phase, .. } => phase,
         }
     }
 
-    /// Returns whether the node has checked its name.
+    /// Returns whether the node has checked its name, and still has it.
     pub(crate) fn is_joined(self) -> bool {
-        !matches!(self, Self::CheckingName | Self::Fenced { is_joined: false, .. })
+        !matches!(self, Self::CheckingName | Self::Departing)
     }
 
     pub(crate) fn is_fresh(self) -> bool {

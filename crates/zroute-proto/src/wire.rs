@@ -208,7 +208,8 @@ pub struct Differences {
     pub entries: Vec<MapEntry>,
     /// Id, sequence and removal of the other entries.
     pub entry_stamps: Vec<(NodeId, u64, Option<Removal>)>,
-    /// Heads of the owners, or `None` if the digest covered only the link map.
+    /// Heads of the owners, or `None` if the digest covered only the link map. A requester that has not joined always
+    /// gets that of its name.
     pub heads: Option<Vec<Head>>,
     /// The requester has not joined, and the sender has a heartbeat under its name that is not overdue.
     pub is_name_running: bool,
@@ -278,13 +279,6 @@ pub enum Payload {
     SnapshotPage(Box<Page>),
     /// Tells an owner of rows that the source has withdrawn for changes which the owner has lost.
     Withdrawn(Box<WithdrawnRows>),
-    /// Tells an owner what another process with its name has committed. That process is fenced, and has the source's id.
-    Handover(OwnerHead),
-    /// The answer to `Handover`.
-    HandoverAnswer {
-        /// The owner has all of it on its disk.
-        is_complete: bool,
-    },
     /// Asks for the record of this writer of this owner. The source has missed its announcement.
     WriterQuery(NodeId, WriterId),
     /// The answer to `WriterQuery`: the owner and all of its writers. Each follows those of its base.

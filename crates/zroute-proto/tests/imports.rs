@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 /// Each component and the components that it may name. An entry names only earlier ones, so there is no cycle.
 /// Any other module may name no component.
-const COMPONENTS: [(&str, &[&str]); 11] = [
+const COMPONENTS: [(&str, &[&str]); 10] = [
     ("link", &[]),
     ("replicas", &[]),
     ("topology", &["link"]),
@@ -13,23 +13,8 @@ const COMPONENTS: [(&str, &[&str]); 11] = [
     ("sync", &["link", "replicas", "topology", "detector"]),
     ("propagation", &["link", "replicas", "topology"]),
     ("writer", &["replicas"]),
-    ("handover", &["replicas"]),
     ("lifecycle", &["replicas", "topology", "detector"]),
-    (
-        "node",
-        &[
-            "link",
-            "replicas",
-            "topology",
-            "detector",
-            "flood",
-            "sync",
-            "propagation",
-            "writer",
-            "handover",
-            "lifecycle",
-        ],
-    ),
+    ("node", &["link", "replicas", "topology", "detector", "flood", "sync", "propagation", "writer", "lifecycle"]),
 ];
 
 fn list_files(path: &Path) -> Vec<PathBuf> {

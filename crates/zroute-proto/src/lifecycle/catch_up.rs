@@ -116,7 +116,7 @@ impl Lifecycle {
     pub(crate) fn advance_catch_up(&mut self, cx: &mut Context<'_>, own_rows: OwnRows) -> Vec<LifecycleEvent> {
         let (run_time, graph) = (cx.get_run_time(), cx.topology.get_graph());
         let publication = (self.state == LifecycleState::CatchingUp).then_some(LifecycleEvent::Published);
-        // A start from an empty disk can learn of its earlier run after it has opened an epoch.
+        // A start from an empty disk can learn of its earlier run once it is established.
         if self.needs_quorum(cx.replicas) && !self.has_quorum(cx) {
             return Vec::new();
         }

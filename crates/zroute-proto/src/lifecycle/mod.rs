@@ -1,9 +1,10 @@
 //! [`Lifecycle`]: the path from a start, or from a long pause, to a fresh table.
 //!
-//! Every start takes the same steps: fetch the link map and check that the name is free, recover own rows, open an
-//! epoch, catch up with every live owner, publish the table.
+//! Every start takes the same steps: fetch the link map and check that the name is free, recover own rows, catch up
+//! with every live owner, publish the table.
 
 mod catch_up;
+mod departure;
 mod quorum;
 #[cfg(test)]
 mod tests;
@@ -15,6 +16,7 @@ use zroute_table::OwnerIndex;
 
 use self::catch_up::CatchUp;
 pub(crate) use self::catch_up::OwnRows;
+use self::departure::{Departure, DepartureCause};
 use crate::config::{Config, Contacts};
 use crate::detector::FailureDetector;
 use crate::durations::{WITHDRAWAL_TIMEOUT, assert_ascending};
@@ -74,19 +76,20 @@ impl Context<'_> {
 pub(crate) enum LifecycleEvent {
     /// The node has checked its name.
     Joined,
-    /// It has checked its disk, and opens its first epoch.
+    /// It has checked its disk, and shares its rows.
     Established,
     /// It has caught up, and its table is no longer frozen.
     CaughtUp,
     /// It publishes its table, which happens once.
     Published,
-    /// Its name is alive at this address, so it must exit.
+    /// It has given up its name, which is alive at this address.
     Fenced(SocketAddr),
 }
 
 #[derive(Debug)]
 pub(crate) struct Lifecycle {
     state: LifecycleState,
+    departure: Option<Departure>,
     name_conflict: Option<NameConflict>,
     /// The name last ran on this host, by the disk's own record of it or by a peer's.
     is_previous_host: bool,
@@ -114,7 +117,7 @@ pub(crate) struct Lifecycle {
     reported_member_count: usize,
     /// One of those peers has a later disk than this node.
     has_later_peer_disk: bool,
-    /// A live member was ready when this node opened its first epoch.
+    /// A live member was ready when this node became established.
     has_joined_running_fleet: bool,
     /// Live members at the last run, or `None` for an empty disk.
     stored_alive_count: Option<usize>,
@@ -145,6 +148,7 @@ impl Lifecycle {
         let is_written_here = |contacts: &Contacts| !contacts.is_copy && !contacts.members.iter().any(is_moved);
         Self {
             state: LifecycleState::CheckingName,
+            departure: None,
             name_conflict: None,
             is_previous_host: config.has_bound_address && contacts.is_some_and(is_written_here),
             is_predecessor_unverified: false,
@@ -273,9 +277,16 @@ impl Lifecycle {
     }
 
     /// Ends the node, because its name is alive at `address`.
-    pub(crate) fn fence(&mut self, address: SocketAddr) -> LifecycleEvent {
-        self.state = LifecycleState::Fenced { phase: self.state.get_phase(), is_joined: self.state.is_joined() };
+    pub(crate) fn fence(&mut self, cx: &Context<'_>, address: SocketAddr) -> LifecycleEvent {
+        let cause = if self.state.accepts_writes() { DepartureCause::Fenced } else { DepartureCause::Refused };
+        let has_changes = cx.replicas[cx.env.own_index].replica.history.has_changes();
+        self.departure = Some(Departure::new(cause(address), has_changes, cx.get_run_time()));
+        self.state = LifecycleState::Departing;
         LifecycleEvent::Fenced(address)
+    }
+
+    pub(crate) fn get_departure_mut(&mut self) -> Option<&mut Departure> {
+        self.departure.as_mut()
     }
 
     /// Schedules the next step, unless the table is fresh.
@@ -322,7 +333,7 @@ impl Lifecycle {
             (self.best_neighbor_phase, self.map_count) = (None, 0);
         }
         if let Some(conflict) = self.name_conflict {
-            return conflict.is_proven.then(|| self.fence(conflict.address));
+            return conflict.is_proven.then(|| self.fence(cx, conflict.address));
         }
         (self.can_start_alone(cx) || self.is_name_free()).then(|| {
             self.state = LifecycleState::Recovering;

@@ -86,7 +86,7 @@ impl Node {
                 self.topology.schedule_update(&mut self.env);
                 self.env.timers.schedule(Timer::Contacts, self.env.now);
             }
-            LifecycleEvent::Fenced(address) => self.start_handover(address),
+            LifecycleEvent::Fenced(address) => self.start_departure(address),
             LifecycleEvent::Published => self.env.events.push_back(Event::Ready),
         }
         self.dispatch_events();

@@ -29,9 +29,6 @@ impl Node {
     /// Handles a new inbound or outbound connection.
     pub fn handle_connected(&mut self, now: Time, connection: ConnectionId) {
         self.observe_time(now);
-        if let Some(handover) = &mut self.handover {
-            return handover.handle_connected(connection);
-        }
         self.links.open_link(&mut self.env, connection, self.topology.get_dialed_address(connection));
         self.dispatch_events();
     }
@@ -39,9 +36,6 @@ impl Node {
     /// Handles the end of a connection or a failed attempt.
     pub fn handle_closed(&mut self, now: Time, connection: ConnectionId) {
         self.observe_time(now);
-        if let Some(handover) = &mut self.handover {
-            return handover.handle_closed(connection);
-        }
         self.links.remove_link(&mut self.env, connection);
         self.dispatch_events();
     }
@@ -49,9 +43,6 @@ impl Node {
     /// Handles a datagram from an authenticated peer.
     pub fn handle_datagram(&mut self, now: Time, connection: ConnectionId, datagram: &[u8]) {
         self.observe_time(now);
-        if let Some(handover) = &mut self.handover {
-            return handover.handle_datagram(self.env.now, connection, datagram);
-        }
         self.env.counters.received_datagram_bytes += datagram.len() as u64;
         match Datagram::decode(datagram) {
             Ok(Datagram::Hello(hello)) => self.handle_hello(connection, &hello),
@@ -75,9 +66,6 @@ impl Node {
     /// Handles a message from an authenticated peer.
     pub fn handle_message(&mut self, now: Time, connection: ConnectionId, channel: Channel, message: Bytes) {
         self.observe_time(now);
-        if let Some(handover) = &mut self.handover {
-            return handover.handle_message(&self.env, connection, channel, &message);
-        }
         let is_standby = self.links.get_standby().contains(connection);
         if !self.links.contains(connection) && !is_standby {
             return;
@@ -240,6 +228,8 @@ impl Node {
         match message {
             // A node that waits for its name has no path to any member, so it would report all of them as dead.
             Message::Digest { .. } if self.lifecycle.get_conflicting_address().is_some() => {}
+            Message::Digest { .. } if self.is_fenced() => {}
+            Message::Differences(differences) if self.is_fenced() => self.offer_own_rows(connection, &differences),
             Message::Digest { map_buckets, head_buckets } => {
                 self.with_sync(|sync, cx| sync.handle_digest(cx, connection, &map_buckets, &head_buckets))
             }
@@ -253,6 +243,7 @@ impl Node {
             Message::FetchRequests(requests) => {
                 if let Some(request) = requests.iter().find(|request| request.owner == self.env.id) {
                     self.observe_own_coverage(&request.missing);
+                    self.record_own_row_request();
                 }
                 self.with_sync(|sync, cx| sync.handle_fetch_requests(cx, connection, requests))
             }
@@ -336,6 +327,13 @@ impl Node {
     }
 
     fn dispatch_payload(&mut self, source: NodeId, payload: Payload) {
+        if self.is_fenced() {
+            // All else is for the process that keeps the name.
+            if !matches!(payload, Payload::SnapshotQuery(..) | Payload::WriterQuery(..)) {
+                return;
+            }
+            self.record_own_row_request();
+        }
         match payload {
             Payload::HeadQuery(nonce) => {
                 if let Some(head) = self.get_own_head() {
@@ -362,8 +360,6 @@ impl Node {
                 self.handle_holder_answer(source, incarnation, &held, &missing, is_provisional)
             }
             Payload::Withdrawn(rows) => self.with_writer(|writer, cx| writer.handle_withdrawn_rows(cx, *rows)),
-            Payload::Handover(head) => self.handle_handover(source, &head),
-            Payload::HandoverAnswer { .. } => {}
             Payload::WriterQuery(owner, writer) => {
                 self.with_sync(|sync, cx| sync.handle_writer_query(cx, source, owner, writer))
             }

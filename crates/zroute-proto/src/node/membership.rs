@@ -290,6 +290,9 @@ impl Node {
     }
 
     fn handle_own_entry(&mut self, entry: &MapEntry) {
+        if self.is_fenced() {
+            return;
+        }
         self.with_lifecycle(|lifecycle, cx| lifecycle.observe_own_entry(cx, entry));
         if let Some(removal) = &entry.removal {
             self.handle_own_removal(removal);
@@ -297,7 +300,7 @@ impl Node {
         if self.with_topology(|topology, cx| topology.supersede_entry(cx, entry))
             == Some(DuplicateName { must_fence: true })
         {
-            let event = self.lifecycle.fence(entry.record.address);
+            let event = self.with_lifecycle(|lifecycle, cx| lifecycle.fence(cx, entry.record.address));
             self.dispatch_lifecycle_event(event);
         }
     }

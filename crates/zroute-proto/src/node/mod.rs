@@ -4,8 +4,8 @@
 //! before the next input or task.
 
 mod commands;
+mod departure;
 mod events;
-mod fencing;
 mod inputs;
 mod membership;
 mod removals;
@@ -14,6 +14,7 @@ mod startup;
 mod status;
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 pub use self::commands::RemoveError;
 pub use self::status::{MemberView, Status};
@@ -21,7 +22,6 @@ use crate::detector::FailureDetector;
 use crate::environment::Environment;
 use crate::event::Event;
 use crate::flood::Flooder;
-use crate::handover::Handover;
 use crate::lifecycle::Lifecycle;
 use crate::link::{LinkSet, LocalView};
 use crate::network::Network;
@@ -48,8 +48,6 @@ pub struct Node {
     writer: LocalWriter,
     lifecycle: Lifecycle,
     propagation: PropagationTracker,
-    /// Replaces all other components once the node is fenced.
-    handover: Option<Handover>,
     rejection_limiters: BTreeMap<RejectionReason, MemberLimiters>,
 }
 
@@ -60,9 +58,6 @@ impl Node {
     /// any waiting input without sleeping and calls again.
     pub fn advance(&mut self, now: Time, network: &mut dyn Network) -> Time {
         self.observe_time(now);
-        if let Some(deadline) = self.advance_handover(network) {
-            return deadline;
-        }
         // A table that turns fresh in this call is published only after it, so no answer may count on that yet.
         let initial_state = self.get_state();
         // Heartbeats that leave with a batch cost the nodes below no wake-up of their own.
@@ -175,6 +170,10 @@ impl Node {
         self.lifecycle.get_state()
     }
 
+    fn get_run_time(&self) -> Duration {
+        self.detector.get_clock().get_run_time(self.env.now)
+    }
+
     fn with_topology<T>(&mut self, call: impl FnOnce(&mut Topology, &mut topology::Context<'_>) -> T) -> T {
         let state = self.get_state();
         let Self { topology, env, links, .. } = self;
@@ -201,9 +200,8 @@ impl Node {
     }
 
     fn with_writer<T>(&mut self, call: impl FnOnce(&mut LocalWriter, &mut writer::Context<'_>) -> T) -> T {
-        let state = self.get_state();
-        let Self { writer, env, detector, replicas, .. } = self;
-        let run_time = detector.get_clock().get_run_time(env.now);
+        let (state, run_time) = (self.get_state(), self.get_run_time());
+        let Self { writer, env, replicas, .. } = self;
         call(writer, &mut writer::Context { env, state, run_time, replicas })
     }
 

@@ -80,7 +80,6 @@ impl Node {
             writer,
             lifecycle,
             propagation: Default::default(),
-            handover: None,
             rejection_limiters: BTreeMap::new(),
             env,
         };
@@ -145,6 +144,7 @@ impl Node {
             }
             events.into_iter().for_each(|event| self.dispatch_lifecycle_event(event));
         }
+        self.advance_departure();
         self.lifecycle.schedule_check(&mut self.env);
     }
 
@@ -169,7 +169,7 @@ impl Node {
 
     /// Asks the peers that may hold rows which the disk lacks. Returns whether the start need not wait for any.
     fn check_disk(&mut self) -> bool {
-        let run_time = self.detector.get_clock().get_run_time(self.env.now);
+        let run_time = self.get_run_time();
         let check = HolderCheck {
             may_lack_own_rows: !self.lifecycle.has_all_own_rows(),
             has_lost_table: self.lifecycle.has_lost_table(),

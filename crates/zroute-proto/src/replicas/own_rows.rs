@@ -155,6 +155,14 @@ impl ReplicaStore {
         self.update_visibility(env, env.own_index);
     }
 
+    /// Shares this node's rows from now on, without routing them, if its start has not done so.
+    pub(crate) fn share_own_rows(&mut self, env: &Environment) {
+        let confirmation = &mut self.members[env.own_index].confirmation;
+        if *confirmation == Confirmation::OwnRecovery {
+            *confirmation = Confirmation::Needed;
+        }
+    }
+
     /// Returns a counter that rises whenever this node's rows change other than by its transactions.
     pub(crate) fn get_own_revision(&self) -> u64 {
         self.own_revision

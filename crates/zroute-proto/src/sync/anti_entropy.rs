@@ -85,7 +85,7 @@ impl Synchronizer {
         sum_buckets(bucket_count, members.map(|member| (member.id, hash_head(member))))
     }
 
-    pub(super) fn send_digest(&mut self, cx: &mut Context<'_>, connection: ConnectionId, includes_heads: bool) {
+    pub(crate) fn send_digest(&mut self, cx: &mut Context<'_>, connection: ConnectionId, includes_heads: bool) {
         let bucket_count = (cx.topology.count_members() / MEMBERS_PER_BUCKET).next_power_of_two().min(MAX_BUCKETS);
         let head_buckets = if includes_heads { self.hash_head_buckets(cx, bucket_count) } else { Vec::new() };
         let message = Message::Digest { map_buckets: self.hash_map_buckets(cx, bucket_count), head_buckets };
@@ -248,7 +248,7 @@ impl Synchronizer {
             let differs = |bucket: usize| head_buckets[bucket] != own_buckets[bucket];
             let members = cx.replicas.iter().filter(|member| member.can_serve());
             members
-                .filter(|member| differs(get_bucket(member.id, head_buckets.len())))
+                .filter(|member| requester == Some(member.id) || differs(get_bucket(member.id, head_buckets.len())))
                 .map(OwnerState::to_head)
                 .collect()
         });

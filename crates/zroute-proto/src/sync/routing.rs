@@ -39,7 +39,7 @@ impl Payload {
     fn is_answer(&self) -> bool {
         self.get_snapshot().is_some()
             || matches!(self, Self::HeadAnswer(..) | Self::HolderAnswer { .. } | Self::SurveyAnswer(..))
-            || matches!(self, Self::HandoverAnswer { .. } | Self::WriterAnswer(..))
+            || matches!(self, Self::WriterAnswer(..))
     }
 
     fn is_large(&self) -> bool {

@@ -90,6 +90,12 @@ impl Topology {
         self.peering.searched_at = None;
     }
 
+    /// Like [`Self::restart_search`], with `address` among the neighbors.
+    pub(crate) fn restart_search_at(&mut self, address: SocketAddr) {
+        self.peering.contacts.neighbors.push(address);
+        self.restart_search();
+    }
+
     /// Keeps the address of a purged member, which a hub dials now and then.
     pub(crate) fn remember_address(&mut self, address: SocketAddr) {
         if !self.peering.purged_addresses.contains(&address) {

@@ -14,7 +14,7 @@ use crate::identity::dots::DotSet;
 use crate::limits::{MAX_SNAPSHOT_ENTRIES, VERSION_LIMIT};
 use crate::network::ConnectionId;
 use crate::timers::{Time, Timer, millis};
-use crate::wire::{OwnerHead, Phase};
+use crate::wire::Phase;
 
 /// Time after which an overdue request is repeated, possibly to another peer.
 const RECOVERY_TIMEOUT: Duration = millis(3000);
@@ -146,14 +146,6 @@ impl LocalWriter {
         }
     }
 
-    /// Handles the `head` of a fenced process with this node's name. Returns whether the disk here has all of it.
-    pub(crate) fn handle_handover(&mut self, cx: &mut Context<'_>, source: NodeId, head: &OwnerHead) -> bool {
-        self.handle_ahead_peer(cx, source, &head.coverage);
-        self.get_committed_coverage(cx).is_superset(&head.coverage)
-            && cx.state.get_phase() != Phase::Joining
-            && !self.is_checkpoint_pending()
-    }
-
     /// Asks `peer` for this node's rows, unless another request is under way. Callers repeat this while it is needed.
     pub(crate) fn request_recovery(&mut self, cx: &mut Context<'_>, peer: NodeId, scope: RecoveryScope) {
         let recovery = &mut self.recovery;
@@ -234,6 +226,12 @@ impl LocalWriter {
         cx.replicas.roll_back_own_load(cx.env);
     }
 
+    /// Ends the transfer in progress without any effect.
+    pub(crate) fn cancel_recovery(&mut self, cx: &mut Context<'_>) {
+        self.recovery.step = RecoveryStep::Idle;
+        self.discard_recovery_pages(cx);
+    }
+
     /// Handles a validated last reply with this node's own rows.
     pub(crate) fn handle_recovery_snapshot(&mut self, cx: &mut Context<'_>, peer: NodeId, snapshot: Box<Snapshot>) {
         if matches!(self.recovery.step, RecoveryStep::Answered(..)) {
@@ -255,10 +253,7 @@ impl LocalWriter {
             RecoveryStep::Answered(..) if cx.env.now < self.recovery.next_merge_at => {
                 cx.env.timers.schedule(Timer::Owner, self.recovery.next_merge_at)
             }
-            RecoveryStep::Requested(_) if !self.is_recovering(cx.run_time) => {
-                self.recovery.step = RecoveryStep::Idle;
-                self.discard_recovery_pages(cx);
-            }
+            RecoveryStep::Requested(_) if !self.is_recovering(cx.run_time) => self.cancel_recovery(cx),
             RecoveryStep::Requested(_) => cx.env.timers.schedule(Timer::Owner, cx.env.now + RECOVERY_TIMEOUT),
             _ => {}
         }

@@ -20,7 +20,7 @@ use crate::inputs::{FIRST_VERSION, WRITER, create_snapshot, create_upsert, encod
 pub(crate) const DATAGRAM_KINDS: u8 = 7;
 pub(crate) const NOTICE_KINDS: u8 = 3;
 pub(crate) const MESSAGE_KINDS: u8 = 16;
-pub(crate) const PAYLOAD_KINDS: u8 = 17;
+pub(crate) const PAYLOAD_KINDS: u8 = 15;
 pub(crate) const REPLY_KINDS: u8 = 5;
 const ROW_IDS: [&str; 6] = ["a", "b", "c", "d", "e", "f"];
 
@@ -384,10 +384,8 @@ impl<'a> Generator<'a> {
                 let [stopped, failed] = [(); 2].map(|()| self.draw_coverage());
                 Payload::Withdrawn(Box::new(WithdrawnRows { stopped, failed }))
             }
-            13 => Payload::Handover(self.draw_owner_head()),
-            14 => Payload::HandoverAnswer { is_complete: self.draw() },
-            15 => Payload::WriterQuery(self.draw_id(), self.draw_writer()),
-            16 => Payload::WriterAnswer(self.draw_id(), self.draw_list(Self::draw_record)),
+            13 => Payload::WriterQuery(self.draw_id(), self.draw_writer()),
+            14 => Payload::WriterAnswer(self.draw_id(), self.draw_list(Self::draw_record)),
             8 => Payload::Diverged,
             9 => Payload::HolderQuery(self.draw_number()),
             10 => Payload::HolderAnswer {
