@@ -28,6 +28,7 @@ const maxAttempts = 4
 // A router is an [http.RoundTripper] that chooses each request's destination.
 type router struct {
 	table     *zroute.Table
+	domain    string
 	transport *http.Transport
 	// unpooledTransport opens a connection for each request.
 	unpooledTransport *http.Transport
@@ -94,10 +95,21 @@ func canRetry(request *http.Request, err error) bool {
 	return request.Context().Err() == nil && (isUnsent || isSafe)
 }
 
+// parseApp returns the app of a host that is APP or APP.DOMAIN, with an optional port. The first label of any other name
+// is no app: www.acme.com must not reach whoever owns the app www.
+func parseApp(host, domain string) (string, error) {
+	name, _, _ := strings.Cut(host, ":")
+	app, suffix, _ := strings.Cut(strings.TrimRight(name, "."), ".")
+	if suffix != "" && !strings.EqualFold(suffix, strings.Trim(domain, ".")) {
+		return "", fmt.Errorf("%w: the Host header must be APP, or APP.DOMAIN with the proxy's -domain", zroute.ErrArgument)
+	}
+	return app, nil
+}
+
 func (r *router) RoundTrip(request *http.Request) (*http.Response, error) {
-	app := request.Host
-	if end := strings.IndexAny(app, ".:"); end >= 0 {
-		app = app[:end]
+	app, err := parseApp(request.Host, r.domain)
+	if err != nil {
+		return nil, err
 	}
 	query := createQuery(request)
 	var failedRoutes []zroute.Route
@@ -154,6 +166,7 @@ func writeError(writer http.ResponseWriter, _ *http.Request, err error) {
 func main() {
 	tablePath := flag.String("table-path", "/run/zroute/table", "the agent's route table")
 	listenAddress := flag.String("listen-addr", "127.0.0.1:8080", "the address to serve on")
+	domain := flag.String("domain", "", "also accept the host APP.DOMAIN, beside APP")
 	flag.Parse()
 
 	table, err := zroute.Open(*tablePath)
@@ -172,7 +185,7 @@ func main() {
 	unpooledTransport.DisableKeepAlives = true
 	proxy := &httputil.ReverseProxy{
 		Rewrite:      (*httputil.ProxyRequest).SetXForwarded,
-		Transport:    &router{table, transport, unpooledTransport},
+		Transport:    &router{table, *domain, transport, unpooledTransport},
 		ErrorHandler: writeError,
 	}
 	listener, err := net.Listen("tcp", *listenAddress)

@@ -18,7 +18,7 @@ import (
 type example func(key string) (id string, isStale bool, err error)
 
 func startGoProxy(t *testing.T, tablePath string) string {
-	command := exec.Command("zroute-go-proxy", "-table-path", tablePath, "-listen-addr", "127.0.0.1:0")
+	command := exec.Command("zroute-go-proxy", "-domain", "example", "-table-path", tablePath, "-listen-addr", "127.0.0.1:0")
 	output, err := command.StdoutPipe()
 	checkError(t, err)
 	startProcess(t, command)
@@ -109,6 +109,15 @@ func TestExamplesLoseNoRequestInARestartAndAFailover(t *testing.T) {
 	local.openTable(4)
 
 	address := startGoProxy(t, local.status.TablePath)
+	foreignRequest, err := http.NewRequest(http.MethodGet, "http://"+address, nil)
+	checkError(t, err)
+	foreignRequest.Host = "web.acme.example"
+	response, err := client.Do(foreignRequest)
+	checkError(t, err)
+	response.Body.Close()
+	if response.StatusCode != http.StatusBadRequest {
+		t.Errorf("host %s got %s, expected status 400", foreignRequest.Host, response.Status)
+	}
 	examples := map[string]example{
 		"Go": func(key string) (string, bool, error) {
 			return sendRequest(address, http.Header{"Cookie": {"session=" + key}})

@@ -4,9 +4,15 @@ use hyper::header::{
     CONNECTION, EXPECT, HOST, HeaderMap, HeaderName, PROXY_AUTHORIZATION, TE, TRANSFER_ENCODING, UPGRADE,
 };
 
-/// Returns the first label of the Host header: `checkout` for `checkout.example.com:8080`.
-pub(crate) fn get_app(headers: &HeaderMap) -> Option<&str> {
-    headers.get(HOST)?.to_str().ok()?.split(['.', ':']).next().filter(|label| !label.is_empty())
+/// Returns the app of a Host header that is `APP` or `APP.DOMAIN`, with an optional port.
+///
+/// The first label of any other name is no app: `www.acme.com` must not reach whoever owns the app `www`.
+pub(crate) fn get_app<'a>(headers: &'a HeaderMap, domain: Option<&str>) -> Option<&'a str> {
+    let name = headers.get(HOST)?.to_str().ok()?.split(':').next()?.trim_end_matches('.');
+    let (app, suffix) = name.split_once('.').unwrap_or((name, ""));
+    let is_served =
+        suffix.is_empty() || domain.is_some_and(|domain| domain.trim_matches('.').eq_ignore_ascii_case(suffix));
+    (is_served && !app.is_empty()).then_some(app)
 }
 
 /// Removes the headers that apply to one connection only (RFC 9110, section 7.6.1).

@@ -43,6 +43,10 @@ struct Arguments {
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:8080")]
     listen_addr: SocketAddr,
 
+    /// Also accept the host APP.DOMAIN, beside APP
+    #[arg(long)]
+    domain: Option<String>,
+
     /// Answer 503 while the table is stale, instead of using the last known routes
     #[arg(long)]
     refuse_stale: bool,
@@ -59,10 +63,10 @@ fn main() -> Result<()> {
     if let Some(thread_count) = arguments.threads {
         runtime.worker_threads(thread_count.get());
     }
-    runtime
-        .enable_all()
-        .build()?
-        .block_on(accept_connections(arguments.listen_addr, Proxy::new(table, arguments.refuse_stale)))
+    runtime.enable_all().build()?.block_on(accept_connections(
+        arguments.listen_addr,
+        Proxy::new(table, arguments.domain, arguments.refuse_stale),
+    ))
 }
 
 async fn accept_connections(address: SocketAddr, proxy: Proxy) -> Result<()> {

@@ -41,12 +41,13 @@ struct Failure(StatusCode, String);
 
 pub(crate) struct Proxy {
     table: Reader,
+    domain: Option<String>,
     refuses_stale: bool,
     client: Client<HttpConnector, Full<Bytes>>,
 }
 
 impl Proxy {
-    pub(crate) fn new(table: Reader, refuses_stale: bool) -> Self {
+    pub(crate) fn new(table: Reader, domain: Option<String>, refuses_stale: bool) -> Self {
         let mut connector = HttpConnector::new();
         connector.set_connect_timeout(Some(CONNECT_TIMEOUT));
         connector.set_nodelay(true);
@@ -55,7 +56,7 @@ impl Proxy {
             .pool_idle_timeout(IDLE_TIMEOUT)
             .pool_max_idle_per_host(MAX_IDLE_CONNECTIONS)
             .build(connector);
-        Self { table, refuses_stale, client }
+        Self { table, domain, refuses_stale, client }
     }
 
     pub(crate) async fn handle_request(&self, request: Request<Incoming>) -> Response<Body> {
@@ -69,8 +70,11 @@ impl Proxy {
 
     async fn forward_request(&self, request: Request<Incoming>) -> Result<Response<Body>, Failure> {
         let request = buffer_request(request).await?;
-        let app = get_app(request.headers()).ok_or_else(|| {
-            Failure(StatusCode::BAD_REQUEST, "the Host header must start with an app name".to_owned())
+        let app = get_app(request.headers(), self.domain.as_deref()).ok_or_else(|| {
+            Failure(
+                StatusCode::BAD_REQUEST,
+                "the Host header must be APP, or APP.DOMAIN with the proxy's --domain".to_owned(),
+            )
         })?;
 
         let mut failure = Failure(StatusCode::SERVICE_UNAVAILABLE, format!("app {app:?} has no routable instance"));

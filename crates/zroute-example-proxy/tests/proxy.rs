@@ -58,7 +58,7 @@ impl Drop for ProxyProcess {
 fn create_command(directory: &TempDir) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_zroute-example-proxy"));
     command
-        .args(["--listen-addr", "127.0.0.1:0", "--threads", "1", "--table-path"])
+        .args(["--listen-addr", "127.0.0.1:0", "--threads", "1", "--domain", "example.com", "--table-path"])
         .arg(directory.path().join("table"));
     command
 }
@@ -158,7 +158,22 @@ fn a_missing_table_a_missing_host_and_a_large_body_get_clear_errors() {
 
     let _table = publish_table(&directory);
     let proxy = ProxyProcess::start(&directory, &[]);
-    assert_contains(&proxy.send_request("GET / HTTP/1.0", ""), "the Host header must start with an app name");
+    assert_contains(&proxy.send_request("GET / HTTP/1.0", ""), "the Host header must be APP");
     let large_body = "x".repeat((1 << 20) + 1);
     assert_contains(&proxy.send_request("POST / HTTP/1.1\r\nhost: shop", &large_body), "413 Payload Too Large");
+}
+
+#[test]
+fn host_under_another_domain_reaches_no_app() {
+    let directory = TempDir::new().unwrap();
+    let table = publish_table(&directory);
+    table.start_instance("nrt-1", "a", "www", &start_backend(Some("tokyo")));
+    let proxy = ProxyProcess::start(&directory, &[]);
+    let get_response = |host| proxy.send_request(&format!("GET / HTTP/1.1\r\nhost: {host}"), "");
+    for host in ["www", "www:8080", "www.example.com", "WWW.Example.com.:8080"] {
+        assert_contains(&get_response(host), "x-instance: tokyo");
+    }
+    for host in ["www.acme.com", "www.shop.example.com", "www.example.com.acme.com", ".example.com"] {
+        assert_contains(&get_response(host), "400 Bad Request");
+    }
 }
