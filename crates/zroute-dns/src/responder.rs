@@ -23,10 +23,11 @@ const MAX_REMOTE_UDP_PAYLOAD: u16 = 1232;
 /// Largest UDP request that is read. A query with the longest name and the usual options has under 400 bytes.
 pub(crate) const MAX_UDP_REQUEST_LENGTH: usize = MAX_REMOTE_UDP_PAYLOAD as usize;
 
-/// The EDNS option for an extended error, and its codes for stale answers (RFC 8914, sections 2, 4.4 and 4.20).
+/// The EDNS option for an extended error, and its codes for a last known answer and for a stale denial, which is no
+/// cached one (RFC 8914, sections 2, 4.4 and 4.15).
 const EXTENDED_ERROR_OPTION: u16 = 15;
 const STALE_ANSWER: u16 = 3;
-const STALE_NXDOMAIN_ANSWER: u16 = 19;
+const NOT_READY: u16 = 14;
 
 /// How a request arrived, which determines the size limit of the response.
 #[derive(Clone, Copy, PartialEq)]
@@ -78,10 +79,12 @@ impl Responder {
             _ => ResponseCode::FormErr,
         };
         // nginx, which sends no EDNS, would keep its instances and miss stops for 11 s. After a timeout it waits 1 s.
+        // Every other name gets a response, as RFC 8906 requires.
         if response_code == ResponseCode::ServFail
             && edns.is_none()
             && transport != Transport::Tcp
-            && question.is_some_and(|question| question.query_type == RecordType::SRV)
+            && question
+                .is_some_and(|question| question.query_type == RecordType::SRV && self.zone.is_proxy_name(&question))
         {
             self.counters.count_dropped_message();
             return None;
@@ -101,7 +104,7 @@ impl Responder {
                 .set_rcode_high(response_code.high())
                 .set_dnssec_ok(request_edns.is_dnssec_ok);
             if is_stale {
-                let code = if response_code == ResponseCode::NXDomain { STALE_NXDOMAIN_ANSWER } else { STALE_ANSWER };
+                let code = if response_code == ResponseCode::NXDomain { NOT_READY } else { STALE_ANSWER };
                 edns.options_mut().insert(EdnsOption::Unknown(EXTENDED_ERROR_OPTION, code.to_be_bytes().into()));
             }
             edns

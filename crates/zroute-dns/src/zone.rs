@@ -82,6 +82,11 @@ impl Zone {
         if exists { ResponseCode::NoError } else { ResponseCode::NXDomain }
     }
 
+    /// Returns whether `question` is about an app's name under `_proxy`.
+    pub(crate) fn is_proxy_name(&mut self, question: &Question) -> bool {
+        matches!(parse_name(&question.name, &mut self.name_buffer), ParsedName::App { view: View::Proxy, .. })
+    }
+
     /// Returns whether the last call of [`Self::write_records`] has read last known routes, and clears that state.
     pub(crate) fn take_staleness(&mut self) -> bool {
         std::mem::take(&mut self.apps.is_stale)

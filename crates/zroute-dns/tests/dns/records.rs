@@ -169,13 +169,14 @@ fn an_unpublished_table_gives_servfail_and_a_published_stale_one_follows_stops()
         assert_eq!((response.metadata.response_code, response.all_sections().count()), (ServFail, 0), "{name}");
         assert!(!response.metadata.authoritative);
     }
-    fixture.socket.send(&build_query("shop", SRV).to_vec().unwrap()).unwrap();
+    assert_eq!(fixture.query("shop", SRV).metadata.response_code, ServFail);
+    fixture.socket.send(&build_query("shop._proxy", SRV).to_vec().unwrap()).unwrap();
     wait_until("the SRV query is dropped", || fixture.server.get_statistics().rejected_count == 1);
     reader.mark_published();
     assert_eq!(list_answers(&fixture.query("shop", A)), ["10.0.0.1"]);
     fixture.table.stop_instance("nrt-1", "a", "shop");
     assert_negative(&fixture.query("shop", A), NXDomain);
-    assert_eq!(fixture.server.get_statistics().server_failure_count, 5);
+    assert_eq!(fixture.server.get_statistics().server_failure_count, 6);
 }
 
 #[test]
@@ -251,10 +252,10 @@ fn a_stale_answer_has_an_extended_error_and_a_fresh_one_has_none() {
     fixture.table.start_instance("nrt-1", "b", "live", "10.0.0.1:80");
     assert_eq!(
         ["blog", "checkout-europe", "live", "other"].map(query_codes),
-        [(NXDomain, Some(19)), (NoError, Some(3)), (NoError, None), (NXDomain, Some(19))]
+        [(NXDomain, Some(14)), (NoError, Some(3)), (NoError, None), (NXDomain, Some(14))]
     );
     fixture.table.set_fresh(false);
-    assert_eq!(["live", "other"].map(query_codes), [(NoError, Some(3)), (NXDomain, Some(19))]);
+    assert_eq!(["live", "other"].map(query_codes), [(NoError, Some(3)), (NXDomain, Some(14))]);
 }
 
 #[test]

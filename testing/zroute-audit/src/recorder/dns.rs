@@ -20,7 +20,7 @@ const MAX_PAYLOAD_BYTES: u16 = 1_232;
 /// The EDNS option and the two INFO-CODEs of RFC 8914.
 const EXTENDED_ERROR_OPTION: u16 = 15;
 const STALE_ANSWER: u16 = 3;
-const STALE_NXDOMAIN_ANSWER: u16 = 19;
+const NOT_READY: u16 = 14;
 /// The serial number in the SOA record of a stale negative answer.
 const STALE_SERIAL: u32 = 0;
 /// The table can change twice between the lookups around one query, so only this many consecutive mismatches are reported.
@@ -46,7 +46,7 @@ impl DnsAnswer {
     fn decode(response: &Message, has_edns: bool) -> Self {
         let expected_info_code = match response.response_code {
             ResponseCode::NoError => Some(STALE_ANSWER),
-            ResponseCode::NXDomain => Some(STALE_NXDOMAIN_ANSWER),
+            ResponseCode::NXDomain => Some(NOT_READY),
             _ => None,
         };
         // Optional text follows the INFO-CODE.
@@ -230,7 +230,7 @@ mod tests {
 
     #[test]
     fn stale_nxdomain_must_not_deny_a_last_known_route() {
-        let answer = create_answer(NXDomain, &[&[0, 19]]);
+        let answer = create_answer(NXDomain, &[&[0, 14]]);
         assert_eq!([[true; 2], [true, false]].map(|table_routes| answer.denies_route(table_routes)), [true, false]);
         assert!(!create_answer(NoError, &[]).denies_route([true; 2]));
     }
@@ -265,32 +265,32 @@ mod tests {
             (FRESH_TABLE, FRESH_EMPTY_ANSWER),
             ([None; 2], FRESH_EMPTY_ANSWER),
         ] {
-            assert_eq!(create_answer(NXDomain, &[&[0, 19]]).list_events("app", Some(7), table_staleness), [expected]);
+            assert_eq!(create_answer(NXDomain, &[&[0, 14]]).list_events("app", Some(7), table_staleness), [expected]);
         }
     }
 
     #[test]
     fn contradictory_unknown_or_truncated_extended_error_is_a_wrong_answer_and_exempts_nothing() {
         let cases: [(_, &[u8]); 6] = [
-            (NoError, &[0, 19]),
+            (NoError, &[0, 14]),
             (NXDomain, &[0, 3]),
             (ServFail, &[0, 3]),
-            (NXDomain, &[0, 14]),
-            (NXDomain, &[19, 0]),
-            (NXDomain, &[19]),
+            (NXDomain, &[0, 19]),
+            (NXDomain, &[14, 0]),
+            (NXDomain, &[14]),
         ];
         for (response_code, data) in cases {
             let events = create_answer(response_code, &[data]).list_events("app", Some(7), STALE_TABLE);
             assert!(matches!(events.first(), Some(Event::WrongAnswer(_))), "{response_code:?}, {data:?}: {events:?}");
             assert_eq!(events.contains(&FRESH_EMPTY_ANSWER), response_code == NXDomain);
         }
-        let events = create_answer(NoError, &[&[0, 3], &[0, 19]]).list_events("app", None, STALE_TABLE);
+        let events = create_answer(NoError, &[&[0, 3], &[0, 14]]).list_events("app", None, STALE_TABLE);
         assert!(matches!(events[..], [Event::WrongAnswer(_)]), "{events:?}");
     }
 
     #[test]
     fn missing_or_superfluous_extended_error_contradicts_shared_memory() {
-        for (response_code, data) in [(NoError, [0, 3]), (NXDomain, [0, 19])] {
+        for (response_code, data) in [(NoError, [0, 3]), (NXDomain, [0, 14])] {
             let list_mismatches = |answer: DnsAnswer| {
                 [FRESH_TABLE, STALE_TABLE, [Some(true), Some(false)], [None; 2]]
                     .map(|table_staleness| answer.contradicts_table(table_staleness))
