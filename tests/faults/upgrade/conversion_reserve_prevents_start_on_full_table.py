@@ -7,7 +7,7 @@ Expected: the agent becomes ready. Got: it exits with "cannot grow the route tab
 --control frees the whole file system.
 """
 
-# case: open K401
+# case: fixed K401
 
 import os
 import signal

@@ -21,6 +21,7 @@ use crate::{
 
 /// The agent writes and its group reads.
 const FILE_MODE: u32 = 0o640;
+const FOREIGN_WRITE_BITS: u32 = 0o022;
 
 /// Creates a file in the directory of `path` that the kernel deletes if the process ends before it has a name.
 pub(super) fn create_unnamed_file(path: &Path) -> io::Result<File> {
@@ -59,15 +60,20 @@ pub(super) fn link_file(memory: &Memory, path: &Path) -> io::Result<()> {
     Ok(linkat(CWD, format!("/proc/self/fd/{}", file.as_raw_fd()), CWD, path, AtFlags::SYMLINK_FOLLOW)?)
 }
 
-/// Opens the table at `path` for further writing. It must belong to this user, and no other may be able to write it.
+/// Opens the table at `path` for further writing. It must belong to this user.
+///
+/// Other users lose any permission to write it, such as the one that Kubernetes adds to the files of a volume.
 pub(super) fn open_own_table(path: &Path) -> io::Result<File> {
     let file = open_previous_table(path)?.ok_or(io::ErrorKind::NotFound)?;
     let metadata = file.metadata()?;
-    if metadata.uid() != rustix::process::geteuid().as_raw() || metadata.mode() & 0o022 != 0 {
+    if metadata.uid() != rustix::process::geteuid().as_raw() {
         let (owner_id, mode) = (metadata.uid(), metadata.mode() & 0o777);
         let message =
             format!("another user can write {path:?}, which has the owner {owner_id} and the mode {mode:04o}");
         return Err(io::Error::new(io::ErrorKind::PermissionDenied, message));
+    }
+    if metadata.mode() & FOREIGN_WRITE_BITS != 0 {
+        file.set_permissions(Permissions::from_mode(metadata.mode() & !FOREIGN_WRITE_BITS))?;
     }
     remove_staged_table(path)?;
     Ok(file)

@@ -3,7 +3,7 @@
 //! That format has its record map in [`header::WRITER_VERSION`], no commit point, and fewer fields for each owner.
 //! Its writers accept the table until that word changes, so all space for the conversion is reserved before.
 
-use super::{Writer, free_space::UNUSABLE_WORDS, heap::Heap, topology::get_owner_table_size};
+use super::{Writer, heap::Heap, topology::get_owner_table_size};
 use crate::{
     CapacityError,
     layout::{Span, header, topology::OwnerField},
@@ -13,6 +13,8 @@ use crate::{
 /// The caller converts an owner's saved state to a journal, whose block has up to twice as many words. This is the bound
 /// on the rest: the journal's new fields and spare words, and the new state.
 const MIGRATED_OWNER_EXTRA_WORDS: usize = 80;
+/// The bound on the table's state, which the caller converts too.
+const MIGRATED_TABLE_STATE_WORDS: usize = 32;
 
 /// Returns whether the header is of writer format 2.
 pub(super) fn has_format_2_header(heap: &Heap) -> bool {
@@ -39,8 +41,7 @@ impl Writer {
             2 * state.count.div_ceil(WORD_BYTES) + MIGRATED_OWNER_EXTRA_WORDS
         });
         let owner_table_size = get_owner_table_size(Span::decode(self.heap.memory.load(header::OWNERS)).count);
-        // The last term covers the table's state, and the rounding of a free block's size to its class.
-        self.heap.reserve(0, owner_table_size + owner_word_counts.sum::<usize>() + UNUSABLE_WORDS)?;
+        self.heap.reserve_arrays(owner_table_size + owner_word_counts.sum::<usize>() + MIGRATED_TABLE_STATE_WORDS)?;
         self.heap.memory.publish(header::WRITER_VERSION, header::WRITER_FORMAT_VERSION);
         Ok(())
     }

@@ -1,7 +1,7 @@
 //! The data directory through restarts, damage and a disk that is full or stalled.
 
 use std::fs;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::process::Command;
 
 use rustix::process::{Pid, Resource, Rlimit, Signal, prlimit};
@@ -171,15 +171,16 @@ async fn table_at_the_previous_path_is_stale_before_the_agent_serves_at_another(
 }
 
 #[tokio::test]
-async fn group_writable_table_fails_the_start_and_is_kept() {
-    let mut agent = TestAgent::start_single().await;
-    let table_path = agent.client.get_status().await.unwrap().table_path;
-    agent.stop(Signal::TERM).await;
+async fn start_continues_in_a_group_writable_table_and_removes_that_permission() {
+    let agent = TestAgent::start_single().await;
+    agent.client.put_instance(&create_row("a", "web")).await.unwrap();
+    let table_path = agent.status.table_path.clone();
     fs::set_permissions(&table_path, fs::Permissions::from_mode(0o660)).unwrap();
-    let content = fs::read(&table_path).unwrap();
-    let successor = TestAgent::new("nrt-1").with_flag("bootstrap", true).with_flag("table-path", &table_path);
-    let error = successor.get_startup_error().await;
-    assert!(error.contains("mode 0660") && fs::read(&table_path).unwrap() == content, "{error}");
+    let inode = fs::metadata(&table_path).unwrap().ino();
+    let agent = agent.restart(Signal::TERM).await;
+    let metadata = fs::metadata(&table_path).unwrap();
+    assert_eq!((metadata.ino(), metadata.mode() & 0o777), (inode, 0o640));
+    assert_eq!(agent.get_route_ids("web").await, ["a"]);
 }
 
 #[tokio::test]

@@ -177,6 +177,14 @@ impl Heap {
         self.reserve_from_slack(word_count.saturating_add(SLACK_WORDS), array_word_count)
     }
 
+    /// Makes a series of calls of [`Self::reserve`] succeed, for arrays of `word_count` words in all.
+    ///
+    /// Only a listed block needs a margin, for the rounding of its remaining size to a class.
+    pub(super) fn reserve_arrays(&mut self, word_count: usize) -> Result<(), CapacityError> {
+        self.extend_top(SLACK_WORDS + word_count)
+            .or_else(|_| self.reserve(0, word_count + super::free_space::UNUSABLE_WORDS))
+    }
+
     /// Like [`Self::reserve`], but it may count on the words that reservations leave free.
     pub(super) fn reserve_from_slack(
         &mut self,
