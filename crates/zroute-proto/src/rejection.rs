@@ -22,6 +22,17 @@ pub enum RejectionReason {
 }
 
 impl RejectionReason {
+    /// Every reason.
+    pub const ALL: [Self; 7] = [
+        Self::BadChecksum,
+        Self::Malformed,
+        Self::TooLarge,
+        Self::InvalidChange,
+        Self::OverBudget,
+        Self::DigestMismatch,
+        Self::DecoderPanic,
+    ];
+
     /// Returns the stable name of the reason.
     pub fn as_str(self) -> &'static str {
         match self {

@@ -17,5 +17,6 @@
 (`check_fails_when_instance_resets_accepted_connection.py`). Another model then showed that endless informational responses starved a check's timeout, also on 0.2.0. At most 16 are now read
 (`endless_informational_responses_disable_check_timeout.py`).
 
-**Open.** An HTTP check of an instance that resets can still fail, since tokio closes the socket, with the response in it, when the connect reports the reset. No fix was tried: such an instance never
-gets the request, so a proxy's would fail too. That script's `--http` is expected to fail.
+**A reset after the response.** An HTTP check of an instance that responds and resets at once failed at random: tokio closes the socket, with the response in it, when the
+connect reports the reset, and a failed write ended the check too. The check now connects by itself, keeps such a socket, and reads whatever arrived. Tests:
+`response_that_precedes_a_reset_decides_the_result`, and that script's `--http`.

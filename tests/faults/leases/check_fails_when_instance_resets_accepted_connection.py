@@ -7,7 +7,7 @@ Expected: no row gets a verdict in 15 s.
 """
 
 # case: fixed K424
-# case: open K424 -- --http
+# case: fixed K424 -- --http
 
 import collections
 import contextlib

@@ -11,6 +11,8 @@ use tracing_appender::non_blocking::ErrorCounter;
 
 const DURATION_BUCKETS: [f64; 12] = [0.0005, 0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 1.0, 5.0, 30.0];
 const STATUS_CODE_LIMIT: usize = 600;
+/// The API's status codes. Their series exist from the start, or `increase()` would miss the first response.
+const API_STATUS_CODES: [usize; 14] = [200, 204, 400, 401, 403, 404, 405, 408, 409, 413, 429, 500, 503, 507];
 
 /// One value of a counter or gauge, read at the time of a scrape.
 pub(crate) struct Sample {
@@ -131,9 +133,9 @@ impl Metrics {
             Sample::new("checks_total", "Attempts of health checks.", count.get_value()).with_label("result", result)
         }));
         let responses = self.responses_by_status.iter().map(EventCount::get_value).enumerate();
-        samples.extend(responses.filter(|&(_, count)| count > 0).map(|(status, count)| {
-            Sample::new("http_responses_total", "API responses.", count).with_label("status", status)
-        }));
+        samples.extend(responses.filter(|(status, count)| *count > 0 || API_STATUS_CODES.contains(status)).map(
+            |(status, count)| Sample::new("http_responses_total", "API responses.", count).with_label("status", status),
+        ));
         let mut families = BTreeMap::<String, MetricFamily>::new();
         for sample in samples {
             let family = families.entry(sample.name.clone()).or_default();

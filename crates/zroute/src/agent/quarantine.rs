@@ -6,7 +6,10 @@ use std::time::{Duration, Instant, SystemTime};
 
 use tokio::sync::Notify;
 use zroute_client::QuarantineEntry;
+use zroute_proto::RejectionReason;
 
+/// The error codes of the API that are the fault of a write, rather than of the agent's state.
+pub(crate) const WRITE_REJECTION_REASONS: [&str; 4] = ["invalid", "too_large", "over_quota", "rate_limited"];
 const MAX_ENTRIES: usize = 256;
 const MAX_DETAIL_BYTES: usize = 512;
 pub(crate) const MAX_SAMPLE_BYTES: usize = 256;
@@ -35,7 +38,9 @@ impl Quarantine {
     pub(super) fn new(mut entries: Vec<QuarantineEntry>) -> Self {
         entries.truncate(MAX_ENTRIES);
         entries.reverse();
-        let (counts_by_reason, log_window_start) = (BTreeMap::new(), Instant::now());
+        // Each series exists from the start, or `increase()` would miss the first rejection.
+        let reasons = RejectionReason::ALL.map(RejectionReason::as_str).into_iter().chain(WRITE_REJECTION_REASONS);
+        let (counts_by_reason, log_window_start) = (reasons.map(|reason| (reason, 0)).collect(), Instant::now());
         let state = State { entries, counts_by_reason, log_window_start, logged_count: 0, suppressed_count: 0 };
         Self { state: Mutex::new(state), changed: Notify::new() }
     }

@@ -73,6 +73,18 @@ fn describe_blocked_start(status: &zroute_proto::Status) -> Option<String> {
     })
 }
 
+/// An isolated node has another warning, since its empty answers are stale.
+fn describe_dead_majority(status: &zroute_proto::Status) -> Option<String> {
+    let zroute_proto::Status { alive_count, dead_count, is_isolated, .. } = *status;
+    (dead_count > alive_count && !is_isolated).then(|| {
+        format!(
+            "{dead_count} of {} servers are dead or cut off from this node, so apps that run only there get empty \
+             answers; remove the servers that are gone",
+            alive_count + dead_count
+        )
+    })
+}
+
 pub(super) fn create_owner_view(member: &MemberView<'_>) -> OwnerView {
     OwnerView {
         id: member.id,
@@ -123,6 +135,7 @@ impl Driver {
             warnings.push(format!("the disk has not completed a write to the log for {} s", log_wait.as_secs()));
         }
         warnings.extend(self.describe_incomplete_table(&status).filter(|_| is_ready));
+        warnings.extend(describe_dead_majority(&status).filter(|_| is_ready));
         let muted_members = self.node.iter_members().filter(|member| get_verdict(member) == Verdict::Muted);
         let muted_nodes = format_names(muted_members.map(|member| member.node).collect());
         if !muted_nodes.is_empty() {

@@ -20,7 +20,7 @@ use super::error::{ApiError, ApiResult};
 use super::parameters::Segment;
 use super::parse::{Form, parse_body};
 use super::stop_metadata::{has_stop_metadata, restore_stored_metadata};
-use crate::agent::{Agent, MAX_SAMPLE_BYTES, ProtocolStopped};
+use crate::agent::{Agent, MAX_SAMPLE_BYTES, ProtocolStopped, WRITE_REJECTION_REASONS};
 
 /// Writes that the protocol holds, including those whose client has disconnected.
 pub(super) const MAX_PENDING_WRITES: u32 = 8192;
@@ -195,13 +195,10 @@ async fn submit_write(
 
 /// Records `error` if the write itself is at fault, rather than the agent's state, and returns it.
 fn quarantine_write(agent: &Agent, error: ApiError, body: &[u8]) -> ApiError {
-    match error.code {
-        "invalid" | "too_large" | "over_quota" => {
-            agent.quarantine.record_rejection(error.code, LOCAL_SOURCE, &error.message, body);
-        }
-        // The message holds the retry delay, so each one would be a new entry.
-        "rate_limited" => agent.quarantine.record_rejection(error.code, LOCAL_SOURCE, "over the write rate", body),
-        _ => {}
+    if WRITE_REJECTION_REASONS.contains(&error.code) {
+        // That message holds the retry delay, so each one would be a new entry.
+        let detail = if error.code == "rate_limited" { "over the write rate" } else { &error.message };
+        agent.quarantine.record_rejection(error.code, LOCAL_SOURCE, detail, body);
     }
     error
 }

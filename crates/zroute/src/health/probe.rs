@@ -25,7 +25,7 @@ pub(super) async fn run_probe(
     timeout: Duration,
 ) -> Option<Result<(), CheckFailure>> {
     let probe = async {
-        Some(match (TcpStream::connect(address).await, http_path) {
+        Some(match (open_connection(address).await, http_path) {
             // A connection to a closed port of this host reaches itself if the kernel picks that port as its source.
             (Ok(stream), _) if stream.local_addr().is_ok_and(|local| local == address) => {
                 // A regular close would keep the port from the instance for a minute.
@@ -34,10 +34,6 @@ pub(super) async fn run_probe(
             }
             (Ok(stream), Some(path)) => send_request(stream, address, path).await,
             (Ok(_), None) => Ok(()),
-            // Only a connection that was accepted can be reset.
-            (Err(error), _) if matches!(Errno::from_io_error(&error), Some(Errno::CONNRESET | Errno::PIPE)) => {
-                http_path.map_or(Ok(()), |_| Err(CheckFailure::InvalidResponse))
-            }
             (Err(error), _) => Err(classify_connect_error(&error, address)?),
         })
     };
@@ -51,6 +47,20 @@ pub(super) async fn run_probe(
         result = probe => result,
         () = wait_for_timeout => Some(Err(CheckFailure::TimedOut)),
     }
+}
+
+/// Also returns a connection that was accepted and then reset. `TcpStream::connect` would discard the response in it.
+async fn open_connection(address: SocketAddr) -> io::Result<TcpStream> {
+    let check_error = |error: io::Error| match Errno::from_io_error(&error) {
+        Some(Errno::INPROGRESS | Errno::CONNRESET | Errno::PIPE) => Ok(()),
+        _ => Err(error),
+    };
+    let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
+    socket.connect(&address.into()).or_else(check_error)?;
+    let stream = TcpStream::from_std(socket.into())?;
+    stream.writable().await?;
+    stream.take_error()?.map_or(Ok(()), check_error)?;
+    Ok(stream)
 }
 
 /// Returns whether this host has no source address for `address`. Connecting a UDP socket takes no TCP port, and sends nothing.
@@ -75,7 +85,8 @@ async fn send_request(mut stream: TcpStream, address: SocketAddr, path: &str) ->
         let path = PathAndQuery::try_from(path).ok()?;
         let request =
             format!("GET {path} HTTP/1.1\r\nhost: {address}\r\nconnection: close\r\nuser-agent: zroute-check\r\n\r\n");
-        stream.write_all(request.as_bytes()).await.ok()?;
+        // After a reset the write fails, but a response that preceded the reset can still be read.
+        let _ = stream.write_all(request.as_bytes()).await;
         let (mut received, mut informational_count) = (Vec::with_capacity(1024), 0);
         while informational_count <= MAX_INFORMATIONAL_RESPONSES {
             match parse_response_head(&received).ok()? {
@@ -127,6 +138,21 @@ mod tests {
             };
             let probe = run_probe(listener.local_addr().unwrap(), Some("/"), Duration::from_secs(60));
             assert_eq!(tokio::join!(probe, respond).0, Some(Ok(())));
+        }
+    }
+
+    #[tokio::test]
+    async fn response_that_precedes_a_reset_decides_the_result() {
+        for (response, expected) in [("HTTP/1.1 200 OK\r\n\r\n", Ok(())), ("", Err(CheckFailure::InvalidResponse))] {
+            let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+            let probe = run_probe(listener.local_addr().unwrap(), Some("/"), Duration::from_secs(60));
+            // It runs after the probe has begun to connect, and blocks the only thread until the reset is sent.
+            let respond_and_reset = async {
+                let (mut stream, _) = listener.accept().unwrap();
+                io::Write::write_all(&mut stream, response.as_bytes()).unwrap();
+                SockRef::from(&stream).set_linger(Some(Duration::ZERO)).unwrap();
+            };
+            assert_eq!(tokio::join!(biased; probe, respond_and_reset).0, Some(expected));
         }
     }
 

@@ -272,3 +272,29 @@ async fn openapi_document_resolves_its_references_and_the_manual_lists_its_paths
         }
     }
 }
+
+#[tokio::test]
+async fn counters_of_responses_and_rejections_start_at_zero() {
+    let agent = TestAgent::start_single().await;
+    let statuses = [400, 429, 507].map(|status| format!("zroute_http_responses_total{{status=\"{status}\"}}"));
+    let reasons =
+        ["invalid", "over_quota", "malformed"].map(|reason| format!("zroute_rejections_total{{reason=\"{reason}\"}}"));
+    for series in statuses.iter().chain(&reasons) {
+        assert_eq!(agent.get_metric(series).await, 0.0);
+    }
+}
+
+#[tokio::test]
+async fn status_warns_while_most_servers_are_dead() {
+    let agent = TestAgent::start_single().await;
+    let mut peers = Vec::new();
+    for node in ["nrt-2", "syd-1", "syd-2", "syd-3"] {
+        peers.push(agent.start_peer(node).await);
+    }
+    wait_until("all servers are alive", async || agent.client.get_status().await.unwrap().alive_count == 5).await;
+    peers.truncate(1);
+    agent.wait_for_warning("3 of 5 servers are dead or cut off").await;
+    agent.client.remove_member("syd-1").await.unwrap();
+    let warnings = agent.client.get_status().await.unwrap().warnings;
+    assert!(!warnings.iter().any(|warning| warning.contains("dead or cut off")), "{warnings:?}");
+}
