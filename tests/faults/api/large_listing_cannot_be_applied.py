@@ -6,7 +6,7 @@ Trigger: 70,000 rows with 1,000 bytes of metadata. --control uses 30,000.
 Expected: exit status 0. Got: exit status 2, and a replacement cannot be split.
 """
 
-# case: open-strict K82
+# case: fixed K82
 
 from harness import IS_CONTROL, Fleet, make_upsert, report_result
 from inspection import run_checked

@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 use super::error::{ApiError, ApiResult};
 use crate::agent::{Agent, ExpectedWrite};
 
-const MAX_BODY_BYTES: usize = 64 << 20;
+pub(crate) const MAX_BODY_BYTES: usize = 64 << 20;
 /// A body up to this size needs no budget, and is parsed on the serving thread in under 100 µs.
 const MAX_SMALL_BODY_BYTES: usize = 16 << 10;
 /// A body up to this size has its own budget, so that it never queues behind a bulk write.

@@ -42,6 +42,7 @@ use zroute_client::ErrorBody;
 
 pub(crate) use self::access::AccessPolicy;
 use self::body::BodyBudget;
+pub(crate) use self::body::MAX_BODY_BYTES;
 use self::error::{ApiError, ApiResult, quote_value};
 pub(crate) use self::members::save_recovered_mutes;
 pub(crate) use self::parse::{READ_ONLY_FIELDS, WRITABLE_FIELDS, borrow_check, parse_check};

@@ -39,6 +39,9 @@ pub(super) enum Error {
     /// The agent has confirmed a write, and has then not answered the wait for it.
     #[error("the write is saved as version {version}, but the wait for it has failed: {cause}")]
     WaitFailed { version: u64, cause: Box<Self> },
+    /// A transaction of a series has failed.
+    #[error("{stored_count} of {batch_count} transactions are stored, and the next has failed: {cause}")]
+    PartlyApplied { stored_count: usize, batch_count: usize, cause: zroute_client::Error },
     #[error(transparent)]
     Io(#[from] io::Error),
 }
@@ -53,6 +56,7 @@ impl Error {
             Self::Client(zroute_client::Error::MetadataDropped { .. }) => (EXIT_NEGATIVE, "metadata_dropped"),
             Self::Client(_) => (EXIT_UNREACHABLE, "unreachable"),
             Self::WaitFailed { .. } => (EXIT_NEGATIVE, "wait_failed"),
+            Self::PartlyApplied { .. } => (EXIT_REFUSED, "partly_applied"),
             Self::Io(_) => (EXIT_IO, "io"),
         }
     }
@@ -65,6 +69,7 @@ impl Error {
             Self::Client(zroute_client::Error::Api { status: 401, .. }) => {
                 Some("pass the agent's token with --api-token-file or ZROUTE_API_TOKEN_FILE")
             }
+            Self::PartlyApplied { .. } => Some("remove the cause, and repeat the command"),
             Self::WaitFailed { .. } => Some("repeat the wait with `zroute wait`"),
             _ => None,
         }

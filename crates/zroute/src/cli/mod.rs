@@ -1,5 +1,6 @@
 //! The commands that inspect and change a running fleet through one agent's API.
 
+mod apply;
 mod change_file;
 mod config;
 mod diagnostics;
@@ -83,7 +84,7 @@ pub enum Command {
     /// Delete instances of this server
     Delete(Request<WriteArguments<writes::IdArguments>>),
     /// Commit a JSON or JSON Lines file as one transaction
-    Apply(Request<WriteArguments<writes::ApplyArguments>>),
+    Apply(Request<WriteArguments<apply::ApplyArguments>>),
     /// Make all of this server's instances unroutable, without changing their rows
     Drain(Request<WriteArguments<NoArguments>>),
     /// Reverse `drain`
@@ -137,7 +138,7 @@ pub fn run_command<Root: CommandFactory>(command: Command) -> ExitCode {
         Command::Put(request) => request.run_write(writes::put_instance),
         Command::Stop(request) => request.run_write(writes::stop_instances),
         Command::Delete(request) => request.run_write(writes::delete_instances),
-        Command::Apply(request) => request.run_write(writes::apply_file),
+        Command::Apply(request) => request.run_write(apply::apply_file),
         Command::Drain(request) => request.run_write(async |session, _| writes::set_drained(session, true).await),
         Command::Undrain(request) => request.run_write(async |session, _| writes::set_drained(session, false).await),
         Command::Wait(request) => request.run(propagation::wait_for_write),

@@ -1,22 +1,15 @@
 //! Commands that change this server's rows.
 
-use std::fs::File;
-use std::io::{self, Read};
 use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
 
-use clap::{Args, ValueHint};
+use clap::Args;
 use zroute_client::{Change, Check, DEFAULT_CHECK_INTERVAL_SECONDS, DEFAULT_WEIGHT, InstanceFilter, Row, State};
 
-use super::change_file::{Mode, parse_changes};
 use super::error::Error;
 use super::output::format_count;
 use super::propagation::Commit;
 use super::reads::create_state_parser;
 use super::session::Session;
-
-/// Four times the API's limit, since a file may be indented and in UTF-16.
-const MAX_FILE_BYTES: u64 = 256 << 20;
 
 /// The arguments of `zroute put`.
 #[derive(Args, Debug)]
@@ -58,17 +51,6 @@ pub struct IdArguments {
     /// The instances' ids; all are changed in one transaction
     #[arg(required = true, value_name = "ID")]
     ids: Vec<String>,
-}
-
-/// The arguments of `zroute apply`.
-#[derive(Args, Debug)]
-pub struct ApplyArguments {
-    /// Rows or changes as JSON or JSON Lines; - is standard input
-    #[arg(value_hint = ValueHint::FilePath)]
-    file: PathBuf,
-    /// Also delete every row of this server that the file does not list
-    #[arg(long)]
-    replace: bool,
 }
 
 pub(super) fn parse_metadata_entry(text: &str) -> Result<(String, String), &'static str> {
@@ -142,44 +124,6 @@ pub(super) async fn delete_instances(session: &Session, arguments: IdArguments) 
         summary += &format!("; {} did not exist", changes.len() - existing_count);
     }
     Ok(Commit { version, summary })
-}
-
-fn read_input(path: &Path) -> io::Result<Vec<u8>> {
-    let input: Box<dyn Read> = if path == "-" { Box::new(io::stdin()) } else { Box::new(File::open(path)?) };
-    let mut bytes = Vec::new();
-    if input.take(MAX_FILE_BYTES + 1).read_to_end(&mut bytes)? as u64 > MAX_FILE_BYTES {
-        return Err(io::Error::other(format!("the input exceeds {MAX_FILE_BYTES} bytes")));
-    }
-    Ok(bytes)
-}
-
-pub(super) async fn apply_file(session: &Session, arguments: ApplyArguments) -> Result<Commit, Error> {
-    let name = if arguments.file == *"-" { "standard input".into() } else { arguments.file.display().to_string() };
-    let bytes = read_input(&arguments.file).map_err(|error| Error::Invalid(format!("cannot read {name}: {error}")))?;
-    let node = session.client.get_status().await?.node;
-    let mode = if arguments.replace { Mode::Replace } else { Mode::Merge };
-    let mut body = Vec::from(if mode == Mode::Merge { r#"{"changes":["# } else { r#"{"instances":["# });
-    let mut entry_count = 0;
-    let append_change = |change: Change| {
-        if mode == Mode::Replace && matches!(change, Change::Delete { .. }) {
-            return;
-        }
-        body.extend((entry_count > 0).then_some(b','));
-        entry_count += 1;
-        let result = match &change {
-            Change::Upsert(row) if mode == Mode::Replace => serde_json::to_writer(&mut body, row),
-            _ => serde_json::to_writer(&mut body, &change),
-        };
-        result.expect("every change has a JSON encoding");
-    };
-    parse_changes(&bytes, &node, mode, append_change).map_err(|error| Error::Invalid(format!("{name}: {error}")))?;
-    body.extend(b"]}");
-    if mode == Mode::Merge {
-        let version = session.client.commit_json(body).await?;
-        return Ok(Commit { version, summary: format!("Applied {}", format_count(entry_count, "change")) });
-    }
-    let version = session.client.replace_json(body).await?;
-    Ok(Commit { version, summary: format!("{node} now has exactly {}", format_count(entry_count, "row")) })
 }
 
 pub(super) async fn set_drained(session: &Session, drained: bool) -> Result<Commit, Error> {

@@ -92,6 +92,25 @@ async fn apply_commits_all_of_a_file_or_nothing() -> Result<()> {
 }
 
 #[tokio::test]
+async fn file_above_the_size_of_a_transaction_is_validated_whole_and_applied_in_a_series() -> Result<()> {
+    let fleet = start_fleet(1).await?;
+    run_on_fleet(&fleet, PUT_WEB_1).assert_output(0, "Wrote web-1");
+    let fields =
+        format!(r#""app": "big", "address": "[::1]:80", "state": "running", "metadata": {{"k": "{:01000}"}}"#, 0);
+    let text = String::from_iter((0..70_000).map(|index| format!("{{\"id\": \"I{index}\", {fields}}}\n")));
+    let get_row_count = async || fleet.get_agents()[0].client.get_status().await.unwrap().row_count;
+    apply_text(&fleet, "--replace", &format!("{text}{{}}")).assert_output(2, "line 70001");
+    assert_eq!(get_row_count().await, 1);
+
+    apply_text(&fleet, "", &text).assert_output(0, "Applied 70000 changes, in 5 transactions");
+    assert_eq!(get_row_count().await, 70_001);
+    apply_text(&fleet, "--replace", &text).assert_output(0, "now has exactly 70000 rows, in 5 transactions");
+    assert_eq!(get_row_count().await, 70_000);
+    run_on_fleet(&fleet, "explain web-1").assert_output(1, "holds no row for web-1");
+    Ok(())
+}
+
+#[tokio::test]
 async fn every_command_prints_json_on_request() -> Result<()> {
     let fleet = start_fleet(2).await?;
     for (arguments, field) in [

@@ -13,6 +13,7 @@ use std::fmt::Display;
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use zroute_client::{Change, Row};
+use zroute_proto::limits::MAX_TRANSACTION_CHANGES;
 use zroute_proto::{ChangeSetBuilder, InvalidChange, Upsert};
 use zroute_table::State;
 
@@ -106,20 +107,25 @@ pub(super) fn parse_changes(
         return Err(ParseError { line: 1, cause: "the input is empty; write [] for an empty list".to_owned() });
     }
     // The agent's own validation runs here too, where an index can be turned into a line.
-    let mut builder = ChangeSetBuilder::default();
-    let (mut entries, mut entries_by_id) = (Vec::new(), HashMap::new());
+    // It takes one change at a time, since the file may exceed a transaction's size.
+    let mut entries_by_id = HashMap::new();
     let mut add_entry = |entry, fields| {
         let change = parse_entry(source, entry, fields, node)?;
+        let mut builder = ChangeSetBuilder::default();
         let (id, result) = match &change {
             Change::Upsert(row) => (&row.id, builder.push_row(borrow_row(row))),
             Change::Delete { id } => (id, builder.push_delete(id)),
         };
-        result.map_err(|error| source.create_error(entry, describe_invalid_change(&error)))?;
+        result
+            .and_then(|()| builder.finish())
+            .map_err(|error| source.create_error(entry, describe_invalid_change(&error)))?;
         if let Some(first_entry) = entries_by_id.insert(id.to_ascii_lowercase(), entry) {
             let first_line = source.find_line(source.get_offset(first_entry));
             return Err(source.create_error(entry, format!("id {id:?} already occurs on line {first_line}")));
         }
-        entries.push(entry);
+        if entries_by_id.len() > MAX_TRANSACTION_CHANGES {
+            return Err(source.create_error(entry, format!("a file has at most {MAX_TRANSACTION_CHANGES} entries")));
+        }
         handle_change(change);
         Ok(())
     };
@@ -136,10 +142,7 @@ pub(super) fn parse_changes(
         };
         list.into_iter().try_for_each(|entry| add_entry(entry, source.decode(entry, "the entry", "an object")?))?;
     }
-    builder.finish().map(drop).map_err(|error| {
-        let offset = entries.get(error.index).map_or(text.len(), |entry| source.get_offset(entry));
-        ParseError { line: source.find_line(offset), cause: describe_invalid_change(&error) }
-    })
+    Ok(())
 }
 
 fn borrow_row(row: &Row) -> Upsert<'_> {

@@ -1,0 +1,148 @@
+//! `zroute apply`: one transaction, or a series of them for a file that exceeds the API's limit on a body.
+
+use std::collections::HashSet;
+use std::fs::File;
+use std::io::{self, Read};
+use std::path::{Path, PathBuf};
+
+use bytes::Bytes;
+use clap::{Args, ValueHint};
+use zroute_client::{Change, InstanceFilter};
+
+use super::change_file::{Mode, parse_changes};
+use super::error::Error;
+use super::output::format_count;
+use super::propagation::Commit;
+use super::session::Session;
+use crate::api::MAX_BODY_BYTES;
+
+/// Over twice the listing of the largest owner, since a file may be indented or in UTF-16.
+const MAX_FILE_BYTES: u64 = 1 << 30;
+/// The size of each body in a series.
+const MAX_BATCH_BYTES: usize = MAX_BODY_BYTES / 4;
+/// The bytes of a body besides its entries.
+const ENVELOPE_BYTES: usize = r#"{"instances":[]}"#.len();
+
+/// The arguments of `zroute apply`.
+#[derive(Args, Debug)]
+pub struct ApplyArguments {
+    /// Rows or changes as JSON or JSON Lines; - is standard input
+    #[arg(value_hint = ValueHint::FilePath)]
+    file: PathBuf,
+    /// Also delete every row of this server that the file does not list
+    #[arg(long)]
+    replace: bool,
+}
+
+fn read_input(path: &Path) -> io::Result<Vec<u8>> {
+    let input: Box<dyn Read> = if path == "-" { Box::new(io::stdin()) } else { Box::new(File::open(path)?) };
+    let mut bytes = Vec::new();
+    if input.take(MAX_FILE_BYTES + 1).read_to_end(&mut bytes)? as u64 > MAX_FILE_BYTES {
+        return Err(io::Error::other(format!("the input exceeds {MAX_FILE_BYTES} bytes")));
+    }
+    Ok(bytes)
+}
+
+/// Changes as JSON objects, each followed by a comma.
+#[derive(Default)]
+struct EncodedEntries {
+    bytes: Vec<u8>,
+    end_offsets: Vec<usize>,
+}
+
+impl EncodedEntries {
+    fn push_entry(&mut self, entry: &impl serde::Serialize) {
+        serde_json::to_writer(&mut self.bytes, entry).expect("every change has a JSON encoding");
+        self.bytes.push(b',');
+        self.end_offsets.push(self.bytes.len());
+    }
+
+    /// Returns the entries in parts of at most [`MAX_BATCH_BYTES`].
+    fn iter_batches(&self) -> impl Iterator<Item = &[u8]> {
+        let mut start = 0;
+        std::iter::from_fn(move || {
+            let entry_count = self.end_offsets.partition_point(|end| *end <= start + MAX_BATCH_BYTES);
+            let end = self.end_offsets[..entry_count].last().copied().filter(|end| *end > start)?;
+            Some(&self.bytes[std::mem::replace(&mut start, end)..end])
+        })
+    }
+}
+
+fn create_body(list_name: &str, entries: &[u8]) -> Bytes {
+    [b"{\"", list_name.as_bytes(), b"\":[", entries.strip_suffix(b",").unwrap_or(entries), b"]}"].concat().into()
+}
+
+pub(super) async fn apply_file(session: &Session, arguments: ApplyArguments) -> Result<Commit, Error> {
+    let name = if arguments.file == *"-" { "standard input".into() } else { arguments.file.display().to_string() };
+    let bytes = read_input(&arguments.file).map_err(|error| Error::Invalid(format!("cannot read {name}: {error}")))?;
+    let node = session.client.get_status().await?.node;
+    let mode = if arguments.replace { Mode::Replace } else { Mode::Merge };
+    let visit_changes = |visit: &mut dyn FnMut(Change)| {
+        parse_changes(&bytes, &node, mode, visit).map_err(|error| Error::Invalid(format!("{name}: {error}")))
+    };
+    let mut entries = EncodedEntries::default();
+    visit_changes(&mut |change| match (mode, change) {
+        (Mode::Merge, change) => entries.push_entry(&change),
+        (Mode::Replace, Change::Upsert(row)) => entries.push_entry(&row),
+        (Mode::Replace, Change::Delete { .. }) => {}
+    })?;
+    let summary = match mode {
+        Mode::Merge => format!("Applied {}", format_count(entries.end_offsets.len(), "change")),
+        Mode::Replace => format!("{node} now has exactly {}", format_count(entries.end_offsets.len(), "row")),
+    };
+    if entries.bytes.len() + ENVELOPE_BYTES <= MAX_BODY_BYTES {
+        let version = match mode {
+            Mode::Merge => session.client.commit_json(create_body("changes", &entries.bytes)).await?,
+            Mode::Replace => session.client.replace_json(create_body("instances", &entries.bytes)).await?,
+        };
+        return Ok(Commit { version, summary });
+    }
+    if mode == Mode::Replace {
+        entries = EncodedEntries::default();
+        let mut unlisted_ids = list_own_ids(session, &node).await?;
+        visit_changes(&mut |change| {
+            if let Change::Upsert(row) = &change {
+                unlisted_ids.remove(&row.id.to_ascii_lowercase());
+                entries.push_entry(&change);
+            }
+        })?;
+        // The deletes come last, so that an app whose instances are replaced always has a route.
+        unlisted_ids.into_iter().for_each(|id| entries.push_entry(&Change::Delete { id }));
+    }
+    let (version, batch_count) = commit_batches(session, &entries).await?;
+    Ok(Commit { version, summary: format!("{summary}, in {batch_count} transactions") })
+}
+
+async fn list_own_ids(session: &Session, node: &str) -> Result<HashSet<String>, Error> {
+    let filter = InstanceFilter { node: Some(node.to_owned()), ..InstanceFilter::default() };
+    let (mut listing, mut ids) = (session.client.list_instances(&filter).await?, HashSet::new());
+    if !listing.list_missing_owners().is_empty() {
+        return Err(Error::Invalid(format!(
+            "{node} cannot list its rows now, which --replace needs for such a large file"
+        )));
+    }
+    while let Some(instance) = listing.next().await? {
+        ids.insert(instance.row.id);
+    }
+    Ok(ids)
+}
+
+/// Returns the version of the last transaction, and the number of transactions.
+async fn commit_batches(session: &Session, entries: &EncodedEntries) -> Result<(u64, usize), Error> {
+    let (mut version, mut dropped_count, batch_count) = (0, 0, entries.iter_batches().count());
+    for (stored_count, batch) in entries.iter_batches().enumerate() {
+        version = match session.client.commit_json(create_body("changes", batch)).await {
+            Ok(version) => version,
+            // The stops of later batches must take effect too.
+            Err(zroute_client::Error::MetadataDropped { version, row_count }) => {
+                dropped_count += row_count;
+                version
+            }
+            Err(cause) => return Err(Error::PartlyApplied { stored_count, batch_count, cause }),
+        };
+    }
+    match dropped_count {
+        0 => Ok((version, batch_count)),
+        row_count => Err(zroute_client::Error::MetadataDropped { version, row_count }.into()),
+    }
+}
