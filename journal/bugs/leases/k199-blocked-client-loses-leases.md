@@ -23,3 +23,13 @@ replacement had deleted, and that two blocked writes in turn still ended the lea
 
 **Tests.** Expected to fail in `tests/faults`: `stalled_disk_expires_leases_of_sequential_client.py --own-write` and `second_blocked_write_expires_leases.py`.
 So is `lease_of_a_blocked_client_continues_while_another_client_renews`. `lease_omitted_by_replacement_is_extended.py` failed with the attempt.
+
+## No rule in the agent avoids it
+
+Take a renewal of row `a` on one connection, then a write of row `b` on another that the disk blocks, and then silence. If one sequential client sent both, `a` must stay routed. If `a`'s writer has died,
+`a` must expire (K50, `lease_ends_while_a_write_of_another_row_or_its_stop_waits_for_the_disk`). The agent's inputs are equal. An early error reply does not separate them either: the client of
+`second_blocked_write_expires_leases.py` repeats its write until it succeeds, and renews nothing meanwhile. Holding the leases of the blocked connection fails for a client that connects for each request, and
+with a connection pool it holds the leases of dead instances.
+
+Only the client can supply the missing fact, and the API already has a way: a waiting write renews the rows in it. So a sequential client adds its leased rows to each transaction, where they take
+no version. `unchanged_row_in_a_blocked_transaction_keeps_its_lease` covers that.

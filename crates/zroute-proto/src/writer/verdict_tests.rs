@@ -192,6 +192,16 @@ fn stalled_write_renews_its_rows_until_its_client_disconnects() {
 }
 
 #[test]
+fn unchanged_row_in_a_blocked_transaction_keeps_its_lease() {
+    let mut owner = TestOwner { disk_delay: millis(60_000), ..TestOwner::new(create_lease()) };
+    let mut changes = create_upsert(create_lease(), |_| {});
+    create_changes("b").iter().for_each(|change| changes.push(&change));
+    owner.submit_write(Write::Changes(changes));
+    owner.run_for(millis(10_000), |owner| assert_eq!(owner.get_verdict(), HealthVerdict::Healthy));
+    assert_eq!(owner.acknowledged_count, 0);
+}
+
+#[test]
 fn lease_continues_while_its_renewal_is_queued() {
     let (mut owner, write) = (TestOwner::new(create_lease()), create_bulk_write());
     (0..30).for_each(|_| owner.submit_write(write.clone()));
