@@ -149,14 +149,18 @@ impl Driver {
         {
             let Some(member) = self.node.get_member(id).filter(|member| member.is_readable) else { continue };
             row_count += self.node.table().get_row_count(member.index);
-            let (mut byte_count, mut omitted_apps) = (0, OmittedApps::default());
-            let rows = self.node.table().iter_rows(member.index).filter(|row| {
-                byte_count += RowPage::count_row_bytes(row);
+            let iter_rows = || self.node.table().iter_rows(member.index);
+            let (mut byte_count, mut fitting_count, mut omitted_apps) = (0, 0, OmittedApps::default());
+            for row in iter_rows() {
+                byte_count += RowPage::count_row_bytes(&row);
                 if byte_count > MAX_CAPTURED_BYTES {
                     omitted_apps.insert(row.app);
+                } else {
+                    fitting_count += 1;
                 }
-                byte_count <= MAX_CAPTURED_BYTES
-            });
+            }
+            // The watchers of an omitted app are reset, so a copy of its other rows would have no reader.
+            let rows = iter_rows().take(fitting_count).filter(|row| !omitted_apps.contains(row.app));
             let page = RowPage::new(create_owner_view(&member), rows);
             feed.publish_item(FeedItem::Page(page, omitted_apps));
         }
