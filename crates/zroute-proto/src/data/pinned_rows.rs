@@ -7,7 +7,8 @@ use zroute_table::{OwnerIndex, Row, Writer};
 use super::change::{Change, ChangeIter};
 use super::label::NodeId;
 
-/// The most memory for the replaced rows of all views. Beyond it, the oldest view that holds any expires.
+/// The most memory for the replaced rows of all views and the captured changes together, since a merge fills both
+/// while it holds its own rows. Beyond it, the oldest view that holds any rows expires.
 const MAX_PRESERVED_BYTES: usize = 32 << 20;
 
 /// Too many of a view's rows were replaced, or their owner was purged.
@@ -118,11 +119,11 @@ impl PinRegistry {
         self.views.iter().any(|(view_owner, _)| *view_owner == owner)
     }
 
-    /// Copies `row` into the views that have it, before it is replaced or deleted.
+    /// Copies `row` into the views that have it, before it is replaced or deleted. `captured_bytes` count toward the bound.
     #[cold]
-    pub(super) fn preserve_row(&mut self, owner: OwnerIndex, row: Row<'_>) {
+    pub(super) fn preserve_row(&mut self, owner: OwnerIndex, row: Row<'_>, captured_bytes: usize) {
         self.views.retain(|(_, view)| view.strong_count() > 0);
-        let mut remaining_bytes = MAX_PRESERVED_BYTES;
+        let mut remaining_bytes = MAX_PRESERVED_BYTES.saturating_sub(captured_bytes);
         for (view_owner, view) in self.views.iter().rev() {
             let Some(view) = view.upgrade() else { continue };
             let mut guard = view.lock_state();
@@ -134,6 +135,36 @@ impl PinRegistry {
                 Some(byte_count) => remaining_bytes = byte_count,
                 None => *guard = None,
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use zroute_table::State;
+
+    use super::*;
+
+    #[test]
+    fn captured_changes_count_toward_the_bound_of_the_replaced_rows() {
+        let row = Row {
+            id: "a",
+            app: "web",
+            address: ([10, 0, 0, 1], 80).into(),
+            state: State::Running,
+            weight: 1,
+            metadata: &[0; 1000],
+            health: &[],
+            version: 1,
+            write_time_ms: 0,
+            checksum: 0,
+        };
+        for (free_bytes, is_expired) in [(2000, false), (500, true)] {
+            let (mut registry, owner) = (PinRegistry::default(), OwnerIndex(0));
+            let view = Arc::new(PinnedRows::new(NodeId::from_name("nrt-1"), [row].into_iter()));
+            registry.add_view(owner, &view);
+            registry.preserve_row(owner, row, MAX_PRESERVED_BYTES - free_bytes);
+            assert_eq!(view.lock_state().is_none(), is_expired, "{free_bytes} free bytes");
         }
     }
 }

@@ -239,7 +239,7 @@ impl Store {
         if self.pins.contains_owner(owner)
             && let Some(previous) = self.table.get_row(owner, id)
         {
-            self.pins.preserve_row(owner, previous);
+            self.pins.preserve_row(owner, previous, self.captured.as_ref().map_or(0, |captured| captured.byte_count));
         }
         store_row(&mut self.table, owner, id, row);
     }
