@@ -8,7 +8,7 @@ Got: NXDOMAIN, which is indistinguishable from a fresh one.
 --control leaves the cut out.
 """
 
-# case: open K69
+# case: open-strict K69
 
 import time
 

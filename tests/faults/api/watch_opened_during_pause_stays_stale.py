@@ -8,7 +8,7 @@ Expected: a `commit` makes the rows fresh within 15 s after lookups are fresh ag
 """
 
 # case: fixed K193
-# case: open K193 -- --unix
+# case: open-strict K193 -- --unix
 
 import http.client
 import json

@@ -3,7 +3,7 @@
 --control leaves out the bulk rows.
 """
 
-# case: open K102
+# case: open-strict K102
 
 import os
 import sys

@@ -7,7 +7,7 @@ Got: each server masks the other until rows are deleted.
 --control writes 10 MiB each.
 """
 
-# case: open K42
+# case: open-strict K42
 
 from disks import mount_table_file_system
 from harness import IS_CONTROL, Fleet, make_upsert, report_result

@@ -10,7 +10,7 @@ Expected: all get 200.
 
 # case: fixed K431
 # case: fixed K431 -- --refuse
-# case: open K434 -- --mib 128
+# case: open-strict K434 -- --mib 128
 
 import contextlib
 import http.client

@@ -13,7 +13,7 @@ the cause. --default-timeout runs the client without the example's channel optio
 """
 
 # case: fixed timed K67
-# case: open timed K67 -- --default-timeout
+# case: open-strict timed K67 -- --default-timeout
 
 import sys
 import time

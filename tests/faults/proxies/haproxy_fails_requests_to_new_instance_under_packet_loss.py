@@ -7,7 +7,7 @@ Trigger: a deploy starts a second instance and stops the first. 5 s later, packe
 Expected: no request fails.
 """
 
-# case: open K433
+# case: open-strict K433
 
 import argparse
 import asyncio

@@ -9,7 +9,7 @@ Expected: no request fails.
 """
 
 # case: fixed K430
-# case: open K433 -- --refusing-backup
+# case: open-strict K433 -- --refusing-backup
 
 import argparse
 import asyncio

@@ -10,7 +10,7 @@ The argument is go (the default), caddy or rust. --control sends a POST instead.
 """
 
 # case: fixed K255 -- go
-# case: open K255 -- caddy
+# case: open-strict K255 -- caddy
 
 import asyncio
 import http.client
