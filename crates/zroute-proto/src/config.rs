@@ -35,6 +35,8 @@ pub struct Config {
     pub seeds: Vec<SocketAddr>,
     /// Further seeds are host names, which the driver resolves and passes to [`crate::Node::set_seeds`].
     pub has_seed_names: bool,
+    /// One of those names has had no address yet.
+    pub has_unresolved_seeds: bool,
     /// How long the rows of a dead owner are kept. A longer time saves fetching them again, and costs their memory.
     pub retention: Duration,
     /// Sustained rate at which this node accepts changes. Every node applies them, so keep it within what the
@@ -66,6 +68,7 @@ impl Config {
             bootstrap: false,
             seeds: Vec::new(),
             has_seed_names: false,
+            has_unresolved_seeds: false,
             retention: Duration::from_secs(72 * 3600),
             max_changes_per_second: 10_000,
             max_burst_changes: 500_000,
@@ -75,6 +78,11 @@ impl Config {
             trace_transactions: false,
             tuning: Tuning::default(),
         }
+    }
+
+    /// Returns the seeds apart from this node's own address.
+    pub(crate) fn iter_other_seeds(&self) -> impl Iterator<Item = SocketAddr> {
+        self.seeds.iter().copied().filter(|seed| *seed != self.advertise_address)
     }
 }
 

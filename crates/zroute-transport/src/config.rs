@@ -16,6 +16,8 @@ use crate::socket::MAX_PACKET_BYTES;
 use crate::streams::STREAM_COUNT;
 use crate::tls::Credentials;
 
+/// The name of a cluster that has not been given one.
+pub const DEFAULT_CLUSTER: &str = "default";
 /// The library would also accept six drafts of QUIC.
 const QUIC_VERSION: u32 = 1;
 /// Flow-control window of each stream, which allows 30 MB/s at 280 ms RTT.
@@ -68,11 +70,13 @@ pub struct TransportConfig {
     pub address: SocketAddr,
     /// The cluster keys.
     pub keys: ClusterKeys,
+    /// The cluster's name. A dialer with another is refused, whatever its keys.
+    pub cluster: String,
     /// How datagrams are sent.
     pub live_transport: LiveTransport,
     /// The state file of a [`zroute_emulator::Controller`]. `None` in production.
     pub emulation_path: Option<PathBuf>,
-    /// The address under which the emulation file lists this node, if it is not the bound address.
+    /// The address that peers dial and that the emulation file lists, if it is not the bound address.
     pub advertise_address: Option<SocketAddr>,
     /// While datagrams arrive more often than this, the socket is read at this interval. A longer interval saves CPU on a
     /// hub and delays its input by up to that much; zero reads every datagram at once.
@@ -92,6 +96,7 @@ impl TransportConfig {
         Self {
             address,
             keys,
+            cluster: DEFAULT_CLUSTER.to_owned(),
             live_transport: LiveTransport::default(),
             emulation_path: None,
             advertise_address: None,

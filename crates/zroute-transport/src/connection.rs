@@ -1,5 +1,6 @@
 //! One connection: its life cycle and its receiving side.
 
+use std::net::IpAddr;
 use std::time::Instant;
 
 use quinn_proto::{Event, StreamEvent};
@@ -11,6 +12,7 @@ use crate::keys::ClusterKeys;
 use crate::noise;
 use crate::receiver::StreamReceiver;
 use crate::sender::Sender;
+use crate::server_name::ServerName;
 use crate::streams::{STREAM_COUNT, StreamKind};
 use crate::tls::Credentials;
 
@@ -39,8 +41,14 @@ pub(crate) struct Connection {
 }
 
 impl Connection {
-    pub(crate) fn new(id: ConnectionId, quic: quinn_proto::Connection, deadline: Instant) -> Self {
-        let route = Route { address: quic.remote_address(), local_ip: quic.local_ip() };
+    /// All packets have the source `local_ip`. With `None`, the kernel selects it.
+    pub(crate) fn new(
+        id: ConnectionId,
+        quic: quinn_proto::Connection,
+        local_ip: Option<IpAddr>,
+        deadline: Instant,
+    ) -> Self {
+        let route = Route { address: quic.remote_address(), local_ip };
         Self { id, route, phase: Phase::Handshake { deadline }, noise: noise::Session::default(), quic: Box::new(quic) }
     }
 
@@ -68,6 +76,7 @@ impl Connection {
         now: Instant,
         credentials: &Credentials,
         keys: &ClusterKeys,
+        server_name: &ServerName,
         handler: &mut impl FnMut(TransportEvent<'_>),
     ) -> Result<bool, CloseReason> {
         let mut loss_reason = None;
@@ -75,6 +84,9 @@ impl Connection {
             match (event, &mut self.phase) {
                 (Event::ConnectionLost { reason }, _) => loss_reason = Some(CloseReason::from_error(&reason)),
                 (Event::Connected, Phase::Handshake { .. }) if !self.quic.is_closed() => {
+                    if self.quic.side().is_server() {
+                        server_name.check_dialer(self.quic.crypto_session())?;
+                    }
                     self.establish(now, credentials, keys)?;
                     handler(TransportEvent::Connected(self.id));
                 }

@@ -1,7 +1,7 @@
 //! Creates, drives and closes the connections of one socket.
 
 use std::collections::VecDeque;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::time::Instant;
 
 use bytes::{Bytes, BytesMut};
@@ -16,7 +16,8 @@ use crate::event::{CloseReason, TransportEvent};
 use crate::keys::ClusterKeys;
 use crate::noise::Header;
 use crate::sender::{Progress, transmit_packets};
-use crate::socket::{MAX_PACKET_BYTES, canonicalize_address};
+use crate::server_name::ServerName;
+use crate::socket::{MAX_PACKET_BYTES, can_dial, canonicalize_address, is_local_ip};
 use crate::tls::Credentials;
 
 /// Bound on connections in any phase. Further attempts fail as overloaded.
@@ -42,6 +43,7 @@ pub(crate) struct Endpoint {
     closures: VecDeque<(ConnectionId, SocketAddr, CloseReason)>,
     quic: quinn_proto::Endpoint,
     credentials: Credentials,
+    server_name: ServerName,
     client_config: ClientConfig,
     plaintext: [u8; MAX_PACKET_BYTES],
 }
@@ -59,6 +61,7 @@ impl Endpoint {
             quic: quinn_proto::Endpoint::new(create_endpoint_config(), Some(server_config), false, None),
             client_config: create_client_config(&credentials, config.live_transport),
             credentials,
+            server_name: ServerName::generate(&config.cluster),
             config,
             plaintext: [0; MAX_PACKET_BYTES],
         }
@@ -83,21 +86,27 @@ impl Endpoint {
         let (now, remote) = (Instant::now(), canonicalize_address(address));
         let result = if self.is_full(self.connections.totals.outgoing_handshake_count) {
             Err(CloseReason::Overloaded)
-        } else if remote.is_ipv6() && self.egress.socket.address.is_ipv4() {
+        } else if !can_dial(self.egress.socket.address.ip(), remote.ip()) {
             Err(CloseReason::InvalidAddress)
         } else {
             self.quic
-                .connect(now, self.client_config.clone(), remote, "zroute")
+                .connect(now, self.client_config.clone(), remote, self.server_name.as_str())
                 .map_err(|_| CloseReason::InvalidAddress)
         };
         match result {
-            Ok((handle, quic)) => self.insert(now, handle, quic),
+            Ok((handle, quic)) => self.insert(now, handle, quic, self.select_source_ip(remote)),
             Err(reason) => {
                 let id = self.connections.allocate_id(NO_SLOT);
                 self.report_failed_handshake(id, address, reason, true);
                 id
             }
         }
+    }
+
+    /// Returns the advertised IP address, if the socket has a wildcard address and the host has that one now.
+    fn select_source_ip(&self, remote: SocketAddr) -> Option<IpAddr> {
+        let ip = self.config.advertise_address?.ip().to_canonical();
+        (self.egress.socket.address.ip().is_unspecified() && can_dial(ip, remote.ip()) && is_local_ip(ip)).then_some(ip)
     }
 
     fn accept(&mut self, now: Instant, incoming: Incoming) {
@@ -110,7 +119,8 @@ impl Endpoint {
         } else {
             match self.quic.accept(incoming, now, &mut self.egress.buffer, None) {
                 Ok((handle, quic)) => {
-                    self.insert(now, handle, quic);
+                    let local_ip = quic.local_ip();
+                    self.insert(now, handle, quic, local_ip);
                     None
                 }
                 Err(error) => {
@@ -129,9 +139,15 @@ impl Endpoint {
         handshake_count >= MAX_HANDSHAKES || self.quic.open_connections() >= MAX_CONNECTIONS
     }
 
-    fn insert(&mut self, now: Instant, handle: ConnectionHandle, quic: quinn_proto::Connection) -> ConnectionId {
+    fn insert(
+        &mut self,
+        now: Instant,
+        handle: ConnectionHandle,
+        quic: quinn_proto::Connection,
+        local_ip: Option<IpAddr>,
+    ) -> ConnectionId {
         let id = self.connections.allocate_id(handle.0);
-        self.connections.insert(Connection::new(id, quic, now + self.config.handshake_timeout));
+        self.connections.insert(Connection::new(id, quic, local_ip, now + self.config.handshake_timeout));
         self.transmit_queue.push(handle.0);
         id
     }
@@ -170,7 +186,9 @@ impl Endpoint {
         reason: CloseReason,
         is_outgoing: bool,
     ) {
-        if is_outgoing || matches!(reason, CloseReason::WrongKey | CloseReason::VersionMismatch) {
+        if is_outgoing
+            || matches!(reason, CloseReason::WrongKey | CloseReason::VersionMismatch | CloseReason::WrongCluster)
+        {
             self.closures.push_back((id, address, reason));
         }
     }
@@ -241,7 +259,7 @@ impl Endpoint {
             let Some(slot) = self.delivery_queue.pop() else { break };
             let Some(connection) = self.connections.get_by_slot(slot) else { continue };
             let id = connection.id;
-            match connection.deliver_events(now, &self.credentials, &self.config.keys, handler) {
+            match connection.deliver_events(now, &self.credentials, &self.config.keys, &self.server_name, handler) {
                 Ok(true) => self.delivery_queue.push(slot),
                 Ok(false) => {}
                 Err(reason) => self.fail(id, reason),
@@ -253,6 +271,11 @@ impl Endpoint {
         }
         for (connection, address, reason) in self.closures.drain(..) {
             self.egress.statistics.wrong_key_handshakes += u64::from(reason == CloseReason::WrongKey);
+            if reason == CloseReason::SelfConnection
+                && let Err(error) = self.egress.change_source_port(address)
+            {
+                tracing::warn!(%error, "cannot bind another source port for {address}");
+            }
             handler(TransportEvent::Closed { connection, address, reason });
         }
     }
@@ -300,11 +323,11 @@ impl Endpoint {
     pub(crate) fn transmit_connection(&mut self, slot: usize) -> bool {
         let sender_counts = self.connections.totals.sender_counts;
         let Some(connection) = self.connections.get_by_slot(slot) else { return false };
-        let (id, now) = (connection.id, Instant::now());
+        let (id, route, now) = (connection.id, connection.route, Instant::now());
         let result = if let Phase::Established(streams) = &mut connection.phase {
-            streams.sender.transmit(now, &mut connection.quic, &mut self.egress, sender_counts)
+            streams.sender.transmit(now, &mut connection.quic, route, &mut self.egress, sender_counts)
         } else {
-            transmit_packets(now, &mut connection.quic, &mut self.egress, usize::MAX, 1);
+            transmit_packets(now, &mut connection.quic, route, &mut self.egress, usize::MAX, 1);
             Ok(Progress::default())
         };
         let quic_deadline = connection.get_deadline();

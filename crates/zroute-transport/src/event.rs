@@ -1,7 +1,8 @@
 //! What a transport reports to its driver.
 
-use std::fmt;
 use std::net::SocketAddr;
+use std::time::Instant;
+use std::{fmt, io};
 
 use bytes::Bytes;
 use quinn_proto::{ConnectionError, TransportErrorCode, VarInt};
@@ -16,7 +17,7 @@ pub enum TransportEvent<'a> {
     Connected(ConnectionId),
     /// A connection or an outgoing attempt has ended. This is its last event.
     ///
-    /// An incoming attempt that fails with a wrong key or version is reported too, under an identifier of its own.
+    /// An incoming attempt that fails with a wrong key, version or cluster is reported too, under an identifier of its own.
     Closed {
         /// The connection.
         connection: ConnectionId,
@@ -52,11 +53,15 @@ pub enum CloseReason {
     InvalidAddress = 7,
     /// One side violated the protocol.
     ProtocolError = 8,
+    /// The sides have different cluster names.
+    WrongCluster = 9,
+    /// The address leads back to this transport. The next attempt has another source port.
+    SelfConnection = 10,
 }
 
 impl CloseReason {
     /// All reasons, indexed by their codes.
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 11] = [
         Self::PeerClosed,
         Self::WrongKey,
         Self::KeyRemoved,
@@ -66,6 +71,8 @@ impl CloseReason {
         Self::Overloaded,
         Self::InvalidAddress,
         Self::ProtocolError,
+        Self::WrongCluster,
+        Self::SelfConnection,
     ];
 
     /// Returns a name for metric labels and log fields.
@@ -84,6 +91,8 @@ impl CloseReason {
             Self::Overloaded => ("overloaded", "a limit on connections or buffered bytes was reached"),
             Self::InvalidAddress => ("invalid_address", "the address cannot be dialled from the gossip socket"),
             Self::ProtocolError => ("protocol_error", "the transport protocol was violated"),
+            Self::WrongCluster => ("wrong_cluster", "the peer has a different cluster name"),
+            Self::SelfConnection => ("self_connection", "the address leads back to this agent"),
         }
     }
 
@@ -119,6 +128,18 @@ impl fmt::Display for CloseReason {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str(self.get_name_and_description().1)
     }
+}
+
+/// A packet that the kernel has refused for another cause than a full buffer.
+#[derive(Debug, thiserror::Error)]
+#[error("cannot send to {address}: {cause}")]
+pub struct SendError {
+    /// The time of the system call.
+    pub time: Instant,
+    /// The destination.
+    pub address: SocketAddr,
+    /// The kernel's error.
+    pub cause: io::Error,
 }
 
 /// Counters since the transport was bound, followed by gauges.

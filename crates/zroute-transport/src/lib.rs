@@ -20,14 +20,16 @@ mod keys;
 mod noise;
 mod receiver;
 mod sender;
+mod server_name;
 mod socket;
 mod streams;
 mod tls;
 mod transport;
 mod waker;
 
-pub use config::{LiveTransport, TransportConfig};
-pub use event::{CloseReason, Statistics, TransportEvent};
+pub use config::{DEFAULT_CLUSTER, LiveTransport, TransportConfig};
+pub use event::{CloseReason, SendError, Statistics, TransportEvent};
 pub use keys::{ClusterKey, ClusterKeys, LoadKeysError, ParseKeysError};
+pub use socket::can_dial;
 pub use transport::{BindError, Transport};
 pub use waker::Waker;

@@ -4,8 +4,8 @@
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use quinn_proto::Dir;
-use zroute_network::Channel;
+use quinn_proto::{Dir, Transmit};
+use zroute_network::{Channel, Route};
 
 use crate::congestion::{Class, CongestionController, FeedbackHandle, PACKET_PAYLOAD_BYTES, SenderCounts};
 use crate::egress::Egress;
@@ -102,6 +102,7 @@ impl Sender {
         &mut self,
         now: Instant,
         quic: &mut quinn_proto::Connection,
+        route: Route,
         egress: &mut Egress,
         sender_counts: SenderCounts,
     ) -> Result<Progress, CloseReason> {
@@ -128,7 +129,7 @@ impl Sender {
             // A retransmission that is lost again costs another round trip, so it is sent twice on an uncongested path.
             let copy_count = if self.congestion.is_loss_random(now) && !self.congestion.is_local() { 2 } else { 1 };
             packet_count += self.release_retransmissions(now, copy_count, &mut progress);
-            if let Outcome::Exhausted = transmit_packets(now, quic, egress, packet_count, copy_count) {
+            if let Outcome::Exhausted = transmit_packets(now, quic, route, egress, packet_count, copy_count) {
                 self.lost_bytes = 0;
             }
         }
@@ -136,7 +137,7 @@ impl Sender {
             if !is_control_first {
                 self.write_burst(now, quic, &mut progress)?;
             }
-            if let Outcome::SocketFull = transmit_packets(now, quic, egress, usize::MAX, 1) {
+            if let Outcome::SocketFull = transmit_packets(now, quic, route, egress, usize::MAX, 1) {
                 progress.next_send = Some(now + SOCKET_BACKOFF);
             }
         }
@@ -238,6 +239,7 @@ pub(crate) enum Outcome {
 pub(crate) fn transmit_packets(
     now: Instant,
     quic: &mut quinn_proto::Connection,
+    route: Route,
     egress: &mut Egress,
     mut max_packets: usize,
     copy_count: usize,
@@ -248,7 +250,7 @@ pub(crate) fn transmit_packets(
             return Outcome::Exhausted;
         };
         max_packets = max_packets.saturating_sub(transmit.segment_size.map_or(1, |size| transmit.size.div_ceil(size)));
-        if !egress.send_transmit(&transmit, copy_count) {
+        if !egress.send_transmit(&Transmit { src_ip: route.local_ip, ..transmit }, copy_count) {
             return Outcome::SocketFull;
         }
     }

@@ -53,7 +53,6 @@ impl Credentials {
             .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(key_pairs[0].clone())));
         client.alpn_protocols = protocols.clone();
         client.resumption = Resumption::disabled();
-        client.enable_sni = false;
 
         let mut server = rustls::ServerConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&rustls::version::TLS13])

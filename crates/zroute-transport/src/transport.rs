@@ -1,12 +1,13 @@
 //! The public interface and its poll loop.
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use smallvec::SmallVec;
 use zroute_emulator::Emulator;
 use zroute_network::{Channel, ConnectionId, MAX_DATAGRAM_BYTES, Network};
 
@@ -15,10 +16,10 @@ use crate::connection_table::{SlotQueue, get_slot};
 use crate::datagram_queue::DatagramQueue;
 use crate::egress::Egress;
 use crate::endpoint::Endpoint;
-use crate::event::{CloseReason, Statistics, TransportEvent};
+use crate::event::{CloseReason, SendError, Statistics, TransportEvent};
 use crate::input_batching::InputBatching;
 use crate::keys::ClusterKeys;
-use crate::socket::{ReceiveBuffers, Socket};
+use crate::socket::{KERNEL_BUFFER_BYTES, ReceiveBuffers, Socket, is_local_ip};
 use crate::streams::StreamKind;
 use crate::tls::get_negotiated_version;
 use crate::waker::Waker;
@@ -51,7 +52,8 @@ pub struct Transport {
     has_drained_channel: bool,
     input_batching: InputBatching,
     receive_buffers: ReceiveBuffers,
-    socket: Arc<Socket>,
+    /// The bound or else the advertised IP address, if the host had it at the start.
+    required_ip: Option<IpAddr>,
     waker: Waker,
 }
 
@@ -59,14 +61,22 @@ impl Transport {
     /// Binds the socket and starts to accept connections.
     pub fn bind(config: TransportConfig) -> Result<Self, BindError> {
         let to_socket_error = |cause| BindError::Socket { address: config.address, cause };
-        let socket = Arc::new(Socket::bind(config.address, config.advertise_address).map_err(to_socket_error)?);
+        let socket = Arc::new(Socket::bind(config.address).map_err(to_socket_error)?);
+        let buffer_bytes = socket.resize_buffers(KERNEL_BUFFER_BYTES).map_err(to_socket_error)?;
+        if buffer_bytes < KERNEL_BUFFER_BYTES {
+            tracing::warn!(
+                "a UDP buffer has only {buffer_bytes} bytes; set net.core.rmem_max and net.core.wmem_max to \
+                 {KERNEL_BUFFER_BYTES} to avoid packet loss during large transfers"
+            );
+        }
+        let required_address = config.advertise_address.filter(|_| socket.address.ip().is_unspecified());
+        let required_ip = required_address.unwrap_or(socket.address).ip().to_canonical();
         let waker = Waker::new().map_err(to_socket_error)?;
         let emulator = config.emulation_path.as_ref().map(|path| {
             Emulator::open(path, socket.clone(), config.advertise_address.unwrap_or(socket.address))
                 .map_err(|cause| BindError::Emulation { path: path.clone(), cause })
         });
-        let emulator = emulator.transpose()?;
-        let egress = Egress { socket: socket.clone(), emulator, buffer: Vec::new(), statistics: Statistics::default() };
+        let egress = Egress::new(socket, emulator.transpose()?);
         Ok(Self {
             input_batching: InputBatching::new(Instant::now(), config.input_batch_interval),
             endpoint: Endpoint::new(config, egress),
@@ -74,14 +84,24 @@ impl Transport {
             quic_datagram_slots: SlotQueue::default(),
             has_drained_channel: false,
             receive_buffers: ReceiveBuffers::new(),
-            socket,
+            required_ip: is_local_ip(required_ip).then_some(required_ip),
             waker,
         })
     }
 
     /// Returns the bound address, with the port that the kernel chose for port 0.
     pub fn get_local_address(&self) -> SocketAddr {
-        self.socket.address
+        self.endpoint.egress.socket.address
+    }
+
+    /// Returns the IP address at which peers dial this transport, if the host no longer has it.
+    pub fn find_lost_ip(&self) -> Option<IpAddr> {
+        self.required_ip.filter(|ip| !is_local_ip(*ip))
+    }
+
+    /// Returns the last packet that the kernel has refused.
+    pub fn get_last_send_error(&self) -> Option<&SendError> {
+        self.endpoint.egress.last_error.as_ref()
     }
 
     /// Returns the peer's address.
@@ -141,7 +161,7 @@ impl Transport {
             };
             let input_delay = self.input_batching.get_delay(now);
             let sleep_time = input_delay.map_or(sleep_time, |delay| delay.min(sleep_time));
-            let readiness = self.waker.wait(&self.socket, input_delay.is_some(), sleep_time)?;
+            let readiness = self.waker.wait(&self.endpoint.egress, input_delay.is_some(), sleep_time)?;
 
             let mut has_event = false;
             let mut handle_event = |event: TransportEvent<'_>| {
@@ -167,8 +187,12 @@ impl Transport {
         let previous_packets = endpoint.egress.statistics.received_packets;
         let byte_limit = endpoint.egress.statistics.received_bytes + MAX_RECEIVE_BYTES;
         let handshake_limit = endpoint.connections.totals.incoming_handshake_count + MAX_RECEIVE_HANDSHAKES;
+        let sockets: SmallVec<[_; 1]> = endpoint.egress.iter_sockets().cloned().collect();
         for _ in 0..MAX_RECEIVE_CALLS {
-            let has_more = self.receive_buffers.receive(&self.socket, |batch| endpoint.handle_batch(batch, handler))?;
+            let mut has_more = false;
+            for socket in &sockets {
+                has_more |= self.receive_buffers.receive(socket, |batch| endpoint.handle_batch(batch, handler))?;
+            }
             if !has_more
                 || endpoint.egress.statistics.received_bytes >= byte_limit
                 || endpoint.connections.totals.incoming_handshake_count >= handshake_limit

@@ -1,14 +1,15 @@
 //! Sleeping until the socket is readable or another thread interrupts.
 
 use std::io;
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
 use std::time::Duration;
 
 use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd, poll};
 use rustix::io::Errno;
+use smallvec::SmallVec;
 
-use crate::socket::Socket;
+use crate::egress::Egress;
 
 /// Interrupts [`Transport::poll`](crate::Transport::poll) from any thread.
 #[derive(Clone, Debug)]
@@ -31,17 +32,20 @@ impl Waker {
         let _ = rustix::io::write(&self.0, &1u64.to_ne_bytes());
     }
 
-    /// If `ignores_socket` is set, input does not end the wait and the socket is reported as readable.
-    pub(crate) fn wait(&self, socket: &Socket, ignores_socket: bool, timeout: Duration) -> io::Result<Readiness> {
-        let mut descriptors = [PollFd::new(socket, PollFlags::IN), PollFd::new(&self.0, PollFlags::IN)];
-        match poll(&mut descriptors[usize::from(ignores_socket)..], Timespec::try_from(timeout).ok().as_ref()) {
+    /// If `ignores_sockets` is set, input does not end the wait and the sockets are reported as readable.
+    pub(crate) fn wait(&self, egress: &Egress, ignores_sockets: bool, timeout: Duration) -> io::Result<Readiness> {
+        let sockets = egress.iter_sockets().filter(|_| !ignores_sockets).map(|socket| socket.as_fd());
+        let descriptors = std::iter::once(self.0.as_fd()).chain(sockets);
+        let mut descriptors: SmallVec<[_; 2]> =
+            descriptors.map(|descriptor| PollFd::from_borrowed_fd(descriptor, PollFlags::IN)).collect();
+        let ready_count = match poll(&mut descriptors, Timespec::try_from(timeout).ok().as_ref()) {
             Err(Errno::INTR) => return Ok(Readiness::default()),
             result => result?,
         };
-        let [is_readable, is_woken] = descriptors.map(|descriptor| !descriptor.revents().is_empty());
+        let is_woken = !descriptors[0].revents().is_empty();
         if is_woken {
             rustix::io::read(&self.0, &mut [0; 8])?;
         }
-        Ok(Readiness { is_readable: is_readable || ignores_socket, is_woken })
+        Ok(Readiness { is_readable: ready_count > usize::from(is_woken) || ignores_sockets, is_woken })
     }
 }

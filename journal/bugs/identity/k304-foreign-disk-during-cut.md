@@ -21,4 +21,10 @@ and the rows were still lost in these cases:
 | Only forbid a start alone | Peers that do not hear the live server would admit the host as its replacement |
 | Exit if a peer knows none of the keys | That peer may have lost its file, and another may not |
 
-**Tests.** `disk_of_other_cluster_deletes_rows_of_live_server.py --cut` and `moved_host_passes_cluster_check_and_deletes_rows.py`, both expected to fail.
+**Fix in 0.4.0.** The setting `cluster` is stored in `identity.json` and sent in the TLS server name. A name that the operator sets has none of the key history's ambiguities.
+ALPN would have reported another cluster as a version mismatch, and deriving the key pair from the name as a wrong key. A directory of an earlier release takes the configured name.
+
+**What remains.** Two clusters with one name, such as the default. The table does not store the name either.
+
+**Tests.** `disk_of_other_cluster_deletes_rows_of_live_server.py --cut --named` and `agent_of_other_cluster_joins_with_shared_key.py`. Without `--named`, it and
+`moved_host_passes_cluster_check_and_deletes_rows.py` are expected to fail.

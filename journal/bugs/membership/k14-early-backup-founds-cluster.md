@@ -30,3 +30,7 @@ a copy without `join`, a file without a birth time, such as an earlier release's
 **Tests.** `sole_member_with_seeds_starts_after_each_reboot` and `only_member_never_ready_after_reboot.py` fail with the first fix.
 `first_server_that_reboots_right_after_the_second_has_joined_waits_for_it`, `backup_from_before_the_other_members_founds_no_cluster_without_bootstrap`
 and the scripts of K14, K120 and K121 cover the other direction. `disk_snapshot_from_before_the_other_members_founds_no_cluster` is expected to fail.
+
+**In 0.4.0.** The resolver passed on each seed as its thread finished, also literal addresses. If the server's own came first, the start saw no other seed and went on alone: in 11 of 20
+starts with delayed threads. Literal addresses now bypass the resolver. A sole member that starts without its table also stays stale while `join` has an address that it has not stored.
+That covers snapshots of a whole disk, and costs a first server its fresh answers if it reboots before the second is installed. The table does not record that wait, so a further restart ends it.

@@ -12,9 +12,9 @@ The name check and the first table wait for those maps, until 3 s after the firs
 
 **Cost.** Up to eight connections for each new server instead of one. A seed that is silent delays nothing, whereas each draw of a dead seed used to cost 300 ms.
 
-**What remains.** The start can end before any seed of the right fleet has connected: in the simulator, with the founder in ewr, the server in iad and the other seed in ams or syd.
-A host name that resolves late has the same effect. Up to that moment the server has the same inputs as a new one with a dead seed, so only a wait for silent seeds would
-cover it. A wait of 1 s for each seed that the link map lacks would do on healthy paths. It was left out, since it would delay every new server whose `join` has an outdated address.
+**Silent seeds.** The start could still end before any seed of the right fleet had connected: in the simulator, with the founder in ewr, the server in iad and the other seed in ams or syd.
+A host name that resolves late had the same effect. Up to that moment the server has the same inputs as a new one with a dead seed, so since 0.4.0 it waits until 1 s after its start
+for each seed that the link map lacks. That delays every new server whose `join` has an outdated address. A seed that is silent for longer is a holder out of reach (K13).
 
-**Tests.** `empty_disk_recovers_from_its_second_seed_although_the_first_has_founded_another_fleet` and `dead_seed_does_not_delay_a_new_server`.
-`empty_disk_recovers_from_a_seed_that_connects_after_the_join_of_another_fleet` is expected to fail.
+**Tests.** `empty_disk_recovers_from_its_second_seed_although_the_first_has_founded_another_fleet`, `empty_disk_recovers_from_a_seed_that_connects_after_the_first_seed_has_answered`
+and `only_a_silent_seed_delays_a_new_server_and_by_one_second`.

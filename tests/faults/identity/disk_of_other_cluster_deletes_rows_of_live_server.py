@@ -6,11 +6,13 @@ with this cluster's key and seeds, its old data directory, and the name of a liv
 --drain drains it in the other cluster instead, which unroutes the live server.
 Expected: the agent exits, and the live server keeps `web-1` routed.
 --cut starts it during a cut, so that it becomes ready alone and exits at the heal.
+--named gives the other cluster a name of its own.
 --control deletes that data directory first.
 """
 
 # case: fixed K302
 # case: open-strict K304 -- --cut
+# case: fixed K304 -- --cut --named
 
 import shutil
 import subprocess
@@ -31,6 +33,7 @@ with Fleet(4) as fleet:
     namesake.key_file = fleet.directory / "other.key"
     namesake.key_file.touch(mode=0o600)
     namesake.key_file.write_bytes(subprocess.check_output([ZROUTE, "keygen"]))
+    namesake.extra_arguments = ["--cluster=other"] if "--named" in sys.argv else []
     namesake.start([], bootstrap=True)
     wait_for_writes(namesake)
     if "--drain" in sys.argv:
@@ -38,14 +41,18 @@ with Fleet(4) as fleet:
     else:
         assert namesake.send_request("PUT", "/v1/instances", {"instances": []})[0] == 200
     namesake.simulate_reboot()
-    namesake.key_file = fleet.key_file
+    namesake.key_file, namesake.extra_arguments = fleet.key_file, []
     if IS_CONTROL:
         shutil.rmtree(namesake.data_directory)
     if "--cut" in sys.argv:
         fleet.cut_network([namesake])
     namesake.start(peers)
     if "--cut" in sys.argv:
-        wait_until(lambda: namesake.get_route_ids("web") == [], 30, "the namesake serves alone")
+        wait_until(
+            lambda: not namesake.is_running() or namesake.get_json("/v1/status")["ready"],
+            30,
+            "the namesake serves alone or exits",
+        )
         fleet.heal_network()
     wait_until(lambda: not namesake.is_running(), 35, "the namesake exits")
     time.sleep(5)

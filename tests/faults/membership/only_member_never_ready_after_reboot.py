@@ -4,7 +4,7 @@ Promises: P1, docs/guarantees.md, and the runbook: an agent without a table "is 
 fleet".
 Trigger: the other servers die and are removed with `member remove`, and the last one reboots with its usual `join`
 list.
---first-server instead reboots a first server after step 3 of deployment.md, before any other is installed.
+--first-server instead reboots a first server before any other is installed, so with `bootstrap`.
 Expected: the agent is ready within 20 s, since it is the whole fleet.
 --control restarts the agent without a reboot.
 """
@@ -21,7 +21,8 @@ from polling import is_true_within
 
 with Fleet(1 if "--first-server" in sys.argv else 3) as fleet:
     survivor, *peers = fleet.nodes
-    fleet.add_node("uninstalled", "syd")
+    if "--first-server" in sys.argv:
+        fleet.add_node("uninstalled", "syd")
     survivor.commit_changes([make_upsert("web-1", "web")])
     for peer in peers:
         peer.kill()
@@ -34,7 +35,7 @@ with Fleet(1 if "--first-server" in sys.argv else 3) as fleet:
         survivor.kill()
     else:
         survivor.simulate_reboot()
-    survivor.start()
+    survivor.start(bootstrap="--first-server" in sys.argv)
     is_ready = is_true_within(survivor.is_ready, 20)
     warnings = survivor.get_json("/v1/status")["warnings"]
 report_result(not is_ready, f"ready within 20 s: {is_ready}; warnings: {warnings}")

@@ -129,7 +129,11 @@ impl Lifecycle {
         }
         let has_purged_all_peers = cx.topology.count_members() > 1
             && cx.replicas.iter().all(|member| member.is_purged || member.index == cx.env.own_index);
+        // A snapshot of a whole disk can predate the other members, and only a seed can show that.
+        let awaits_seed =
+            self.has_lost_table && !cx.env.config.bootstrap && cx.topology.has_unknown_seed(&cx.env.config);
         let expects_peers = (self.stored_alive_count > Some(1) && !has_purged_all_peers)
+            || awaits_seed
             || cx.replicas.iter().any(|member| member.liveness == Liveness::Unverified);
         if self.catch_up.is_none() && expects_peers && graph.count_reachable() == 1 {
             // Known members are out of reach, so the node accepts writes and serves lookups only as stale.

@@ -104,8 +104,13 @@ impl Node {
     }
 
     /// Replaces the seed addresses, for example after their names were resolved again.
-    pub fn set_seeds(&mut self, seeds: Vec<SocketAddr>) {
-        self.env.config.seeds = seeds;
+    pub fn set_seeds(&mut self, seeds: Vec<SocketAddr>, has_unresolved_seeds: bool) {
+        (self.env.config.seeds, self.env.config.has_unresolved_seeds) = (seeds, has_unresolved_seeds);
+    }
+
+    /// Returns the seed addresses apart from this node's own.
+    pub fn iter_seeds(&self) -> impl Iterator<Item = SocketAddr> {
+        self.env.config.iter_other_seeds()
     }
 
     /// Lets the nodes of one process, as in a large simulation, share the memory of their link maps.

@@ -85,6 +85,12 @@ impl Topology {
         !self.peering.contacts.neighbors.is_empty()
     }
 
+    /// Returns whether a seed may be a server that this node has not stored, as a member or as a removed one.
+    pub(crate) fn has_unknown_seed(&self, config: &Config) -> bool {
+        let is_stored = |seed| self.peering.contacts.members.iter().any(|member| member.record.address == seed);
+        config.has_unresolved_seeds || !config.iter_other_seeds().all(is_stored)
+    }
+
     /// Makes the node dial its stored neighbors, as at a start.
     pub(crate) fn restart_search(&mut self) {
         self.peering.searched_at = None;

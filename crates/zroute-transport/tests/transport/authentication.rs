@@ -1,7 +1,7 @@
 use zroute_network::Network;
-use zroute_transport::{CloseReason, ClusterKey};
+use zroute_transport::{CloseReason, ClusterKey, TransportConfig};
 
-use crate::fixture::{Fixture, combine_keys};
+use crate::fixture::{Fixture, Node, combine_keys};
 
 fn wait_until_both_closed(fixture: &mut Fixture, expected: CloseReason) {
     fixture.wait_until(|nodes| nodes.iter().all(|node| !node.closures.is_empty()));
@@ -91,4 +91,28 @@ fn both_sides_report_disjoint_versions() {
     fixture.add_node(0, |config| config.protocol_versions = 7..=8);
     fixture.dial(0, 1);
     wait_until_both_closed(&mut fixture, CloseReason::VersionMismatch);
+}
+
+#[test]
+fn both_sides_report_another_cluster_and_exchange_no_data() {
+    let mut fixture = Fixture::new(&[0]);
+    fixture.add_node(0, |config| config.cluster = "other".into());
+    let connection = fixture.dial(1, 0);
+    fixture.wait_until(|nodes| {
+        nodes[1].transport.send_datagram(connection, b"foreign");
+        !nodes[1].closures.is_empty()
+    });
+    wait_until_both_closed(&mut fixture, CloseReason::WrongCluster);
+    assert!(fixture.nodes[0].connections.is_empty() && fixture.nodes[0].datagrams.is_empty());
+}
+
+#[test]
+fn dialing_the_own_address_is_reported_each_time() {
+    let mut fixture = Fixture::new(&[]);
+    fixture.nodes.push(Node::bind(TransportConfig { emulation_path: None, ..fixture.create_config() }));
+    for attempt_count in 1..=3 {
+        fixture.dial(0, 0);
+        fixture.wait_until(|nodes| nodes[0].closures.len() == attempt_count);
+    }
+    assert_eq!(fixture.nodes[0].get_close_reasons(), [CloseReason::SelfConnection; 3]);
 }

@@ -47,6 +47,8 @@ struct StateFile<T> {
 #[derive(Serialize, Deserialize)]
 struct Identity {
     node: String,
+    /// Releases up to 0.3.0 stored none.
+    cluster: Option<String>,
 }
 
 /// The content of [`MUTE_SEQUENCE_FILE`].
@@ -70,8 +72,9 @@ pub(crate) struct DataDirectory {
 }
 
 impl DataDirectory {
-    /// Creates or opens `path` for `node`. Nothing is changed in a directory that is locked or another node's.
-    pub(crate) fn open(path: &Path, node: &str) -> anyhow::Result<Self> {
+    /// Creates or opens `path` for `node` of `cluster`. Nothing is changed in a directory that is locked or another node's.
+    pub(crate) fn open(path: &Path, node: &str, cluster: &str) -> anyhow::Result<Self> {
+        let own_identity = Identity { node: node.to_owned(), cluster: Some(cluster.to_owned()) };
         let open = || {
             create_directory(path)?;
             let path = path.canonicalize()?;
@@ -81,7 +84,17 @@ impl DataDirectory {
                 Ok(())
             };
             match directory.load_state::<Identity>(IDENTITY_FILE) {
-                Ok(Some(identity)) => check_owner(identity.node)?,
+                Ok(Some(Identity { node, cluster: Some(stored) })) => {
+                    check_owner(node)?;
+                    ensure!(stored == cluster, "it belongs to cluster {stored:?}, and this node is in {cluster:?}");
+                }
+                Ok(Some(Identity { node, cluster: None })) => {
+                    check_owner(node)?;
+                    // A full or read-only disk must not prevent an upgrade. The next start tries again.
+                    if let Err(error) = directory.save_state(IDENTITY_FILE, &own_identity) {
+                        tracing::warn!(%error, "cannot add the cluster's name to {IDENTITY_FILE}");
+                    }
+                }
                 Err(error) if error.is::<UnsupportedFormat>() => return Err(error),
                 Err(error) => {
                     match read_log_node(&directory.get_file_path(LOG_FILE)).context(LOG_FILE)? {
@@ -90,13 +103,13 @@ impl DataDirectory {
                         None => return Err(error),
                     }
                     // The log names the node too, so a full disk need not prevent the start.
-                    let is_replaced = directory.save_state(IDENTITY_FILE, &Identity { node: node.to_owned() }).is_ok();
+                    let is_replaced = directory.save_state(IDENTITY_FILE, &own_identity).is_ok();
                     tracing::warn!(error = ?format!("{error:#}"), is_replaced, "ignoring an unreadable state file");
                 }
                 Ok(None) => {
                     sync_ancestors(&directory.path)?;
                     archive_foreign_log(&directory.get_file_path(LOG_FILE), node).context(LOG_FILE)?;
-                    directory.save_state(IDENTITY_FILE, &Identity { node: node.to_owned() })?;
+                    directory.save_state(IDENTITY_FILE, &own_identity)?;
                 }
             }
             Ok(directory)

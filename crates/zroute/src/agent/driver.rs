@@ -2,7 +2,6 @@
 
 use std::cell::LazyCell;
 use std::collections::HashMap;
-use std::net::SocketAddr;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
@@ -344,10 +343,6 @@ impl Driver {
         self.key_fingerprints = compute_fingerprints(keys);
         let version = &self.agent.constant_status.agent_version;
         self.node.set_description(format!("{version}, keys {}", self.key_fingerprints.join(" ")));
-    }
-
-    pub(super) fn set_seeds(&mut self, seeds: Vec<SocketAddr>) {
-        self.node.set_seeds(seeds);
     }
 
     pub(super) fn begin_stop(&mut self) {

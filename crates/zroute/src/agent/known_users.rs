@@ -33,7 +33,7 @@ mod tests {
     #[test]
     fn saved_users_apply_only_to_their_boot_and_group() {
         let path = tempfile::tempdir().unwrap();
-        let directory = DataDirectory::open(path.path(), "node").unwrap();
+        let directory = DataDirectory::open(path.path(), "node", "cluster").unwrap();
         let users = KnownUsers { user_ids: [1000].into(), ..KnownUsers::load(&directory, 1) };
         directory.save_state(USERS_FILE, &users).unwrap();
         assert_eq!(KnownUsers::load(&directory, 1).user_ids, users.user_ids);

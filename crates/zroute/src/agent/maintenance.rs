@@ -1,63 +1,23 @@
-//! Background tasks that may wait for the disk or for a name server: seeds and state files.
+//! Background tasks that save state files.
 
-use std::collections::BTreeMap;
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
-use std::{io, thread};
 
-use tokio::sync::{oneshot, watch};
-use tokio::task::{JoinSet, spawn_blocking};
+use tokio::sync::watch;
+use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, sleep_until};
 use zroute_proto::{Contacts, HealthAges};
 
 use super::data_directory::{CONTACTS_FILE, DataDirectory, HEALTH_FILE, QUARANTINE_FILE, USERS_FILE};
 use super::{Agent, KnownUsers};
 
-const SEED_INTERVAL: Duration = Duration::from_secs(30);
-const SEED_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 /// Bounds the disk load of a stream of rejections, and spaces the retries of a failed save.
 const MIN_SAVE_INTERVAL: Duration = Duration::from_secs(1);
 /// The interval between saves of [`HealthAges`] starts at this, and grows by one part in [`AGE_INTERVAL_DIVISOR`] each
 /// time. So a long lease causes few saves, and a kill loses at most that part of the process's time.
 const FIRST_AGE_INTERVAL: Duration = Duration::from_millis(100);
 const AGE_INTERVAL_DIVISOR: u32 = 4;
-
-/// Uses a thread of its own, since a silent name server would occupy the blocking pool, which also reloads secrets.
-async fn resolve_seed(seed: String) -> anyhow::Result<Vec<SocketAddr>> {
-    let (sender, receiver) = oneshot::channel();
-    thread::Builder::new().name("resolver".into()).spawn(move || sender.send(seed.to_socket_addrs()))?;
-    Ok(receiver.await??.collect())
-}
-
-/// Resolves the seeds' host names for as long as the agent runs. A name that stops resolving keeps its last addresses.
-pub(super) async fn resolve_seeds(agent: Arc<Agent>, seeds: Vec<String>) -> anyhow::Result<()> {
-    let has_host_names = seeds.iter().any(|seed| seed.parse::<SocketAddr>().is_err());
-    let mut addresses_by_seed = BTreeMap::<String, Vec<SocketAddr>>::new();
-    loop {
-        let lookups = seeds.clone().into_iter().map(async |seed| (resolve_seed(seed.clone()).await, seed));
-        let mut lookups = JoinSet::from_iter(lookups);
-        let mut failures = BTreeMap::new();
-        while let Some(result) = lookups.join_next().await {
-            match result? {
-                (Ok(mut addresses), seed) => {
-                    addresses.sort_unstable();
-                    if addresses_by_seed.insert(seed, addresses.clone()) != Some(addresses) {
-                        let addresses = addresses_by_seed.values().flatten().copied().collect();
-                        let _ = agent.protocol.send_command(|driver| driver.set_seeds(addresses)).await;
-                    }
-                }
-                (Err(error), seed) => drop(failures.insert(seed, error)),
-            }
-        }
-        let warning = failures.first_key_value().map(|(seed, error)| format!("cannot resolve seed {seed}: {error}"));
-        agent.set_warning("join", warning);
-        if !has_host_names {
-            return Ok(());
-        }
-        sleep(if failures.is_empty() && agent.is_ready() { SEED_INTERVAL } else { SEED_RETRY_INTERVAL }).await;
-    }
-}
 
 /// Runs `save_file` in the blocking pool, and reports its failure as a warning. Returns whether it succeeded.
 async fn save_state(

@@ -11,7 +11,7 @@ use super::Sample;
 /// Anyone who can reach the gossip port can cause an error, so each reason is logged at most this often.
 const LOG_INTERVAL: Duration = Duration::from_secs(60);
 /// How long after the last error the status shows a warning.
-const WARNING_DURATION: Duration = Duration::from_secs(60);
+pub(super) const WARNING_DURATION: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, Default)]
 struct ReasonHistory {
@@ -28,7 +28,7 @@ impl PeerErrors {
         let history = &mut self.0[reason as usize];
         history.count += 1;
         history.latest = Some((now, address));
-        if reason != CloseReason::PeerClosed && now >= history.next_log_time {
+        if !matches!(reason, CloseReason::PeerClosed | CloseReason::SelfConnection) && now >= history.next_log_time {
             history.next_log_time = now + LOG_INTERVAL;
             tracing::warn!(total_count = history.count, "{}", describe_error(address, reason));
         }
@@ -36,7 +36,12 @@ impl PeerErrors {
 
     /// Before the agent is ready, an unreachable peer may be the cause, so timeouts are included.
     pub(super) fn list_warnings(&self, now: Time, is_ready: bool) -> impl Iterator<Item = String> {
-        let reasons = [CloseReason::WrongKey, CloseReason::VersionMismatch, CloseReason::InvalidAddress];
+        let reasons = [
+            CloseReason::WrongKey,
+            CloseReason::WrongCluster,
+            CloseReason::VersionMismatch,
+            CloseReason::InvalidAddress,
+        ];
         reasons.into_iter().chain((!is_ready).then_some(CloseReason::Timeout)).filter_map(move |reason| {
             let (time, address) = self.0[reason as usize].latest?;
             (now < time + WARNING_DURATION).then(|| describe_error(address, reason))

@@ -30,6 +30,7 @@ use super::frontends::FrontendSockets;
 use super::handle::CommandQueues;
 use super::log_file::{LogFile, replay_log};
 use super::log_thread::run_log_thread;
+use super::seeds::resolve_seeds;
 use super::table_location::wait_for_moved_table;
 use super::tasks::{EssentialTasks, spawn_thread};
 use super::trace::Trace;
@@ -74,6 +75,7 @@ impl PreparedAgent {
     pub(crate) fn new(settings: &Settings, inputs: AgentInputs, sockets: &mut SocketStore) -> anyhow::Result<Self> {
         let AgentInputs { keys, directory, api_addresses, dropped_log_lines } = inputs;
         let transport = Transport::bind(TransportConfig {
+            cluster: settings.cluster.clone(),
             live_transport: settings.live_transport,
             emulation_path: settings.emulation_file.clone(),
             advertise_address: settings.advertise_addr,
@@ -201,7 +203,7 @@ impl PreparedAgent {
         if let Some(trace) = trace.clone() {
             spawn_thread(tasks, "trace", move || trace.flush_periodically())?;
         }
-        tasks.spawn(maintenance::resolve_seeds(agent.clone(), settings.join.clone()));
+        tasks.spawn(resolve_seeds(agent.clone(), settings.join.clone(), settings.gossip_addr.ip()));
         tasks.spawn(maintenance::persist_quarantine(agent.clone()));
         tasks.spawn(maintenance::persist_health_ages(agent.clone(), self.has_health_ages));
         tasks.spawn(maintenance::persist_known_users(agent.clone(), agent.known_users.subscribe()));
@@ -288,6 +290,7 @@ fn create_config(settings: &Settings, transport: &Transport, directory: &DataDir
     config.bootstrap = settings.bootstrap;
     config.seeds = settings.join.iter().filter_map(|seed| seed.parse().ok()).collect();
     config.has_seed_names = config.seeds.len() < settings.join.len();
+    config.has_unresolved_seeds = config.has_seed_names;
     config.retention = settings.retention;
     config.max_changes_per_second = settings.max_changes_per_second.unwrap_or(config.max_changes_per_second);
     config.max_burst_changes = settings.max_burst_changes.unwrap_or(config.max_burst_changes);

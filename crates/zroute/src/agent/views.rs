@@ -60,9 +60,6 @@ fn describe_blocked_start(status: &zroute_proto::Status) -> Option<String> {
     if let Some(holder) = &status.awaited_holder {
         return Some(format!("this node is recovering rows that its disk lacks from {holder}"));
     }
-    if status.awaits_fleet {
-        return Some("this node is new and has reached no member of a fleet; check `join`, or start the first server with `bootstrap`".to_owned());
-    }
     status.awaits_quorum.then(|| {
         format!(
             "this node has started without its route table, and waits to recover its rows from most servers of the \
@@ -128,7 +125,7 @@ impl Driver {
     fn get_status(&self) -> Status {
         let (status, is_ready) = (self.node.get_status(), self.agent.is_ready());
         let own_member = self.node.get_member(NodeId::from_name(self.agent.get_node_name()));
-        let mut warnings: Vec<_> = self.peer_errors.list_warnings(self.get_time(), is_ready).collect();
+        let mut warnings = self.list_network_warnings(&status);
         warnings.extend(describe_blocked_start(&status));
         let log_wait = self.get_pending_log_duration();
         if log_wait >= DISK_STALL_THRESHOLD {

@@ -10,7 +10,7 @@ use clap::{ArgAction, Args, ValueEnum};
 use tracing::level_filters::LevelFilter;
 use zroute_client::{ApiAddress, DEFAULT_API_ADDRESS};
 use zroute_proto::{Tuning, parse_label, parse_region};
-use zroute_transport::LiveTransport;
+use zroute_transport::{DEFAULT_CLUSTER, LiveTransport};
 
 use super::TokenScope;
 
@@ -30,6 +30,10 @@ pub(crate) struct Settings {
     /// This server's region: letters, digits and hyphens
     #[arg(long, value_name = "NAME", value_parser = parse_region)]
     pub(crate) region: String,
+
+    /// The cluster's name, the same on all its servers; peers and data directories of another name are refused
+    #[arg(long, value_name = "NAME", default_value = DEFAULT_CLUSTER, value_parser = parse_label)]
+    pub(crate) cluster: String,
 
     /// Directory for this server's own rows and its member list; created if absent
     #[arg(long, value_name = "DIR")]

@@ -73,7 +73,7 @@ fn start_components(
     let keys = ClusterKeys::load(&settings.key_file)?;
     let token_files = settings.list_token_files();
     let access = AccessPolicy::new(read_tokens(&token_files)?);
-    let directory = DataDirectory::open(&settings.data_dir, &settings.node)?;
+    let directory = DataDirectory::open(&settings.data_dir, &settings.node, &settings.cluster)?;
     let mut sockets = SocketStore::inherit_sockets(settings)?;
     let bind_listeners = async {
         settings.api_addr.iter().map(|address| Listener::bind(address, &mut sockets)).collect::<anyhow::Result<_>>()

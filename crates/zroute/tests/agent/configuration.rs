@@ -110,6 +110,21 @@ async fn locked_or_foreign_data_directory_is_refused_and_unchanged() {
 }
 
 #[tokio::test]
+async fn directory_of_an_earlier_release_takes_the_configured_cluster_and_refuses_another() {
+    let mut agent = TestAgent::start_single().await;
+    agent.client.put_instance(&create_row("a", "web")).await.unwrap();
+    agent.stop(Signal::TERM).await;
+    fs::write(agent.get_path("data/identity.json"), r#"{"format": 1, "content": {"node": "nrt-1"}}"#).unwrap();
+    let mut agent = agent.with_flag("cluster", "Staging").start().await;
+    assert_eq!(agent.get_route_ids("web").await, ["a"]);
+    agent.stop(Signal::TERM).await;
+
+    let moved_agent = TestAgent::new("nrt-1").with_flag("data-dir", agent.get_path("data").display());
+    assert_contains(&moved_agent.get_startup_error().await, &["belongs to cluster \"staging\"", "\"default\""]);
+    assert_eq!(agent.start().await.get_route_ids("web").await, ["a"]);
+}
+
+#[tokio::test]
 async fn deleting_the_identity_claims_the_directory_and_keeps_the_previous_log() {
     let mut agent = TestAgent::start_single().await;
     agent.client.put_instance(&create_row("a", "web")).await.unwrap();

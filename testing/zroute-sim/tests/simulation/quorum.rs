@@ -244,9 +244,8 @@ fn first_server_that_reboots_right_after_the_second_has_joined_waits_for_it() ->
     Ok(())
 }
 
-/// Known issue: the snapshot has the same bits as the current disk of a fleet of one.
+/// The snapshot has the same bits as the current disk of a fleet of one, so only a seed can tell them apart.
 #[test]
-#[should_panic(expected = "is fresh without its peers")]
 fn disk_snapshot_from_before_the_other_members_founds_no_cluster() {
     let scenario = |simulation: &mut Simulation| {
         simulation.form_fleet(&[0])?;

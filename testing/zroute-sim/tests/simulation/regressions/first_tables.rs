@@ -143,21 +143,23 @@ fn empty_disk_recovers_from_its_second_seed_although_the_first_has_founded_anoth
 
 /// K272: until its handshake ends, the distant seed does not differ from a dead one.
 #[test]
-#[should_panic(expected = "n2 is fresh without")]
-fn empty_disk_recovers_from_a_seed_that_connects_after_the_join_of_another_fleet() {
-    run_configured_scenario(&[("ewr", 1), ("syd", 1), ("iad", 1)], 32, |_| {}, start_beside_second_fleet).unwrap();
+fn empty_disk_recovers_from_a_seed_that_connects_after_the_first_seed_has_answered() -> TestResult {
+    for region in ["syd", "ams", "jnb"] {
+        run_configured_scenario(&[("ewr", 1), (region, 1), ("iad", 1)], 32, |_| {}, start_beside_second_fleet)?;
+    }
+    Ok(())
 }
 
 #[test]
-fn dead_seed_does_not_delay_a_new_server() -> TestResult {
-    for seed in 0..8 {
+fn only_a_silent_seed_delays_a_new_server_and_by_one_second() -> TestResult {
+    for (seed, (second_seed_host, start_seconds)) in (0..8).flat_map(|seed| [(seed, (2, 0.2)), (seed, (1, 1.2))]) {
         let simulation = &mut Simulation::new(&FleetOptions::new(seed, Topology::new(&[("ewr", 4)])));
         simulation.form_fleet(&[0, 2])?;
-        let seeds = [0, 1].map(|host| simulation.get_config_mut(host).advertise_address);
+        let seeds = [0, second_seed_host].map(|host| simulation.get_config_mut(host).advertise_address);
         simulation.get_config_mut(3).seeds = seeds.to_vec();
         simulation.apply_action(Action::Start(3, DiskState::Empty))?;
-        simulation.run_for(seconds(0.2))?;
-        assert!(simulation.is_fresh(3), "seed {seed}");
+        simulation.run_for(seconds(start_seconds))?;
+        assert!(simulation.is_fresh(3), "seed {seed}, with host {second_seed_host} in `seeds`");
     }
     Ok(())
 }
