@@ -4,9 +4,7 @@
 //! ids. Format 2 also has its record map in [`header::WRITER_VERSION`], no commit point, and fewer fields for each owner.
 //! Their writers accept the table until that word changes, so all space for the conversion is reserved before.
 
-use super::{
-    Writer, commit_point::is_committing, free_space::UNUSABLE_WORDS, heap::Heap, topology::get_owner_table_size,
-};
+use super::{Writer, commit_point::is_committing, heap::Heap, topology::get_owner_table_size};
 use crate::{
     CapacityError, OwnerIndex, Standing,
     layout::{
@@ -24,6 +22,8 @@ pub(super) const FORMAT_3: u64 = 3;
 const MIGRATED_OWNER_EXTRA_WORDS: usize = 80;
 /// The bound on a journal's block for each word of the saved state that it replaces. The shortest tombstones grow most.
 const MAX_STATE_GROWTH_FACTOR: usize = 6;
+/// The bound on the table's state, which the caller converts too.
+const MIGRATED_TABLE_STATE_WORDS: usize = 32;
 
 /// Returns whether the header is of writer format 2.
 pub(super) fn has_format_2_header(heap: &Heap) -> bool {
@@ -58,7 +58,7 @@ impl Writer {
         if self.heap.memory.load(header::WRITER_VERSION) == header::WRITER_FORMAT_VERSION {
             return Ok(());
         }
-        self.heap.reserve(0, self.count_migration_words())?;
+        self.heap.reserve_arrays(self.count_migration_words())?;
         for offset in current_offsets.iter().map(|&offset| offset as usize) {
             let owner = RecordHeader(self.heap.memory.load(offset)).get_owner();
             let fields = self.topology.load_fields(&self.heap, owner.into());
@@ -84,8 +84,7 @@ impl Writer {
         });
         let owner_capacity = Span::decode(self.heap.memory.load(header::OWNERS)).count;
         let owner_table_size = if self.topology.has_format_2_owners { get_owner_table_size(owner_capacity) } else { 0 };
-        // The last term covers the table's state, and the rounding of a free block's size to its class.
-        owner_table_size + owner_word_counts.sum::<usize>() + UNUSABLE_WORDS
+        owner_table_size + owner_word_counts.sum::<usize>() + MIGRATED_TABLE_STATE_WORDS
     }
 
     /// Gives a row of an earlier writer format, whose [`Row::writer_id`](crate::Row::writer_id) is its write time, the

@@ -58,15 +58,24 @@ fn describe_blocked_start(status: &zroute_proto::Status) -> Option<String> {
     if let Some(holder) = &status.awaited_holder {
         return Some(format!("this node is recovering rows that its disk lacks from {holder}"));
     }
-    if status.awaits_fleet {
-        return Some("this node is new and has reached no member of a fleet; check `join`, or start the first server with `bootstrap`".to_owned());
-    }
     status.awaits_quorum.then(|| {
         format!(
             "this node has started without its route table, and waits to recover its rows from most servers of the \
              fleet or of its region; it reaches {} of {} servers, itself included; a server that is the whole fleet \
              needs `bootstrap`",
             status.alive_count, status.expected_member_count
+        )
+    })
+}
+
+/// An isolated node has another warning, since its empty answers are stale.
+fn describe_dead_majority(status: &zroute_proto::Status) -> Option<String> {
+    let zroute_proto::Status { alive_count, dead_count, is_isolated, .. } = *status;
+    (dead_count > alive_count && !is_isolated).then(|| {
+        format!(
+            "{dead_count} of {} servers are dead or cut off from this node, so apps that run only there get empty \
+             answers; remove the servers that are gone",
+            alive_count + dead_count
         )
     })
 }
@@ -113,13 +122,14 @@ impl Driver {
     fn get_status(&self) -> Status {
         let (status, is_ready) = (self.node.get_status(), self.agent.is_ready());
         let own_member = self.node.get_member(NodeId::from_name(self.agent.get_node_name()));
-        let mut warnings: Vec<_> = self.peer_errors.list_warnings(self.get_time(), is_ready).collect();
+        let mut warnings = self.list_network_warnings(&status);
         warnings.extend(describe_blocked_start(&status));
         let log_wait = self.get_pending_log_duration();
         if log_wait >= DISK_STALL_THRESHOLD {
             warnings.push(format!("the disk has not completed a write to the log for {} s", log_wait.as_secs()));
         }
         warnings.extend(self.describe_incomplete_table(&status).filter(|_| is_ready));
+        warnings.extend(describe_dead_majority(&status).filter(|_| is_ready));
         let muted_members = self.node.iter_members().filter(|member| get_verdict(member) == Verdict::Muted);
         let muted_nodes = format_names(muted_members.map(|member| member.node).collect());
         if !muted_nodes.is_empty() {
