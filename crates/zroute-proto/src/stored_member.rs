@@ -6,7 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::identity::dots::WriterId;
-use crate::wire::{LinkRecord, MapEntry, RESTORED_SEQUENCE, Removal, ReportedDeath};
+use crate::wire::{LinkRecord, MapEntry, RESTORED_SEQUENCE, Removal, ReportedDeath, WriterRemoval};
 
 /// One entry of [`Contacts::members`](crate::Contacts::members).
 #[derive(Clone, Debug, Eq, Serialize, Deserialize)]
@@ -65,6 +65,9 @@ struct RemovalFields {
     counters: Option<RemovalCounters>,
     #[serde(default, skip_serializing)]
     state: LegacyRemovalState,
+    /// Only earlier releases stored it.
+    #[serde(default, skip_serializing)]
+    version_end: u64,
     incarnation: u64,
     boot_id: u64,
     is_established: bool,
@@ -73,7 +76,7 @@ struct RemovalFields {
 #[derive(Serialize, Deserialize)]
 struct RemovalCounters {
     member: u32,
-    writers: Vec<(WriterId, u32)>,
+    writers: Vec<(WriterId, WriterRemoval)>,
 }
 
 #[derive(Default, Deserialize)]
@@ -92,7 +95,7 @@ impl RemovalFields {
             return Removal { sequence: *member, writers: writers.iter().copied().collect() };
         }
         let mut removal = Removal::default();
-        removal.remove_member([WriterId::LEGACY]);
+        removal.remove_member((self.version_end > 0).then_some((WriterId::LEGACY, self.version_end)));
         if !matches!(self.state, LegacyRemovalState::Active) {
             removal.join_as_owner(&removal.clone(), false);
         }
@@ -106,6 +109,7 @@ impl From<StoredMember> for MemberFields {
         let removal = removal.map(|Removal { sequence, writers }| RemovalFields {
             counters: Some(RemovalCounters { member: sequence, writers: writers.into_iter().collect() }),
             state: LegacyRemovalState::default(),
+            version_end: 0,
             incarnation,
             boot_id,
             is_established,

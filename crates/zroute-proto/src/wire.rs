@@ -34,7 +34,7 @@ pub use crate::data::write_mark::WriteMark;
 use crate::encoding::{append_checksum, decode, encode_into, verify_checksum};
 use crate::identity::dots::{DotSet, WriterId, deserialize_seen_dots};
 use crate::identity::lineage::WriterRecord;
-pub use crate::identity::removal::Removal;
+pub use crate::identity::removal::{Removal, WriterRemoval};
 use crate::network::Channel;
 use crate::rejection::{InputError, contain_panic};
 

@@ -8,7 +8,7 @@ Expected: web-1 has a row. Got: it has none on any node.
 --control lists web-1 with another weight.
 """
 
-# case: open K460
+# case: fixed K460
 
 import json
 import time

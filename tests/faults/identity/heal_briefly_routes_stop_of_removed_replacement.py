@@ -6,7 +6,7 @@ Trigger: a server is cut off and replaced. The replacement stops `web-1`, dies, 
 Expected: no server that has shown the stop ever routes to `web-1`.
 """
 
-# case: open K502
+# case: fixed K502
 
 import time
 

@@ -8,7 +8,7 @@ Got: every node routes to it.
 --control deletes the first host's disk and table before the name returns.
 """
 
-# case: open K21
+# case: fixed K21
 
 from disks import lose_disk_and_table
 from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until

@@ -10,7 +10,7 @@ Expected: every server routes to `web-1`.
 """
 
 # case: fixed K360
-# case: open K490 -- --removal-first
+# case: fixed K490 -- --removal-first
 
 import sys
 import time

@@ -1,8 +1,8 @@
-"""After a handover and a removal, the host that had exited routes an instance that every server has shown as deleted.
+"""After a heal and a removal, the host that had exited routes an instance that every server has unrouted.
 
-Promises: P6; docs/guarantees.md (the rows "of a removed server that returns from an outdated backup" are unroutable).
+Promises: P6.
 Trigger: a server is cut off and replaced. The replacement writes `web-1`, and the original then deletes it. At the heal
-the replacement hands over and exits, and the delete wins everywhere. The original dies and is removed.
+the replacement exits, and no server routes the row. The original dies and is removed.
 The replacement's agent starts again. No disk is lost, and no backup is restored.
 --replace deletes it with a replacement of all rows.
 --control omits the removal.
@@ -41,7 +41,7 @@ with Fleet(4, regions=["nrt"]) as fleet:
     fleet.heal_network()
     wait_until(lambda: not replacement.is_running(), 30, "the replacement exits")
     replacement.kill()
-    fleet.wait_for_all(lambda node: node.get_route_ids("api") and node.get_rows("app=web") == {}, 20, "the delete")
+    fleet.wait_for_all(lambda node: node.get_route_ids("api") and node.get_route_ids("web") == [], 20, "the delete")
     fleet.wait_for_equal_digests(20)
     original.kill()
     wait_until(lambda: all(is_dead(peer, original) for peer in peers), 30, "the original counts as dead again")

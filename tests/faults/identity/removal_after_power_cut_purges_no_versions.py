@@ -8,7 +8,7 @@ disk in the same boot, and the absent agent starts with its table.
 Expected: no server routes to the dead server's instance.
 """
 
-# case: open K147
+# case: fixed K147
 
 import time
 

@@ -8,7 +8,7 @@ The original, which has neither restarted nor lost its disk, then writes `web-2`
 Expected: every server routes to `web-1` and `web-2`.
 """
 
-# case: open K350
+# case: fixed K350
 
 import time
 

@@ -9,7 +9,7 @@ Expected: the new host's instance is routed, and it routes to the instance of th
 """
 
 # case: fixed K361 -- --no-mute
-# case: open K361
+# case: fixed K361
 
 import sys
 import time

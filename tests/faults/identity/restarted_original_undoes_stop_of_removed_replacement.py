@@ -7,7 +7,7 @@ Trigger: a server is cut off and replaced. The original's agent restarts, and ch
 Expected: no server routes to `web-1`.
 """
 
-# case: open K501
+# case: fixed K501
 
 import sys
 import time

@@ -8,7 +8,7 @@ Expected: the server has no route to the muted owner.
 --control omits the second removal. --once omits the first.
 """
 
-# case: open K486
+# case: fixed K486
 
 import sys
 import time

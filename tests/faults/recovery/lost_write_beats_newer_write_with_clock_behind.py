@@ -10,7 +10,7 @@ forces its start during the cut.
 """
 
 # case: fixed K15
-# case: open K15 -- --last-survivor
+# case: fixed K15 -- --last-survivor
 
 import sys
 

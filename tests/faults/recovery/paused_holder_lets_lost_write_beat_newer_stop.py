@@ -8,7 +8,7 @@ Expected: web-1 stays stopped.
 --control omits the pause.
 """
 
-# case: open K15
+# case: fixed K15
 
 import time
 

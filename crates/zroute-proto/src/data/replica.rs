@@ -269,11 +269,10 @@ impl Replica {
 
     /// Returns the number of rows that a removal hides.
     pub(crate) fn count_hidden_rows(&self, store: &Store) -> usize {
-        if self.history.get_removal().is_none() {
+        if self.history.get_removal().is_none_or(|removal| removal.iter_hidden_dots().next().is_none()) {
             return 0;
         }
-        let rows = store.iter_rows(self.index, |dot| self.history.is_hidden(dot.writer));
-        rows.filter(|row| row.standing == Standing::Removed).count()
+        store.iter_rows(self.index, |_| true).filter(|row| row.standing == Standing::Removed).count()
     }
 }
 

@@ -349,7 +349,7 @@ impl History {
     /// Returns the standing of the only entry of `id`. It has `dot`, and is or repeats the client's write `write_dot`.
     #[inline]
     pub(crate) fn get_standing(&self, id: &str, dot: Dot, write_dot: Dot) -> Standing {
-        if self.is_hidden(dot.writer) {
+        if self.is_hidden(write_dot) {
             Standing::Removed
         } else if self.lineage.is_forked() && self.may_be_deleted(id, dot, write_dot) {
             Standing::Conflict
@@ -400,8 +400,8 @@ impl History {
     }
 
     #[inline]
-    pub(crate) fn is_hidden(&self, writer: WriterId) -> bool {
-        self.exceptions.as_ref().is_some_and(|rare| rare.removal.hides_writer(writer))
+    pub(crate) fn is_hidden(&self, dot: Dot) -> bool {
+        self.exceptions.as_ref().is_some_and(|rare| rare.removal.hides_dot(dot))
     }
 
     /// Returns the removals of the name, if there has been one. They travel in the link map.
@@ -411,9 +411,9 @@ impl History {
 
     pub(crate) fn join_removal(&mut self, removal: &Removal) {
         let own = &mut self.get_exceptions_mut().removal;
-        let hidden_writers = Vec::from_iter(own.iter_hidden_writers());
+        let hidden_dots = Vec::from_iter(own.iter_hidden_dots());
         own.join(removal);
-        if !own.iter_hidden_writers().eq(hidden_writers) {
+        if !own.iter_hidden_dots().eq(hidden_dots) {
             self.changes = HistoryChanges { has_new_standings: true, has_new_settings: true };
         }
     }
@@ -425,8 +425,11 @@ impl History {
 
     pub(crate) fn is_drained(&self) -> bool {
         match self.get_setting_writes(&SettingKey::Drain) {
-            [] => self.get_legacy().is_some_and(|legacy| legacy.drain.is_drained) && !self.is_hidden(WriterId::LEGACY),
-            writes => writes.iter().any(|&(dot, is_enabled)| is_enabled && !self.is_hidden(dot.writer)),
+            [] => {
+                self.get_legacy().is_some_and(|legacy| legacy.drain.is_drained)
+                    && !self.is_hidden(WriterId::LEGACY.get_dot(0))
+            }
+            writes => writes.iter().any(|&(dot, is_enabled)| is_enabled && !self.is_hidden(dot)),
         }
     }
 
@@ -443,7 +446,7 @@ impl History {
     /// Iterates over the names that the owner has muted. Concurrent mutes repeat one.
     pub(crate) fn iter_muted_nodes(&self) -> impl Iterator<Item = Box<str>> {
         self.iter_settings().filter_map(|entry| match entry.key {
-            SettingKey::Mute(node) if entry.is_enabled && !self.is_hidden(entry.dot.writer) => Some(node),
+            SettingKey::Mute(node) if entry.is_enabled && !self.is_hidden(entry.dot) => Some(node),
             _ => None,
         })
     }

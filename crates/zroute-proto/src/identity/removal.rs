@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::dots::WriterId;
+use super::dots::{Dot, DotRange, WriterId};
 use crate::encoding::encode_into;
 
 /// The most writers that a removal names, which keeps a link record within its limit.
@@ -16,8 +16,17 @@ pub(crate) const MAX_REMOVED_WRITERS: usize = 1024;
 pub struct Removal {
     /// While it is odd and the member is dead, no node lists the member or counts it in a quorum.
     pub sequence: u32,
-    /// Each counter cycles through [`RESTORED`], [`REQUESTED`] and [`HIDDEN`].
-    pub writers: BTreeMap<WriterId, u32>,
+    /// The writers that the operator's agent knew.
+    pub writers: BTreeMap<WriterId, WriterRemoval>,
+}
+
+/// The removal of one writer. The greater value wins.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct WriterRemoval {
+    /// It cycles through restored, requested and hidden.
+    pub counter: u32,
+    /// The end of the versions that the operator's agent had seen. A later change may have followed the removal.
+    pub version_end: u64,
 }
 
 /// The remainders of a writer's counter by [`STATE_COUNT`].
@@ -32,17 +41,20 @@ fn is_odd(counter: u32) -> bool {
     counter % 2 == 1
 }
 
-fn is_hidden(counter: u32) -> bool {
-    counter % STATE_COUNT == HIDDEN
-}
+impl WriterRemoval {
+    fn get_state(self) -> u32 {
+        self.counter % STATE_COUNT
+    }
 
-/// Returns `counter`, or the next higher one with the remainder `to` if its own is `from`.
-fn advance_state(counter: u32, from: u32, to: u32) -> u32 {
-    counter.saturating_add(if counter % STATE_COUNT == from { (STATE_COUNT + to - from) % STATE_COUNT } else { 0 })
-}
+    /// Moves to the next state `to`, if the current one is `from`.
+    fn advance_state(self, from: u32, to: u32) -> Self {
+        let step = if self.get_state() == from { (STATE_COUNT + to - from) % STATE_COUNT } else { 0 };
+        Self { counter: self.counter.saturating_add(step), ..self }
+    }
 
-fn revoke(counter: u32) -> u32 {
-    advance_state(counter, counter % STATE_COUNT, RESTORED)
+    fn revoke(self) -> Self {
+        self.advance_state(self.get_state(), RESTORED)
+    }
 }
 
 impl Removal {
@@ -51,13 +63,21 @@ impl Removal {
         is_odd(self.sequence)
     }
 
-    #[inline]
-    pub(crate) fn hides_writer(&self, id: WriterId) -> bool {
-        self.writers.get(&id).is_some_and(|counter| is_hidden(*counter))
+    /// Returns whether the member is removed by an agent that knew none of its changes, as after a reboot.
+    pub(crate) fn is_blind(&self) -> bool {
+        self.is_active() && self.writers.values().all(|writer| writer.get_state() != REQUESTED)
     }
 
-    pub(crate) fn iter_hidden_writers(&self) -> impl Iterator<Item = WriterId> {
-        self.writers.iter().filter(|(_, counter)| is_hidden(**counter)).map(|(id, _)| *id)
+    #[inline]
+    pub(crate) fn hides_dot(&self, dot: Dot) -> bool {
+        self.writers
+            .get(&dot.writer)
+            .is_some_and(|writer| writer.get_state() == HIDDEN && dot.version < writer.version_end)
+    }
+
+    pub(crate) fn iter_hidden_dots(&self) -> impl Iterator<Item = DotRange> {
+        let hidden = self.writers.iter().filter(|(_, writer)| writer.get_state() == HIDDEN);
+        hidden.map(|(id, writer)| id.get_dots(0..writer.version_end))
     }
 
     /// Returns whether a join with `other` changes nothing.
@@ -70,9 +90,9 @@ impl Removal {
     pub(crate) fn join(&mut self, other: &Self) -> bool {
         let previous = self.clone();
         self.sequence = self.sequence.max(other.sequence);
-        for (&id, &counter) in &other.writers {
+        for (&id, &writer) in &other.writers {
             let own = self.writers.entry(id).or_default();
-            *own = counter.max(*own);
+            *own = writer.max(*own);
         }
         while self.writers.len() > MAX_REMOVED_WRITERS {
             self.writers.pop_last();
@@ -80,10 +100,13 @@ impl Removal {
         *self != previous
     }
 
-    /// Removes the member and `writers`.
-    pub(crate) fn remove_member(&mut self, writers: impl IntoIterator<Item = WriterId>) {
-        let request = |id| (id, advance_state(self.writers.get(&id).copied().unwrap_or(0), RESTORED, REQUESTED));
-        let writers = writers.into_iter().map(request).collect();
+    /// Removes the member, and the versions of each writer below its end in `version_ends`.
+    pub(crate) fn remove_member(&mut self, version_ends: impl IntoIterator<Item = (WriterId, u64)>) {
+        let request = |(id, version_end)| {
+            let previous = self.writers.get(&id).copied().unwrap_or_default();
+            (id, WriterRemoval { version_end, ..previous.advance_state(RESTORED, REQUESTED) })
+        };
+        let writers = version_ends.into_iter().map(request).collect();
         self.join(&Self { sequence: self.sequence | 1, writers });
     }
 
@@ -91,20 +114,17 @@ impl Removal {
     ///
     /// Unless the process `is_replacement`, it has outlived the removed writers that are new here, and restores them.
     pub(crate) fn join_as_owner(&mut self, other: &Self, is_replacement: bool) -> bool {
-        let writers = other.writers.iter().map(|(&id, &counter)| {
-            let is_known = self.writers.get(&id).is_some_and(|own| *own >= counter);
-            let is_accepted = is_replacement || (is_known && is_hidden(counter));
-            (id, if is_accepted { advance_state(counter, REQUESTED, HIDDEN) } else { revoke(counter) })
+        let writers = other.writers.iter().map(|(&id, &writer)| {
+            let is_known = self.writers.get(&id).is_some_and(|own| own.counter >= writer.counter);
+            let is_accepted = is_replacement || (is_known && writer.get_state() == HIDDEN);
+            (id, if is_accepted { writer.advance_state(REQUESTED, HIDDEN) } else { writer.revoke() })
         });
         self.join(&Self { sequence: other.sequence.saturating_add(other.sequence % 2), writers: writers.collect() })
     }
 
     /// Ends the removal of the writers that satisfy `is_restored`.
     pub(crate) fn restore_writers(&mut self, is_restored: impl Fn(WriterId) -> bool) {
-        self.writers
-            .iter_mut()
-            .filter(|(id, _)| is_restored(**id))
-            .for_each(|(_, counter)| *counter = revoke(*counter));
+        self.writers.iter_mut().filter(|(id, _)| is_restored(**id)).for_each(|(_, writer)| *writer = writer.revoke());
     }
 
     /// Returns a hash of all fields.

@@ -128,11 +128,13 @@ impl ReplicaStore {
     /// Returns the removal of a member and of those of its writers that have anything to hide or may get it.
     pub(crate) fn create_removal(&self, index: OwnerIndex, mut previous: Removal) -> Removal {
         let replica = &self.members[index].replica;
-        let rows = replica.iter_entries(&self.store, |_| true).map(|entry| entry.dot.writer);
+        let rows =
+            replica.iter_entries(&self.store, |_| true).map(|entry| entry.change.get_write_dot(entry.dot).writer);
         let settings = replica.history.iter_settings().map(|entry| entry.dot.writer);
         let legacy = replica.history.get_legacy().map(|_| WriterId::LEGACY);
         let leaves = replica.history.get_lineage().iter_leaves().filter(|_| !replica.get_seen().is_empty());
-        previous.remove_member(rows.chain(settings).chain(legacy).chain(leaves));
+        let writers = rows.chain(settings).chain(legacy).chain(leaves);
+        previous.remove_member(writers.map(|id| (id, replica.get_seen().get_writer_end(id))));
         previous
     }
 

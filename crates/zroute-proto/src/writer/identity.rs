@@ -14,6 +14,7 @@ use crate::data::change_set::ChangeSet;
 use crate::data::withdrawals::WithdrawnRows;
 use crate::encoding::hash_pair;
 use crate::event::WriteError;
+use crate::identity::control::ControlChange;
 use crate::identity::dots::{DotRange, DotSet, WriterId};
 use crate::identity::lineage::WriterRecord;
 use crate::identity::removal::Removal;
@@ -46,6 +47,8 @@ pub(super) struct Identity {
     pub is_replacement: bool,
     /// Encoded changes by which this node repairs its rows on its own authority. They precede any further write.
     pub repairs: Vec<u8>,
+    /// The next repair is the marker of a replacement of all rows.
+    needs_replacement_marker: bool,
     /// Rows that a peer has withdrawn for lost changes.
     withdrawn_rows: Option<WithdrawnRows>,
     /// When the rows that a removal hides are deleted.
@@ -166,6 +169,7 @@ impl LocalWriter {
         let Identity { has_ended, repairs, withdrawn_rows, hidden_rows_expire_at, .. } = &self.identity;
         *has_ended
             || !repairs.is_empty()
+            || self.identity.needs_replacement_marker
             || withdrawn_rows.is_some()
             || hidden_rows_expire_at.is_some_and(|time| time <= now)
             || self.recovery.is_merge_due(now)
@@ -205,7 +209,7 @@ impl LocalWriter {
         let expires_at =
             self.identity.hidden_rows_expire_at.unwrap_or(cx.env.now.saturating_add(cx.env.config.retention));
         self.identity.hidden_rows_expire_at =
-            removal.and_then(|removal| removal.iter_hidden_writers().next()).map(|_| expires_at);
+            removal.and_then(|removal| removal.iter_hidden_dots().next()).map(|_| expires_at);
         self.identity.hidden_rows_expire_at.inspect(|time| cx.env.timers.schedule(Timer::Owner, *time));
     }
 
@@ -222,6 +226,9 @@ impl LocalWriter {
         if encoded.is_empty() && self.identity.hidden_rows_expire_at.take_if(|time| *time <= cx.env.now).is_some() {
             let hidden = store.iter_rows(replica.index, |_| true).filter(|row| row.standing == Standing::Removed);
             hidden.for_each(|row| Change::new(row.id, None).encode(&mut encoded));
+        }
+        if std::mem::take(&mut self.identity.needs_replacement_marker) {
+            Change::new(&ControlChange::Replacement.format_id(), None).encode(&mut encoded);
         }
         let mut changes = ChangeIter(&encoded).peekable();
         while changes.peek().is_some() {
@@ -267,7 +274,11 @@ impl LocalWriter {
     /// Joins a `removal` of this node's name, and ends it. Returns the name's removals if they have changed.
     pub(crate) fn join_removal(&mut self, cx: &mut Context<'_>, removal: &Removal) -> Option<Removal> {
         let mut own = cx.replicas[cx.env.own_index].replica.history.get_removal().cloned().unwrap_or_default();
-        own.join_as_owner(removal, self.identity.is_replacement && !cx.state.is_fresh()).then_some(())?;
+        let (is_replacement, is_new) =
+            (self.identity.is_replacement && !cx.state.is_fresh(), removal.sequence > own.sequence);
+        own.join_as_owner(removal, is_replacement).then_some(())?;
+        // Such a removal names nothing to hide, so any rows that an absent peer brings later become conflicts.
+        self.identity.needs_replacement_marker |= is_replacement && is_new && removal.is_blind();
         // A removal can name a writer of this very process, which has certainly outlived it.
         let table_id = cx.replicas.get_process_stamp().table_id;
         let lineage = cx.replicas[cx.env.own_index].replica.history.get_lineage();

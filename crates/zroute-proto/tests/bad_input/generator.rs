@@ -235,7 +235,12 @@ impl<'a> Generator<'a> {
         self.draw::<bool>().then(|| Removal {
             sequence: draw_counter(self),
             writers: self
-                .draw_list(|generator| (generator.draw_writer(), draw_counter(generator)))
+                .draw_list(|generator| {
+                    (
+                        generator.draw_writer(),
+                        WriterRemoval { counter: draw_counter(generator), version_end: generator.draw_number() },
+                    )
+                })
                 .into_iter()
                 .collect(),
         })
