@@ -87,6 +87,9 @@ impl LocalWriter {
             }
             None => self.create_writer(cx),
         }
+        // The table may have withdrawn own rows for changes that the disk has lost.
+        let has_withdrawals = cx.replicas[cx.env.own_index].replica.withdrawals.is_some();
+        self.identity.withdrawn_rows = has_withdrawals.then(WithdrawnRows::default);
         self.log.needs_checkpoint = true;
         cx.env.timers.schedule(Timer::Owner, cx.env.now);
     }

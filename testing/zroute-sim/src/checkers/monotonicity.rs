@@ -2,7 +2,7 @@
 //! return, and a row disappears only after a causally later delete. Without a fork, no version names two values.
 
 use super::{CheckResult, Checker, Evidence, PairFilter, Promise};
-use crate::history::{Key, OwnerHistory};
+use crate::history::{Key, OwnerHistory, WriteOutcome, WriteRecord};
 use crate::view::{ObservedRow, OwnerView};
 use crate::{FixedMap, HostIndex};
 
@@ -18,8 +18,10 @@ impl SeenRow {
     /// Whether `row` of `key` is older than what the node has shown.
     fn is_after(&self, history: &OwnerHistory, key: Key, row: ObservedRow) -> bool {
         let is_deleted = |delete: usize| {
+            let revision = &history.keys[key].revisions[row.revision];
+            // A verdict that is concurrent with the delete writes the row again.
             let is_same_write =
-                row.revision == self.row.revision && history.keys[key].revisions[row.revision].writes.len() == 1;
+                row.revision == self.row.revision && revision.writes.len() == 1 && !revision.is_monitored;
             is_same_write || !row.is_in_conflict && history.must_precede(key, row.revision, delete)
         };
         row.version < self.row.version
@@ -79,7 +81,10 @@ impl Checker for MonotonicityChecker {
                 ));
             }
             let is_new = seen.is_none_or(|seen| seen.row.version != row.version || seen.row.revision != row.revision);
-            if is_new && !history.is_forked() {
+            // A write that was abandoned on a stalled disk and takes effect at a restart is concurrent with later verdicts.
+            let is_abandoned =
+                |write: &WriteRecord| matches!(write.outcome, WriteOutcome::Interrupted(_) | WriteOutcome::Failed(_));
+            if is_new && !history.is_forked() && !history.iter_writes(key, row.revision).any(is_abandoned) {
                 let value = *self.values.entry((owner, row.version)).or_insert((key, row.revision));
                 if value != (key, row.revision) {
                     return Err(format!("n{owner} used the version of {row:?} for k{key} and for k{}", value.0));

@@ -74,9 +74,8 @@ fn expire_leases_of_old_disk(simulation: &mut Simulation, max_page_bytes: usize)
     simulation.wait_until(seconds(60.0), |simulation| (2..6).all(|key| has_verdict(simulation, key)))?;
 
     simulation.heal_paths(0)?;
-    assert_eq!(simulation.get_held_keys(REMOTE_HOST, OWNER), [0, 1, 2, 4, 5]);
+    assert_rows(simulation, OWNER, [&[0, 1, 4], &[3], &[2, 5]]);
     assert_eq!(simulation.find_row(OWNER_REGION[0], OWNER, 2).unwrap().state, State::Stopped);
-    assert!(simulation.is_routed_everywhere(OWNER, &[0, 1, 4]));
     Ok(())
 }
 

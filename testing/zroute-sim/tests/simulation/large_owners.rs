@@ -33,8 +33,6 @@ fn assert_pauses(simulation: &mut Simulation, is_done: impl Fn(&Simulation, Host
 fn purges_of_large_owners_have_pauses_between_them() -> TestResult {
     let mut simulation = create_fleet_with_large_owners()?;
     simulation.apply_to_hosts(&OWNERS, Action::Kill)?;
-    simulation.run_for(seconds(15.0))?;
-    simulation.apply_to_hosts(&OWNERS, |owner| Action::RemoveMember(0, owner))?;
     assert_pauses(&mut simulation, |simulation, owner| simulation.find_member(1, owner).is_none())
 }
 

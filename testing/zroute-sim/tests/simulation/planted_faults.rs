@@ -217,9 +217,9 @@ fn convergence_checker_detects_tables_that_differ_while_another_owners_disk_fail
 
 #[test]
 fn healthy_route_checker_detects_a_missing_route_seconds_after_an_unmute() {
-    assert_violation(Promise::HealthyRoutes, "n8 does not route to", |simulation| {
-        simulation.apply_action(Action::SetMuted(OBSERVER, OWNER, true))?;
-        simulation.apply_action(Action::SetMuted(OBSERVER, OWNER, false))?;
+    assert_violation(Promise::HealthyRoutes, "n8 considers n1 masked", |simulation| {
+        simulation.commit_write(OBSERVER, ClientWrite::Mute(OWNER, true))?;
+        simulation.commit_write(OBSERVER, ClientWrite::Mute(OWNER, false))?;
         simulation.plant_write(OBSERVER, Write::Mute { node: "n1".into(), is_muted: true });
         simulation.run_for(seconds(3.0))?;
         panic!("no violation 3 s after the unmute");

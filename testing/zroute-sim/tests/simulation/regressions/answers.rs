@@ -10,7 +10,7 @@ fn first_transaction_of_an_unconfirmed_owner_makes_the_table_incomplete() -> Tes
         let mut simulation = Simulation::new(&FleetOptions::new(seed, Topology::new(&[("syd", 2), ("ams", 1)])));
         simulation.form_fleet(&[0, 1])?;
         simulation.apply_action(Action::Start(2, DiskState::Empty))?;
-        // The transaction arrives less than one round trip after the epoch, and thus before the owner's answer.
+        // The transaction arrives less than one round trip after the owner has joined, and thus before the owner's answer.
         simulation.wait_until(seconds(15.0), |simulation| simulation.is_fresh(2))?;
         simulation.start_instance(2, 0)?;
         simulation.wait_until(seconds(5.0), |simulation| simulation.is_routed_everywhere(2, &[0])).map(drop)
@@ -18,13 +18,13 @@ fn first_transaction_of_an_unconfirmed_owner_makes_the_table_incomplete() -> Tes
 }
 
 #[test]
-fn return_of_an_owner_whose_lost_rows_are_saved_outside_the_table_makes_the_table_incomplete() -> TestResult {
+fn holder_keeps_the_lost_rows_of_a_dead_owner_and_returns_them() -> TestResult {
     (0..4).try_for_each(|seed| {
         let mut simulation = Simulation::new(&FleetOptions::new(seed, Topology::new(&[("ams", 3)])));
         simulation.form_fleet(&[0, 1])?;
         simulation.apply_action(Action::Start(2, DiskState::Empty))?;
         simulation.run_until_converged()?;
-        // Only host 0 keeps the row of host 2, whose next epoch is empty.
+        // Only host 0 keeps the row of host 2, whose next run is empty.
         simulation.isolate_hosts(1, &[1])?;
         simulation.start_instance(2, 0)?;
         simulation.wait_until(seconds(3.0), |simulation| simulation.get_held_keys(0, 2) == [0])?;
@@ -36,10 +36,10 @@ fn return_of_an_owner_whose_lost_rows_are_saved_outside_the_table_makes_the_tabl
         simulation.apply_action(Action::Kill(2))?;
         simulation.apply_action(Action::RemoveLinkFault(0))?;
         simulation.run_for(seconds(20.0))?;
-        assert_eq!(simulation.get_held_keys(0, 2), []);
+        assert_eq!([0, 1].map(|host| simulation.get_held_keys(host, 2)), [[0], [0]]);
         simulation.apply_action(Action::Start(2, DiskState::Current))?;
         simulation.run_until_converged()?;
-        assert_eq!(simulation.get_held_keys(0, 2), [0]);
+        assert_eq!(simulation.get_held_keys(2, 2), [0]);
         Ok(())
     })
 }

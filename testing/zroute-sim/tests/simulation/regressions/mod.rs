@@ -16,7 +16,7 @@ mod holders;
 mod inferred_deletes;
 mod interrupted_writes;
 mod isolated_owners;
-mod later_epochs;
+mod long_merges;
 mod lost_stops;
 mod paged_transfers;
 mod peering;

@@ -5,7 +5,7 @@ use zroute_table::State;
 
 use crate::support::{Scenario, TestResult, run_configured_scenario, seconds};
 
-/// Loses one query for each of `loss_count` pages. The recovery must end within 20 s of the first page.
+/// Loses one reply for each of `loss_count` pages. The recovery must end within 20 s of the first page.
 fn recover_with_lost_queries(row_count: usize, loss_count: u64) -> TestResult {
     let configure = |options: &mut FleetOptions| options.page_limits.max_page_bytes = 200;
     run_configured_scenario(&[("nrt", 1), ("syd", 1), ("iad", 1)], 4, configure, |simulation| {
@@ -27,13 +27,15 @@ fn recover_with_lost_queries(row_count: usize, loss_count: u64) -> TestResult {
         simulation.wait_until(seconds(30.0), |simulation| count_pages(simulation) == 1)?;
         let start = simulation.get_elapsed();
         for page_count in 2..2 + loss_count {
-            // The query is lost on its second hop, of which the owner learns nothing.
-            let fault = LinkFault::new(&[relay], &[holder], LinkEffect::Corruption(1.0));
+            let fault = LinkFault {
+                is_bidirectional: false,
+                ..LinkFault::new(&[relay], &[owner], LinkEffect::Corruption(1.0))
+            };
             simulation.apply_action(Action::AddLinkFault(3, fault))?;
             simulation.run_for(seconds(0.4))?;
             simulation.apply_action(Action::RemoveLinkFault(3))?;
             let delay = simulation.wait_until(seconds(6.0), |simulation| count_pages(simulation) == page_count)?;
-            assert!(delay > seconds(1.0), "the query for page {page_count} was not lost");
+            assert!(delay > seconds(1.0), "the reply for page {page_count} was not lost");
         }
         simulation
             .wait_until(seconds(5.0), |simulation| simulation.get_routed_keys(holder, owner).len() == row_count)?;

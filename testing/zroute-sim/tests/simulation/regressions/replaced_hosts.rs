@@ -3,7 +3,7 @@
 use zroute_sim::{Action, ClientWrite, DiskState, FleetOptions, HostIndex, Simulation, Topology, Violation};
 use zroute_table::{Standing, State};
 
-use crate::support::{Scenario, TestResult, seconds};
+use crate::support::{Scenario, TestResult, assert_rows, seconds};
 
 const ORIGINAL: HostIndex = 1;
 const REPLACEMENT: HostIndex = 4;
@@ -203,12 +203,12 @@ fn removal_of_a_replacement_undoes_no_stop_among_many_changes() -> TestResult {
     let stop = ClientWrite::set_state([0], State::Stopped);
     let deletes = ClientWrite::Changes(Vec::from_iter([0].into_iter().chain(4..100).map(|key| (key, None))));
     check_removed_replacement(&[stop.clone(), ClientWrite::set_state(4..100, State::Running)], &[1, 2, 3])?;
-    check_removed_replacement(&[stop, ClientWrite::set_state(4..100, State::Running), deletes], &[])?;
+    check_removed_replacement(&[stop, ClientWrite::set_state(4..100, State::Running), deletes], &[1, 2])?;
     check_removed_replacement(&[ClientWrite::Replace(vec![(4, State::Running)])], &[])
 }
 
 #[test]
-fn handover_of_many_deletes_puts_no_row_in_doubt() -> TestResult {
+fn many_deletes_of_a_replacement_put_only_concurrent_rows_in_conflict() -> TestResult {
     let deletes = ClientWrite::Changes(Vec::from_iter([1].into_iter().chain(4..900).map(|key| (key, None))));
     let writes = [ClientWrite::set_state((1..2).chain(4..900), State::Running), deletes];
     for seed in 0..24 {
@@ -217,8 +217,7 @@ fn handover_of_many_deletes_puts_no_row_in_doubt() -> TestResult {
         simulation.apply_action(Action::RemoveLinkFault(0))?;
         simulation.run_for(seconds(30.0))?;
         assert_eq!(simulation.list_running_hosts(), [0, 1, 2, 3]);
-        assert_original_routes(simulation, &[0, 2, 3]);
-        assert_eq!(simulation.get_held_keys(0, ORIGINAL), [0, 2, 3]);
+        assert_rows(simulation, ORIGINAL, [&[0, 2], &[3], &[]]);
     }
     Ok(())
 }

@@ -2,7 +2,7 @@
 
 use zroute_sim::{Action, ClientWrite, DiskState, FleetOptions, HostIndex, Key, Simulation, Topology};
 
-use crate::support::{INITIAL_KEYS, Scenario, THREE_REGIONS, TestResult, run_scenario, seconds};
+use crate::support::{INITIAL_KEYS, Scenario, THREE_REGIONS, TestResult, assert_rows, run_scenario, seconds};
 
 const REMOVER: HostIndex = 0;
 const OWNER: HostIndex = 1;
@@ -58,9 +58,10 @@ fn marker_from_before_a_rejoin_purges_no_row() -> TestResult {
 }
 
 #[test]
-fn removal_on_the_other_side_of_a_cut_purges_no_later_write() -> TestResult {
+fn removal_on_the_other_side_of_a_cut_hides_a_later_write_until_its_disk_returns() -> TestResult {
     for is_holder_restarted in [false, true] {
         run_scenario(&[("nrt", 4)], |simulation| {
+            simulation.apply_action(Action::BackUpDisk(OWNER))?;
             simulation.isolate_hosts(0, &[OWNER, HOLDER])?;
             simulation.run_for(seconds(20.0))?;
             simulation.apply_action(Action::RemoveMember(REMOVER, OWNER))?;
@@ -74,19 +75,19 @@ fn removal_on_the_other_side_of_a_cut_purges_no_later_write() -> TestResult {
             simulation.run_for(seconds(10.0))?;
             simulation.heal_paths(0)?;
             simulation.run_for(seconds(20.0))?;
-            assert_keys_everywhere(simulation, &[0, 1, 2]);
-            simulation.apply_action(Action::Start(OWNER, DiskState::Empty))?;
+            assert_keys_everywhere(simulation, &[]);
+            // The backup lacks the write, so only the hidden copies have it.
+            simulation.apply_action(Action::Start(OWNER, DiskState::Old))?;
             simulation.run_for(seconds(20.0))?;
-            assert_keys_everywhere(simulation, &[0, 1, 2]);
+            assert_rows(simulation, OWNER, [&[0, 1, 2], &[], &[]]);
             Ok(())
         })?;
     }
     Ok(())
 }
 
-/// The owner is drained after its removal across a cut. The removal is then issued `repeat_count` more times, and the
-/// name starts with an empty disk. Expects routes to `expected_keys` after a write of key 2.
-fn check_drain_after_removal(is_holder_restarted: bool, repeat_count: usize, expected_keys: &[Key]) -> TestResult {
+/// The owner is drained after its removal across a cut, and the name starts with an empty disk.
+fn check_drain_after_removal(is_holder_restarted: bool) -> TestResult {
     run_scenario(&[("nrt", 4)], |simulation| {
         simulation.isolate_hosts(0, &[OWNER, HOLDER])?;
         simulation.run_for(seconds(20.0))?;
@@ -101,35 +102,24 @@ fn check_drain_after_removal(is_holder_restarted: bool, repeat_count: usize, exp
         }
         simulation.heal_paths(0)?;
         simulation.run_for(seconds(20.0))?;
-        for _ in 0..repeat_count {
-            simulation.apply_action(Action::RemoveMember(REMOVER, OWNER))?;
-            simulation.run_for(seconds(5.0))?;
-            assert_keys_everywhere(simulation, &[]);
-        }
+        assert_keys_everywhere(simulation, &[]);
         simulation.apply_action(Action::DeleteTable(OWNER))?;
         simulation.apply_action(Action::Start(OWNER, DiskState::Empty))?;
         simulation.run_for(seconds(20.0))?;
         simulation.start_instance(OWNER, 2)?;
         simulation.run_for(seconds(2.0))?;
-        assert!(simulation.is_routed_everywhere(OWNER, expected_keys));
+        assert_rows(simulation, OWNER, [&[2], &[], &[]]);
         Ok(())
     })
 }
 
 #[test]
-fn removal_on_the_other_side_of_a_cut_purges_no_later_drain() -> TestResult {
-    [false, true].into_iter().try_for_each(|is_holder_restarted| check_drain_after_removal(is_holder_restarted, 0, &[]))
-}
-
-#[test]
-fn repeated_removal_covers_a_drain_that_a_cut_had_hidden() -> TestResult {
-    [false, true]
-        .into_iter()
-        .try_for_each(|is_holder_restarted| check_drain_after_removal(is_holder_restarted, 1, &[2]))
+fn removal_on_the_other_side_of_a_cut_hides_a_later_drain_of_the_same_run() -> TestResult {
+    [false, true].into_iter().try_for_each(check_drain_after_removal)
 }
 
 /// Drains the owner across a cut, 10 s before or just after its removal. Its name starts with an empty disk on the
-/// remover's side and writes key 2. Expects that a drain applies after the heal only if it followed the removal.
+/// remover's side and writes key 2. Expects that the drain never applies to it.
 fn check_hidden_drain(is_drained_after_removal: bool, remover_clock_step_s: i64) -> TestResult {
     run_scenario(&[("nrt", 6)], |simulation| {
         // An agent reads the wall clock only at its start.
@@ -156,35 +146,20 @@ fn check_hidden_drain(is_drained_after_removal: bool, remover_clock_step_s: i64)
         simulation.start_instance(OWNER, 2)?;
         simulation.run_for(seconds(2.0))?;
         simulation.apply_action(Action::RemoveLinkFault(1))?;
-        if !is_drained_after_removal {
-            let end = simulation.get_elapsed() + seconds(20.0);
-            simulation.wait_until(seconds(21.0), |simulation| {
-                assert_eq!(simulation.get_routed_keys(REMOVER, OWNER), [2], "the replacement has lost its route");
-                simulation.get_elapsed() >= end
-            })?;
-        }
-        simulation.run_for(seconds(20.0))?;
-        let expected_keys: &[Key] = if is_drained_after_removal { &[] } else { &[2] };
-        assert!(simulation.is_routed_everywhere(OWNER, expected_keys), "the routes differ from {expected_keys:?}");
+        let end = simulation.get_elapsed() + seconds(40.0);
+        simulation.wait_until(seconds(41.0), |simulation| {
+            assert_eq!(simulation.get_routed_keys(REMOVER, OWNER), [2], "the replacement has lost its route");
+            simulation.get_elapsed() >= end
+        })?;
+        assert_rows(simulation, OWNER, [&[2], &[], &[]]);
         Ok(())
     })
 }
 
 #[test]
-fn replacement_ignores_a_hidden_drain_from_before_the_removal() -> TestResult {
-    check_hidden_drain(false, 0)
-}
-
-#[test]
-fn replacement_recovers_a_hidden_drain_from_after_the_removal() -> TestResult {
-    [-3600, 0, 3600].into_iter().try_for_each(|clock_step_s| check_hidden_drain(true, clock_step_s))
-}
-
-/// Known issue K362: the remover's clock dates the removal after the drain, and before the replacement's start.
-#[test]
-#[should_panic(expected = "the routes differ from []")]
-fn replacement_recovers_a_later_drain_if_the_clock_of_the_remover_is_ahead() {
-    check_hidden_drain(true, 3).unwrap();
+fn replacement_ignores_a_hidden_drain_of_the_removed_run_whatever_the_clocks() -> TestResult {
+    let mut cases = [false, true].into_iter().flat_map(|is_later| [-3600, 0, 3, 3600].map(|step_s| (is_later, step_s)));
+    cases.try_for_each(|(is_later, step_s)| check_hidden_drain(is_later, step_s))
 }
 
 /// Removes the dead owner across a cut. If `has_hidden_write`, the remover lacks its last write.
@@ -214,11 +189,9 @@ fn removal_covers_records_that_a_cut_has_hidden() -> TestResult {
     check_removal_across_cut(false, 1)
 }
 
-/// Known issue K147: the removal does not name the hidden write, which may be later than it.
 #[test]
-#[should_panic(expected = "the held keys differ")]
-fn removal_covers_earlier_writes_that_a_cut_has_hidden() {
-    check_removal_across_cut(true, 1).unwrap();
+fn removal_covers_earlier_writes_that_a_cut_has_hidden() -> TestResult {
+    check_removal_across_cut(true, 1)
 }
 
 #[test]
@@ -234,7 +207,7 @@ fn peers_keep_their_copies_if_the_owner_has_returned_with_its_rows() -> TestResu
         simulation.run_until_converged()?;
         simulation.isolate_hosts(0, &[REMOVER, OWNER])?;
         kill_and_remove(simulation, &[OWNER])?;
-        // Without a quorum the owner opens no epoch, so the remover fetches no new copy.
+        // Without a quorum the owner does not become ready, so the remover fetches no new copy.
         simulation.apply_action(Action::DeleteTable(OWNER))?;
         simulation.apply_action(Action::Start(OWNER, DiskState::Current))?;
         simulation.run_for(seconds(5.0))?;
@@ -279,7 +252,7 @@ fn outdated_removal_does_not_replace_an_owner_that_has_resumed() -> TestResult {
 }
 
 #[test]
-fn running_backup_unroutes_its_rows_when_it_learns_of_a_removal() -> TestResult {
+fn running_backup_recovers_the_stop_that_the_remover_holds() -> TestResult {
     run_scenario(&[("nrt", 6)], |simulation| {
         simulation.apply_action(Action::BackUpDisk(OWNER))?;
         simulation.isolate_hosts(0, &[REMOVER, OWNER])?;
@@ -293,7 +266,7 @@ fn running_backup_unroutes_its_rows_when_it_learns_of_a_removal() -> TestResult 
         simulation.run_for(seconds(30.0))?;
         simulation.heal_paths(1)?;
         simulation.run_for(seconds(10.0))?;
-        assert!(simulation.is_routed_everywhere(OWNER, &[]));
+        assert_rows(simulation, OWNER, [&[1], &[], &[0]]);
         Ok(())
     })
 }
@@ -317,7 +290,7 @@ fn backup_from_before_the_first_of_two_removals_undoes_no_stop() -> TestResult {
         start_owner(simulation, DiskState::Current)?;
         simulation.apply_action(Action::Kill(OWNER))?;
         start_owner(simulation, DiskState::Old)?;
-        assert!(simulation.is_routed_everywhere(OWNER, &[2]));
+        assert_rows(simulation, OWNER, [&[1, 2], &[], &[0]]);
         Ok(())
     })
 }

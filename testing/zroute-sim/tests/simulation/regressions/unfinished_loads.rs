@@ -123,7 +123,7 @@ fn owner_whose_holder_falls_silent_serves_its_backup_and_no_loaded_row() -> Test
 }
 
 #[test]
-fn rollback_of_a_late_recovery_keeps_the_writes_during_it() -> TestResult {
+fn unfinished_late_recovery_keeps_the_writes_during_it() -> TestResult {
     let changes = ClientWrite::Changes(vec![(0, None), (ROW_COUNT, Some(State::Running))]);
     let replacement = ClientWrite::Replace(vec![(ROW_COUNT, State::Running)]);
     for (write, expected_keys) in [(changes, vec![1, ROW_COUNT]), (replacement, vec![ROW_COUNT])] {
@@ -136,7 +136,7 @@ fn rollback_of_a_late_recovery_keeps_the_writes_during_it() -> TestResult {
             simulation.restart_agent(OWNER, DiskState::Old)?;
             simulation.run_for(seconds(20.0))?;
             simulation.apply_action(Action::RemoveLinkFault(0))?;
-            wait_for_partial_load(simulation, OWNER)?;
+            simulation.wait_until(seconds(60.0), |simulation| simulation.sum_counters()["recovered_pages"] > 10)?;
             let write = simulation.submit_write(OWNER, &write).unwrap();
             simulation.isolate_hosts(0, &[HOLDER])?;
             simulation.run_for(seconds(40.0))?;

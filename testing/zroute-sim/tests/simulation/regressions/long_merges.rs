@@ -1,11 +1,11 @@
-//! Peers that need a long merge before they can enter an owner's new epoch.
+//! Peers that need a long merge after an owner's restart.
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use zroute_sim::{Action, ClientWrite, DiskState, FleetOptions, HostIndex, Simulation, Topology};
 use zroute_table::State;
 
-use crate::support::{Scenario, TestResult, run_configured_scenario, seconds};
+use crate::support::{INITIAL_KEYS, Scenario, TestResult, run_configured_scenario, seconds};
 
 const OBSERVER: HostIndex = 0;
 const OWNER: HostIndex = 1;
@@ -52,7 +52,8 @@ fn reboot_unroutes_the_rows_before_the_merge_although_no_death_was_seen() -> Tes
         simulation.apply_action(Action::Start(OWNER, DiskState::Current))?;
         simulation.run_for(seconds(4.0))?;
         let member = simulation.find_member(OBSERVER, OWNER).unwrap();
-        assert!(member.is_alive && !member.is_routable && !member.is_last_known, "{member:?}");
+        assert!(member.is_alive, "{member:?}");
+        assert!(INITIAL_KEYS.iter().all(|&key| !simulation.find_row(OBSERVER, OWNER, key).unwrap().is_serving()));
         Ok(())
     })
 }
@@ -125,6 +126,6 @@ fn run_faults_during_merge(seed: u64) -> TestResult {
 }
 
 #[test]
-fn random_faults_during_the_merge_of_a_later_epoch_violate_no_promise() -> TestResult {
+fn random_faults_during_the_merge_after_a_restart_violate_no_promise() -> TestResult {
     (0..40).inspect(|seed| println!("seed {seed}")).try_for_each(run_faults_during_merge)
 }
