@@ -182,6 +182,15 @@ impl History {
         expected.difference(&self.seen)
     }
 
+    /// Returns `dots` without the gaps in the base of the last writer, such as those of an abandoned log write.
+    pub(crate) fn remove_skipped_dots(&self, dots: DotSet) -> DotSet {
+        if dots.is_empty() {
+            return dots;
+        }
+        let last_writer = self.lineage.get_last_writer();
+        dots.difference(&self.lineage.compute_past(last_writer).difference(&self.lineage.compute_base(last_writer)))
+    }
+
     /// Adds the `records` whose bases have only known writers, and their dots. Returns whether any was new.
     pub(crate) fn insert_records<'a>(&mut self, records: impl IntoIterator<Item = &'a WriterRecord>) -> bool {
         let previous_count = self.lineage.count_records();

@@ -254,8 +254,10 @@ impl Node {
                 self.with_sync(|sync, cx| sync.open_reply_window(cx, connection, byte_count))
             }
             Message::Merged(owners) => {
-                if let Some((_, coverage)) = owners.iter().find(|(owner, _)| *owner == self.env.id) {
-                    self.observe_own_coverage(coverage);
+                if let Some((_, held)) = owners.iter().find(|(owner, _)| *owner == self.env.id)
+                    && let Some(peer) = self.links.get(connection).and_then(|link| link.peer)
+                {
+                    self.handle_ahead_peer(peer.id, held);
                 }
                 self.with_sync(|sync, cx| sync.handle_merged(cx, connection, &owners))
             }

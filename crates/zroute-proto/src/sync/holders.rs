@@ -177,7 +177,7 @@ impl Synchronizer {
         if let Some(fetch) = self.fetches.get(&member.index) {
             fetch.get_targets().into_iter().for_each(|target| missing.insert_all(target));
         }
-        missing
+        member.replica.history.remove_skipped_dots(missing)
     }
 
     /// Records that `source` has followed this node's previous process to its end.

@@ -18,6 +18,8 @@ use crate::wire::Phase;
 
 /// Time after which an overdue request is repeated, possibly to another peer.
 const RECOVERY_TIMEOUT: Duration = millis(3000);
+/// Time after that for another holder to report, before the same one is asked again.
+const OTHER_HOLDER_WAIT: Duration = millis(500);
 /// A starting node waits this long for an overdue reply of a known holder. It can still recover the rows afterwards.
 const RECOVERY_WAIT: Duration = millis(10_000);
 /// Least time between two merges after the start, since each can cause a writer that every node keeps.
@@ -44,14 +46,16 @@ struct RecoveryRequest {
     /// [`RECOVERY_WAIT`]. A repeated request for a page that is merely slow would delay the next one further.
     expected_delay: Duration,
     retry_at: Time,
+    /// The peer that was last asked.
+    peer: NodeId,
     /// The link on which it was last sent.
     connection: Option<ConnectionId>,
 }
 
 impl RecoveryRequest {
-    fn new(cx: &Context<'_>, expected_delay: Duration) -> Self {
+    fn new(cx: &Context<'_>, peer: NodeId, expected_delay: Duration) -> Self {
         let retry_at = cx.env.now + expected_delay + RECOVERY_TIMEOUT;
-        Self { first_sent_at: cx.run_time, expected_delay, retry_at, connection: None }
+        Self { first_sent_at: cx.run_time, expected_delay, retry_at, peer, connection: None }
     }
 }
 
@@ -152,11 +156,11 @@ impl LocalWriter {
         let page = match &mut recovery.step {
             RecoveryStep::Idle => {
                 (recovery.step, recovery.scope) =
-                    (RecoveryStep::Requested(RecoveryRequest::new(cx, Duration::ZERO)), scope);
+                    (RecoveryStep::Requested(RecoveryRequest::new(cx, peer, Duration::ZERO)), scope);
                 recovery.transfer.request_page(cx.env.now)
             }
             RecoveryStep::Requested(request) if cx.env.now >= request.retry_at => {
-                request.retry_at = cx.env.now + request.expected_delay + RECOVERY_TIMEOUT;
+                (request.peer, request.retry_at) = (peer, cx.env.now + request.expected_delay + RECOVERY_TIMEOUT);
                 if recovery.transfer.received.is_empty() && scope == RecoveryScope::AllRows {
                     recovery.scope = scope;
                 }
@@ -168,7 +172,8 @@ impl LocalWriter {
         self.send_recovery_query(cx, peer, page);
     }
 
-    fn send_recovery_query(&mut self, cx: &Context<'_>, peer: NodeId, request: PageRequest) {
+    fn send_recovery_query(&mut self, cx: &mut Context<'_>, peer: NodeId, request: PageRequest) {
+        cx.env.timers.schedule(Timer::Owner, cx.env.now + RECOVERY_TIMEOUT);
         let seen = match self.recovery.scope {
             RecoveryScope::Unseen => cx.replicas[cx.env.own_index].replica.get_seen().clone(),
             RecoveryScope::AllRows => DotSet::default(),
@@ -198,7 +203,7 @@ impl LocalWriter {
         }
         // The time until the answered query was lost, and is no part of the page's delay.
         let delay = (cx.run_time - request.first_sent_at).saturating_sub(millis(page.retry_offset_ms.into()));
-        self.recovery.step = RecoveryStep::Requested(RecoveryRequest::new(cx, 2 * delay.min(RECOVERY_WAIT)));
+        self.recovery.step = RecoveryStep::Requested(RecoveryRequest::new(cx, peer, 2 * delay.min(RECOVERY_WAIT)));
         self.recovery.recovered_at = cx.run_time;
         let request = self.recovery.transfer.request_page(cx.env.now);
         self.send_recovery_query(cx, peer, request);
@@ -247,14 +252,19 @@ impl LocalWriter {
         }
     }
 
-    /// Schedules the merge of a reply that is not yet due, and frees the pages of a transfer that has stalled.
+    /// Schedules the merge of a reply that is not yet due, repeats an overdue request, and frees the pages of a transfer that has stalled.
     pub(super) fn schedule_merge(&mut self, cx: &mut Context<'_>) {
         match self.recovery.step {
             RecoveryStep::Answered(..) if cx.env.now < self.recovery.next_merge_at => {
                 cx.env.timers.schedule(Timer::Owner, self.recovery.next_merge_at)
             }
             RecoveryStep::Requested(_) if !self.is_recovering(cx.run_time) => self.cancel_recovery(cx),
-            RecoveryStep::Requested(_) => cx.env.timers.schedule(Timer::Owner, cx.env.now + RECOVERY_TIMEOUT),
+            RecoveryStep::Requested(RecoveryRequest { retry_at, peer, .. }) => {
+                if cx.env.now >= retry_at + OTHER_HOLDER_WAIT {
+                    self.request_recovery(cx, peer, self.recovery.scope);
+                }
+                cx.env.timers.schedule(Timer::Owner, cx.env.now + OTHER_HOLDER_WAIT);
+            }
             _ => {}
         }
     }

@@ -6,6 +6,7 @@
 
 use super::{CheckResult, Checker, Evidence, Promise};
 use crate::health::STABILITY_WINDOW;
+use crate::history::WriteRecord;
 use crate::view::OwnerView;
 use crate::{HostIndex, Time};
 
@@ -27,7 +28,12 @@ fn check_pair(evidence: &Evidence, observer: HostIndex, owner: HostIndex) -> Che
         let is_repeated =
             |write| writes.iter().any(|&later| has_arrived(later) && history.must_write_precede(write, later));
         let may_conflict = |&write: &usize| !is_repeated(write) && history.may_conflict(key, write, possible_writes);
-        if !writes.iter().any(may_conflict) && !row.has_lost_stop && !history.has_open_collision() {
+        // A verdict writes its row again, so it is concurrent with a delete that the disk has lost or abandoned.
+        let is_unknown =
+            |delete| history.is_forked() || !history.iter_writes(key, delete).all(WriteRecord::is_acknowledged);
+        let may_be_verdict = history.keys[key].revisions[row.revision].is_monitored
+            && history.iter_deletes(key, row.revision).any(is_unknown);
+        if !writes.iter().any(may_conflict) && !may_be_verdict && !row.has_lost_stop && !history.has_open_collision() {
             return Err(format!("n{observer} has {row:?} of n{owner}/k{key} in conflict without a concurrent write"));
         }
     }

@@ -34,6 +34,7 @@ impl Simulation {
 
     /// Returns the node of `host` for an operator's command or a planted fault.
     pub fn get_node_mut(&mut self, host: HostIndex) -> Option<&mut Node> {
+        self.evidence.views[host].mutation_count = None;
         self.fleet.hosts[host].process.as_mut().map(|process| &mut process.node)
     }
 

@@ -1,6 +1,6 @@
 //! Proof that each checker can fail: each test plants the fault that one of them looks for.
 
-use zroute_proto::{Health, Node, Write};
+use zroute_proto::{Health, Node};
 use zroute_sim::{
     Action, ClientWrite, DiskMode, DiskState, FleetOptions, HostIndex, Key, LinkEffect, LinkFault, Promise, Simulation,
     Topology,
@@ -9,12 +9,12 @@ use zroute_table::{OwnerVisibility, Row, State, Writer};
 
 use crate::support::{Scenario, THREE_REGIONS, TestResult, run_configured_scenario, seconds};
 
-const OWNER: HostIndex = 1;
-const OBSERVER: HostIndex = 8;
+pub(crate) const OWNER: HostIndex = 1;
+pub(crate) const OBSERVER: HostIndex = 8;
 
 /// Asserts that `plant_fault` leads to a violation of `promise` whose detail contains `detail`.
 #[track_caller]
-fn assert_violation(promise: Promise, detail: &str, plant_fault: impl Fn(&mut Simulation) -> TestResult) {
+pub(crate) fn assert_violation(promise: Promise, detail: &str, plant_fault: impl Fn(&mut Simulation) -> TestResult) {
     let scenario = |simulation: &mut Simulation| {
         plant_fault(simulation)?;
         simulation.run_for(seconds(130.0))
@@ -24,14 +24,14 @@ fn assert_violation(promise: Promise, detail: &str, plant_fault: impl Fn(&mut Si
 }
 
 /// A row of [`OWNER`] that outlives its table.
-struct SavedRow {
+pub(crate) struct SavedRow {
     id: String,
     app: String,
-    row: Row<'static>,
+    pub(crate) row: Row<'static>,
     metadata: Vec<u8>,
 }
 
-fn save_row(simulation: &Simulation, key: Key) -> SavedRow {
+pub(crate) fn save_row(simulation: &Simulation, key: Key) -> SavedRow {
     let row = simulation.find_row(OWNER, OWNER, key).unwrap();
     let (id, app, metadata) = (row.id.to_owned(), row.app.to_owned(), row.metadata.to_vec());
     let Row { address, state, weight, version, writer_id, standing, checksum, .. } = row;
@@ -56,7 +56,7 @@ fn save_row(simulation: &Simulation, key: Key) -> SavedRow {
 }
 
 /// Changes the rows of [`OWNER`] in the table of [`OBSERVER`], behind the protocol's back.
-fn change_table(simulation: &mut Simulation, change: impl FnOnce(&mut Writer, zroute_table::OwnerIndex)) {
+pub(crate) fn change_table(simulation: &mut Simulation, change: impl FnOnce(&mut Writer, zroute_table::OwnerIndex)) {
     let index = simulation.find_member(OBSERVER, OWNER).unwrap().index;
     let table = simulation.get_node_mut(OBSERVER).unwrap().table_mut();
     table.reserve(1, 4096).unwrap();
@@ -64,7 +64,7 @@ fn change_table(simulation: &mut Simulation, change: impl FnOnce(&mut Writer, zr
     table.commit();
 }
 
-fn plant_row(simulation: &mut Simulation, saved: &SavedRow) -> TestResult {
+pub(crate) fn plant_row(simulation: &mut Simulation, saved: &SavedRow) -> TestResult {
     let row = Row { id: &saved.id, app: &saved.app, metadata: &saved.metadata, ..saved.row };
     change_table(simulation, |table, owner| table.upsert_row(owner, &row));
     Ok(())
@@ -217,11 +217,12 @@ fn convergence_checker_detects_tables_that_differ_while_another_owners_disk_fail
 
 #[test]
 fn healthy_route_checker_detects_a_missing_route_seconds_after_an_unmute() {
-    assert_violation(Promise::HealthyRoutes, "n8 considers n1 masked", |simulation| {
+    assert_violation(Promise::HealthyRoutes, "n8 does not route to", |simulation| {
         simulation.commit_write(OBSERVER, ClientWrite::Mute(OWNER, true))?;
         simulation.commit_write(OBSERVER, ClientWrite::Mute(OWNER, false))?;
-        simulation.plant_write(OBSERVER, Write::Mute { node: "n1".into(), is_muted: true });
-        simulation.run_for(seconds(3.0))?;
+        simulation.run_for(seconds(2.5))?;
+        change_table(simulation, |table, owner| table.set_owner_visibility(owner, OwnerVisibility::Hidden));
+        simulation.run_for(seconds(0.5))?;
         panic!("no violation 3 s after the unmute");
     });
 }
