@@ -86,6 +86,8 @@ pub(crate) struct HostHealth {
     pub(crate) table_fault_end: Time,
     /// When no running host had this host's address, nor this host the address of one.
     pub(crate) undiscoverable_end: Time,
+    /// When a process last exited for a duplicate name, and reported that a peer has its writes.
+    pub(crate) departure_time: Option<Time>,
     /// When a ready process last ended.
     pub(crate) last_ready_time: Time,
     /// The regions with which the host has started.

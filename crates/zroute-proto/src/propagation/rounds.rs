@@ -125,7 +125,7 @@ impl Rounds {
         }
         self.member_revision = Some(cx.replicas.get_member_revision());
         let mut previous_members = std::mem::take(&mut self.members);
-        for member in cx.replicas.iter().filter(|member| !member.is_purged) {
+        for member in cx.replicas.iter().filter(|member| member.is_listed()) {
             let state = if member.is_alive() { MemberState::Pending } else { MemberState::Unreachable };
             self.members.insert(member.id, state);
             let previous_state = previous_members.remove(&member.id);

@@ -74,7 +74,10 @@ impl Checker for ConflictChecker {
         let hosts = 0..evidence.views.len();
         for host in hosts.clone().filter(|&host| evidence.is_fresh(host)) {
             hosts.clone().try_for_each(|owner| check_pair(evidence, host, owner))?;
-            if let Some(period) = evidence.owners[evidence.get_owner(host)].collision_periods.last() {
+            let history = &evidence.owners[evidence.get_owner(host)];
+            if let Some(period) = history.collision_periods.last()
+                && history.undetected_collision_time < Some(period.start)
+            {
                 check_last_writes(evidence, host, period.start)?;
             }
         }

@@ -6,6 +6,7 @@
 //! write from then until the process ended.
 
 use super::{CheckResult, Checker, Evidence, PairFilter, Promise};
+use crate::health::ProcessState;
 use crate::history::{Key, WriteOutcome};
 use crate::view::OwnerView;
 use crate::{FixedMap, HostIndex, Time};
@@ -21,7 +22,10 @@ pub(super) struct DurabilityChecker {
 
 fn check_key(evidence: &Evidence, host: HostIndex, key: Key, expected: usize) -> CheckResult {
     let owner = evidence.get_owner(host);
-    if evidence.is_revision_visible(host, owner, key, expected) {
+    // The repair of a collision can choose the content of either history. The checker of conflicts covers that.
+    if evidence.is_revision_visible(host, owner, key, expected)
+        || evidence.owners[owner].may_have_collided(key, expected)
+    {
         return Ok(());
     }
     let observed = evidence.get_view(host, owner).get_revision(key);
@@ -44,6 +48,33 @@ fn check_recovery(evidence: &Evidence, host: HostIndex) -> CheckResult {
             if !is_recovered(key, delete) {
                 return Err(format!("n{host} is fresh without delete {delete} of its k{key}, which n{holder} holds"));
             }
+        }
+    }
+    Ok(())
+}
+
+/// Checks that the fleet has the writes of `host`, if that has exited for a duplicate name and no holder has failed since.
+fn check_departure(evidence: &Evidence, host: HostIndex) -> CheckResult {
+    let (owner, health) = (evidence.get_owner(host), &evidence.health);
+    let (history, knowledge) = (&evidence.owners[owner], &evidence.knowledge.hosts[host]);
+    let Some(time) = health.hosts[host].departure_time.filter(|&time| health.hosts[host].stop_time == time) else {
+        return Ok(());
+    };
+    let peers = (0..evidence.views.len()).filter(|&peer| peer != host);
+    if health.hosts[host].state != ProcessState::Stopped
+        || peers.clone().any(|peer| health.hosts[peer].outage_end > time || !evidence.is_fresh(peer))
+        || !history.collision_periods.is_empty()
+        || history.removal_time.is_some()
+        || history.last_purge_time > Time::ZERO
+    {
+        return Ok(());
+    }
+    for (key, key_history) in history.keys.iter().enumerate() {
+        let is_held = |revision| peers.clone().any(|peer| evidence.is_revision_visible(peer, owner, key, revision));
+        if let Some(revision) =
+            key_history.find_last_revision(&knowledge.disk.saved_writes).filter(|&revision| !is_held(revision))
+        {
+            return Err(format!("host {host} has exited, and no node has its revision {revision} of n{owner}/k{key}"));
         }
     }
     Ok(())
@@ -111,6 +142,10 @@ impl Checker for DurabilityChecker {
             return Ok(());
         }
         history.writes[write].changes.iter().try_for_each(|&(key, revision)| check_key(evidence, host, key, revision))
+    }
+
+    fn check_convergence(&mut self, evidence: &Evidence) -> CheckResult {
+        (0..evidence.views.len()).try_for_each(|host| check_departure(evidence, host))
     }
 
     fn forget_views(&mut self, is_forgotten: PairFilter<'_>) {

@@ -96,7 +96,7 @@ impl OwnerHistory {
         self.is_forked()
             && (key_writes.any(is_sibling)
                 || (0..self.writes.len()).filter(is_unsuperseded).any(may_hide_delete)
-                || self.may_have_collided(key, self.writes[write].origin.time))
+                || self.has_collision_after(key, self.writes[write].origin.time))
     }
 
     fn count_deletes(&self) -> usize {
@@ -104,8 +104,13 @@ impl OwnerHistory {
         deletes.map(|revision| revision.writes.len()).sum()
     }
 
+    /// Whether the repair of a collision may have replaced `revision` of `key`.
+    pub(crate) fn may_have_collided(&self, key: Key, revision: usize) -> bool {
+        self.iter_writes(key, revision).all(|write| self.has_collision_after(key, write.origin.time))
+    }
+
     /// Whether `key` has been written in a collision period that ends after `time`.
-    fn may_have_collided(&self, key: Key, time: Time) -> bool {
+    fn has_collision_after(&self, key: Key, time: Time) -> bool {
         self.collision_periods.iter().filter(|period| period.end > time).any(|period| {
             let mut writes = self.keys[key].revisions.iter().flat_map(|revision| &revision.writes);
             writes.any(|&write| period.contains(&self.writes[write].origin.time))

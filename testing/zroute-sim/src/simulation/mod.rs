@@ -235,6 +235,8 @@ impl Simulation {
                 Event::WaitDone { id, report } => self.wait_reports[id.0 as usize] = Some(report),
                 Event::Rejected(rejection) => self.rejections.push((host, rejection)),
                 Event::Fenced(message) if self.evidence.has_recent_namesake(host) => {
+                    self.evidence.health.hosts[host].departure_time =
+                        (!message.contains("no peer has confirmed")).then_some(now);
                     self.fence_messages.push((host, message));
                     return self.execute_action(Action::Stop(host));
                 }

@@ -250,7 +250,7 @@ fn availability_checker_detects_a_stale_table() {
 #[test]
 fn availability_checker_detects_a_renewal_by_a_fenced_process() {
     const CLONE: HostIndex = 4;
-    let run_handover = |has_planted_renewal: bool| {
+    let run_departure = |has_planted_renewal: bool| {
         let mut simulation = Simulation::new(&FleetOptions::new(0, Topology::new(&[("nrt", 5)])));
         simulation.form_fleet(&[0, 1, 2, 3])?;
         simulation.apply_action(Action::Pause(OWNER))?;
@@ -259,19 +259,19 @@ fn availability_checker_detects_a_renewal_by_a_fenced_process() {
         simulation.apply_action(Action::Start(CLONE, DiskState::Current))?;
         simulation.wait_until(seconds(20.0), |simulation| simulation.is_fresh(CLONE))?;
         simulation.start_instance(CLONE, 2)?;
-        // The survivor cannot store that row, so the fenced process runs until its handover times out.
-        simulation.apply_action(Action::SetDiskMode(OWNER, DiskMode::Full))?;
         simulation.run_for(seconds(10.0))?;
         simulation.apply_action(Action::Resume(OWNER))?;
         simulation.wait_until(seconds(20.0), |simulation| simulation.get_node(CLONE).is_some_and(Node::is_fenced))?;
+        // No peer confirms its rows, so the fenced process runs until its timeout.
+        simulation.isolate_hosts(0, &[CLONE])?;
         simulation.run_for(seconds(0.5))?;
         if has_planted_renewal {
             simulation.plant_table_renewal(CLONE);
         }
         simulation.run_for(seconds(2.0))
     };
-    run_handover(false).unwrap();
-    let violation = run_handover(true).expect_err("no checker has failed");
+    run_departure(false).unwrap();
+    let violation = run_departure(true).expect_err("no checker has failed");
     assert_eq!(violation.promise, Promise::Availability, "{violation}");
     assert_eq!(violation.detail, "n4 has renewed its table after it lost its name");
 }

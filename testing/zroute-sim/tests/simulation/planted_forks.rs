@@ -1,7 +1,7 @@
 //! Proof that each check of concurrent histories can fail, like `planted_faults`.
 
 use zroute_proto::Write;
-use zroute_sim::{Action, ClientWrite, DiskState, Promise, Simulation, Violation};
+use zroute_sim::{Action, ClientWrite, DiskMode, DiskState, FleetOptions, Promise, Simulation, Topology, Violation};
 use zroute_table::{Standing, State};
 
 use crate::planted_faults::{OBSERVER, OWNER, SavedRow, assert_violation, change_table, plant_row, save_row};
@@ -149,4 +149,28 @@ fn withdrawal_checker_detects_a_drain_that_a_concurrent_undrain_has_ended() {
         simulation.plant_write(OWNER, Write::Drain(false));
         Ok(())
     });
+}
+
+#[test]
+fn durability_checker_detects_a_write_that_is_lost_with_a_refused_process() {
+    const CLONE: usize = 4;
+    let run_departure = |mode| {
+        let mut simulation = Simulation::new(&FleetOptions::new(0, Topology::new(&[("nrt", 5)])));
+        simulation.form_fleet(&[0, 1, 2, 3])?;
+        simulation.isolate_hosts(0, &[OWNER])?;
+        simulation.apply_action(Action::SetDiskMode(OWNER, mode))?;
+        simulation.start_instance(OWNER, 2)?;
+        simulation.apply_action(Action::Kill(OWNER))?;
+        simulation.apply_action(Action::DeleteTable(OWNER))?;
+        simulation.clone_host(OWNER, CLONE);
+        simulation.apply_action(Action::Start(CLONE, DiskState::Empty))?;
+        simulation.run_for(seconds(30.0))?;
+        simulation.apply_action(Action::RemoveLinkFault(0))?;
+        simulation.apply_action(Action::Start(OWNER, DiskState::Current))?;
+        simulation.run_for(seconds(30.0))?;
+        simulation.run_until_converged()
+    };
+    run_departure(DiskMode::Healthy).unwrap();
+    let violation = run_departure(DiskMode::Discarding).expect_err("no checker has failed");
+    assert!(violation.promise == Promise::Durability && violation.detail.contains("has exited"), "{violation}");
 }

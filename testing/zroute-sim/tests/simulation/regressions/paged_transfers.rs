@@ -34,8 +34,8 @@ fn recover_with_lost_queries(row_count: usize, loss_count: u64) -> TestResult {
             simulation.apply_action(Action::AddLinkFault(3, fault))?;
             simulation.run_for(seconds(0.4))?;
             simulation.apply_action(Action::RemoveLinkFault(3))?;
-            let delay = simulation.wait_until(seconds(6.0), |simulation| count_pages(simulation) == page_count)?;
-            assert!(delay > seconds(1.0), "the reply for page {page_count} was not lost");
+            assert!(count_pages(simulation) < page_count, "the reply for page {page_count} was not lost");
+            simulation.wait_until(seconds(6.0), |simulation| count_pages(simulation) == page_count)?;
         }
         simulation
             .wait_until(seconds(5.0), |simulation| simulation.get_routed_keys(holder, owner).len() == row_count)?;
@@ -50,11 +50,9 @@ fn lost_recovery_queries_do_not_extend_the_retry_timeout() -> TestResult {
     recover_with_lost_queries(20, 3)
 }
 
-/// Each loss costs a whole retry timeout (K92).
 #[test]
-#[should_panic(expected = "the recovery took")]
-fn recovery_that_loses_six_queries_ends_in_twenty_seconds() {
-    recover_with_lost_queries(60, 6).unwrap();
+fn recovery_that_loses_six_queries_ends_in_twenty_seconds() -> TestResult {
+    recover_with_lost_queries(60, 6)
 }
 
 /// The owner writes 2.5 pages in each round trip. With the default page size that takes 20 MB/s.
