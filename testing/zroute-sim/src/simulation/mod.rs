@@ -235,8 +235,11 @@ impl Simulation {
                 Event::WaitDone { id, report } => self.wait_reports[id.0 as usize] = Some(report),
                 Event::Rejected(rejection) => self.rejections.push((host, rejection)),
                 Event::Fenced(message) if self.evidence.has_recent_namesake(host) => {
+                    // A refused start offers nothing to a fleet that has lost all writers of its disk.
+                    let may_be_foreign =
+                        !self.evidence.views[host].is_ready && self.evidence.owners[owner].has_lost_disk;
                     self.evidence.health.hosts[host].departure_time =
-                        (!message.contains("no peer has confirmed")).then_some(now);
+                        (!may_be_foreign && !message.contains("no peer has confirmed")).then_some(now);
                     self.fence_messages.push((host, message));
                     return self.execute_action(Action::Stop(host));
                 }
