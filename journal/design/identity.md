@@ -32,7 +32,7 @@ No design can do better without a clock, since both orders of two concurrent wri
 | Every base is stored | Only the dots that a writer lacked are | With a linear history, the order of two dots is one comparison of versions |
 | The live boot is a register | It comes from the link record, and the owner's answer confirms it | A reboot then unroutes rows without a write, also on a failed disk |
 | A removal hides at once | It unlists a dead member, and only a new data directory hides rows | The simulator showed fresh empty answers for a live server that was removed across a cut |
-| A removal hides whole writers | It hides the versions that its agent has seen | With whole writers, a write or a drain that was acknowledged after the removal was lost (K340, K351), and K147 and K342 still failed: there the agent knows no writer. A replacement now answers such a removal with a replacement of all rows |
+| A removal hides whole writers | It hides the versions that its agent has seen | With whole writers, a write or a drain that was acknowledged after the removal was lost (K340, K351), and K147 and K342 still failed: there the agent knows no writer. A replacement now answers such a removal with a replacement of all rows. K351 and K362 seemed to contradict each other, but differ in whether the replacement knew the drain when it wrote |
 | 65,535 writers | 8,192 | A head has one range for each writer, and a set has at most 16,384 |
 
 ## Wrong guesses

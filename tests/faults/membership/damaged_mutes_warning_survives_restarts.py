@@ -6,7 +6,7 @@ Expected: no warning about muted.json after one more restart.
 --control keeps the peers running.
 """
 
-# case: open K481
+# case: fixed K481
 
 import time
 

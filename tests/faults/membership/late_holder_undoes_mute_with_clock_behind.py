@@ -7,7 +7,7 @@ Expected: the server has no route to the muted owner.
 --control keeps the clock correct.
 """
 
-# case: open K484
+# case: fixed K484
 
 import time
 

@@ -13,7 +13,7 @@ Got: it gives a fresh empty answer for a running app for good; `status` has no w
 
 # case: fixed K3
 # case: fixed K3 -- --require-route
-# case: open K3 -- --require-route --restart-peers
+# case: fixed K3 -- --require-route --restart-peers
 
 import sys
 

@@ -7,7 +7,7 @@ Expected: it routes to that owner and not to the other, also after a restart of 
 """
 
 # case: fixed K323
-# case: open K323 -- --late-holder
+# case: fixed K323 -- --late-holder
 
 import sys
 import time

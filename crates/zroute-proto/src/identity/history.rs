@@ -203,6 +203,7 @@ impl History {
         if is_any_new {
             self.update_order();
             self.update_completeness();
+            self.changes.has_new_settings |= self.lineage.is_forked() && self.get_removal().is_some();
         }
         is_any_new
     }
@@ -413,6 +414,13 @@ impl History {
         self.exceptions.as_ref().is_some_and(|rare| rare.removal.hides_dot(dot))
     }
 
+    /// A drain or a mute of a replaced server does not reach a replacement that has written without knowing it.
+    fn is_setting_hidden(&self, dot: Dot) -> bool {
+        self.is_hidden(dot)
+            || (self.is_hidden(dot.writer.get_dot(0))
+                && self.lineage.iter_forks().any(|(_, lacking)| lacking.contains(dot)))
+    }
+
     /// Returns the removals of the name, if there has been one. They travel in the link map.
     pub(crate) fn get_removal(&self) -> Option<&Removal> {
         self.exceptions.as_ref().map(|rare| &rare.removal).filter(|removal| **removal != Removal::default())
@@ -438,7 +446,7 @@ impl History {
                 self.get_legacy().is_some_and(|legacy| legacy.drain.is_drained)
                     && !self.is_hidden(WriterId::LEGACY.get_dot(0))
             }
-            writes => writes.iter().any(|&(dot, is_enabled)| is_enabled && !self.is_hidden(dot)),
+            writes => writes.iter().any(|&(dot, is_enabled)| is_enabled && !self.is_setting_hidden(dot)),
         }
     }
 
@@ -455,7 +463,7 @@ impl History {
     /// Iterates over the names that the owner has muted. Concurrent mutes repeat one.
     pub(crate) fn iter_muted_nodes(&self) -> impl Iterator<Item = Box<str>> {
         self.iter_settings().filter_map(|entry| match entry.key {
-            SettingKey::Mute(node) if entry.is_enabled && !self.is_hidden(entry.dot) => Some(node),
+            SettingKey::Mute(node) if entry.is_enabled && !self.is_setting_hidden(entry.dot) => Some(node),
             _ => None,
         })
     }
