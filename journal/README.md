@@ -66,4 +66,5 @@ the commit on which it was written. [`docs/`](../docs) describes the present.
 | Entry | Decision |
 | --- | --- |
 | [simulation](design/simulation.md) | The deterministic simulator and its checkers |
+| [causal-oracle](design/causal-oracle.md) | The checks of forked histories, and reverted hosts |
 | [continuous-integration](design/continuous-integration.md) | The stages of `.ci/run`, and the build profiles |

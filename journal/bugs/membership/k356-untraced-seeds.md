@@ -30,17 +30,18 @@ receive changes. It now leaves that process out, and the availability checker in
 Seed 249300828 still fails in `zroute-sim replay`, at 57.685 s. Its test is `running_instances_stay_routed_however_long_a_start_takes`, which shows the same
 mask, but not the milliseconds by which the mask outlasts the start.
 
-## Not traced
+## The sweep of 200,000 seeds at a78de5d
 
-These fail at a78de5d. A seed that passes at 66efb43 has another history there, so that shows no regression by itself.
+A model traced these at 989613b5, and ran none on real agents.
 
-| Violation | Also fail at 66efb43 | Pass at 66efb43 |
-| --- | --- | --- |
-| P1: an owner is fresh without a row that a peer holds | 290034975, 290064630, 290114896, 290163609 |  |
-| P2: a deleted row is listed again, unrouted |  | 290020327 |
-| P3: a change takes over 2 s | 290003475, 290055130, 290058162 | 290046092, 290102615, 290138235 |
-| P5: a write is shown in part | 290184637 |  |
-| P7: a dead server is routed for about 15 s |  | 290145982 |
-| P8: a table stays stale, or digests differ | 290064478, 290084337, 290173173 | 290167671 |
-| A healthy server is masked | 290024536, 290051438, 290087779 | 290117578, 290197531 |
-| No fresh table after 20 s |  | 290130631, 290156924 |
+| Seeds | Violation | Cause | Result |
+| --- | --- | --- | --- |
+| 290046092 | P3, for one node | Its parent applied a change, was killed before its next batch, and restarted 30 ms later. The new process took the replayed change for a duplicate | Fixed: the child subscribes to a second uplink for 1 s |
+| 290003475, 290058162, 290102615 | P3, for a faulty owner's write | A node died while the repair was being fetched | K393 by the schedule and the first fetches, open |
+| 290138235 | The same, with three faulty owners on the path and no death nearby | Not traced to its end | Open |
+| 290055130 | P3, for one node | All uplinks of the owner died, and the next link came after 1.2 s, beyond the replay's 1 s. A neighbor of the late node died during the repair | Open |
+| 290184637 | P5 | The transaction had no change of that key: a replacement deletes only rows that exist | An error of the checker |
+| 290145982 | P7, by 0.5 s at most | An owner behind a one-way cut sends heartbeats for 1.5 s more. Its death takes up to 9 s, and the table of an observer that hangs just before stays fresh for 5 s | Passed to the design of heartbeats |
+| 290024536, 290117578, 290197531, 770024984 | A healthy server is masked 20 s into a cold start | They fail before any fault, like the seeds of K99 above | Not traced further |
+
+The other 13 seeds, 770009401 and 770019838 were not traced. They concern recoveries and starts, whose rules [writer ids](../../design/causal-oracle.md) have replaced.

@@ -7,7 +7,7 @@
 
 use super::{CheckResult, Checker, Evidence, PairFilter, Promise};
 use crate::health::ProcessState;
-use crate::history::{Key, WriteOutcome};
+use crate::history::{Key, WriteOutcome, WriteRecord};
 use crate::view::OwnerView;
 use crate::{FixedMap, HostIndex, Time};
 
@@ -36,7 +36,13 @@ fn check_key(evidence: &Evidence, host: HostIndex, key: Key, expected: usize) ->
 fn check_recovery(evidence: &Evidence, host: HostIndex) -> CheckResult {
     let owner = evidence.get_owner(host);
     let is_recovered = |key: Key, revision: usize| {
-        evidence.is_revision_visible(host, owner, key, revision) || evidence.owners[owner].may_be_hidden(key, revision)
+        // A namesake that still runs can write after any recovery.
+        let is_of_namesake = |write: &WriteRecord| {
+            write.origin.host != host && evidence.health.hosts[write.origin.host].state != ProcessState::Stopped
+        };
+        evidence.is_revision_visible(host, owner, key, revision)
+            || evidence.owners[owner].may_be_hidden(key, revision)
+            || evidence.owners[owner].iter_writes(key, revision).all(is_of_namesake)
     };
     for holder in evidence.iter_settled_peers(host).filter(|_| evidence.is_fresh(host)) {
         for (key, row) in evidence.get_view(holder, owner).list_recoverable_rows() {

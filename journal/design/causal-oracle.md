@@ -1,0 +1,38 @@
+# The simulator's oracle for forked histories
+
+**Problem.** The checkers compared revisions by their order of submission. That order means nothing once two processes of a name
+write without knowing of each other, so they skipped all order checks after a duplicate name, and P2 and P6 after a disk loss
+with a clock behind. Those are the cases that writer ids are for.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Read the protocol's dots and writer records | Rejected: a wrong base would be wrong in the oracle too |
+| Attach the known writes to each packet, as the abstract model does | Rejected: it needs to decode messages, and a fetch moves only a part of a state |
+| Call two writes concurrent if the second one's host did not show the first | Unsound. A host cannot show a tombstone of a row that it lacks, and a base also covers the versions in its gaps |
+| Two bounds: certain knowledge from acknowledgments, shown rows and disks, and possible knowledge from uncut paths | Chosen. Each check uses the bound that cannot raise a false alarm |
+
+Between the bounds, as for a start from a backup inside a connected fleet, both a conflict and its absence pass.
+
+Run against the protocol of 0.3.0, the oracle failed 29 scripted tests that had passed, among them rows that a concurrent
+delete had dropped, and stops that a removal had undone.
+
+## Snapshots
+
+`Node` owns mapped memory and cannot be cloned. Recording one node's inputs would also need a copy of its first table and of every
+answer of the network. Replaying the whole simulation needs only the actions, takes 60 lines, and checks itself by the hash of all packets.
+A restore costs as much as the run up to its snapshot.
+
+## What it found
+
+| Seed or test | Cause | Fix |
+| --- | --- | --- |
+| 188 | At a heal, a removal from the other side hid the rows of a live owner until that had revoked it. Lookups got fresh empty answers | A removal hides rows of a live name only once a new data directory has accepted it |
+| 1067 | A large transaction that never found space was dropped, and its owner counted as partly applied for good | The mark needs an applied slice |
+| 1375 | A change of region counted as missing rows, which masked the owner for a round trip | The rows move first |
+| `stop_that_did_not_fit_in_the_table_of_its_owner_survives_the_loss_of_the_disk` | The owner rewrote its own withdrawn rows only after a peer's report | It does so at its start |
+| `verdicts_reach_every_node_whatever_the_disk_does` | Peers kept fetching the version of an abandoned log write, and a start waited 8 s for it | A holder reports no gap that a later writer has skipped |
+| `recovery_that_loses_six_queries_ends_in_twenty_seconds` | Only anti-entropy repeated a lost recovery query | The owner repeats it |
+
+The seeds are those of the commit that added the oracle.
