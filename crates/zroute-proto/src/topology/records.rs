@@ -9,7 +9,7 @@ use super::link_map::{MAX_SMALL_RECORD_LINKS, Member};
 use super::record_pacing::{RecordChange, RecordPacing};
 use super::{Context, Topology};
 use crate::data::label::{NodeId, is_label};
-use crate::encoding::count_encoded_bytes;
+use crate::encoding::{count_encoded_bytes, hash_pair};
 use crate::environment::Environment;
 use crate::identity::removal::MAX_REMOVED_WRITERS;
 use crate::limits::{MAX_LINKS, SEQUENCE_JUMP, SEQUENCE_LIMIT};
@@ -26,6 +26,9 @@ const RECORD_INTERVAL_PER_LINK: Duration = millis(2);
 const MAX_UNPUBLISHED_SILENCE: Duration = millis(2000);
 /// A record can list adjacencies whose connections have closed, besides the open ones.
 const MAX_RECORD_LINKS: usize = 4 * MAX_LINKS;
+
+/// Two copies of one memory must choose different incarnations, which both keep their order among other processes.
+const MAX_INCARNATION_STEP: u64 = 1 << 20;
 
 /// Bytes of one member's link records and other notices. Every node forwards each of them.
 const NOTICE_RATE: Rate = Rate { per_second: 64 << 10, burst: 256 << 10 };
@@ -261,14 +264,20 @@ impl Topology {
     /// Makes this node's next record supersede an [`EntryKind::Own`].
     pub(crate) fn supersede_entry(&mut self, cx: &mut Context<'_>, entry: &MapEntry) -> Option<DuplicateName> {
         let (other, own) = (&entry.record, &self.members[cx.env.own_index]);
-        let is_other_process = other.incarnation != cx.env.incarnation;
-        if other.sequence < own.record.sequence || !is_other_process {
+        let is_last_record = (other.incarnation, other.sequence, &other.links)
+            == (cx.env.incarnation, own.record.sequence, &own.record.links);
+        if other.sequence < own.record.sequence || is_last_record {
             return None;
+        }
+        if other.incarnation == cx.env.incarnation {
+            // This process has never issued that record, so its memory was reverted or copied. It is another process now.
+            cx.env.incarnation += 1 + hash_pair(other.sequence, own.record.sequence) % MAX_INCARNATION_STEP;
         }
         // A higher sequence alone is no proof: records of an ended process can arrive one after another.
         let is_alive = own.record.superseded_incarnation == Some(other.incarnation)
             && other.superseded_incarnation == Some(cx.env.incarnation);
         let record = LinkRecord {
+            incarnation: cx.env.incarnation,
             sequence: other.sequence + SEQUENCE_JUMP,
             superseded_incarnation: cx.state.is_joined().then_some(other.incarnation),
             ..LinkRecord::clone(&own.record)

@@ -1,6 +1,6 @@
 //! A virtual machine returns to a snapshot of its memory, and assigns versions a second time.
 
-use zroute_sim::{Action, ClientWrite, HostIndex, Simulation};
+use zroute_sim::{Action, ClientWrite, FleetOptions, HostIndex, Simulation, Topology};
 use zroute_table::State;
 
 use crate::support::{INITIAL_KEYS, Scenario, THREE_REGIONS, TestResult, assert_rows, run_scenario, seconds};
@@ -49,4 +49,24 @@ fn reverted_replica_catches_up() -> TestResult {
         assert_rows(simulation, OWNER, [&[1], &[], &[0]]);
         Ok(())
     })
+}
+
+#[test]
+fn one_of_two_copies_of_a_memory_exits_after_a_heal_and_both_stops_hold() -> TestResult {
+    const COPY: HostIndex = 4;
+    for seed in 0..16 {
+        let simulation = &mut Simulation::new(&FleetOptions::new(seed, Topology::new(&[("nrt", 5)])));
+        simulation.form_fleet(&[0, 1, 2, 3])?;
+        simulation.start_instance(OWNER, 2)?;
+        simulation.apply_action(Action::SnapshotHost(OWNER))?;
+        simulation.isolate_hosts(0, &[3, COPY])?;
+        simulation.apply_action(Action::RestoreSnapshot(OWNER, COPY))?;
+        simulation.stop_instance(OWNER, 0)?;
+        simulation.stop_instance(COPY, 1)?;
+        simulation.run_for(seconds(20.0))?;
+        simulation.heal_paths(0)?;
+        assert_eq!(simulation.get_fence_messages().len(), 1, "seed {seed}");
+        assert_rows(simulation, OWNER, [&[2], &[], &[0, 1]]);
+    }
+    Ok(())
 }
