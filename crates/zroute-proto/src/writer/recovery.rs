@@ -290,7 +290,10 @@ impl LocalWriter {
         }
         let new_dots = snapshot.seen.difference(replica.get_seen());
         let has_all_rows = !replica.is_loading && transfer.received.union(&snapshot.sent).is_superset(&snapshot.held);
-        let has_reused_dots = has_unassigned_dots(cx, &snapshot, &new_dots);
+        // Only a dot that this node lacks can have ended one of its rows.
+        let drops_rows =
+            new_dots.is_empty() && !replica.list_ended_entries(cx.replicas.get_store(), &snapshot).is_empty();
+        let has_reused_dots = drops_rows || has_unassigned_dots(cx, &snapshot, &new_dots);
         if has_reused_dots && !(has_all_rows && self.recovery.scope == RecoveryScope::AllRows) {
             self.discard_recovery_pages(cx);
             return self.request_recovery(cx, peer, RecoveryScope::AllRows);

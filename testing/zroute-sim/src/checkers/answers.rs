@@ -49,7 +49,10 @@ impl Checker for AnswerChecker {
         let has_died = previous.is_alive && view.is_known && !view.is_alive;
         // A peer's echo of a packet from before the cut arrives one round trip later.
         let added_round_trip = 2 * evidence.health.find_longest_delay(last_contact.min(evidence.now));
-        if has_died && last_contact < evidence.now - ISOLATION_TIME - added_round_trip {
+        if has_died
+            && evidence.health.hosts[observer].measure_own_time(last_contact, evidence.now)
+                > ISOLATION_TIME + added_round_trip
+        {
             return Err(format!("n{observer} hears no peer, and has a complete table without n{owner}"));
         }
         Ok(())

@@ -2,7 +2,8 @@
 //! of stops covers the converse.
 //!
 //! After the restore of a memory snapshot, the other checkers assume no order of that name's writes until the fleet has
-//! converged. Each row must then reflect its last write, if the surviving host has acknowledged that.
+//! converged. Each row must then reflect its last write, if the surviving host has acknowledged that. A start without the table
+//! since the snapshot is exempt: its writer looks like that of a replacement, which may supersede any write.
 
 use super::{CheckResult, Checker, Evidence, Promise};
 use crate::health::STABILITY_WINDOW;
@@ -76,7 +77,7 @@ impl Checker for ConflictChecker {
             hosts.clone().try_for_each(|owner| check_pair(evidence, host, owner))?;
             let history = &evidence.owners[evidence.get_owner(host)];
             if let Some(period) = history.collision_periods.last()
-                && history.undetected_collision_time < Some(period.start)
+                && history.table_loss_time < period.start
             {
                 check_last_writes(evidence, host, period.start)?;
             }

@@ -154,7 +154,13 @@ impl Evidence {
                 && (has_address(host, other) || has_address(other, host))
         };
         let health = &self.health.hosts[host];
+        // Two copies of one memory take a connection between them for one to themselves, so they need a third node.
+        let is_other_name = |other: HostIndex| {
+            self.get_owner(other) != self.get_owner(host) && self.health.hosts[other].state != ProcessState::Stopped
+        };
+        let is_lone_copy = health.boot.host != host && !(0..self.views.len()).any(is_other_name);
         health.is_waiting_clone
+            || is_lone_copy
             || self.owners[self.get_owner(host)].has_lost_disk
                 && !self.is_fresh(host)
                 && !(0..self.views.len()).any(is_contact)

@@ -135,8 +135,8 @@ pub(crate) struct OwnerHistory {
     /// For each restore of a memory snapshot, the period from the snapshot until the fleet next converged. Two writes
     /// of such a period can have the same version, which nobody can notice before their holders meet.
     pub(crate) collision_periods: Vec<Range<Time>>,
-    /// When a host last started without its table during such a period. Its log then looks like a backup.
-    pub(crate) undetected_collision_time: Option<Time>,
+    /// When a host of this name last started without its table.
+    pub(crate) table_loss_time: Time,
     /// For each process that ended during a disk fault, the period up to its end in which no log write could succeed.
     pub(crate) unwritable_periods: Vec<Range<Time>>,
     /// When an operator last removed the name.

@@ -276,9 +276,8 @@ impl Simulation {
         if has_lost_disk {
             self.evidence.owners[knowledge.owner].record_disk_loss(&knowledge.disk.saved_writes);
         }
-        let history = &mut self.evidence.owners[knowledge.owner];
-        if history.has_open_collision() && !has_resumed_table {
-            history.undetected_collision_time = Some(now);
+        if !has_resumed_table {
+            self.evidence.owners[knowledge.owner].table_loss_time = now;
         }
         self.spread_writes();
         self.scan_table(host, true)

@@ -50,6 +50,7 @@ impl Simulation {
         evidence.knowledge.hosts[destination].record_restore(now, &replay.evidence.knowledge.hosts[source]);
         evidence.health.record_restore(now, destination, &replay.evidence.health, source, snapshot.time);
         evidence.views[destination].owners.iter_mut().for_each(|view| view.generation += 1);
+        evidence.views[destination].first_scan_time = snapshot.time;
         // The snapshot is an older copy of every name's rows, and may hold writes that their owners have lost since.
         self.checkers.iter_mut().for_each(|checker| checker.forget_views(&|observer, _| observer == destination));
         let history = &mut evidence.owners[owner];

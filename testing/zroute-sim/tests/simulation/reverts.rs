@@ -70,3 +70,16 @@ fn one_of_two_copies_of_a_memory_exits_after_a_heal_and_both_stops_hold() -> Tes
     }
     Ok(())
 }
+
+/// The deletes differ too, so the owner first asks only for the peer's registers.
+#[test]
+fn writes_after_a_revert_are_kept_if_both_histories_have_the_same_versions() -> TestResult {
+    run_scenario(THREE_REGIONS, |simulation| {
+        revert_write(simulation, ClientWrite::Changes(vec![(2, None), (3, None)]))?;
+        simulation
+            .commit_write(OWNER, ClientWrite::Changes(vec![(0, Some(State::Stopped)), (4, Some(State::Draining))]))?;
+        simulation.run_until_converged()?;
+        assert_rows(simulation, OWNER, [&[1], &[], &[0, 4]]);
+        Ok(())
+    })
+}
