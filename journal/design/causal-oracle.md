@@ -34,5 +34,7 @@ A restore costs as much as the run up to its snapshot.
 | `stop_that_did_not_fit_in_the_table_of_its_owner_survives_the_loss_of_the_disk` | The owner rewrote its own withdrawn rows only after a peer's report | It does so at its start |
 | `verdicts_reach_every_node_whatever_the_disk_does` | Peers kept fetching the version of an abandoned log write, and a start waited 8 s for it | A holder reports no gap that a later writer has skipped |
 | `recovery_that_loses_six_queries_ends_in_twenty_seconds` | Only anti-entropy repeated a lost recovery query | The owner repeats it |
+| 51 | A reverted process ignored the higher link records of its abandoned run, so two copies of one memory both kept the name | It takes a new incarnation |
+| 5899, with `revert,running-copy` | Both histories ended at the same version. The owner merged a peer's state, which dropped its new rows, and noticed no collision | A merge that drops own rows without a new dot is one |
 
 The seeds are those of the commit that added the oracle.

@@ -19,7 +19,9 @@ Renames that only drop the word "epoch" are left out.
 | `handover_of_many_deletes_puts_no_row_in_doubt`, and the case of 97 deletes in `removal_of_a_replacement_undoes_no_stop_among_many_changes` | The concurrent row is routed; no row is | Only the concurrent row is a conflict | Over 64 deletes |
 | `handover_keeps_the_running_rows_that_the_replacement_has_recovered` | The later `running` wins over `draining` | Conflicts until written again. The stop and the delete outlast the exit | No rule reads a clock |
 | `returning_host_*` | A refused start loses its row; no wrong clock with a drain | The row arrives; all variants | A refused start offers its writes |
-| `stored_removals`: writes and drains after a removal across a cut | They reappear at the heal | They stay hidden, and return with any disk of that run | A removal hides whole writers |
+| `removal_on_the_other_side_of_a_cut_purges_no_later_write` | All rows reappear at the heal | The dead member stays unlisted. Its backup gets all rows, and an empty disk only the later one | A removal hides the versions that it has seen |
+| `replacement_recovers_a_hidden_drain_from_after_the_removal`, and K362's expected failure | The clocks decide | A drain that the replacement did not know when it wrote never applies to it, with four clocks | No rule reads a clock |
+| `removal_by_a_node_without_a_copy_*` | Expected failures: the rows are routed | They are conflicts | The removal names no version |
 | `return_of_an_owner_whose_lost_rows_are_saved_outside_the_table_*` | The holder lists nothing meanwhile | Both nodes list the row, and the owner recovers it | There is no archive |
 | `reboot_unroutes_the_rows_before_the_merge_*` | The owner is not even last known | No row of it serves | Each row has a standing |
 | `paged_transfers`: lost queries | The query is lost on its second hop, which a delay of 1 s proves | The reply is lost on the last hop, and no page arrives during the fault | The relay now holds the rows too |
@@ -40,8 +42,11 @@ disk loss; a removal as a reason to forget a stop; drains after a disk loss; P7 
 | --- | --- |
 | One version may name two values after a fork, or for a write without an answer | Concurrent writers count from the same version |
 | A version may decrease on a node that lost its table, after a fork, unless a settled peer has it | The write that raised it may have no copy left |
+| A row from before a removal may be hidden or a conflict once its name has forked | A new data directory accepts the removal |
+| A refused start need not leave its writes after a disk loss, and a first table need not have those of a running namesake | The fleet may know no writer of that disk; the namesake can write at any time |
+| Two copies of one memory need not meet without a third node | Each takes the other's hello for its own |
 | A deleted row with a lease or check may be listed again as a conflict | See `verdicts_after_an_old_disk_undo_no_lost_write` |
 | A delete need not be part of its transaction if no acknowledged write has restored the row, or after a fork | A replacement deletes only rows that exist. Seed 290184637 of 0.3.0 was this false alarm |
-| From a revert until convergence, the name's order is not checked. Then each last write of the survivor is, unless a table was lost meanwhile | Two contents have one version, and nobody can know before they meet |
+| From a revert until convergence, the name's order is not checked. Then each last write of the survivor is, unless a table was lost since the snapshot | Two contents have one version, and nobody can know before they meet |
 | P7 does not count the observer's own suspension | It cannot measure that |
 | A mute or drain is not checked while a failed, lost or concurrent write of it may hold | Mutes are writes |

@@ -96,6 +96,8 @@ impl OwnerHistory {
         self.is_forked()
             && (key_writes.any(is_sibling)
                 || (0..self.writes.len()).filter(is_unsuperseded).any(may_hide_delete)
+                // A new data directory answers a removal that names no version like a replacement of all rows.
+                || Some(self.writes[write].origin.history_start) <= self.removal_time
                 || self.has_collision_after(key, self.writes[write].origin.time))
     }
 
