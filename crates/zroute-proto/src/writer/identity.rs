@@ -40,6 +40,8 @@ pub(super) struct Identity {
     pub has_ended: bool,
     /// The next writer is announced at once, so that peers stop waiting for quarantined dots of this one.
     announces_next_writer: bool,
+    /// The first version that this process has been able to assign.
+    pub first_process_version: u64,
     /// No write is planned until all planned ones are applied.
     pub must_drain_writes: bool,
     /// The process has started with an empty data directory and no table, and has not been fresh. It takes a removal of
@@ -93,6 +95,7 @@ impl LocalWriter {
         // The table may have withdrawn own rows for changes that the disk has lost.
         let has_withdrawals = cx.replicas[cx.env.own_index].replica.withdrawals.is_some();
         self.identity.withdrawn_rows = has_withdrawals.then(WithdrawnRows::default);
+        self.identity.first_process_version = self.next_version;
         self.log.needs_checkpoint = true;
         cx.env.timers.schedule(Timer::Owner, cx.env.now);
     }

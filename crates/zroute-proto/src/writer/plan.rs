@@ -279,8 +279,8 @@ impl LocalWriter {
     fn add_to_plan(&self, cx: &Context<'_>, plan: &mut Plan, change: &Change<'_>) {
         let (latest, new) = (self.get_latest_row(cx, change.id), PendingRow::new(0, change));
         let can_stop = !change.is_routable() || plan.listed_ids.is_some();
-        let min_version =
-            if can_stop { self.get_min_stop_repeat_version(cx) } else { Self::get_min_repeat_version(cx) };
+        let min_stop_version = if can_stop { self.get_min_stop_repeat_version(cx) } else { 0 };
+        let min_version = self.get_min_row_repeat_version(cx, change.content).max(min_stop_version);
         if let Some(latest) =
             latest.filter(|latest| latest.version >= min_version && latest.content_hash == new.content_hash)
         {

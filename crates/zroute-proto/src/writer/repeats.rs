@@ -5,6 +5,8 @@
 //! could have started among them.
 
 use super::{Context, LocalWriter};
+use crate::data::change::Content;
+use crate::data::health::Health;
 
 #[derive(Debug, Default)]
 pub(super) struct QuorumLoss {
@@ -37,6 +39,15 @@ impl LocalWriter {
         {
             self.quorum_loss.first_version = self.next_version;
         }
+    }
+
+    /// Returns the version from which on a repeat of `content` needs no new one.
+    ///
+    /// The first renewal of a lease in each process takes one. That voids the age which an earlier process has saved under
+    /// the previous version, so that further renewals need not write the disk.
+    pub(super) fn get_min_row_repeat_version(&self, cx: &Context<'_>, content: Option<Content<'_>>) -> u64 {
+        let has_lease = content.is_some_and(|content| Health::decode(content.health).ttl_seconds.is_some());
+        Self::get_min_repeat_version(cx).max(if has_lease { self.identity.first_process_version } else { 0 })
     }
 
     /// Returns the version from which on a repeated stop, delete, replacement or setting needs no new one.

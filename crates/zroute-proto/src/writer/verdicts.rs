@@ -115,7 +115,7 @@ impl LocalWriter {
         let health = Health { is_expired, failure, ..Health::decode(content.health) };
         let is_repeated = |latest: &Content<'_>| {
             let stored = Health::decode(latest.health);
-            stored.write_version >= Some(Self::get_min_repeat_version(cx))
+            stored.write_version >= Some(self.get_min_row_repeat_version(cx, Some(*content)))
                 && health == stored.with_write_dot(None)
                 && *latest == Content { health: latest.health, ..*content }
         };
