@@ -30,6 +30,7 @@ the commit on which it was written. [`docs/`](../docs) describes the present.
 | Entry | Decision |
 | --- | --- |
 | [identity](design/identity.md) | Writer ids and one merge for all histories of a name |
+| [migration-to-writer-ids](design/migration-to-writer-ids.md) | Converting the tables and mutes of 0.2.0 and 0.3.0 |
 | [epochs-and-merge](design/epochs-and-merge.md) | Versions after a disk loss, and the merge rule, until 0.3.0 |
 | [heal](design/heal.md) | Catch-up after a long partition |
 | [snapshot-streams](design/snapshot-streams.md) | Snapshots in pages, and fair shares of the table |

@@ -1,0 +1,15 @@
+# Changed tests of the agent and the table for writer ids
+
+| Test | Old | New | Reason |
+| --- | --- | --- | --- |
+| `verdicts_after_an_old_disk_undo_no_lost_write` | The row that one history stops and the other later writes as running is routed after the heal | It is a `conflict` on all three agents and in the owner's gauge. One more write routes it, and the old assertions follow | No clock orders concurrent writes |
+| `lost_rows_of_a_dead_owner_are_archived_and_restored_within_the_memory_bound`, now `..._merged_and_recovered_...` | The holder has 1 row while the owner is dead, also after its restart | It has all 150,001, and so has the other replica, which is now within the memory bound too | Any replica merges both histories, so there is no archive |
+| `invalid_transaction_stops_whole_at_the_first_agent_and_its_owner_recovers` | The owner opens an epoch | It creates a writer | There are no epochs |
+| The faulty peers of those tests and of the audit | They send invalid transactions without a write before | They first mute an absent name | A node has a writer only after its first write |
+| `released_data_directory_opens_whole_and_replicates` | The rewritten log has format 3 | Format 4 | |
+| The table's model test, `reopen_tests.rs`, `full.rs` and `app_rows.rs` | They change an owner's minimum routable version, which a reopen rolls back | They change the standings of rows, which it does not. Rows are also written with other standings | Standings replace that version |
+| The table's `kill_after_any_store_of_a_migration_loses_nothing` | The table of 0.2.0; only `n1` has a minimum routable version | Also that of 0.3.0; only `rebooted-1` is of another boot | The same |
+| `released_table_is_resumed_whole_also_after_an_interrupted_migration`, now in `tests/migration.rs` | A kill between two owners, on the table of 0.2.0. It compares the private delete bound and liveness | A kill before each store, on both tables, through the public interface. It compares standings, writer ids, drains and the digest, and not those two fields | The conversion has more steps |
+| `migration_without_space_fails_and_continues_later` | Equal saved bytes after the second attempt | Equal members, rows and change counts, for both tables | The same |
+| `reopen_reserves_the_space_for_the_migration` | Its tombstones are at version 1 | They are above a gap | Only those are kept, and they grow most |
+| `tests/imports.rs` | `migration` may name no component | It may name `replicas` | It writes the saved state |
