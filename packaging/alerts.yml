@@ -43,6 +43,19 @@ groups:
         annotations:
           summary: "Agents that cannot catch up with a live server and do not route to it: {{ $value }}."
           runbook: runbook.md#instance-not-routed
+      - alert: ZrouteRowsInConflict
+        expr: zroute_conflicting_rows > 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "Rows that are unroutable until they are written again, since two histories of this server disagree: {{ $value }}."
+          runbook: runbook.md#instance-not-routed
+      - alert: ZrouteManyWriters
+        expr: zroute_writers >= 1024
+        labels: { severity: warning }
+        annotations:
+          summary: "The node name has had {{ $value }} writers. At 8,192 it accepts no further write."
+          runbook: runbook.md#too-many-writers
       - alert: ZrouteUpdatesRejected
         expr: sum by (job) (increase(zroute_rejected_inputs_total[10m])) > 0
         labels: { severity: warning }

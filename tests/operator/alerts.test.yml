@@ -52,6 +52,10 @@ tests:
       - { series: 'zroute_connections_closed_total{job="zroute", instance="a", reason="wrong_key"}', values: 0+1x1500 }
       - { series: 'zroute_uptime_seconds{job="zroute", instance="a"}', values: 9x1490 8-1x8 0 }
       - { series: 'zroute_warnings{job="zroute", instance="a"}', values: 1x1500 }
+      - { series: 'zroute_conflicting_rows{job="zroute", instance="a"}', values: 1x1500 }
+      - { series: 'zroute_conflicting_rows{job="zroute", instance="b"}', values: 0x1500 }
+      - { series: 'zroute_writers{job="zroute", instance="a"}', values: 1024x1500 }
+      - { series: 'zroute_writers{job="zroute", instance="b"}', values: 1023x1500 }
       - { series: 'zroute_build_info{job="zroute", instance="a", version="0.1.0"}', values: 1x1500 }
       - { series: 'zroute_build_info{job="zroute", instance="b", version="0.2.0"}', values: 1x1500 }
     promql_expr_test:
@@ -62,6 +66,8 @@ tests:
           - { labels: '{alertname="ZrouteTableStale"}', value: 1 }
           - { labels: '{alertname="ZrouteLogFailing"}', value: 2 }
           - { labels: '{alertname="ZrouteOwnersMasked"}', value: 1 }
+          - { labels: '{alertname="ZrouteRowsInConflict"}', value: 1 }
+          - { labels: '{alertname="ZrouteManyWriters"}', value: 1 }
           - { labels: '{alertname="ZrouteUpdatesRejected"}', value: 1 }
           - { labels: '{alertname="ZrouteDigestMismatch"}', value: 1 }
           - { labels: '{alertname="ZroutePeersRefused"}', value: 1 }

@@ -30,7 +30,8 @@ pub enum Write {
     /// Makes this node stop routing and listing the rows of another owner, or resume once it has caught up with that.
     /// The node still replicates those rows.
     Mute {
-        /// The owner's name, which need not be a member yet. It must be a label in lower case, and not the node's own.
+        /// The owner's name, which need not be a member yet. It must be a label in lower case. The node's own has no
+        /// effect, except on [`crate::Node::set_imported_mutes`].
         node: String,
         /// The new value.
         is_muted: bool,

@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use xxhash_rust::xxh3::xxh3_64;
 use zroute_proto::{
-    Config, DotSet, LegacyDrain, LegacyEpoch, MemberView, Node, Startup, can_resume_table, migrate_saved_state,
+    Change, Config, DotSet, LegacyDrain, LegacyEpoch, MemberView, Node, NodeId, Startup, TransactionHeader, WriterId,
+    can_resume_table, migrate_saved_state,
 };
 use zroute_table::{LookupError, OwnerIndex, Row, Writer, interrupt_after_stores};
 
@@ -83,6 +84,56 @@ fn table_of_0_3_0_is_resumed_whole_also_after_an_interrupted_migration() {
     check_interrupted_migrations(TABLE_0_3_0, &expected);
 }
 
+fn seal_bytes(mut content: Vec<u8>) -> Vec<u8> {
+    content.extend(xxh3_64(&content).to_le_bytes());
+    content
+}
+
+fn find_owner(table: &Writer, node: &str) -> OwnerIndex {
+    table.iter_owners().find(|owner| owner.node == node).unwrap().index
+}
+
+#[test]
+fn unfinished_load_of_0_3_0_is_rolled_back_to_its_archive() {
+    let mut table = Writer::reopen_anonymous_copy(TABLE_0_3_0).unwrap();
+    let owner = find_owner(&table, "n3");
+    let entry = table.iter_owner_journal(owner).next().unwrap();
+    // `is_loading` precedes two empty options and the checksum.
+    let entry = seal_bytes([&entry[..entry.len() - 11], &[1, 0, 0]].concat());
+    table.replace_owner_journal(owner, &entry).unwrap();
+    table.commit();
+    let expected = "n3, 2 changes: later-1 Starting Current 0, lost-1 Stopped Current 0";
+    assert_eq!(describe_members(&resume_table(table))[3], expected);
+}
+
+#[test]
+fn delete_above_a_gap_of_0_3_0_keeps_its_row_unrouted_and_is_fetched_again() {
+    let mut table = Writer::reopen_anonymous_copy(TABLE_0_3_0).unwrap();
+    let owner = find_owner(&table, "n1");
+    let version = table.get_owner_watermark(owner) + 1;
+    let (versions, tombstones) = (vec![(version, 1_u64)], vec![("live-1", version, 0_u64)]);
+    let entry = postcard::to_stdvec(&(LegacyEpoch::default(), versions, tombstones, [0_u8; 12])).unwrap();
+    table.append_owner_journal(owner, &seal_bytes(entry)).unwrap();
+    table.commit();
+    let node = resume_table(table);
+    assert_eq!(list_route_ids(&node), ["own-1"]);
+    assert!(describe_members(&node)[1].starts_with("n1, 2 changes: "));
+}
+
+#[test]
+fn partly_applied_transaction_of_0_3_0_is_completed_without_the_log() {
+    let mut table = Writer::reopen_anonymous_copy(TABLE_0_3_0).unwrap();
+    let (owner, first_version) = (NodeId::from_name("n0"), table.get_row(OwnerIndex(0), "own-1").unwrap().version + 2);
+    let mut changes = Vec::new();
+    ["own-2", "own-1"].into_iter().for_each(|id| Change::new(id, None).encode(&mut changes));
+    let header = TransactionHeader { owner, writer: WriterId(1), first_version, change_count: 2, commit_time_ms: 0 };
+    let (encoded, header_length) = (header.encode(&changes), postcard::to_stdvec(&(0_u8, header)).unwrap().len());
+    let legacy_header = postcard::to_stdvec(&(0_u8, owner, first_version, 0_u64, 2_u32, 1_u64)).unwrap();
+    let transaction = seal_bytes([&legacy_header, &encoded[header_length..encoded.len() - 8]].concat());
+    table.update_pending_writes(|_| false, &[&transaction]).unwrap();
+    assert_eq!(describe_members(&resume_table(table))[0], "n0, 4 changes: ");
+}
+
 /// The earlier release refuses the table once it has been reopened, so nothing may fail for lack of space after that.
 #[test]
 fn reopen_reserves_the_space_for_the_migration() {
@@ -99,9 +150,8 @@ fn reopen_reserves_the_space_for_the_migration() {
         let replica =
             (LegacyEpoch { start: 1, ..LegacyEpoch::default() }, DotSet::default(), tombstones, [None::<u64>; 3]);
         let address = std::net::SocketAddr::from(([10, 0, 0, 3], 7401));
-        let mut state =
-            postcard::to_extend(&(address, LegacyDrain::default(), None::<u64>, true, replica), Vec::new()).unwrap();
-        state.extend(xxh3_64(&state).to_le_bytes());
+        let state = (address, LegacyDrain::default(), None::<u64>, true, replica);
+        let state = seal_bytes(postcard::to_stdvec(&state).unwrap());
         words[FREE_OFFSET..].as_flattened_mut()[..state.len()].copy_from_slice(&state);
         words[span_index] = encode_span(FREE_OFFSET, state.len());
         std::fs::write(&file, words.as_flattened()).unwrap();

@@ -56,13 +56,13 @@ with Fleet(5) as fleet:
     if is_table_resumed:
         observer.commit_changes([make_upsert("leased", "api", ttl_seconds=3600)])
     assert drained.send_request("PUT", "/v1/drain")[0] == 200
-    assert muting.send_request("PUT", f"/v1/members/{observer.name}/mute")[0] == 204
     rebooted.simulate_reboot()
     restart_node(rebooted)
     rebooted.commit_changes([make_upsert("i200", "api", weight=7)])
     start_backend()
     write_instances(observer, [0])
     fleet.wait_for_equal_digests(30)
+    assert muting.send_request("PUT", f"/v1/members/{observer.name}/mute")[0] == 204
     dead.kill()
     fleet.wait_for_all(lambda node: is_dead(node, dead) and node.is_ready(), 30, "the killed server is dead")
     states = {node.name: list_state(node, None) for node in running}

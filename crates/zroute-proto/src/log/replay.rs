@@ -75,11 +75,6 @@ impl Replay {
         self.checkpoint.as_ref().map(|checkpoint| checkpoint.node.as_str())
     }
 
-    /// Returns the number of writers that the log has records of.
-    pub fn count_writers(&self) -> usize {
-        self.get_snapshot().map_or(0, |snapshot| snapshot.history.records.len())
-    }
-
     /// Returns about the most bytes that the log's rows take in a table.
     pub fn estimate_table_bytes(&self) -> usize {
         self.usage.estimate_table_bytes() * 5 / 4

@@ -103,8 +103,8 @@ impl Node {
         self.with_writer(|writer, cx| writer.handle_check_result(cx, id, generation, failure));
     }
 
-    /// Treats those of `nodes` as muted that have no mute entry, until the driver has written what an earlier release had
-    /// stored. The first call must precede the first [`Self::advance`].
+    /// Treats those of `nodes` as muted that have no mute entry, until this node's own name has one. The driver writes
+    /// that last, when it has imported what an earlier release had stored. It must precede the first [`Self::advance`].
     pub fn set_imported_mutes(&mut self, nodes: Vec<String>) {
         self.replicas.set_imported_mutes(&mut self.env, nodes);
         self.dispatch_events();

@@ -66,8 +66,6 @@ pub struct Status {
     pub voided_transaction_count: u64,
     /// The writers that this node's name has had.
     pub writer_count: usize,
-    /// Those of them that this process has created.
-    pub created_writer_count: usize,
 }
 
 /// One member as this node sees it.
@@ -235,9 +233,13 @@ impl Node {
             is_hub: self.topology.is_hub(),
             applied_change_count: self.env.counters.applied_changes,
             voided_transaction_count: self.env.counters.voided_transactions,
-            created_writer_count: self.env.counters.created_writers as usize,
             writer_count: self.replicas[self.env.own_index].replica.history.get_lineage().count_records(),
         }
+    }
+
+    /// Returns the number of rows of `member` that no removal hides.
+    pub fn count_listed_rows(&self, member: &MemberView<'_>) -> usize {
+        self.table().get_row_count(member.index).saturating_sub(self.replicas.count_hidden_rows(member.index))
     }
 
     /// Returns every counter.

@@ -215,6 +215,10 @@ impl ReplicaStore {
         let is_removed = has_removal && (liveness == Liveness::Dead || member.is_removed);
         if std::mem::replace(&mut member.is_removed, is_removed) != is_removed {
             env.timers.schedule(Timer::Contacts, env.now);
+            if is_removed {
+                self.store.capture_unlisted_rows(index);
+                self.queue_row_events(env, index, &Default::default());
+            }
         }
         self.update_visibility(env, index);
         if liveness == Liveness::Dead {

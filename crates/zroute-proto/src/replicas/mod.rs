@@ -220,6 +220,10 @@ impl ReplicaStore {
         self.store.table.get_total_row_count().saturating_sub(self.iter().map(count_hidden).sum())
     }
 
+    pub(crate) fn count_hidden_rows(&self, index: OwnerIndex) -> usize {
+        self.members[index].replica.count_hidden_rows(&self.store)
+    }
+
     /// Measures again how far the table can grow.
     pub(crate) fn update_capacity(&mut self) {
         self.store.capacity_bytes = self.store.table.measure_capacity();

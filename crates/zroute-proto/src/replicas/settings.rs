@@ -73,9 +73,9 @@ impl ReplicaStore {
         if own.is_loading {
             return;
         }
-        let has_no_entry =
-            |node: &&String| own.history.get_setting_writes(&SettingKey::Mute(node.as_str().into())).is_empty();
-        let imported = self.imported_mutes.iter().filter(has_no_entry).map(|node| NodeId::from_name(node));
+        let has_entry = |node: &str| !own.history.get_setting_writes(&SettingKey::Mute(node.into())).is_empty();
+        let imported = self.imported_mutes.iter().filter(|node| !has_entry(node) && !has_entry(&env.config.node));
+        let imported = imported.map(|node| NodeId::from_name(node));
         let muted = own.history.iter_muted_nodes().map(|node| NodeId::from_name(&node)).chain(imported);
         let muted: HashSet<_> = muted.filter(|id| *id != env.id).collect();
         if muted == self.muted {

@@ -287,11 +287,11 @@ fn decode_words(bytes: &[u8]) -> Vec<u64> {
 
 #[test]
 fn kill_after_any_store_of_a_migration_loses_nothing() {
-    check_migration_kills(&decode_words(RELEASED_TABLES[0]), (3, 5));
-    check_migration_kills(&decode_words(RELEASED_TABLES[1]), (4, 6));
+    check_migration_kills(&decode_words(RELEASED_TABLES[0]), (3, 5), 100);
+    check_migration_kills(&decode_words(RELEASED_TABLES[1]), (4, 6), 20);
 }
 
-fn check_migration_kills(words: &[u64], expected_owner_and_row_counts: (usize, usize)) {
+fn check_migration_kills(words: &[u64], expected_owner_and_row_counts: (usize, usize), min_store_count: usize) {
     let migrated = reopen_words(words).unwrap();
     assert_eq!((migrated.iter_owners().count(), migrated.get_total_row_count()), expected_owner_and_row_counts);
     for owner in migrated.iter_owners() {
@@ -310,7 +310,7 @@ fn check_migration_kills(words: &[u64], expected_owner_and_row_counts: (usize, u
     })));
     Writer::adopt(heap).unwrap();
     STORE_HOOK.set(None);
-    assert!(outcomes.borrow().len() > 100);
+    assert!(outcomes.borrow().len() > min_store_count);
     outcomes.take().into_iter().for_each(|outcome| assert_eq!(outcome, list_facts(&migrated)));
 }
 

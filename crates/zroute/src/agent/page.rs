@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use zroute_client::{MemberStatus, Verdict};
-use zroute_proto::{Dot, Health, MemberView, NodeId};
+use zroute_proto::{Dot, MemberView, NodeId};
 use zroute_table::{HealthVerdict, Row, Standing, State};
 
 /// The state of an owner that decides whether its rows are read and routed.
@@ -28,13 +28,12 @@ impl OwnerView {
 
     pub(crate) fn get_row_verdict(&self, row: &Row<'_>) -> Verdict {
         match HealthVerdict::decode(row.health) {
-            _ if self.is_readable && row.state != State::Running => Verdict::NotRunning,
+            _ if self.is_readable && row.state != State::Running && row.standing != Standing::Conflict => {
+                Verdict::NotRunning
+            }
             _ if !self.is_routable() => self.verdict,
             _ if row.standing == Standing::Conflict => Verdict::Conflict,
             _ if row.standing != Standing::Current => Verdict::HostRebooted,
-            HealthVerdict::Expired | HealthVerdict::Unhealthy if Health::decode(row.health).is_conflict() => {
-                Verdict::Conflict
-            }
             HealthVerdict::Expired => Verdict::Expired,
             HealthVerdict::Unhealthy => Verdict::Unhealthy,
             _ if self.withdrawn_dots.as_ref().is_some_and(|dots| dots.contains(&row.into())) => Verdict::Masked,

@@ -7,6 +7,7 @@ use std::time::Duration;
 use tokio::sync::mpsc;
 use zroute_client::{ExplainedInstance, Member, MemberStatus, Region, RegionLink, Status, SurveyNode, Verdict};
 use zroute_proto::{MemberView, NodeId, OVERDUE_LAG, RemoveError, SurveyReport, UnroutableReason};
+use zroute_table::Standing;
 
 use super::member_log::format_names;
 use super::{Agent, Driver, OwnerView, RowFilter, Sample};
@@ -194,7 +195,7 @@ impl Driver {
             status: get_member_status(&member),
             routable: member.is_routable && verdict == Verdict::Routable,
             verdict,
-            row_count: self.node.table().get_row_count(member.index) as u64,
+            row_count: self.node.count_listed_rows(&member) as u64,
             version: get_highest_version(&member),
             link_count: if member.is_alive { member.links.len() as u64 } else { 0 },
             change_count: member.change_count,
@@ -238,8 +239,8 @@ impl Driver {
     pub(crate) fn list_omitted_owners(&self, filter: &RowFilter) -> Vec<String> {
         let table = self.node.table();
         let has_rows = |member: &MemberView<'_>| match &filter.id {
-            Some(id) => table.get_row(member.index, id).is_some(),
-            None => table.get_row_count(member.index) > 0,
+            Some(id) => table.get_row(member.index, id).is_some_and(|row| row.standing != Standing::Removed),
+            None => self.node.count_listed_rows(member) > 0,
         };
         let members = self.node.iter_members().filter(|member| !member.is_readable && filter.matches_location(member));
         let mut names =
@@ -294,7 +295,7 @@ impl Driver {
         let mut totals_by_region = HashMap::<&str, Totals<'_>>::new();
         for member in self.node.iter_members() {
             let totals = totals_by_region.entry(member.region).or_default();
-            totals.row_count += self.node.table().get_row_count(member.index) as u64;
+            totals.row_count += self.node.count_listed_rows(&member) as u64;
             totals.alive_count += u64::from(member.is_alive);
             totals.dead_count += u64::from(!member.is_alive);
             for link in member.links.iter().filter(|link| member.is_alive && link.is_working) {
@@ -359,6 +360,12 @@ impl Driver {
         }
     }
 
+    fn count_own_conflicts(&self) -> u64 {
+        let own = self.node.get_member(NodeId::from_name(self.agent.get_node_name()));
+        let rows = own.iter().flat_map(|own| self.node.get_own_table().iter_rows(own.index));
+        rows.filter(|row| row.standing == Standing::Conflict).count() as u64
+    }
+
     pub(crate) fn collect_samples(&self) -> Vec<Sample> {
         let (status, transport) = (self.node.get_status(), self.transport.get_statistics());
         let log_wait = self.get_pending_log_duration();
@@ -368,6 +375,12 @@ impl Driver {
                 "table_bytes",
                 "Memory of the route table and its indexes.",
                 self.node.table().get_used_bytes() as u64,
+            ),
+            Sample::new("writers", "Writers that this node's name has had.", status.writer_count as u64),
+            Sample::new(
+                "conflicting_rows",
+                "Rows of this node on which its histories disagree.",
+                self.count_own_conflicts(),
             ),
             Sample::new("links", "Working links to neighbors.", status.link_count as u64),
             Sample::new("hub", "Whether this node holds links to other regions.", status.is_hub.into()),

@@ -53,7 +53,7 @@ pub(super) async fn list_regions(State(agent): State<Arc<Agent>>) -> ApiResult<R
     encode_large(|| Regions { regions }).await
 }
 
-/// Purges a dead member and its rows from the whole fleet, before the retention period ends.
+/// Hides a dead member and its rows in the whole fleet, until it returns with its disk.
 #[utoipa::path(delete, path = "/v1/members/{node}", tag = "members", params(("node" = String, Path)),
     responses((status = 204, description = "The member is removed")))]
 pub(super) async fn remove_member(State(agent): State<Arc<Agent>>, Segment(node): Segment) -> ApiResult<StatusCode> {
@@ -102,7 +102,7 @@ pub(super) async fn unmute_member(
 }
 
 async fn set_muted(api: &ApiState, client: &ClientConnection, node: String, is_muted: bool) -> ApiResult<StatusCode> {
-    // This node is never muted, so unmuting it changes nothing.
+    // This node is never muted, and an entry for its name would end the import of an earlier release's mutes.
     if node != api.agent.get_node_name() {
         let _ = submit_write(api, client, Write::Mute { node: node.clone(), is_muted }, None).await?;
         tracing::info!(node, is_muted, "changed whether a member is muted");

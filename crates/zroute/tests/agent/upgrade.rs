@@ -75,7 +75,7 @@ async fn released_data_directory_opens_whole_and_replicates() {
 
     agent.client.set_drained(false).await.unwrap();
     let log = fs::read(agent.get_path("data/rows.log")).unwrap();
-    assert_eq!(log[..12], *b"ZROUTLOG\x03\0\0\0");
+    assert_eq!(log[..12], *b"ZROUTLOG\x04\0\0\0");
     let agent = agent.restart(Signal::KILL).await;
     expected.iter_mut().for_each(|instance| instance.routable = instance.state == State::Running);
     assert_eq!(list_sorted_instances(&agent).await, expected);

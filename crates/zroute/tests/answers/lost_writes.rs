@@ -3,12 +3,17 @@
 use std::net::TcpListener;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use serde_json::{from_value, json};
-use zroute_client::{InstanceFilter, Row, State};
-use zroute_fleet::{Disk, TableState};
+use zroute_client::{InstanceFilter, Row, State, Verdict};
+use zroute_fleet::{Agent, Disk, TableState};
 
 use crate::fixture::{Answer, Proxy, STEP_TIMEOUT, start_fleet, wait_until};
+
+async fn count_conflicts(owner: &Agent) -> Result<f64> {
+    let (metrics, series) = (owner.client.get_metrics().await?, "zroute_conflicting_rows ");
+    Ok(metrics.lines().find_map(|line| line.strip_prefix(series)).context(series)?.parse()?)
+}
 
 #[tokio::test(flavor = "multi_thread")]
 async fn verdicts_after_an_old_disk_undo_no_lost_write() -> Result<()> {
@@ -47,7 +52,8 @@ async fn verdicts_after_an_old_disk_undo_no_lost_write() -> Result<()> {
     owner.client.put_instance(&create_row("repeated")).await?;
 
     fleet.heal_cut(cut);
-    let expected = Answer::fresh(&["edited", "kept", "repeated"]);
+    // One history has stopped the row "repeated", and the other has written it as running.
+    let expected = Answer::fresh(&["edited", "kept"]);
     let watch_holder = async {
         loop {
             let answer = proxies[0].look_up("web");
@@ -62,6 +68,16 @@ async fn verdicts_after_an_old_disk_undo_no_lost_write() -> Result<()> {
         anyhow::Ok(())
     };
     tokio::select! { result = wait_for_routes => result?, () = watch_holder => {} }
+    for agent in fleet.get_agents() {
+        let explanation = agent.client.explain_instance("repeated").await?;
+        assert_eq!(Vec::from_iter(explanation.instances.iter().map(|instance| instance.verdict)), [Verdict::Conflict]);
+    }
+    assert_eq!(count_conflicts(owner).await?, 1.0);
+    owner.client.put_instance(&create_row("repeated")).await?;
+    for proxy in &proxies {
+        proxy.wait_for_answer("web", Answer::fresh(&["edited", "kept", "repeated"])).await?;
+    }
+    assert_eq!(count_conflicts(owner).await?, 0.0);
 
     for table in [TableState::Deleted, TableState::Kept] {
         owner.restart_with_table(Disk::Current, table)?;

@@ -102,7 +102,7 @@ async fn largest_owner_is_served_merged_and_recovered_within_the_memory_bound() 
 
 /// The holder has rows that their owner has lost. While the owner is dead, it follows the later epoch without them.
 #[tokio::test(flavor = "multi_thread")]
-async fn lost_rows_of_a_dead_owner_are_archived_and_restored_within_the_memory_bound() -> Result<()> {
+async fn lost_rows_of_a_dead_owner_are_merged_and_recovered_within_the_memory_bound() -> Result<()> {
     let fleet = start_fleet(&[("nrt", 3)]).await?;
     let [owner, holder, neighbor] = fleet.get_agents() else { unreachable!() };
     let wait_for_row_count = async |agent: &Agent, expected: u64| {
@@ -125,10 +125,14 @@ async fn lost_rows_of_a_dead_owner_are_archived_and_restored_within_the_memory_b
     wait_for_row_count(neighbor, 1).await?;
     owner.kill()?;
     fleet.heal_cut(cut);
-    check_memory_during("archive", [holder], wait_for_row_count(holder, 1)).await?;
+    check_memory_during("merge", [holder, neighbor], async {
+        wait_for_row_count(holder, 150_001).await?;
+        wait_for_row_count(neighbor, 150_001).await
+    })
+    .await?;
 
     holder.restart_with_table(Disk::Current, TableState::Kept)?;
-    wait_for_row_count(holder, 1).await?;
+    wait_for_row_count(holder, 150_001).await?;
     owner.start()?;
     wait_for_equal_tables(&fleet, std::slice::from_ref(holder), 150_001).await
 }

@@ -18,8 +18,8 @@ use zroute_table::State;
 
 use self::fleet::Fleet;
 use self::inputs::{
-    create_block, create_ids, create_snapshot, create_upsert, create_upserts, encode_changes, seal_bytes,
-    seal_transaction,
+    FIRST_VERSION, WRITER, create_block, create_ids, create_snapshot, create_upsert, create_upserts, encode_changes,
+    seal_bytes, seal_transaction,
 };
 use self::peer::{Input, NAME};
 use crate::harness::{create_upserts as create_api_upserts, wait_until};
@@ -32,6 +32,12 @@ fn encode_invalid_changes(prefix: &str, change_count: usize) -> Vec<u8> {
     let mut changes = create_upserts(&ids);
     changes[change_count - 1].content = create_upsert("", State::Running, 0).content;
     encode_changes(&changes)
+}
+
+/// Returns a header of a writer that the peer does not have.
+fn create_fixed_header(offset: u64, change_count: u32) -> TransactionHeader {
+    let (owner, first_version) = (NodeId::from_name(NAME), FIRST_VERSION + offset);
+    TransactionHeader { owner, writer: WRITER, first_version, change_count, commit_time_ms: 0 }
 }
 
 fn create_message_with_trailer(trailer: &[u8]) -> Bytes {
@@ -57,14 +63,14 @@ async fn invalid_transaction_stops_whole_at_the_first_agent_and_its_owner_recove
         fleet.peer.send_input((Some(Channel::Bulk), header.encode(&encode_invalid_changes("i", change_count)))).await;
         let entry = fleet.wait_for_entry("invalid_change", &format!("change {}: weight", change_count - 1)).await;
         assert_eq!((entry.source.as_str(), entry.count), (NAME, 1));
-        // The owner reuses the first quarantined version, so its row arrives only by a merge. An epoch voids the others.
+        // The owner reuses the first quarantined version, so its row arrives only by a merge. A new writer voids the others.
         write_peer_rows(&fleet, vec![format!("after{round}")], State::Running).await;
         wait_for_peer_routes(&fleet, &["after0", "after1"][..=round]).await;
-        wait_until("the owner has opened an epoch", async || {
-            fleet.peer.run(|peer| peer.create_header(1).epoch).await > header.epoch
+        wait_until("the owner has created a writer", async || {
+            fleet.peer.run(|peer| peer.create_header(1).writer).await != header.writer
         })
         .await;
-        // Agents apply these only once they are in that epoch, to which the next invalid transaction belongs.
+        // Agents apply these only once they know that writer, to which the next invalid transaction belongs.
         for (state, route_count) in [(State::Stopped, round), (State::Running, round + 1)] {
             write_peer_rows(&fleet, vec![format!("after{round}")], state).await;
             wait_for_peer_routes(&fleet, &["after0", "after1"][..route_count]).await;
@@ -87,11 +93,10 @@ async fn malformed_oversized_and_over_compressed_input_is_quarantined_within_the
     let long_list = Message::FetchReplies(vec![(owner, FetchReply::Unavailable); 2_200_000]).encode();
     let snapshot =
         create_snapshot(owner, 1, &[create_upsert("a", State::Running, 1), create_upsert("A", State::Running, 1)]);
-    let payload = Payload::SnapshotAnswer(Box::new(snapshot), 0);
+    let payload = Payload::SnapshotAnswer(Box::new(snapshot));
     let relayed =
         Routed { source: owner, destinations: vec![NodeId::from_name("nrt-2")].into(), hop_count: 0, payload };
-    let header = |offset, change_count| TransactionHeader { owner, epoch: 1, offset, change_count, write_time_ms: 0 };
-    let too_many_changes = header(0, MAX_TRANSACTION_CHANGES as u32 + 1).encode(&[]);
+    let too_many_changes = create_fixed_header(0, MAX_TRANSACTION_CHANGES as u32 + 1).encode(&[]);
     let (control, bulk, sync) = (Some(Channel::Control), Some(Channel::Bulk), Some(Channel::Sync));
     let cases = [
         (bulk, Bytes::from_static(b"\0 no checksum"), "bad_checksum", ""),
@@ -99,12 +104,12 @@ async fn malformed_oversized_and_over_compressed_input_is_quarantined_within_the
         (bulk, too_many_changes, "too_large", "250001 changes"),
         (
             bulk,
-            seal_transaction(&header(1, 1), &create_block(b"x", 70 << 20, 3 << 20)),
+            seal_transaction(&create_fixed_header(1, 1), &create_block(b"x", 70 << 20, 3 << 20)),
             "too_large",
             "declares 73400320",
         ),
         (sync, seal_bytes(&bomb), "too_large", "declares 314572800"),
-        (bulk, seal_transaction(&header(2, 1), &understated_bomb), "malformed", "decompression failed"),
+        (bulk, seal_transaction(&create_fixed_header(2, 1), &understated_bomb), "malformed", "decompression failed"),
         (sync, long_list, "too_large", "lists and numbers"),
         (sync, Message::Routed(vec![relayed]).encode(), "invalid_change", "change 1: id"),
     ];
@@ -132,13 +137,16 @@ fn create_endless_input(index: u64) -> Input {
         0 => (None, index.to_le_bytes().repeat(100).into()),
         1 => (Some(Channel::Control), create_message_with_trailer(&vec![1; 1 + index as usize % 997])),
         2 => {
-            let header =
-                TransactionHeader { owner: source, epoch: 1, offset: index, change_count: 2, write_time_ms: 0 };
+            let header = create_fixed_header(index, 2);
             (Some(Channel::Bulk), header.encode(&encode_invalid_changes(&format!("{index}_"), 2)))
         }
         3 => (Some(Channel::Sync), Bytes::new()),
         _ => {
-            let payload = Payload::SnapshotQuery(target, PageRequest { max_bytes: u32::MAX, ..PageRequest::default() });
+            let payload = Payload::SnapshotQuery(
+                target,
+                Default::default(),
+                PageRequest { max_bytes: u32::MAX, ..PageRequest::default() },
+            );
             let query = Routed { source, destinations: vec![target].into(), hop_count: 0, payload };
             (Some(Channel::Control), Message::Routed(vec![query; 20]).encode())
         }

@@ -94,7 +94,7 @@ impl PeerState {
     /// Returns the header of this node's next transaction.
     pub(super) fn create_header(&self, change_count: u32) -> TransactionHeader {
         let own = self.node.get_member(NodeId::from_name(NAME)).unwrap();
-        let last = own.versions.iter_ranges().next_back().unwrap();
+        let last = own.versions.iter_ranges().max_by_key(|range| range.end).unwrap();
         TransactionHeader {
             owner: own.id,
             writer: last.writer,
