@@ -7,7 +7,7 @@ went through them after the fixes. An exemption is "argued" if no design avoids 
 
 | | Exemption | State |
 | --- | --- | --- |
-| W1 | A write may be lost with its owner's disk and table | Narrowed: tables that are lost one after another no longer count if one outlasted the recovery. The rest is argued in [K27](../bugs/identity/k27-every-copy-destroyed.md) and [K13](../bugs/recovery/k13-start-without-quorum.md). Gap: the holders of an unsampled row are inferred from faults |
+| W1 | A write may be lost with its owner's disk and table | Narrowed: tables that are lost one after another no longer count if one outlasted the recovery, and a peer that gets the write only after the loss now counts as a holder 10 s later. The rest is argued in [K27](../bugs/identity/k27-every-copy-destroyed.md) and [K13](../bugs/recovery/k13-start-without-quorum.md). Gap: the holders of an unsampled row are inferred from faults |
 | W2 | An answer may precede its write by the clock error | Kept, since hosts' clocks differ by that much. The planted test now covers a delete too |
 | W3, W5 | Late changes on a saturated host and a few slow lookups are inconclusive | Gap. The audit cannot tell whose load it is. `.ci/audit` fails if P3 is inconclusive, and accepts that for P4 |
 | W4 | P3 is not judged near a network fault, above 20,000 changes/s or for an impaired owner | Narrowed: a fault that begins over 3 s after a write no longer excuses the 2 s. P3 is promised for a healthy network. The load and an owner that was impaired in the 10 s before are gaps |

@@ -2,13 +2,11 @@
 
 **Found by** a model that tested the fixes of [K410](k410-start-overwrites-mutes.md) and [K412](k412-mute-during-rollback.md). It is older than both.
 
-**Symptom.** A backup from 0.1.0 or 0.2.0 has a mute that was lifted on that release. After the upgrade and a restore the mute is back, and `status` names it.
+**Symptom.** A backup from before 0.4.0 has a mute that was lifted before the upgrade. After a restore the mute is back, and `status` names it.
 
-**Cause.** Earlier releases keep no sequence, so the backup and the peers' copy tie.
+**Cause.** The [import of mutes](../../design/migration-to-writer-ids.md#mutes) leaves a mark in the server's history, which makes a start ignore the backup's file.
+If no peer in reach holds that mark, the start imports the file again.
 
-- If the mute was set and lifted during a rollback, the upgrade finds the saved names and keeps their sequence. The backup has it too, and then takes the next.
-- If the last holder returns after the start, both the upgraded list and the backup's have the sequence 1.
+**Why it stays.** Such a start cannot be told from the first one after the upgrade, where the file is right. Undoing the second import when the first mark arrives was not attempted.
 
-**Why it stays.** No fix was attempted. No file says which of two lists of an earlier release is later.
-
-**Tests.** `backup_revives_mute_lifted_during_rollback.py` and `late_holder_loses_to_backup_of_earlier_release.py`, which are expected to fail.
+**Tests.** `late_holder_loses_to_backup_of_earlier_release.py --delete-tables`, which is expected to fail.

@@ -2,15 +2,17 @@
 
 Promise: docs/runbook.md (Lost disk): mutes are recovered "also from one that returns after its start".
 Trigger: on 0.2.0, a server is backed up during a mute, which is then lifted. After the upgrade the backup is restored
-while one peer is paused and the others restart.
+while one peer is paused and the others restart. With --delete-tables they lose their tables, so that peer is the last holder.
 Expected: within 10 s of that peer's return the server routes to the owner.
 --control repeats the unmute after the upgrade.
 """
 
-# case: open K485
+# case: fixed K485
+# case: open K485 -- --delete-tables
 
 import os
 import signal
+import sys
 import time
 from pathlib import Path
 
@@ -41,10 +43,13 @@ with Fleet(4) as fleet:
     holder.pause()
     owner.kill()
     seed.kill()
+    if "--delete-tables" in sys.argv:
+        owner.table_path.unlink()
+        seed.table_path.unlink()
     owner.start([seed])
     seed.start([owner])
     observer.start([owner, seed])
-    wait_until(lambda: observer.get_route_ids("web") == [], 40, "the start ends with the backup's mute")
+    wait_until(observer.is_ready, 40, "the start ends")
     time.sleep(1)
     holder.resume()
     is_routed = is_true_within(lambda: observer.get_route_ids("web") == ["web-1"], 10)

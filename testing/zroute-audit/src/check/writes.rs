@@ -109,7 +109,7 @@ impl Run<'_> {
         let mut holders = self.holders.get(&(write.owner, write.stamp)).into_iter().flatten();
         let is_available = |&(node, since): &(u16, Time)| {
             let holder = self.timeline.get_node(node);
-            since < loss
+            since < recovery_start
                 && !holder.has_lost_table(holder.find_table_time(since), time)
                 && !holder.impaired.overlaps(recovery_start, time)
                 && !self.timeline.is_separated(node, write.owner, recovery_start - RECOVERY_TIME, time)

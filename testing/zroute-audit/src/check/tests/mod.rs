@@ -67,6 +67,20 @@ fn loss_of_all_tables_explains_no_lost_write_if_one_outlasts_the_recovery() {
 }
 
 #[test]
+fn write_that_reaches_a_peer_after_the_loss_of_its_disk_must_be_recovered() {
+    for (listing_time, is_recovery_due) in [(58.0, false), (70.0, true)] {
+        let mut scenario = Scenario::new(true);
+        let stamp = scenario.write(49.99, RUNNING);
+        scenario.restart(OWNER, 50.0, 51.0, Disk::Empty);
+        scenario.observe(OBSERVER, 55.0, stamp, Presence::Routable, Source::Watch);
+        scenario.list_own_rows(listing_time, None);
+        let (durability, none) = (&[Promise::Durability][..], &[][..]);
+        let (violations, limits) = if is_recovery_due { (durability, none) } else { (none, durability) };
+        scenario.assert_findings(violations, limits);
+    }
+}
+
+#[test]
 fn delete_that_no_client_sent_violates_durability() {
     let mut scenario = Scenario::new(true);
     let stamp = scenario.write_and_deliver(30.0, RUNNING);
