@@ -60,12 +60,11 @@ pub use identity::history::HistoryDelta;
 pub use identity::legacy::{LegacyDrain, LegacyEpoch, LegacyState};
 pub use identity::lineage::WriterRecord;
 pub use identity::settings::{SettingEntry, SettingKey};
-pub use migration::migrate_saved_state;
 pub use node::{MemberView, Node, RemoveError, Status};
 pub use propagation::WaitRequest;
 pub use range_set::RangeSet;
 pub use rejection::{InputError, RejectionReason};
-pub use replicas::{UnroutableReason, can_resume_table, hide_table_of_earlier_boot};
+pub use replicas::{UnroutableReason, can_resume_table, hide_table_of_earlier_boot, migrate_saved_state};
 pub use topology::RecordInterner;
 pub use writer::{CheckTask, CheckUpdate, HealthAges};
 

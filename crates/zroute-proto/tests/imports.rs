@@ -4,10 +4,9 @@ use std::path::{Path, PathBuf};
 
 /// Each component and the components that it may name. An entry names only earlier ones, so there is no cycle.
 /// Any other module may name no component.
-const COMPONENTS: [(&str, &[&str]); 11] = [
+const COMPONENTS: [(&str, &[&str]); 10] = [
     ("link", &[]),
     ("replicas", &[]),
-    ("migration", &["replicas"]),
     ("topology", &["link"]),
     ("detector", &["link", "topology"]),
     ("flood", &["link", "replicas", "topology"]),

@@ -23,7 +23,7 @@ const MIN_TIMED_FORMAT_VERSION: u32 = 3;
 /// A set of versions.
 #[derive(Debug, Default, Deserialize)]
 #[serde(try_from = "RangeSet<u64>")]
-pub(super) struct LegacyVersions(pub DotSet);
+pub(crate) struct LegacyVersions(pub DotSet);
 
 impl TryFrom<RangeSet<u64>> for LegacyVersions {
     type Error = &'static str;
@@ -37,7 +37,7 @@ impl TryFrom<RangeSet<u64>> for LegacyVersions {
 
 /// Exclusive bounds on the versions of deletes. The second field of each pair is a write time.
 #[derive(Clone, Copy, Debug, Default, Deserialize)]
-pub(super) struct LegacyDeleteBounds {
+pub(crate) struct LegacyDeleteBounds {
     delete_end: (u64, u64),
     replacement_end: (u64, u64),
     _replacement_epoch: u64,
@@ -46,20 +46,20 @@ pub(super) struct LegacyDeleteBounds {
 
 impl LegacyDeleteBounds {
     /// Returns the bounds of a history whose versions below `end` may be deletes.
-    pub(super) fn from_end(end: u64) -> Self {
+    pub(crate) fn from_end(end: u64) -> Self {
         Self { delete_end: (end, 0), ..Self::default() }
     }
 
-    pub(super) fn join(self, other: Self) -> Self {
+    pub(crate) fn join(self, other: Self) -> Self {
         Self::from_end(self.get_end().max(other.get_end()))
     }
 
-    pub(super) fn with_delete(self, version: u64) -> Self {
+    pub(crate) fn with_delete(self, version: u64) -> Self {
         self.join(Self::from_end(version + 1))
     }
 
     /// Returns the end of the versions that may be deletes or replacements of all rows.
-    pub(super) fn get_end(self) -> u64 {
+    pub(crate) fn get_end(self) -> u64 {
         self.delete_end.0.max(self.replacement_end.0)
     }
 }
@@ -67,7 +67,7 @@ impl LegacyDeleteBounds {
 /// Returns the history of a name that has seen `versions`, of which those below `delete_end` may be deletes.
 ///
 /// Version 0 stands for the writer's record, so that a name without a change still has a dot.
-pub(super) fn convert_history(versions: &DotSet, state: LegacyState, delete_end: u64) -> HistoryDelta {
+pub(crate) fn convert_history(versions: &DotSet, state: LegacyState, delete_end: u64) -> HistoryDelta {
     let forgotten = delete_end.min(VERSION_LIMIT).saturating_sub(1);
     HistoryDelta {
         described: versions.union(&WriterId::LEGACY.get_dot(0).into()),

@@ -15,7 +15,7 @@ mod recovery_copy;
 mod replies;
 #[cfg(test)]
 mod restart_tests;
-pub(crate) mod saved_state;
+mod saved_state;
 mod settings;
 mod space;
 #[cfg(test)]
@@ -41,7 +41,7 @@ pub(crate) use self::owner_state::{Confirmation, OwnerState};
 pub(crate) use self::replies::{MERGED_SLICE_ENTRIES, MergeOutcome};
 pub(crate) use self::saved_state::RestoredMember;
 pub(crate) use self::saved_state::SavedState;
-pub use self::saved_state::{can_resume_table, hide_table_of_earlier_boot};
+pub use self::saved_state::{can_resume_table, hide_table_of_earlier_boot, migrate_saved_state};
 use self::transfers::Transfers;
 use self::unknown_writers::HeldTransactions;
 pub use self::visibility::UnroutableReason;

@@ -3,7 +3,8 @@
 //! What describes the rows is in the [`journal`], and is committed with them. The states of the node and of each member
 //! are written at the end of a step, and whatever decides a member's visibility also before that changes.
 
-pub(crate) mod journal;
+mod journal;
+mod migration;
 mod own_transactions;
 mod restore;
 
@@ -14,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use zroute_table::{OwnerIndex, Writer};
 
 pub(super) use self::journal::estimate_entry_bytes;
+pub use self::migration::migrate_saved_state;
 pub(crate) use self::restore::RestoredMember;
 pub use self::restore::{can_resume_table, hide_table_of_earlier_boot};
 use super::ReplicaStore;

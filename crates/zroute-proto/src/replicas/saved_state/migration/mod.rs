@@ -3,12 +3,16 @@
 //! For each owner, the steps are the write times of its rows, its journal and its state. The node's state comes last, so
 //! that no process resumes a table that is partly converted.
 
+mod formats;
+
 use bytes::Bytes;
 use zroute_table::{CapacityError, OwnerIndex, Standing, Writer};
 
-use super::log::{convert_history, decode_transaction};
-use super::saved_formats::{
-    LegacyArchive, LegacyEntry, LegacyNodeState, LegacyReplica, iter_archive_entries, load_member,
+use self::formats::{LegacyArchive, LegacyEntry, LegacyNodeState, LegacyReplica, iter_archive_entries, load_member};
+use super::journal::{SavedBase, SavedReplica};
+use super::{
+    FORMAT_VERSION, NodeState, PADDED_NODE_BYTES, PADDED_OWNER_BYTES, SavedOwner, TableWriters, decode_state,
+    encode_padded_state, encode_state,
 };
 use crate::data::change::{Change, ChangeIter};
 use crate::data::label::NodeId;
@@ -18,11 +22,7 @@ use crate::encoding::HashSet;
 use crate::identity::dots::{Dot, DotSet, WriterId};
 use crate::identity::legacy::{LegacyDrain, LegacyState};
 use crate::limits::VERSION_LIMIT;
-use crate::replicas::saved_state::journal::{SavedBase, SavedReplica};
-use crate::replicas::saved_state::{
-    FORMAT_VERSION, NodeState, PADDED_NODE_BYTES, PADDED_OWNER_BYTES, SavedOwner, TableWriters, decode_state,
-    encode_padded_state, encode_state,
-};
+use crate::migration::log::{convert_history, decode_transaction};
 
 /// The log format of the transactions that a table of format 2 keeps until their last slice.
 const PENDING_WRITE_FORMAT_VERSION: u32 = 3;

@@ -7,12 +7,12 @@ use serde::Deserialize;
 use xxhash_rust::xxh3::xxh3_64;
 use zroute_table::{OwnerIndex, Withdrawal, Writer};
 
-use super::log::{LegacyDeleteBounds, LegacyVersions};
 use crate::data::change::{Change, ChangeIter};
 use crate::encoding::CHECKSUM_BYTES;
 use crate::identity::dots::WriterId;
 use crate::identity::legacy::{LegacyDrain, LegacyEpoch};
 use crate::limits::VERSION_LIMIT;
+use crate::migration::log::{LegacyDeleteBounds, LegacyVersions};
 use crate::replicas::saved_state::decode_state;
 use crate::state::Death;
 
